@@ -1,0 +1,23 @@
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+foreach(package fmt spdlog nlohmann_json hwy tomlplusplus Eigen3 OpenSSL CLI11 prometheus-cpp)
+  find_package(${package} REQUIRED)
+endforeach()
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(fftw REQUIRED IMPORTED_TARGET fftw3)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(hdf5 REQUIRED IMPORTED_TARGET hdf5-serial)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+
+# Highway builds each kernel for scalar code, SSE4, AVX2 and AVX-512.
+add_compile_definitions("HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_AVX3_DL)")
+
+option(MILLRACE_TESTS "Build the tests and benchmarks" ON)
+if(MILLRACE_TESTS)
+  find_package(GTest REQUIRED)
+  find_package(rapidcheck REQUIRED)
+  find_package(benchmark REQUIRED)
+  enable_testing()
+  include(GoogleTest)
+  add_custom_target(tests)
+endif()

@@ -1,0 +1,13 @@
+// Which millrace this is.
+#pragma once
+
+#include <string>
+
+namespace millrace {
+
+std::string version();
+
+// The version and a hash of the binary. Results are repeatable to the bit within one build.
+const std::string& build_id();
+
+}  // namespace millrace

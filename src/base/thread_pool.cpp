@@ -1,0 +1,65 @@
+#include "base/thread_pool.hpp"
+
+#include <immintrin.h>
+#include <sched.h>
+
+namespace millrace {
+namespace {
+
+// Loops follow each other within microseconds, so a short spin saves most wake-ups.
+void await_change(const std::atomic<int>& value, int old) {
+  constexpr int kSpins = 2000;
+  for (int spin = 0; spin < kSpins && value.load() == old; ++spin) _mm_pause();
+  value.wait(old);
+}
+
+}  // namespace
+
+ThreadPool::ThreadPool(int threads) {
+  for (int thread = 1; thread < threads; ++thread)
+    threads_.emplace_back([this, thread] { serve(thread); });
+}
+
+ThreadPool::~ThreadPool() {
+  stopping_ = true;
+  ++round_;
+  round_.notify_all();
+  for (auto& thread : threads_) thread.join();
+}
+
+void ThreadPool::run(Loop loop) {
+  if (threads_.empty() || loop.count <= 1) {
+    for (Index task = 0; task < loop.count; ++task) loop.call(loop.closure, task, 0);
+    return;
+  }
+  loop_ = loop;
+  next_task_ = 0;
+  busy_ = size() - 1;
+  ++round_;
+  round_.notify_all();
+  take_tasks(0);
+  while (const int busy = busy_.load()) await_change(busy_, busy);
+}
+
+void ThreadPool::take_tasks(int thread) {
+  for (Index task = next_task_++; task < loop_.count; task = next_task_++)
+    loop_.call(loop_.closure, task, thread);
+}
+
+void ThreadPool::serve(int thread) {
+  for (int seen = 0;;) {
+    await_change(round_, seen);
+    seen = round_.load();
+    if (stopping_) return;
+    take_tasks(thread);
+    if (--busy_ == 0) busy_.notify_one();
+  }
+}
+
+int available_cores() {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) == 0) return CPU_COUNT(&allowed);
+  return static_cast<int>(std::thread::hardware_concurrency());
+}
+
+}  // namespace millrace

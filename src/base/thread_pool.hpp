@@ -1,0 +1,54 @@
+// The threads of one solver process.
+#pragma once
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "base/numbers.hpp"
+
+namespace millrace {
+
+class ThreadPool {
+ public:
+  // `threads` counts the caller, so 1 starts none.
+  explicit ThreadPool(int threads);
+  ThreadPool(const ThreadPool&) = delete;
+  ThreadPool& operator=(const ThreadPool&) = delete;
+  ~ThreadPool();
+
+  int size() const { return static_cast<int>(threads_.size()) + 1; }
+
+  // Calls body(task, thread) for each task in [0, count) and returns when all are done. `thread`,
+  // in [0, size()), selects scratch space; no result may depend on it. `body` must not throw.
+  // Allocates nothing.
+  template <class Body>
+  void for_each(Index count, const Body& body) {
+    run({count, &body, [](const void* closure, Index task, int thread) {
+           (*static_cast<const Body*>(closure))(task, thread);
+         }});
+  }
+
+ private:
+  struct Loop {
+    Index count;
+    const void* closure;
+    void (*call)(const void* closure, Index task, int thread);
+  };
+
+  void run(Loop loop);
+  void take_tasks(int thread);
+  void serve(int thread);
+
+  Loop loop_{};
+  bool stopping_ = false;
+  alignas(64) std::atomic<Index> next_task_{0};
+  alignas(64) std::atomic<int> round_{0};
+  alignas(64) std::atomic<int> busy_{0};
+  std::vector<std::thread> threads_;
+};
+
+// The processors that this process may run on.
+int available_cores();
+
+}  // namespace millrace

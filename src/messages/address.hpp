@@ -1,0 +1,34 @@
+// Where a node listens, and the secret by which nodes know each other.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/file.hpp"
+#include "base/json_fwd.hpp"
+
+namespace millrace {
+
+struct Address {
+  std::string host;  // a name or an IPv4 address
+  std::uint16_t port = 0;
+
+  // From "host:port". Throws BadInput.
+  static Address parse(std::string_view text);
+  std::string text() const;
+  auto operator<=>(const Address&) const = default;
+};
+
+MILLRACE_HAS_JSON(Address);  // as "host:port"
+
+// Every connection between nodes opens with each side proving that it holds this.
+struct ClusterKey {
+  std::string secret;
+};
+
+// A listening TCP socket that can be bound again at once after a crash. Port 0 takes a free one.
+Descriptor listen_on(const Address& address);
+std::uint16_t port_of(const Descriptor& socket);
+
+}  // namespace millrace

@@ -1,0 +1,78 @@
+// Authenticated connections between nodes that carry whole frames, for control and storage.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stdexcept>
+
+#include "base/bytes.hpp"
+#include "base/clock.hpp"
+#include "messages/address.hpp"
+
+namespace millrace {
+
+inline constexpr Index kLargestFrame = Index{64} << 20;
+
+// A connection that its Network's thread serves. Its methods may be called from any thread.
+class Link {
+ public:
+  struct Handlers {
+    std::function<void(Bytes frame)> on_frame;             // an exception from it closes the link
+    std::function<void(const std::string& why)> on_close;  // called once, and last
+  };
+
+  virtual ~Link() = default;
+  // Starts reading. Handlers run on the Network's thread, and are dropped after on_close.
+  virtual void start(Handlers handlers) = 0;
+  // Queues the frame and returns. Does nothing once the link is closed.
+  virtual void send(Bytes frame) = 0;
+  // Bytes queued and not yet given to the kernel.
+  virtual Index backlog() const = 0;
+  virtual void close() = 0;
+};
+
+// One thread that serves any number of links. No handler runs after its destructor returns.
+class Network {
+ public:
+  explicit Network(ClusterKey key);
+  ~Network();
+
+  // Calls `on_link` for each connection whose peer proves that it holds the key.
+  void accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link);
+  // Returns at once. Frames may be sent straight away; a failure to connect goes to on_close.
+  std::shared_ptr<Link> connect(const Address& address, Seconds timeout);
+  // A link over one end of a socket pair shared with a parent or child, so without a handshake.
+  std::shared_ptr<Link> adopt(Descriptor socket);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+struct LinkError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The same handshake and frames for a thread that can wait, as bulk transfers do: the kernel's
+// flow control holds the sender back. Each call throws LinkError if the peer makes no progress
+// for `patience`.
+class BlockingLink {
+ public:
+  static BlockingLink connect(const Address& address, const ClusterKey& key, Seconds patience);
+  // Over a socket from accept(2).
+  static BlockingLink accepted(Descriptor socket, const ClusterKey& key, Seconds patience);
+
+  void send(ByteView frame);
+  // Reuses the capacity of `frame`.
+  void receive(Bytes& frame);
+  // For socket options, and for shutdown(2) from another thread.
+  int descriptor() const { return socket_.get(); }
+
+ private:
+  BlockingLink(Descriptor socket, Seconds patience);
+
+  Descriptor socket_;
+  Seconds patience_;
+};
+
+}  // namespace millrace

@@ -1,0 +1,35 @@
+// Sums and maxima over a row or over the whole job, computed in the background.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "messages/team.hpp"
+
+namespace millrace {
+
+// Values are combined along a tree that depends only on the layout, so the bits are fixed. The
+// tree makes progress without the stepping thread. Rounds may overlap, and finish in order.
+class Reduction {
+ public:
+  enum class Over { row, job };
+  enum class To { all, first };  // `first`: only the row's first rank, or rank 0, gets the result
+
+  // The first `sums` values are added; of the `maxima` after them the largest is kept, and a NaN
+  // beats any number. Takes tags, so every rank constructs it at the same point.
+  Reduction(Team& team, Over over, To to, Index sums, Index maxima);
+  Reduction(Reduction&&) noexcept;
+  ~Reduction();
+
+  // Contributes to the next round, and returns at once.
+  void start(std::span<const double> values);
+  // Waits for the oldest unfinished round. On a rank that gets no result it returns at once, and
+  // leaves `result` alone.
+  void finish(std::span<double> result);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millrace

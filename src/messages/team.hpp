@@ -1,0 +1,30 @@
+// What one rank of an attempt computes with.
+#pragma once
+
+#include <functional>
+
+#include "base/profile.hpp"
+#include "base/thread_pool.hpp"
+#include "grid/layout.hpp"
+#include "messages/mesh.hpp"
+
+namespace millrace {
+
+struct Team {
+  const Layout& layout;
+  Mesh& mesh;
+  ThreadPool& threads;
+  Profile& profile;
+  Routing routing = Routing::automatic;
+
+  Rank rank() const { return mesh.rank(); }
+  Index row() const { return layout.row_of(rank()); }
+  Index column() const { return layout.column_of(rank()); }
+};
+
+// Runs `body` once for each rank of `layout`, each on its own thread of this process, joined by a
+// mesh in memory. If one throws, the others are aborted and its exception is thrown from here.
+void run_in_process(const Layout& layout, int threads_per_rank,
+                    const std::function<void(Team&)>& body);
+
+}  // namespace millrace

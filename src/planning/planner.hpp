@@ -1,0 +1,60 @@
+// Choosing a job's layout and methods, and predicting what it needs. Pure functions: the same
+// case, worker count and machine figures always give the same answer.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "job/case.hpp"
+
+namespace millrace {
+
+// One machine of the cluster, as the cost model sees it. These are cluster settings.
+struct MachineFigures {
+  double arithmetic_speed = 1;  // relative to one core of the reference machine
+  double network_bytes_per_second = 90e6;
+  double message_seconds = 0.22e-3;  // a message's cost to its sender, however small
+  double exchange_seconds = 1.6e-3;  // from sending until a neighbour has it
+  double disk_bytes_per_second = 200e6;
+};
+
+// For the busiest worker.
+struct Estimate {
+  Index memory_bytes = 0;  // at the peak
+  Index state_bytes = 0;   // its part of one save
+  Index disk_bytes = 0;    // at the peak, with fragments and snapshots
+  Index bytes_per_step = 0;
+  Index messages_per_step = 0;
+  double seconds_per_step = 0;
+  double seconds_per_save = 0;
+};
+
+// The case's worker count, or one chosen from the grid and at most `available`.
+Index wanted_workers(const Case& settings, Index available);
+
+// The fewest workers that the job may shrink to.
+Index fewest_workers(const Case& settings, Index wanted);
+
+// The cheapest layout of exactly `workers` pencils that keeps whatever the case pins, or nothing if
+// the grid cannot be cut into that many. A job keeps its scheme for life, so set
+// settings.solver.scheme before asking for its next layout.
+std::optional<Layout> choose_layout(const Case& settings, Index workers,
+                                    const MachineFigures& machine);
+
+// `layout` with its cuts moved to suit `speeds`, one for each rank.
+Layout cut_by_speed(const Case& settings, const Layout& layout, std::span<const double> speeds,
+                    const MachineFigures& machine);
+
+// `speeds`, if given, are each rank's relative to `machine`.
+Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine,
+                  std::span<const double> speeds = {});
+
+// Sentences about a grid too coarse, or a box too small, for the expected Reynolds number.
+std::vector<std::string> resolution_warnings(const Case& settings);
+
+MILLRACE_HAS_JSON(MachineFigures);
+MILLRACE_HAS_JSON(Estimate);
+
+}  // namespace millrace

@@ -1,0 +1,29 @@
+// The Poisson solve of a projection.
+#pragma once
+
+#include <memory>
+
+#include "grid/view.hpp"
+#include "messages/team.hpp"
+
+namespace millrace {
+
+class PressureSolver {
+ public:
+  virtual ~PressureSolver() = default;
+
+  // Replaces r, this rank's block of `field`, by p with div(grad(p)) = r: second differences,
+  // periodic in x and z, no flux through the walls. r has zero volume mean to round-off. The
+  // constant in p is arbitrary but repeatable. Every rank calls it.
+  //
+  // Each line of `field` is aligned to the widest vector and has room for line_capacity(nx)
+  // values, all of which may be overwritten. Ghost lines are left alone.
+  virtual void solve(const View& field) = 0;
+};
+
+constexpr Index line_capacity(Index nx) { return round_up(nx + 2, 8); }
+
+// The solver that team.layout names. Every rank calls it at the same point.
+std::unique_ptr<PressureSolver> make_pressure_solver(const Grid& grid, Team& team);
+
+}  // namespace millrace

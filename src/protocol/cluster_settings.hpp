@@ -1,0 +1,45 @@
+// The cluster folder that `cluster init` makes, and that every node and client is started with.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/file.hpp"
+#include "messages/address.hpp"
+#include "planning/planner.hpp"
+
+namespace millrace {
+
+struct CoordinatorSettings {
+  std::string name;
+  std::string rack;
+  Address api;    // HTTPS, for clients
+  Address nodes;  // links from workers and other coordinators
+  Address etcd_client;
+  Address etcd_peer;
+};
+
+// cluster.json. It holds no secret.
+struct ClusterSettings {
+  std::vector<CoordinatorSettings> coordinators;
+  MachineFigures machine;
+};
+
+// A user's copy needs only the settings, the authority and a token.
+struct ClusterFolder {
+  Path path;
+
+  Path settings_file() const { return path / "cluster.json"; }
+  Path authority_file() const { return path / "ca.pem"; }  // signs the API's certificate
+  Path token_file() const { return path / "token"; }       // the administrator's, at first
+  Path key_file() const { return path / "node.key"; }
+
+  // These throw BadInput if the file is missing or malformed.
+  ClusterSettings settings() const;
+  std::string token() const;
+  ClusterKey key() const;
+};
+
+MILLRACE_HAS_JSON(ClusterSettings);
+
+}  // namespace millrace

@@ -1,0 +1,50 @@
+// Writing a job's results.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/file.hpp"
+#include "grid/view.hpp"
+#include "job/case.hpp"
+#include "job/row.hpp"
+#include "saving/dataset.hpp"
+
+namespace millrace {
+
+struct StoredDataset {
+  DatasetHeader header;
+  std::shared_ptr<ArraySource> arrays;
+};
+
+// A job as of its latest saved step, wherever it is read from.
+class JobResults {
+ public:
+  virtual ~JobResults() = default;
+
+  virtual const Case& settings() const = 0;
+  // The job's status, with its case's text, build and history.
+  virtual const Json& status() const = 0;
+  // Calls `visit` for each row from step 1 to the saved step.
+  virtual void for_each_row(const std::function<void(const Row&)>& visit) = 0;
+  virtual std::optional<DatasetId> save() const = 0;
+  virtual std::vector<DatasetId> snapshots() const = 0;
+  virtual std::vector<DatasetId> records() const = 0;
+  virtual StoredDataset open(const DatasetId& id) = 0;
+};
+
+struct ExportOptions {
+  std::optional<Box> box;                 // of the fields; by default all cells
+  std::array<Index, 3> stride{1, 1, 1};   // in x, y and z
+  std::optional<double> statistics_from;  // drops the windows that end before this time
+  std::optional<double> statistics_to;
+};
+
+// Writes summary.json, the fields, the statistics, planes, probes and the report. The caller writes
+// diagnostics.csv. Each file appears whole or not at all, and no whole field is held in memory.
+void export_results(JobResults& job, const Path& folder, const ExportOptions& options);
+
+}  // namespace millrace

@@ -1,0 +1,95 @@
+// The vocabulary of stored data. A *dataset* is a set of named global arrays: a save, an uploaded
+// start field, or recorded planes and probes. Each rank's part is a *shard*, an immutable file on
+// its owner's disk. Reed-Solomon *fragments* of each shard lie on other machines.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "grid/grid.hpp"
+#include "messages/address.hpp"
+
+namespace millrace {
+
+using NodeName = std::string;
+using JobId = std::string;
+
+enum class DatasetKind { save, records, upload };
+
+// Never reused.
+struct DatasetId {
+  JobId job;  // for an upload, the upload's own id
+  Attempt attempt;
+  Step step;
+  DatasetKind kind = DatasetKind::save;
+
+  std::string text() const;
+  auto operator<=>(const DatasetId&) const = default;
+};
+
+struct ShardId {
+  DatasetId dataset;
+  Rank rank;
+  auto operator<=>(const ShardId&) const = default;
+};
+
+// Where a shard's copies belong. Any `data_fragments` of its fragments rebuild it.
+struct Placement {
+  NodeName owner;
+  Index data_fragments = 0;
+  std::vector<NodeName> holders;  // of fragment 0, 1, ...; none on a cluster of one
+  bool operator==(const Placement&) const = default;
+};
+
+struct Piece {
+  std::string array;
+  Box box;
+  bool operator==(const Piece&) const = default;
+};
+
+// What a shard holds, and how to know it.
+struct ShardRecord {
+  Rank rank;
+  std::vector<Piece> pieces;
+  Index bytes = 0;
+  std::uint64_t checksum = 0;
+  Placement placement;
+  bool operator==(const ShardRecord&) const = default;
+};
+
+struct DatasetHeader {
+  FieldInfo field;
+  std::map<std::string, Bytes> scalars;  // "simulation", "observers" or "records"
+};
+
+// A committed dataset's index.
+struct Manifest {
+  DatasetId id;
+  DatasetHeader header;
+  std::vector<ShardRecord> shards;
+
+  // With only the shards that a rank needs to restore `block`.
+  Manifest part_for(const Box& block) const;
+};
+
+// The storage addresses of nodes that are thought to be up.
+using Directory = std::map<NodeName, Address>;
+
+// A copy that was found missing or wrong.
+struct Damage {
+  ShardId shard;
+  NodeName node;
+  std::string what;
+};
+
+MILLRACE_HAS_JSON(DatasetId);
+MILLRACE_HAS_JSON(ShardId);
+MILLRACE_HAS_JSON(Placement);
+MILLRACE_HAS_JSON(ShardRecord);
+MILLRACE_HAS_JSON(DatasetHeader);
+MILLRACE_HAS_JSON(Manifest);
+MILLRACE_HAS_JSON(Damage);
+
+}  // namespace millrace

@@ -1,0 +1,38 @@
+// Reading boxes of a committed dataset from whichever copies are sound.
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+#include <vector>
+
+#include "grid/view.hpp"
+#include "saving/dataset.hpp"
+
+namespace millrace {
+
+// Too few sound copies of a shard could be reached. The message names the machines.
+struct Unreadable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Checks everything that it reads, falls back from an owner to the fragments, and writes nothing.
+// Its memory does not grow with the dataset. For one thread.
+class DatasetReader : public ArraySource {
+ public:
+  // With `here` and `folder`, it reads that node's copies from its disk directly.
+  DatasetReader(Manifest manifest, Directory directory, ClusterKey key, NodeName here = {},
+                Path folder = {});
+  ~DatasetReader() override;
+
+  // Throws Unreadable.
+  void read(std::string_view name, const View& into) override;
+
+  // What it has met so far.
+  const std::vector<Damage>& damage() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millrace

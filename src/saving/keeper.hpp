@@ -1,0 +1,75 @@
+// A worker's storage: it keeps shards and fragments, serves them, and protects and rebuilds them
+// in the background.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "grid/view.hpp"
+#include "saving/dataset.hpp"
+
+namespace millrace {
+
+// For the solver process: copies `arrays` into a shard under the worker's storage `folder`,
+// without waiting for the disk. The record has no placement yet.
+ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays);
+
+// For a coordinator: sends an uploaded shard to `placement.owner`, and returns once it and all its
+// fragments are durable.
+ShardRecord upload_shard(const ShardId& id, std::span<const NamedArray> arrays,
+                         const Placement& placement, const Directory& directory,
+                         const ClusterKey& key);
+
+// Makes every copy that `record.placement` names durable. It runs on that placement's owner, which
+// first rebuilds its own copy from the places in `source` if that is missing or damaged. It serves
+// for a new save, for repair after a loss, and for scrubbing.
+struct ProtectTask {
+  DatasetId dataset;
+  ShardRecord record;
+  std::optional<Placement> source;  // nothing for a shard that was just written
+  Directory directory;
+};
+
+struct ProtectResult {
+  DatasetId dataset;
+  ShardRecord record;
+  std::string error;  // empty if every copy is durable
+  NodeName culprit;   // the node whose disk or link caused the error, if known
+  NodeName slowest;   // the node that it waited for longest
+  double seconds = 0;
+  std::vector<Damage> damage;
+};
+
+// Thread-safe. No method waits for the disk or the network.
+class Keeper {
+ public:
+  Keeper(NodeName name, const Path& folder, Descriptor listener, ClusterKey key);
+  ~Keeper();
+
+  // New for each empty folder, so that a replaced disk can be told from one that has returned.
+  const std::string& disk_id() const;
+
+  // Calls `done`, once, from another thread. New saves go before repairs.
+  void protect(ProtectTask task, std::function<void(ProtectResult)> done);
+
+  // Every dataset that has a shard or fragment here, whole or not.
+  std::vector<DatasetId> inventory() const;
+
+  // Deletes all of a dead dataset, and ends the tasks that work on it.
+  void remove(const DatasetId& dataset);
+
+  // As last measured.
+  Index free_bytes() const;
+  Index total_bytes() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+MILLRACE_HAS_JSON(ProtectTask);
+MILLRACE_HAS_JSON(ProtectResult);
+
+}  // namespace millrace

@@ -1,0 +1,78 @@
+// One rank's share of a running channel flow.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "grid/view.hpp"
+#include "job/case.hpp"
+#include "job/row.hpp"
+#include "messages/team.hpp"
+
+namespace millrace {
+
+// The flow is no longer finite. The message gives the step and the likely cause.
+struct BlowUp : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// This rank's block after a step, in the computing frame. u, v and w have one valid layer of ghost
+// cells on each side in x, y and z (of the edges along x, only v at (j + 1, k - 1) and w at
+// (j - 1, k + 1)); beyond a wall, u and w mirror about the wall's velocity. p has one valid layer
+// below in x, y (but for the wall) and z, and an arbitrary constant.
+struct Flow {
+  ConstView u, v, w, p;
+  Step step;
+  double time = 0;
+  double dt = 0;  // of the last step
+};
+
+// Everything that feeds a later step.
+struct SimulationState {
+  Bytes scalars;  // the same on every rank, and small
+  // "u", "v", "w", "p" and whatever else the scheme needs. An array that is not a field has the
+  // block's y range, and is given only by the row's first rank. Valid until the next step.
+  std::vector<NamedArray> arrays;
+};
+
+// Unless it says otherwise, every rank calls each method that is not const at the same point.
+class Simulation {
+ public:
+  Simulation(const Case& settings, Team& team);
+  ~Simulation();
+
+  // Call one of these three first.
+  void start();  // from the case's built-in start
+  // From "u", "v" and "w" on the case's grid, in the walls' frame.
+  void start_from(ArraySource& velocity);
+  // From a state saved on any layout.
+  void restore(ByteView scalars, ArraySource& arrays);
+
+  // Takes the next steps with these sizes, the same on every rank, rather than its own choice.
+  void follow(std::vector<double> logged_dt);
+
+  // Takes one step. Rank 0's `signal` comes back from a slightly later call, at the same step on
+  // every rank; otherwise this returns 0. Throws BlowUp, on every rank.
+  int advance(int signal = 0);
+
+  // Waits for the diagnostics of every step so far. It changes no later bit, and loses no signal.
+  // Throws BlowUp.
+  void settle();
+
+  // For rank 0 alone: the next finished row. Rows lag a step or two, until `settle`.
+  std::optional<Row> take_row();
+
+  Flow flow() const;
+  // Only straight after `settle`.
+  SimulationState state() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millrace
