@@ -1,14 +1,21 @@
 // Messages between the solver processes of one attempt.
 #pragma once
 
-#include <cstdint>
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <unordered_map>
 #include <utility>
 
 #include "base/numbers.hpp"
+#include "messages/pool.hpp"
 
 namespace millrace {
 
@@ -22,31 +29,6 @@ struct MeshBroken : std::runtime_error {
   std::optional<Rank> suspect;  // whose link closed or fell silent, if that was the cause
 };
 
-class MessagePool;
-
-// A buffer from the mesh's pool, aligned to the widest vector, which returns there when destroyed.
-class Message {
- public:
-  Message() = default;
-  Message(Message&& other) noexcept;
-  Message& operator=(Message&& other) noexcept;
-  ~Message();
-
-  std::span<std::uint8_t> bytes() const { return {data_, static_cast<std::size_t>(size_)}; }
-  std::span<double> doubles() const {
-    return {reinterpret_cast<double*>(data_), static_cast<std::size_t>(size_) / sizeof(double)};
-  }
-  // Keeps only the first `bytes`.
-  void shrink(Index bytes) { size_ = bytes; }
-
- private:
-  friend class MessagePool;
-  MessagePool* pool_ = nullptr;
-  std::uint8_t* data_ = nullptr;
-  Index size_ = 0;
-  Index capacity_ = 0;
-};
-
 struct Expected {
   Rank from;
   Tag tag;
@@ -57,41 +39,86 @@ struct Traffic {
   Index messages_sent = 0;
   Index peers = 0;
   double seconds_waiting = 0;
+  Index peak_buffer_bytes = 0;
 };
+
+// What a message costs on the wire beyond its contents.
+inline constexpr Index kMessageHeaderBytes = 8;
 
 // Sends never wait, and bytes move in the background. Messages with one sender, receiver and tag
 // arrive in order. A rank may send to itself and to Layout::reachable. Once the pool has warmed
 // up nothing is allocated. For one thread, apart from `allocate`, `send` and `abort`.
+//
+// This class is the mailbox; a subclass carries messages to other ranks.
 class Mesh {
  public:
+  // Runs on whichever thread delivers the message, so it may run on several at once, though in
+  // order for one sender. It may allocate and send. An exception from it breaks the mesh.
+  using Handler = std::function<void(Rank from, Message message)>;
+
+  Mesh(const Mesh&) = delete;
+  Mesh& operator=(const Mesh&) = delete;
   virtual ~Mesh() = default;
 
-  virtual Rank rank() const = 0;
+  Rank rank() const { return rank_; }
 
   // Tags are handed out in order, so every rank must make the same calls in the same order.
   Tag new_tag() { return ++last_tag_; }
 
-  virtual Message allocate(Index bytes) = 0;
+  Message allocate(Index bytes) { return pool_.allocate(bytes); }
   Message allocate_doubles(Index count) { return allocate(count * Index{sizeof(double)}); }
+  Message copy_of(std::span<const double> values);
 
-  virtual void send(Rank to, Tag tag, Message message) = 0;
-  virtual std::optional<Message> try_receive(Rank from, Tag tag) = 0;
+  void send(Rank to, Tag tag, Message message);
+  std::optional<Message> try_receive(Rank from, Tag tag);
   // Waits until one of them has a message, and returns its place in the list.
-  virtual Index wait_any(std::span<const Expected> expected) = 0;
+  Index wait_any(std::span<const Expected> expected);
+  Message receive(Rank from, Tag tag);
 
-  Message receive(Rank from, Tag tag) {
-    const Expected expected{from, tag};
-    wait_any({&expected, 1});
-    return std::move(*try_receive(from, tag));
-  }
+  // From now on, and for those that have already come, messages with this tag go to `handler` as
+  // they arrive. It lives as long as the mesh, so it should own what it uses.
+  void on_arrival(Tag tag, Handler handler);
 
-  // Makes every wait, present and future, throw MeshBroken.
-  virtual void abort(const std::string& why) = 0;
+  // Makes every wait, present and future, throw MeshBroken. The first reason is kept.
+  void abort(const std::string& why, std::optional<Rank> suspect = std::nullopt);
 
-  virtual Traffic traffic() const = 0;
+  Traffic traffic() const;
+
+  // For transports: hands over a message that has arrived. Any thread.
+  void deliver(Rank from, Tag tag, Message message);
+
+ protected:
+  Mesh(Rank rank, MessagePool& pool) : rank_(rank), pool_(pool) {}
+
+  // Takes a message for another rank. Any thread.
+  virtual void transmit(Rank to, Tag tag, Message message) = 0;
+  // The ranks that this one has exchanged messages with.
+  virtual Index peers() const = 0;
+  // Called before a wait that would block, so that the transport can watch for those ranks.
+  virtual void expect(std::span<const Expected> /*expected*/) {}
 
  private:
+  struct Stream {
+    MessageQueue queue;
+    Index awaited_in = 0;  // the number of the last wait that included it
+  };
+  Stream& stream(Rank from, Tag tag);
+  std::optional<Index> first_ready(std::span<const Expected> expected);
+  void run(const Handler& handler, Rank from, Message message);
+
+  Rank rank_;
+  MessagePool& pool_;
   Tag last_tag_;
+  std::atomic<Index> bytes_sent_{0};
+  std::atomic<Index> messages_sent_{0};
+  double seconds_waiting_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::unordered_map<Index, Stream> streams_;
+  std::map<Tag, Handler> handlers_;
+  Index waits_ = 0;
+  std::optional<MeshBroken> broken_;
 };
 
 }  // namespace millrace

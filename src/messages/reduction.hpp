@@ -18,8 +18,7 @@ class Reduction {
   // The first `sums` values are added; of the `maxima` after them the largest is kept, and a NaN
   // beats any number. Takes tags, so every rank constructs it at the same point.
   Reduction(Team& team, Over over, To to, Index sums, Index maxima);
-  Reduction(Reduction&&) noexcept;
-  ~Reduction();
+  Reduction(Reduction&&) noexcept = default;
 
   // Contributes to the next round, and returns at once.
   void start(std::span<const double> values);
@@ -29,7 +28,10 @@ class Reduction {
 
  private:
   struct State;
-  std::unique_ptr<State> state_;
+  std::shared_ptr<State> state_;
 };
+
+// Returns once every rank has called it. It takes tags, so it is for setting up, not for steps.
+void barrier(Team& team);
 
 }  // namespace millrace

@@ -25,6 +25,6 @@ struct Team {
 // Runs `body` once for each rank of `layout`, each on its own thread of this process, joined by a
 // mesh in memory. If one throws, the others are aborted and its exception is thrown from here.
 void run_in_process(const Layout& layout, int threads_per_rank,
-                    const std::function<void(Team&)>& body);
+                    const std::function<void(Team&)>& body, Routing routing = Routing::automatic);
 
 }  // namespace millrace

@@ -1,0 +1,116 @@
+#include "messages/mesh.hpp"
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kRanksPerTag = Index{1} << 32;
+
+}  // namespace
+
+Message Mesh::copy_of(std::span<const double> values) {
+  Message message = allocate_doubles(std::ssize(values));
+  std::copy(values.begin(), values.end(), message.doubles().begin());
+  return message;
+}
+
+void Mesh::send(Rank to, Tag tag, Message message) {
+  if (!message.allocated()) message = allocate(0);
+  if (to == rank_) return deliver(to, tag, std::move(message));
+  bytes_sent_.fetch_add(message.size() + kMessageHeaderBytes, std::memory_order_relaxed);
+  messages_sent_.fetch_add(1, std::memory_order_relaxed);
+  transmit(to, tag, std::move(message));
+}
+
+void Mesh::deliver(Rank from, Tag tag, Message message) {
+  std::unique_lock lock(mutex_);
+  if (const auto found = handlers_.find(tag); found != handlers_.end()) {
+    lock.unlock();
+    return run(found->second, from, std::move(message));
+  }
+  Stream& target = stream(from, tag);
+  target.queue.push(std::move(message));
+  // Waking the stepping thread for a message that it does not want yet costs two context switches.
+  const bool awaited = target.awaited_in == waits_;
+  lock.unlock();
+  if (awaited) changed_.notify_one();
+}
+
+std::optional<Message> Mesh::try_receive(Rank from, Tag tag) {
+  const std::lock_guard lock(mutex_);
+  MessageQueue& queue = stream(from, tag).queue;
+  if (queue.empty()) return std::nullopt;
+  return queue.pop();
+}
+
+Index Mesh::wait_any(std::span<const Expected> expected) {
+  std::unique_lock lock(mutex_);
+  std::optional<Index> ready = first_ready(expected);
+  if (ready) return *ready;
+
+  const double began = monotonic_seconds();
+  lock.unlock();
+  expect(expected);
+  lock.lock();
+  ++waits_;
+  for (const Expected& one : expected) stream(one.from, one.tag).awaited_in = waits_;
+  changed_.wait(lock, [&] { return (ready = first_ready(expected)).has_value(); });
+  ++waits_;
+  seconds_waiting_ += monotonic_seconds() - began;
+  return *ready;
+}
+
+Message Mesh::receive(Rank from, Tag tag) {
+  const Expected expected{from, tag};
+  wait_any({&expected, 1});
+  return *try_receive(from, tag);
+}
+
+void Mesh::on_arrival(Tag tag, Handler handler) {
+  // The handler is installed only once nothing is queued, so that none overtakes an earlier one.
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    const auto early = std::find_if(streams_.begin(), streams_.end(), [&](const auto& entry) {
+      return entry.first / kRanksPerTag == tag.value && !entry.second.queue.empty();
+    });
+    if (early == streams_.end()) return void(handlers_.emplace(tag, std::move(handler)));
+    const Rank from(early->first % kRanksPerTag);
+    Message message = early->second.queue.pop();
+    lock.unlock();
+    run(handler, from, std::move(message));
+  }
+}
+
+void Mesh::abort(const std::string& why, std::optional<Rank> suspect) {
+  const std::lock_guard lock(mutex_);
+  if (!broken_) broken_.emplace(why, suspect);
+  changed_.notify_all();
+}
+
+Traffic Mesh::traffic() const {
+  return {bytes_sent_, messages_sent_, peers(), seconds_waiting_, pool_.peak_bytes_held()};
+}
+
+Mesh::Stream& Mesh::stream(Rank from, Tag tag) {
+  return streams_[tag.value * kRanksPerTag + from.value];
+}
+
+std::optional<Index> Mesh::first_ready(std::span<const Expected> expected) {
+  if (broken_) throw MeshBroken(*broken_);
+  for (Index place = 0; place < std::ssize(expected); ++place)
+    if (!stream(expected[place].from, expected[place].tag).queue.empty()) return place;
+  return std::nullopt;
+}
+
+void Mesh::run(const Handler& handler, Rank from, Message message) {
+  try {
+    handler(from, std::move(message));
+  } catch (const std::exception& error) {
+    abort(error.what());
+  }
+}
+
+}  // namespace millrace

@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <latch>
+#include <set>
+
+#include "messages/all_to_all.hpp"
+#include "messages/layouts.hpp"
+#include "messages/reduction.hpp"
+
+namespace millrace {
+namespace {
+
+using Over = Reduction::Over;
+using To = Reduction::To;
+
+TEST(Reduction, OverlappingRoundsFinishInOrderOnAnyLayout) {
+  for (const Layout& layout :
+       {layout_of(1, 1), layout_of(1, 7), layout_of(11, 1), layout_of(3, 19), layout_of(1, 70)}) {
+    run_in_process(layout, 1, [](Team& team) {
+      Reduction job(team, Over::job, To::all, 1, 1);
+      Reduction row(team, Over::row, To::first, 1, 0);
+      const double rank = team.rank().value;
+      const double ranks = team.layout.ranks();
+      for (int round = 0; round < 3; ++round) {
+        job.start(std::array{rank * round, rank + round});
+        row.start(std::array{1.0 * round});
+      }
+      for (int round = 0; round < 3; ++round) {
+        std::array<double, 2> total{};
+        job.finish(total);
+        EXPECT_EQ(total, (std::array{round * ranks * (ranks - 1) / 2, ranks - 1 + round}));
+        std::array count{-1.0};
+        row.finish(count);
+        EXPECT_EQ(count[0], team.column() == 0 ? round * team.layout.columns() : -1);
+      }
+    });
+  }
+}
+
+TEST(Reduction, ANanBeatsAnyNumber) {
+  for (Index bad = 0; bad < 6; ++bad) {
+    run_in_process(layout_of(2, 3), 1, [&](Team& team) {
+      Reduction largest(team, Over::job, To::all, 0, 1);
+      std::array value{team.rank().value == bad ? NAN : 1.0 * team.rank().value};
+      largest.start(value);
+      largest.finish(value);
+      EXPECT_TRUE(std::isnan(value[0]));
+    });
+  }
+}
+
+TEST(Reduction, AdvancesWhileInnerRanksAreBusy) {
+  const Layout layout = layout_of(3, 10);
+  std::latch last_has_result(1);
+  run_in_process(layout, 1, [&](Team& team) {
+    Reduction count(team, Over::job, To::all, 1, 0);
+    std::array value{1.0};
+    count.start(value);
+    const bool last = team.rank().value == layout.ranks() - 1;
+    if (!last) last_has_result.wait();
+    count.finish(value);
+    if (last) last_has_result.count_down();
+    EXPECT_EQ(value[0], 30);
+  });
+}
+
+void exchange_overlapping_rounds(Team& team) {
+  AllToAll exchange(team, team.layout.row_group(team.rank()), 8);
+  const auto contents = [](Index round, Index from, Index to) {
+    return std::vector<double>((round + from + 2 * to) % 4, 1e6 * round + 1e3 * from + to);
+  };
+  for (Index round = 0; round < 3; ++round)
+    for (Index to = 0; to < exchange.size(); ++to)
+      exchange.send(to, team.mesh.copy_of(contents(round, exchange.place(), to)));
+  for (Index round = 0; round < 3; ++round) {
+    std::set<Index> senders;
+    for (Index count = 0; count < exchange.size(); ++count) {
+      const auto [from, message] = exchange.receive();
+      senders.insert(from);
+      EXPECT_EQ(std::vector(message.doubles().begin(), message.doubles().end()),
+                contents(round, from, exchange.place()));
+    }
+    EXPECT_EQ(std::ssize(senders), exchange.size());
+  }
+}
+
+TEST(AllToAll, EveryMessageArrivesOnceInItsRoundForAnyGroupSize) {
+  for (const Routing routing : {Routing::direct, Routing::two_level})
+    for (Index members = 1; members <= 26; ++members)
+      run_in_process(layout_of(2, members), 1, exchange_overlapping_rounds, routing);
+}
+
+TEST(InProcess, OneFailureEndsEveryRankAndIsRethrown) {
+  const auto body = [](Team& team) {
+    if (team.rank() == Rank(2)) throw std::domain_error("planted");
+    barrier(team);
+  };
+  EXPECT_THROW(run_in_process(layout_of(2, 2), 1, body), std::domain_error);
+}
+
+}  // namespace
+}  // namespace millrace
