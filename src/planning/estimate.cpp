@@ -1,0 +1,48 @@
+// The cost model: prices the busiest rank's work with the machine's figures.
+#include <algorithm>
+
+#include "planning/planner.hpp"
+#include "planning/step_work.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr double kProcessBytes = 60e6;   // worker and solver, without their arrays
+constexpr double kFragmentShare = 1.25;  // 8 + 2 fragments
+// A save shares the link with the steps that go on meanwhile.
+constexpr double kSaveShareOfLink = 0.4;
+
+double seconds_of(const StepWork& work, const MachineFigures& machine) {
+  return work.arithmetic_seconds / machine.arithmetic_speed +
+         work.bytes / machine.network_bytes_per_second + work.messages * machine.message_seconds;
+}
+
+}  // namespace
+
+Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine,
+                  std::span<const double> speeds) {
+  const Index saved_arrays = layout.scheme == Scheme::rk3 ? 4 : 5;
+  Estimate most;
+  const auto raise = [](auto& largest, double value) {
+    largest = std::max<double>(largest, value);
+  };
+  for (Rank rank; rank.value < layout.ranks(); ++rank) {
+    const StepWork work = step_work(settings, layout, rank);
+    const double speed = speeds.empty() ? 1 : speeds[rank.value];
+    raise(most.seconds_per_step,
+          seconds_of(work, machine) / speed + work.exchanges * machine.exchange_seconds);
+    raise(most.bytes_per_step, work.bytes);
+    raise(most.messages_per_step, work.messages);
+    raise(most.memory_bytes, work.memory_bytes + kProcessBytes);
+    raise(most.state_bytes,
+          saved_arrays * Index{sizeof(double)} * layout.block(rank, settings.grid.nx).size());
+  }
+  const double sent = layout.ranks() > 1 ? kFragmentShare * most.state_bytes : 0;
+  const double generations = 2 + settings.output.snapshot_times.size();
+  most.disk_bytes = generations * (1 + kFragmentShare) * most.state_bytes;
+  most.seconds_per_save = std::max(sent / (kSaveShareOfLink * machine.network_bytes_per_second),
+                                   (sent + most.state_bytes) / machine.disk_bytes_per_second);
+  return most;
+}
+
+}  // namespace millrace

@@ -1,0 +1,52 @@
+#include "planning/resolution.hpp"
+
+#include <cmath>
+
+#include "base/json.hpp"
+#include "planning/planner.hpp"
+
+namespace millrace {
+
+Resolution resolution_of(const Case& settings) {
+  if (settings.flow.viscosity == 0) return {};
+  const Grid& grid = settings.grid;
+  const double re_tau = settings.flow.expected_friction_velocity / settings.flow.viscosity;
+  double largest = 0;
+  for (Index j = 0; j < grid.ny(); ++j) largest = std::max(largest, grid.dy(j));
+  return {.re_tau = re_tau,
+          .dx = re_tau * grid.dx(),
+          .dz = re_tau * grid.dz(),
+          .dy_wall = re_tau * std::max(grid.dy(0), grid.dy(grid.ny() - 1)),
+          .dy_largest = re_tau * largest,
+          .lx = re_tau * grid.lx,
+          .lz = re_tau * grid.lz};
+}
+
+std::vector<std::string> resolution_warnings(const Case& settings) {
+  const Resolution plus = resolution_of(settings);
+  const StartKind start = settings.initial.kind;
+  if (plus.re_tau == 0 || start == StartKind::laminar || start == StartKind::rest) return {};
+
+  std::vector<std::string> warnings;
+  const auto at_most = [&](const char* what, double value, double limit, const char* remedy) {
+    if (value > limit)
+      warnings.push_back(
+          fmt::format("{} is {:.1f} wall units, and resolved turbulence needs at most {:.3g}; {}",
+                      what, value, limit, remedy));
+  };
+  at_most("dx", plus.dx, 15, "add cells in x");
+  at_most("dz", plus.dz, 8, "add cells in z");
+  at_most("the first cell's height", plus.dy_wall, 1.5, "stretch more, or add cells in y");
+  // 2.5 Kolmogorov lengths, which at the centre are about 0.8 Re_tau^(1/4) wall units.
+  at_most("the tallest cell", plus.dy_largest, 2 * std::sqrt(std::sqrt(plus.re_tau)),
+          "stretch less, or add cells in y");
+  if (plus.lx < 350 || plus.lz < 100)
+    warnings.push_back(fmt::format(
+        "the box is {:.0f} by {:.0f} wall units, and turbulence dies out below about 350 by 100",
+        plus.lx, plus.lz));
+  return warnings;
+}
+
+MILLRACE_JSON(Resolution, re_tau, dx, dz, dy_wall, dy_largest, lx, lz)
+
+}  // namespace millrace

@@ -1,0 +1,23 @@
+// A case's grid in wall units, at the friction velocity that the case expects.
+#pragma once
+
+#include "job/case.hpp"
+
+namespace millrace {
+
+struct Resolution {
+  double re_tau = 0;
+  double dx = 0;
+  double dz = 0;
+  double dy_wall = 0;  // the thicker of the two cells at the walls
+  double dy_largest = 0;
+  double lx = 0;
+  double lz = 0;
+};
+
+// All zero without viscosity.
+Resolution resolution_of(const Case& settings);
+
+MILLRACE_HAS_JSON(Resolution);
+
+}  // namespace millrace
