@@ -18,7 +18,7 @@ constexpr int kFirstPassed = 3;
 
 // Runs between fork and exec, so it makes only async-signal-safe calls. `descriptors` become 0, 1,
 // 2, 3, ...; the last of them is the pipe that takes errno if the program cannot be run.
-[[noreturn]] void become(char* const* arguments, char* const* environment,
+[[noreturn]] void become(const char* program, char* const* arguments, char* const* environment,
                          std::span<int> descriptors, bool detached, pid_t parent) {
   if (detached) {
     ::setsid();
@@ -35,7 +35,7 @@ constexpr int kFirstPassed = 3;
   ::closefrom(count);
   const int report = count - 1;
   ::fcntl(report, F_SETFD, FD_CLOEXEC);
-  ::execve(arguments[0], arguments, environment);
+  ::execve(program, arguments, environment);
   const int code = errno;
   ::_exit(::write(report, &code, sizeof code) > 0 ? 127 : 126);
 }
@@ -45,7 +45,8 @@ char* c_string(const std::string& text) { return const_cast<char*>(text.c_str())
 }  // namespace
 
 pid_t launch(const Launch& launch) {
-  std::vector<char*> arguments{c_string(launch.program.native())};
+  std::vector<char*> arguments{
+      c_string(launch.name.empty() ? launch.program.native() : launch.name)};
   for (const auto& argument : launch.arguments) arguments.push_back(c_string(argument));
   arguments.push_back(nullptr);
 
@@ -75,7 +76,9 @@ pid_t launch(const Launch& launch) {
   const pid_t parent = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) fail_errno("cannot start {}", launch.program.string());
-  if (pid == 0) become(arguments.data(), environment.data(), descriptors, launch.detached, parent);
+  if (pid == 0)
+    become(launch.program.c_str(), arguments.data(), environment.data(), descriptors,
+           launch.detached, parent);
 
   writer = Descriptor();
   int code = 0;
@@ -87,9 +90,12 @@ pid_t launch(const Launch& launch) {
   return pid;
 }
 
-Child::~Child() {
+Child::~Child() { end(); }
+
+int Child::end() {
   signal(SIGKILL);
   reap(0);
+  return status_.value_or(128 + SIGKILL);
 }
 
 void Child::signal(int number) {

@@ -13,6 +13,7 @@ namespace millrace {
 
 struct Launch {
   Path program;
+  std::string name;                      // as process lists show it; by default `program`
   std::vector<std::string> arguments;    // without the program's name
   std::vector<std::string> environment;  // NAME=VALUE, on top of this process's
   std::vector<int> descriptors;          // become 3, 4, ... in the child; all others are closed
@@ -37,6 +38,8 @@ class Child {
   void signal(int number);
   // Nothing while it runs; then its exit status, or 128 + the signal that ended it.
   std::optional<int> status();
+  // Kills it if it still runs, waits, and gives its status.
+  int end();
 
  private:
   void reap(int options);
