@@ -1,0 +1,23 @@
+// A cluster's keys, certificates and tokens.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "protocol/cluster_settings.hpp"
+
+namespace millrace {
+
+// Writes every file of a cluster folder, the settings last, with the secrets readable by their
+// owner only. Throws BadInput if the folder already has settings, or if these are inconsistent.
+// The certificate names the coordinators' hosts, so only their ports may change afterwards.
+void init_cluster(const ClusterFolder& folder, const ClusterSettings& settings);
+
+std::string new_secret();
+
+// SHA-256 in hexadecimal. A token is stored only in this form.
+std::string digest_of(std::string_view secret);
+
+bool is_numeric_host(const std::string& host);
+
+}  // namespace millrace
