@@ -7,6 +7,9 @@
 
 namespace millrace {
 
+inline constexpr Index kLargestCaseBytes = 1 << 20;
+inline constexpr Index kMostWorkers = 100'000;
+
 // Throws BadInput, with `file_name`, the line, the key and the remedy. Reads no other file.
 Case parse_case(std::string_view text, std::string_view file_name);
 
