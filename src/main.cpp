@@ -1,5 +1,58 @@
-#include <fmt/core.h>
+#include <sys/resource.h>
 
-#include "base/build.hpp"
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <string>
 
-int main() { fmt::print("millrace {}\n", millrace::build_id()); }
+#include "base/error.hpp"
+#include "base/vector_width.hpp"
+#include "cli/commands.hpp"
+
+namespace millrace {
+namespace {
+
+enum ExitStatus { kDone = 0, kFailed = 1, kBadInput = 2, kRefused = 3 };
+
+// A coordinator holds a connection to every worker.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void apply_vector_width() {
+  const char* setting = std::getenv("MILLRACE_VECTOR_BITS");
+  if (setting == nullptr || *setting == '\0') return;
+  for (const int bits : {64, 128, 256, 512})
+    if (std::to_string(bits) == setting) return limit_vector_width(bits);
+  fail<BadInput>("MILLRACE_VECTOR_BITS must be 64, 128, 256 or 512, but is {}", setting);
+}
+
+ExitStatus report(const std::exception& error, ExitStatus status) {
+  std::fprintf(stderr, "millrace: %s\n", error.what());
+  return status;
+}
+
+ExitStatus run(int count, const char* const* arguments) {
+  try {
+    std::signal(SIGPIPE, SIG_IGN);
+    raise_descriptor_limit();
+    apply_vector_width();
+    run_command_line(all_commands(), count, arguments);
+    if (std::fflush(stdout) != 0) fail_errno("cannot write the output");
+    return kDone;
+  } catch (const BadInput& error) {
+    return report(error, kBadInput);
+  } catch (const Refused& error) {
+    return report(error, kRefused);
+  } catch (const std::exception& error) {
+    return report(error, kFailed);
+  }
+}
+
+}  // namespace
+}  // namespace millrace
+
+int main(int count, char** arguments) { return millrace::run(count, arguments); }

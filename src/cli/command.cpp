@@ -1,0 +1,78 @@
+#include "cli/command.hpp"
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "base/build.hpp"
+#include "base/error.hpp"
+
+namespace millrace {
+namespace {
+
+template <class T>
+CLI::Option* add(CLI::App& app, const Option& option, T* target) {
+  return app.add_option(option.name, *target, option.help);
+}
+
+template <class T>
+CLI::Option* add(CLI::App& app, const Option& option, std::optional<T>* target) {
+  return app.add_option_function<T>(
+      option.name, [target](const T& value) { *target = value; }, option.help);
+}
+
+template <class T>
+CLI::Option* add(CLI::App& app, const Option& option, std::vector<T>* target) {
+  return app.add_option(option.name, *target, option.help)->delimiter(',');
+}
+
+CLI::Option* add(CLI::App& app, const Option& option, Path* target) {
+  const auto set = [target](const std::string& value) { *target = value; };
+  return app.add_option_function<std::string>(option.name, set, option.help)->type_name("PATH");
+}
+
+CLI::Option* add(CLI::App& app, const Option& option, bool* target) {
+  return app.add_flag(option.name, *target, option.help);
+}
+
+}  // namespace
+
+void run_command_line(const std::vector<Command>& commands, int count,
+                      const char* const* arguments) {
+  CLI::App program("Direct numerical simulation of turbulent channel flow", "millrace");
+  program.set_version_flag("--version", "millrace " + build_id());
+  program.require_subcommand(0, 1);
+  std::map<std::string, CLI::App*> apps{{"", &program}};
+  const Command* chosen = nullptr;
+
+  for (const Command& command : commands) {
+    const auto space = command.name.find(' ');
+    const bool nested = space != std::string::npos;
+    CLI::App* parent = apps.at(nested ? command.name.substr(0, space) : "");
+    CLI::App* app =
+        parent->add_subcommand(command.name.substr(nested ? space + 1 : 0), command.summary);
+    apps[command.name] = app;
+    if (command.summary.empty()) app->group("");
+    if (command.run) app->callback([&chosen, &command] { chosen = &command; });
+    for (const Option& option : command.options)
+      std::visit([&](auto* target) { add(*app, option, target)->required(option.required); },
+                 option.target);
+  }
+
+  try {
+    program.parse(count, arguments);
+  } catch (const CLI::Success& request) {
+    program.exit(request);
+    return;
+  } catch (const CLI::ParseError& error) {
+    fail<BadInput>("{}; add --help to see what is accepted", error.what());
+  }
+  if (chosen == nullptr) fail<BadInput>("name a command\n\n{}", program.help());
+  chosen->run();
+}
+
+void require_range(std::string_view option, Index value, Index low, Index high) {
+  if (value < low || value > high)
+    fail<BadInput>("{} must be from {} to {}, but is {}", option, low, high, value);
+}
+
+}  // namespace millrace

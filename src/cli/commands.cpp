@@ -1,0 +1,7 @@
+#include "cli/commands.hpp"
+
+namespace millrace {
+
+std::vector<Command> all_commands() { return {}; }
+
+}  // namespace millrace
