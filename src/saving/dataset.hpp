@@ -4,7 +4,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -25,7 +27,10 @@ struct DatasetId {
   Step step;
   DatasetKind kind = DatasetKind::save;
 
+  // As in "save-JOB-2-1500". It is safe as a file name: this throws unless `job` is 1 to 128
+  // letters, digits, dots, dashes and underscores.
   std::string text() const;
+  static std::optional<DatasetId> parse(std::string_view text);
   auto operator<=>(const DatasetId&) const = default;
 };
 
@@ -70,7 +75,8 @@ struct Manifest {
   DatasetHeader header;
   std::vector<ShardRecord> shards;
 
-  // With only the shards that a rank needs to restore `block`.
+  // With only the shards that a rank needs to restore `block`: those that overlap it, and those
+  // at its heights that hold an array which is not a field.
   Manifest part_for(const Box& block) const;
 };
 
@@ -84,12 +90,14 @@ struct Damage {
   std::string what;
 };
 
+MILLRACE_HAS_JSON(DatasetKind);
 MILLRACE_HAS_JSON(DatasetId);
 MILLRACE_HAS_JSON(ShardId);
 MILLRACE_HAS_JSON(Placement);
+MILLRACE_HAS_JSON(Piece);
 MILLRACE_HAS_JSON(ShardRecord);
 MILLRACE_HAS_JSON(DatasetHeader);
-MILLRACE_HAS_JSON(Manifest);
+MILLRACE_HAS_JSON(Manifest);  // versioned: a newer one is refused
 MILLRACE_HAS_JSON(Damage);
 
 }  // namespace millrace

@@ -12,7 +12,7 @@ namespace millrace {
 
 struct StorageNode {
   NodeName name;
-  std::string rack;
+  std::string rack;  // empty: a rack of its own
 };
 
 // One placement for each owner, with holders spread evenly over `nodes` and outside the owner's
@@ -20,16 +20,21 @@ struct StorageNode {
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes);
 
-// `placement` with each copy on a node that is not in `nodes` given to one that is. `salt` spreads
-// different shards' choices. A fragment with nowhere to go keeps its old holder.
+// A placement wholly on `nodes` that protects better than `placement` does there, moving as few
+// copies as it can; or `placement` itself if there is none, or if it cannot be read. The code's
+// shape changes if the nodes are too few for it. `salt` spreads different shards' choices.
 Placement replace_lost(const Placement& placement, std::span<const StorageNode> nodes, Index salt);
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up);
+
+// The bytes that all copies of a shard take, the owner's included, for each byte of the shard.
+double storage_factor(const Placement& placement);
 
 // The least over all the shards, counting only copies on `nodes`.
 struct Protection {
   Index workers = 0;  // any this many can be lost; -1 if a shard is already unreadable
   bool rack = false;  // any one rack can be lost
+  bool operator==(const Protection&) const = default;
 };
 Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
 

@@ -1,0 +1,109 @@
+#include "saving/dataset.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/json.hpp"
+
+namespace millrace {
+
+MILLRACE_JSON_ENUM(DatasetKind, {DatasetKind::save, "save"}, {DatasetKind::records, "records"},
+                   {DatasetKind::upload, "upload"})
+
+namespace {
+
+constexpr Index kManifestVersion = 1;
+constexpr std::size_t kLongestJobId = 128;
+
+bool is_plain(const DatasetId& id) {
+  constexpr std::string_view kAllowed =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";
+  return !id.job.empty() && id.job.size() <= kLongestJobId &&
+         id.job.find_first_not_of(kAllowed) == std::string::npos && id.attempt.value >= 0 &&
+         id.step.value >= 0;
+}
+
+// Takes "-NUMBER" off the end of `text`; -1 if it is not there.
+Index take_last_number(std::string_view& text) {
+  const std::size_t dash = text.rfind('-');
+  if (dash == std::string_view::npos) return -1;
+  Index number = -1;
+  std::from_chars(text.data() + dash + 1, text.data() + text.size(), number);
+  text = text.substr(0, dash);
+  return number;
+}
+
+}  // namespace
+
+std::string DatasetId::text() const {
+  if (!is_plain(*this)) fail("\"{:.128}\" cannot name a dataset", job);
+  return fmt::format("{}-{}-{}-{}", kDatasetKindNames[static_cast<int>(kind)].second, job, attempt,
+                     step);
+}
+
+std::optional<DatasetId> DatasetId::parse(std::string_view text) {
+  std::string_view rest = text;
+  const Step step(take_last_number(rest));
+  const Attempt attempt(take_last_number(rest));
+  const JobId job(rest.substr(rest.find('-') + 1));
+  for (const auto& known : kDatasetKindNames) {
+    const DatasetId id{job, attempt, step, known.first};
+    if (is_plain(id) && id.text() == text) return id;
+  }
+  return std::nullopt;
+}
+
+Manifest Manifest::part_for(const Box& block) const {
+  Manifest part{id, header, {}};
+  for (const ShardRecord& shard : shards) {
+    // A shard's fields all have the same box, so any other box belongs to the whole row.
+    const auto is_needed = [&](const Piece& piece) {
+      return !piece.box.y.intersect(block.y).empty() &&
+             (!piece.box.z.intersect(block.z).empty() || piece.box != shard.pieces.front().box);
+    };
+    if (std::any_of(shard.pieces.begin(), shard.pieces.end(), is_needed))
+      part.shards.push_back(shard);
+  }
+  return part;
+}
+
+MILLRACE_JSON(DatasetId, job, attempt, step, kind)
+MILLRACE_JSON(ShardId, dataset, rank)
+MILLRACE_JSON(Placement, owner, data_fragments, holders)
+MILLRACE_JSON(Piece, array, box)
+MILLRACE_JSON(ShardRecord, rank, pieces, bytes, checksum, placement)
+MILLRACE_JSON(Damage, shard, node, what)
+
+// Hexadecimal would double the scalars, and an array of numbers takes 16 bytes for each in memory.
+void to_json(Json& json, const DatasetHeader& value) {
+  json = {{"field", value.field}, {"scalars", Json::object()}};
+  for (const auto& [name, bytes] : value.scalars) json["scalars"][name] = Json::binary(bytes);
+}
+
+void from_json(const Json& json, DatasetHeader& value) {
+  json.at("field").get_to(value.field);
+  value.scalars.clear();
+  for (const auto& [name, bytes] : json.at("scalars").get_ref<const Json::object_t&>()) {
+    // As text, the library writes a binary value as {"bytes": [...]}.
+    value.scalars[name] =
+        bytes.is_binary() ? Bytes(bytes.get_binary()) : bytes.at("bytes").get<Bytes>();
+  }
+}
+
+void to_json(Json& json, const Manifest& value) {
+  json = {{"version", kManifestVersion},
+          {"id", value.id},
+          {"header", value.header},
+          {"shards", value.shards}};
+}
+
+void from_json(const Json& json, Manifest& value) {
+  if (const Index version = json.at("version"); version != kManifestVersion)
+    fail("this manifest has format {}, and this millrace reads only format {}: upgrade millrace",
+         version, kManifestVersion);
+  json.at("id").get_to(value.id);
+  json.at("header").get_to(value.header);
+  json.at("shards").get_to(value.shards);
+}
+
+}  // namespace millrace
