@@ -4,34 +4,36 @@ namespace millrace {
 namespace {
 
 constexpr int kDeepestNesting = 64;
-constexpr auto kUnknownSize = static_cast<std::size_t>(-1);
 
-// The library's CBOR reader recurses once for each level, so a hostile input could exhaust the
-// stack. This builds the same value, and stops at a depth that no record of ours reaches.
-class BoundedBuilder : public nlohmann::detail::json_sax_dom_parser<Json> {
- public:
-  using json_sax_dom_parser::json_sax_dom_parser;
-  bool start_object(std::size_t /*size*/) {
-    return ++depth_ <= kDeepestNesting && json_sax_dom_parser::start_object(kUnknownSize);
-  }
-  bool start_array(std::size_t /*size*/) {
-    return ++depth_ <= kDeepestNesting && json_sax_dom_parser::start_array(kUnknownSize);
-  }
-  bool end_object() { return --depth_, json_sax_dom_parser::end_object(); }
-  bool end_array() { return --depth_, json_sax_dom_parser::end_array(); }
+// The library's CBOR reader recurses without limit, and trusts stated lengths. This walks one item
+// first, and allows only what `encode` writes: stated lengths that fit, and modest nesting.
+void skip_item(ByteView& rest, int depth) {
+  enum Kind { bytes = 2, text = 3, array = 4, map = 5, tag = 6 };
+  const auto take = [&](std::uint64_t count) {
+    if (count > rest.size()) fail("a record is cut short");
+    return std::exchange(rest, rest.subspan(count)).first(count);
+  };
+  const int head = take(1)[0];
+  const int kind = head >> 5, form = head & 31;
+  if (depth > kDeepestNesting || form > 27 || kind == tag) fail("a record is malformed");
 
- private:
-  int depth_ = 0;
-};
+  std::uint64_t length = form < 24 ? form : 0;
+  if (form >= 24)
+    for (const std::uint8_t byte : take(1 << (form - 24))) length = length << 8 | byte;
+  if (kind == bytes || kind == text) take(length);
+  if (kind != array && kind != map) return;
+  for (std::uint64_t item = 0; item < length; ++item) {
+    if (kind == map) skip_item(rest, depth + 1);
+    skip_item(rest, depth + 1);
+  }
+}
 
 }  // namespace
 
 Json parse_cbor(ByteView bytes) {
-  Json value;
-  BoundedBuilder builder(value);
-  if (!Json::sax_parse(bytes.begin(), bytes.end(), &builder, Json::input_format_t::cbor))
-    fail("a record is nested more than {} levels deep", kDeepestNesting);
-  return value;
+  ByteView rest = bytes;
+  skip_item(rest, 0);
+  return Json::from_cbor(bytes.begin(), bytes.end());
 }
 
 }  // namespace millrace

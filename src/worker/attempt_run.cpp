@@ -6,7 +6,6 @@ namespace millrace {
 namespace {
 
 constexpr Index kRowsPerHeartbeat = 2000;
-constexpr double kResendRowsAfterSeconds = 3;
 constexpr double kRetrySeconds = 1;
 
 bool is_running(SolverPhase phase) {
@@ -29,7 +28,8 @@ AttemptRun::AttemptRun(const SolverLaunch& launch, const WorkerParts& parts)
 }
 
 void AttemptRun::obey(const Duty& duty) {
-  if (duty.directive.logged > directive_.logged) logged_at_ = monotonic_seconds();
+  if (duty.directive.logged > directive_.logged && std::ssize(rows_) > kRowsPerHeartbeat)
+    parts_.has_news = true;
   directive_ = duty.directive;
   directory_ = duty.directory;
   if (solver_) solver_->direct(directive_);
@@ -51,20 +51,13 @@ void AttemptRun::retry_failures() {
   }
 }
 
-AttemptReport AttemptRun::report() {
-  const double now = monotonic_seconds();
-  if (now > logged_at_ + kResendRowsAfterSeconds) resend_rows();
-  if (rows_sent_ == 0) logged_at_ = now;
-
+AttemptReport AttemptRun::report() const {
   AttemptReport report{.id = id_, .rank = rank_, .status = status_, .notices = notices_};
-  const Index end = std::min(std::ssize(rows_), rows_sent_ + kRowsPerHeartbeat);
-  report.rows.assign(rows_.begin() + rows_sent_, rows_.begin() + end);
-  rows_sent_ = end;
-  if (end < std::ssize(rows_)) {
-    parts_.has_news = true;
-    // The end of a run must not overtake the rows that lead up to it.
-    if (status_.phase == SolverPhase::blown_up) report.status.phase = SolverPhase::stepping;
-  }
+  const Index rows = std::min(std::ssize(rows_), kRowsPerHeartbeat);
+  report.rows.assign(rows_.begin(), rows_.begin() + rows);
+  // News of a blow-up must not overtake the rows that lead up to it.
+  if (rows < std::ssize(rows_) && status_.phase == SolverPhase::blown_up)
+    report.status.phase = SolverPhase::stepping;
   for (const auto& [dataset, shard] : shards_)
     if (const std::optional<ProtectResult>& result = *shard.result)
       report.shards.push_back(*result);
@@ -108,10 +101,7 @@ void AttemptRun::protect(const DatasetId& dataset, Shard& shard) {
 }
 
 void AttemptRun::forget_acknowledged() {
-  while (!rows_.empty() && rows_.front().step <= directive_.logged) {
-    rows_.pop_front();
-    rows_sent_ = std::max<Index>(rows_sent_ - 1, 0);
-  }
+  while (!rows_.empty() && rows_.front().step <= directive_.logged) rows_.pop_front();
   // 0 means that no save is settled, so a save of step 0 stands until the attempt ends.
   const Step settled = std::max(directive_.saved, directive_.abandoned);
   if (settled == Step{}) return;

@@ -30,9 +30,7 @@ class AttemptRun {
   void obey(const Duty& duty);
   // Protects again the shards that failed a while ago.
   void retry_failures();
-  // The next report repeats the rows that are not yet logged.
-  void resend_rows() { rows_sent_ = 0; }
-  AttemptReport report();
+  AttemptReport report() const;
 
  private:
   struct Shard {
@@ -54,8 +52,6 @@ class AttemptRun {
   Directory directory_;
   SolverStatus status_;
   std::deque<Row> rows_;
-  Index rows_sent_ = 0;  // from the front of `rows_`
-  double logged_at_ = 0;
   std::vector<SaveNotice> notices_;
   std::map<DatasetId, Shard> shards_;
   std::optional<SolverChild> solver_;

@@ -73,7 +73,6 @@ class Worker {
     if (fresh) {
       has_news_ = true;
       inventory_due_ = 0;
-      if (attempt_) attempt_->resend_rows();
     }
     follow(orders.duty);
     for (const DatasetId& dataset : orders.dead) keeper_.remove(dataset);
@@ -113,15 +112,13 @@ class Worker {
   Heartbeat heartbeat() {
     has_news_ = false;
     Heartbeat beat{.info = info_, .term = line_.term(), .free_disk_bytes = keeper_.free_bytes()};
-    // Whoever hears a search may be a new leader, which knows nothing of earlier heartbeats.
-    const bool searching = !line_.has_leader();
-    if (attempt_ && searching) attempt_->resend_rows();
     if (attempt_) beat.attempt = attempt_->report();
     for (const auto& [key, result] : repairs_)
       if (result) beat.repairs.push_back({key.second, *result});
 
     std::vector<DatasetId> inventory = keeper_.inventory();
-    if (searching || inventory != inventory_ || monotonic_seconds() > inventory_due_) {
+    // Whoever hears a search may be a new leader, which knows nothing of earlier heartbeats.
+    if (!line_.has_leader() || inventory != inventory_ || monotonic_seconds() > inventory_due_) {
       beat.inventory = inventory_ = std::move(inventory);
       inventory_due_ = monotonic_seconds() + kInventorySeconds;
     }

@@ -1,0 +1,40 @@
+# The front door. CMake does the building; each target installs the packages that it lacks.
+BUILD ?= build
+JOBS ?= $(shell nproc)
+PYTHON := /usr/bin/python3
+SANITIZE ?=
+
+.PHONY: all demo test lint package clean
+.NOTPARALLEL:
+
+# $(call configure,TESTS_ON_OR_OFF)
+configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DMILLRACE_TESTS=$(1) \
+	-DMILLRACE_SANITIZE=$(SANITIZE)
+
+all:
+	@scripts/install_dependencies.sh build
+	@test -f $(BUILD)/build.ninja || $(call configure,OFF)
+	cmake --build $(BUILD) -j $(JOBS) --target millrace
+
+demo: all
+	rm -rf $(BUILD)/demo
+	$(BUILD)/millrace run cases/demo.toml --out $(BUILD)/demo
+
+test:
+	@scripts/install_dependencies.sh build test
+	@$(call configure,ON)
+	cmake --build $(BUILD) -j $(JOBS) --target millrace tests
+	ctest --test-dir $(BUILD) -j $$(( ($(JOBS) + 1) / 2 )) --output-on-failure --no-tests=error
+	MILLRACE=$(abspath $(BUILD))/millrace $(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 3) / 4 ))
+
+lint:
+	@scripts/install_dependencies.sh build test lint
+	@$(call configure,ON)
+	cmake --build $(BUILD) -j $(JOBS) --target millrace
+	scripts/lint.sh $(BUILD) $(JOBS)
+
+package: all
+	@scripts/package.sh $(BUILD)/millrace $(BUILD)
+
+clean:
+	rm -rf $(BUILD)

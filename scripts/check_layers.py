@@ -1,0 +1,33 @@
+"""Fails if a source file includes a layer that its own does not depend on in CMakeLists.txt."""
+
+import re
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+def visible_layers() -> dict[str, set[str]]:
+    visible: dict[str, set[str]] = {}
+    for call in re.findall(r"^layer\(([^)]*)\)", (ROOT / "CMakeLists.txt").read_text(), re.M):
+        name, *dependencies = call.split()
+        visible[name] = {name}.union(*(visible.get(other, set()) for other in dependencies))
+    return visible
+
+
+def main() -> int:
+    visible = visible_layers()
+    faults = [
+        f"{path.relative_to(ROOT)} includes {included}/, which {layer} does not depend on"
+        for layer in visible
+        for path in sorted((ROOT / "src" / layer).rglob("*.[ch]pp"))
+        for included in re.findall(r'^#include "(\w+)/', path.read_text(), re.M)
+        if included in visible and included not in visible[layer]
+    ]
+    for fault in faults:
+        print(fault, file=sys.stderr)
+    return 1 if faults else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,43 @@
+#include "grid/layout.hpp"
+
+#include <gmock/gmock.h>
+
+namespace millrace {
+namespace {
+
+Layout even(const Grid& grid, Index rows, Index columns) {
+  return Layout::even(grid, rows, columns, PressureMethod::transpose2, Scheme::rk3);
+}
+
+TEST(Grid, StretchedFacesAreExactlySymmetric) {
+  const std::vector<double> faces = tanh_faces(37, 2.3);
+  EXPECT_EQ(faces.front(), -1);
+  for (Index j = 0; j <= 37; ++j) EXPECT_EQ(faces[j], -faces[37 - j]);
+}
+
+TEST(Layout, BlocksTileAHundredBillionPoints) {
+  const Grid grid{25, 9, 10240, 7680, tanh_faces(1536, 2.8)};
+  const Layout layout = even(grid, 28, 142);
+  Index points = 0;
+  for (Rank rank; rank.value < layout.ranks(); ++rank) points += layout.block(rank, grid.nx).size();
+  EXPECT_EQ(points, 120'795'955'200);
+}
+
+TEST(Layout, ReachIsMutual) {
+  const Layout layout = even({1, 1, 4, 30, tanh_faces(30, 0)}, 3, 5);
+  for (Rank rank; rank.value < layout.ranks(); ++rank)
+    for (const Rank other : layout.reachable(rank))
+      EXPECT_THAT(layout.reachable(other), testing::Contains(rank));
+}
+
+TEST(Layout, IdTellsCutsAndMethodsApart) {
+  const Layout layout = even({1, 1, 4, 30, tanh_faces(30, 0)}, 2, 2);
+  Layout recut = layout, other_method = layout;
+  ++recut.z_cuts[1];
+  other_method.pressure = PressureMethod::transpose4;
+  EXPECT_NE(layout.id(), recut.id());
+  EXPECT_NE(layout.id(), other_method.id());
+}
+
+}  // namespace
+}  // namespace millrace
