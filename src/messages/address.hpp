@@ -1,6 +1,8 @@
 // Where a node listens, and the secret by which nodes know each other.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -30,5 +32,11 @@ struct ClusterKey {
 // A listening TCP socket that can be bound again at once after a crash. Port 0 takes a free one.
 Descriptor listen_on(const Address& address);
 std::uint16_t port_of(const Descriptor& socket);
+
+// May wait for a name server.
+sockaddr_in resolve(const Address& address);
+Descriptor new_tcp_socket();
+// Small writes leave at once, and an idle connection to a vanished machine closes within a minute.
+void tune_connection(int socket);
 
 }  // namespace millrace

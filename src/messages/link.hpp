@@ -3,11 +3,11 @@
 
 #include <functional>
 #include <memory>
-#include <stdexcept>
 
 #include "base/bytes.hpp"
 #include "base/clock.hpp"
 #include "messages/address.hpp"
+#include "messages/handshake.hpp"
 
 namespace millrace {
 
@@ -28,6 +28,7 @@ class Link {
   virtual void send(Bytes frame) = 0;
   // Bytes queued and not yet given to the kernel.
   virtual Index backlog() const = 0;
+  // No more frames are delivered. Those already queued still get a moment to leave.
   virtual void close() = 0;
 };
 
@@ -49,10 +50,6 @@ class Network {
   std::unique_ptr<State> state_;
 };
 
-struct LinkError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
 // The same handshake and frames for a thread that can wait, as bulk transfers do: the kernel's
 // flow control holds the sender back. Each call throws LinkError if the peer makes no progress
 // for `patience`.
@@ -70,6 +67,10 @@ class BlockingLink {
 
  private:
   BlockingLink(Descriptor socket, Seconds patience);
+  void greet(Handshake handshake);
+  void write(ByteView head, ByteView body = {});
+  void read(std::span<std::uint8_t> into);
+  void await(short events);
 
   Descriptor socket_;
   Seconds patience_;

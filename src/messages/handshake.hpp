@@ -1,0 +1,63 @@
+// How two nodes prove to each other that they hold the cluster's key. It does no I/O.
+//
+//   caller:   version, nonce, purpose
+//   answerer: nonce, HMAC(key, "answerer", all of the above)
+//   caller:   HMAC(key, "caller", the same)
+//
+// Every part has a fixed size, so a stranger can make a node hold no more than this object.
+#pragma once
+
+#include <array>
+#include <stdexcept>
+
+#include "messages/address.hpp"
+
+namespace millrace {
+
+struct LinkError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// What the caller wants the connection for. All zero for an ordinary link.
+using Purpose = std::array<Index, 5>;
+
+// Until done(): write all of output(), fill all of input(), and call advance().
+class Handshake {
+ public:
+  static Handshake caller(ClusterKey key, const Purpose& purpose = {});
+  static Handshake answerer(ClusterKey key);
+
+  bool done() const { return stage_ == Stage::done; }
+  ByteView output() const;
+  std::span<std::uint8_t> input();
+  // Throws LinkError if the peer is not one of ours.
+  void advance();
+
+  const Purpose& purpose() const { return opening_.purpose; }
+
+ private:
+  enum class Stage { calling, proving, listening, answering, done };
+  using Nonce = std::array<std::uint8_t, 16>;
+  using Proof = std::array<std::uint8_t, 32>;
+  struct Opening {
+    std::array<char, 8> protocol;
+    Nonce nonce;
+    Purpose purpose;
+  };
+  struct Answer {
+    Nonce nonce;
+    Proof proof;
+  };
+
+  Handshake(ClusterKey key, Stage stage) : key_(std::move(key)), stage_(stage) {}
+  Proof proof_by(std::string_view role) const;
+  void verify(const Proof& proof, std::string_view role) const;
+
+  ClusterKey key_;
+  Stage stage_;
+  Opening opening_{};
+  Answer answer_{};
+  Proof callers_proof_{};
+};
+
+}  // namespace millrace

@@ -1,0 +1,242 @@
+#include <asio/write.hpp>
+#include <atomic>
+#include <mutex>
+
+#include "messages/link.hpp"
+#include "messages/switchboard.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kStagingBytes = 2048;
+// How long a closed link may go on sending what was queued.
+constexpr Seconds kLinger{2};
+
+class SocketLink final : public Link,
+                         private FrameReader::Receiver,
+                         public std::enable_shared_from_this<SocketLink> {
+ public:
+  explicit SocketLink(std::shared_ptr<asio::io_context> context)
+      : context_(std::move(context)), socket_(*context_), linger_(*context_) {}
+
+  void start(Handlers handlers) override {
+    on_thread([this, handlers = std::move(handlers)]() mutable {
+      if (dismissed_) return;
+      handlers_ = std::move(handlers);
+      if (why_closed_) return report_close();
+      if (socket_.is_open()) read();
+    });
+  }
+
+  void send(Bytes frame) override {
+    const FrameHeader header(std::ssize(frame));
+    const Index size = kFrameHeaderBytes + header.size(kLargestFrame);
+    const std::lock_guard lock(mutex_);
+    if (closed_) return;
+    backlog_ += size;
+    queued_.push_back({header, std::move(frame)});
+    if (queued_.size() == 1) asio::post(*context_, [self = shared_from_this()] { self->write(); });
+  }
+
+  Index backlog() const override { return backlog_; }
+
+  void close() override {
+    closed_ = true;
+    on_thread([this] { wind_down(); });
+  }
+
+  // The rest is for the network's thread.
+
+  void attach(Socket socket) {
+    if (ended_) return;
+    socket_ = std::move(socket);
+    if (handlers_ || why_closed_) read();
+    write();
+  }
+
+  void end(const std::string& why) {
+    ended_ = true;
+    std::error_code ignored;
+    socket_.close(ignored);
+    linger_.cancel();
+    {
+      const std::lock_guard lock(mutex_);
+      closed_ = true;
+      queued_.clear();
+      backlog_ = 0;
+    }
+    if (!why_closed_) why_closed_ = why;
+    report_close();
+  }
+
+  // Ends it without a word, and for good: nothing more is posted to the thread.
+  void dismiss() {
+    handlers_.reset();
+    end("");
+    const std::lock_guard lock(mutex_);
+    dismissed_ = true;
+  }
+
+ private:
+  struct Outgoing {
+    FrameHeader header;
+    Bytes contents;
+  };
+
+  template <class Work>
+  void on_thread(Work work) {
+    const std::lock_guard lock(mutex_);
+    if (dismissed_) return;
+    asio::post(*context_,
+               [self = shared_from_this(), work = std::move(work)]() mutable { work(); });
+  }
+
+  void report_close() {
+    const std::optional<Handlers> handlers = std::exchange(handlers_, std::nullopt);
+    if (handlers && handlers->on_close) handlers->on_close(*why_closed_);
+  }
+
+  // Closing a socket with unread input would reset it and lose our last frames. So it says that it
+  // has finished, and reads on until the peer closes too.
+  void wind_down() {
+    if (why_closed_) return;
+    why_closed_ = "closed by this side";
+    expire_after(linger_, kLinger);
+    linger_.async_wait([self = shared_from_this()](auto) { self->end(""); });
+    if (!handlers_ && socket_.is_open()) read();
+    write();
+    report_close();
+  }
+
+  void read() {
+    socket_.async_read_some(buffers_of(reader_),
+                            [this, self = shared_from_this()](std::error_code error, Index count) {
+                              if (error) return end(describe(error));
+                              try {
+                                reader_.commit(count);
+                              } catch (const std::exception& failure) {
+                                return end(failure.what());
+                              }
+                              read();
+                            });
+  }
+
+  std::span<std::uint8_t> begin_frame(Index size) override { return incoming_ = Bytes(size); }
+
+  void end_frame(Index /*tag*/) override {
+    if (!closed_ && handlers_->on_frame) handlers_->on_frame(std::move(incoming_));
+  }
+
+  void write() {
+    if (!socket_.is_open() || !writing_.empty()) return;
+    {
+      const std::lock_guard lock(mutex_);
+      writing_.swap(queued_);
+    }
+    if (writing_.empty()) {
+      std::error_code ignored;
+      if (why_closed_) socket_.shutdown(Socket::shutdown_send, ignored);
+      return;
+    }
+    std::vector<asio::const_buffer> buffers;
+    for (Outgoing& frame : writing_) {
+      buffers.emplace_back(frame.header.bytes().data(), kFrameHeaderBytes);
+      buffers.emplace_back(frame.contents.data(), frame.contents.size());
+    }
+    asio::async_write(socket_, buffers,
+                      [this, self = shared_from_this()](std::error_code error, Index count) {
+                        if (error || ended_) return end(describe(error));
+                        backlog_ -= count;
+                        writing_.clear();
+                        write();
+                      });
+  }
+
+  std::shared_ptr<asio::io_context> context_;
+  Socket socket_;
+  asio::steady_timer linger_;
+  FrameReader reader_{*this, kLargestFrame, kStagingBytes};
+  Bytes incoming_;
+  std::vector<Outgoing> writing_;
+  std::optional<Handlers> handlers_;
+  std::optional<std::string> why_closed_;
+  bool ended_ = false;
+
+  std::mutex mutex_;
+  std::vector<Outgoing> queued_;
+  std::atomic<Index> backlog_{0};
+  std::atomic<bool> closed_{false};
+  bool dismissed_ = false;
+};
+
+}  // namespace
+
+struct Network::State {
+  explicit State(ClusterKey key) : switchboard(std::move(key)) {}
+
+  // Makes a link, and has the thread run `set_up` on it.
+  template <class SetUp>
+  std::shared_ptr<SocketLink> open(SetUp set_up) {
+    auto link = std::make_shared<SocketLink>(switchboard.context());
+    asio::post(*switchboard.context(), [this, link, set_up = std::move(set_up)]() mutable {
+      if (stopped) return link->dismiss();
+      remember(link);
+      set_up(link);
+    });
+    return link;
+  }
+
+  void remember(const std::shared_ptr<SocketLink>& link) {
+    if (links.size() == links.capacity()) {
+      std::erase_if(links, [](const auto& known) { return known.expired(); });
+      links.reserve(2 * links.size());
+    }
+    links.push_back(link);
+  }
+
+  Switchboard switchboard;
+  std::vector<std::weak_ptr<SocketLink>> links;
+  bool stopped = false;
+};
+
+Network::Network(ClusterKey key) : state_(std::make_unique<State>(std::move(key))) {}
+
+Network::~Network() {
+  state_->switchboard.stop([this] {
+    state_->stopped = true;
+    for (const auto& known : state_->links)
+      if (const auto link = known.lock()) link->dismiss();
+  });
+}
+
+void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link) {
+  State& state = *state_;
+  auto on_answered = [&state, on_link = std::move(on_link)](Socket socket, const Purpose& purpose) {
+    if (purpose != Purpose{}) return;
+    auto link = std::make_shared<SocketLink>(state.switchboard.context());
+    state.remember(link);
+    link->attach(std::move(socket));
+    on_link(std::move(link));
+  };
+  asio::post(*state.switchboard.context(),
+             [&state, listener = std::move(listener), on_answered]() mutable {
+               state.switchboard.answer(std::move(listener), std::move(on_answered));
+             });
+}
+
+std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout) {
+  return state_->open([this, address, timeout](const std::shared_ptr<SocketLink>& link) {
+    state_->switchboard.call(address, {}, timeout, [link](Socket socket, const std::string& error) {
+      error.empty() ? link->attach(std::move(socket)) : link->end(error);
+    });
+  });
+}
+
+std::shared_ptr<Link> Network::adopt(Descriptor socket) {
+  Socket adopted(*state_->switchboard.context(), asio::ip::tcp::v4(), socket.release());
+  return state_->open([adopted = std::move(adopted)](const auto& link) mutable {
+    link->attach(std::move(adopted));
+  });
+}
+
+}  // namespace millrace

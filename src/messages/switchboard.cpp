@@ -1,0 +1,205 @@
+#include "messages/switchboard.hpp"
+
+#include <sys/resource.h>
+
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+
+namespace millrace {
+namespace {
+
+using asio::ip::tcp;
+
+// Longer than any pause that must be harmless.
+constexpr Seconds kCallersPatience{15};
+// After running out of descriptors, say.
+constexpr Seconds kAcceptAgainAfter{0.1};
+
+// Callers that have proved nothing may hold only a share of the process's descriptors.
+std::size_t most_unproven_callers() {
+  rlimit descriptors{};
+  ::getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::min<std::size_t>(descriptors.rlim_cur / 4, 4096);
+}
+
+}  // namespace
+
+std::string describe(const std::error_code& error) {
+  return error == asio::error::eof ? "the peer closed the connection" : error.message();
+}
+
+// One connection until its handshake ends. Its pending operations keep it alive.
+class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
+ public:
+  using Done = std::function<void(Socket, const Purpose&, const std::string& error)>;
+
+  Greeting(Socket socket, Handshake handshake, Done done)
+      : socket_(std::move(socket)),
+        resolver_(socket_.get_executor()),
+        deadline_(socket_.get_executor()),
+        handshake_(std::move(handshake)),
+        done_(std::move(done)) {}
+
+  void enlist(Greetings& list, std::optional<Seconds> timeout) {
+    list_ = &list;
+    entry_ = list.insert(list.end(), shared_from_this());
+    if (!timeout) return;
+    expire_after(deadline_, *timeout);
+    deadline_.async_wait(then([this] { finish("no answer in time"); }));
+  }
+
+  void connect(const Address& address) {
+    std::error_code is_a_name;
+    const auto number = asio::ip::make_address_v4(address.host, is_a_name);
+    if (!is_a_name) return connect(tcp::endpoint(number, address.port));
+    resolver_.async_resolve(
+        tcp::v4(), address.host, std::to_string(address.port),
+        then([this](const tcp::resolver::results_type& found) { connect(*found.begin()); }));
+  }
+
+  void begin() {
+    tune_connection(socket_.native_handle());
+    exchange();
+  }
+
+  void finish(const std::string& error) {
+    const auto self = shared_from_this();
+    const Done done = std::move(done_);
+    Socket socket = std::move(socket_);
+    abandon();
+    done(std::move(socket), handshake_.purpose(), error);
+  }
+
+  void abandon() {
+    std::error_code ignored;
+    socket_.close(ignored);
+    resolver_.cancel();
+    deadline_.cancel();
+    std::exchange(list_, nullptr)->erase(entry_);
+  }
+
+ private:
+  // A completion handler that goes on with `next` if all is well.
+  template <class Next>
+  struct Continuation {
+    std::shared_ptr<Greeting> self;
+    Next next;
+
+    void operator()(const std::error_code& error, const auto&... results) const {
+      if (self->list_ == nullptr) return;
+      if (error) return self->finish(describe(error));
+      next(results...);
+    }
+  };
+  template <class Next>
+  Continuation<Next> then(Next next) {
+    return {shared_from_this(), std::move(next)};
+  }
+
+  void connect(const tcp::endpoint& endpoint) {
+    socket_.async_connect(endpoint, then([this] { begin(); }));
+  }
+
+  void exchange() {
+    const ByteView output = handshake_.output();
+    asio::async_write(socket_, asio::buffer(output.data(), output.size()),
+                      then([this](std::size_t) { listen(); }));
+  }
+
+  void listen() {
+    const std::span input = handshake_.input();
+    asio::async_read(socket_, asio::buffer(input.data(), input.size()),
+                     then([this](std::size_t) { advance(); }));
+  }
+
+  void advance() {
+    try {
+      handshake_.advance();
+    } catch (const LinkError& error) {
+      return finish(error.what());
+    }
+    handshake_.done() ? finish("") : exchange();
+  }
+
+  Socket socket_;
+  tcp::resolver resolver_;
+  asio::steady_timer deadline_;
+  Handshake handshake_;
+  Done done_;
+  Greetings* list_ = nullptr;  // null once it has ended
+  Greetings::iterator entry_;
+};
+
+struct Switchboard::Listener {
+  tcp::acceptor acceptor;
+  asio::steady_timer pause;
+  OnAnswered on_answered;
+};
+
+Switchboard::Switchboard(ClusterKey key)
+    : key_(std::move(key)),
+      context_(std::make_shared<asio::io_context>(1)),
+      work_(context_->get_executor()),
+      thread_([this] { context_->run(); }) {}
+
+Switchboard::~Switchboard() {
+  if (thread_.joinable()) stop([] {});
+}
+
+void Switchboard::call(const Address& address, const Purpose& purpose,
+                       std::optional<Seconds> timeout, OnCalled done) {
+  if (stopped_) return;
+  const auto greeting = std::make_shared<Greeting>(
+      Socket(*context_), Handshake::caller(key_, purpose),
+      [done = std::move(done), address](Socket socket, const Purpose&, const std::string& error) {
+        done(std::move(socket),
+             error.empty() ? "" : fmt::format("cannot connect to {}: {}", address.text(), error));
+      });
+  greeting->enlist(outgoing_, timeout);
+  greeting->connect(address);
+}
+
+void Switchboard::answer(Descriptor listener, OnAnswered on_answered) {
+  if (stopped_) return;
+  listeners_.push_back({tcp::acceptor(*context_, tcp::v4(), listener.release()),
+                        asio::steady_timer(*context_), std::move(on_answered)});
+  accept_next(listeners_.back());
+}
+
+void Switchboard::accept_next(Listener& listener) {
+  if (stopped_) return;
+  listener.acceptor.async_accept([this, &listener](const std::error_code& error, Socket socket) {
+    if (stopped_) return;
+    if (error) {
+      expire_after(listener.pause, kAcceptAgainAfter);
+      return listener.pause.async_wait([this, &listener](auto) { accept_next(listener); });
+    }
+    if (incoming_.size() >= most_unproven_callers()) incoming_.front()->finish("crowded out");
+    const auto greeting = std::make_shared<Greeting>(
+        std::move(socket), Handshake::answerer(key_),
+        [&listener](Socket proven, const Purpose& purpose, const std::string& refusal) {
+          if (refusal.empty()) listener.on_answered(std::move(proven), purpose);
+        });
+    greeting->enlist(incoming_, kCallersPatience);
+    greeting->begin();
+    accept_next(listener);
+  });
+}
+
+void Switchboard::stop(const std::function<void()>& cancel_io) {
+  asio::post(*context_, [&] {
+    stopped_ = true;
+    for (Listener& listener : listeners_) {
+      std::error_code ignored;
+      listener.acceptor.close(ignored);
+      listener.pause.cancel();
+    }
+    for (Greetings* list : {&outgoing_, &incoming_})
+      while (!list->empty()) std::shared_ptr(list->front())->abandon();
+    cancel_io();
+  });
+  work_.reset();
+  thread_.join();
+}
+
+}  // namespace millrace

@@ -1,0 +1,73 @@
+// A thread that makes and takes authenticated connections, and then runs their owner's I/O.
+// Internal to this layer, since it brings in Asio.
+#pragma once
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <list>
+#include <memory>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "messages/frame.hpp"
+
+namespace millrace {
+
+using Socket = asio::ip::tcp::socket;
+
+// Apart from `context` and `stop`, its methods are for its own thread.
+class Switchboard {
+ public:
+  // `error` is empty if the socket is connected to a holder of the key.
+  using OnCalled = std::function<void(Socket socket, const std::string& error)>;
+  using OnAnswered = std::function<void(Socket socket, const Purpose& purpose)>;
+
+  explicit Switchboard(ClusterKey key);
+  Switchboard(const Switchboard&) = delete;
+  Switchboard& operator=(const Switchboard&) = delete;
+  ~Switchboard();
+
+  // Shared, because a socket must not outlive it.
+  const std::shared_ptr<asio::io_context>& context() const { return context_; }
+
+  // Without a `timeout`, it waits for as long as the connection stays open.
+  void call(const Address& address, const Purpose& purpose, std::optional<Seconds> timeout,
+            OnCalled done);
+  void answer(Descriptor listener, OnAnswered on_answered);
+
+  // Ends all calls silently, runs `cancel_io` on the thread, and waits for the thread to finish.
+  void stop(const std::function<void()>& cancel_io);
+
+ private:
+  class Greeting;
+  struct Listener;
+  using Greetings = std::list<std::shared_ptr<Greeting>>;
+
+  void accept_next(Listener& listener);
+
+  ClusterKey key_;
+  std::shared_ptr<asio::io_context> context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_;
+  std::list<Listener> listeners_;
+  Greetings outgoing_;
+  Greetings incoming_;  // oldest first
+  bool stopped_ = false;
+  std::thread thread_;
+};
+
+inline void expire_after(asio::steady_timer& timer, Seconds delay) {
+  timer.expires_after(std::chrono::duration_cast<asio::steady_timer::duration>(delay));
+}
+
+inline std::array<asio::mutable_buffer, 2> buffers_of(FrameReader& reader) {
+  const auto [rest, staging] = reader.space();
+  return {asio::buffer(rest.data(), rest.size()), asio::buffer(staging.data(), staging.size())};
+}
+
+std::string describe(const std::error_code& error);
+
+}  // namespace millrace
