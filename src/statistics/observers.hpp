@@ -34,7 +34,7 @@ class Observers {
 
   // Finishes the sums in flight, which changes no later bit. Valid until the next `observe`, which
   // begins new records: a save that holds records must commit before any later one.
-  ObservedState state();
+  ObservedState state(const Flow& flow);
 
  private:
   struct State;
