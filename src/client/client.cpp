@@ -1,0 +1,155 @@
+#include "client/client.hpp"
+
+#include <fmt/ranges.h>
+#include <httplib.h>
+
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/json.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr int kUnavailable = 503;
+constexpr double kAnswerSeconds = 5;
+// A frozen coordinator accepts connections and says nothing. The first round passes it quickly;
+// later ones allow for a machine that is merely busy.
+constexpr double kFirstHandshakeSeconds = 1;
+constexpr double kLongestPauseSeconds = 0.5;
+
+std::string describe(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+      return "cannot connect";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate does not match this folder's ca.pem";
+    case httplib::Error::SSLLoadingCerts:
+      return "cannot read this folder's ca.pem";
+    default:
+      return "no answer";
+  }
+}
+
+Json object_in(const std::string& body) {
+  Json parsed = Json::parse(body, nullptr, false);
+  return parsed.is_object() ? parsed : Json::object();
+}
+
+[[noreturn]] void throw_for(const httplib::Response& response) {
+  const std::string message =
+      object_in(response.body).value("error", fmt::format("HTTP status {}", response.status));
+  if (response.status == 409) throw Refused(message);
+  if (response.status >= 400 && response.status < 500) throw BadInput(message);
+  throw std::runtime_error(message);
+}
+
+std::string escaped(const std::string& name) {
+  if (name.empty()) throw BadInput("the name of a job or node cannot be empty");
+  return httplib::detail::encode_query_param(name);
+}
+
+}  // namespace
+
+class Client::Connection {
+ public:
+  Connection(Address address, const ClusterFolder& folder)
+      : address_(std::move(address)), authority_(folder.authority_file()), token_(folder.token()) {}
+
+  const Address& address() const { return address_; }
+
+  httplib::Result send(const HttpRequest& request, double handshake_seconds) {
+    if (!http_) open();
+    http_->set_connection_timeout(Seconds(handshake_seconds));
+    http_->set_read_timeout(Seconds(kAnswerSeconds + request.work_seconds));
+    http_->set_write_timeout(Seconds(kAnswerSeconds + request.work_seconds));
+    if (request.method == "GET") return http_->Get(request.path);
+    if (request.method == "PUT")
+      return http_->Put(request.path, request.body, request.content_type);
+    return http_->Post(request.path, request.body, request.content_type);
+  }
+
+ private:
+  void open() {
+    http_ = std::make_unique<httplib::SSLClient>(address_.host, address_.port);
+    http_->set_ca_cert_path(authority_);
+    http_->enable_server_certificate_verification(true);
+    http_->set_bearer_token_auth(token_);
+    http_->set_keep_alive(true);
+    http_->set_tcp_nodelay(true);
+    http_->set_url_encode(false);
+  }
+
+  Address address_;
+  Path authority_;
+  std::string token_;
+  std::unique_ptr<httplib::SSLClient> http_;
+};
+
+Client::Client(ClusterFolder folder, double patience_seconds)
+    : folder_(std::move(folder)), patience_(patience_seconds) {
+  for (const CoordinatorSettings& coordinator : folder_.settings().coordinators)
+    connections_.emplace_back(coordinator.api, folder_);
+}
+
+Client::~Client() = default;
+
+std::string Client::send(const HttpRequest& request) {
+  const double start = monotonic_seconds();
+  for (int round = 0;; ++round) {
+    std::vector<std::string> failures(connections_.size());
+    bool heard = false;
+    for (std::size_t tried = 0; tried < connections_.size(); ++tried) {
+      Connection& connection = connections_[current_];
+      auto answer = connection.send(request, round == 0 ? kFirstHandshakeSeconds : kAnswerSeconds);
+      if (answer && answer->status / 100 == 2) return std::move(answer->body);
+      if (answer && answer->status != kUnavailable) throw_for(*answer);
+      heard = heard || answer;
+      const Json refusal = answer ? object_in(answer->body) : Json::object();
+      failures[current_] = fmt::format("{}: {}", connection.address().text(),
+                                       refusal.value("error", describe(answer.error())));
+      current_ = next_to_try(refusal, failures);
+    }
+    const double waited = monotonic_seconds() - start;
+    if (waited >= patience_)
+      fail<Unreachable>("{} ({})",
+                        heard ? "the cluster has no leader, which needs a quorum of coordinators"
+                              : "no coordinator answers, so there is no quorum; is the cluster up?",
+                        fmt::join(failures, "; "));
+    std::this_thread::sleep_for(Seconds(std::clamp(waited / 4, 0.02, kLongestPauseSeconds)));
+  }
+}
+
+// The one named as leader, or else the next, among those that have not failed in this round.
+std::size_t Client::next_to_try(const Json& refusal,
+                                const std::vector<std::string>& failures) const {
+  std::size_t next = current_;
+  for (std::size_t ahead = connections_.size() - 1; ahead > 0; --ahead) {
+    const std::size_t candidate = (current_ + ahead) % connections_.size();
+    if (!failures[candidate].empty()) continue;
+    next = candidate;
+    if (refusal.value("leader", Json()) == connections_[next].address().text()) break;
+  }
+  return next;
+}
+
+Json Client::get(const std::string& path) { return Json::parse(send({"GET", path})); }
+
+Json Client::post(const std::string& path, const Json& body) {
+  const std::string answer =
+      send({"POST", path, body.dump(-1, ' ', false, Json::error_handler_t::replace)});
+  return answer.empty() ? Json() : Json::parse(answer);
+}
+
+Json Client::post(const std::string& path) { return post(path, Json::object()); }
+
+bool Client::is_ready(std::size_t coordinator) {
+  const auto answer = connections_.at(coordinator).send({"GET", "/v1/health"}, kAnswerSeconds);
+  return answer && object_in(answer->body).value("ready", false);
+}
+
+std::string job_path(const std::string& job) { return "/v1/jobs/" + escaped(job); }
+
+std::string node_path(const std::string& node) { return "/v1/nodes/" + escaped(node); }
+
+}  // namespace millrace

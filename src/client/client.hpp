@@ -1,0 +1,60 @@
+// Requests to a cluster's HTTP API (docs/http-api.md), sent to whichever coordinator leads.
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster_settings.hpp"
+
+namespace millrace {
+
+// No leader answered in time. A change that was asked for may or may not have been made.
+struct Unreachable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct HttpRequest {
+  std::string method;
+  std::string path;
+  std::string body;
+  std::string content_type = "application/json";
+  double work_seconds = 0;  // how long the leader may rightly take, beyond an ordinary answer
+};
+
+// For one thread. A request may be sent several times, so it must be safe to repeat.
+class Client {
+ public:
+  // Long enough for an election.
+  static constexpr double kUsualPatience = 20;
+
+  explicit Client(ClusterFolder folder, double patience_seconds = kUsualPatience);
+  ~Client();
+
+  // The answer's body. Throws BadInput or Refused as the leader says, or Unreachable.
+  std::string send(const HttpRequest& request);
+  Json get(const std::string& path);
+  Json post(const std::string& path, const Json& body);
+  Json post(const std::string& path);
+
+  // Whether that coordinator, by its place in the settings, has caught up and knows a leader.
+  bool is_ready(std::size_t coordinator);
+
+  const ClusterFolder& folder() const { return folder_; }
+
+ private:
+  class Connection;
+  std::size_t next_to_try(const Json& refusal, const std::vector<std::string>& failures) const;
+
+  ClusterFolder folder_;
+  double patience_;
+  std::vector<Connection> connections_;
+  std::size_t current_ = 0;
+};
+
+// These escape the name, so that it stays one part of the path.
+std::string job_path(const std::string& job);
+std::string node_path(const std::string& node);
+
+}  // namespace millrace

@@ -1,0 +1,62 @@
+#include "client/held_job.hpp"
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/clock.hpp"
+#include "client/row_stream.hpp"
+#include "client/transfer.hpp"
+
+namespace millrace {
+namespace {
+
+// A hold lasts 60 s, so several renewals may fail.
+constexpr Seconds kRenewalInterval{10};
+
+}  // namespace
+
+HeldJob::HeldJob(const ClusterFolder& cluster, std::string job)
+    : job_(std::move(job)),
+      client_(cluster),
+      held_(client_.post(job_path(job_) + "/hold")),
+      settings_(held_.at("settings").get<Case>()),
+      holder_([this](const std::stop_token& stop) { keep_holding(stop); }) {}
+
+void HeldJob::keep_holding(const std::stop_token& stop) const {
+  std::mutex mutex;
+  std::condition_variable_any timer;
+  std::unique_lock lock(mutex);
+  for (bool release = false; !release;) {
+    release = timer.wait_for(lock, stop, kRenewalInterval, [&] { return stop.stop_requested(); });
+    try {
+      Client(client_.folder(), 0)
+          .post(job_path(job_) + "/hold", {{"hold", held_.at("hold")}, {"release", release}});
+    } catch (const std::exception&) {
+      // If the hold lapses and a dataset goes, the read of it fails and says so.
+    }
+  }
+}
+
+void HeldJob::for_each_row(const std::function<void(const Row&)>& visit) {
+  const auto saved = status().at("saved_step").get<Step>();
+  RowStream stream(client_, job_, Step(1));
+  for (Step last; last < saved;) {
+    const auto rows = stream.next(0);
+    if (rows.empty()) fail("the log of job {} ends at step {}, before its save", job_, last);
+    for (const Row& row : rows)
+      if (row.step <= saved) visit(row);
+    last = rows.back().step;
+  }
+}
+
+std::optional<DatasetId> HeldJob::save() const {
+  return held_.at("save").get<std::optional<DatasetId>>();
+}
+
+std::vector<DatasetId> HeldJob::snapshots() const { return held_.at("snapshots"); }
+
+std::vector<DatasetId> HeldJob::records() const { return held_.at("records"); }
+
+StoredDataset HeldJob::open(const DatasetId& id) { return open_dataset(client_, id); }
+
+}  // namespace millrace
