@@ -15,6 +15,7 @@ struct AllToAll::State {
 AllToAll::AllToAll(Team& team, std::vector<Rank> group, Index /*typical_bytes*/) {
   const Index place = std::find(group.begin(), group.end(), team.rank()) - group.begin();
   state_ = std::make_unique<State>(State{team.mesh, std::move(group), place, team.mesh.new_tag()});
+  for (const Rank member : state_->group) team.mesh.prepare(member, state_->tag);
 }
 
 AllToAll::AllToAll(AllToAll&&) noexcept = default;

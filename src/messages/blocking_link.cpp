@@ -17,17 +17,22 @@ bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
-BlockingLink::BlockingLink(Descriptor socket, Seconds patience)
-    : socket_(std::move(socket)), patience_(patience) {
+BlockingLink::StoppableSocket::StoppableSocket(Descriptor socket, const std::stop_token& token)
+    : descriptor(std::move(socket)),
+      stop(token),
+      on_stop(token, [this] { ::shutdown(descriptor.get(), SHUT_RDWR); }) {}
+
+BlockingLink::BlockingLink(Descriptor socket, Seconds patience, const std::stop_token& stop)
+    : socket_(std::make_unique<StoppableSocket>(std::move(socket), stop)), patience_(patience) {
   ::fcntl(descriptor(), F_SETFL, O_NONBLOCK);
   tune_connection(descriptor());
 }
 
-BlockingLink BlockingLink::connect(const Address& address, const ClusterKey& key,
-                                   Seconds patience) {
+BlockingLink BlockingLink::connect(const Address& address, const ClusterKey& key, Seconds patience,
+                                   const std::stop_token& stop) {
   try {
     const sockaddr_in endpoint = resolve(address);
-    BlockingLink link(new_tcp_socket(), patience);
+    BlockingLink link(new_tcp_socket(), patience, stop);
     const auto* peer = reinterpret_cast<const sockaddr*>(&endpoint);
     // The first write waits for the connection, and reports its failure.
     if (::connect(link.descriptor(), peer, sizeof endpoint) != 0 && errno != EINPROGRESS)
@@ -39,8 +44,9 @@ BlockingLink BlockingLink::connect(const Address& address, const ClusterKey& key
   }
 }
 
-BlockingLink BlockingLink::accepted(Descriptor socket, const ClusterKey& key, Seconds patience) {
-  BlockingLink link(std::move(socket), patience);
+BlockingLink BlockingLink::accepted(Descriptor socket, const ClusterKey& key, Seconds patience,
+                                    const std::stop_token& stop) {
+  BlockingLink link(std::move(socket), patience, stop);
   link.greet(Handshake::answerer(key));
   return link;
 }
@@ -57,6 +63,10 @@ void BlockingLink::receive(Bytes& frame) {
   read(frame);
 }
 
+void BlockingLink::require_running() const {
+  if (socket_->stop.stop_requested()) throw LinkError("cancelled");
+}
+
 void BlockingLink::greet(Handshake handshake) {
   for (; !handshake.done(); handshake.advance()) {
     write(handshake.output());
@@ -67,6 +77,7 @@ void BlockingLink::greet(Handshake handshake) {
 
 void BlockingLink::write(ByteView head, ByteView body) {
   while (!head.empty() || !body.empty()) {
+    require_running();
     std::array parts{iovec{const_cast<std::uint8_t*>(head.data()), head.size()},
                      iovec{const_cast<std::uint8_t*>(body.data()), body.size()}};
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
@@ -84,6 +95,7 @@ void BlockingLink::write(ByteView head, ByteView body) {
 
 void BlockingLink::read(std::span<std::uint8_t> into) {
   while (!into.empty()) {
+    require_running();
     const ssize_t count = ::recv(descriptor(), into.data(), into.size(), 0);
     if (count == 0) throw LinkError("the peer closed the connection");
     if (count > 0) {
@@ -98,6 +110,7 @@ void BlockingLink::read(std::span<std::uint8_t> into) {
 void BlockingLink::await(short events) {
   pollfd wanted{descriptor(), events, 0};
   for (Seconds left = patience_; left.count() > 0; left -= kLongestSlice) {
+    require_running();
     const auto slice = std::chrono::ceil<std::chrono::milliseconds>(std::min(left, kLongestSlice));
     if (::poll(&wanted, 1, static_cast<int>(slice.count())) > 0) return;
   }

@@ -24,6 +24,7 @@ class FrameHeader {
   explicit FrameHeader(Index size, Index tag = 0)
       : word_(static_cast<std::uint64_t>(tag) * kSizes + size) {}
 
+  std::uint64_t word() const { return word_; }
   Index tag() const { return static_cast<Index>(word_ / kSizes); }
   // Throws LinkError if it is more than `largest`.
   Index size(Index largest) const {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 
 #include "base/bytes.hpp"
 #include "base/clock.hpp"
@@ -52,27 +53,37 @@ class Network {
 
 // The same handshake and frames for a thread that can wait, as bulk transfers do: the kernel's
 // flow control holds the sender back. Each call throws LinkError if the peer makes no progress
-// for `patience`.
+// for `patience`, or as soon as `stop` is requested.
 class BlockingLink {
  public:
-  static BlockingLink connect(const Address& address, const ClusterKey& key, Seconds patience);
+  static BlockingLink connect(const Address& address, const ClusterKey& key, Seconds patience,
+                              const std::stop_token& stop = {});
   // Over a socket from accept(2).
-  static BlockingLink accepted(Descriptor socket, const ClusterKey& key, Seconds patience);
+  static BlockingLink accepted(Descriptor socket, const ClusterKey& key, Seconds patience,
+                               const std::stop_token& stop = {});
 
   void send(ByteView frame);
   // Reuses the capacity of `frame`.
   void receive(Bytes& frame);
   // For socket options, and for shutdown(2) from another thread.
-  int descriptor() const { return socket_.get(); }
+  int descriptor() const { return socket_->descriptor.get(); }
 
  private:
-  BlockingLink(Descriptor socket, Seconds patience);
+  struct StoppableSocket {
+    StoppableSocket(Descriptor socket, const std::stop_token& token);
+    Descriptor descriptor;
+    std::stop_token stop;
+    std::stop_callback<std::function<void()>> on_stop;
+  };
+
+  BlockingLink(Descriptor socket, Seconds patience, const std::stop_token& stop);
+  void require_running() const;
   void greet(Handshake handshake);
   void write(ByteView head, ByteView body = {});
   void read(std::span<std::uint8_t> into);
   void await(short events);
 
-  Descriptor socket_;
+  std::unique_ptr<StoppableSocket> socket_;
   Seconds patience_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "messages/frame.hpp"
 
 namespace millrace {
 namespace {
@@ -20,7 +21,7 @@ Message Mesh::copy_of(std::span<const double> values) {
 void Mesh::send(Rank to, Tag tag, Message message) {
   if (!message.allocated()) message = allocate(0);
   if (to == rank_) return deliver(to, tag, std::move(message));
-  bytes_sent_.fetch_add(message.size() + kMessageHeaderBytes, std::memory_order_relaxed);
+  bytes_sent_.fetch_add(message.size() + kFrameHeaderBytes, std::memory_order_relaxed);
   messages_sent_.fetch_add(1, std::memory_order_relaxed);
   transmit(to, tag, std::move(message));
 }
@@ -53,7 +54,7 @@ Index Mesh::wait_any(std::span<const Expected> expected) {
 
   const double began = monotonic_seconds();
   lock.unlock();
-  expect(expected);
+  for (const Expected& one : expected) prepare(one.from, one.tag);
   lock.lock();
   ++waits_;
   for (const Expected& one : expected) stream(one.from, one.tag).awaited_in = waits_;
@@ -91,7 +92,12 @@ void Mesh::abort(const std::string& why, std::optional<Rank> suspect) {
 }
 
 Traffic Mesh::traffic() const {
-  return {bytes_sent_, messages_sent_, peers(), seconds_waiting_, pool_.peak_bytes_held()};
+  Traffic traffic{.bytes_sent = bytes_sent_,
+                  .messages_sent = messages_sent_,
+                  .seconds_waiting = seconds_waiting_,
+                  .peak_buffer_bytes = pool_->peak_bytes_held()};
+  account(traffic);
+  return traffic;
 }
 
 Mesh::Stream& Mesh::stream(Rank from, Tag tag) {

@@ -22,6 +22,11 @@ namespace millrace {
 // Names a stream of messages between two ranks. Get one from Mesh::new_tag.
 using Tag = Number<struct TagKind>;
 
+// Each lane between two ranks is its own connection, so nothing express waits behind a field.
+enum class Lane { bulk, express };
+inline constexpr Index kLanes = 2;
+constexpr Lane lane_of(Tag tag) { return static_cast<Lane>(tag.value % kLanes); }
+
 // Thrown by a Mesh once the attempt cannot go on.
 struct MeshBroken : std::runtime_error {
   MeshBroken(const std::string& why, std::optional<Rank> peer)
@@ -39,11 +44,9 @@ struct Traffic {
   Index messages_sent = 0;
   Index peers = 0;
   double seconds_waiting = 0;
+  double seconds_sending = 0;  // for which its messages were held up leaving the machine
   Index peak_buffer_bytes = 0;
 };
-
-// What a message costs on the wire beyond its contents.
-inline constexpr Index kMessageHeaderBytes = 8;
 
 // Sends never wait, and bytes move in the background. Messages with one sender, receiver and tag
 // arrive in order. A rank may send to itself and to Layout::reachable. Once the pool has warmed
@@ -63,9 +66,9 @@ class Mesh {
   Rank rank() const { return rank_; }
 
   // Tags are handed out in order, so every rank must make the same calls in the same order.
-  Tag new_tag() { return ++last_tag_; }
+  Tag new_tag(Lane lane = Lane::bulk) { return Tag(++tags_ * kLanes + static_cast<Index>(lane)); }
 
-  Message allocate(Index bytes) { return pool_.allocate(bytes); }
+  Message allocate(Index bytes) { return pool_->allocate(bytes); }
   Message allocate_doubles(Index count) { return allocate(count * Index{sizeof(double)}); }
   Message copy_of(std::span<const double> values);
 
@@ -79,6 +82,10 @@ class Mesh {
   // they arrive. It lives as long as the mesh, so it should own what it uses.
   void on_arrival(Tag tag, Handler handler);
 
+  // Opens the connection that this stream will use, and watches it from now on. Sending and waiting
+  // do so too, but a stream that goes to a handler has no wait.
+  virtual void prepare(Rank /*peer*/, Tag /*tag*/) {}
+
   // Makes every wait, present and future, throw MeshBroken. The first reason is kept.
   void abort(const std::string& why, std::optional<Rank> suspect = std::nullopt);
 
@@ -88,14 +95,14 @@ class Mesh {
   void deliver(Rank from, Tag tag, Message message);
 
  protected:
-  Mesh(Rank rank, MessagePool& pool) : rank_(rank), pool_(pool) {}
+  Mesh(Rank rank, std::shared_ptr<MessagePool> pool) : rank_(rank), pool_(std::move(pool)) {}
+
+  MessagePool& pool() const { return *pool_; }
 
   // Takes a message for another rank. Any thread.
   virtual void transmit(Rank to, Tag tag, Message message) = 0;
-  // The ranks that this one has exchanged messages with.
-  virtual Index peers() const = 0;
-  // Called before a wait that would block, so that the transport can watch for those ranks.
-  virtual void expect(std::span<const Expected> /*expected*/) {}
+  // Fills in `peers` and `seconds_sending`.
+  virtual void account(Traffic& traffic) const = 0;
 
  private:
   struct Stream {
@@ -107,8 +114,8 @@ class Mesh {
   void run(const Handler& handler, Rank from, Message message);
 
   Rank rank_;
-  MessagePool& pool_;
-  Tag last_tag_;
+  std::shared_ptr<MessagePool> pool_;
+  Index tags_ = 0;
   std::atomic<Index> bytes_sent_{0};
   std::atomic<Index> messages_sent_{0};
   double seconds_waiting_ = 0;

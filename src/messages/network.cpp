@@ -145,7 +145,8 @@ class SocketLink final : public Link,
     }
     asio::async_write(socket_, buffers,
                       [this, self = shared_from_this()](std::error_code error, Index count) {
-                        if (error || ended_) return end(describe(error));
+                        // Reading reports the failure, after the last frames that the peer sent.
+                        if (error || ended_) return;
                         backlog_ -= count;
                         writing_.clear();
                         write();

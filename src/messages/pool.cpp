@@ -56,7 +56,7 @@ Message MessagePool::allocate(Index bytes) {
     block->size = bytes;
     return Message(block);
   }
-  auto* block = new (obtain(footprint(wanted))) MessageBlock{this, nullptr, wanted, bytes, 0};
+  auto* block = new (obtain(footprint(wanted))) MessageBlock{this, nullptr, wanted, bytes};
   held_ += footprint(wanted);
   peak_held_ = std::max(peak_held_, held_);
   return Message(block);

@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "base/bytes.hpp"
 #include "base/numbers.hpp"
 
 namespace millrace {
@@ -19,8 +20,10 @@ struct alignas(64) MessageBlock {
   MessageBlock* next;
   Index size_class;
   Index size;
-  Index label;  // free for whichever queue holds the message
+  std::array<Index, 3> unused;
+  std::uint64_t label;  // set by the queue that holds it; last, so that it adjoins the contents
 };
+static_assert(sizeof(MessageBlock) == 64);
 
 // A buffer from a pool, aligned to the widest vector, which returns there when destroyed. Its
 // contents start undefined. A default Message is empty.
@@ -70,9 +73,13 @@ class MessageQueue {
   }
 
   bool empty() const { return first_ == nullptr; }
-  Index first_label() const { return first_->label; }
+  // The first message's label, and then its contents.
+  ByteView first_labelled() const {
+    return {reinterpret_cast<const std::uint8_t*>(&first_->label),
+            sizeof first_->label + first_->size};
+  }
 
-  void push(Message message, Index label = 0) {
+  void push(Message message, std::uint64_t label = 0) {
     MessageBlock* block = std::exchange(message.block_, nullptr);
     block->next = nullptr;
     block->label = label;

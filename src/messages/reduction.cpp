@@ -85,9 +85,9 @@ struct Reduction::State {
   }
 
   Mesh& mesh;
-  const Tag up = mesh.new_tag();
-  const Tag down = mesh.new_tag();
-  const Tag done = mesh.new_tag();
+  const Tag up = mesh.new_tag(Lane::express);
+  const Tag down = mesh.new_tag(Lane::express);
+  const Tag done = mesh.new_tag(Lane::express);
   const TreeNode node;
   const To to;
   const Index sums;
@@ -98,6 +98,8 @@ struct Reduction::State {
 
 Reduction::Reduction(Team& team, Over over, To to, Index sums, Index maxima)
     : state_(std::make_shared<State>(team, over, to, sums, maxima)) {
+  if (state_->node.parent) team.mesh.prepare(*state_->node.parent, state_->up);
+  for (const Rank source : state_->node.sources) team.mesh.prepare(source, state_->up);
   team.mesh.on_arrival(state_->up, [state = state_](Rank from, Message part) {
     state->gather(from, std::move(part));
   });
@@ -120,6 +122,15 @@ void barrier(Team& team) {
   Reduction everyone(team, Reduction::Over::job, Reduction::To::all, 0, 0);
   everyone.start({});
   everyone.finish({});
+}
+
+void part_company(Team& team) {
+  barrier(team);
+  try {
+    barrier(team);
+  } catch (const MeshBroken&) {
+    // A peer leaves only after the second barrier, and by then every rank has passed the first.
+  }
 }
 
 }  // namespace millrace

@@ -34,4 +34,7 @@ class Reduction {
 // Returns once every rank has called it. It takes tags, so it is for setting up, not for steps.
 void barrier(Team& team);
 
+// Returns once every rank has called it, after which this rank may close its mesh and harm nobody.
+void part_company(Team& team);
+
 }  // namespace millrace

@@ -13,7 +13,8 @@ namespace {
 // Hands each message straight to the receiver's mailbox.
 class MemoryMesh final : public Mesh {
  public:
-  MemoryMesh(const Layout& layout, Rank rank, MessagePool& pool, std::deque<MemoryMesh>& all)
+  MemoryMesh(const Layout& layout, Rank rank, const std::shared_ptr<MessagePool>& pool,
+             std::deque<MemoryMesh>& all)
       : Mesh(rank, pool), all_(all), reachable_(layout.reachable(rank)), used_(reachable_.size()) {}
 
  private:
@@ -25,7 +26,9 @@ class MemoryMesh final : public Mesh {
     all_[to.value].deliver(rank(), tag, std::move(message));
   }
 
-  Index peers() const override { return std::count(used_.begin(), used_.end(), true); }
+  void account(Traffic& traffic) const override {
+    traffic.peers = std::count(used_.begin(), used_.end(), true);
+  }
 
   std::deque<MemoryMesh>& all_;
   std::vector<Rank> reachable_;
@@ -36,7 +39,7 @@ class MemoryMesh final : public Mesh {
 
 void run_in_process(const Layout& layout, int threads_per_rank,
                     const std::function<void(Team&)>& body, Routing routing) {
-  MessagePool pool;
+  const auto pool = std::make_shared<MessagePool>();
   std::deque<MemoryMesh> meshes;
   for (Rank rank; rank.value < layout.ranks(); ++rank)
     meshes.emplace_back(layout, rank, pool, meshes);

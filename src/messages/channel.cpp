@@ -1,0 +1,95 @@
+#include "messages/channel.hpp"
+
+namespace millrace {
+namespace {
+
+// Up to this much of a message is copied once more, which saves a small one a second system call.
+constexpr Index kStagingBytes = Index{16} << 10;
+
+}  // namespace
+
+void Channel::send(Tag tag, Message message) {
+  const FrameHeader header(message.size(), tag.value);
+  const std::lock_guard lock(mutex_);
+  outgoing_.push(std::move(message), header.word());
+  if (open_ && !blocked_since_) write();
+}
+
+double Channel::seconds_blocked() const {
+  const std::lock_guard lock(mutex_);
+  return seconds_blocked_ + (blocked_since_ ? monotonic_seconds() - *blocked_since_ : 0);
+}
+
+void Channel::open(Socket socket) {
+  reader_.emplace(static_cast<Receiver&>(*this), FrameHeader::kSizes, kStagingBytes);
+  heard_ = true;
+  const std::lock_guard lock(mutex_);
+  socket_ = std::move(socket);
+  open_ = true;
+  read();
+  write();
+}
+
+void Channel::close() {
+  const std::lock_guard lock(mutex_);
+  open_ = false;
+  std::error_code ignored;
+  socket_.close(ignored);
+}
+
+// With the mutex held.
+void Channel::write() {
+  while (!outgoing_.empty()) {
+    const ByteView rest = outgoing_.first_labelled().subspan(written_);
+    const ssize_t count =
+        ::send(socket_.native_handle(), rest.data(), rest.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (count < 0 && errno != EAGAIN) return lose(std::generic_category().message(errno));
+    if (count > 0) {
+      spoken_ = true;
+      written_ += count;
+    }
+    if (count < std::ssize(rest)) {
+      blocked_since_ = monotonic_seconds();
+      return asio::post(socket_.get_executor(), [this] { resume_writing(); });
+    }
+    outgoing_.pop();
+    written_ = 0;
+  }
+}
+
+void Channel::resume_writing() {
+  socket_.async_wait(Socket::wait_write, [this](const std::error_code& error) {
+    if (error) return lose(describe(error));
+    const std::lock_guard lock(mutex_);
+    seconds_blocked_ += monotonic_seconds() - *std::exchange(blocked_since_, std::nullopt);
+    if (open_) write();
+  });
+}
+
+void Channel::read() {
+  socket_.async_read_some(buffers_of(*reader_), [this](const std::error_code& error, Index count) {
+    if (error) return lose(describe(error));
+    heard_ = true;
+    try {
+      reader_->commit(count);
+    } catch (const std::exception& failure) {
+      return mesh_.abort(failure.what());
+    }
+    read();
+  });
+}
+
+void Channel::lose(const std::string& why) {
+  mesh_.abort(fmt::format("lost the link to rank {}: {}", peer_, why), peer_);
+}
+
+std::span<std::uint8_t> Channel::begin_frame(Index size) {
+  incoming_ = mesh_.allocate(size);
+  return incoming_.bytes();
+}
+
+void Channel::end_frame(Index tag) {
+  if (Tag(tag) != kKeepAlive) mesh_.deliver(peer_, Tag(tag), std::move(incoming_));
+}
+
+}  // namespace millrace

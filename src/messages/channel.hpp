@@ -1,0 +1,59 @@
+// One lane between this rank and another: a queue of messages, and the socket that they leave by.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "messages/mesh.hpp"
+#include "messages/switchboard.hpp"
+
+namespace millrace {
+
+// A sender writes to the socket itself, while the message is still in its cache. The switchboard's
+// thread writes only what the kernel had no room for, and does all the reading.
+class Channel final : private FrameReader::Receiver {
+ public:
+  Channel(Mesh& mesh, Rank peer, asio::io_context& context)
+      : mesh_(mesh), peer_(peer), socket_(context) {}
+
+  // These are for any thread. Messages wait in the queue until the channel is open.
+  void send(Tag tag, Message message);
+  bool is_open() const { return open_; }
+  // For which the kernel had no room, so far.
+  double seconds_blocked() const;
+
+  // These are for the switchboard's thread.
+  void open(Socket socket);
+  void close();
+  void send_keep_alive() { send(kKeepAlive, mesh_.allocate(0)); }
+  // Whether any bytes have come, or gone, since the last call.
+  bool take_heard() { return std::exchange(heard_, false); }
+  bool take_spoken() { return spoken_.exchange(false); }
+
+ private:
+  static constexpr Tag kKeepAlive{0};
+
+  void write();
+  void resume_writing();
+  void read();
+  void lose(const std::string& why);
+  std::span<std::uint8_t> begin_frame(Index size) override;
+  void end_frame(Index tag) override;
+
+  Mesh& mesh_;
+  Rank peer_;
+  Socket socket_;
+  std::optional<FrameReader> reader_;
+  Message incoming_;
+  bool heard_ = false;
+  std::atomic<bool> spoken_{false};
+  std::atomic<bool> open_{false};
+
+  mutable std::mutex mutex_;
+  MessageQueue outgoing_;
+  std::size_t written_ = 0;  // of the first message
+  std::optional<double> blocked_since_;
+  double seconds_blocked_ = 0;
+};
+
+}  // namespace millrace

@@ -1,0 +1,160 @@
+#include "messages/tcp_mesh.hpp"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <random>
+#include <thread>
+
+#include "messages/layouts.hpp"
+#include "messages/reduction.hpp"
+
+namespace millrace {
+namespace {
+
+// Listening sockets that outlive the meshes made on them, as a worker's does.
+class Ports {
+ public:
+  explicit Ports(Index count) {
+    for (Rank rank; rank.value < count; ++rank) {
+      listeners_.push_back(listen_on({"127.0.0.1", 0}));
+      addresses_[rank] = {"127.0.0.1", port_of(listeners_.back())};
+    }
+  }
+
+  std::unique_ptr<Mesh> mesh(Index rank, Index attempt = 1, MeshTimes times = {}) const {
+    return make_tcp_mesh({"job", Attempt(attempt), Rank(rank), addresses_, {"key"}, times},
+                         Descriptor(::dup(listeners_[rank].get())));
+  }
+
+ private:
+  std::vector<Descriptor> listeners_;
+  std::map<Rank, Address> addresses_;
+};
+
+void run_over_tcp(const Layout& layout, const std::function<void(Team&)>& body) {
+  const Ports ports(layout.ranks());
+  std::vector<std::jthread> ranks;
+  for (Index rank = 0; rank < layout.ranks(); ++rank) {
+    ranks.emplace_back([&, rank] {
+      const auto mesh = ports.mesh(rank);
+      ThreadPool threads(1);
+      Profile profile;
+      Team team{layout, *mesh, threads, profile};
+      body(team);
+      part_company(team);
+    });
+  }
+}
+
+MeshBroken failure_of_waiting(Mesh& mesh, Rank from) {
+  try {
+    mesh.receive(from, mesh.new_tag());
+  } catch (const MeshBroken& broken) {
+    return broken;
+  }
+  throw std::logic_error("a message came");
+}
+
+// The stream from one rank to another is a function of the pair.
+std::vector<std::vector<double>> stream_between(Rank from, Rank to) {
+  std::mt19937_64 random(from.value * 1000 + to.value);
+  std::vector<std::vector<double>> messages;
+  for (int count = 0; count < 12; ++count) {
+    messages.emplace_back(random() % (Index{1} << random() % 20));
+    std::iota(messages.back().begin(), messages.back().end(), random() % 1000);
+  }
+  return messages;
+}
+
+TEST(TcpMesh, MessagesOfEverySizeArriveWholeAndInOrderWhenAllCallAtOnce) {
+  run_over_tcp(layout_of(2, 3), [](Team& team) {
+    const Tag tag = team.mesh.new_tag();
+    const std::vector<Rank> peers = team.layout.reachable(team.rank());
+    for (const Rank peer : peers)
+      for (const auto& values : stream_between(team.rank(), peer))
+        team.mesh.send(peer, tag, team.mesh.copy_of(values));
+    for (const Rank peer : peers)
+      for (const auto& values : stream_between(peer, team.rank()))
+        EXPECT_TRUE(std::ranges::equal(team.mesh.receive(peer, tag).doubles(), values));
+  });
+}
+
+TEST(TcpMesh, OnlyPeersInUseAreConnected) {
+  run_over_tcp(layout_of(1, 6), [](Team& team) {
+    barrier(team);
+    EXPECT_EQ(team.mesh.traffic().peers, team.rank() == Rank(0) ? 5 : 1);
+  });
+}
+
+TEST(TcpMesh, ASendNeverWaitsForTheReceiver) {
+  const Ports ports(2);
+  const auto sender = ports.mesh(0);
+  const Tag tag = sender->new_tag();
+  for (int count = 0; count < 4; ++count) sender->send(Rank(1), tag, sender->allocate(10'000'000));
+  const auto late = ports.mesh(1);
+  for (int count = 0; count < 4; ++count) EXPECT_EQ(late->receive(Rank(0), tag).size(), 10'000'000);
+}
+
+TEST(TcpMesh, AnotherAttemptIsRefusedAndTheRightOneIsRetried) {
+  const Ports ports(2);
+  auto stale = ports.mesh(1, 1);
+  const auto current = ports.mesh(0, 2);
+  const Tag tag = current->new_tag();
+  stale->send(Rank(0), tag, stale->copy_of(std::array{1.0}));
+  current->prepare(Rank(1), tag);
+  std::this_thread::sleep_for(Seconds(0.1));
+  stale.reset();
+  const auto successor = ports.mesh(1, 2);
+  successor->send(Rank(0), tag, successor->copy_of(std::array{2.0}));
+  EXPECT_EQ(current->receive(Rank(1), tag).doubles()[0], 2.0);
+}
+
+TEST(TcpMesh, AClosedLinkBreaksItAndNamesThePeer) {
+  const Ports ports(2);
+  const auto survivor = ports.mesh(0);
+  const Tag tag = survivor->new_tag();
+  survivor->send(Rank(1), tag, {});
+  ports.mesh(1)->receive(Rank(0), tag);
+  const MeshBroken broken = failure_of_waiting(*survivor, Rank(1));
+  EXPECT_EQ(broken.suspect, Rank(1));
+  EXPECT_THAT(broken.what(), testing::HasSubstr("lost the link"));
+}
+
+TEST(TcpMesh, APeerThatNeverStartsOrFallsSilentIsTheSuspect) {
+  const Ports ports(2);
+  EXPECT_EQ(failure_of_waiting(*ports.mesh(0, 1, {Seconds(0.001)}), Rank(1)).suspect, Rank(1));
+
+  const auto mute = ports.mesh(1, 2, {.tick = Seconds(1000)});
+  const auto watcher = ports.mesh(0, 2, {.tick = Seconds(0.001), .first_contact_ticks = 100'000});
+  const MeshBroken broken = failure_of_waiting(*watcher, Rank(1));
+  EXPECT_EQ(broken.suspect, Rank(1));
+  EXPECT_THAT(broken.what(), testing::HasSubstr("heard nothing"));
+}
+
+TEST(TcpMesh, APeerThatIsOnlyBusyIsWaitedFor) {
+  const Ports ports(2);
+  const MeshTimes times{.tick = Seconds(0.05)};
+  const auto waiting = ports.mesh(0, 1, times);
+  const auto busy = ports.mesh(1, 1, times);
+  const Tag tag = waiting->new_tag();
+  const std::jthread restoring([&] {
+    std::this_thread::sleep_for(times.tick * (times.first_contact_ticks + 5));
+    busy->send(Rank(0), tag, {});
+  });
+  EXPECT_NO_THROW(waiting->receive(Rank(1), tag));
+}
+
+TEST(MessagePool, ReusesBuffersAndGivesBackIdleOnes) {
+  MessagePool pool;
+  for (const Index bytes : {1'000'000, 900'000, 600'000, 1'000'000})
+    EXPECT_EQ(std::bit_cast<Index>(pool.allocate(bytes).bytes().data()) % 64, 0);
+  EXPECT_LT(pool.peak_bytes_held(), 1'250'000);
+  pool.trim();
+  EXPECT_GT(pool.bytes_held(), 0);
+  pool.trim();
+  EXPECT_EQ(pool.bytes_held(), 0);
+}
+
+}  // namespace
+}  // namespace millrace
