@@ -21,7 +21,7 @@ class PressureSolver {
   virtual void solve(const View& field) = 0;
 };
 
-constexpr Index line_capacity(Index nx) { return round_up(nx + 2, 8); }
+constexpr Index line_capacity(Index nx) { return round_up(nx / 2 + 1, 8) * 2; }
 
 // The solver that team.layout names. Every rank calls it at the same point.
 std::unique_ptr<PressureSolver> make_pressure_solver(const Grid& grid, Team& team);

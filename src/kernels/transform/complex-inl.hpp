@@ -1,0 +1,63 @@
+// Complex arithmetic on the lanes of a bundle, compiled once for each Highway target.
+#if defined(MILLRACE_TRANSFORM_COMPLEX_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef MILLRACE_TRANSFORM_COMPLEX_INL
+#undef MILLRACE_TRANSFORM_COMPLEX_INL
+#else
+#define MILLRACE_TRANSFORM_COMPLEX_INL
+#endif
+
+#include <hwy/highway.h>
+
+#include "kernels/transform/bundle.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::HWY_NAMESPACE::lanes {
+
+namespace hn = hwy::HWY_NAMESPACE;
+inline constexpr hn::ScalableTag<double> kTag;
+using Real = hn::Vec<hn::ScalableTag<double>>;
+
+// The lanes that one vector holds. A kernel covers a bundle in kLanes / kWidth turns.
+inline constexpr Index kWidth = hn::MaxLanes(kTag);
+
+HWY_INLINE Real all(double value) { return hn::Set(kTag, value); }
+HWY_INLINE Real load_real(const double* from) { return hn::Load(kTag, from); }
+HWY_INLINE void store(Real value, double* to) { hn::Store(value, kTag, to); }
+
+struct Complex {
+  Real re, im;
+};
+
+HWY_INLINE Complex zero() { return {all(0), all(0)}; }
+HWY_INLINE Complex load(const double* from) { return {load_real(from), load_real(from + kLanes)}; }
+HWY_INLINE void store(Complex value, double* to) {
+  store(value.re, to);
+  store(value.im, to + kLanes);
+}
+
+HWY_INLINE Complex operator+(Complex a, Complex b) { return {a.re + b.re, a.im + b.im}; }
+HWY_INLINE Complex operator-(Complex a, Complex b) { return {a.re - b.re, a.im - b.im}; }
+HWY_INLINE Complex operator*(Real a, Complex b) { return {a * b.re, a * b.im}; }
+HWY_INLINE Complex conjugate(Complex a) { return {a.re, hn::Neg(a.im)}; }
+
+// a + i b and a - i b.
+HWY_INLINE Complex plus_i(Complex a, Complex b) { return {a.re - b.im, a.im + b.re}; }
+HWY_INLINE Complex minus_i(Complex a, Complex b) { return {a.re + b.im, a.im - b.re}; }
+
+// a w and a conj(w), where w is the pair factor[0] + i factor[1].
+HWY_INLINE Complex times(Complex a, const double* factor) {
+  return plus_i(all(factor[0]) * a, all(factor[1]) * a);
+}
+HWY_INLINE Complex times_conjugate(Complex a, const double* factor) {
+  return minus_i(all(factor[0]) * a, all(factor[1]) * a);
+}
+
+HWY_INLINE void prefetch_bundle(const double* bundle) {
+  __builtin_prefetch(bundle, 0, 2);
+  __builtin_prefetch(bundle + kLanes, 0, 2);
+}
+
+}  // namespace millrace::HWY_NAMESPACE::lanes
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,15 @@
+// The vectorised loops behind Fft.
+#pragma once
+
+#include "kernels/transform/fft.hpp"
+
+namespace millrace {
+
+// One pass over `size` elements, or its conjugate transpose if `inverse`. `from` may be `to`.
+void run_fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to);
+
+// to[n] = from[n] * factor n of `factors`, or its conjugate, for each pair in `factors`.
+void multiply_bundles(const std::vector<double>& factors, bool conjugated, Bundles from,
+                      Bundles to);
+
+}  // namespace millrace

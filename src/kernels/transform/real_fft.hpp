@@ -1,0 +1,51 @@
+// The Fourier transform of contiguous real lines, eight at a time.
+#pragma once
+
+#include <array>
+#include <complex>
+#include <span>
+
+#include "kernels/transform/fft.hpp"
+
+namespace millrace {
+
+// The bundles that hold a line's spectrum: frequency k is lane k % 8 of bundle k / 8.
+constexpr Index spectrum_bundles(Index size) { return ceil_div(size / 2 + 1, kLanes); }
+
+class RealFft {
+ public:
+  // Each is aligned to the widest vector and has room for spectrum_bundles(size) bundles. To
+  // transform fewer than eight lines, repeat one.
+  using Lines = std::array<double*, kLanes>;
+
+  explicit RealFft(Index size);
+
+  Index scratch_size() const { return tile_size() + fft_.scratch_size(); }
+
+  // Replaces each line f by F(k) = sum over n of f(n) exp(-2 pi i k n / size), for k <= size / 2.
+  // Lanes beyond those become zero.
+  void forward(const Lines& lines, double* scratch) const;
+  // Undoes `forward`, but for a factor of the size.
+  void inverse(const Lines& lines, double* scratch) const;
+
+  // The same spectra for plain arrays. `lines` holds any number of lines end to end, and `spectra`
+  // size / 2 + 1 values for each. `scratch` grows as needed; keep one for each thread.
+  void forward(std::span<const double> lines, std::span<std::complex<double>> spectra,
+               Buffer& scratch) const;
+
+  struct Tables {
+    Index size;
+    // The element of the tile that holds each frequency, for whole bundles of frequencies.
+    std::vector<Index> places;
+    std::vector<double> twiddles;  // exp(-2 pi i k / size) for k <= size / 4
+  };
+
+ private:
+  Index tile_size() const { return (round_up(fft_.size(), kLanes) + 2) * kBundle; }
+
+  // An even line is read as half as many complex values; an odd one gets zero imaginary parts.
+  Fft fft_;
+  Tables tables_;
+};
+
+}  // namespace millrace

@@ -1,0 +1,25 @@
+#include "pressure/operator.hpp"
+
+#include "base/portable_math.hpp"
+#include "kernels/transform/real_fft.hpp"
+
+namespace millrace {
+
+WallNormalOperator::WallNormalOperator(const Grid& grid) : link_(grid.ny() + 1) {
+  for (Index j = 0; j < grid.ny(); ++j) dy_.push_back(grid.dy(j));
+  for (Index j = 1; j < grid.ny(); ++j) link_[j] = 1 / grid.gap(j);
+}
+
+double shift_of_wave(Index numerator, Index denominator, double spacing) {
+  const double wavenumber = 2 * portable::sin_pi(numerator, denominator) / spacing;
+  return wavenumber * wavenumber;
+}
+
+Buffer streamwise_shifts(const Grid& grid) {
+  Buffer shifts(spectrum_bundles(grid.nx) * kLanes);
+  for (Index k = 0; k < shifts.size(); ++k)
+    shifts[k] = shift_of_wave(std::min(k, grid.nx / 2), grid.nx, grid.dx());
+  return shifts;
+}
+
+}  // namespace millrace

@@ -1,0 +1,31 @@
+// The discrete Laplacian, one direction at a time.
+#pragma once
+
+#include <vector>
+
+#include "grid/grid.hpp"
+#include "kernels/transform/tridiagonal.hpp"
+
+namespace millrace {
+
+// The second difference in y.
+class WallNormalOperator {
+ public:
+  explicit WallNormalOperator(const Grid& grid);
+
+  Ladder ladder(Range cells) const {
+    return {cells.size(), dy_.data() + cells.begin, link_.data() + cells.begin};
+  }
+
+ private:
+  std::vector<double> dy_, link_;
+};
+
+// Minus the eigenvalue of a second difference, for a wave that turns by
+// 2 pi numerator / denominator from one cell to the next.
+double shift_of_wave(Index numerator, Index denominator, double spacing);
+
+// The shift of each lane of a line's spectrum. Spare lanes repeat the last.
+Buffer streamwise_shifts(const Grid& grid);
+
+}  // namespace millrace

@@ -1,0 +1,29 @@
+// Working space for the tasks of a thread pool.
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "base/thread_pool.hpp"
+
+namespace millrace {
+
+// Runs loops whose tasks each need up to `size` doubles of their own.
+class ScratchLoops {
+ public:
+  ScratchLoops(ThreadPool& threads, Index size) : threads_(threads) {
+    for (int thread = 0; thread < threads.size(); ++thread) scratch_.emplace_back(size);
+  }
+
+  // Calls body(task, scratch) for each task in [0, count).
+  template <class Body>
+  void for_each(Index count, const Body& body) {
+    threads_.for_each(count, [&](Index task, int thread) { body(task, scratch_[thread].data()); });
+  }
+
+ private:
+  ThreadPool& threads_;
+  std::vector<Buffer> scratch_;
+};
+
+}  // namespace millrace

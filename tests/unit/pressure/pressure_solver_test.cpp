@@ -1,0 +1,122 @@
+#include "pressure/pressure_solver.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <cstring>
+#include <random>
+
+#include "base/buffer.hpp"
+#include "base/vector_width.hpp"
+#include "pressure/reference.hpp"
+
+namespace millrace {
+namespace {
+
+// Solves twice on each rank, in a block whose ghost lines and spare room hold NaN.
+Field solve(const Grid& grid, const Layout& layout, const Field& source, int threads = 1,
+            Routing routing = Routing::automatic) {
+  Field solution(source.size());
+  run_in_process(layout, threads, [&](Team& team) {
+    team.routing = routing;
+    const Box box = layout.block(team.rank(), grid.nx);
+    const Index line = line_capacity(grid.nx), plane = (box.z.size() + 2) * line;
+    Buffer storage((box.y.size() + 2) * plane);
+    const View field{storage.data() + plane + line, box, plane, line};
+    const auto solver = make_pressure_solver(grid, team);
+    for (int repeat = 0; repeat < 2; ++repeat) {
+      std::fill_n(storage.data(), storage.size(), std::nan(""));
+      copy_overlap(ConstView::packed(source.data(), grid.cells()), field);
+      solver->solve(field);
+    }
+    copy_overlap(field, View::packed(solution.data(), grid.cells()));
+    for (Index n = 0; n < storage.size(); ++n) {
+      const bool ghost = !box.y.contains(box.y.begin + n / plane - 1) ||
+                         !box.z.contains(box.z.begin + n % plane / line - 1);
+      ASSERT_TRUE(!ghost || std::isnan(storage[n]));
+    }
+  });
+  return solution;
+}
+
+Grid make_grid(Index nx, Index ny, Index nz, double stretch = 2, double lx = 6, double lz = 3) {
+  return {lx, lz, nx, nz, tanh_faces(ny, stretch)};
+}
+
+class EveryMethod : public testing::TestWithParam<PressureMethod> {
+ protected:
+  static Layout even(const Grid& grid, Index rows, Index columns) {
+    return Layout::even(grid, rows, columns, GetParam(), Scheme::rk3);
+  }
+
+  static void expect_round_off(const Grid& grid, const Layout& layout, bool compare = true) {
+    SCOPED_TRACE(fmt::format("{} x {} x {} in {} x {}, first cell {}, {}", grid.nx, grid.ny(),
+                             grid.nz, grid.lx, grid.lz, grid.dy(0), layout.id()));
+    const Field source = random_source(grid, 1), p = solve(grid, layout, source);
+    EXPECT_LT(residual_in_roundings(grid, p, source), 30);
+    if (!compare) return;
+    EXPECT_LT(relative_difference(grid, p, reference_solution(grid, source)), 1e-11);
+  }
+};
+
+TEST_P(EveryMethod, MatchesASerialSolveOnAwkwardGridsAndLayouts) {
+  std::mt19937 random(7);
+  const auto between = [&](Index low, Index high) {
+    return low + static_cast<Index>(random() % (high - low + 1));
+  };
+  const auto cuts = [&](Index parts) {
+    const Index thickest = between(0, 2) == 0 ? kThinnestBlock : 13;
+    std::vector<Index> result{0};
+    for (Index part = 0; part < parts; ++part)
+      result.push_back(result.back() + between(kThinnestBlock, thickest));
+    return result;
+  };
+  for (int trial = 0; trial < 150; ++trial) {
+    const Layout layout{cuts(between(1, 5)), cuts(between(1, 5)), GetParam()};
+    const double stretches[] = {0, 1.5, 2.8, 4}, lengths[] = {0.5, 6, 25, 1000};
+    Grid grid = make_grid(between(2, 50), layout.y_cuts.back(), layout.z_cuts.back());
+    grid.y_faces = tanh_faces(grid.ny(), stretches[between(0, 3)]);
+    grid.lx = lengths[between(0, 3)];
+    grid.lz = lengths[between(0, 3)];
+    if (between(0, 3) == 0) grid.y_faces[1] -= 0.3 * grid.dy(0);
+    expect_round_off(grid, layout);
+  }
+}
+
+TEST_P(EveryMethod, LeavesOnlyRoundOffOnLargerGrids) {
+  const Grid tall = make_grid(64, 384, 96, 2.8), wide = make_grid(96, 48, 424, 2, 25, 9);
+  expect_round_off(tall, even(tall, 6, 2), false);
+  expect_round_off(tall, even(tall, 4, 1), false);
+  expect_round_off(wide, even(wide, 2, 8), false);
+  expect_round_off(wide, even(wide, 1, 3), false);
+}
+
+TEST_P(EveryMethod, HandlesLengthsWithLargePrimeFactors) {
+  const Grid grid = make_grid(262, 6, 274);
+  expect_round_off(grid, even(grid, 2, 2), false);
+}
+
+TEST_P(EveryMethod, GivesTheSameBitsForAnyThreadsVectorWidthAndRouting) {
+  const Grid grid = make_grid(210, 45, 88);
+  const Field source = random_source(grid, 2);
+  for (const Layout& layout : {even(grid, 1, 1), even(grid, 4, 1), even(grid, 4, 5)}) {
+    const Field expected = solve(grid, layout, source);
+    const auto same = [&](const Field& found) {
+      return std::memcmp(found.data(), expected.data(), found.size() * sizeof(double)) == 0;
+    };
+    EXPECT_TRUE(same(solve(grid, layout, source, 3))) << layout.id();
+    EXPECT_TRUE(same(solve(grid, layout, source, 1, Routing::two_level))) << layout.id();
+    for (const int bits : {64, 128, 256, 512}) {
+      limit_vector_width(bits);
+      EXPECT_TRUE(same(solve(grid, layout, source))) << layout.id() << " at " << bits;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Pressure, EveryMethod,
+                         testing::Values(PressureMethod::transpose4, PressureMethod::transpose2,
+                                         PressureMethod::surface),
+                         [](const auto& method) { return name_of(method.param); });
+
+}  // namespace
+}  // namespace millrace

@@ -1,0 +1,123 @@
+#include "pressure/reference.hpp"
+
+#include <cmath>
+#include <complex>
+#include <limits>
+#include <numbers>
+#include <random>
+
+#include "grid/view.hpp"
+
+namespace millrace {
+namespace {
+
+using Wide = long double;
+using Spectrum = std::vector<std::complex<Wide>>;
+constexpr Wide kPi = std::numbers::pi_v<Wide>;
+
+Field without_mean(const Grid& grid, Field field) {
+  const Index plane = grid.nx * grid.nz;
+  Wide sum = 0;
+  for (Index n = 0; n < grid.points(); ++n) sum += Wide{field[n]} * grid.dy(n / plane);
+  for (double& value : field) value = static_cast<double>(value - sum / (2 * plane));
+  return field;
+}
+
+void fourier_sum(Spectrum& values, Index size, Index stride, int sign) {
+  Spectrum roots, result(values.size());
+  for (Index n = 0; n < size; ++n) roots.push_back(std::polar(Wide{1}, sign * 2 * kPi * n / size));
+  for (Index at = 0; at < std::ssize(values); ++at) {
+    const Index k = at / stride % size;
+    for (Index n = 0; n < size; ++n)
+      result[at] += values[at + (n - k) * stride] * roots[k * n % size];
+  }
+  values = result;
+}
+
+Wide lower(const Grid& grid, Index j) { return j > 0 ? 1 / (Wide{grid.gap(j)} * grid.dy(j)) : 0; }
+Wide upper(const Grid& grid, Index j) {
+  return j + 1 < grid.ny() ? 1 / (Wide{grid.gap(j + 1)} * grid.dy(j)) : 0;
+}
+
+// Raises a running maximum, and keeps it at NaN once one is seen.
+void raise(double& largest, double value) {
+  if (std::isnan(value) || value > largest) largest = value;
+}
+
+double largest_of(const Field& field) {
+  double largest = 0;
+  for (const double value : field) raise(largest, std::abs(value));
+  return largest;
+}
+
+}  // namespace
+
+Field random_source(const Grid& grid, unsigned seed) {
+  std::mt19937_64 random(seed);
+  std::uniform_real_distribution<double> uniform(-1, 1);
+  Field field(grid.points());
+  for (double& value : field) value = uniform(random);
+  return without_mean(grid, field);
+}
+
+Field reference_solution(const Grid& grid, const Field& source) {
+  const Index plane = grid.nx * grid.nz, ny = grid.ny();
+  Spectrum values(source.begin(), source.end());
+  fourier_sum(values, grid.nx, 1, -1);
+  fourier_sum(values, grid.nz, grid.nx, -1);
+  std::vector<Wide> ratio(ny);
+  for (Index mode = 0; mode < plane; ++mode) {
+    const Index kx = mode % grid.nx, kz = mode / grid.nx;
+    const Wide shift = std::pow(2 * std::sin(kPi * kx / grid.nx) / grid.dx(), 2) +
+                       std::pow(2 * std::sin(kPi * kz / grid.nz) / grid.dz(), 2);
+    const auto p = [&](Index j) -> std::complex<Wide>& { return values[j * plane + mode]; };
+    for (Index j = 0; j < ny; ++j) {
+      Wide pivot = -lower(grid, j) - upper(grid, j) - shift;
+      if (j > 0) {
+        pivot -= lower(grid, j) * ratio[j - 1];
+        p(j) -= lower(grid, j) * p(j - 1);
+      }
+      ratio[j] = upper(grid, j) / pivot;
+      p(j) = mode == 0 && j == ny - 1 ? 0 : p(j) / pivot;
+    }
+    for (Index j = ny - 2; j >= 0; --j) p(j) -= ratio[j] * p(j + 1);
+  }
+  fourier_sum(values, grid.nx, 1, 1);
+  fourier_sum(values, grid.nz, grid.nx, 1);
+  Field solution;
+  for (const auto& value : values) solution.push_back(static_cast<double>(value.real() / plane));
+  return solution;
+}
+
+double relative_difference(const Grid& grid, const Field& found, const Field& expected) {
+  Field gap = without_mean(grid, found);
+  const Field centred = without_mean(grid, expected);
+  for (Index n = 0; n < grid.points(); ++n) gap[n] -= centred[n];
+  return largest_of(gap) / largest_of(centred);
+}
+
+double residual_in_roundings(const Grid& grid, const Field& field, const Field& source) {
+  const auto p = ConstView::packed(field.data(), grid.cells());
+  const auto r = ConstView::packed(source.data(), grid.cells());
+  const Wide xx = 1 / (Wide{grid.dx()} * grid.dx()), zz = 1 / (Wide{grid.dz()} * grid.dz());
+  const Wide rounding = largest_of(field) * std::numeric_limits<double>::epsilon();
+  double largest = 0;
+  for (Index j = 0; j < grid.ny(); ++j) {
+    const Wide down = lower(grid, j), up = upper(grid, j);
+    for (Index k = 0; k < grid.nz; ++k)
+      for (Index i = 0; i < grid.nx; ++i) {
+        const auto rise = [&](Index dj, Index dk, Index di) {
+          return Wide{p(wrap(j + dj, grid.ny()), wrap(k + dk, grid.nz), wrap(i + di, grid.nx))} -
+                 p(j, k, i);
+        };
+        const Wide laplacian = xx * (rise(0, 0, 1) + rise(0, 0, -1)) +
+                               zz * (rise(0, 1, 0) + rise(0, -1, 0)) + up * rise(1, 0, 0) +
+                               down * rise(-1, 0, 0);
+        raise(largest, static_cast<double>(std::abs(laplacian - r(j, k, i)) /
+                                           (rounding * (2 * xx + 2 * zz + down + up))));
+      }
+  }
+  return largest;
+}
+
+}  // namespace millrace

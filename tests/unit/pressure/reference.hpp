@@ -1,0 +1,26 @@
+// A serial Poisson solve and residual that share no code with the solvers under test.
+#pragma once
+
+#include <vector>
+
+#include "grid/grid.hpp"
+
+namespace millrace {
+
+// A whole field in (y, z, x) order.
+using Field = std::vector<double>;
+
+// Seeded noise, with its volume mean removed.
+Field random_source(const Grid& grid, unsigned seed);
+
+// By plain Fourier sums and Gaussian elimination, in extended precision.
+Field reference_solution(const Grid& grid, const Field& source);
+
+// The largest difference once volume means are removed, relative to the largest of `expected`.
+double relative_difference(const Grid& grid, const Field& found, const Field& expected);
+
+// The largest |div grad p - source|, each in units of what rounding p's largest value would cause
+// in that cell.
+double residual_in_roundings(const Grid& grid, const Field& p, const Field& source);
+
+}  // namespace millrace
