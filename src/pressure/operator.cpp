@@ -16,7 +16,7 @@ double shift_of_wave(Index numerator, Index denominator, double spacing) {
 }
 
 Buffer streamwise_shifts(const Grid& grid) {
-  Buffer shifts(spectrum_bundles(grid.nx) * kLanes);
+  Buffer shifts(spectrum_bundles(grid.nx) * kLaneCount);
   for (Index k = 0; k < shifts.size(); ++k)
     shifts[k] = shift_of_wave(std::min(k, grid.nx / 2), grid.nx, grid.dx());
   return shifts;

@@ -18,7 +18,9 @@ Range ports_of(const Layout& layout, Index row) {
   return Range{2 * row - 1, 2 * row + 1}.intersect({0, 2 * layout.rows() - 2});
 }
 
-Index cell_of(const Layout& layout, Index port) { return layout.y_cuts[port / 2 + 1] - 1 + port % 2; }
+Index cell_of(const Layout& layout, Index port) {
+  return layout.y_cuts[port / 2 + 1] - 1 + port % 2;
+}
 
 // The bundles of a plane of the spectrum are numbered along x first, and shared out in ranges.
 class PartitionedSolver final : public WallNormalSolver {
@@ -42,9 +44,10 @@ class PartitionedSolver final : public WallNormalSolver {
   }
 
   void solve(const View& spectrum) override {
-    systems_.for_each_piece(spectrum, interior_.begin, loops_, [&](const Columns& columns, double*) {
-      condense_columns(systems_.y.ladder(interior_), columns);
-    });
+    systems_.for_each_piece(spectrum, interior_.begin, loops_,
+                            [&](const Columns& columns, double*) {
+                              condense_columns(systems_.y.ladder(interior_), columns);
+                            });
     join_ports(spectrum);
     systems_.solve(spectrum, interior_, loops_);
   }
@@ -59,8 +62,8 @@ class PartitionedSolver final : public WallNormalSolver {
 
   void factorise(Index n) {
     const Index bundle = owned_.begin + n;
-    const Index first_lane = box_.x.begin / 2 + bundle % line_bundles_ * kLanes;
-    for (Index lane = 0; lane < kLanes; ++lane) {
+    const Index first_lane = box_.x.begin / 2 + bundle % line_bundles_ * kLaneCount;
+    for (Index lane = 0; lane < kLaneCount; ++lane) {
       const double shift =
           systems_.x_shifts[first_lane + lane] + systems_.z_shifts[bundle / line_bundles_];
       const auto block = [&](Index row) {
@@ -75,7 +78,7 @@ class PartitionedSolver final : public WallNormalSolver {
         // Only the last pivot of the mean mode is zero. This pins that port's value.
         const double pivot = leak + next.link, inverse = pivot == 0 ? 0 : 1 / pivot;
         factors(n, port)[lane] = inverse;
-        factors(n, port)[kLanes + lane] = next.link * inverse;
+        factors(n, port)[kLaneCount + lane] = next.link * inverse;
         leak = next.link * inverse * leak + next.leak_above;
       }
     }
@@ -83,19 +86,19 @@ class PartitionedSolver final : public WallNormalSolver {
 
   void solve_ports(Index n) {
     const auto add_scaled = [&](Index to, Index from, Index lower_port) {
-      const double* gain = factors(n, lower_port) + kLanes;
+      const double* gain = factors(n, lower_port) + kLaneCount;
       const double* __restrict source = port_values_[from] + n * kBundle;
       double* __restrict target = port_values_[to] + n * kBundle;
-      for (Index part = 0; part < kBundle; part += kLanes)
-        for (Index lane = 0; lane < kLanes; ++lane)
+      for (Index part = 0; part < kBundle; part += kLaneCount)
+        for (Index lane = 0; lane < kLaneCount; ++lane)
           target[part + lane] += gain[lane] * source[part + lane];
     };
     for (Index port = 1; port < ports_; ++port) add_scaled(port, port - 1, port - 1);
     for (Index port = ports_ - 1; port >= 0; --port) {
       double* __restrict value = port_values_[port] + n * kBundle;
       const double* inverse = factors(n, port);
-      for (Index part = 0; part < kBundle; part += kLanes)
-        for (Index lane = 0; lane < kLanes; ++lane) value[part + lane] *= inverse[lane];
+      for (Index part = 0; part < kBundle; part += kLaneCount)
+        for (Index lane = 0; lane < kLaneCount; ++lane) value[part + lane] *= inverse[lane];
       if (port + 1 < ports_) add_scaled(port, port + 1, port);
     }
   }
@@ -157,7 +160,7 @@ class PartitionedSolver final : public WallNormalSolver {
   AllToAll exchange_;
   ScratchLoops loops_;
   Buffer factors_;
-  std::vector<Message> gathered_;      // from each row
+  std::vector<Message> gathered_;     // from each row
   std::vector<double*> port_values_;  // within `gathered_`
 };
 

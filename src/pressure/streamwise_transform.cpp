@@ -3,7 +3,7 @@
 namespace millrace {
 
 void StreamwiseTransform::apply(Direction direction, const View& field) {
-  constexpr Index kLinesPerTask = 8 * kLanes;
+  constexpr Index kLinesPerTask = 8 * kLaneCount;
   const Index lines = field.box.y.size() * field.box.z.size();
   loops_.for_each(ceil_div(lines, kLinesPerTask), [&](Index task, double* scratch) {
     const Index first = task * kLinesPerTask;
@@ -14,9 +14,9 @@ void StreamwiseTransform::apply(Direction direction, const View& field) {
 void StreamwiseTransform::apply(Direction direction, const View& field, Range lines,
                                 double* scratch) const {
   const Index width = field.box.z.size();
-  for (Index first = lines.begin; first < lines.end; first += kLanes) {
+  for (Index first = lines.begin; first < lines.end; first += kLaneCount) {
     RealFft::Lines tile;
-    for (Index lane = 0; lane < kLanes; ++lane) {
+    for (Index lane = 0; lane < kLaneCount; ++lane) {
       const Index line = std::min(first + lane, lines.end - 1);
       tile[lane] = field.first + line / width * field.stride_y + line % width * field.stride_z;
     }

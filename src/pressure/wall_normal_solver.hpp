@@ -30,7 +30,7 @@ struct SpectralSystems {
       const Range piece = bundles.part(task % pieces, pieces);
       body(Columns{{&spectrum(first_cell, k, piece.begin * kBundle), spectrum.stride_y},
                    piece.size(),
-                   &x_shifts[piece.begin * kLanes],
+                   &x_shifts[piece.begin * kLaneCount],
                    z_shifts[k],
                    scale},
            scratch);

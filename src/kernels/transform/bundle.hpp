@@ -7,8 +7,8 @@ namespace millrace {
 
 // A *bundle* is one complex value from each of eight independent problems: the eight real parts,
 // then the eight imaginary parts. Lanes never mix, so no result depends on the vector width.
-inline constexpr Index kLanes = kVectorDoubles;
-inline constexpr Index kBundle = 2 * kLanes;
+inline constexpr Index kLaneCount = kVectorDoubles;
+inline constexpr Index kBundle = 2 * kLaneCount;
 
 // A sequence of bundles, `stride` doubles apart, each aligned to the widest vector.
 struct Bundles {

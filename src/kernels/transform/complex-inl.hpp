@@ -17,7 +17,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 inline constexpr hn::ScalableTag<double> kTag;
 using Real = hn::Vec<hn::ScalableTag<double>>;
 
-// The lanes that one vector holds. A kernel covers a bundle in kLanes / kWidth turns.
+// The lanes that one vector holds. A kernel covers a bundle in kLaneCount / kWidth turns.
 inline constexpr Index kWidth = hn::MaxLanes(kTag);
 
 HWY_INLINE Real all(double value) { return hn::Set(kTag, value); }
@@ -29,10 +29,12 @@ struct Complex {
 };
 
 HWY_INLINE Complex zero() { return {all(0), all(0)}; }
-HWY_INLINE Complex load(const double* from) { return {load_real(from), load_real(from + kLanes)}; }
+HWY_INLINE Complex load(const double* from) {
+  return {load_real(from), load_real(from + kLaneCount)};
+}
 HWY_INLINE void store(Complex value, double* to) {
   store(value.re, to);
-  store(value.im, to + kLanes);
+  store(value.im, to + kLaneCount);
 }
 
 HWY_INLINE Complex operator+(Complex a, Complex b) { return {a.re + b.re, a.im + b.im}; }
@@ -54,7 +56,7 @@ HWY_INLINE Complex times_conjugate(Complex a, const double* factor) {
 
 HWY_INLINE void prefetch_bundle(const double* bundle) {
   __builtin_prefetch(bundle, 0, 2);
-  __builtin_prefetch(bundle + kLanes, 0, 2);
+  __builtin_prefetch(bundle + kLaneCount, 0, 2);
 }
 
 }  // namespace millrace::HWY_NAMESPACE::lanes

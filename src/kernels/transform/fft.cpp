@@ -69,12 +69,12 @@ void Fft::plan_convolution() {
     append_phase(chirp_, n * n, size());
     for (const Index at : {n, wrap(-n, length)}) {
       elements[at][0] = chirp_[2 * n];
-      elements[at][kLanes] = -chirp_[2 * n + 1];
+      elements[at][kLaneCount] = -chirp_[2 * n + 1];
     }
   }
   padded_->forward(elements, elements, nullptr);
   for (Index n = 0; n < length; ++n)
-    for (const Index part : {Index{0}, kLanes})
+    for (const Index part : {Index{0}, kLaneCount})
       chirp_spectrum_.push_back(elements[n][part] / static_cast<double>(length));
 }
 

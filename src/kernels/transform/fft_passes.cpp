@@ -91,7 +91,7 @@ HWY_INLINE void odd_butterfly(const Legs& legs, Index radix, const double* roots
 
 template <Index kRadix, class Legs>
 HWY_INLINE void butterflies(Legs legs, Index radix, const double* roots) {
-  for (Index lane = 0; lane < kLanes; lane += kWidth) {
+  for (Index lane = 0; lane < kLaneCount; lane += kWidth) {
     if constexpr (kRadix == 2) {
       const Complex x0 = legs.get(0), x1 = legs.get(1);
       legs.put(0, x0 + x1);
@@ -132,13 +132,20 @@ void run_radix(const Fft::Pass& pass, Index size, Bundles from, Bundles to) {
 template <bool kInverse>
 void run_direction(const Fft::Pass& pass, Index size, Bundles from, Bundles to) {
   switch (pass.radix) {
-    case 2: return run_radix<2, kInverse>(pass, size, from, to);
-    case 3: return run_radix<3, kInverse>(pass, size, from, to);
-    case 4: return run_radix<4, kInverse>(pass, size, from, to);
-    case 5: return run_radix<5, kInverse>(pass, size, from, to);
-    case 7: return run_radix<7, kInverse>(pass, size, from, to);
-    case 8: return run_radix<8, kInverse>(pass, size, from, to);
-    default: return run_radix<0, kInverse>(pass, size, from, to);
+    case 2:
+      return run_radix<2, kInverse>(pass, size, from, to);
+    case 3:
+      return run_radix<3, kInverse>(pass, size, from, to);
+    case 4:
+      return run_radix<4, kInverse>(pass, size, from, to);
+    case 5:
+      return run_radix<5, kInverse>(pass, size, from, to);
+    case 7:
+      return run_radix<7, kInverse>(pass, size, from, to);
+    case 8:
+      return run_radix<8, kInverse>(pass, size, from, to);
+    default:
+      return run_radix<0, kInverse>(pass, size, from, to);
   }
 }
 
@@ -157,7 +164,7 @@ void multiply(const std::vector<double>& factors, bool conjugated, Bundles from,
   const Index count = static_cast<Index>(factors.size()) / 2;
   for (Index n = 0; n < count; ++n) {
     const double factor[] = {factors[2 * n], conjugated ? -factors[2 * n + 1] : factors[2 * n + 1]};
-    for (Index lane = 0; lane < kLanes; lane += kWidth)
+    for (Index lane = 0; lane < kLaneCount; lane += kWidth)
       store(times(load(from[n] + lane), factor), to[n] + lane);
   }
 }

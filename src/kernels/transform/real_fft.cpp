@@ -41,11 +41,11 @@ HWY_INLINE void transpose([[maybe_unused]] Real* rows) {
 #endif
 }
 
-// to(i)[j] = from(j)[i] for i and j below kLanes.
+// to(i)[j] = from(j)[i] for i and j below kLaneCount.
 template <class From, class To>
 HWY_INLINE void transpose_square(const From& from, const To& to) {
-  for (Index i = 0; i < kLanes; i += kWidth)
-    for (Index j = 0; j < kLanes; j += kWidth) {
+  for (Index i = 0; i < kLaneCount; i += kWidth)
+    for (Index j = 0; j < kLaneCount; j += kWidth) {
       Real rows[kWidth];
 #pragma GCC unroll 8
       for (Index n = 0; n < kWidth; ++n) rows[n] = load_real(from(j + n) + i);
@@ -64,8 +64,8 @@ HWY_INLINE void move_square(const InLine& in_line, const InTile& in_tile) {
 // Moves the lines' values to or from the tile, where each line has a lane.
 template <bool kToTile>
 void move_values(Index size, const RealFft::Lines lines, double* tile) {
-  const Index step = size % 2 == 0 ? kLanes : kBundle;
-  for (Index i = 0; i < size; i += kLanes)
+  const Index step = size % 2 == 0 ? kLaneCount : kBundle;
+  for (Index i = 0; i < size; i += kLaneCount)
     move_square<kToTile>([&](Index line) { return lines[line] + i; },
                          [&](Index n) { return tile + (i + n) * step; });
 }
@@ -74,8 +74,8 @@ template <bool kToTile>
 void move_spectra(const RealFft::Tables& tables, const RealFft::Lines lines, Bundles tile) {
   const Index* const places = tables.places.data();
   const Index end = static_cast<Index>(tables.places.size());
-  for (Index k = 0; k < end; k += kLanes)
-    for (Index part = 0; part < kBundle; part += kLanes)
+  for (Index k = 0; k < end; k += kLaneCount)
+    for (Index part = 0; part < kBundle; part += kLaneCount)
       move_square<kToTile>([&](Index line) { return lines[line] + 2 * k + part; },
                            [&](Index n) { return tile[places[k + n]] + part; });
 }
@@ -88,7 +88,7 @@ void untangle(const RealFft::Tables& tables, Bundles tile) {
   const Index* const places = tables.places.data();
   const double* const twiddles = tables.twiddles.data();
   for (Index k = 0; 2 * k <= half; ++k)
-    for (Index lane = 0; lane < kLanes; lane += kWidth) {
+    for (Index lane = 0; lane < kLaneCount; lane += kWidth) {
       double* const low = tile[places[k]] + lane;
       double* const high = tile[places[half - k]] + lane;
       const Complex a = load(low), b = load(!kInverse && k == 0 ? low : high);
@@ -115,7 +115,7 @@ void real_forward(const RealFft::Tables& tables, const Fft& fft, const RealFft::
   const bool even = tables.size % 2 == 0;
   lanes::move_values<true>(tables.size, lines, tile.first);
   if (!even)
-    for (Index n = 0; n < tables.size; ++n) std::fill_n(tile[n] + kLanes, kLanes, 0.0);
+    for (Index n = 0; n < tables.size; ++n) std::fill_n(tile[n] + kLaneCount, kLaneCount, 0.0);
   fft.forward(tile, tile, scratch);
   if (even) lanes::untangle<false>(tables, tile);
   std::fill_n(tile[fft.size() + 1], kBundle, 0.0);
@@ -127,13 +127,13 @@ void real_inverse(const RealFft::Tables& tables, const Fft& fft, const RealFft::
   using namespace lanes;
   move_spectra<true>(tables, lines, tile);
   // These imaginary parts are zero, but for round-off from the transforms across lines.
-  std::fill_n(tile[tables.places[0]] + kLanes, kLanes, 0.0);
+  std::fill_n(tile[tables.places[0]] + kLaneCount, kLaneCount, 0.0);
   if (tables.size % 2 == 0) {
-    std::fill_n(tile[fft.size()] + kLanes, kLanes, 0.0);
+    std::fill_n(tile[fft.size()] + kLaneCount, kLaneCount, 0.0);
     untangle<true>(tables, tile);
   } else {
     for (Index k = 1; 2 * k < tables.size; ++k)
-      for (Index lane = 0; lane < kLanes; lane += kWidth)
+      for (Index lane = 0; lane < kLaneCount; lane += kWidth)
         store(conjugate(load(tile[fft.place(k)] + lane)), tile[fft.place(tables.size - k)] + lane);
   }
   fft.inverse(tile, tile, scratch);
@@ -152,7 +152,7 @@ HWY_EXPORT(real_inverse);
 // Two elements follow the complex transform in the tile: an even line's highest frequency, and
 // the zero that fills the last bundle's spare lanes.
 RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size), tables_{size} {
-  tables_.places.assign(spectrum_bundles(size) * kLanes, fft_.size() + 1);
+  tables_.places.assign(spectrum_bundles(size) * kLaneCount, fft_.size() + 1);
   for (Index k = 0; k <= size / 2; ++k) tables_.places[k] = k < fft_.size() ? fft_.place(k) : k;
   for (Index k = 0; k <= size / 4; ++k) append_phase(tables_.twiddles, 2 * k, size);
 }
@@ -169,20 +169,20 @@ void RealFft::forward(std::span<const double> lines, std::span<std::complex<doub
                       Buffer& scratch) const {
   const Index size = tables_.size, frequencies = size / 2 + 1;
   const Index room = spectrum_bundles(size) * kBundle;
-  const Index needed = scratch_size() + kLanes * room;
+  const Index needed = scratch_size() + kLaneCount * room;
   if (scratch.size() < needed) scratch = Buffer(needed);
   const Index count = static_cast<Index>(lines.size()) / size;
-  for (Index first = 0; first < count; first += kLanes) {
-    const Index used = std::min(kLanes, count - first);
+  for (Index first = 0; first < count; first += kLaneCount) {
+    const Index used = std::min(kLaneCount, count - first);
     Lines copies;
-    for (Index n = 0; n < kLanes; ++n)
+    for (Index n = 0; n < kLaneCount; ++n)
       copies[n] = &scratch[scratch_size() + std::min(n, used - 1) * room];
     for (Index n = 0; n < used; ++n) std::copy_n(&lines[(first + n) * size], size, copies[n]);
     forward(copies, scratch.data());
     for (Index n = 0; n < used; ++n)
       for (Index k = 0; k < frequencies; ++k) {
-        const double* value = copies[n] + k / kLanes * kBundle + k % kLanes;
-        spectra[(first + n) * frequencies + k] = {value[0], value[kLanes]};
+        const double* value = copies[n] + k / kLaneCount * kBundle + k % kLaneCount;
+        spectra[(first + n) * frequencies + k] = {value[0], value[kLaneCount]};
       }
   }
 }

@@ -10,13 +10,13 @@
 namespace millrace {
 
 // The bundles that hold a line's spectrum: frequency k is lane k % 8 of bundle k / 8.
-constexpr Index spectrum_bundles(Index size) { return ceil_div(size / 2 + 1, kLanes); }
+constexpr Index spectrum_bundles(Index size) { return ceil_div(size / 2 + 1, kLaneCount); }
 
 class RealFft {
  public:
   // Each is aligned to the widest vector and has room for spectrum_bundles(size) bundles. To
   // transform fewer than eight lines, repeat one.
-  using Lines = std::array<double*, kLanes>;
+  using Lines = std::array<double*, kLaneCount>;
 
   explicit RealFft(Index size);
 
@@ -41,7 +41,7 @@ class RealFft {
   };
 
  private:
-  Index tile_size() const { return (round_up(fft_.size(), kLanes) + 2) * kBundle; }
+  Index tile_size() const { return (round_up(fft_.size(), kLaneCount) + 2) * kBundle; }
 
   // An even line is read as half as many complex values; an odd one gets zero imaginary parts.
   Fft fft_;

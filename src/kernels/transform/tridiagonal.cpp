@@ -19,16 +19,16 @@ using namespace lanes;
 constexpr Index kCellsAhead = 2;
 
 // Where the lanes at `n` of a row of real values are in a row of bundles.
-HWY_INLINE Index in_bundles(Index n) { return n + (n & -kLanes); }
+HWY_INLINE Index in_bundles(Index n) { return n + (n & -kLaneCount); }
 
 }  // namespace
 
 void solve_ladders(const Ladder& ladder, const Columns& columns, double* gains) {
-  const Index width = columns.count * kLanes, cells = ladder.cells;
+  const Index width = columns.count * kLaneCount, cells = ladder.cells;
   const Bundles p = columns.cells;
   const double* const lane_shifts = columns.lane_shifts;
   const Real common_shift = all(columns.common_shift);
-  HWY_ALIGN double leaks[Columns::kMost * kLanes];
+  HWY_ALIGN double leaks[Columns::kMost * kLaneCount];
   std::fill_n(leaks, width, ladder.link[0]);
   for (Index j = 0; j < cells; ++j) {
     const Real dy = all(ladder.dy[j]), weight = all(-columns.scale * ladder.dy[j]);
@@ -58,11 +58,11 @@ void solve_ladders(const Ladder& ladder, const Columns& columns, double* gains) 
 void condense_ladders(const Ladder& ladder, const Columns& columns) {
   // Keeps the link to the cell below the ladder from decaying into slow subnormal numbers.
   const Real least_link = all(ladder.link[0] * 1e-100);
-  const Index width = columns.count * kLanes, cells = ladder.cells;
+  const Index width = columns.count * kLaneCount, cells = ladder.cells;
   const Bundles r = columns.cells;
   const double* const lane_shifts = columns.lane_shifts;
   const Real common_shift = all(columns.common_shift);
-  HWY_ALIGN double leaks[Columns::kMost * kLanes] = {}, links[Columns::kMost * kLanes];
+  HWY_ALIGN double leaks[Columns::kMost * kLaneCount] = {}, links[Columns::kMost * kLaneCount];
   HWY_ALIGN double sent_down[Columns::kMost * kBundle] = {}, sent_up[Columns::kMost * kBundle] = {};
   std::fill_n(links, width, ladder.link[0]);
   for (Index j = 0; j < cells; ++j) {

@@ -32,7 +32,7 @@ struct Columns {
   double scale;  // r is this times the stored value
 };
 
-constexpr Index sweep_scratch_size(Index cells) { return cells * Columns::kMost * kLanes; }
+constexpr Index sweep_scratch_size(Index cells) { return cells * Columns::kMost * kLaneCount; }
 
 // Replaces r by p. Beyond an end that is not a wall, the next cell holds its p already. If both
 // ends are walls and the shift is zero, the last p is pinned to zero.

@@ -1,0 +1,92 @@
+// Times the pressure solve of one case, with every rank on threads of this process.
+#include <algorithm>
+#include <cstdlib>
+#include <mutex>
+#include <random>
+
+#include "base/buffer.hpp"
+#include "base/json.hpp"
+#include "base/vector_width.hpp"
+#include "pressure/pressure_solver.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr int kSolves = 11;
+
+struct Measured {
+  double set_up_seconds = 0;
+  std::vector<double> seconds;
+  std::vector<Profile::Total> phases;
+  Traffic traffic;
+};
+
+Measured measure(const Grid& grid, Team& team) {
+  const Box box = team.layout.block(team.rank(), grid.nx);
+  const Index line = line_capacity(grid.nx), plane = (box.z.size() + 2) * line;
+  Buffer storage(box.y.size() * plane);
+  const View field{storage.data(), box, plane, line};
+  std::vector<double> noise(plane + box.y.size());
+  std::mt19937_64 random(team.rank().value);
+  for (double& value : noise) value = std::uniform_real_distribution<double>(-1, 1)(random);
+
+  Measured measured;
+  const double start = monotonic_seconds();
+  const auto solver = make_pressure_solver(grid, team);
+  measured.set_up_seconds = monotonic_seconds() - start;
+  for (int solve = 0; solve < kSolves; ++solve) {
+    team.threads.for_each(
+        box.y.size(), [&](Index j, int) { std::copy_n(&noise[j], plane, &storage[j * plane]); });
+    const double before = monotonic_seconds();
+    solver->solve(field);
+    measured.seconds.push_back(monotonic_seconds() - before);
+  }
+  std::sort(measured.seconds.begin(), measured.seconds.end());
+  measured.phases.assign(team.profile.totals().begin(), team.profile.totals().end());
+  measured.traffic = team.mesh.traffic();
+  return measured;
+}
+
+void report(const Grid& grid, const Layout& layout, int threads) {
+  std::vector<Measured> ranks(layout.ranks());
+  run_in_process(layout, threads,
+                 [&](Team& team) { ranks[team.rank().value] = measure(grid, team); });
+  const double points = static_cast<double>(grid.points()) / static_cast<double>(layout.ranks());
+  const double core_ns = 1e9 * threads / points;
+  const Measured& first = ranks.front();
+  fmt::print("set-up {:.2f} s; core-ns a point: median {:.2f}, best {:.2f}, worst {:.2f}\n",
+             first.set_up_seconds, first.seconds[kSolves / 2] * core_ns,
+             first.seconds.front() * core_ns, first.seconds.back() * core_ns);
+  for (const Profile::Total& phase : first.phases)
+    fmt::print("  {:28}{:6.2f}\n", phase.phase, phase.seconds / kSolves * core_ns);
+  Traffic most;
+  for (const Measured& rank : ranks)
+    most = {std::max(most.bytes_sent, rank.traffic.bytes_sent),
+            std::max(most.messages_sent, rank.traffic.messages_sent),
+            std::max(most.peers, rank.traffic.peers)};
+  fmt::print("busiest rank: {:.3f} bytes a point, {} messages, {} peers\n",
+             static_cast<double>(most.bytes_sent) / kSolves / points, most.messages_sent / kSolves,
+             most.peers);
+}
+
+}  // namespace
+}  // namespace millrace
+
+int main(int count, char** words) {
+  using namespace millrace;
+  if (count < 7) {
+    fmt::print(stderr, "usage: {} METHOD NX NY NZ ROWS COLUMNS [THREADS [VECTOR_BITS]]\n",
+               words[0]);
+    return 2;
+  }
+  const auto number = [&](int n, int fallback = 0) {
+    return n < count ? std::stoi(words[n]) : fallback;
+  };
+  limit_vector_width(number(8, 512));
+  // Cells in the proportions of a resolved channel: dx = 2 dz, and dy about dz at the centre.
+  const double dz = 4.0 / number(3);
+  const Grid grid{2 * dz * number(2), dz * number(4), number(2), number(4),
+                  tanh_faces(number(3), 2.2)};
+  const auto method = Json(words[1]).get<PressureMethod>();
+  report(grid, Layout::even(grid, number(5), number(6), method, Scheme::rk3), number(7, 1));
+}
