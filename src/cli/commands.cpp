@@ -2,6 +2,16 @@
 
 namespace millrace {
 
-std::vector<Command> all_commands() { return {}; }
+std::vector<Command> all_commands() {
+  const std::vector<std::vector<Command>> groups{
+      {plan_command(), watch_command()},
+      view_commands(),
+      control_commands(),
+      cluster_commands(),
+  };
+  std::vector<Command> commands;
+  for (const auto& group : groups) commands.insert(commands.end(), group.begin(), group.end());
+  return commands;
+}
 
 }  // namespace millrace

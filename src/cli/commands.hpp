@@ -10,4 +10,14 @@ namespace millrace {
 // In the order of the help. A command without `run` only groups those that follow it.
 std::vector<Command> all_commands();
 
+Command run_command();
+Command plan_command();
+Command submit_command();
+Command watch_command();
+Command export_command();
+std::vector<Command> view_commands();     // status, queue, nodes, usage
+std::vector<Command> control_commands();  // pause, resume, ..., drain, user add
+std::vector<Command> cluster_commands();  // cluster up, down and init
+std::vector<Command> node_commands();     // coordinator, worker
+
 }  // namespace millrace

@@ -1,7 +1,5 @@
 #include "client/transfer.hpp"
 
-#include <cmath>
-
 #include "base/json.hpp"
 
 namespace millrace {
@@ -32,16 +30,6 @@ class RemoteArrays : public ArraySource {
   DatasetId id_;
 };
 
-void require_finite(std::string_view name, const View& values) {
-  const Box& box = values.box;
-  for (Index j = box.y.begin; j < box.y.end; ++j)
-    for (Index k = box.z.begin; k < box.z.end; ++k)
-      for (Index i = box.x.begin; i < box.x.end; ++i)
-        if (!std::isfinite(values(j, k, i)))
-          fail<BadInput>("the initial field has {}[{}, {}, {}] = {}; every value must be finite",
-                         name, j, k, i, values(j, k, i));
-}
-
 }  // namespace
 
 std::vector<Box> slabs_of(const Box& box, Index most_points) {
@@ -65,9 +53,7 @@ std::string upload_velocity(Client& client, const Grid& grid, ArraySource& veloc
     values.resize(3 * slab.size());
     double* next = values.data();
     for (const char* name : {"u", "v", "w"}) {
-      const View component = View::packed(next, slab);
-      velocity.read(name, component);
-      require_finite(name, component);
+      velocity.read(name, View::packed(next, slab));
       next += slab.size();
     }
     client.send({"PUT", fmt::format("/v1/uploads/{}/{}", upload, index),

@@ -10,7 +10,7 @@ namespace millrace {
 // must hold a line.
 std::vector<Box> slabs_of(const Box& box, Index most_points);
 
-// Sends u, v and w, and gives the upload's id. Throws BadInput on a value that is not finite.
+// Sends u, v and w, and gives the upload's id.
 std::string upload_velocity(Client& client, const Grid& grid, ArraySource& velocity);
 
 // `client` must outlive the result.

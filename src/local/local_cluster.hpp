@@ -12,6 +12,7 @@
 namespace millrace {
 
 inline constexpr Index kMostLocalWorkers = 4096;
+inline constexpr Index kMostThreads = 1024;
 
 // local.json.
 struct LocalShape {

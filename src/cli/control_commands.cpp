@@ -1,0 +1,120 @@
+#include "base/json.hpp"
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/status_text.hpp"
+
+namespace millrace {
+namespace {
+
+struct ControlOptions {
+  std::string target;
+  std::optional<double> end_time;
+  std::optional<Index> steps;
+  std::optional<Index> workers;
+  std::optional<Index> min_workers;
+  bool undo = false;
+  Path out;
+};
+
+using Options = std::shared_ptr<ControlOptions>;
+
+void print_state(const std::string& job, const Json& status) {
+  fmt::print("Job {} is {}\n", job, state_text(status));
+}
+
+Command change(const std::string& action, std::string summary) {
+  const auto job = std::make_shared<std::string>();
+  return client_command(action, std::move(summary), {job_option(*job)}, [=](Client& client) {
+    const Json status = client.post(job_path(*job) + "/" + action);
+    if (action == "delete")
+      fmt::print("Job {} is deleted\n", *job);
+    else if (action == "pause" && status.at("state") == "running")
+      fmt::print("Job {} is saving, and will then pause\n", *job);
+    else
+      print_state(*job, status);
+  });
+}
+
+Command extend(const Options& options) {
+  return client_command("extend", "Give a job a later end, even after it has finished",
+                        {job_option(options->target),
+                         {"--end-time", &options->end_time, "The new end, in simulated time"},
+                         {"--steps", &options->steps, "The new end, as a total of steps"}},
+                        [options](Client& client) {
+                          if (options->end_time.has_value() == options->steps.has_value())
+                            throw BadInput("give the new end with either --end-time or --steps");
+                          const Json end = options->steps ? Json{{"steps", *options->steps}}
+                                                          : Json{{"end_time", *options->end_time}};
+                          print_state(options->target,
+                                      client.post(job_path(options->target) + "/extend", end));
+                        });
+}
+
+Command resize(const Options& options) {
+  return client_command(
+      "resize", "Move a job to another number of workers, by way of a save",
+      {job_option(options->target),
+       {"--workers", &options->workers, "How many workers to compute on", kRequired},
+       {"--min-workers", &options->min_workers, "Pause rather than run on fewer than this"}},
+      [options](Client& client) {
+        Json size{{"workers", options->workers}};
+        if (options->min_workers) size["min_workers"] = *options->min_workers;
+        print_state(options->target, client.post(job_path(options->target) + "/resize", size));
+      });
+}
+
+Command drain(const Options& options) {
+  return client_command(
+      "drain", "Move jobs and data off a worker, so that it can be turned off",
+      {{"NODE", &options->target, "The worker's name", kRequired},
+       {"--undo", &options->undo, "Put it back into service"}},
+      [options](Client& client) {
+        client.post(node_path(options->target) + "/drain", {{"undo", options->undo}});
+        fmt::print("{} is {}\n", options->target,
+                   options->undo ? "back in service"
+                                 : "draining; `millrace nodes` says when it is drained");
+      });
+}
+
+void write_user_folder(const ClusterFolder& own, const ClusterFolder& user,
+                       const std::string& token) {
+  write_file_durably(user.token_file(), bytes_of(token + "\n"), 0600);
+  write_file_durably(user.authority_file(), bytes_of(read_file(own.authority_file())));
+  user.write_settings(own.settings());
+}
+
+Command add_user(const Options& options) {
+  return client_command(
+      "user add", "Make a user's token, and print it or put it in a cluster folder for them",
+      {{"NAME", &options->target, "The user's name", kRequired},
+       {"--out", &options->out, "A new folder, for the user to give as --cluster"}},
+      [options](Client& client) {
+        const ClusterFolder folder{options->out};
+        if (!folder.path.empty()) {
+          if (std::filesystem::exists(folder.token_file()))
+            fail<BadInput>("{} already holds a token; name a new folder", folder.path.string());
+          create_folders(folder.path);
+        }
+        const std::string token = client.post("/v1/users", {{"name", options->target}}).at("token");
+        if (folder.path.empty()) return fmt::print("{}\n", token);
+        write_user_folder(client.folder(), folder, token);
+        fmt::print("Give {} the folder {}\n", options->target, folder.path.string());
+      });
+}
+
+}  // namespace
+
+std::vector<Command> control_commands() {
+  const auto options = std::make_shared<ControlOptions>();
+  return {change("pause", "Save a job and free its workers"),
+          change("resume", "Continue a paused job"),
+          extend(options),
+          resize(options),
+          change("cancel", "Stop a job for good, keeping its results"),
+          change("delete", "Remove a job and all its data"),
+          drain(options),
+          {"user", "Manage users"},
+          add_user(options)};
+}
+
+}  // namespace millrace

@@ -1,0 +1,234 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
+
+#include "base/thread_pool.hpp"
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/interrupts.hpp"
+#include "cli/job_follower.hpp"
+#include "cli/output_folder.hpp"
+#include "cli/run_record.hpp"
+#include "cli/submission.hpp"
+#include "cli/text.hpp"
+#include "client/diagnostics_file.hpp"
+#include "client/held_job.hpp"
+#include "job/case_file.hpp"
+#include "local/local_cluster.hpp"
+
+namespace millrace {
+namespace {
+
+// With fewer points than this, a thread costs more in waking and waiting than it computes.
+constexpr Index kPointsPerThread = 16'384;
+
+struct RunOptions {
+  Path case_file;
+  Path out;
+  std::optional<Index> workers;
+  Index spares = 0;
+  std::optional<Index> threads;
+};
+
+struct Interrupted : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Stops the cluster however the run ends.
+class ClusterStopper {
+ public:
+  explicit ClusterStopper(const LocalCluster& cluster) : cluster_(cluster) {}
+  ClusterStopper(const ClusterStopper&) = delete;
+  ClusterStopper& operator=(const ClusterStopper&) = delete;
+  ~ClusterStopper() {
+    try {
+      cluster_.stop();
+    } catch (const std::exception& error) {
+      remark(fmt::format("Warning: {}", error.what()));
+    }
+  }
+
+ private:
+  const LocalCluster& cluster_;
+};
+
+class Run {
+ public:
+  // Checks all that can be checked before anything is made or started.
+  explicit Run(const RunOptions& options)
+      : options_(options),
+        input_(read_case(options.case_file, options.workers)),
+        cluster_(options.out / "cluster", give_up_if_interrupted),
+        record_file_(cluster_.folder().path / "run.json") {
+    load_record();
+    require_range("--workers and --spares together", record_.workers + options.spares,
+                  record_.workers, kMostLocalWorkers);
+    if (options.threads) require_range("--threads", *options.threads, 1, kMostThreads);
+    require_layout(input_.settings, record_.workers, {});
+    if (record_.job.empty()) check_start();
+  }
+
+  void carry_out() {
+    create_output_folder(options_.out);
+    const File lock = lock_folder();
+    load_record();
+    count_interrupts();
+    // Solvers and etcd that lose their parents then come to this process, which reaps them.
+    ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+    const ClusterStopper stopper(cluster_);
+    start();
+    follow();
+    write_results();
+  }
+
+ private:
+  static void give_up_if_interrupted() {
+    if (interrupts() > 0) throw Interrupted("interrupted before the job had started");
+  }
+
+  void load_record() {
+    if (const auto earlier = RunRecord::read(record_file_)) {
+      record_ = *earlier;
+      require_continuation(parse_case(record_.case_text, record_file_.string()), input_.settings);
+      // Keeping the count keeps the layout, and so the bits.
+      if (!input_.settings.resources.workers && !input_.settings.resources.min_workers) {
+        input_.workers = record_.workers;
+        override_workers(input_.settings, record_.workers);
+      }
+    } else if (std::filesystem::exists(options_.out / "summary.json")) {
+      fail<BadInput>("{} holds results that cannot be resumed; remove them, or name another --out",
+                     options_.out.string());
+    } else {
+      record_ = {.request_id = new_request_id(), .case_text = input_.text};
+    }
+    // On one machine threads share memory, where workers would send messages.
+    record_.workers = wanted_workers(input_.settings, 1);
+    if (!input_.settings.resources.workers) input_.workers = record_.workers;
+  }
+
+  void check_start() const {
+    if (input_.settings.initial.kind == StartKind::job)
+      throw BadInput(
+          "initial.kind = \"job\" needs the cluster that holds that job, so use submit; or use "
+          "kind = \"file\" with the path of its final.h5");
+    check_initial_file(input_);
+  }
+
+  File lock_folder() const {
+    cluster_.create_folder();
+    File lock(cluster_.folder().path / "run.lock", O_RDWR | O_CREAT);
+    if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0)
+      fail<BadInput>("another run is using {}; wait for it, or name another --out",
+                     options_.out.string());
+    return lock;
+  }
+
+  LocalShape shape() const {
+    const Index useful = input_.settings.grid.points() / kPointsPerThread;
+    const Index threads = std::min<Index>(available_cores(), useful) / record_.workers;
+    LocalShape shape = cluster_.shape().value_or(LocalShape{});
+    shape.workers = record_.workers + options_.spares;
+    shape.threads = options_.threads.value_or(std::max<Index>(threads, 1));
+    return shape;
+  }
+
+  void start() {
+    // A run that was killed leaves its nodes behind, perhaps of another build or thread count.
+    cluster_.stop();
+    cluster_.set_shape(shape());
+    cluster_.start_coordinators();
+    Client client(cluster_.folder());
+    // The job must not take a step before it knows its new end and size.
+    if (!record_.job.empty() && !has_ended(client.get(job()).at("state").get<std::string>()))
+      client.post(job() + "/pause");
+    cluster_.start_workers();
+    const bool is_new = !std::filesystem::exists(record_file_);
+    record_.write(record_file_);
+    if (record_.job.empty()) submit(client);
+    if (!is_new) resume(client);
+  }
+
+  void submit(Client& client) {
+    try {
+      record_.job = submit_case(client, input_, record_.request_id);
+    } catch (const Unreachable&) {
+      throw;
+    } catch (const std::exception&) {
+      // There is no job, so the next run in this folder may bring any case.
+      std::filesystem::remove(record_file_);
+      throw;
+    }
+    record_.write(record_file_);
+  }
+
+  void resume(Client& client) {
+    const Json before = client.get(job());
+    if (before.at("state") == "failed" || before.at("state") == "cancelled") return;
+    client.post(job() + "/amend", case_request(input_));
+    if (client.post(job() + "/resume").at("state") != "finished")
+      remark(fmt::format("Resuming from step {}", before.at("saved_step").get<Index>()));
+  }
+
+  // Until the job ends, or has saved and paused after an interrupt.
+  void follow() {
+    DiagnosticsFile diagnostics(options_.out / "diagnostics.csv");
+    JobFollower follower(cluster_.folder(), record_.job, Step(1));
+    bool pausing = false;
+    while (!follower.has_ended() && !(pausing && follower.is_paused())) {
+      if (interrupts() > 1) throw Interrupted("stopped without saving; run again to resume");
+      if (interrupts() > 0 && !std::exchange(pausing, true)) {
+        follower.progress().announce("Saving, then stopping. Ctrl-C again stops without saving.");
+        ask_to_pause();
+      }
+      for (const Row& row : follower.poll()) diagnostics.add(row);
+      follower.caught_up() ? diagnostics.trim() : diagnostics.flush();
+      reap_children();
+    }
+    diagnostics.sync();
+  }
+
+  void ask_to_pause() const {
+    Client client(cluster_.folder());
+    try {
+      client.post(job() + "/pause");
+    } catch (const BadInput&) {
+      if (!has_ended(client.get(job()).at("state").get<std::string>())) throw;
+    }
+  }
+
+  void write_results() const {
+    HeldJob results(cluster_.folder(), record_.job);
+    const Json& status = results.status();
+    export_results(results, options_.out, {});
+    require_success(status);
+    fmt::print("{} at step {}, time {:.6g}{}\n",
+               status.at("state") == "finished" ? "Finished" : "Saved",
+               status.at("saved_step").get<Index>(), status.at("saved_time").get<double>(),
+               status.at("state") == "finished" ? "" : ". Run the same command again to resume");
+    point_to_results(options_.out);
+  }
+
+  std::string job() const { return job_path(record_.job); }
+
+  RunOptions options_;
+  CaseInput input_;
+  LocalCluster cluster_;
+  Path record_file_;
+  RunRecord record_;
+};
+
+}  // namespace
+
+Command run_command() {
+  const auto options = std::make_shared<RunOptions>();
+  return {"run",
+          "Run a case on this machine and write its results; run again to resume",
+          {{"CASE", &options->case_file, "The case file", kRequired},
+           {"--out", &options->out, "The folder for the results and the saves", kRequired},
+           workers_option(options->workers),
+           {"--spares", &options->spares, "Idle workers that take over from any that fail"},
+           {"--threads", &options->threads, "For each worker; by default its share of the cores"}},
+          [options] { Run(*options).carry_out(); }};
+}
+
+}  // namespace millrace

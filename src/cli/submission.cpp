@@ -1,0 +1,35 @@
+#include "cli/submission.hpp"
+
+#include "base/json.hpp"
+#include "cli/text.hpp"
+#include "client/transfer.hpp"
+#include "results/start_field.hpp"
+
+namespace millrace {
+
+std::string new_request_id() { return to_hex(random_bytes(12)); }
+
+Json case_request(const CaseInput& input) {
+  Json request{{"case", input.text}, {"file_name", input.path.filename()}};
+  if (input.workers) request["workers"] = *input.workers;
+  return request;
+}
+
+void check_initial_file(const CaseInput& input) {
+  if (input.settings.initial.kind == StartKind::file)
+    open_start_field(input.initial_file(), input.settings);
+}
+
+std::string submit_case(Client& client, const CaseInput& input, const std::string& request_id) {
+  Json request = case_request(input);
+  request["request_id"] = request_id;
+  if (input.settings.initial.kind == StartKind::file) {
+    const StartField field = open_start_field(input.initial_file(), input.settings);
+    request["upload"] = upload_velocity(client, field.grid, *field.arrays);
+  }
+  const Json answer = client.post("/v1/jobs", request);
+  remark_warnings(answer.value("warnings", Json::array()));
+  return answer.at("job");
+}
+
+}  // namespace millrace

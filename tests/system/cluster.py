@@ -1,0 +1,143 @@
+"""Drives the millrace binary as a user does."""
+
+import contextlib
+import csv
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("MILLRACE", ROOT / "build" / "millrace")).resolve()
+
+SMALL_CASE = {
+    "grid": {"size": [6.283, 2.0, 3.142], "cells": [16, 24, 16], "stretch": 1.2},
+    "flow": {"re_bulk": 2800},
+    "time": {"steps": 40},
+}
+
+
+def toml_value(value):
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {toml_value(v)}" for key, v in value.items()) + "}"
+    if isinstance(value, (list, tuple)):
+        return "[" + ", ".join(map(toml_value, value)) + "]"
+    return json.dumps(value, ensure_ascii=False)
+
+
+def write_case(path, name="test", **tables):
+    """Writes a small turbulent case. Each table given replaces the whole of the usual one."""
+    lines = [f"name = {toml_value(name)}"]
+    for table, keys in {**SMALL_CASE, **tables}.items():
+        lines += [f"[{table}]", *(f"{key} = {toml_value(value)}" for key, value in keys.items())]
+    Path(path).write_text("\n".join(lines) + "\n")
+    return Path(path)
+
+
+def millrace(*arguments, status=0, timeout=300, **options):
+    """Runs a command to its end, and checks its exit status unless that is None."""
+    done = subprocess.run(
+        [BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options
+    )
+    assert status in (None, done.returncode), f"{done.returncode}: {done.stdout}{done.stderr}"
+    return done
+
+
+@contextlib.contextmanager
+def background(*arguments, **options):
+    """Gives a running command's Popen, and kills it afterwards if it has not ended."""
+    with subprocess.Popen([BINARY, *map(str, arguments)], text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_until(probe, timeout=120):
+    """Gives the first true value of probe()."""
+    deadline = time.monotonic() + timeout
+    while not (value := probe()):
+        assert time.monotonic() < deadline, f"still false after {timeout} s"
+        time.sleep(0.05)
+    return value
+
+
+def read_rows(folder):
+    with open(Path(folder) / "diagnostics.csv") as file:
+        return [{name: float(text) for name, text in row.items()} for row in csv.DictReader(file)]
+
+
+def read_summary(folder):
+    return json.loads((Path(folder) / "summary.json").read_text())
+
+
+def living_processes():
+    """Gives (process group, command line) for each process that is not a zombie."""
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if command_line := (folder / "cmdline").read_bytes():
+                yield os.getpgid(int(folder.name)), os.fsdecode(command_line)
+
+
+class Cluster:
+    """A local cluster's folder, whether `cluster up` or `run` made it."""
+
+    def __init__(self, folder):
+        self.folder = Path(folder)
+
+    def up(self, **options):
+        """up(workers=4, coordinators=1) makes it; up() starts whichever nodes are down."""
+        words = [word for name, value in options.items() for word in (f"--{name}", value)]
+        millrace("cluster", "up", "--dir", self.folder, *words)
+        return self
+
+    def down(self):
+        millrace("cluster", "down", "--dir", self.folder)
+
+    def command(self, *arguments, **options):
+        return millrace(*arguments, "--cluster", self.folder, **options)
+
+    def json(self, *arguments):
+        return json.loads(self.command(*arguments, "--json").stdout)
+
+    def submit(self, case, *arguments):
+        return self.command("submit", case, *arguments).stdout.strip()
+
+    def status(self, job):
+        return self.json("status", job)
+
+    def nodes(self, **wanted):
+        """nodes(role="worker", job=None) gives the idle workers."""
+        return [node for node in self.json("nodes") if wanted.items() <= node.items()]
+
+    def wait_for(self, job, wanted="finished", timeout=120):
+        """Waits for a state, or for wanted(status) to be true, and gives the status."""
+        status = {}
+
+        def probe():
+            status.update(self.status(job))
+            if wanted(status) if callable(wanted) else status["state"] == wanted:
+                return status
+            assert status["state"] != "failed", status["reason"]
+
+        try:
+            return wait_until(probe, timeout)
+        except AssertionError as error:
+            raise AssertionError(f"{error}; the last status was {status}") from None
+
+    def watch(self, job, *arguments):
+        lines = self.command("watch", job, "--json", *arguments).stdout.splitlines()
+        return [json.loads(line) for line in lines]
+
+    def export(self, job, folder, *arguments):
+        self.command("export", job, "--out", folder, *arguments)
+        return Path(folder)
+
+    @staticmethod
+    def kill(node, number=signal.SIGKILL):
+        """Signals the whole of a node, given as `nodes` lists it."""
+        os.killpg(node["pid"], number)
+        if number == signal.SIGKILL:
+            wait_until(lambda: all(group != node["pid"] for group, _ in living_processes()))

@@ -1,0 +1,28 @@
+import pytest
+
+from cluster import Cluster, write_case
+
+
+@pytest.fixture(autouse=True)
+def stop_clusters(tmp_path):
+    """Stops every local cluster that a test leaves in its folder, however the test ends."""
+    yield
+    for shape in tmp_path.rglob("local.json"):
+        Cluster(shape.parent).down()
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """start_cluster(workers=4, coordinators=3, racks=2) gives a running Cluster."""
+
+    def start(workers, coordinators=1, threads=1, folder="cluster", **options):
+        cluster = Cluster(tmp_path / folder)
+        return cluster.up(workers=workers, coordinators=coordinators, threads=threads, **options)
+
+    return start
+
+
+@pytest.fixture
+def case(tmp_path):
+    """case(time={"steps": 10}) writes a small case file and gives its path."""
+    return lambda file="case.toml", **tables: write_case(tmp_path / file, **tables)
