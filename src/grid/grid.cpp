@@ -22,6 +22,6 @@ void from_json(const Json& json, Range& value) {
 
 MILLRACE_JSON(Box, y, z, x)
 MILLRACE_JSON(Grid, lx, lz, nx, nz, y_faces)
-MILLRACE_JSON(FieldInfo, grid, step, time, frame_velocity)
+MILLRACE_JSON(FieldInfo, grid, step, time, frame_velocity, bulk_velocity)
 
 }  // namespace millrace

@@ -44,6 +44,7 @@ struct FieldInfo {
   Step step;
   double time = 0;
   double frame_velocity = 0;
+  double bulk_velocity = 0;  // as its case expects; 0 if unknown
 };
 
 MILLRACE_HAS_JSON(Grid);
