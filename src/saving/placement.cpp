@@ -43,8 +43,8 @@ class Census {
     const auto found = numbers_.find(name);
     return found == numbers_.end() ? kAbsent : found->second;
   }
-  Index rack_of(Index node) const { return node == kAbsent ? kAbsent : rack_of_[node]; }
-  Index rack_size(Index rack) const { return rack == kAbsent ? 0 : rack_sizes_[rack]; }
+  Index rack_of(Index node) const { return rack_of_[node]; }
+  Index rack_size(Index rack) const { return rack_sizes_[rack]; }
 
  private:
   std::span<const StorageNode> nodes_;
@@ -83,8 +83,8 @@ std::vector<Index> ring_of(const Census& census) {
 class HolderChoice {
  public:
   HolderChoice(const Census& census, Index owner, Index most_data_fragments)
-      : census_(census), owner_(owner) {
-    const Index rack_size = census.rack_size(census.rack_of(owner));
+      : census_(census), owner_(owner), rack_(owner == kAbsent ? kAbsent : census.rack_of(owner)) {
+    const Index rack_size = owner == kAbsent ? 0 : census.rack_size(rack_);
     const Index outside = census.size() - rack_size;
     const Index mates = std::max<Index>(rack_size - 1, 0);
     const Index most = most_data_fragments + kParityFragments;
@@ -105,7 +105,7 @@ class HolderChoice {
   bool take(Index node) {
     if (node == kAbsent || node == owner_ || std::count(taken_.begin(), taken_.end(), node) > 0)
       return false;
-    if (census_.rack_of(node) == census_.rack_of(owner_) && mates_left_-- <= 0) return false;
+    if (census_.rack_of(node) == rack_ && mates_left_-- <= 0) return false;
     taken_.push_back(node);
     return true;
   }
@@ -121,6 +121,7 @@ class HolderChoice {
  private:
   const Census& census_;
   Index owner_;
+  Index rack_;
   Index count_ = 0;
   Index mates_left_ = 0;
   std::vector<Index> taken_;

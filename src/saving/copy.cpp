@@ -1,0 +1,105 @@
+#include "saving/copy.hpp"
+
+#include <bit>
+#include <cstring>
+
+#include "base/json.hpp"
+
+namespace millrace {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "stored numbers are little-endian");
+
+constexpr Index kFormatVersion = 1;
+constexpr Index kLargestIndex = Index{1} << 40;
+
+bool is_within_limits(const Box& box) {
+  double cells = 1;
+  for (const Range& range : {box.y, box.z, box.x}) {
+    if (range.begin < 0 || range.end < range.begin || range.end > kLargestIndex) return false;
+    cells *= static_cast<double>(std::max<Index>(range.size(), 1));
+  }
+  return cells <= static_cast<double>(kLargestShard);
+}
+
+}  // namespace
+
+Copy Copy::whole(const DatasetId& dataset, const ShardRecord& record) {
+  return {{dataset, record.rank}, record.bytes, record.checksum};
+}
+
+Copy Copy::fragment_copy(Index of_data_fragments, Index index) const {
+  return {shard, shard_bytes, shard_checksum, of_data_fragments,
+          of_data_fragments == 1 ? 0 : index};
+}
+
+std::string Copy::name() const {
+  if (data_fragments == 1) return fmt::format("{}/{}.shard", shard.dataset.text(), shard.rank);
+  return fmt::format("{}/{}.fragment-{}-{}", shard.dataset.text(), shard.rank, data_fragments,
+                     fragment);
+}
+
+Bytes Copy::header() const {
+  const std::string text = fmt::format("millrace copy {}\nname {}\nbytes {}\nchecksum {:016x}\n",
+                                       kFormatVersion, name(), shard_bytes, shard_checksum);
+  Bytes bytes(text.begin(), text.end());
+  bytes.resize(kCopyHeaderBytes);
+  return bytes;
+}
+
+void Copy::validate() const {
+  if (shard.rank.value < 0 || !Range{0, kLargestShard}.contains(shard_bytes) ||
+      !Range{1, kMostFragments}.contains(data_fragments) ||
+      !Range{0, data_fragments == 1 ? 1 : kMostFragments}.contains(fragment))
+    fail("{} with {} bytes is not a possible copy", name(), shard_bytes);
+}
+
+MILLRACE_JSON(Copy, shard, shard_bytes, shard_checksum, data_fragments, fragment)
+
+void validate(const Placement& placement) {
+  const Index holders = std::ssize(placement.holders);
+  if (holders >= kMostFragments ||
+      (holders > 0 && !Range{1, holders + 1}.contains(placement.data_fragments)))
+    fail("{} holders cannot keep {} data fragments", holders, placement.data_fragments);
+}
+
+void validate(const ShardRecord& record) {
+  Index bytes = 0;
+  for (const Piece& piece : record.pieces) {
+    if (!is_within_limits(piece.box) || bytes >= kLargestShard)
+      fail("shard {} has an impossible box of \"{}\"", record.rank, piece.array);
+    bytes += piece.box.size() * Index{sizeof(double)};
+  }
+  if (bytes != record.bytes || bytes >= kLargestShard)
+    fail("shard {} has {} bytes, but its arrays take {}", record.rank, record.bytes, bytes);
+  validate(record.placement);
+}
+
+std::uint64_t Seal::sum(Index number, ByteView chunk) const {
+  return checksum(chunk.first(kPayloadBytes), seed_ + static_cast<std::uint64_t>(number));
+}
+
+void Seal::apply(Index first, Chunks chunks) const {
+  for (Index i = 0; i < chunk_count(chunks); ++i) {
+    const Chunks chunk = chunks_at(chunks, i);
+    const std::uint64_t value = sum(first + i, chunk);
+    std::memcpy(&chunk[kPayloadBytes], &value, sizeof value);
+  }
+}
+
+bool Seal::holds(Index first, ByteView chunks) const {
+  for (Index i = 0; i < chunk_count(chunks); ++i) {
+    const ByteView chunk = chunks_at(chunks, i);
+    const std::uint64_t value = sum(first + i, chunk);
+    if (std::memcmp(&chunk[kPayloadBytes], &value, sizeof value) != 0) return false;
+  }
+  return true;
+}
+
+std::uint64_t add_to_shard_checksum(std::uint64_t so_far, ByteView chunks) {
+  for (Index i = 0; i < chunk_count(chunks); ++i)
+    so_far = checksum(chunks_at(chunks, i).subspan(kPayloadBytes), so_far);
+  return so_far;
+}
+
+}  // namespace millrace

@@ -1,0 +1,78 @@
+// The stored form of shards and fragments. Either is a *copy*: a header, then chunks that each end
+// in a checksum of their contents, their copy's name and their place in it. So any chunk can be
+// checked alone, wherever it has travelled.
+//
+// Chunk c of a shard is also chunk c / k of its fragment c % k. The k chunks that share a place in
+// the fragments are a *stripe*, and each parity fragment has one chunk for each stripe.
+#pragma once
+
+#include <string>
+
+#include "saving/dataset.hpp"
+
+namespace millrace {
+
+inline constexpr Index kChunkBytes = 16 << 10;
+inline constexpr Index kPayloadBytes = kChunkBytes - sizeof(std::uint64_t);
+inline constexpr Index kCopyHeaderBytes = 4096;
+
+inline constexpr Index kLargestShard = Index{1} << 44;
+inline constexpr Index kMostFragments = 32;
+
+using Chunks = std::span<std::uint8_t>;
+
+inline Index chunk_count(ByteView chunks) { return std::ssize(chunks) / kChunkBytes; }
+template <class Byte>
+std::span<Byte> chunks_at(std::span<Byte> chunks, Index first, Index count = 1) {
+  return chunks.subspan(first * kChunkBytes, count * kChunkBytes);
+}
+
+// With one data fragment, every fragment is the shard itself.
+struct Copy {
+  ShardId shard;
+  Index shard_bytes = 0;
+  std::uint64_t shard_checksum = 0;
+  Index data_fragments = 1;
+  Index fragment = 0;
+
+  static Copy whole(const DatasetId& dataset, const ShardRecord& record);
+  // Of the same shard.
+  Copy fragment_copy(Index of_data_fragments, Index index) const;
+
+  Index chunks() const { return ceil_div(shard_bytes, data_fragments * kPayloadBytes); }
+  Index file_bytes() const { return kCopyHeaderBytes + chunks() * kChunkBytes; }
+  // As in "save-JOB-2-1500/7.shard" and "save-JOB-2-1500/7.fragment-8-9".
+  std::string name() const;
+  Bytes header() const;
+
+  // Throws unless every number is within the format's limits.
+  void validate() const;
+
+  bool operator==(const Copy&) const = default;
+};
+
+MILLRACE_HAS_JSON(Copy);
+
+// Each throws unless its argument is consistent and within the format's limits.
+void validate(const Placement& placement);
+void validate(const ShardRecord& record);
+
+// Writes and checks the checksums of one copy's chunks.
+class Seal {
+ public:
+  explicit Seal(const Copy& copy) : seed_(checksum(bytes_of(copy.name()))) {}
+
+  // `chunks` start at chunk number `first`.
+  void apply(Index first, Chunks chunks) const;
+  bool holds(Index first, ByteView chunks) const;
+
+ private:
+  std::uint64_t sum(Index number, ByteView chunk) const;
+
+  std::uint64_t seed_;
+};
+
+// ShardRecord::checksum, from 0 and with the shard's sealed chunks added in order.
+std::uint64_t add_to_shard_checksum(std::uint64_t so_far, ByteView chunks);
+
+}  // namespace millrace

@@ -1,0 +1,144 @@
+#include "saving/copy_file.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kDiskBatchBytes = 1 << 20;
+constexpr Index kDirectAlignment = 4096;
+
+// Logs, and on a small cluster etcd, share the disk. Saves leave them this much, or 2% if less.
+constexpr std::uintmax_t kReserveBytes = 256 << 20;
+
+File open_copy(const Path& path, const Copy& copy) {
+  try {
+    return {path, O_RDONLY};
+  } catch (const std::system_error& error) {
+    // Too many open files, for example, says nothing about the copy.
+    if (error.code() == std::errc::no_such_file_or_directory)
+      fail<BadCopy>("{} is missing", copy.name());
+    if (error.code() == std::errc::io_error) fail<BadCopy>("{} cannot be opened", copy.name());
+    throw;
+  }
+}
+
+}  // namespace
+
+Path final_path(const Path& folder, const Copy& copy) { return folder / copy.name(); }
+Path unsynced_path(const Path& folder, const Copy& copy) {
+  return folder / (copy.name() + ".unsynced");
+}
+Path incoming_folder(const Path& folder) { return folder / "incoming"; }
+
+File create_copy_file(const Path& path, const Copy& copy) {
+  std::filesystem::create_directories(path.parent_path());
+  const std::filesystem::space_info space = std::filesystem::space(path.parent_path());
+  const std::uintmax_t needed = copy.file_bytes() + std::min(kReserveBytes, space.capacity / 50);
+  if (space.available < needed)
+    fail("the disk is full: {} needs {} MB to be free, and {} MB are", copy.name(),
+         needed / 1'000'000 + 1, space.available / 1'000'000);
+
+  File file(path, O_WRONLY | O_CREAT | O_EXCL);
+  if (::fallocate(file.descriptor(), 0, 0, copy.file_bytes()) != 0 && errno == ENOSPC) {
+    ::unlink(path.c_str());
+    fail("the disk is full: there is no room for {}", copy.name());
+  }
+  return file;
+}
+
+void publish(File& file, const Path& folder, const Copy& copy) {
+  try {
+    file.sync();
+  } catch (...) {
+    ::unlink(file.path().c_str());
+    throw;
+  }
+  const Path path = final_path(folder, copy);
+  std::filesystem::create_directory(path.parent_path());
+  std::filesystem::rename(file.path(), path);
+  sync_name(folder, copy);
+}
+
+void sync_name(const Path& folder, const Copy& copy) {
+  sync_folder(final_path(folder, copy).parent_path());
+  sync_folder(folder);
+}
+
+CopyReader::CopyReader(const Path& path, const Copy& copy)
+    : copy_(copy), file_(open_copy(path, copy)) {
+  Bytes header(kCopyHeaderBytes);
+  try {
+    file_.read_at(0, header);
+  } catch (const std::system_error& error) {
+    fail<BadCopy>("the header of {} cannot be read: {}", copy.name(), error.code().message());
+  }
+  if (header != copy.header())
+    fail<BadCopy>("the header of {} is damaged, or a newer millrace wrote it", copy.name());
+}
+
+void CopyReader::read(Index first, Chunks into) const {
+  try {
+    file_.read_at(kCopyHeaderBytes + first * kChunkBytes, into);
+  } catch (const std::system_error&) {
+    if (chunk_count(into) == 1) return std::fill(into.begin(), into.end(), 0);
+    for (Index i = 0; i < chunk_count(into); ++i) read(first + i, chunks_at(into, i));
+  }
+}
+
+void CopyReader::verify(const std::function<void()>& on_progress) const {
+  const Seal seal(copy_);
+  const Index batch = std::min(kDiskBatchBytes / kChunkBytes, copy_.chunks());
+  Bytes buffer(batch * kChunkBytes);
+  ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  for (Index first = 0; first < copy_.chunks(); first += batch) {
+    const Chunks chunks = chunks_at(Chunks(buffer), 0, std::min(batch, copy_.chunks() - first));
+    read(first, chunks);
+    if (!seal.holds(first, chunks)) fail<BadCopy>("{} fails its checksum", copy_.name());
+    on_progress();
+  }
+}
+
+CopyWriter::CopyWriter(Path folder, const Copy& copy)
+    : folder_(std::move(folder)),
+      copy_(copy),
+      capacity_(std::min(kDiskBatchBytes, copy.file_bytes())),
+      staging_(static_cast<std::uint8_t*>(std::aligned_alloc(kDirectAlignment, capacity_)),
+               &std::free),
+      file_(create_copy_file(incoming_folder(folder_) / to_hex(random_bytes(8)), copy)) {
+  if (!staging_) throw std::bad_alloc();
+  // A file system that refuses this works as well, only through its cache.
+  if (copy.file_bytes() > capacity_) ::fcntl(file_.descriptor(), F_SETFL, O_DIRECT);
+  append(copy.header());
+}
+
+CopyWriter::~CopyWriter() { ::unlink(file_.path().c_str()); }
+
+void CopyWriter::append(ByteView chunks) {
+  while (!chunks.empty()) {
+    const Index count = std::min(std::ssize(chunks), capacity_ - staged_);
+    std::memcpy(&staging_[staged_], chunks.data(), count);
+    chunks = chunks.subspan(count);
+    staged_ += count;
+    if (staged_ == capacity_) flush();
+  }
+}
+
+void CopyWriter::flush() {
+  file_.write_at(written_, ByteView(staging_.get(), staged_));
+  written_ += std::exchange(staged_, 0);
+}
+
+void CopyWriter::finish() {
+  flush();
+  if (written_ != copy_.file_bytes()) fail("{} is incomplete", copy_.name());
+  publish(file_, folder_, copy_);
+}
+
+}  // namespace millrace

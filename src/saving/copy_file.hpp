@@ -1,0 +1,78 @@
+// Copies on a node's disk. A file under its final name has been whole and synced: every copy is
+// written under another name first.
+#pragma once
+
+#include <cstdlib>
+#include <functional>
+#include <memory>
+#include <stdexcept>
+
+#include "saving/copy.hpp"
+
+namespace millrace {
+
+// A copy is missing, or is not what it should be.
+struct BadCopy : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// These take a node's storage folder.
+Path final_path(const Path& folder, const Copy& copy);
+Path unsynced_path(const Path& folder, const Copy& copy);  // where a solver leaves its shard
+Path incoming_folder(const Path& folder);
+
+// Creates the file with room for the whole copy, or throws if that would fill the disk.
+File create_copy_file(const Path& path, const Copy& copy);
+
+// Syncs `file` and gives it the copy's final name, durably. If the sync fails, the file is removed:
+// a second sync would succeed without the lost pages.
+void publish(File& file, const Path& folder, const Copy& copy);
+
+// Makes the name of a copy durable.
+void sync_name(const Path& folder, const Copy& copy);
+
+class CopyReader {
+ public:
+  // Throws BadCopy unless the file starts with this copy's header.
+  CopyReader(const Path& path, const Copy& copy);
+
+  // Does not check the chunks. Any that the disk cannot give come back as zeros, which no seal
+  // holds.
+  void read(Index first, Chunks into) const;
+
+  // Checks every chunk, as the disk has it rather than the cache. Throws BadCopy.
+  void verify(const std::function<void()>& on_progress) const;
+
+  File& file() { return file_; }
+
+ private:
+  Copy copy_;
+  File file_;
+};
+
+// Writes a copy past the page cache, where it would push out the solver's shard and make the kernel
+// throttle the solver's next one. Unless it is finished, it leaves nothing behind.
+class CopyWriter {
+ public:
+  CopyWriter(Path folder, const Copy& copy);
+  CopyWriter(const CopyWriter&) = delete;
+  CopyWriter& operator=(const CopyWriter&) = delete;
+  ~CopyWriter();
+
+  void append(ByteView chunks);
+  // Returns once the copy is durable under its final name.
+  void finish();
+
+ private:
+  void flush();
+
+  Path folder_;
+  Copy copy_;
+  Index capacity_;
+  std::unique_ptr<std::uint8_t[], decltype(&std::free)> staging_;
+  File file_;
+  Index staged_ = 0;
+  Index written_ = 0;
+};
+
+}  // namespace millrace

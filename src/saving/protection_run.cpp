@@ -1,0 +1,252 @@
+#include "saving/protection_run.hpp"
+
+#include <numeric>
+#include <thread>
+
+#include "base/error.hpp"
+#include "saving/background.hpp"
+#include "saving/copy_file.hpp"
+#include "saving/dataset_reader.hpp"
+#include "saving/erasure.hpp"
+#include "saving/shard_fetcher.hpp"
+
+namespace millrace {
+namespace {
+
+// One node's part in the task.
+struct Party {
+  NodeName node;
+  Copy copy;
+  std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
+  StorageReply first_reply;
+  double waited = 0;
+  std::string error;
+
+  // Its failure is recorded, and ends only this node's part.
+  template <class Action>
+  void attempt(const Action& action) {
+    const double start = monotonic_seconds();
+    try {
+      action();
+    } catch (const std::exception& failure) {
+      error = failure.what();
+      link.reset();
+    }
+    waited += monotonic_seconds() - start;
+  }
+};
+
+class ProtectionRun {
+ public:
+  ProtectionRun(const Home& home, const ProtectTask& task, std::stop_token stop,
+                ProtectResult& result)
+      : home_(home),
+        task_(task),
+        placement_(task.record.placement),
+        stop_(std::move(stop)),
+        result_(result),
+        whole_(Copy::whole(task.dataset, task.record)),
+        owner_{home.name, whole_} {
+    for (const NodeName& holder : placement_.holders)
+      holders_.push_back(
+          {holder, whole_.fragment_copy(placement_.data_fragments, std::ssize(holders_))});
+  }
+
+  void run() {
+    const Path unsynced = unsynced_path(home_.folder, whole_);
+    const bool is_new = std::filesystem::exists(unsynced);
+    if (!is_new) check_own_copy();
+    CopyReader shard(is_new ? unsynced : final_path(home_.folder, whole_), whole_);
+    {
+      const std::jthread own_disk([&] {
+        owner_.attempt([&] {
+          is_new ? publish(shard.file(), home_.folder, whole_) : sync_name(home_.folder, whole_);
+        });
+      });
+      offer();
+      stream(shard);
+      for (Party& holder : holders_)
+        if (holder.link) holder.attempt([&] { await_reply(*holder.link); });
+    }
+    throw_if_stopped();
+    report();
+  }
+
+ private:
+  void throw_if_stopped() const {
+    if (stop_.stop_requested()) fail("stopped");
+  }
+
+  // Whether a committed manifest says that `node` has `copy`.
+  bool is_expected(const NodeName& node, const Copy& copy) const {
+    if (!task_.source) return false;
+    const Placement& source = *task_.source;
+    for (Index i = 0; i < std::ssize(source.holders); ++i)
+      if (source.holders[i] == node && whole_.fragment_copy(source.data_fragments, i) == copy)
+        return true;
+    return source.owner == node && copy == whole_;
+  }
+
+  void add_damage(const NodeName& node, const std::string& what) {
+    for (const Damage& known : result_.damage)
+      if (known.node == node) return;
+    result_.damage.push_back({whole_.shard, node, what});
+  }
+
+  void check_own_copy() {
+    const Path path = final_path(home_.folder, whole_);
+    try {
+      CopyReader(path, whole_).verify([&] { throw_if_stopped(); });
+    } catch (const BadCopy& error) {
+      if (std::filesystem::exists(path) || is_expected(home_.name, whole_))
+        add_damage(home_.name, error.what());
+      rebuild_own_copy();
+    }
+  }
+
+  void rebuild_own_copy() {
+    ShardFetcher fetcher(CopySource(task_.directory, home_.key, home_.name, home_.folder, stop_));
+    const auto add_fetchers_damage = [&] {
+      for (const Damage& damage : fetcher.damage()) add_damage(damage.node, damage.what);
+    };
+    CopyWriter writer(home_.folder, whole_);
+    const Seal seal(whole_);
+    std::uint64_t sum = 0;
+    try {
+      for (Index first = 0; first < whole_.chunks(); first += ShardFetcher::kBatchChunks) {
+        std::vector<Index> numbers(std::min(ShardFetcher::kBatchChunks, whole_.chunks() - first));
+        std::iota(numbers.begin(), numbers.end(), first);
+        const Chunks chunks = fetcher.fetch(whole_, task_.source.value_or(placement_), numbers);
+        seal.apply(first, chunks);
+        sum = add_to_shard_checksum(sum, chunks);
+        writer.append(chunks);
+      }
+    } catch (const Unreadable&) {
+      add_fetchers_damage();
+      throw;
+    }
+    add_fetchers_damage();
+    if (sum != whole_.shard_checksum)
+      fail<Unreadable>("the rebuilt {} does not have its checksum", whole_.name());
+    writer.finish();
+  }
+
+  // Side by side, since each may have a copy to check, or a link that is slow to wake.
+  void offer() {
+    std::vector<std::jthread> callers;
+    callers.reserve(holders_.size());
+    for (Party& holder : holders_) {
+      callers.emplace_back([this, &holder] {
+        holder.attempt([&] {
+          holder.link.emplace(
+              connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
+          lower_link_priority(*holder.link);
+          send(*holder.link, StorageRequest{StorageVerb::store, holder.copy});
+          holder.first_reply = await_reply(*holder.link);
+          if (holder.first_reply.outcome == StorageOutcome::done) holder.link.reset();
+        });
+      });
+    }
+  }
+
+  // Reads the shard once, a few stripes at a time, and gives each holder its chunks of them.
+  void stream(const CopyReader& shard) {
+    if (holders_.empty()) return;
+    const Index k = placement_.data_fragments;
+    const Index stripes = holders_.front().copy.chunks();
+    const Index batch = std::min(kChunksInFrame, stripes);
+    std::vector<std::pair<FragmentRecipe, Seal>> makers;
+    for (const Party& holder : holders_)
+      makers.emplace_back(FragmentRecipe(holder.copy.fragment, k), Seal(holder.copy));
+    const auto wants_chunks = [](const Party& holder) { return holder.link.has_value(); };
+
+    Bytes input(batch * k * kChunkBytes);
+    Bytes output(batch * kChunkBytes);
+    std::vector<const std::uint8_t*> data(batch * k);
+    for (Index i = 0; i < batch * k; ++i) data[i] = &input[i * kChunkBytes];
+
+    for (Index first = 0; first < stripes; first += batch) {
+      if (std::none_of(holders_.begin(), holders_.end(), wants_chunks)) return;
+      read_stripes(shard, first * k, input);
+      const Chunks frame = chunks_at(Chunks(output), 0, std::min(batch, stripes - first));
+      for (std::size_t i = 0; i < holders_.size(); ++i) {
+        if (!wants_chunks(holders_[i])) continue;
+        for (Index stripe = 0; stripe < chunk_count(frame); ++stripe)
+          makers[i].first.apply(std::span(data).subspan(stripe * k, k), chunks_at(frame, stripe));
+        makers[i].second.apply(first, frame);
+        holders_[i].attempt([&] { holders_[i].link->send(frame); });
+      }
+    }
+  }
+
+  // Past the shard's end, a stripe is zeros.
+  void read_stripes(const CopyReader& shard, Index first, Chunks into) {
+    const Chunks chunks = chunks_at(into, 0, std::min(chunk_count(into), whole_.chunks() - first));
+    shard.read(first, chunks);
+    if (!Seal(whole_).holds(first, chunks)) fail<BadCopy>("{} fails its checksum", whole_.name());
+    std::fill(into.begin() + std::ssize(chunks), into.end(), 0);
+  }
+
+  void report() {
+    for (const Party& holder : holders_) {
+      const StorageReply& reply = holder.first_reply;
+      if (!reply.damage.empty() && (!reply.missing || is_expected(holder.node, holder.copy)))
+        add_damage(holder.node, reply.damage);
+    }
+    const Party* slowest = &owner_;
+    const Party* failed = owner_.error.empty() ? nullptr : &owner_;
+    for (const Party& holder : holders_) {
+      if (holder.waited > slowest->waited) slowest = &holder;
+      if (failed == nullptr && !holder.error.empty()) failed = &holder;
+    }
+    result_.slowest = slowest->node;
+    if (failed == nullptr) return;
+    result_.culprit = failed->node;
+    result_.error = fmt::format("cannot store a copy on {}: {}", failed->node, failed->error);
+  }
+
+  const Home& home_;
+  const ProtectTask& task_;
+  const Placement& placement_;
+  std::stop_token stop_;
+  ProtectResult& result_;
+  Copy whole_;
+  Party owner_;
+  std::vector<Party> holders_;
+};
+
+void validate(const Home& home, const ProtectTask& task) {
+  validate(task.record);
+  Copy::whole(task.dataset, task.record).validate();
+  if (task.source) validate(*task.source);
+  if (task.record.placement.owner != home.name)
+    fail("the shard belongs to {}", task.record.placement.owner);
+}
+
+}  // namespace
+
+ProtectResult run_protection(const Home& home, const ProtectTask& task, std::stop_token stop) {
+  const double start = monotonic_seconds();
+  ProtectResult result{task.dataset, task.record};
+  // A thread of its own, because a priority cannot be raised again.
+  std::jthread([&] {
+    try {
+      validate(home, task);
+      if (is_bulk(Copy::whole(task.dataset, task.record))) lower_thread_priority();
+      ProtectionRun(home, task, stop, result).run();
+    } catch (const Unreadable& error) {
+      result.error = error.what();
+    } catch (const std::exception& error) {
+      result.error = fmt::format("cannot store a copy on {}: {}", home.name, error.what());
+      result.culprit = home.name;
+    }
+  }).join();
+  if (stop.stop_requested() && !result.error.empty()) {
+    result.error = "the task was cancelled";
+    result.culprit.clear();
+  }
+  result.seconds = monotonic_seconds() - start;
+  return result;
+}
+
+}  // namespace millrace

@@ -1,0 +1,21 @@
+// Carrying out one ProtectTask.
+#pragma once
+
+#include <stop_token>
+
+#include "saving/keeper.hpp"
+
+namespace millrace {
+
+// The node on which a task runs.
+struct Home {
+  NodeName name;
+  Path folder;
+  ClusterKey key;
+};
+
+// Reports every failure in the result. One holder's failure does not keep the others from their
+// fragments, so a second try has less to do.
+ProtectResult run_protection(const Home& home, const ProtectTask& task, std::stop_token stop);
+
+}  // namespace millrace

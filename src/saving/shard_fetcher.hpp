@@ -1,0 +1,43 @@
+// Sound chunks of a shard, from its owner, or else from its fragments.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "saving/copy_source.hpp"
+
+namespace millrace {
+
+// It repairs chunk by chunk, so damage in many copies is harmless unless it meets in one stripe.
+// For one thread.
+class ShardFetcher {
+ public:
+  // More chunks at once would only take more memory.
+  static constexpr Index kBatchChunks = 256;
+
+  explicit ShardFetcher(CopySource source) : source_(std::move(source)) {}
+
+  // The shard's chunks with these rising numbers, one after another; their seals may be anything.
+  // Valid until the next call. Throws Unreadable.
+  Chunks fetch(const Copy& whole, const Placement& placement, std::span<const Index> numbers);
+
+  const std::vector<Damage>& damage() const { return damage_; }
+
+ private:
+  struct Batch;
+
+  void fetch_whole(Batch& batch, const NodeName& node);
+  void fetch_fragments(Batch& batch, const Placement& placement);
+  bool is_worth_asking(const NodeName& node, const Copy& copy) const;
+  void run(Batch& batch, std::span<Fetch> fetches);
+  [[noreturn]] void give_up(const Batch& batch, const Placement& placement) const;
+
+  CopySource source_;
+  Bytes chunks_;
+  std::map<NodeName, std::string> silent_;                           // and the error
+  std::map<std::pair<NodeName, std::string>, std::string> refused_;  // by node and copy
+  std::set<std::pair<NodeName, ShardId>> damaged_;
+  std::vector<Damage> damage_;
+};
+
+}  // namespace millrace

@@ -1,0 +1,55 @@
+#include "saving/storage_link.hpp"
+
+#include "base/json.hpp"
+
+namespace millrace {
+
+MILLRACE_JSON(ProtectTask, dataset, record, source, directory)
+MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage)
+MILLRACE_JSON_ENUM(StorageVerb, {StorageVerb::read, "read"}, {StorageVerb::store, "store"},
+                   {StorageVerb::protect, "protect"})
+MILLRACE_JSON(StorageRequest, verb, copy, runs, task)
+MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
+                   {StorageOutcome::ready, "ready"}, {StorageOutcome::done, "done"},
+                   {StorageOutcome::failed, "failed"})
+MILLRACE_JSON(StorageReply, outcome, error, damage, missing)
+
+BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
+                               const ClusterKey& key, Seconds patience, std::stop_token stop) {
+  const auto found = directory.find(node);
+  if (found == directory.end()) throw LinkError("it is down");
+  return BlockingLink::connect(found->second, key, patience, std::move(stop));
+}
+
+void send(BlockingLink& link, const StorageRequest& request) { link.send(encode(request)); }
+void send(BlockingLink& link, const StorageReply& reply) { link.send(encode(reply)); }
+
+StorageRequest parse_storage_request(ByteView frame) {
+  auto request = decode<StorageRequest>(frame);
+  request.copy.validate();
+  Index end = 0;
+  for (const Range& run : request.runs) {
+    if (run.begin < end || run.empty() || run.end > request.copy.chunks())
+      fail("{} has no chunks {} to {} after {}", request.copy.name(), run.begin, run.end, end);
+    end = run.end;
+  }
+  if (request.verb == StorageVerb::protect && !request.task) fail("there is no task to protect");
+  return request;
+}
+
+StorageReply await_reply(BlockingLink& link) {
+  for (Bytes frame;;) {
+    link.receive(frame);
+    auto reply = decode<StorageReply>(frame);
+    if (reply.outcome == StorageOutcome::failed) throw StorageRefusal(reply);
+    if (reply.outcome != StorageOutcome::working) return reply;
+  }
+}
+
+void receive_chunks(BlockingLink& link, Index most, Bytes& frame) {
+  link.receive(frame);
+  if (frame.empty() || frame.size() % kChunkBytes != 0 || chunk_count(frame) > most)
+    fail<LinkError>("it sent {} bytes in place of up to {} chunks", frame.size(), most);
+}
+
+}  // namespace millrace

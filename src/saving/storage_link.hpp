@@ -1,0 +1,67 @@
+// What passes over a link to a Keeper. Requests and replies are CBOR; data frames are whole chunks.
+//
+//   read      reply `ready`, then the chunks of the runs.
+//   store     reply `done` if a sound copy is there. Else `ready`; the caller sends every chunk;
+//             then `done` once they are durable.
+//   protect   reply `done` once the task has succeeded.
+//
+// Any reply may be `failed` instead. Any number of `working` replies may come first, to show life.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "messages/link.hpp"
+#include "saving/copy.hpp"
+#include "saving/keeper.hpp"
+
+namespace millrace {
+
+// For progress from a peer. Well above the pauses that a healthy machine can have.
+inline constexpr Seconds kStoragePatience{20};
+
+inline constexpr Index kChunksInFrame = 8;
+
+enum class StorageVerb { read, store, protect };
+
+struct StorageRequest {
+  StorageVerb verb = StorageVerb::read;
+  Copy copy;
+  std::vector<Range> runs;  // of chunks, to read
+  std::optional<ProtectTask> task;
+};
+
+enum class StorageOutcome { working, ready, done, failed };
+
+struct StorageReply {
+  StorageOutcome outcome = StorageOutcome::failed;
+  std::string error;
+  std::string damage;    // what was wrong with the copy that the keeper had
+  bool missing = false;  // it had none
+};
+
+// The keeper answered `failed`.
+struct StorageRefusal : std::runtime_error {
+  explicit StorageRefusal(const StorageReply& reply)
+      : std::runtime_error(reply.error), is_damage(!reply.damage.empty()) {}
+  bool is_damage;
+};
+
+// Throws LinkError, also for a node that is not in the directory.
+BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
+                               const ClusterKey& key, Seconds patience, std::stop_token stop);
+
+void send(BlockingLink& link, const StorageRequest& request);
+void send(BlockingLink& link, const StorageReply& reply);
+
+// Throws on a request that is malformed or outside the format's limits.
+StorageRequest parse_storage_request(ByteView frame);
+
+// The next reply other than `working`. Throws StorageRefusal for `failed`.
+StorageReply await_reply(BlockingLink& link);
+
+// The next data frame, which must hold 1 to `most` chunks.
+void receive_chunks(BlockingLink& link, Index most, Bytes& frame);
+
+}  // namespace millrace

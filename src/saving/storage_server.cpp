@@ -1,0 +1,218 @@
+#include "saving/storage_server.hpp"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <future>
+
+#include "base/error.hpp"
+#include "saving/background.hpp"
+#include "saving/copy_file.hpp"
+#include "saving/storage_link.hpp"
+
+namespace millrace {
+namespace {
+
+// Further callers wait in the listener's queue.
+constexpr std::size_t kMostSessions = 96;
+
+// A sender feeds all its holders in turn, so it can be kept from us by several silent ones.
+constexpr Seconds kSessionPatience = 3 * kStoragePatience;
+
+constexpr Seconds kSignOfLifeInterval{1};
+constexpr double kBusy = std::numeric_limits<double>::infinity();
+
+// The requests of one link.
+class Conversation {
+ public:
+  Conversation(BlockingLink link, Store& store, const StorageServer::Protect& protect,
+               std::stop_source stop)
+      : link_(std::move(link)), store_(store), protect_(protect), stop_(std::move(stop)) {}
+
+  void await_request() { link_.receive(frame_); }
+
+  void answer() {
+    try {
+      const StorageRequest request = parse_storage_request(frame_);
+      const Store::Use use(store_, request.copy.shard.dataset, stop_);
+      last_sign_ = monotonic_seconds();
+      switch (request.verb) {
+        case StorageVerb::read:
+          return read(request.copy, request.runs);
+        case StorageVerb::store:
+          return store(request.copy);
+        case StorageVerb::protect:
+          return protect(*request.task);
+      }
+    } catch (const LinkError&) {
+      throw;
+    } catch (const BadCopy& error) {
+      send(link_, StorageReply{StorageOutcome::failed, error.what(), error.what()});
+    } catch (const std::exception& error) {
+      send(link_, StorageReply{StorageOutcome::failed, error.what()});
+    }
+  }
+
+ private:
+  void show_life() {
+    if (stop_.stop_requested()) throw LinkError("stopped");
+    if (monotonic_seconds() - last_sign_ < kSignOfLifeInterval.count()) return;
+    send(link_, StorageReply{StorageOutcome::working});
+    last_sign_ = monotonic_seconds();
+  }
+
+  void read(const Copy& copy, std::span<const Range> runs) {
+    const CopyReader reader(final_path(store_.folder(), copy), copy);
+    send(link_, StorageReply{StorageOutcome::ready});
+    for (const Range& run : runs) {
+      for (Index first = run.begin; first < run.end; first += kChunksInFrame) {
+        frame_.resize(std::min(kChunksInFrame, run.end - first) * kChunkBytes);
+        reader.read(first, frame_);
+        link_.send(frame_);
+      }
+    }
+  }
+
+  void store(const Copy& copy) {
+    if (is_bulk(copy)) lower_thread_priority();
+    store_.note(copy.shard.dataset);
+    StorageReply reply{StorageOutcome::ready};
+    const Path path = final_path(store_.folder(), copy);
+    reply.missing = !std::filesystem::exists(path);
+    try {
+      CopyReader(path, copy).verify([&] { show_life(); });
+      sync_name(store_.folder(), copy);
+    } catch (const BadCopy& error) {
+      reply.damage = error.what();
+      CopyWriter writer(store_.folder(), copy);
+      send(link_, reply);
+      receive_copy(copy, writer);
+    }
+    send(link_, StorageReply{StorageOutcome::done});
+  }
+
+  void receive_copy(const Copy& copy, CopyWriter& writer) {
+    const Seal seal(copy);
+    std::exception_ptr failure;  // the sender listens only once it has sent everything
+    for (Index first = 0; first < copy.chunks(); first += chunk_count(frame_)) {
+      receive_chunks(link_, copy.chunks() - first, frame_);
+      show_life();
+      if (failure) continue;
+      try {
+        if (!seal.holds(first, frame_)) fail("{} was damaged on its way", copy.name());
+        writer.append(frame_);
+      } catch (const std::exception&) {
+        failure = std::current_exception();
+      }
+    }
+    if (failure) std::rethrow_exception(failure);
+    writer.finish();
+  }
+
+  void protect(const ProtectTask& task) {
+    const auto promise = std::make_shared<std::promise<ProtectResult>>();
+    std::future<ProtectResult> future = promise->get_future();
+    protect_(task, [promise](ProtectResult result) { promise->set_value(std::move(result)); });
+    while (future.wait_for(kSignOfLifeInterval / 4) != std::future_status::ready) show_life();
+    if (const ProtectResult result = future.get(); !result.error.empty()) fail("{}", result.error);
+    send(link_, StorageReply{StorageOutcome::done});
+  }
+
+  BlockingLink link_;
+  Store& store_;
+  const StorageServer::Protect& protect_;
+  std::stop_source stop_;
+  Bytes frame_;
+  double last_sign_ = 0;
+};
+
+}  // namespace
+
+class StorageServer::Session {
+ public:
+  Session(StorageServer& server, Descriptor socket)
+      : thread_([this, &server](Descriptor own) { run(server, std::move(own)); },
+                std::move(socket)) {}
+  ~Session() {
+    stop();
+    thread_.join();
+  }
+
+  void stop() { stop_.request_stop(); }
+  bool is_over() const { return is_over_; }
+  double idle_since() const { return idle_since_; }
+
+ private:
+  void run(StorageServer& server, Descriptor socket) {
+    try {
+      Conversation conversation(BlockingLink::accepted(std::move(socket), server.key_,
+                                                       kSessionPatience, stop_.get_token()),
+                                server.store_, server.protect_, stop_);
+      for (;;) {
+        conversation.await_request();
+        idle_since_ = kBusy;
+        conversation.answer();
+        idle_since_ = monotonic_seconds();
+      }
+    } catch (const std::exception&) {
+      // Every link ends so, and its caller reports any failure.
+      is_over_ = true;
+    }
+  }
+
+  std::stop_source stop_;
+  std::atomic<double> idle_since_ = monotonic_seconds();
+  std::atomic<bool> is_over_ = false;
+  std::thread thread_;
+};
+
+StorageServer::StorageServer(Store& store, Descriptor listener, ClusterKey key, Protect protect)
+    : store_(store),
+      listener_(std::move(listener)),
+      key_(std::move(key)),
+      protect_(std::move(protect)),
+      acceptor_([this](const std::stop_token& stop) { accept_links(stop); }) {}
+
+StorageServer::~StorageServer() {
+  acceptor_.request_stop();
+  ::shutdown(listener_.get(), SHUT_RDWR);
+  acceptor_.join();
+  for (Session& session : sessions_) session.stop();
+}
+
+// Readers keep their links between requests, and connect again if they find one closed.
+bool StorageServer::make_room() {
+  constexpr double kLeastIdleSeconds = 0.5;
+  if (sessions_.size() < kMostSessions) return true;
+  const auto idlest = std::min_element(
+      sessions_.begin(), sessions_.end(),
+      [](const Session& a, const Session& b) { return a.idle_since() < b.idle_since(); });
+  if (monotonic_seconds() - idlest->idle_since() > kLeastIdleSeconds) idlest->stop();
+  return false;
+}
+
+void StorageServer::accept_links(const std::stop_token& stop) {
+  constexpr int kTidyMilliseconds = 1000;
+  constexpr std::chrono::milliseconds kBackOff{2};
+  while (!stop.stop_requested()) {
+    pollfd waiting{listener_.get(), POLLIN, 0};
+    const bool has_caller = ::poll(&waiting, 1, kTidyMilliseconds) > 0;
+    sessions_.remove_if([](const Session& session) { return session.is_over(); });
+    if (!has_caller || stop.stop_requested()) continue;
+
+    Descriptor socket(make_room() ? ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)
+                                  : -1);
+    if (!socket) {
+      std::this_thread::sleep_for(kBackOff);
+      continue;
+    }
+    try {
+      sessions_.emplace_back(*this, std::move(socket));
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot serve a storage link: {}", error.what());
+    }
+  }
+}
+
+}  // namespace millrace

@@ -1,0 +1,32 @@
+// Answers the requests of storage_link.hpp, with one thread for each link.
+#pragma once
+
+#include <functional>
+
+#include "saving/keeper.hpp"
+#include "saving/store.hpp"
+
+namespace millrace {
+
+class StorageServer {
+ public:
+  using Protect = std::function<void(ProtectTask, std::function<void(ProtectResult)>)>;
+
+  StorageServer(Store& store, Descriptor listener, ClusterKey key, Protect protect);
+  ~StorageServer();
+
+ private:
+  class Session;
+
+  void accept_links(const std::stop_token& stop);
+  bool make_room();
+
+  Store& store_;
+  Descriptor listener_;
+  ClusterKey key_;
+  Protect protect_;
+  std::list<Session> sessions_;  // the acceptor's
+  std::jthread acceptor_;
+};
+
+}  // namespace millrace

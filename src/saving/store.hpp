@@ -1,0 +1,69 @@
+// A node's storage folder: which datasets it holds, who is working on them, and their removal.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <set>
+#include <stop_token>
+#include <thread>
+
+#include "saving/dataset.hpp"
+
+namespace millrace {
+
+// Thread-safe. Only its constructor and its own thread touch the disk.
+class Store {
+ public:
+  explicit Store(Path folder);
+
+  // While this lives, the dataset's removal stops `work`. Throws if it has been removed.
+  class Use {
+   public:
+    Use(Store& store, const DatasetId& dataset, std::stop_source work);
+    Use(const Use&) = delete;
+    Use& operator=(const Use&) = delete;
+    ~Use();
+
+   private:
+    Store& store_;
+    std::list<std::pair<DatasetId, std::stop_source>>::iterator entry_;
+  };
+
+  const Path& folder() const { return folder_; }
+  const std::string& disk_id() const { return disk_id_; }
+  Index free_bytes() const { return free_bytes_; }
+  Index total_bytes() const { return total_bytes_; }
+
+  // Lists the dataset now, rather than after the next look at the disk.
+  void note(const DatasetId& dataset);
+  std::vector<DatasetId> inventory() const;
+  void remove(const DatasetId& dataset);
+
+ private:
+  void keep_house(const std::stop_token& stop);
+  void survey();
+  void measure();
+
+  Path folder_;
+  std::string disk_id_;
+  std::atomic<Index> free_bytes_ = 0;
+  std::atomic<Index> total_bytes_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any wake_;
+  std::set<DatasetId> held_;
+  std::set<DatasetId> noted_;  // since the present survey began
+  // The latest removed, to turn late writers away. Whatever an even later one leaves is listed by
+  // a survey, and so removed again.
+  std::set<DatasetId> dead_;
+  std::deque<DatasetId> dead_in_order_;
+  std::set<DatasetId> to_delete_;
+  std::list<std::pair<DatasetId, std::stop_source>> uses_;
+
+  std::jthread housekeeper_;
+};
+
+}  // namespace millrace
