@@ -96,13 +96,19 @@ void CopyReader::verify(const std::function<void()>& on_progress) const {
   const Seal seal(copy_);
   const Index batch = std::min(kDiskBatchBytes / kChunkBytes, copy_.chunks());
   Bytes buffer(batch * kChunkBytes);
-  ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   for (Index first = 0; first < copy_.chunks(); first += batch) {
     const Chunks chunks = chunks_at(Chunks(buffer), 0, std::min(batch, copy_.chunks() - first));
     read(first, chunks);
     if (!seal.holds(first, chunks)) fail<BadCopy>("{} fails its checksum", copy_.name());
     on_progress();
   }
+}
+
+void verify_on_disk(const Path& folder, const Copy& copy,
+                    const std::function<void()>& on_progress) {
+  CopyReader reader(final_path(folder, copy), copy);
+  ::posix_fadvise(reader.file().descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  reader.verify(on_progress);
 }
 
 CopyWriter::CopyWriter(Path folder, const Copy& copy)

@@ -40,7 +40,7 @@ class CopyReader {
   // holds.
   void read(Index first, Chunks into) const;
 
-  // Checks every chunk, as the disk has it rather than the cache. Throws BadCopy.
+  // Checks every chunk. Throws BadCopy.
   void verify(const std::function<void()>& on_progress) const;
 
   File& file() { return file_; }
@@ -49,6 +49,9 @@ class CopyReader {
   Copy copy_;
   File file_;
 };
+
+// Checks a stored copy as the disk has it, rather than the cache. Throws BadCopy.
+void verify_on_disk(const Path& folder, const Copy& copy, const std::function<void()>& on_progress);
 
 // Writes a copy past the page cache, where it would push out the solver's shard and make the kernel
 // throttle the solver's next one. Unless it is finished, it leaves nothing behind.

@@ -65,6 +65,7 @@ class ProtectionRun {
       });
       offer();
       stream(shard);
+      if (is_new && holders_.empty()) shard.verify([&] { throw_if_stopped(); });
       for (Party& holder : holders_)
         if (holder.link) holder.attempt([&] { await_reply(*holder.link); });
     }
@@ -94,11 +95,11 @@ class ProtectionRun {
   }
 
   void check_own_copy() {
-    const Path path = final_path(home_.folder, whole_);
     try {
-      CopyReader(path, whole_).verify([&] { throw_if_stopped(); });
+      verify_on_disk(home_.folder, whole_, [&] { throw_if_stopped(); });
     } catch (const BadCopy& error) {
-      if (std::filesystem::exists(path) || is_expected(home_.name, whole_))
+      if (std::filesystem::exists(final_path(home_.folder, whole_)) ||
+          is_expected(home_.name, whole_))
         add_damage(home_.name, error.what());
       rebuild_own_copy();
     }

@@ -78,10 +78,9 @@ class Conversation {
     if (is_bulk(copy)) lower_thread_priority();
     store_.note(copy.shard.dataset);
     StorageReply reply{StorageOutcome::ready};
-    const Path path = final_path(store_.folder(), copy);
-    reply.missing = !std::filesystem::exists(path);
+    reply.missing = !std::filesystem::exists(final_path(store_.folder(), copy));
     try {
-      CopyReader(path, copy).verify([&] { show_life(); });
+      verify_on_disk(store_.folder(), copy, [&] { show_life(); });
       sync_name(store_.folder(), copy);
     } catch (const BadCopy& error) {
       reply.damage = error.what();

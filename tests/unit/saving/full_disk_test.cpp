@@ -1,0 +1,54 @@
+#include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
+
+#include "saving/storage_cluster.hpp"
+
+namespace millrace {
+namespace {
+
+using testing::HasSubstr;
+
+// A small disk that only this thread, and the threads that it starts, can see.
+class SmallDisk {
+ public:
+  explicit SmallDisk(Path folder)
+      : folder_(std::move(folder)),
+        is_mounted_(::unshare(CLONE_NEWNS) == 0 &&
+                    ::mount("none", "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+                    ::mount("tmpfs", folder_.c_str(), "tmpfs", 0, "size=1m") == 0) {}
+  ~SmallDisk() { ::umount2(folder_.c_str(), MNT_DETACH); }
+  bool is_mounted() const { return is_mounted_; }
+
+ private:
+  Path folder_;
+  bool is_mounted_;
+};
+
+TEST(FullDisk, NamesItsMachineHarmsNoEarlierSaveAndClearsWhenRoomIsMade) {
+  StorageCluster cluster(0);
+  create_folders(cluster.folder("node01"));
+  const SmallDisk disk(cluster.folder("node01"));
+  if (!disk.is_mounted()) GTEST_SKIP() << "only root can mount a small disk";
+  cluster.start({"node00"});
+  cluster.start({"node01"});
+
+  const Box block{{0, 20}, {0, 20}, {0, 101}};
+  const Manifest earlier = cluster.save(kSave, {block});
+  const DatasetId later{kSave.job, kSave.attempt, Step(400)};
+  const ShardRecord record = cluster.write(later, Rank(0), block);
+  const ProtectResult result = cluster.protect(later, record);
+  EXPECT_EQ(result.culprit, "node01");
+  EXPECT_THAT(result.error, HasSubstr("the disk is full"));
+  EXPECT_THAT([&] { cluster.write(later, Rank(1), block); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("the disk is full")));
+
+  DatasetReader reader = cluster.reader(earlier, {"node00"});
+  EXPECT_TRUE(reads_known_values(reader, "u", block));
+
+  cluster.keeper("node01").remove(kSave);
+  EXPECT_TRUE(eventually([&] { return cluster.protect(later, record).error.empty(); }));
+}
+
+}  // namespace
+}  // namespace millrace

@@ -1,0 +1,289 @@
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <random>
+
+#include "saving/storage_cluster.hpp"
+#include "saving/storage_link.hpp"
+
+namespace millrace {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const Box kBlock{{0, 20}, {0, 17}, {0, 101}};
+
+Index entries_in(const Path& folder) {
+  std::error_code missing;
+  return std::distance(std::filesystem::directory_iterator(folder, missing), {});
+}
+
+ino_t inode_of(const Path& path) {
+  struct stat status {};
+  EXPECT_EQ(::stat(path.c_str(), &status), 0) << path;
+  return status.st_ino;
+}
+
+std::vector<NodeName> blamed(const ProtectResult& result) {
+  std::vector<NodeName> nodes;
+  nodes.reserve(result.damage.size());
+  for (const Damage& damage : result.damage) nodes.push_back(damage.node);
+  return nodes;
+}
+
+void expect_all_copies_sound(StorageCluster& cluster, const ShardRecord& record) {
+  for (const auto& [node, copy] : copies_of(kSave, record))
+    CopyReader(cluster.path_of(node, copy), copy).verify([] {});
+  DatasetReader reader = cluster.reader({kSave, {}, {record}}, {record.placement.owner});
+  EXPECT_TRUE(reads_known_values(reader, "v", kBlock));
+}
+
+TEST(Keeper, ProtectingAgainRewritesNothing) {
+  StorageCluster cluster(11);
+  const ShardRecord record = cluster.save(kSave, {kBlock}).shards.front();
+  const auto inodes = [&] {
+    std::vector<ino_t> found;
+    for (const auto& [node, copy] : copies_of(kSave, record))
+      found.push_back(inode_of(cluster.path_of(node, copy)));
+    return found;
+  };
+  const auto before = inodes();
+  const ProtectResult result = cluster.protect(kSave, record);
+  EXPECT_EQ(result.error, "");
+  EXPECT_THAT(result.damage, IsEmpty());
+  EXPECT_EQ(inodes(), before);
+}
+
+TEST(Keeper, AScrubRepairsDamageAnywhereAndNamesItsMachine) {
+  std::mt19937 random(6);
+  for (const Index size : {3, 11}) {
+    StorageCluster cluster(size);
+    const ShardRecord record = cluster.save(kSave, {kBlock}).shards.front();
+    for (const auto& [node, copy] : copies_of(kSave, record)) {
+      const Path path = cluster.path_of(node, copy);
+      const std::string original = read_file(path);
+      for (const Index offset :
+           {Index{-1}, Index{20}, copy.file_bytes() - 1, Index(random() % copy.file_bytes())}) {
+        offset < 0 ? void(std::filesystem::remove(path)) : flip_byte(path, offset);
+        const ProtectResult result = cluster.protect(kSave, record, record.placement);
+        ASSERT_EQ(result.error, "");
+        ASSERT_THAT(blamed(result), ElementsAre(node));
+        ASSERT_TRUE(read_file(path) == original);
+      }
+    }
+  }
+}
+
+TEST(Keeper, ProtectionIsRebuiltAfterEachLossAsTheClusterDwindlesAndGrows) {
+  StorageCluster cluster(13);
+  ShardRecord record = cluster.save(kSave, {kBlock}).shards.front();
+  const auto repair = [&] {
+    const Placement source = record.placement;
+    record.placement = replace_lost(source, cluster.nodes, 0);
+    const ProtectResult result = cluster.protect(kSave, record, source);
+    ASSERT_EQ(result.error, "");
+    ASSERT_THAT(result.damage, IsEmpty());
+    expect_all_copies_sound(cluster, record);
+  };
+  for (const Index data_fragments : {7, 4, 1}) {
+    for (const NodeName& node :
+         {record.placement.owner, record.placement.holders[0], record.placement.holders[2]})
+      cluster.destroy(node);
+    repair();
+    EXPECT_EQ(record.placement.data_fragments, data_fragments);
+  }
+  cluster.destroy(record.placement.owner);
+  cluster.start({"newcomer"});
+  repair();
+  EXPECT_EQ(protection_of({&record.placement, 1}, cluster.nodes).workers, 3);
+}
+
+TEST(Keeper, AShardBeyondRepairIsReportedAndNoMachineIsBlamedForIt) {
+  StorageCluster cluster(6);
+  ShardRecord record = cluster.save(kSave, {kBlock}).shards.front();
+  const Placement source = record.placement;
+  for (const char* node : {"node00", "node01", "node02", "node03"}) cluster.destroy(node);
+  record.placement = {"node04", 1, {"node05"}};
+  const ProtectResult result = cluster.protect(kSave, record, source);
+  EXPECT_THAT(result.error, HasSubstr("too few sound copies"));
+  EXPECT_EQ(result.culprit, "");
+  EXPECT_EQ(entries_in(incoming_folder(cluster.folder("node04"))), 0);
+}
+
+TEST(Keeper, AHolderThatIsDownIsTheCulpritAndASecondTrySucceeds) {
+  StorageCluster cluster(6);
+  const ShardRecord record = cluster.write(kSave, Rank(0), kBlock);
+  cluster.stop("node03");
+  EXPECT_EQ(cluster.protect(kSave, record).culprit, "node03");
+  cluster.start({"node03"});
+  EXPECT_EQ(cluster.protect(kSave, record).error, "");
+  expect_all_copies_sound(cluster, record);
+}
+
+TEST(Keeper, AHoldersPauseOfFiveSecondsIsNoErrorAndItIsNamedAsSlowest) {
+  StorageCluster cluster(6);
+  const ShardRecord record = cluster.write(kSave, Rank(0), kBlock);
+  cluster.stop("node03");
+  Descriptor listener = listen_on({"127.0.0.1", 0});
+  cluster.directory["node03"] = {"127.0.0.1", port_of(listener)};
+  auto future = cluster.begin_protecting(kSave, record);
+  std::this_thread::sleep_for(Seconds(5));
+  const Keeper late("node03", cluster.folder("node03"), std::move(listener), cluster.key);
+  const ProtectResult result = future.get();
+  EXPECT_EQ(result.error, "");
+  EXPECT_EQ(result.slowest, "node03");
+}
+
+TEST(Keeper, ANewPlacementCancelsTheWaitForASilentHolder) {
+  StorageCluster cluster(12);
+  ShardRecord record = cluster.write(kSave, Rank(0), kBlock);
+  cluster.stop("node03");
+  const Descriptor never_answers = listen_on({"127.0.0.1", 0});
+  cluster.directory["node03"] = {"127.0.0.1", port_of(never_answers)};
+  auto first = cluster.begin_protecting(kSave, record);
+  record.placement = replace_lost(record.placement, cluster.nodes, 0);
+  EXPECT_EQ(cluster.protect(kSave, record).error, "");
+  EXPECT_THAT(first.get().error, HasSubstr("cancelled"));
+  expect_all_copies_sound(cluster, record);
+}
+
+TEST(Keeper, AShardThatWasDamagedBeforeItWasSentIsNeverAcknowledged) {
+  for (const Index size : {1, 5}) {
+    StorageCluster cluster(size);
+    const ShardRecord record = cluster.write(kSave, Rank(0), kBlock);
+    std::filesystem::resize_file(
+        unsynced_path(cluster.folder("node00"), Copy::whole(kSave, record)), 100'000);
+    for (int attempt = 0; attempt < 2; ++attempt)
+      EXPECT_NE(cluster.protect(kSave, record).error, "");
+  }
+}
+
+TEST(Keeper, ATransferThatIsCutShortOrDamagedLeavesNothing) {
+  StorageCluster cluster(1);
+  const Copy copy{{kSave, Rank(0)}, 2 * kPayloadBytes};
+  for (const bool is_cut_short : {true, false}) {
+    {
+      BlockingLink link =
+          connect_to_keeper("node00", cluster.directory, cluster.key, kStoragePatience, {});
+      send(link, StorageRequest{StorageVerb::store, copy});
+      ASSERT_EQ(await_reply(link).outcome, StorageOutcome::ready);
+      Bytes chunk(kChunkBytes, 7);
+      Seal(copy).apply(0, chunk);
+      link.send(chunk);
+      if (!is_cut_short) {
+        link.send(chunk);
+        EXPECT_THROW(await_reply(link), StorageRefusal);
+      }
+    }
+    EXPECT_TRUE(
+        eventually([&] { return entries_in(incoming_folder(cluster.folder("node00"))) == 0; }));
+    EXPECT_FALSE(std::filesystem::exists(cluster.path_of("node00", copy)));
+  }
+}
+
+TEST(Keeper, NamesAndSizesFromTheNetworkAreRefusedUnlessTheyArePossible) {
+  StorageCluster cluster(1);
+  const auto refusal = [&](const Copy& copy) -> std::string {
+    BlockingLink link =
+        connect_to_keeper("node00", cluster.directory, cluster.key, kStoragePatience, {});
+    send(link, StorageRequest{StorageVerb::store, copy});
+    try {
+      await_reply(link);
+    } catch (const StorageRefusal& error) {
+      return error.what();
+    }
+    return "accepted";
+  };
+  for (const char* job : {"../../x", "a/b", "", "a b"})
+    EXPECT_THAT(refusal({{{job}, Rank(0)}, 8}), HasSubstr("cannot name a dataset"));
+  EXPECT_THAT(refusal({{kSave, Rank(0)}, -8}), HasSubstr("not a possible copy"));
+  EXPECT_THAT(refusal({{kSave, Rank(0)}, 8, 0, 0}), HasSubstr("not a possible copy"));
+  EXPECT_THAT(refusal({{kSave, Rank(0)}, kLargestShard - 1}), HasSubstr("the disk is full"));
+}
+
+TEST(Keeper, RemovalInTheMiddleOfASaveLeavesNothing) {
+  StorageCluster cluster(5);
+  for (Index step = 0; step < 40; ++step) {
+    const DatasetId id{"job", Attempt(1), Step(step)};
+    auto future = cluster.begin_protecting(id, cluster.write(id, Rank(0), kBlock));
+    std::this_thread::sleep_for(std::chrono::microseconds(step * 100));
+    for (const StorageNode& node : cluster.nodes) cluster.keeper(node.name).remove(id);
+    future.get();
+  }
+  for (const StorageNode& node : cluster.nodes) {
+    const Path folder = cluster.folder(node.name);
+    EXPECT_THAT(cluster.keeper(node.name).inventory(), IsEmpty());
+    EXPECT_TRUE(eventually([&] {
+      return std::none_of(std::filesystem::recursive_directory_iterator(folder), {},
+                          [](const auto& entry) {
+                            const Path name = entry.path().filename();
+                            return name != "disk-id" && name != "incoming";
+                          });
+    }));
+  }
+}
+
+TEST(Keeper, ARestartKeepsItsDiskIdAndDatasetsAndAnEmptyDiskHasNeither) {
+  StorageCluster cluster(2);
+  cluster.save(kSave, {kBlock});
+  const DatasetId unfinished{"job-2", Attempt(1), Step(0), DatasetKind::records};
+  cluster.write(unfinished, Rank(1), kBlock);
+  const std::string id = cluster.keeper("node01").disk_id();
+  cluster.stop("node01");
+  cluster.start({"node01"});
+  EXPECT_EQ(cluster.keeper("node01").disk_id(), id);
+  EXPECT_THAT(cluster.keeper("node01").inventory(), ElementsAre(kSave, unfinished));
+  cluster.destroy("node01");
+  cluster.start({"node01"});
+  EXPECT_NE(cluster.keeper("node01").disk_id(), id);
+  EXPECT_THAT(cluster.keeper("node01").inventory(), IsEmpty());
+}
+
+TEST(Keeper, AnUploadSurvivesTheLossOfItsOwnerAndCanBeRepeated) {
+  StorageCluster cluster(6);
+  const DatasetId id{"upload1", Attempt(0), Step(0), DatasetKind::upload};
+  const Placement placement = place_shards(std::array{NodeName("node02")}, cluster.nodes).front();
+  const KnownArray u("u", kBlock);
+  const auto upload = [&] {
+    return upload_shard({id, Rank(0)}, std::array{u.named()}, placement, cluster.directory,
+                        cluster.key);
+  };
+  const ShardRecord record = upload();
+  EXPECT_EQ(upload(), record);
+  cluster.destroy("node02");
+  DatasetReader reader = cluster.reader({id, {}, {record}});
+  EXPECT_TRUE(reads_known_values(reader, "u", kBlock));
+  EXPECT_THAT(upload, testing::ThrowsMessage<std::runtime_error>(HasSubstr("node02")));
+}
+
+TEST(Keeper, AShardWithNoArraysIsSaved) {
+  StorageCluster cluster(5);
+  ShardRecord record = write_shard(cluster.folder("node00"), {kSave, Rank(0)}, {});
+  record.placement = place_shards(std::array{NodeName("node00")}, cluster.nodes).front();
+  EXPECT_EQ(cluster.protect(kSave, record).error, "");
+  EXPECT_EQ(cluster.protect(kSave, record, record.placement).error, "");
+}
+
+// MILLRACE_SOAK_SAVES=100000 makes it the long soak.
+TEST(Keeper, ManySavesLeaveNoThreadsDescriptorsOrFilesBehind) {
+  const char* const wanted = std::getenv("MILLRACE_SOAK_SAVES");
+  const Index saves = wanted == nullptr ? 200 : std::stoll(wanted);
+  StorageCluster cluster(5);
+  cluster.save(kSave, {kBlock});
+  const Index threads = entries_in("/proc/self/task");
+  const Index descriptors = entries_in("/proc/self/fd");
+  for (Index step = 0; step < saves; ++step) {
+    const DatasetId id{"job", Attempt(1), Step(step)};
+    cluster.save(id, {{{0, 4}, {0, 4}, {0, 8}}});
+    for (const StorageNode& node : cluster.nodes) cluster.keeper(node.name).remove(id);
+  }
+  EXPECT_TRUE(eventually([&] {
+    return entries_in("/proc/self/task") <= threads && entries_in("/proc/self/fd") <= descriptors &&
+           entries_in(cluster.folder("node03")) == 3;
+  }));
+}
+
+}  // namespace
+}  // namespace millrace
