@@ -1,0 +1,109 @@
+"""`cluster up`, `cluster down`, and a cluster put together by hand."""
+
+import contextlib
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster import Cluster, background, living_processes, millrace, wait_until
+
+
+def test_each_node_is_a_process_group_with_a_private_folder(start_cluster):
+    cluster = start_cluster(workers=4, coordinators=3, racks=3)
+    nodes = cluster.nodes()
+    assert sorted(node["role"] for node in nodes) == ["coordinator"] * 3 + ["worker"] * 4
+    assert all(os.getpgid(node["pid"]) == node["pid"] and node["job"] is None for node in nodes)
+    assert len({node["data_dir"] for node in nodes if Path(node["data_dir"]).is_dir()}) == 7
+    assert len(cluster.nodes(leader=True)) == 1
+    for role in ("worker", "coordinator"):
+        assert len({node["rack"] for node in cluster.nodes(role=role)}) == 3
+    assert cluster.folder.stat().st_mode & 0o077 == 0
+    cluster.down()
+    assert not {node["pid"] for node in nodes} & {group for group, _ in living_processes()}
+
+
+def test_a_local_cluster_listens_on_loopback_only(start_cluster):
+    groups = {node["pid"] for node in start_cluster(workers=2).nodes()}
+    sockets = set()
+    for link in Path("/proc").glob("[0-9]*/fd"):
+        with contextlib.suppress(OSError):
+            if os.getpgid(int(link.parent.name)) in groups:
+                sockets |= {os.readlink(entry) for entry in link.iterdir()}
+    lines = [
+        line.split()
+        for table in Path("/proc/net").glob("tcp*")
+        for line in table.read_text().splitlines()[1:]
+    ]
+    hosts = [
+        line[1].split(":")[0]
+        for line in lines
+        if line[3] == "0A" and f"socket:[{line[9]}]" in sockets
+    ]
+    assert len(hosts) >= 8 and set(hosts) == {"0100007F"}
+
+
+def test_up_again_starts_only_the_nodes_that_are_down(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=3)
+    before = {node["name"]: node["pid"] for node in cluster.nodes()}
+    victims = [cluster.nodes(role="worker")[1], cluster.nodes(leader=True)[0]]
+    for victim in victims:
+        cluster.kill(victim)
+        shutil.rmtree(victim["data_dir"])
+    cluster.up(workers=3)
+    restarted = {node["name"] for node in cluster.nodes() if node["pid"] != before[node["name"]]}
+    assert restarted == {victim["name"] for victim in victims}
+
+
+def test_down_ends_frozen_nodes_too_and_up_keeps_the_jobs(start_cluster, case):
+    cluster = start_cluster(workers=2)
+    job = cluster.submit(case())
+    cluster.wait_for(job)
+    nodes = cluster.nodes()
+    for node in nodes:
+        cluster.kill(node, signal.SIGSTOP)
+    cluster.down()
+    assert not {node["pid"] for node in nodes} & {group for group, _ in living_processes()}
+    assert cluster.up().status(job)["saved_step"] == 40
+
+
+def test_clusters_started_together_keep_apart(start_cluster):
+    with ThreadPoolExecutor() as pool:
+        clusters = list(pool.map(lambda n: start_cluster(workers=1, folder=f"c{n}"), range(4)))
+    clusters[0].down()
+    assert [len(cluster.nodes()) for cluster in clusters[1:]] == [2, 2, 2]
+
+
+def test_wrong_shapes_and_folders_are_bad_input(start_cluster, tmp_path):
+    folder = start_cluster(workers=1).folder
+    millrace("cluster", "up", "--dir", folder, "--coordinators", 3, status=2)
+    millrace("cluster", "up", "--dir", tmp_path / "new", status=2)
+    millrace("cluster", "up", "--dir", tmp_path / "new", "--workers", 10**6, status=2)
+    millrace("cluster", "down", "--dir", tmp_path / "new", status=2)
+    millrace("nodes", "--cluster", tmp_path / "new", status=2)
+
+
+def free_ports():
+    """The first of four, below the range of outgoing connections and of local clusters."""
+    for first in range(5000 + os.getpid() % 1000 * 4, 10000, 4):
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+            for port in range(first, first + 4):
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+
+
+def test_a_cluster_made_by_init_runs_a_job(tmp_path, case):
+    cluster = Cluster(tmp_path / "keys")
+    host = f"127.0.0.1:{free_ports()}"
+    millrace("cluster", "init", "--dir", cluster.folder, "--coordinators", host)
+    millrace("cluster", "up", "--dir", cluster.folder, "--workers", 1, status=2)
+    options = {"env": {**os.environ, "MILLRACE_CLUSTER": str(cluster.folder)},
+               "stderr": subprocess.DEVNULL}
+    with background(
+        "coordinator", "--name", "coordinator-1", "--data", tmp_path / "c", **options
+    ), background("worker", "--data", tmp_path / "w", "--threads", 1, **options):
+        assert wait_until(lambda: cluster.nodes(role="worker"))[0]["name"] == socket.gethostname()
+        assert cluster.wait_for(cluster.submit(case()))["step"] == 40
