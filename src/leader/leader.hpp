@@ -73,7 +73,7 @@ class Leader {
   ~Leader();
 
   void on_heartbeat(double now, Heartbeat heartbeat);
-  // The worker's connection was closed or reset, which a crash does and a pause does not.
+  // The worker's process is gone: its link and its port are closed, which a pause does not cause.
   void on_link_closed(double now, const NodeName& worker);
   void on_request(double now, Index request_id, const Request& request);
   // There is no "failed": when a batch cannot be committed, this object is discarded.
@@ -85,6 +85,7 @@ class Leader {
 
   // Views of durable state, as the HTTP API gives them.
   std::optional<Json> status(const JobId& job) const;
+  std::optional<Json> position(const JobId& job) const;  // only state, step and saved_step
   Json queue() const;
   Json workers() const;
   Json usage() const;

@@ -1,0 +1,205 @@
+// All that the leader knows. Decisions change the `next` copy of a record and call `touch`; orders
+// and views read only the `durable` copy.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <variant>
+
+#include "leader/log.hpp"
+#include "leader/records.hpp"
+#include "planning/planner.hpp"
+#include "saving/placement.hpp"
+
+namespace millrace::leader {
+
+inline constexpr double kLongAgo = -std::numeric_limits<double>::infinity();
+
+// A worker's part in an attempt, from the decision until that attempt's end is durable.
+struct Claim {
+  AttemptId id;
+  Rank rank;
+};
+
+struct Worker {
+  WorkerRecord record;
+  bool heard = false;   // by this leader; until then it is presumed to be as the record says
+  double heard_at = 0;  // or when this leader began
+  double down_at = kLongAgo;
+  Index free_disk_bytes = 0;
+
+  std::optional<Claim> claim;
+  std::optional<AttemptId> running;  // as it last reported
+  bool idle = false;                 // has reported no solver since it was last claimed
+  JobId reserved_for;
+  double reserved_until = kLongAgo;
+
+  double strikes = 0;  // failures laid at its door, fading with age
+  double struck_at = kLongAgo;
+  double unfit_until = kLongAgo;  // to be given fragments
+  Index damaged = 0;
+  std::string note;  // the last thing that went wrong with it
+
+  double speed = 1;  // of its arithmetic, relative to the machines that it last worked with
+  std::string slow;  // the resource by which it last held a job back
+
+  std::vector<DatasetId> inventory;
+  std::vector<DatasetId> dead;
+  Index dead_as_of = -1;  // Cluster::commits
+  std::map<Index, Repair> repairs;
+
+  const WorkerInfo& info() const { return record.info; }
+  const NodeName& name() const { return record.info.name; }
+  Arithmetic arithmetic() const { return {record.info.build, record.info.fingerprint}; }
+  bool up() const { return heard && !record.down; }
+};
+
+struct PendingSave {
+  double since = 0;
+  std::optional<SaveNotice> notice;
+  std::map<Rank, ShardRecord> shards;  // those whose every copy is durable
+  std::map<Rank, ShardRecord> records;
+  std::map<Rank, std::string> errors;
+  std::optional<Rank> unwritten;  // its solver could not write the shard, so there will be none
+  std::set<NodeName> wiped;       // disks replaced since it began
+  std::map<NodeName, double> seconds_waited;
+};
+
+struct Straggler {
+  NodeName node;
+  std::string resource;
+  double slowdown = 1;
+  double since = 0;
+};
+
+// What has been heard of a live attempt.
+struct Run {
+  Estimate estimate;
+  double began = 0;
+  double advanced_at = 0;
+  std::vector<SolverStatus> statuses;  // by rank
+  std::optional<double> trouble_since;
+
+  Index placed_as_of = -1;  // Cluster::storage_changes
+  bool patched = false;     // the placements are not those that a fresh choice would give
+  std::map<Step, PendingSave> saves;
+  std::string save_trouble;        // since the last commit
+  std::optional<Rank> unwritable;  // has failed to write more than one save since then
+
+  std::vector<double> busy;  // each rank's seconds a step, smoothed
+  std::vector<double> sending;
+  std::vector<Straggler> stragglers;
+  std::optional<double> uneven_since;
+};
+
+struct Job {
+  JobId id;
+  JobRecord next;
+  std::optional<JobRecord> durable;
+  std::vector<DatasetId> new_datasets;  // to commit together with `next`
+  bool deleted = false;
+  Log log;
+  std::optional<Run> run;             // while next.progress.live
+  std::vector<Placement> placements;  // of each rank's new shards
+
+  double stopped_at = kLongAgo;
+  double retry_at = kLongAgo;
+  Index setbacks = 0;   // failed attempts since the last save
+  Index fruitless = 0;  // and since the last new row, lost machines aside
+  double seconds_per_step = 0;
+  std::set<NodeName> damaged_on;
+
+  std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
+  std::optional<Layout> recut;                     // for the next attempt, on the same machines
+  double recut_at = kLongAgo;
+  Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
+  Index capacity_as_of = -1;  // Cluster::health_changes
+
+  const JobSpec& spec() const { return *next.spec; }
+  Progress& progress() { return next.progress; }
+  const Progress& progress() const { return next.progress; }
+  const std::vector<Member>& members() const { return next.attempt->members; }
+  // Wants workers, and has let go of any that it had.
+  bool waiting() const {
+    return next.progress.active && !next.progress.live && durable && !durable->progress.live &&
+           durable->progress.attempt == next.progress.attempt;
+  }
+};
+
+struct Dataset {
+  DatasetRecord next;
+  std::shared_ptr<const DatasetRecord> durable;
+  bool deleted = false;
+  std::map<std::string, double> holds;  // until when
+  double changed_at = kLongAgo;
+
+  std::set<NodeName> nodes;  // that should have a copy
+  std::optional<Protection> protection;
+  std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
+  double inspect_at = 0;
+  double scrub_at = 0;
+  Index scrubbed = 0;
+};
+
+// A start field whose slabs are arriving. It lasts only as long as this leader.
+struct Upload {
+  std::string user;
+  Grid grid;
+  std::vector<Box> slabs;
+  std::map<Rank, ShardRecord> shards;
+  double touched_at = 0;
+};
+
+enum class Singleton { ledger, roster };
+using RecordId = std::variant<Singleton, JobId, DatasetId>;
+
+// Job ids are decimal numbers.
+struct NumericOrder {
+  bool operator()(const JobId& a, const JobId& b) const {
+    return a.size() != b.size() ? a.size() < b.size() : a < b;
+  }
+};
+
+struct Cluster {
+  Index term = 0;
+  MachineFigures machine;
+  double now = 0;   // seconds for which this leader has been awake
+  double date = 0;  // seconds since 1970
+
+  std::map<NodeName, Worker> workers;
+  std::map<JobId, Job, NumericOrder> jobs;
+  std::map<std::pair<std::string, std::string>, JobId> submissions;  // by user and request id
+  std::map<DatasetId, Dataset> datasets;
+  std::set<DatasetId> loose;  // datasets that may no longer be needed
+  std::map<JobId, Upload> uploads;
+  Ledger ledger;
+  bool usage_unwritten = false;
+  Index durable_next_job = 1;
+  Index serial = 0;  // for the ids of uploads, holds and repairs
+
+  std::vector<StorageNode> storage;  // where new copies may go
+  Index storage_changes = 0;
+  Index health_changes = 0;
+  double arrived_at = kLongAgo;  // when a worker last joined or returned
+  bool reschedule = true;
+
+  // Records that differ from their durable copies, in the order of their first change.
+  std::deque<std::pair<RecordId, Index>> touched;
+  std::set<RecordId> is_touched;
+  Index touches = 0;
+  Index commits = 0;
+  std::set<NodeName> to_order;
+
+  void touch(const RecordId& id) {
+    if (is_touched.insert(id).second) touched.emplace_back(id, ++touches);
+  }
+};
+
+// Null if there is none.
+template <class Map, class Key>
+auto* find(Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,200 @@
+#include "leader/datasets.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+namespace millrace::leader {
+namespace {
+
+// An inventory can be this much older than the heartbeat's arrival.
+constexpr double kInventoryLagSeconds = 15;
+constexpr double kFirstScrubSeconds = 600;
+
+bool has_copy(const Placement& placement, const NodeName& node) {
+  return placement.owner == node || std::find(placement.holders.begin(), placement.holders.end(),
+                                              node) != placement.holders.end();
+}
+
+bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& dataset) {
+  if (dataset.next.kept && cluster.jobs.contains(id.job)) return true;
+  return std::any_of(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
+    const Job& job = entry.second;
+    return beginning(job.next) == id || (job.durable && beginning(*job.durable) == id);
+  });
+}
+
+bool is_dead(const Cluster& cluster, const DatasetId& id) {
+  if (cluster.datasets.contains(id)) return false;
+  // An upload's `attempt` is the term of the only leader that can commit it.
+  if (id.kind == DatasetKind::upload)
+    return id.attempt.value <= cluster.term && !cluster.uploads.contains(id.job);
+
+  const Job* const job = find(cluster.jobs, id.job);
+  if (job == nullptr) {
+    Index number = 0;
+    std::from_chars(id.job.data(), id.job.data() + id.job.size(), number);
+    return number > 0 && number < cluster.durable_next_job;
+  }
+  if (!job->durable) return false;
+  const Progress& progress = job->durable->progress;
+  if (progress.save == id) return false;  // its manifest is lost, but its data may be wanted
+  if (id.attempt != progress.attempt) return id.attempt < progress.attempt;
+  return !progress.live || id.step <= std::max(progress.saved(), progress.abandoned);
+}
+
+// Makes the marks that have just been added to `dataset` durable, and has them repaired.
+void on_marked(Cluster& cluster, Dataset& dataset) {
+  // A new dataset may be written only with the record of the job that commits it.
+  const Job* const job = find(cluster.jobs, dataset.next.manifest.id.job);
+  if (dataset.durable || job == nullptr || job->new_datasets.empty())
+    cluster.touch(dataset.next.manifest.id);
+}
+
+// Returns whether that is news.
+bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
+  const std::size_t before = dataset.next.bad.size();
+  mark_copies_bad(dataset.next, node);
+  if (dataset.next.bad.size() == before) return false;
+  on_marked(cluster, dataset);
+  return true;
+}
+
+void cancel_repairs(Cluster& cluster, Dataset& dataset) {
+  while (!dataset.repairs.empty()) cancel_repair(cluster, dataset, dataset.repairs.begin()->first);
+}
+
+}  // namespace
+
+Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
+  Dataset& dataset = cluster.datasets[record.manifest.id];
+  dataset.next = std::move(record);
+  dataset.scrub_at = cluster.now + kFirstScrubSeconds;
+  return dataset;
+}
+
+void adopt(Cluster& cluster, DatasetRecord record) {
+  Dataset& dataset = add_dataset(cluster, std::move(record));
+  on_durable(cluster, dataset, std::make_shared<const DatasetRecord>(dataset.next));
+  // A client may hold it through the last leader, and needs time to renew that here.
+  dataset.holds["earlier"] = cluster.now + kHoldSeconds;
+  cluster.loose.insert(dataset.next.manifest.id);
+}
+
+void on_durable(Cluster& cluster, Dataset& dataset, std::shared_ptr<const DatasetRecord> record) {
+  dataset.durable = std::move(record);
+  dataset.changed_at = cluster.now;
+  dataset.inspect_at = cluster.now;
+  dataset.nodes.clear();
+  for (const ShardRecord& shard : dataset.durable->manifest.shards) {
+    dataset.nodes.insert(shard.placement.owner);
+    dataset.nodes.insert(shard.placement.holders.begin(), shard.placement.holders.end());
+  }
+}
+
+void forget(Cluster& cluster, const DatasetId& id) {
+  cluster.to_order.merge(cluster.datasets.at(id).nodes);
+  cluster.datasets.erase(id);
+  cluster.loose.erase(id);
+}
+
+Dataset* find_committed(Cluster& cluster, const DatasetId& id) {
+  Dataset* const dataset = find(cluster.datasets, id);
+  return dataset != nullptr && dataset->durable && !dataset->deleted ? dataset : nullptr;
+}
+
+std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, DatasetKind kind) {
+  // Later attempts commit only later steps, so the map's order is that of the steps.
+  std::vector<DatasetId> kept;
+  for (auto entry = cluster.datasets.lower_bound(DatasetId{job});
+       entry != cluster.datasets.end() && entry->first.job == job; ++entry)
+    if (entry->first.kind == kind && entry->second.durable && entry->second.durable->kept)
+      kept.push_back(entry->first);
+  return kept;
+}
+
+const std::optional<DatasetId>& beginning(const JobRecord& record) {
+  return record.progress.save ? record.progress.save : record.spec->start;
+}
+
+void collect_garbage(Cluster& cluster) {
+  std::erase_if(cluster.loose, [&](const DatasetId& id) {
+    Dataset* const dataset = find(cluster.datasets, id);
+    if (dataset == nullptr || dataset->deleted) return true;
+    std::erase_if(dataset->holds, [&](const auto& hold) { return hold.second < cluster.now; });
+    if (!dataset->holds.empty() || !dataset->durable) return false;
+    if (is_needed(cluster, id, *dataset)) return true;
+    dataset->deleted = true;
+    cancel_repairs(cluster, *dataset);
+    cluster.touch(id);
+    return true;
+  });
+}
+
+const std::vector<DatasetId>& dead_on(const Cluster& cluster, Worker& worker) {
+  if (worker.dead_as_of != cluster.commits) {
+    worker.dead_as_of = cluster.commits;
+    worker.dead.clear();
+    for (const DatasetId& id : worker.inventory)
+      if (is_dead(cluster, id)) worker.dead.push_back(id);
+  }
+  return worker.dead;
+}
+
+void mark_copies_bad(DatasetRecord& record, const NodeName& node) {
+  for (const ShardRecord& shard : record.manifest.shards)
+    if (has_copy(shard.placement, node)) record.bad.emplace(shard.rank, node);
+}
+
+void take_damage(Cluster& cluster, std::span<const Damage> damage) {
+  for (const auto& [shard, node, what] : damage) {
+    Dataset* const dataset = find_committed(cluster, shard.dataset);
+    if (dataset == nullptr) continue;
+    const std::vector<ShardRecord>& shards = dataset->next.manifest.shards;
+    if (!Range{0, std::ssize(shards)}.contains(shard.rank.value) ||
+        !has_copy(shards[shard.rank.value].placement, node) ||
+        !dataset->next.bad.emplace(shard.rank, node).second)
+      continue;
+    on_marked(cluster, *dataset);
+    if (Job* const job = find(cluster.jobs, shard.dataset.job)) job->damaged_on.insert(node);
+    if (Worker* const worker = find(cluster.workers, node)) {
+      ++worker->damaged;
+      worker->note = fmt::format("damage in {}: {}", shard.dataset.text(), what);
+    }
+  }
+}
+
+void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory) {
+  std::sort(inventory.begin(), inventory.end());
+  worker.inventory = std::move(inventory);
+  worker.dead_as_of = -1;
+  for (auto& [id, dataset] : cluster.datasets) {
+    if (dataset.deleted || cluster.now - dataset.changed_at < kInventoryLagSeconds ||
+        std::binary_search(worker.inventory.begin(), worker.inventory.end(), id) ||
+        !dataset.nodes.contains(worker.name()) || !lose_copies(cluster, dataset, worker.name()))
+      continue;
+    ++worker.damaged;
+    worker.note = fmt::format("its part of {} has disappeared", id.text());
+  }
+}
+
+void on_disk_replaced(Cluster& cluster, Worker& worker) {
+  worker.inventory.clear();
+  worker.note = "it came back with an empty disk";
+  for (auto& [id, dataset] : cluster.datasets) {
+    if (dataset.deleted) continue;
+    cancel_repairs(cluster, dataset);  // one may have written to the old disk
+    lose_copies(cluster, dataset, worker.name());
+    dataset.inspect_at = cluster.now;
+  }
+  for (auto& [id, job] : cluster.jobs)
+    if (job.run)
+      for (auto& [step, save] : job.run->saves) save.wiped.insert(worker.name());
+}
+
+void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank) {
+  const auto& [node, id] = dataset.repairs.at(rank);
+  cluster.workers.at(node).repairs.erase(id);
+  dataset.repairs.erase(rank);
+}
+
+}  // namespace millrace::leader

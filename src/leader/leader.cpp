@@ -1,0 +1,203 @@
+#include "leader/leader.hpp"
+
+#include "leader/attempts.hpp"
+#include "leader/datasets.hpp"
+#include "leader/failures.hpp"
+#include "leader/health.hpp"
+#include "leader/orders.hpp"
+#include "leader/queue.hpp"
+#include "leader/repair.hpp"
+#include "leader/requests.hpp"
+#include "leader/saves.hpp"
+#include "leader/store.hpp"
+#include "leader/stragglers.hpp"
+#include "leader/uploads.hpp"
+#include "leader/views.hpp"
+
+namespace millrace {
+
+using namespace leader;
+
+namespace {
+
+// A longer gap between calls means that the leader itself was frozen, which is nobody's silence.
+constexpr double kLongestGapSeconds = 1;
+constexpr double kRoundSeconds = 1;
+constexpr double kLedgerSeconds = 10;
+
+void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
+  Job* const job = job_of(cluster, worker);
+  if (job == nullptr || report.id != worker.claim->id || report.rank != worker.claim->rank) return;
+  if (report.status.damage.size() != job->run->statuses[report.rank.value].damage.size())
+    take_damage(cluster, report.status.damage);
+  if (report.rank == Rank(0)) take_rows(cluster, *job, report.rows);
+  if (job->run) take_save_report(cluster, *job, report);
+  commit_ready_save(cluster, *job);
+  if (job->run) take_status(cluster, *job, report.rank, report.status);
+}
+
+}  // namespace
+
+struct Leader::State {
+  struct PendingReply {
+    Index request_id;
+    Index touches;  // that must be durable first
+    Answer answer;
+  };
+
+  Cluster cluster;
+  Writer writer{cluster};
+  Repairer repairer{cluster};
+  std::deque<PendingReply> replies;
+  double unix_offset = 0;
+  double called_at = 0;
+  double charged_at = 0;
+  double round_at = 0;
+  double ledger_at = 0;
+
+  void advance(double now) {
+    if (now <= called_at) return;
+    cluster.now += std::min(now - called_at, kLongestGapSeconds);
+    cluster.date = unix_offset + now;
+    called_at = now;
+  }
+
+  // What need not happen at every tick.
+  void run_round() {
+    round_at = cluster.now + kRoundSeconds;
+    cluster.reschedule = true;
+    for (auto& [id, job] : cluster.jobs)
+      if (job.run) measure_speeds(cluster, job);
+    expire_uploads(cluster);
+    if (cluster.now >= ledger_at && std::exchange(cluster.usage_unwritten, false)) {
+      ledger_at = cluster.now + kLedgerSeconds;
+      cluster.touch(Singleton::ledger);
+    }
+  }
+
+  const Job* shown(const JobId& id) const {
+    const Job* const job = find(cluster.jobs, id);
+    return job != nullptr && job->durable ? job : nullptr;
+  }
+};
+
+Leader::Leader(Index term, const StoredState& stored, const MachineFigures& machine, double now,
+               double unix_offset)
+    : state_(std::make_unique<State>()) {
+  Cluster& cluster = state_->cluster;
+  cluster.term = term;
+  cluster.machine = machine;
+  cluster.date = unix_offset + now;
+  state_->unix_offset = unix_offset;
+  state_->called_at = now;
+  load(cluster, stored);
+  state_->repairer.on_tick();
+}
+
+Leader::~Leader() = default;
+
+void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  const WorkerInfo& info = heartbeat.info;
+  if (heartbeat.term > cluster.term || info.name.empty()) return;
+
+  if (Worker* const known = find(cluster.workers, info.name)) {
+    if (!known->info().disk_id.empty() && known->info().disk_id != info.disk_id)
+      on_disk_replaced(cluster, *known);
+    if (known->record.down || known->info().boot_id != info.boot_id) retry_soon(cluster);
+  }
+  Worker& worker = greet(cluster, info);
+  if (const Job* job = job_of(cluster, worker);
+      job != nullptr && job->members()[worker.claim->rank.value].boot_id != info.boot_id)
+    lose_member(cluster, worker, "it restarted");
+
+  worker.free_disk_bytes = heartbeat.free_disk_bytes;
+  worker.running = heartbeat.attempt ? std::optional(heartbeat.attempt->id) : std::nullopt;
+  const bool idle = !worker.claim && !worker.running;
+  if (idle && !worker.idle) cluster.reschedule = true;
+  worker.idle = idle;
+
+  if (heartbeat.attempt) take_report(cluster, worker, *heartbeat.attempt);
+  if (heartbeat.term == cluster.term)
+    for (const RepairReport& report : heartbeat.repairs)
+      state_->repairer.take_report(worker, report);
+  if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));
+  cluster.to_order.insert(worker.name());
+}
+
+void Leader::on_link_closed(double now, const NodeName& name) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  Worker* const worker = find(cluster.workers, name);
+  if (worker == nullptr) return;
+  mark_down(cluster, *worker, "its process ended");
+  lose_member(cluster, *worker, worker->note);
+}
+
+void Leader::on_request(double now, Index request_id, const Request& request) {
+  state_->advance(now);
+  Answer answer = handle(state_->cluster, request);
+  state_->replies.push_back({request_id, state_->cluster.touches, std::move(answer)});
+}
+
+void Leader::on_committed(double now) {
+  state_->advance(now);
+  state_->writer.on_committed();
+  collect_garbage(state_->cluster);
+}
+
+void Leader::on_tick(double now) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  charge_usage(cluster, cluster.now - std::exchange(state_->charged_at, cluster.now));
+  for (const Worker* worker : find_silent_workers(cluster))
+    lose_member(cluster, *worker, worker->note);
+  update_storage(cluster);
+  for (auto& [id, job] : cluster.jobs) {
+    if (job.run) watch_attempt(cluster, job);
+    if (job.run) watch_saves(cluster, job);
+    if (job.run) place_saves(cluster, job);
+  }
+  if (cluster.now >= state_->round_at) state_->run_round();
+  if (cluster.reschedule) schedule(cluster);
+  collect_garbage(cluster);
+  state_->repairer.on_tick();
+}
+
+Leader::Output Leader::take_output(double now) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  Output output{.batch = state_->writer.next_batch()};
+  for (const NodeName& name : std::exchange(cluster.to_order, {}))
+    if (Worker* const worker = find(cluster.workers, name); worker != nullptr && worker->up())
+      output.orders.emplace_back(name, orders_for(cluster, *worker));
+  auto& replies = state_->replies;
+  for (; !replies.empty() && replies.front().touches <= state_->writer.durable_through();
+       replies.pop_front())
+    output.replies.emplace_back(replies.front().request_id, replies.front().answer());
+  return output;
+}
+
+std::optional<Json> Leader::status(const JobId& id) const {
+  const Job* const job = state_->shown(id);
+  return job ? std::optional(status_view(state_->cluster, *job)) : std::nullopt;
+}
+
+std::optional<Json> Leader::position(const JobId& id) const {
+  const Job* const job = state_->shown(id);
+  return job ? std::optional(position_view(*job)) : std::nullopt;
+}
+
+Json Leader::queue() const { return queue_view(state_->cluster); }
+Json Leader::workers() const { return workers_view(state_->cluster); }
+Json Leader::usage() const { return usage_view(state_->cluster); }
+
+std::optional<DatasetAccess> Leader::dataset(const DatasetId& id) const {
+  const Dataset* const dataset = find_committed(state_->cluster, id);
+  if (dataset == nullptr) return std::nullopt;
+  const Manifest& manifest = dataset->durable->manifest;
+  return DatasetAccess{{dataset->durable, &manifest}, addresses_of(state_->cluster, manifest)};
+}
+
+}  // namespace millrace

@@ -1,0 +1,332 @@
+#include "leader/queue.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "leader/datasets.hpp"
+#include "leader/health.hpp"
+#include "leader/repair.hpp"
+#include "leader/staffing.hpp"
+#include "leader/stragglers.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// For the survivors of an attempt to say that they are ready, before spares take their ranks.
+constexpr double kRollCallSeconds = 2.5;
+constexpr double kUsageHalfLifeSeconds = 7 * 24 * 3600;
+// Holding a worker now weighs as much as having used it for this long.
+constexpr double kHeldSeconds = 3600;
+// A second in the queue makes up for this many of having used the whole cluster.
+constexpr double kAgeingRate = 0.25;
+constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped for better machines
+constexpr double kReserveSeconds = 60;
+
+using Workers = std::vector<Worker*>;
+
+bool is_restarting(const Job& job) {
+  const JobState state = job.progress().state;
+  return state == JobState::running || state == JobState::recovering;
+}
+
+// One look at the whole cluster.
+class Round {
+ public:
+  explicit Round(Cluster& cluster) : cluster_(cluster) {
+    for (auto& [name, worker] : cluster.workers) {
+      if (worker.record.drained || !is_responsive(cluster, worker)) continue;
+      if (worker.idle)
+        free_.push_back(&worker);
+      else if (job_of(cluster, worker) == nullptr)
+        coming_.push_back(&worker);
+    }
+    for (auto& [id, job] : cluster.jobs) {
+      if (job.run) running_.push_back(&job);
+      if (job.waiting()) waiting_.push_back(&job);
+    }
+    for (const Job* job : running_) {
+      held_[job->spec().user] += std::ssize(job->members());
+      if (has_overtaken(*job)) overtaken_.insert(job->next.attempt->overtook);
+    }
+  }
+
+  void run() {
+    std::erase_if(waiting_, [&](Job* job) { return !can_begin(*job) || restart(*job); });
+    serve_queue();
+    for (Job* job : running_)
+      if (job->run && job->progress().stop == Stop::none) improve(*job);
+  }
+
+ private:
+  bool still_searching() const {
+    return cluster_.now < kSearchSeconds &&
+           std::any_of(cluster_.workers.begin(), cluster_.workers.end(), [](const auto& entry) {
+             return !entry.second.heard && !entry.second.record.down;
+           });
+  }
+
+  bool has_overtaken(const Job& job) const {
+    const Job* const other = find(cluster_.jobs, job.next.attempt->overtook);
+    return other != nullptr && other->waiting();
+  }
+
+  Workers open_to(const Job& job, const Workers& workers) const {
+    Workers open;
+    for (Worker* worker : workers) {
+      const Job* const holder = worker->reserved_until > cluster_.now
+                                    ? find(cluster_.jobs, worker->reserved_for)
+                                    : nullptr;
+      if (holder == nullptr || holder == &job || !is_restarting(*holder)) open.push_back(worker);
+    }
+    return open;
+  }
+
+  Workers members_of(const Job& job) const {
+    Workers members;
+    for (const Member& member : job.members())
+      if (Worker* worker = find(cluster_.workers, member.name); worker && !worker->record.drained)
+        members.push_back(worker);
+    return members;
+  }
+
+  void start(Job& job, const Crew& crew, const JobId& overtook) {
+    start_attempt(cluster_, job, crew, overtook);
+    held_[job.spec().user] += crew.layout.ranks();
+    std::erase_if(free_, [](const Worker* worker) { return !worker->idle; });
+  }
+
+  // Whether there is anything to wait for but workers. It never falls back to an earlier save.
+  bool can_begin(Job& job) {
+    if (job.retry_at > cluster_.now) return false;
+    const std::optional<DatasetId>& id = beginning(job.next);
+    if (!id) return true;
+    const std::string what =
+        job.progress().save ? fmt::format("the save of step {}", id->step) : "its start field";
+    const Dataset* const dataset = find_committed(cluster_, *id);
+    if (dataset == nullptr) {
+      show(cluster_, job, JobState::paused, "every coordinator has lost the manifest of " + what);
+      return false;
+    }
+    const std::set<NodeName> missing = missing_nodes(cluster_, dataset->durable->manifest);
+    if (!missing.empty() && !still_searching())
+      show(cluster_, job, JobState::paused,
+           fmt::format("{} cannot be made whole until more of these machines return: {}", what,
+                       list_of(missing)));
+    return missing.empty();
+  }
+
+  // Machines that keep failing are left out once they have cost the job two attempts in a row.
+  Workers without_offenders(const Job& job, Workers workers) const {
+    if (job.setbacks >= 2)
+      std::erase_if(workers, [&](Worker* worker) { return is_repeat_offender(cluster_, *worker); });
+    return workers;
+  }
+
+  // For a job that has just stopped: the same layout, else a brief wait and a smaller one. Returns
+  // false if it must queue.
+  bool restart(Job& job) {
+    if (!is_restarting(job) || !job.next.attempt) return false;
+    const double waited = cluster_.now - job.stopped_at;
+    const Workers members = members_of(job);
+    if (waited < kRollCallSeconds && std::any_of(members.begin(), members.end(), [](Worker* w) {
+          return !w->record.down && !w->idle && !w->claim;
+        }))
+      return true;
+
+    const bool patient = waited < kBriefWaitSeconds || still_searching();
+    const JobSpec& spec = job.spec();
+    const Index as_before = std::clamp(std::ssize(job.members()), spec.fewest, spec.wanted);
+    // Only a lost machine is worth waiting for; a drained one will not come back.
+    const bool may_return = patient && members.size() == job.members().size();
+    const Workers open = open_to(job, free_);
+    auto crew = choose_crew(cluster_, job, without_offenders(job, open),
+                            may_return ? as_before : spec.fewest);
+    if (!crew && !patient) crew = choose_crew(cluster_, job, open, spec.fewest);
+    if (crew) start(job, *crew, job.next.attempt->overtook);
+    return crew || patient;
+  }
+
+  // Lower goes first: jobs that lost their machines, one that has been overtaken, then fair share.
+  std::tuple<bool, bool, double> priority(const Job& job) {
+    const Usage* const usage = find(cluster_.ledger.usage, job.spec().user);
+    const double used = (usage ? usage->recent_seconds : 0) +
+                        kHeldSeconds * static_cast<double>(held_[job.spec().user]);
+    return {!is_displaced(job), !overtaken_.contains(job.id),
+            used / static_cast<double>(cluster_.workers.size() + 1) -
+                kAgeingRate * (cluster_.date - job.spec().submitted)};
+  }
+
+  static bool is_displaced(const Job& job) {
+    const JobState state = job.progress().state;
+    return state == JobState::recovering || (state == JobState::paused && job.next.attempt);
+  }
+
+  void sort_queue() {
+    std::vector<std::pair<std::tuple<bool, bool, double>, Job*>> keyed;
+    for (Job* job : waiting_) keyed.emplace_back(priority(*job), job);
+    std::stable_sort(keyed.begin(), keyed.end(),
+                     [](auto& a, auto& b) { return a.first < b.first; });
+    for (std::size_t i = 0; i < keyed.size(); ++i) waiting_[i] = keyed[i].second;
+  }
+
+  // The first job that does not fit is the head. Later ones may overtake it, but give their workers
+  // back, at a save, as soon as that lets it start.
+  void serve_queue() {
+    sort_queue();
+    while (!waiting_.empty()) {
+      Job& job = *waiting_.front();
+      waiting_.erase(waiting_.begin());
+      const Index capacity = capacity_for(cluster_, job);
+      if (capacity == 0) {
+        if (!still_searching())
+          show(cluster_, job, job.next.attempt ? JobState::paused : JobState::queued,
+               "waiting for machines to return: " + shortfall(cluster_, job));
+        continue;
+      }
+      // Machines often return together, so those that are first should not fix a smaller layout.
+      if (capacity < job.spec().wanted && !has_settled()) continue;
+      const Index least = is_displaced(job) ? job.spec().fewest : capacity;
+      if (const auto crew = choose_crew(cluster_, job, open_to(job, free_), least)) {
+        start(job, *crew, head_ ? head_->id : JobId());
+        sort_queue();
+        continue;
+      }
+      show(cluster_, job, is_displaced(job) ? JobState::paused : JobState::queued,
+           std::ssize(open_to(job, free_)) >= least
+               ? "waiting for other jobs to free memory or disk space"
+               : fmt::format("waiting for {} free worker{}", least, least == 1 ? "" : "s"));
+      if (head_ != nullptr) continue;
+      head_ = &job;
+      if (make_way(job, least)) free_.clear();
+    }
+  }
+
+  bool has_settled() const { return cluster_.now - cluster_.arrived_at > kRollCallSeconds; }
+
+  // Returns whether `head` will soon have its workers.
+  bool make_way(Job& head, Index least) {
+    Workers expected = open_to(head, free_);
+    const auto expect = [&](const Workers& more) {
+      expected.insert(expected.end(), more.begin(), more.end());
+    };
+    const auto suffices = [&] { return choose_crew(cluster_, head, expected, least, true); };
+    const bool short_of_room = suffices().has_value();
+    expect(open_to(head, coming_));
+    std::vector<Job*> overtakers;
+    for (Job* job : running_) {
+      if (!job->run) continue;
+      if (job->progress().stop == Stop::yield)
+        expect(members_of(*job));
+      else if (has_overtaken(*job))
+        overtakers.push_back(job);
+    }
+    // Full disks may last, and should not idle the cluster; memory frees as running jobs end.
+    if (short_of_room) return !running_.empty() && !is_short_of_disk(head, least);
+
+    std::stable_sort(overtakers.begin(), overtakers.end(),
+                     [](Job* a, Job* b) { return a->run->began > b->run->began; });
+    std::size_t needed = 0;
+    for (; !suffices(); ++needed) {
+      if (needed == overtakers.size()) return false;
+      expect(members_of(*overtakers[needed]));
+    }
+    for (Job* job : std::span(overtakers).first(needed))
+      stop_at_save(cluster_, *job, Stop::yield, fmt::format("making way for job {}", head.id));
+    return true;
+  }
+
+  bool is_short_of_disk(Job& job, Index count) {
+    const Layout* const layout = layout_for(cluster_, job, count);
+    if (layout == nullptr) return true;
+    const Index need = estimate(job.spec().settings, *layout, cluster_.machine).disk_bytes;
+    return std::count_if(free_.begin(), free_.end(), [&](const Worker* worker) {
+             return worker->free_disk_bytes >= need;
+           }) < count;
+  }
+
+  // Moves a running job off drained, full or slow machines, or grows it back.
+  void improve(Job& job) {
+    const Workers members = members_of(job);
+    if (members.size() < job.members().size())
+      return stop_at_save(cluster_, job, Stop::restart, "a machine is being drained");
+    if (cluster_.now - job.run->began < kLeastRunSeconds) return;
+
+    const Index ranks = std::ssize(members);
+    Workers spares = open_to(job, free_);
+    std::erase_if(spares, [&](Worker* worker) { return is_doubted(cluster_, *worker); });
+    const auto crew_without = [&](const std::set<NodeName>& left_out, Index least) {
+      Workers pool = spares;
+      for (Worker* member : members)
+        if (!left_out.contains(member->name())) pool.push_back(member);
+      auto crew = choose_crew(cluster_, job, pool, least);
+      if (crew) reserve(job, *crew);
+      return crew.has_value();
+    };
+
+    if (const auto rank = job.run->unwritable) {
+      Worker& worker = *members[rank->value];
+      const std::string cause = job.run->save_trouble;
+      if (!crew_without({worker.name()}, ranks)) return;
+      blame(cluster_, worker, cause);
+      return fail_attempt(cluster_, job, cause);
+    }
+    if (is_nearly_done(job)) return;
+    if (ranks < job.spec().wanted && head_ == nullptr && !spares.empty() &&
+        crew_without({}, growth_worth_having(job, ranks)))
+      return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
+
+    const std::set<NodeName> slow = worth_replacing(cluster_, job, spares);
+    if (!slow.empty() && crew_without(slow, ranks))
+      return stop_at_save(cluster_, job, Stop::restart,
+                          fmt::format("replacing {}, which held it back", list_of(slow)));
+    if (plan_recut(cluster_, job))
+      stop_at_save(cluster_, job, Stop::restart, "cutting its blocks to suit the machines' speeds");
+  }
+
+  static Index growth_worth_having(const Job& job, Index ranks) {
+    return std::min(job.spec().wanted, ranks + ceil_div(ranks, 10));
+  }
+
+  void reserve(const Job& job, const Crew& crew) {
+    for (Worker* worker : crew.workers) {
+      worker->reserved_for = job.id;
+      worker->reserved_until = cluster_.now + kReserveSeconds;
+    }
+  }
+
+  Cluster& cluster_;
+  Workers free_;
+  Workers coming_;  // their attempts have ended, but they have not yet said that they are idle
+  std::vector<Job*> running_;
+  std::vector<Job*> waiting_;
+  std::map<std::string, Index> held_;  // workers, by user
+  std::set<JobId> overtaken_;
+  Job* head_ = nullptr;
+};
+
+}  // namespace
+
+void schedule(Cluster& cluster) {
+  Round(cluster).run();
+  cluster.reschedule = false;
+}
+
+void charge_usage(Cluster& cluster, double seconds) {
+  const double fading = std::exp2(-seconds / kUsageHalfLifeSeconds);
+  for (auto& [user, usage] : cluster.ledger.usage) usage.recent_seconds *= fading;
+  for (const auto& [id, job] : cluster.jobs) {
+    if (!job.run) continue;
+    Usage& usage = cluster.ledger.usage[job.spec().user];
+    const double used = seconds * static_cast<double>(job.members().size());
+    usage.seconds += used;
+    usage.recent_seconds += used;
+    cluster.usage_unwritten = true;
+  }
+}
+
+void retry_soon(Cluster& cluster) {
+  for (auto& [id, job] : cluster.jobs)
+    job.retry_at = std::min(job.retry_at, cluster.now + kHeartbeatSeconds);
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,181 @@
+#include "leader/repair.hpp"
+
+#include "leader/datasets.hpp"
+#include "leader/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// A machine that is only restarting should not have all its data copied elsewhere.
+constexpr double kRebuildAfterSeconds = 10;
+constexpr double kRetrySeconds = 5;
+constexpr double kScrubPeriodSeconds = 6 * 3600;
+constexpr std::size_t kRepairsAtOnce = 2;  // on one worker
+constexpr double kNever = std::numeric_limits<double>::infinity();
+
+auto strength(const Protection& protection) {
+  return std::pair(protection.workers, protection.rack);
+}
+
+auto strength(const Placement& placement, std::span<const StorageNode> nodes) {
+  return strength(protection_of({&placement, 1}, nodes));
+}
+
+template <class Predicate>
+bool all_nodes(const Placement& placement, const Predicate& predicate) {
+  return predicate(placement.owner) &&
+         std::all_of(placement.holders.begin(), placement.holders.end(), predicate);
+}
+
+auto is_up_in(const Cluster& cluster) {
+  return [&cluster](const NodeName& name) {
+    const Worker* const worker = find(cluster.workers, name);
+    return worker != nullptr && worker->up();
+  };
+}
+
+// With no name in the place of each bad copy.
+std::vector<Placement> sound_placements(const DatasetRecord& record) {
+  std::vector<Placement> placements;
+  for (const ShardRecord& shard : record.manifest.shards) placements.push_back(shard.placement);
+  for (const auto& [rank, node] : record.bad) {
+    Placement& placement = placements[rank.value];
+    if (placement.owner == node) placement.owner.clear();
+    std::replace(placement.holders.begin(), placement.holders.end(), node, NodeName());
+  }
+  return placements;
+}
+
+}  // namespace
+
+void Repairer::on_tick() {
+  const bool changed = update_nodes();
+  for (auto& [id, dataset] : cluster_.datasets) {
+    if (!dataset.durable || dataset.deleted) continue;
+    if (changed || dataset.inspect_at <= cluster_.now) inspect(dataset);
+    if (dataset.scrub_at <= cluster_.now) scrub(dataset);
+  }
+}
+
+bool Repairer::update_nodes() {
+  if (health_seen_ == cluster_.health_changes && storage_seen_ == cluster_.storage_changes &&
+      cluster_.now < nodes_due_)
+    return false;
+  health_seen_ = cluster_.health_changes;
+  storage_seen_ = cluster_.storage_changes;
+  nodes_due_ = kNever;
+  up_.clear();
+  keepers_.clear();
+  is_keeper_.clear();
+  for (const auto& [name, worker] : cluster_.workers) {
+    const StorageNode node{name, worker.info().rack};
+    // A loss that an earlier leader recorded may have ended while there was no leader.
+    const double lost_at = std::max(worker.down_at, 0.0) + kRebuildAfterSeconds;
+    if (!worker.record.down) up_.push_back(node);
+    if (worker.record.drained || (worker.record.down && lost_at <= cluster_.now)) continue;
+    if (worker.record.down) nodes_due_ = std::min(nodes_due_, lost_at);
+    keepers_.push_back(node);
+    is_keeper_.insert(name);
+  }
+  return true;
+}
+
+void Repairer::inspect(Dataset& dataset) {
+  const DatasetRecord& record = *dataset.durable;
+  const std::vector<Placement> sound = sound_placements(record);
+  dataset.protection = protection_of(sound, up_);
+  dataset.inspect_at = kNever;
+  if (keepers_.empty() || sound.empty() || cluster_.is_touched.contains(record.manifest.id)) return;
+
+  const auto is_up = is_up_in(cluster_);
+  const auto is_keeper = [&](const NodeName& name) { return is_keeper_.contains(name); };
+  const NodeName& first_owner = record.manifest.shards.front().placement.owner;
+  const bool could_be_stronger =
+      strength(protection_of(sound, keepers_)) <
+      strength(place_shards({&first_owner, 1}, keepers_).front(), keepers_);
+
+  for (const ShardRecord& shard : record.manifest.shards) {
+    if (const auto* const repair = find(dataset.repairs, shard.rank)) {
+      const Worker& worker = cluster_.workers.at(repair->first);
+      if (all_nodes(worker.repairs.at(repair->second).task.record.placement, is_up)) continue;
+      cancel_repair(cluster_, dataset, shard.rank);
+    }
+    const Placement& as_found = sound[shard.rank.value];
+    if (!could_be_stronger && all_nodes(as_found, is_keeper)) continue;
+    if (!is_readable(shard.placement, is_up)) continue;
+    const Placement best = best_placement(shard);
+    if (best != as_found && all_nodes(best, is_up)) begin(dataset, shard, best);
+  }
+}
+
+// Copies may stay on any keeper, but move only to those that are up and fit.
+Placement Repairer::best_placement(const ShardRecord& shard) const {
+  std::vector<StorageNode> targets;
+  for (const StorageNode& node : keepers_) {
+    const Worker& worker = cluster_.workers.at(node.name);
+    const bool has_copy =
+        !all_nodes(shard.placement, [&](const NodeName& name) { return name != node.name; });
+    if (has_copy || (worker.up() && worker.unfit_until <= cluster_.now)) targets.push_back(node);
+  }
+  return replace_lost(shard.placement, targets, shard.rank.value);
+}
+
+void Repairer::scrub(Dataset& dataset) {
+  const std::vector<ShardRecord>& shards = dataset.next.manifest.shards;
+  dataset.scrub_at = cluster_.now + kScrubPeriodSeconds / static_cast<double>(shards.size());
+  if (shards.empty()) return;
+  const ShardRecord& shard = shards[dataset.scrubbed++ % shards.size()];
+  if (!dataset.repairs.contains(shard.rank) && all_nodes(shard.placement, is_up_in(cluster_)))
+    begin(dataset, shard, shard.placement);
+}
+
+void Repairer::begin(Dataset& dataset, const ShardRecord& shard, const Placement& placement) {
+  Worker& worker = cluster_.workers.at(placement.owner);
+  if (worker.repairs.size() >= kRepairsAtOnce) {
+    dataset.inspect_at = cluster_.now + kHeartbeatSeconds;
+    return;
+  }
+  Repair repair{++cluster_.serial, {dataset.next.manifest.id, shard, shard.placement}};
+  repair.task.record.placement = placement;
+  add_addresses(cluster_, shard.placement, repair.task.directory);
+  add_addresses(cluster_, placement, repair.task.directory);
+  dataset.repairs[shard.rank] = {worker.name(), repair.id};
+  worker.repairs[repair.id] = std::move(repair);
+  cluster_.to_order.insert(worker.name());
+}
+
+void Repairer::take_report(Worker& worker, const RepairReport& report) {
+  const Repair* const repair = find(worker.repairs, report.id);
+  if (repair == nullptr) return;
+  const ProtectResult& result = report.result;
+  const DatasetId id = repair->task.dataset;
+  const ShardRecord rebuilt = repair->task.record;
+  Dataset& dataset = cluster_.datasets.at(id);
+  cancel_repair(cluster_, dataset, rebuilt.rank);
+  take_damage(cluster_, result.damage);
+  if (!result.error.empty()) {
+    mark_unfit(cluster_, result.culprit, result.error);
+    dataset.inspect_at = cluster_.now + kRetrySeconds;
+    return;
+  }
+  ShardRecord& shard = dataset.next.manifest.shards[rebuilt.rank.value];
+  const auto mended =
+      std::erase_if(dataset.next.bad, [&](const Copy& copy) { return copy.first == rebuilt.rank; });
+  if (mended == 0 && shard == rebuilt) return;
+  shard = rebuilt;
+  cluster_.touch(id);
+}
+
+std::set<NodeName> missing_nodes(const Cluster& cluster, const Manifest& manifest) {
+  const auto is_up = is_up_in(cluster);
+  std::set<NodeName> missing;
+  for (const ShardRecord& shard : manifest.shards) {
+    if (is_readable(shard.placement, is_up)) continue;
+    missing.insert(shard.placement.owner);
+    for (const NodeName& holder : shard.placement.holders)
+      if (!is_up(holder)) missing.insert(holder);
+  }
+  return missing;
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,179 @@
+#include "leader/saves.hpp"
+
+#include "leader/attempts.hpp"
+#include "leader/datasets.hpp"
+#include "leader/failures.hpp"
+#include "leader/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kLeastDelaySeconds = 10;
+
+// Null for a step whose save has committed or never will.
+PendingSave* pending(const Cluster& cluster, Job& job, Step step) {
+  if (step <= std::max(job.progress().saved(), job.progress().abandoned)) return nullptr;
+  const auto [entry, is_new] = job.run->saves.try_emplace(step);
+  if (is_new) entry->second.since = cluster.now;
+  return &entry->second;
+}
+
+void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& result) {
+  const DatasetId& id = result.dataset;
+  if (id.job != job.id || id.attempt != job.progress().attempt || result.record.rank != rank)
+    return;
+  PendingSave* const save = pending(cluster, job, id.step);
+  if (save == nullptr) return;
+  if (!result.error.empty()) {
+    save->errors[rank] = result.error;
+    if (result.culprit != job.members()[rank.value].name)
+      mark_unfit(cluster, result.culprit, result.error);
+    return;
+  }
+  save->errors.erase(rank);
+  auto& shards = id.kind == DatasetKind::records ? save->records : save->shards;
+  if (!shards.insert_or_assign(rank, result.record).second) return;
+  job.run->advanced_at = cluster.now;
+  if (!result.slowest.empty()) save->seconds_waited[result.slowest] += result.seconds;
+}
+
+bool is_ready(const Job& job, Step step, const PendingSave& save) {
+  const std::size_t ranks = job.members().size();
+  return save.notice && save.shards.size() == ranks &&
+         (!save.notice->records || save.records.size() == ranks) &&
+         step <= computed(job.next, job.log.end());
+}
+
+void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind kind) {
+  const bool is_save = kind == DatasetKind::save;
+  const SaveNotice& notice = *save.notice;
+  DatasetRecord record{.manifest = {{job.id, job.progress().attempt, notice.step, kind},
+                                    is_save ? notice.header : *notice.records},
+                       .kept = !is_save || notice.snapshot};
+  for (const auto& [rank, shard] : is_save ? save.shards : save.records)
+    record.manifest.shards.push_back(shard);
+  for (const NodeName& node : save.wiped) mark_copies_bad(record, node);
+  job.new_datasets.push_back(record.manifest.id);
+  add_dataset(cluster, std::move(record));
+}
+
+void commit(Cluster& cluster, Job& job, Step step) {
+  Run& run = *job.run;
+  const PendingSave save = std::move(run.saves.at(step));
+  run.saves.erase(run.saves.begin(), run.saves.upper_bound(step));
+  run.save_trouble.clear();
+  run.unwritable.reset();
+  run.advanced_at = cluster.now;
+  job.setbacks = job.fruitless = 0;
+
+  add_to_job(cluster, job, save, DatasetKind::save);
+  Progress& progress = job.progress();
+  progress.save = job.new_datasets.back();
+  progress.saved_row = job.log.at(step);
+  progress.saved_date = cluster.date;
+  progress.save_seconds = cluster.now - save.since;
+  if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
+  cluster.touch(job.id);
+  if (save.notice->last || is_complete(job))
+    end_attempt(cluster, job, progress.stop == Stop::none ? "it reached its end" : progress.cause);
+}
+
+std::string trouble_of(const Job& job, Rank rank, const std::string& error) {
+  return fmt::format("{}: {}", job.members()[rank.value].name, error);
+}
+
+}  // namespace
+
+void place_saves(Cluster& cluster, Job& job) {
+  Run& run = *job.run;
+  const bool in_flight = !run.saves.empty();
+  if (run.placed_as_of == cluster.storage_changes && (!run.patched || in_flight)) return;
+  std::vector<NodeName> owners;
+  for (const Member& member : job.members()) owners.push_back(member.name);
+  std::vector<Placement> placements = place_shards(owners, cluster.storage);
+
+  // A shard in flight starts again when its placement changes, so change only those that must.
+  if (in_flight) {
+    std::set<std::string_view> usable;
+    for (const StorageNode& node : cluster.storage) usable.insert(node.name);
+    for (std::size_t rank = 0; rank < owners.size(); ++rank) {
+      const std::vector<NodeName>& holders = job.placements[rank].holders;
+      if (std::all_of(holders.begin(), holders.end(),
+                      [&](const NodeName& holder) { return usable.contains(holder); }))
+        placements[rank] = job.placements[rank];
+    }
+  }
+  for (std::size_t rank = 0; rank < job.placements.size(); ++rank)
+    if (placements[rank] != job.placements[rank]) cluster.to_order.insert(owners[rank]);
+  job.placements = std::move(placements);
+  run.placed_as_of = cluster.storage_changes;
+  run.patched = in_flight;
+}
+
+void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
+  if (report.rank == Rank(0))
+    for (const SaveNotice& notice : report.notices)
+      if (PendingSave* const save = pending(cluster, job, notice.step); save && !save->notice)
+        save->notice = notice;
+  for (const ProtectResult& result : report.shards) take_result(cluster, job, report.rank, result);
+  if (report.status.save_error.empty()) return;
+  if (PendingSave* const save = pending(cluster, job, report.status.save_error_step)) {
+    save->errors[report.rank] = report.status.save_error;
+    save->unwritten = report.rank;
+  }
+}
+
+void commit_ready_save(Cluster& cluster, Job& job) {
+  // One save a batch keeps a job's entries few enough to commit together.
+  if (!job.run || !job.new_datasets.empty()) return;
+  std::optional<Step> newest;
+  for (const auto& [step, save] : job.run->saves) {
+    if (is_ready(job, step, save)) newest = step;
+    if (!save.notice || save.notice->required()) break;
+  }
+  if (newest) commit(cluster, job, *newest);
+}
+
+void watch_saves(Cluster& cluster, Job& job) {
+  Run& run = *job.run;
+  if (run.saves.empty()) return;
+  const auto& [step, save] = *run.saves.begin();
+  if (!save.notice || save.errors.empty()) return;
+  if (!save.unwritten && cluster.now - save.since < patience(job)) return;
+
+  const Rank rank = save.unwritten.value_or(save.errors.begin()->first);
+  const std::string error = save.errors.contains(rank) ? save.errors.at(rank) : "write failed";
+  const std::string trouble =
+      fmt::format("the save of step {} failed on {}", step, trouble_of(job, rank, error));
+  Worker& worker = cluster.workers.at(job.members()[rank.value].name);
+  if (save.unwritten) mark_unfit(cluster, worker.name(), error);
+  if (save.notice->required()) {
+    blame(cluster, worker, error);
+    return fail_attempt(cluster, job, trouble);
+  }
+  if (!run.save_trouble.empty()) run.unwritable = rank;
+  run.save_trouble = trouble;
+  job.progress().abandoned = step;
+  run.saves.erase(run.saves.begin());
+  cluster.touch(job.id);
+}
+
+std::optional<std::string> save_delay(const Cluster& cluster, const Job& job) {
+  const Run& run = *job.run;
+  if (!run.save_trouble.empty()) return run.save_trouble;
+  if (run.saves.empty()) return std::nullopt;
+  const auto& [step, save] = *run.saves.begin();
+  if (!save.errors.empty()) {
+    const auto& [rank, error] = *save.errors.begin();
+    return fmt::format("the save of step {} is held up on {}", step, trouble_of(job, rank, error));
+  }
+  const double seconds = cluster.now - save.since;
+  if (seconds < kLeastDelaySeconds + 2 * run.estimate.seconds_per_save) return std::nullopt;
+  std::set<NodeName> late;
+  for (Rank rank; rank.value < std::ssize(job.members()); ++rank)
+    if (!save.shards.contains(rank)) late.insert(job.members()[rank.value].name);
+  return fmt::format("the save of step {} has taken {:.0f} s so far{}{}", step, seconds,
+                     late.empty() ? "" : ", and waits for ", list_of(late));
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,26 @@
+// Choosing a layout for a job, and a worker for each of its ranks.
+#pragma once
+
+#include "leader/attempts.hpp"
+
+namespace millrace::leader {
+
+// The planner's layout for `count` workers, or the job's last one if that has as many.
+const Layout* layout_for(const Cluster& cluster, Job& job, Index count);
+
+// The best crew of `least` to `wanted` workers from `candidates`, which share one arithmetic and
+// have the memory. Former members keep their ranks. With `as_if_alone`, other jobs' memory and
+// stored data do not count.
+std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
+                                Index least, bool as_if_alone = false);
+
+// Not known to be down, and not drained; busy or not.
+std::vector<Worker*> healthy_workers(Cluster& cluster);
+
+// How many workers `job` would get if it had the cluster to itself; 0 if it could not run.
+Index capacity_for(Cluster& cluster, Job& job);
+
+// What a job with no capacity needs, and what there is.
+std::string shortfall(Cluster& cluster, Job& job);
+
+}  // namespace millrace::leader
