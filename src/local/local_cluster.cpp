@@ -54,7 +54,8 @@ std::set<std::string> names_of(const std::vector<NodeProcess>& nodes) {
   return names;
 }
 
-// A stopped cluster keeps its ports unless something else has taken them.
+// A stopped cluster keeps its ports. If they are taken, as they are when its folder is a copy, a
+// lone coordinator moves; several cannot, because etcd stores its members' addresses.
 void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClaims& claims) {
   const bool is_new = !fs::exists(folder.settings_file());
   ClusterSettings settings = is_new ? ClusterSettings{} : folder.settings();
@@ -62,6 +63,9 @@ void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClai
   for (Index index = 0; index < shape.coordinators; ++index) {
     CoordinatorSettings& coordinator = settings.coordinators[index];
     if (!is_new && claims.claim(coordinator.api.port)) continue;
+    if (!is_new && shape.coordinators > 1)
+      fail("{} needs ports {} to {}, which another program is using; stop that first",
+           coordinator.name, coordinator.api.port, coordinator.etcd_peer.port);
     const std::string name = fmt::format("coordinator-{}", index + 1);
     coordinator =
         coordinator_at(name, rack_of(index, name, shape), {kLoopback, claims.claim_any()});
