@@ -29,6 +29,9 @@ struct Flow {
   Step step;
   double time = 0;
   double dt = 0;  // of the last step
+  // p may lag: the pressure at `time` is p + p_weight (p - p_before).
+  ConstView p_before;
+  double p_weight = 0;
 };
 
 // Everything that feeds a later step.
@@ -55,15 +58,14 @@ class Simulation {
   // Takes the next steps with these sizes, the same on every rank, rather than its own choice.
   void follow(std::vector<double> logged_dt);
 
-  // Takes one step. Rank 0's `signal` comes back from a slightly later call, at the same step on
-  // every rank; otherwise this returns 0. Throws BlowUp, on every rank.
+  // Takes one step. Rank 0's `signal` is returned on every rank. Throws BlowUp, on every rank.
   int advance(int signal = 0);
 
-  // Waits for the diagnostics of every step so far. It changes no later bit, and loses no signal.
+  // Waits for the diagnostics of every step so far. It changes no later bit.
   // Throws BlowUp.
   void settle();
 
-  // For rank 0 alone: the next finished row. Rows lag a step or two, until `settle`.
+  // For rank 0 alone: the next finished row. Rows lag a step, until `settle`.
   std::optional<Row> take_row();
 
   Flow flow() const;

@@ -1,0 +1,22 @@
+#include "stepping/block.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kSkewStep = 7 * kVectorDoubles;
+
+Range widened(Range range) { return {range.begin - 1, range.end + 1}; }
+
+}  // namespace
+
+Lines::Lines(const Box& box, Index skew) {
+  const Index stride = line_stride(box.x.size());
+  const Index lead = kVectorDoubles + skew * kSkewStep;
+  buffer_ = Buffer(lead + box.y.size() * box.z.size() * stride);
+  view_ = {buffer_.data() + lead, box, box.z.size() * stride, stride};
+}
+
+Field::Field(const Box& box, Index skew)
+    : lines_({widened(box.y), widened(box.z), box.x}, skew), view_(lines_.view().sub(box)) {}
+
+}  // namespace millrace

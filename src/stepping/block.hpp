@@ -1,0 +1,74 @@
+// One rank's cells, and the arrays that hold values on them.
+#pragma once
+
+#include <vector>
+
+#include "kernels/flow/velocity.hpp"
+#include "messages/team.hpp"
+
+namespace millrace {
+
+struct Block {
+  Block(const Grid& whole, Team& members)
+      : grid(whole), team(members), box(team.layout.block(team.rank(), grid.nx)) {}
+
+  bool on_lower_wall() const { return box.y.begin == 0; }
+  bool on_upper_wall() const { return box.y.end == grid.ny(); }
+  Rank neighbour(Index rows_up, Index columns_on) const {
+    return team.layout.rank(team.row() + rows_up, team.column() + columns_on);
+  }
+  Spacing spacing(Index j) const {
+    return {1 / grid.dx(), 1 / grid.dy(j), 1 / grid.gap(j), 1 / grid.dz()};
+  }
+
+  const Grid& grid;
+  Team& team;
+  Box box;
+};
+
+// Lines as the kernels want them, zero at first.
+class Lines {
+ public:
+  // `skew`, a small count, moves the start, so that equal arrays fall into different cache sets.
+  explicit Lines(const Box& box, Index skew = 0);
+
+  const View& view() const { return view_; }
+
+ private:
+  Buffer buffer_;
+  View view_;
+};
+
+// A block with one layer of ghost cells all round.
+class Field {
+ public:
+  Field(const Box& box, Index skew);
+
+  const View& view() const { return view_; }
+
+ private:
+  Lines lines_;
+  View view_;
+};
+
+// A small value for each line of a block.
+template <class T>
+class PerLine {
+ public:
+  explicit PerLine(const Box& box) : box_(box), values_(box.y.size() * box.z.size()) {}
+
+  T* at(Strip strip) { return &values_[place(strip.j, strip.z.begin)]; }
+  std::span<const T> plane(Index j) const {
+    return std::span(values_).subspan(place(j, box_.z.begin), box_.z.size());
+  }
+
+ private:
+  Index place(Index j, Index k) const {
+    return (j - box_.y.begin) * box_.z.size() + (k - box_.z.begin);
+  }
+
+  Box box_;
+  std::vector<T> values_;
+};
+
+}  // namespace millrace

@@ -1,0 +1,43 @@
+#include "stepping/fingerprint.hpp"
+
+#include "stepping/simulation.hpp"
+
+namespace millrace {
+namespace {
+
+// Lengths with several prime factors, and a band that crosses the blocks.
+Case tiny_case() {
+  Case settings;
+  settings.grid = {4, 2, 30, 12, tanh_faces(8, 2)};
+  settings.flow = {0.02, 1.0, std::nullopt, 1.0, 0.1, 0.8};
+  return settings;
+}
+
+// Every rank's cells reach rank 0's rows, by way of the pressure and the sums.
+std::uint64_t hash_of_run(const Case& settings, const Layout& layout, std::uint64_t hash) {
+  run_in_process(layout, 1, [&](Team& team) {
+    Simulation simulation(settings, team);
+    simulation.start();
+    for (int step = 0; step < 2; ++step) simulation.advance();
+    simulation.settle();
+    if (team.rank() != Rank(0)) return;
+    while (const std::optional<Row> row = simulation.take_row())
+      hash = checksum(bytes_of(std::span(&*row, 1)), hash);
+    const ConstView p = simulation.flow().p;
+    hash = checksum(bytes_of(std::span(p.first, p.box.x.size())), hash);
+  });
+  return hash;
+}
+
+}  // namespace
+
+std::string arithmetic_fingerprint() {
+  const Case settings = tiny_case();
+  std::uint64_t hash = 0;
+  for (const auto& [pressure, scheme] : {std::pair(PressureMethod::transpose4, Scheme::rk3),
+                                         std::pair(PressureMethod::transpose2, Scheme::rk3)})
+    hash = hash_of_run(settings, Layout::even(settings.grid, 3, 2, pressure, scheme), hash);
+  return fmt::format("{:016x}", hash);
+}
+
+}  // namespace millrace

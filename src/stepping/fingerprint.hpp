@@ -1,0 +1,11 @@
+// A check that this build on this processor computes the same bits as the others of a job.
+#pragma once
+
+#include <string>
+
+namespace millrace {
+
+// A hash of a tiny run through every method. It takes a few milliseconds.
+std::string arithmetic_fingerprint();
+
+}  // namespace millrace

@@ -1,0 +1,126 @@
+#include "stepping/halo.hpp"
+
+#include "kernels/flow/projection.hpp"
+
+namespace millrace {
+namespace {
+
+Range only(Index index) { return {index, index + 1}; }
+
+}  // namespace
+
+Halo::Halo(const Block& block, const std::vector<Ghosts>& wanted, Crossings crossings)
+    : block_(block), wanted_(wanted) {
+  const Range y = block.box.y;
+  const Index settled = std::min(y.begin + crossings.planes_below, y.end);
+  const Range early{settled, std::max(settled, y.end - crossings.planes_above)};
+  for (const bool forwards : {false, true}) {
+    ends_.at(forwards) = shift_in_y(wanted, crossings, forwards);
+    if ((forwards ? crossings.planes_below : crossings.planes_above) == y.size())
+      late_ends_.at(forwards) = std::exchange(ends_.at(forwards).out, {});
+    std::vector<Patch> early_planes;
+    std::vector<Patch> late_planes;
+    for (int field = 0; field < std::ssize(wanted); ++field) {
+      const Ghosts& ghosts = wanted[field];
+      if (!(forwards ? ghosts.behind : ghosts.ahead)) continue;
+      const bool edge_below = !forwards && ghosts.below_ahead && !block.on_lower_wall();
+      const bool edge_above = forwards && ghosts.above_behind && !block.on_upper_wall();
+      early_planes.push_back({field, early});
+      late_planes.push_back({field, {y.begin - (edge_below ? 1 : 0), early.begin}});
+      late_planes.push_back({field, {early.end, y.end + (edge_above ? 1 : 0)}});
+    }
+    sides_.at(forwards) = shift_in_z(early_planes, forwards);
+    late_sides_.at(forwards) = shift_in_z(late_planes, forwards);
+  }
+}
+
+Halo::Shift Halo::shift_in_y(const std::vector<Ghosts>& wanted, Crossings crossings,
+                             bool upwards) const {
+  const Tag tag = block_.team.mesh.new_tag();
+  const Box& box = block_.box;
+  const auto end = [&](bool upper, Index j) {
+    const bool closed = upper ? block_.on_upper_wall() || crossings.planes_above > 0
+                              : block_.on_lower_wall() || crossings.planes_below > 0;
+    if (closed) return Transfer();
+    std::vector<Patch> patches;
+    for (int field = 0; field < std::ssize(wanted); ++field)
+      if (upwards ? wanted[field].below : wanted[field].above)
+        patches.push_back({field, only(j), box.z});
+    return Transfer(block_.team, block_.neighbour(upper ? 1 : -1, 0), tag, patches);
+  };
+  if (upwards) return {end(true, box.y.end - 1), end(false, box.y.begin - 1)};
+  return {end(false, box.y.begin), end(true, box.y.end)};
+}
+
+Halo::Shift Halo::shift_in_z(const std::vector<Patch>& planes, bool onwards) const {
+  if (block_.team.layout.columns() == 1) return {};
+  const Tag tag = block_.team.mesh.new_tag();
+  const Range z = block_.box.z;
+  const auto side = [&](Index columns_on, Index k) {
+    std::vector<Patch> patches = planes;
+    for (Patch& patch : patches) patch.z = only(k);
+    return Transfer(block_.team, block_.neighbour(0, columns_on), tag, patches);
+  };
+  if (onwards) return {side(1, z.end - 1), side(-1, z.begin - 1)};
+  return {side(-1, z.begin), side(1, z.end)};
+}
+
+void Halo::send_sides(std::span<const View> fields) const {
+  const Profile::Phase phase(block_.team.profile, "halos");
+  for (const Shift& shift : sides_) shift.out.send(fields);
+}
+
+void Halo::send_ends(std::span<const View> fields) const {
+  const Profile::Phase phase(block_.team.profile, "halos");
+  for (const Shift& shift : ends_) shift.out.send(fields);
+}
+
+void Halo::finish(std::span<const View> fields) const {
+  const Profile::Phase phase(block_.team.profile, "halos");
+  for (const Transfer& end : late_ends_) end.send(fields);
+  for (const Shift& shift : ends_) shift.in.receive(fields);
+  for (const Shift& shift : late_sides_) shift.out.send(fields);
+  for (const Shift& shift : sides_) shift.in.receive(fields);
+  for (const Shift& shift : late_sides_) shift.in.receive(fields);
+  if (block_.team.layout.columns() == 1) wrap_in_z(fields);
+}
+
+void Halo::exchange(std::span<const View> fields) const {
+  send_sides(fields);
+  send_ends(fields);
+  finish(fields);
+}
+
+void Halo::wrap_in_z(std::span<const View> fields) const {
+  const Box& box = block_.box;
+  block_.team.threads.for_each(box.y.size() + 2, [&](Index plane, int) {
+    const Index j = box.y.begin - 1 + plane;
+    for (std::size_t n = 0; n < fields.size(); ++n) {
+      const auto copy = [&](Index from, Index to) {
+        std::copy_n(fields[n].line(j, from), box.x.size(), fields[n].line(j, to));
+        wrap_line(fields[n].line(j, to), box.x.size());
+      };
+      if (wanted_[n].behind) copy(box.z.end - 1, box.z.begin - 1);
+      if (wanted_[n].ahead) copy(box.z.begin, box.z.end);
+    }
+  });
+}
+
+void mirror_at_walls(const Block& block, const Velocity& velocity, double wall_u) {
+  const Profile::Phase phase(block.team.profile, "halos");
+  const Box& box = block.box;
+  const auto mirror = [&](Index inside, Index outside) {
+    block.team.threads.for_each(box.z.size() + 2, [&](Index line, int) {
+      const Index k = box.z.begin - 1 + line;
+      for (const int c : {kU, kW}) {
+        const Term image{-1, velocity[c].line(inside, k)};
+        combine_lines(velocity[c].line(outside, k), box.x.size(), {&image, 1},
+                      c == kU ? 2 * wall_u : 0);
+      }
+    });
+  };
+  if (block.on_lower_wall()) mirror(0, -1);
+  if (block.on_upper_wall()) mirror(box.y.end - 1, box.y.end);
+}
+
+}  // namespace millrace

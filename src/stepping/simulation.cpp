@@ -1,0 +1,242 @@
+#include "stepping/simulation.hpp"
+
+#include "base/error.hpp"
+#include "stepping/band_joints.hpp"
+#include "stepping/history.hpp"
+#include "stepping/projector.hpp"
+#include "stepping/stage_sweep.hpp"
+#include "stepping/starts.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr std::array<const char*, kComponents> kComponentNames{"u", "v", "w"};
+constexpr Index kFields = 8;
+
+std::vector<Field> make_fields(const Box& box) {
+  std::vector<Field> fields;
+  fields.reserve(kFields);
+  for (Index n = 0; n < kFields; ++n) fields.emplace_back(box, n);
+  return fields;
+}
+
+template <class Change>
+void for_each_line(const View& field, const Change& change) {
+  for (Index j = field.box.y.begin; j < field.box.y.end; ++j)
+    for (Index k = field.box.z.begin; k < field.box.z.end; ++k) change(field.line(j, k), j);
+}
+
+void read_field(ArraySource& source, std::string_view name, const View& field) {
+  source.read(name, field);
+  for_each_line(field, [&](double* line, Index) { wrap_line(line, field.box.x.size()); });
+}
+
+}  // namespace
+
+struct Simulation::State {
+  State(Case given, Team& team) : settings(std::move(given)), block(settings.grid, team) {}
+
+  void step_rk3(double dt);
+  void run_stage(const StageTask& task, const Halo& halo);
+  StageTask stage_task(const Stage& stage, double dt);
+  void begin();
+  void find_first_pressure();
+  void measure_now();
+  void take_measures();
+  std::optional<double> bulk_u() const;
+
+  const Case settings;
+  const Block block;
+  const double wall_u = -settings.flow.frame_velocity;
+  const StepSize step_size{settings};
+  const Band band{settings.grid, settings.flow.viscosity, step_size.longest()};
+  const Tiles tiles{block, band};
+
+  std::vector<Field> fields = make_fields(block.box);
+  Velocity now{fields[0].view(), fields[1].view(), fields[2].view()};
+  Velocity other{fields[3].view(), fields[4].view(), fields[5].view()};
+  View p = fields[6].view();
+  View p_before = fields[7].view();  // rk3 solves in it
+  PlaneMeans means{block.box.y};
+  History history;
+
+  BandJoints joints{block, band, step_size.longest()};
+  const Halo flux_halo{block, kFluxGhosts, joints.crossings()};
+  StageSweep stages{block, band, settings.flow, tiles.widest()};
+  Projector projector{block, tiles, wall_u};
+  Diagnostics diagnostics{block, settings.flow, step_size, means};
+
+  bool measured = false;  // whether `history` has taken in the present flow
+  int signal_out = 0;
+  int signal_in = 0;
+  std::vector<double> logged_dt;  // the next is last
+  std::vector<Row> rows;
+  std::size_t rows_taken = 0;
+};
+
+// A projection after every stage, each correcting the pressure and force that the stage used.
+void Simulation::State::step_rk3(double dt) {
+  double mean_force = 0;
+  for (const Stage& stage : kStages) {
+    run_stage(stage_task(stage, dt), flux_halo);
+    const double step = stage.rate * dt;
+    history.force +=
+        projector.project({now, p_before, step, bulk_u(), nullptr, p, p, p}, means) / step;
+    mean_force += stage.share * history.force;
+  }
+  take_measures();
+  history.force_before = history.force;
+  history.mean_force = bulk_u() ? mean_force : history.force;
+}
+
+StageTask Simulation::State::stage_task(const Stage& stage, double dt) {
+  StageTask task{stage, dt, now, other, p, p_before};
+  task.force = history.force;
+  if (&stage == kStages.data()) task.diagnostics = &diagnostics;
+  return task;
+}
+
+// Leaves the stage's result in `now`, with the halo's ghosts.
+void Simulation::State::run_stage(const StageTask& task, const Halo& halo) {
+  const Profile::Phase phase(block.team.profile, "stages");
+  stages.prepare(task, means);
+  tiles.sweep_and_send(halo, other, [&](Tile tile, int thread) { stages.advance(tile, thread); });
+  if (task.diagnostics != nullptr) diagnostics.start(signal_out);
+  joints.join(other, task.stage.band_next * task.dt);
+  halo.finish(other);
+  std::swap(now, other);
+}
+
+// The measures are of the flow at the step's start, which `settle` may have taken in already.
+void Simulation::State::take_measures() {
+  const Measures measures = diagnostics.finish();
+  signal_in = measures.signal;
+  if (measured) return;
+  const Row row = history.record_measures(measures, settings, step_size);
+  measured = true;
+  if (block.team.rank() == Rank(0) && row.step > Step(0)) rows.push_back(row);
+}
+
+void Simulation::State::measure_now() {
+  const Profile::Phase phase(block.team.profile, "diagnostics");
+  tiles.sweep([&](Tile tile, int) {
+    for (Index j = tile.y.begin; j < tile.y.end; ++j) diagnostics.measure(now, {j, tile.z});
+  });
+  diagnostics.start(0);
+  take_measures();
+}
+
+std::optional<double> Simulation::State::bulk_u() const {
+  if (!settings.flow.bulk_velocity) return std::nullopt;
+  return *settings.flow.bulk_velocity + wall_u;
+}
+
+// From a velocity in the walls' frame.
+void Simulation::State::begin() {
+  const Index nx = settings.grid.nx;
+  for (int c = 0; c < kComponents; ++c) {
+    for_each_line(now[c], [&](double* line, Index j) {
+      const Term itself{1, line};
+      const bool on_wall = c == kV && j == 0;
+      combine_lines(line, nx, {&itself, on_wall ? 0U : 1U}, c == kU ? wall_u : 0);
+    });
+  }
+  projector.fill_ghosts(now);
+  projector.project({now, other[kU], 1, bulk_u(), nullptr, p, p, p}, means);
+  measure_now();
+  history.next_dt = history.dt_after_next;
+  find_first_pressure();
+}
+
+// The pressure and force that keep the rate of change divergence-free and the flow rate steady.
+void Simulation::State::find_first_pressure() {
+  const View zero = p_before;
+  run_stage({kRateOfChange, 1, now, other, zero, zero}, flux_halo);
+  PlaneMeans unused(block.box.y);
+  const double force = projector.project({now, p_before, 1, 0.0, nullptr, p, p, p, {0, 0}}, unused);
+  std::swap(now, other);
+  history.force = history.force_before = settings.flow.pressure_gradient.value_or(force);
+}
+
+Simulation::Simulation(const Case& settings, Team& team)
+    : state_(std::make_unique<State>(settings, team)) {
+  state_->rows.reserve(8);
+}
+
+Simulation::~Simulation() = default;
+
+void Simulation::start() {
+  fill_start(state_->settings, state_->now);
+  state_->begin();
+}
+
+void Simulation::start_from(ArraySource& velocity) {
+  for (int c = 0; c < kComponents; ++c) velocity.read(kComponentNames[c], state_->now[c]);
+  state_->begin();
+}
+
+void Simulation::restore(ByteView scalars, ArraySource& arrays) {
+  State& s = *state_;
+  s.history = decode_history(scalars).history;
+  s.measured = true;
+  for (int c = 0; c < kComponents; ++c) read_field(arrays, kComponentNames[c], s.now[c]);
+  read_field(arrays, "p", s.p);
+  arrays.read("plane_means", s.means.view());
+  s.projector.fill_ghosts(s.now);
+  s.projector.fill_ghosts(s.p);
+}
+
+void Simulation::follow(std::vector<double> logged_dt) {
+  for (const double dt : logged_dt)
+    if (!(dt > 0 && dt <= state_->step_size.longest()))
+      fail("a logged step of {} cannot be this case's, whose longest is {}", dt,
+           state_->step_size.longest());
+  std::reverse(logged_dt.begin(), logged_dt.end());
+  state_->logged_dt = std::move(logged_dt);
+}
+
+int Simulation::advance(int signal) {
+  State& s = *state_;
+  double dt = s.history.next_dt;
+  if (!s.logged_dt.empty()) {
+    dt = s.logged_dt.back();
+    s.logged_dt.pop_back();
+  }
+  s.signal_out = signal;
+  s.step_rk3(dt);
+  s.history.record_step(dt);
+  s.measured = false;
+  return s.signal_in;
+}
+
+void Simulation::settle() {
+  if (!state_->measured) state_->measure_now();
+}
+
+std::optional<Row> Simulation::take_row() {
+  State& s = *state_;
+  if (s.rows.empty()) return std::nullopt;
+  const Row row = s.rows[s.rows_taken++];
+  if (s.rows_taken == s.rows.size()) {
+    s.rows.clear();
+    s.rows_taken = 0;
+  }
+  return row;
+}
+
+Flow Simulation::flow() const {
+  const State& s = *state_;
+  return {s.now[kU], s.now[kV], s.now[kW], s.p, s.history.step, s.history.time, s.history.dt, s.p};
+}
+
+SimulationState Simulation::state() const {
+  const State& s = *state_;
+  if (!s.measured) throw std::logic_error("a simulation's state is whole only after settle");
+  SimulationState state{encode({s.history, false})};
+  for (int c = 0; c < kComponents; ++c) state.arrays.push_back({kComponentNames[c], s.now[c]});
+  state.arrays.push_back({"p", s.p});
+  if (s.block.team.column() == 0) state.arrays.push_back({"plane_means", s.means.view()});
+  return state;
+}
+
+}  // namespace millrace

@@ -1,0 +1,169 @@
+#include "stepping/starts.hpp"
+
+#include <cmath>
+#include <complex>
+#include <numbers>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/portable_math.hpp"
+
+namespace millrace {
+namespace {
+
+using Complex = std::complex<double>;
+
+// Above it a parabola is far from the final state, and its breakdown is too violent for the grid.
+constexpr double kHighestParabolicReynolds = 4000;
+constexpr double kNoise = 0.01;
+
+double parabola(double y) { return 1.5 * (1 - y * y); }
+
+// Reichardt's law of the wall.
+double law_of_the_wall(double y_plus) {
+  return portable::log(1 + 0.41 * y_plus) / 0.41 +
+         7.8 * (1 - portable::exp(-y_plus / 11) - y_plus / 11 * portable::exp(-y_plus / 3));
+}
+
+bool starts_developed(const FlowSettings& flow) {
+  return flow.viscosity > 0 && flow.expected_friction_velocity > 0 &&
+         std::abs(flow.expected_bulk_velocity) > kHighestParabolicReynolds * flow.viscosity;
+}
+
+std::vector<double> mean_profile(const Case& settings) {
+  const Grid& grid = settings.grid;
+  const FlowSettings& flow = settings.flow;
+  const bool laminar = settings.initial.kind == StartKind::laminar;
+  std::vector<double> profile(grid.ny());
+  if (settings.initial.kind == StartKind::rest) return profile;
+
+  double bulk = flow.expected_bulk_velocity;
+  if (laminar && flow.pressure_gradient && flow.viscosity > 0)
+    bulk = *flow.pressure_gradient / (3 * flow.viscosity);
+  double mean = 0;
+  for (Index j = 0; j < grid.ny(); ++j) {
+    const double distance = 1 - std::abs(grid.y(j));
+    profile[j] = !laminar && starts_developed(flow)
+                     ? law_of_the_wall(distance * flow.expected_friction_velocity / flow.viscosity)
+                     : parabola(grid.y(j));
+    mean += profile[j] * grid.dy(j) / 2;
+  }
+  for (double& u : profile) u *= bulk / mean;
+  return profile;
+}
+
+Complex turn(double angle) { return {portable::cos(angle), portable::sin(angle)}; }
+
+// One term of a stream function: Im(along_x[i] along_z[k] across[j]), on the cells' edges along x.
+struct Wave {
+  std::vector<Complex> along_x, along_z, across;
+};
+
+std::vector<Complex> harmonic(Index waves, Index cells, Range range) {
+  std::vector<Complex> values;
+  for (Index n = range.begin; n < range.end; ++n)
+    values.emplace_back(portable::cos_pi(2 * waves * n, cells),
+                        portable::sin_pi(2 * waves * n, cells));
+  return values;
+}
+
+// The number of waves in `length` nearest to `wavenumber`, but few enough for the cells.
+Index waves_near(double wavenumber, double length, Index most) {
+  const auto waves = static_cast<Index>(std::round(wavenumber * length / (2 * std::numbers::pi)));
+  return std::max<Index>(std::min(waves, most), 1);
+}
+
+// Adds psi = envelope(y) sum over m = 0..2, n = 1..3 of [sin(t + q) + y cos(t + 2q)] / (n b), with
+// t = m a x + n b z and q = (3m + n + seed)^2: oblique rolls, which lift up streaks and break them.
+template <class Envelope>
+void add_rolls(const Grid& grid, const Box& box, double a, double b, Index seed,
+               const Envelope& envelope, std::vector<Wave>& waves) {
+  const Index in_x = waves_near(a, grid.lx, grid.nx / 12);
+  const Index in_z = waves_near(b, grid.lz, grid.nz / 16);
+  for (Index m = 0; m <= 2; ++m) {
+    for (Index n = 1; n <= 3; ++n) {
+      const double root = static_cast<double>(3 * m + n) + static_cast<double>(seed);
+      const double q = root * root;
+      const double wavenumber = 2 * std::numbers::pi * static_cast<double>(n * in_z) / grid.lz;
+      Wave wave{harmonic(m * in_x, grid.nx, box.x),
+                harmonic(n * in_z, grid.nz, {box.z.begin, box.z.end + 1})};
+      for (Index j = box.y.begin; j <= box.y.end; ++j) {
+        const double y = grid.y_faces[j];
+        wave.across.push_back(envelope(y) / wavenumber * (turn(q) + Complex(0, y) * turn(2 * q)));
+      }
+      waves.push_back(std::move(wave));
+    }
+  }
+}
+
+std::vector<Wave> disturbance(const Case& settings, const Box& box) {
+  const FlowSettings& flow = settings.flow;
+  const Index seed = settings.initial.seed;
+  const bool developed = starts_developed(flow);
+  std::vector<Wave> waves;
+  const double strength = (developed ? 0.04 : 0.1) * flow.expected_bulk_velocity;
+  add_rolls(
+      settings.grid, box, 1, 2, seed,
+      [&](double y) { return strength * (1 - y * y) * (1 - y * y); }, waves);
+  if (!developed) return waves;
+
+  // Rolls of the size that sustains turbulence at a wall, strongest 60 wall units from it.
+  const double wall_unit = flow.viscosity / flow.expected_friction_velocity;
+  const auto near_walls = [&](double y) {
+    const double height = (1 - y * y) / (2 * 60 * wall_unit);
+    return 0.7 * flow.expected_friction_velocity * height * height * portable::exp(2 - 2 * height);
+  };
+  add_rolls(settings.grid, box, 0.006 / wall_unit, 0.015 / wall_unit, seed + 9, near_walls, waves);
+  return waves;
+}
+
+// In [-1, 1).
+double noise(Index seed, Index cell) {
+  const std::uint64_t bits = checksum(bytes_of(std::span(&cell, 1)), seed);
+  return static_cast<double>(bits >> 11) * 0x1p-52 - 1;
+}
+
+// v = d(psi)/dz and w = -d(psi)/dy, and noise in u to break the waves' symmetries.
+void disturb(const Case& settings, const Velocity& velocity) {
+  const Grid& grid = settings.grid;
+  const Box& box = velocity[kU].box;
+  const std::vector<Wave> waves = disturbance(settings, box);
+  for (Index j = box.y.begin; j < box.y.end; ++j) {
+    const double amplitude = kNoise * settings.flow.expected_bulk_velocity * parabola(grid.y(j));
+    for (Index k = box.z.begin; k < box.z.end; ++k) {
+      double* u = velocity[kU].line(j, k);
+      double* v = velocity[kV].line(j, k);
+      double* w = velocity[kW].line(j, k);
+      for (const Wave& wave : waves) {
+        const Complex* across = &wave.across[j - box.y.begin];
+        const Complex* along_z = &wave.along_z[k - box.z.begin];
+        const Complex for_v = across[0] * (along_z[1] - along_z[0]) / grid.dz();
+        const Complex for_w = (across[0] - across[1]) * along_z[0] / grid.dy(j);
+        for (Index i = 0; i < grid.nx; ++i) {
+          const Complex x = wave.along_x[i];
+          v[i] += for_v.real() * x.imag() + for_v.imag() * x.real();
+          w[i] += for_w.real() * x.imag() + for_w.imag() * x.real();
+        }
+      }
+      for (Index i = 0; i < grid.nx; ++i)
+        u[i] += amplitude * noise(settings.initial.seed, (j * grid.nz + k) * grid.nx + i);
+    }
+  }
+}
+
+}  // namespace
+
+void fill_start(const Case& settings, const Velocity& velocity) {
+  const StartKind kind = settings.initial.kind;
+  if (kind == StartKind::file || kind == StartKind::job)
+    fail("this case starts from a stored field, and none was given");
+  const std::vector<double> profile = mean_profile(settings);
+  const Box& box = velocity[kU].box;
+  for (int c = 0; c < kComponents; ++c)
+    for (Index j = box.y.begin; j < box.y.end; ++j)
+      for (Index k = box.z.begin; k < box.z.end; ++k)
+        std::fill_n(velocity[c].line(j, k), box.x.size(), c == kU ? profile[j] : 0.0);
+  if (kind == StartKind::turbulent) disturb(settings, velocity);
+}
+
+}  // namespace millrace

@@ -1,0 +1,12 @@
+// The built-in start fields.
+#pragma once
+
+#include "job/case.hpp"
+#include "kernels/flow/velocity.hpp"
+
+namespace millrace {
+
+// Fills a block in the walls' frame. A cell's value depends on the case and its global index alone.
+void fill_start(const Case& settings, const Velocity& velocity);
+
+}  // namespace millrace

@@ -1,0 +1,58 @@
+#include "stepping/step_size.hpp"
+
+#include <cmath>
+
+#include "stepping/scheme.hpp"
+
+namespace millrace {
+namespace {
+
+// Advection by a uniform flow is stable up to sqrt(3). The default CFL is higher, since the three
+// speeds of a turbulent flow peak together only briefly; a nearly laminar flow needs this too.
+constexpr double kMeanFlowCfl = 1.7;
+
+constexpr double kLongestOfAll = 1;  // for a fluid that nothing moves or slows
+
+double longest_step(const Case& settings, double cfl, double viscous_rate) {
+  const FlowSettings& flow = settings.flow;
+  const double dx = settings.grid.dx();
+  // A developed flow holds every speed from the wall's to a little over the bulk's.
+  const double speed = std::max(std::abs(flow.frame_velocity),
+                                std::abs(1.1 * flow.expected_bulk_velocity - flow.frame_velocity));
+  // Speeds are known a step late, so the force may add only a tenth to the CFL number in a step.
+  const double gain = std::sqrt(std::abs(flow.pressure_gradient.value_or(0)) / (0.1 * cfl * dx));
+  const double rate = std::max({speed / (cfl * dx), gain, viscous_rate});
+  return rate > 0 ? 1 / rate : kLongestOfAll;
+}
+
+double in_plane_eigenvalue(const Case& settings) {
+  const double dx = settings.grid.dx();
+  const double dz = settings.grid.dz();
+  return 4 * settings.flow.viscosity * (1 / (dx * dx) + 1 / (dz * dz));
+}
+
+}  // namespace
+
+StepSize::StepSize(const Case& settings)
+    : fixed_(settings.time.dt.has_value()),
+      cfl_(settings.time.cfl.value_or(kDefaultCfl)),
+      viscosity_(settings.flow.viscosity),
+      viscous_rate_(in_plane_eigenvalue(settings) / kExplicitInPlane),
+      longest_(settings.time.dt.value_or(longest_step(settings, cfl_, viscous_rate_))) {}
+
+double StepSize::choose(Speeds speeds) const {
+  if (fixed_) return longest_;
+  const double mean_flow_cfl = kMeanFlowCfl * std::max(1.0, cfl_ / kDefaultCfl);
+  const double advective = std::max(speeds.cell / cfl_, speeds.mean / mean_flow_cfl);
+  const double rate = std::sqrt(advective * advective + viscous_rate_ * viscous_rate_);
+  return rate * longest_ > 1 ? 1 / rate : longest_;
+}
+
+bool StepSize::is_undamped(double y) const {
+  const double distance = 1 - std::abs(y);
+  return viscosity_ * longest_ < 0.1 * distance * distance;
+}
+
+bool StepSize::is_runaway(Speeds speeds) const { return speeds.cell * longest_ > 1e6 * cfl_; }
+
+}  // namespace millrace

@@ -1,0 +1,61 @@
+// Runs whole simulations in this process, and gathers what they leave.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+
+#include "stepping/simulation.hpp"
+
+namespace millrace {
+
+// Whole arrays, as a save or a start file holds them.
+class Arrays : public ArraySource {
+ public:
+  explicit Arrays(const Grid& grid) : cells_(grid.cells()) {}
+
+  void read(std::string_view name, const View& into) override;
+  View operator[](const std::string& name);
+  const std::map<std::string, std::vector<double>>& values() const { return values_; }
+
+ private:
+  Box cells_;
+  std::map<std::string, std::vector<double>> values_;
+};
+
+struct Outcome {
+  Arrays arrays;
+  Bytes scalars;
+  std::vector<Row> rows;
+};
+
+struct Plan {
+  Scheme scheme = Scheme::rk3;
+  Index steps = 1;
+  Index rows = 1;
+  Index columns = 1;
+  int threads = 1;
+  PressureMethod pressure = PressureMethod::transpose2;
+  Arrays* velocity = nullptr;  // to start from
+  Outcome* saved = nullptr;    // to resume from
+  std::vector<double> logged_dt;
+  Index settle_every = 0;
+};
+
+Outcome simulate(const Case& settings, const Plan& plan);
+
+// Driven at a bulk velocity of 1.
+Case channel(Grid grid, double viscosity, double frame_velocity = 0.8);
+Case driven_by_gradient(Case settings, double gradient);
+
+// Samples value(component, x, y, z) where each component lives.
+Arrays sample(const Grid& grid, const std::function<double(int, double, double, double)>& value);
+
+// The largest difference in u, v or w.
+double distance(const Arrays& a, const Arrays& b);
+bool same_bits(const Outcome& a, const Outcome& b);
+
+class EachScheme : public testing::TestWithParam<Scheme> {};
+
+}  // namespace millrace

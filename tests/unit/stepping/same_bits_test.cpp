@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/vector_width.hpp"
+#include "stepping/fingerprint.hpp"
+#include "stepping/harness.hpp"
+
+namespace millrace {
+namespace {
+
+// No length is a multiple of a vector, and the band crosses the cuts of four rows.
+Case awkward_case() { return channel({4, 2, 21, 22, tanh_faces(36, 3)}, 1e-3); }
+
+TEST_P(EachScheme, BitsAreTheSameForAnyThreadCount) {
+  for (const Index rows : {1, 4}) {
+    const Outcome one = simulate(awkward_case(), {GetParam(), 6, rows, 1, 1});
+    for (const int threads : {2, 5})
+      EXPECT_TRUE(same_bits(one, simulate(awkward_case(), {GetParam(), 6, rows, 1, threads})));
+  }
+}
+
+TEST_P(EachScheme, BitsAreTheSameForAnyVectorWidth) {
+  const Outcome widest = simulate(awkward_case(), {GetParam(), 6, 4, 2});
+  for (const int bits : {64, 128, 256, 512}) {
+    limit_vector_width(bits);
+    EXPECT_TRUE(same_bits(widest, simulate(awkward_case(), {GetParam(), 6, 4, 2}))) << bits;
+  }
+}
+
+TEST(Fingerprint, IsTheSameForAnyVectorWidth) {
+  const std::string widest = arithmetic_fingerprint();
+  for (const int bits : {64, 128, 256, 512}) {
+    limit_vector_width(bits);
+    EXPECT_EQ(arithmetic_fingerprint(), widest) << bits;
+  }
+}
+
+TEST_P(EachScheme, SettlingChangesNoBit) {
+  const Outcome plain = simulate(awkward_case(), {GetParam(), 9, 2, 2});
+  Plan plan{GetParam(), 9, 2, 2};
+  plan.settle_every = 2;
+  const Outcome settled = simulate(awkward_case(), plan);
+  EXPECT_TRUE(same_bits(plain, settled));
+  EXPECT_EQ(plain.rows, settled.rows);
+}
+
+TEST_P(EachScheme, AResumedRunHasTheBitsOfAnUnbrokenOne) {
+  for (const Case& settings : {awkward_case(), driven_by_gradient(awkward_case(), 0.005)}) {
+    const Outcome whole = simulate(settings, {GetParam(), 12, 4, 3});
+    for (const Index saved_at : {0, 1, 7}) {
+      Outcome first = simulate(settings, {GetParam(), saved_at, 4, 3});
+      Plan plan{GetParam(), 12 - saved_at, 4, 3};
+      plan.saved = &first;
+      // Some of the steps were reported before the failure.
+      plan.logged_dt = {whole.rows[saved_at].dt, whole.rows[saved_at + 1].dt};
+      const Outcome second = simulate(settings, plan);
+      EXPECT_TRUE(same_bits(whole, second)) << saved_at;
+      EXPECT_EQ(second.rows, std::vector(whole.rows.begin() + saved_at, whole.rows.end()));
+    }
+  }
+}
+
+TEST_P(EachScheme, LayoutsAgreeAfterAHundredTurbulentSteps) {
+  const Case settings = channel({4, 2, 32, 32, tanh_faces(48, 2.6)}, 1.0 / 2800);
+  Outcome turbulent = simulate(settings, {GetParam(), 700});
+  ASSERT_GT(turbulent.rows.back().re_tau, 150);
+  Plan plan{.scheme = GetParam(), .steps = 100, .saved = &turbulent};
+  const Outcome serial = simulate(settings, plan);
+  for (const auto& [rows, columns, pressure] :
+       {std::tuple(1, 3, PressureMethod::transpose4), std::tuple(7, 1, PressureMethod::transpose2),
+        std::tuple(5, 2, PressureMethod::surface)}) {
+    plan.rows = rows;
+    plan.columns = columns;
+    plan.pressure = pressure;
+    EXPECT_LT(distance(serial.arrays, simulate(settings, plan).arrays), 1e-10) << rows;
+  }
+}
+
+TEST_P(EachScheme, AnySizesBlocksAndBandsAgreeWithOneBlock) {
+  std::mt19937 random(1);
+  const auto draw = [&](Index least, Index most) {
+    return least + static_cast<Index>(random() % (most - least + 1));
+  };
+  for (int trial = 0; trial < 60; ++trial) {
+    const Index rows = draw(1, 9);
+    const Index columns = draw(1, 3);
+    const Index ny = rows * kThinnestBlock + draw(0, 1) * draw(0, 70);
+    const Index nz = columns * kThinnestBlock + draw(0, 1) * draw(0, 12);
+    const Case settings = channel({4, 3, draw(2, 19), nz, tanh_faces(ny, 0.5 * draw(0, 6))},
+                                  std::pow(10.0, -draw(1, 4)));
+    EXPECT_LT(distance(simulate(settings, {GetParam(), 3}).arrays,
+                       simulate(settings, {GetParam(), 3, rows, columns}).arrays),
+              1e-12)
+        << "trial " << trial;
+  }
+}
+
+TEST_P(EachScheme, EveryRankHearsTheFirstRanksSignalAtOneStep) {
+  const Case settings = awkward_case();
+  const Layout layout = Layout::even(settings.grid, 2, 3, PressureMethod::transpose2, GetParam());
+  run_in_process(layout, 1, [&](Team& team) {
+    Simulation simulation(settings, team);
+    simulation.start();
+    for (const int signal : {0, 3, 0, 1}) {
+      EXPECT_EQ(simulation.advance(team.rank() == Rank(0) ? signal : 9), signal);
+      if (signal == 0) simulation.settle();
+    }
+  });
+}
+
+TEST(Restore, RefusesANewerFormat) {
+  Outcome saved = simulate(awkward_case(), {});
+  ++saved.scalars[0];
+  const auto resume = [&] { simulate(awkward_case(), {.saved = &saved}); };
+  EXPECT_THAT(resume, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("format 2")));
+}
+
+}  // namespace
+}  // namespace millrace
