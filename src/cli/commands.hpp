@@ -11,6 +11,8 @@ namespace millrace {
 std::vector<Command> all_commands();
 
 Command run_command();
+Command bench_command();
+Command solver_command();
 Command plan_command();
 Command submit_command();
 Command watch_command();

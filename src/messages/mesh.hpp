@@ -90,6 +90,7 @@ class Mesh {
   void abort(const std::string& why, std::optional<Rank> suspect = std::nullopt);
 
   Traffic traffic() const;
+  double seconds_waiting() const { return seconds_waiting_; }
 
   // For transports: hands over a message that has arrived. Any thread.
   void deliver(Rank from, Tag tag, Message message);

@@ -1,0 +1,36 @@
+// When to ask for a save by the clock. Rank 0 keeps it. It does no I/O, and is told the time.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "protocol/attempt.hpp"
+
+namespace millrace {
+
+class SaveSchedule {
+ public:
+  // `points` is the size of a rank's block, from which the first save's cost is guessed.
+  SaveSchedule(const CheckpointSettings& settings, Index points, double now);
+
+  // True once for each save that falls due, and never while an earlier save is unsettled.
+  bool take_request(const Directive& directive, double now);
+  // Whether the latest save has been committed or abandoned.
+  bool settled(const Directive& directive) const;
+  void on_save(Step step, double now);
+  // The request came back while a required save was unsettled, so it must be made again.
+  void on_put_off() { requested_ = false; }
+
+  // Nothing if saves go by steps alone.
+  std::optional<double> interval() const;
+
+ private:
+  CheckpointSettings settings_;
+  double guessed_cost_;
+  double began_;                     // the latest save, or else stepping
+  std::optional<Step> unsettled_;    // the latest save, until it is seen to be settled
+  std::deque<double> commit_times_;  // of the last few saves
+  bool requested_ = false;
+};
+
+}  // namespace millrace

@@ -1,0 +1,12 @@
+// The solver process: one rank of one attempt, as protocol/attempt.hpp describes.
+#pragma once
+
+#include "base/file.hpp"
+
+namespace millrace {
+
+// Runs the attempt that the worker sends, reports how it ends, and returns once the worker hangs
+// up.
+void run_solver(Descriptor worker, Descriptor mesh_listener);
+
+}  // namespace millrace

@@ -1,0 +1,54 @@
+// Measures what a step costs, with statistics on and without saves.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "job/case.hpp"
+#include "job/row.hpp"
+#include "messages/team.hpp"
+
+namespace millrace {
+
+struct BenchmarkLength {
+  Index warm_up_steps = 3;
+  Index steps = 20;
+  std::optional<double> seconds;  // instead of `steps`
+};
+
+// One rank's means over the timed steps.
+struct RankCost {
+  std::vector<std::pair<std::string, double>> phases;  // seconds, waiting included
+  double seconds_waiting = 0;
+  double seconds_sending = 0;
+  double processor_seconds = 0;  // of all its threads, the kernel's work for them included
+  double bytes_sent = 0;
+  double messages_sent = 0;
+  // These are not means.
+  Index points = 0;
+  Index peers = 0;
+  Index peak_memory_bytes = 0;
+  Index peak_buffer_bytes = 0;
+};
+
+struct StepCosts {
+  double set_up_seconds = 0;
+  std::vector<double> step_seconds;  // of each timed step on rank 0
+  double seconds = 0;                // until every rank had finished them all
+  double simulated_time = 0;
+  Row last_row;
+  std::vector<RankCost> ranks;
+};
+
+// Starts from the case's built-in start. Only rank 0's result is whole.
+StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLength& length);
+
+// The value that `share` of them do not exceed.
+double quantile(std::vector<double> values, double share);
+
+// The processor time that this process has used.
+double processor_seconds();
+
+MILLRACE_HAS_JSON(RankCost);
+
+}  // namespace millrace

@@ -1,0 +1,38 @@
+// Times a rank's steps, so that the leader can tell which machine holds a job back.
+#pragma once
+
+#include <vector>
+
+#include "messages/mesh.hpp"
+#include "protocol/attempt.hpp"
+
+namespace millrace {
+
+class StepMeter {
+ public:
+  explicit StepMeter(const Mesh& mesh);
+
+  // Whatever happens between steps, such as a save, is not counted.
+  void begin_step();
+  void end_step();
+
+  // Gives the figures of the last full window, or of the steps so far.
+  void report(SolverStatus& status);
+
+ private:
+  struct Window {
+    Index steps = 0;
+    double seconds = 0;
+    double waiting = 0;
+    double sending_before = 0;
+  };
+
+  const Mesh& mesh_;
+  double began_ = 0;
+  double waiting_before_ = 0;
+  Window window_;
+  std::vector<double> durations_;  // of the window's first steps
+  bool had_full_window_ = false;
+};
+
+}  // namespace millrace

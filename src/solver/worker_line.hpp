@@ -1,0 +1,51 @@
+// The solver's end of the link to its worker.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <stop_token>
+
+#include "messages/link.hpp"
+#include "protocol/attempt.hpp"
+
+namespace millrace {
+
+// For the stepping thread. Its waits throw LinkError if the worker hangs up.
+class WorkerLine {
+ public:
+  explicit WorkerLine(Descriptor socket);
+
+  SolverLaunch await_launch();
+  Directive directive() const;
+  // Sends what is pending before it waits, since the leader may need that to go on.
+  void await_directive(const std::function<bool(const Directive&)>& satisfies);
+  void sleep_for(Seconds delay);
+
+  // The next update. Its status lasts; the rest is cleared once sent.
+  SolverUpdate& pending() { return pending_; }
+  // True if it is time for another routine update.
+  bool due() const;
+  void send();
+
+  std::stop_token hung_up() const { return hung_up_.get_token(); }
+  void await_hang_up();
+
+ private:
+  void on_frame(const Bytes& frame);
+  void require_worker() const;
+
+  SolverUpdate pending_;
+  double sent_at_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::optional<SolverLaunch> launch_;
+  Directive directive_;
+  std::stop_source hung_up_;
+
+  Network network_{ClusterKey{}};
+  std::shared_ptr<Link> link_;
+};
+
+}  // namespace millrace
