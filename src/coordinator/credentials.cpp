@@ -112,10 +112,7 @@ void write_certificates(const ClusterFolder& folder, const ClusterSettings& sett
 
 // Names and hosts go into etcd's options and the certificate, where `,` and `=` have meanings.
 void require_plain(const std::string& text, std::string_view what) {
-  const auto is_plain = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
-  };
-  if (text.empty() || !std::ranges::all_of(text, is_plain))
+  if (!is_plain_name(text))
     fail<BadInput>("a coordinator's {} may have only letters, digits, '-', '_' and '.', not \"{}\"",
                    what, text);
 }
@@ -158,6 +155,12 @@ std::string digest_of(std::string_view secret) {
   Bytes digest(SHA256_DIGEST_LENGTH);
   SHA256(bytes_of(secret).data(), secret.size(), digest.data());
   return to_hex(digest);
+}
+
+bool is_plain_name(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+  });
 }
 
 bool is_numeric_host(const std::string& host) {

@@ -18,6 +18,9 @@ std::string new_secret();
 // SHA-256 in hexadecimal. A token is stored only in this form.
 std::string digest_of(std::string_view secret);
 
+// Of ASCII letters, digits, '-', '_' and '.', and not empty.
+bool is_plain_name(std::string_view text);
+
 bool is_numeric_host(const std::string& host);
 
 }  // namespace millrace

@@ -1,0 +1,139 @@
+#include "coordinator/api/api.hpp"
+
+#include "coordinator/api/call.hpp"
+#include "coordinator/credentials.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kLargestBody = Index{1} << 20;
+constexpr Index kLargestPeerFile = Index{1} << 30;
+
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // a * stands for one part
+  HttpResponse (*answer)(const Call&);
+  Index largest_body = kLargestBody;
+};
+
+constexpr Route kRoutes[] = {
+    {"POST", "/v1/jobs", submit_job},
+    {"GET", "/v1/jobs", show_queue},
+    {"GET", "/v1/jobs/*", show_job},
+    {"GET", "/v1/jobs/*/rows", show_rows},
+    {"POST", "/v1/jobs/*/*", change_job},
+    {"POST", "/v1/datasets/header", show_header},
+    {"POST", "/v1/datasets/read", read_box},
+    {"POST", "/v1/uploads", begin_upload},
+    {"PUT", "/v1/uploads/*/*", upload_slab, kLargestTransfer},
+    {"GET", "/v1/nodes", show_nodes},
+    {"POST", "/v1/nodes/*/drain", drain_node},
+    {"GET", "/v1/usage", show_usage},
+    {"POST", "/v1/users", add_user},
+};
+
+// The parts of `path` that stand where `pattern` has stars, if the rest is the same.
+std::optional<std::vector<std::string>> match(std::string_view pattern, std::string_view path) {
+  std::vector<std::string> parts;
+  for (const char expected : pattern) {
+    if (path.empty() || (expected != '*' && expected != path.front())) return std::nullopt;
+    const std::string_view taken = path.substr(0, expected == '*' ? path.find('/') : 1);
+    if (expected == '*') parts.emplace_back(taken);
+    path.remove_prefix(taken.size());
+  }
+  return path.empty() ? std::optional(parts) : std::nullopt;
+}
+
+std::pair<Route, std::vector<std::string>> route_of(const HttpRequest& request) {
+  for (const Route& route : kRoutes)
+    if (auto parts = match(route.path, request.path); parts && route.method == request.method)
+      return {route, std::move(*parts)};
+  throw HttpError(404, fmt::format("the API has no {} {}", request.method, request.path));
+}
+
+}  // namespace
+
+Api::Api(const Site& site, const Election& election, const Peers& peers, FileStore& files)
+    : site_(site),
+      election_(election),
+      peers_(peers),
+      files_(files),
+      key_(site.cluster.key()),
+      administrator_digest_(site.cluster.administrator_digest()),
+      peer_digest_(digest_of(peer_token(site.cluster))) {}
+
+// Digests are compared rather than tokens, so the time that it takes tells nothing of use.
+void Api::require_peer(const HttpRequest& request) const {
+  if (digest_of(request.token) != peer_digest_)
+    throw HttpError(401, "only this cluster's coordinators may ask that");
+}
+
+std::string Api::user_of(const HttpRequest& request, Leadership& leadership) const {
+  const std::string digest = digest_of(request.token);
+  if (digest == administrator_digest_) return kAdministrator;
+  if (auto user = leadership.user_with(digest)) return std::move(*user);
+  leadership.confirm();
+  throw HttpError(401, "the token is missing or not valid; `millrace user add` makes one");
+}
+
+// Only a known user may make a coordinator hold more than a small body.
+Index Api::admit(const HttpRequest& request) const {
+  if (request.path.starts_with(kPeerPrefix)) {
+    require_peer(request);
+    return kLargestPeerFile;
+  }
+  if (request.method == "GET") return 0;
+  const Index largest = route_of(request).first.largest_body;
+  if (largest > kLargestBody) {
+    const auto leadership = election_.leadership();
+    if (!leadership) throw Unavailable(election_.excuse());
+    user_of(request, *leadership);
+  }
+  return largest;
+}
+
+HttpResponse Api::answer(const HttpRequest& request) const {
+  if (request.path.starts_with(kPeerPrefix))
+    return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);
+  if (request.path == "/v1/health") return health();
+
+  const auto leadership = election_.leadership();
+  if (!leadership) return unavailable(election_.excuse());
+  try {
+    HttpResponse response = answer_user(request, *leadership);
+    // Whatever it says, even "no such job", is shown only if no later term had begun.
+    leadership->confirm();
+    return response;
+  } catch (const Unavailable& error) {
+    return unavailable(error.what());
+  }
+}
+
+HttpResponse Api::answer_user(const HttpRequest& request, Leadership& leadership) const {
+  const std::string user = user_of(request, leadership);
+  try {
+    const auto [route, arguments] = route_of(request);
+    return route.answer(
+        {request, arguments, user, user == kAdministrator, leadership, site_, peers_, key_});
+  } catch (const Unavailable&) {
+    throw;
+  } catch (...) {
+    return error_response();
+  }
+}
+
+HttpResponse Api::health() const {
+  const bool has_quorum = peers_.own().ready;
+  const bool leads = has_quorum && election_.leadership() != nullptr;
+  return json_response({{"name", site_.own.name},
+                        {"leader", leads},
+                        {"ready", leads || (has_quorum && election_.other_leader().has_value())}});
+}
+
+HttpResponse Api::unavailable(const std::string& why) const {
+  const auto leader = election_.other_leader();
+  return json_response({{"error", why}, {"leader", leader ? Json(leader->api) : Json()}}, 503);
+}
+
+}  // namespace millrace

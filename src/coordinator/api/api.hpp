@@ -1,0 +1,33 @@
+// The HTTP API of docs/http-api.md: routes, tokens and limits.
+#pragma once
+
+#include "coordinator/election.hpp"
+
+namespace millrace {
+
+// Thread-safe.
+class Api {
+ public:
+  Api(const Site& site, const Election& election, const Peers& peers, FileStore& files);
+
+  // As HttpHandlers.
+  Index admit(const HttpRequest& request) const;
+  HttpResponse answer(const HttpRequest& request) const;
+
+ private:
+  void require_peer(const HttpRequest& request) const;
+  std::string user_of(const HttpRequest& request, Leadership& leadership) const;
+  HttpResponse health() const;
+  HttpResponse answer_user(const HttpRequest& request, Leadership& leadership) const;
+  HttpResponse unavailable(const std::string& why) const;
+
+  const Site& site_;
+  const Election& election_;
+  const Peers& peers_;
+  FileStore& files_;
+  ClusterKey key_;
+  std::string administrator_digest_;
+  std::string peer_digest_;
+};
+
+}  // namespace millrace

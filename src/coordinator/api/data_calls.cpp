@@ -1,0 +1,94 @@
+#include <cstring>
+
+#include "coordinator/api/call.hpp"
+#include "saving/dataset_reader.hpp"
+#include "saving/keeper.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kLargestExtent = Index{1} << 40;
+
+DatasetAccess access_to(const Call& call, const Json& body) {
+  const auto id = body.at("dataset").get<DatasetId>();
+  auto access = call.leadership.view([&](const Leader& leader) { return leader.dataset(id); });
+  if (!access) throw HttpError(404, fmt::format("there is no dataset {}", id.text()));
+  return std::move(*access);
+}
+
+void require_transferable(const Box& box) {
+  double bytes = sizeof(double);
+  for (const Range range : {box.y, box.z, box.x}) {
+    if (range.begin < 0 || range.empty() || range.end > kLargestExtent)
+      fail<BadInput>("each of the box's ranges needs 0 <= begin < end");
+    bytes *= static_cast<double>(range.size());
+  }
+  if (bytes > kLargestTransfer)
+    throw HttpError(413, fmt::format("a box may hold at most {} bytes", kLargestTransfer));
+}
+
+void require_stored(const Manifest& manifest, const std::string& array, const Box& box) {
+  Index cells = 0;
+  for (const ShardRecord& shard : manifest.shards)
+    for (const Piece& piece : shard.pieces)
+      if (piece.array == array) cells += piece.box.intersect(box).size();
+  if (cells < box.size())
+    fail<BadInput>("dataset {} has no array {} over that box", manifest.id.text(), array);
+}
+
+}  // namespace
+
+HttpResponse show_header(const Call& call) {
+  return cbor_response(access_to(call, json_body(call.request)).manifest->header);
+}
+
+HttpResponse read_box(const Call& call) {
+  const Json body = json_body(call.request);
+  const std::string array = body.at("array");
+  const auto box = body.at("box").get<Box>();
+  require_transferable(box);
+  const DatasetAccess access = access_to(call, body);
+  require_stored(*access.manifest, array, box);
+
+  DatasetReader reader(*access.manifest, access.directory, call.key);
+  const auto report_damage = [&] {
+    if (!reader.damage().empty()) call.ask("damage", "", {{"damage", reader.damage()}});
+  };
+  std::vector<double> values(box.size());
+  try {
+    reader.read(array, View::packed(values.data(), box));
+  } catch (const Unreadable&) {
+    report_damage();
+    throw;
+  }
+  report_damage();
+  return {200, std::string(text_of(bytes_of(std::span(values)))), kBinaryType};
+}
+
+HttpResponse begin_upload(const Call& call) {
+  return response_for(call.ask("upload", "", json_body(call.request)));
+}
+
+HttpResponse upload_slab(const Call& call) {
+  const std::string& upload = call.arguments.at(0);
+  const auto index = parse_number<Index>("the slab", call.arguments.at(1), 0, kLargestExtent);
+  const Reply place = call.ask("slab_place", upload, {{"slab", index}});
+  if (place.status != 200) return response_for(place);
+  const auto box = place.body.at("box").get<Box>();
+
+  const std::string& body = call.request.body;
+  const Index cells = box.size();
+  if (const std::size_t expected = 3 * cells * sizeof(double); body.size() != expected)
+    fail<BadInput>("slab {} needs {} bytes, not {}", index, expected, body.size());
+  std::vector<double> values(3 * cells);
+  std::memcpy(values.data(), body.data(), body.size());
+  std::vector<NamedArray> arrays;
+  for (const char* name : {"u", "v", "w"})
+    arrays.push_back({name, ConstView::packed(&values[arrays.size() * cells], box)});
+
+  const ShardRecord record =
+      upload_shard(place.body.at("shard").get<ShardId>(), arrays, place.body.at("placement").get<Placement>(), place.body.at("directory").get<Directory>(), call.key);
+  return response_for(call.ask("slab_done", upload, {{"record", record}}));
+}
+
+}  // namespace millrace

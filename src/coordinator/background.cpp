@@ -1,0 +1,49 @@
+#include "coordinator/background.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace millrace {
+
+Background::Background(std::string purpose, std::function<Seconds()> task)
+    : thread_(&Background::run, this, std::move(purpose), std::move(task)) {}
+
+Background::~Background() { join(); }
+
+void Background::join() {
+  stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Background::wake() {
+  const std::lock_guard lock(mutex_);
+  woken_ = true;
+  changed_.notify_one();
+}
+
+void Background::stop() {
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  changed_.notify_one();
+}
+
+void Background::run(const std::string& purpose, const std::function<Seconds()>& task) {
+  std::string last_error;
+  for (;;) {
+    Seconds rest(0.25);
+    try {
+      rest = task();
+      last_error.clear();
+    } catch (const std::exception& error) {
+      if (std::exchange(last_error, error.what()) != error.what())
+        spdlog::warn("{}: {}", purpose, error.what());
+    }
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, rest, [&] { return woken_ || stopping_; });
+    if (stopping_) return;
+    woken_ = false;
+  }
+}
+
+}  // namespace millrace

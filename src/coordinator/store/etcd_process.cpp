@@ -1,0 +1,100 @@
+#include "coordinator/store/etcd_process.hpp"
+
+#include <unistd.h>
+
+#include <sstream>
+
+#include "base/error.hpp"
+#include "coordinator/credentials.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr std::uintmax_t kLargestLog = 4 << 20;
+
+Launch describe(const Site& site, const std::vector<CoordinatorSettings>& members, bool exists) {
+  std::vector<std::string> member_urls;
+  member_urls.reserve(members.size());
+  for (const auto& member : members)
+    member_urls.push_back(member.name + "=" + url_of(member.etcd_peer));
+
+  std::vector<std::pair<std::string, std::string>> options{
+      {"name", site.own.name},
+      {"data-dir", etcd_folder(site)},
+      {"listen-client-urls", url_of(listening_address(site.own.etcd_client))},
+      {"advertise-client-urls", url_of(site.own.etcd_client)},
+      {"listen-peer-urls", url_of(listening_address(site.own.etcd_peer))},
+      {"initial-advertise-peer-urls", url_of(site.own.etcd_peer)},
+      {"initial-cluster", fmt::format("{}", fmt::join(member_urls, ","))},
+      {"initial-cluster-state", exists ? "existing" : "new"},
+      {"initial-cluster-token", digest_of(read_file(site.cluster.authority_file()))},
+      // A member that returns from a partition must not depose a working leader.
+      {"pre-vote", "true"},
+      // A lone member has nobody to wait for, and starts sooner with a short timeout.
+      {"heartbeat-interval", site.alone() ? "20" : "100"},
+      {"election-timeout", site.alone() ? "100" : "1000"},
+      // Only a member that is down is ever removed, and only learners are added. The check would
+      // refuse both for five seconds after any connection is made.
+      {"strict-reconfig-check", "false"},
+      // Nothing reads history, so disk and memory need hold only the last moments of it.
+      {"auto-compaction-mode", "periodic"},
+      {"auto-compaction-retention", "10s"},
+      {"snapshot-count", "2000"},
+      {"max-snapshots", "2"},
+      {"max-wals", "2"},
+      {"max-txn-ops", "4096"},
+      {"max-request-bytes", "10000000"},
+      // The certificate is the proof. A machine with several interfaces may call from any of them.
+      {"experimental-peer-skip-client-san-verification", "true"},
+      {"logger", "zap"},
+      {"log-level", "warn"},
+      {"log-outputs", "stderr"}};
+  for (const std::string side : {"", "peer-"}) {
+    options.emplace_back(side + "cert-file", site.cluster.certificate_file());
+    options.emplace_back(side + "key-file", site.cluster.private_key_file());
+    options.emplace_back(side + "trusted-ca-file", site.cluster.authority_file());
+    options.emplace_back(side + "client-cert-auth", "true");
+  }
+
+  Launch launch{.program = find_etcd(),
+                .environment = {"GOMAXPROCS=4", "NO_PROXY=*", "no_proxy=*"},
+                .log = etcd_log(site)};
+  for (const auto& [name, value] : options)
+    launch.arguments.push_back(fmt::format("--{}={}", name, value));
+  return launch;
+}
+
+}  // namespace
+
+std::string url_of(const Address& address) { return "https://" + address.text(); }
+
+Path find_etcd() {
+  const Path beside = own_program().parent_path();
+  std::vector<Path> folders{beside, beside.parent_path() / "libexec"};
+  const char* search_path = std::getenv("PATH");
+  std::istringstream entries(search_path != nullptr ? search_path : "/usr/bin");
+  for (std::string entry; std::getline(entries, entry, ':');) folders.emplace_back(entry);
+  for (const Path& folder : folders)
+    if (Path program = folder / "etcd";
+        std::filesystem::is_regular_file(program) && ::access(program.c_str(), X_OK) == 0)
+      return program;
+  fail("cannot find etcd beside {} or on PATH; install the package etcd-server",
+       own_program().string());
+}
+
+Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }
+Path etcd_log(const Site& site) { return site.data_folder / "etcd.log"; }
+
+EtcdProcess::EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members,
+                         bool exists)
+    : log_(etcd_log(site)), child_(describe(site, members, exists)) {}
+
+void EtcdProcess::trim_log() const {
+  std::error_code failed;
+  if (std::filesystem::file_size(log_, failed) < kLargestLog || failed) return;
+  std::filesystem::copy_file(log_, log_.string() + ".old",
+                             std::filesystem::copy_options::overwrite_existing, failed);
+  std::filesystem::resize_file(log_, 0, failed);
+}
+
+}  // namespace millrace

@@ -1,0 +1,36 @@
+// A coordinator's etcd member as a child process.
+#pragma once
+
+#include "base/process.hpp"
+#include "coordinator/site.hpp"
+
+namespace millrace {
+
+std::string url_of(const Address& address);
+
+// The one beside the millrace binary or in ../libexec, else the first on PATH. Throws if none.
+Path find_etcd();
+
+Path etcd_folder(const Site& site);
+Path etcd_log(const Site& site);
+
+// It is killed if the thread that started it ends.
+class EtcdProcess {
+ public:
+  // These matter only if the member has no data: `members` make up the cluster, which `exists`
+  // already or is being founded.
+  EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, bool exists);
+
+  // Nothing while it runs.
+  std::optional<int> exit_status() { return child_.status(); }
+  // Keeps the log short. etcd complains without end while another member is down.
+  void trim_log() const;
+
+ private:
+  Path log_;
+  // Always ended with SIGKILL: all that etcd has acknowledged is on disk, and its own shutdown
+  // waits for members that may be stopping too.
+  Child child_;
+};
+
+}  // namespace millrace

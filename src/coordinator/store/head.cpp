@@ -1,0 +1,96 @@
+#include "coordinator/store/head.hpp"
+
+#include <thread>
+
+#include "base/json.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr const char* kHeadKey = "head";
+constexpr Index kStoreFormat = 1;  // of every key in etcd
+constexpr Seconds kCheckPatience(1.5);
+
+std::string text_of_head(const Head& head) {
+  return Json{{"format", kStoreFormat},
+              {"leader", head.leader},
+              {"term", head.term},
+              {"sequence", head.sequence}}
+      .dump();
+}
+
+}  // namespace
+
+std::optional<Head> read_head(EtcdClient& etcd, Seconds patience) {
+  const auto text = etcd.get(kHeadKey, patience);
+  if (!text) return std::nullopt;
+  const Json stored = Json::parse(*text);
+  if (stored.at("format").get<Index>() > kStoreFormat)
+    fail<BadInput>("this cluster's records were written by a newer millrace");
+  return Head{stored.at("leader"), stored.at("term"), stored.at("sequence")};
+}
+
+std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
+                               const std::string& name) {
+  const Head last = seen.value_or(Head{});
+  Head claimed{name, last.term + 1, last.sequence + 1};
+  const std::string text = text_of_head(claimed);
+  const auto expected = seen ? std::optional(text_of_head(*seen)) : std::nullopt;
+  if (etcd.swap(kHeadKey, expected, text, {}, Seconds(3)) != text) return std::nullopt;
+  return claimed;
+}
+
+void Term::require_lasting() const {
+  if (over_) fail<Unavailable>("this coordinator no longer leads");
+}
+
+void Term::commit(const Changes& changes) {
+  const std::string next = text_of_head(next_head());
+  const double deadline = monotonic_seconds() + patience_.count();
+  for (;;) {
+    require_lasting();
+    try {
+      // A proposal sent while etcd changes its own leader is lost without a word, so ask again
+      // early. If the first one did commit, the head already reads `next`.
+      if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, patience_ / 4) != next) end();
+    } catch (const Unavailable&) {
+      if (monotonic_seconds() < deadline) {
+        std::this_thread::sleep_for(Seconds(0.05));
+        continue;
+      }
+      end();
+      throw;
+    }
+    require_lasting();
+    ++head_.sequence;
+    return;
+  }
+}
+
+void Term::confirm() {
+  std::unique_lock lock(check_mutex_);
+  const Index needed = checks_begun_ + 1;
+  while (checks_ended_ < needed) {
+    require_lasting();
+    if (checks_begun_ > checks_ended_) {
+      check_ended_.wait(lock);
+      continue;
+    }
+    const Index check = ++checks_begun_;
+    lock.unlock();
+    bool answered = true;
+    try {
+      if (read_head(etcd_, kCheckPatience).value_or(Head{}).term != number_) end();
+    } catch (const std::exception&) {
+      answered = false;
+    }
+    lock.lock();
+    checks_ended_ = check;
+    if (answered) last_good_check_ = check;
+    check_ended_.notify_all();
+  }
+  require_lasting();
+  if (last_good_check_ < needed) fail<Unavailable>("{}", kNoQuorum);
+}
+
+}  // namespace millrace

@@ -1,0 +1,163 @@
+#include "coordinator/store/member.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+namespace millrace {
+namespace {
+
+constexpr double kEarlyExitSeconds = 10;
+constexpr Index kExitsBeforeJoining = 3;
+constexpr Index kExitsBeforeFailing = 10;
+constexpr double kAgeingSeconds = 1;
+
+std::map<std::string, EtcdClient> clients_of_others(const Site& site) {
+  std::map<std::string, EtcdClient> clients;
+  for (const auto& other : site.others())
+    clients.try_emplace(other.name, other.etcd_client, site.cluster);
+  return clients;
+}
+
+}  // namespace
+
+Member::Member(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files)
+    : site_(site),
+      etcd_(etcd),
+      peers_(peers),
+      files_(files),
+      others_(clients_of_others(site)),
+      supervisor_("looking after etcd", [this] { return supervise(); }),
+      janitor_("tidying files", [this] {
+        if (!peers_.own().ready) return Seconds(0.2);
+        const std::lock_guard lock(reconciling_);
+        const double began = monotonic_seconds();
+        files_.reconcile(etcd_);
+        // With very many files, it still takes only a small share of the time.
+        return Seconds(std::clamp(20 * (monotonic_seconds() - began), 2.0, 10.0));
+      }) {}
+
+std::string Member::obstacle() const {
+  const std::lock_guard lock(mutex_);
+  return obstacle_;
+}
+
+void Member::set_obstacle(std::string text) {
+  const std::lock_guard lock(mutex_);
+  if (text != obstacle_) spdlog::info("{}", text.empty() ? "etcd is running" : text);
+  obstacle_ = std::move(text);
+}
+
+void Member::require_viable() const {
+  if (site_.alone() && early_exits_ >= kExitsBeforeFailing)
+    fail("etcd keeps stopping; {} says why", etcd_log(site_).string());
+}
+
+Seconds Member::supervise() {
+  const double now = monotonic_seconds();
+  if (const auto status = process_ ? process_->exit_status() : std::nullopt) {
+    set_obstacle(fmt::format("this coordinator's etcd stopped with status {}; see {}", *status,
+                             etcd_log(site_).string()));
+    // Being killed says nothing against its data.
+    const bool early = now - started_ < kEarlyExitSeconds && *status != 128 + SIGKILL;
+    early_exits_ = early ? early_exits_ + 1 : 0;
+    process_.reset();
+    return Seconds(std::min(0.1 * static_cast<double>(early_exits_), 5.0));
+  }
+  if (!process_) {
+    started_ = now;
+    start();
+    return Seconds(0.02);
+  }
+  process_->trim_log();
+  if (!voting_) catch_up();
+  if (!site_.alone() && peers_.own().ready && now - aged_ >= kAgeingSeconds) {
+    peers_.grow_older();
+    aged_ = now;
+  }
+  return Seconds(0.1);
+}
+
+void Member::start() {
+  const auto resume_or_found = [&] {
+    process_.emplace(site_, site_.settings.coordinators, false);
+    voting_ = site_.alone();
+    set_obstacle(std::string(voting_ ? "" : kNoQuorum));
+  };
+  if (site_.alone()) return resume_or_found();
+
+  // It needs the others for a quorum anyway, so waiting for witnesses costs nothing.
+  if (!peers_.has_asked_all()) return;
+  const auto others = peers_.answering();
+  if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
+
+  const DiskRecord disk = peers_.own().disk;
+  const bool has_data = std::filesystem::exists(etcd_folder(site_) / "member" / "wal");
+  
+  if (has_data && !disk.joining && disk.age >= peers_.age_witnessed()) {
+    // etcd stops by itself if its data is damaged, or if it has been removed from the cluster.
+    return has_helper() && early_exits_ >= kExitsBeforeJoining ? join() : resume_or_found();
+  }
+  const auto has_taken_part = [](const auto& other) { return other.second.disk.age > 0; };
+  if (disk.age > 0 || std::ranges::any_of(others, has_taken_part)) return join();
+  // Two empty disks must not found a second cluster while the third holds the first.
+  if (others.size() + 1 == site_.settings.coordinators.size()) return resume_or_found();
+  set_obstacle("there is no quorum yet: a new cluster begins once all its coordinators are up");
+}
+
+bool Member::has_helper() const {
+  return std::ranges::any_of(peers_.answering(), [](const auto& other) { return other.second.ready; });
+}
+
+EtcdClient& Member::helper() {
+  for (const auto& [name, greeting] : peers_.answering())
+    if (greeting.ready) return others_.at(name);
+  fail<Unavailable>("the other coordinators have no quorum");
+}
+
+std::optional<EtcdMemberInfo> Member::own_entry(EtcdClient& etcd) const {
+  for (const auto& member : etcd.members())
+    if (member.peer_url == url_of(site_.own.etcd_peer)) return member;
+  return std::nullopt;
+}
+
+// As a new member, and at first as a learner, which has no vote. The old data goes only after the
+// others have shown that they have a quorum without it.
+void Member::join() {
+  set_obstacle(
+      "this coordinator's disk is empty or out of date; it is catching up, for which the others "
+      "need a quorum");
+  EtcdClient& etcd = helper();
+  etcd.require_quorum();  // brings that member's list up to date
+  if (const auto entry = own_entry(etcd)) etcd.remove_member(entry->id);
+  peers_.begin_joining();
+  std::filesystem::remove_all(etcd_folder(site_));
+  etcd.add_learner(url_of(site_.own.etcd_peer));
+
+  const auto listed = etcd.members();
+  auto members = site_.settings.coordinators;
+  std::erase_if(members, [&](const CoordinatorSettings& coordinator) {
+    return std::ranges::count(listed, url_of(coordinator.etcd_peer), &EtcdMemberInfo::peer_url) == 0;
+  });
+  process_.emplace(site_, members, true);
+  voting_ = false;
+  early_exits_ = 0;
+}
+
+void Member::catch_up() {
+  if (peers_.own().disk.joining) {
+    etcd_.require_serving();
+    const std::lock_guard lock(reconciling_);
+    files_.reconcile(helper());
+    peers_.grow_older();
+  }
+  if (has_helper()) {
+    EtcdClient& etcd = helper();
+    if (const auto entry = own_entry(etcd); entry && entry->learner) etcd.promote(entry->id);
+  }
+  etcd_.require_quorum();
+  voting_ = true;
+  set_obstacle("");
+}
+
+}  // namespace millrace

@@ -1,0 +1,74 @@
+#include "coordinator/store/store.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace {
+namespace {
+
+// A small file stays in etcd, where it costs no fsync or round trip of its own.
+constexpr std::size_t kLargestInlineFile = 32 << 10;
+
+const std::string kUsers = "user/";
+const std::string kRecords = "record/";
+const std::string kInlineFiles = "inline/";
+const std::string kFiles = std::string(kReferencePrefix) + "file/";
+
+Bytes as_bytes(const std::string& text) { return {text.begin(), text.end()}; }
+
+std::optional<std::string> as_text(const std::optional<Bytes>& bytes) {
+  return bytes ? std::optional(std::string(text_of(*bytes))) : std::nullopt;
+}
+
+}  // namespace
+
+// Only this term can change these keys, so the pages are consistent while it lasts.
+StoredState Store::load() {
+  StoredState stored;
+  for (const auto& [key, value] : etcd_.list(kRecords)) stored.records[key] = as_bytes(value);
+  for (const auto& [key, value] : etcd_.list(kInlineFiles)) stored.files[key] = as_bytes(value);
+  for (const auto& [key, name] : etcd_.list(kFiles)) {
+    try {
+      stored.files[key] = as_bytes(files_.read(name));
+    } catch (const FileLost& error) {
+      spdlog::error("{} is lost: {}", key, error.what());
+    }
+  }
+  stored.unsaved_rows = rows_.load(etcd_);
+  users_ = etcd_.list(kUsers);
+  term_.confirm();
+  return stored;
+}
+
+void Store::commit(const Batch& batch) {
+  Changes changes;
+  for (const auto& [key, value] : batch.records) changes.values[kRecords + key] = as_text(value);
+  for (const auto& [key, contents] : batch.files) {
+    auto& inlined = changes.values[kInlineFiles + key];
+    auto& reference = changes.values[kFiles + key];
+    if (contents && contents->size() > kLargestInlineFile)
+      reference = files_.write(term_.next_head(), text_of(*contents));
+    else
+      inlined = as_text(contents);
+  }
+  rows_.apply(batch.logs, changes);
+  term_.commit(changes);
+}
+
+void Store::set_user(const std::string& name, const std::string& token_digest) {
+  term_.commit({{{kUsers + name, token_digest}}});
+  const std::lock_guard lock(users_mutex_);
+  users_[name] = token_digest;
+}
+
+std::optional<std::string> Store::user_with(const std::string& token_digest) const {
+  const std::lock_guard lock(users_mutex_);
+  for (const auto& [name, digest] : users_)
+    if (digest == token_digest) return name;
+  return std::nullopt;
+}
+
+void Store::tidy() {
+  if (const auto changes = rows_.seal(term_.next_head())) term_.commit(*changes);
+}
+
+}  // namespace millrace

@@ -1,0 +1,113 @@
+#include "coordinator/worker_links.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace {
+namespace {
+
+constexpr Index kLargestBacklog = kLargestFrame;
+constexpr double kProbeSeconds = 0.5;
+
+Index term_of(const std::shared_ptr<Leadership>& leadership) {
+  return leadership ? leadership->term() : 0;
+}
+
+}  // namespace
+
+// A worker states everything afresh on a new link, so a link serves one term only.
+struct WorkerLinks::Line {
+  std::shared_ptr<Link> link;
+  // From its first heartbeat.
+  std::optional<Index> term;
+  NodeName worker;
+  Address storage;
+  bool replaced = false;  // by a newer link from the same worker
+};
+
+WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election)
+    : election_(election), network_(std::move(key)) {
+  network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
+    const auto line = std::make_shared<Line>(Line{link});
+    link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
+                 [this, line](const std::string& /*why*/) { on_close(line); }});
+  });
+}
+
+// No link may outlive the network.
+WorkerLinks::~WorkerLinks() {
+  const std::lock_guard lock(mutex_);
+  closing_ = true;
+  lines_.clear();
+  probes_.clear();
+}
+
+void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame) {
+  const auto leadership = election_.leadership();
+  if (line->term && *line->term != term_of(leadership)) return line->link->close();
+  if (!leadership) {
+    line->term = 0;
+    const auto leader = election_.other_leader();
+    return line->link->send(
+        encode(CoordinatorReply{.leader = leader ? std::optional(leader->nodes) : std::nullopt}));
+  }
+
+  auto heartbeat = decode<Heartbeat>(frame);
+  if (!line->term) {
+    line->term = leadership->term();
+    line->worker = heartbeat.info.name;
+    line->storage = heartbeat.info.storage;
+    const std::lock_guard lock(mutex_);
+    if (closing_) return;
+    if (const auto older = std::exchange(lines_[line->worker], line)) {
+      older->replaced = true;
+      older->link->close();
+    }
+  }
+  if (!line->replaced) leadership->on_heartbeat(std::move(heartbeat));
+}
+
+// A worker also closes its link when it has heard nothing for a while, so a closed link alone does
+// not show a crash. A storage port that refuses or drops a connection straight away does.
+void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
+  const std::lock_guard lock(mutex_);
+  const auto found = lines_.find(line->worker);
+  if (found == lines_.end() || found->second != line) return;
+  lines_.erase(found);
+  if (line->term != term_of(election_.leadership())) return;
+
+  const double deadline = monotonic_seconds() + kProbeSeconds;
+  const auto link = network_.connect(line->storage, Seconds(10 * kProbeSeconds));
+  link->start({[](const Bytes& /*frame*/) {},
+               [this, line, deadline](const std::string&) { on_probe_closed(*line, deadline); }});
+  probes_.push_back({link, deadline});
+}
+
+void WorkerLinks::on_probe_closed(const Line& line, double deadline) {
+  const auto leadership = election_.leadership();
+  if (monotonic_seconds() >= deadline || line.term != term_of(leadership)) return;
+  if (const std::lock_guard lock(mutex_); lines_.contains(line.worker)) return;
+  spdlog::info("worker {} has stopped", line.worker);
+  leadership->on_crash(line.worker);
+}
+
+void WorkerLinks::send(const NodeName& worker, Orders orders) {
+  std::unique_lock lock(mutex_);
+  const auto found = lines_.find(worker);
+  if (found == lines_.end() || found->second->term != orders.term) return;
+  const std::shared_ptr<Link> link = found->second->link;
+  lock.unlock();
+  if (link->backlog() > kLargestBacklog) return link->close();
+  link->send(encode(CoordinatorReply{.orders = std::move(orders)}));
+}
+
+void WorkerLinks::poll() {
+  const std::lock_guard lock(mutex_);
+  for (; !probes_.empty() && probes_.front().deadline < monotonic_seconds(); probes_.pop_front())
+    probes_.front().link->close();
+  const Index term = term_of(election_.leadership());
+  if (std::exchange(term_, term) == term) return;
+  for (const auto& [worker, line] : lines_)
+    if (line->term != term) line->link->close();
+}
+
+}  // namespace millrace

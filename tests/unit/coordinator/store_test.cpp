@@ -1,0 +1,184 @@
+#include <fcntl.h>
+#include <httplib.h>
+
+#include <random>
+
+#include "coordinator/test_cluster.hpp"
+
+namespace millrace {
+namespace {
+
+namespace fs = std::filesystem;
+
+const Bytes kLarge = random_bytes(200'000);
+
+std::vector<Row> rows_between(Index first, Index last) {
+  std::vector<Row> rows;
+  for (Index step = first; step <= last; ++step)
+    rows.push_back({.step = Step(step), .time = 0.1 * static_cast<double>(step)});
+  return rows;
+}
+
+std::vector<Path> files_of(const TestCluster& cluster, int index) {
+  return {fs::directory_iterator(cluster.data_folder(index) / "files"), fs::directory_iterator()};
+}
+
+void damage(const Path& file) { File(file, O_WRONLY).write_at(1000, bytes_of("damage")); }
+
+TEST(Store, TheNextLeaderLoadsEveryCommittedBatchAfterARestart) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  const Bytes binary{0, 255, 0};
+  {
+    TestLeader leader(cluster[0]);
+    leader.store.commit({.records = {{"kept", binary}, {"empty", Bytes()}, {"gone", binary}},
+                         .files = {{"shrinks", kLarge}, {"grows", binary}, {"gone", kLarge}},
+                         .logs = {{"1", rows_between(1, 5)}, {"10", rows_between(1, 2)}}});
+    leader.store.commit({.records = {{"gone", std::nullopt}},
+                         .files = {{"shrinks", binary}, {"grows", kLarge}, {"gone", std::nullopt}},
+                         .logs = {{.job = "1", .erase = true}, {"10", rows_between(3, 4), Step(1)}}});
+  }
+  cluster.stop(0);
+  cluster.start_all();
+  const TestLeader next(cluster[0]);
+  using Contents = std::map<std::string, Bytes>;
+  EXPECT_EQ(next.term.number(), 2);
+  EXPECT_EQ(next.loaded.records, (Contents{{"kept", binary}, {"empty", {}}}));
+  EXPECT_EQ(next.loaded.files, (Contents{{"shrinks", binary}, {"grows", kLarge}}));
+  EXPECT_EQ(next.loaded.unsaved_rows, (std::map<JobId, std::vector<Row>>{{"10", rows_between(2, 4)}}));
+  EXPECT_TRUE(eventually([&] { return files_of(cluster, 0).size() == 1; }));
+}
+
+TEST(Store, ADeposedLeaderCanNeitherCommitNorConfirm) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  TestLeader first(cluster[0]);
+  TestLeader second(cluster[0]);
+  EXPECT_THROW(first.store.commit({.records = {{"late", Bytes{1}}}}), Unavailable);
+  const TestLeader third(cluster[0]);
+  EXPECT_THROW(second.term.confirm(), Unavailable);
+  EXPECT_TRUE(third.loaded.records.empty());
+}
+
+TEST(Store, ATransactionSentTwiceHappensOnce) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  EtcdClient& etcd = cluster[0].etcd;
+  const Head claimed = TestLeader::claim(cluster[0]);
+  Term(etcd, claimed, Seconds(20)).commit({{{"key", "first"}}});
+  Term(etcd, claimed, Seconds(20)).commit({{{"key", "second"}}});
+  EXPECT_EQ(etcd.get("key", Seconds(5)), "first");
+}
+
+TEST(Store, AnyRangeOfALongLogReadsBackWhileEtcdHoldsFewKeys) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  std::mt19937 random(1);
+  auto leader = std::make_unique<TestLeader>(cluster[0]);
+  Index last = 0;
+  for (int commit = 0; commit < 700; ++commit) {
+    const Index count = 1 + random() % (commit < 600 ? 5 : 2000);
+    leader->store.commit({.logs = {{"job", rows_between(last + 1, last + count), Step(last)}}});
+    leader->store.tidy();
+    last += count;
+    if (commit % 333 == 0) leader = std::make_unique<TestLeader>(cluster[0]);
+    const Index first = 1 + random() % last;
+    const Index wanted = first + random() % 20'000;
+    ASSERT_EQ(leader->store.rows().read("job", Step(first), Step(wanted)),
+              rows_between(first, std::min(wanted, last)));
+  }
+  EXPECT_LT(cluster[0].etcd.list("tail/").size(), 256U);
+  EXPECT_LE(std::ssize(cluster[0].etcd.list(kReferencePrefix)), last / 8192 + 1);
+}
+
+TEST(Store, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  TestLeader(cluster[0]).store.commit({.records = {{"a", Bytes{1}}}, .files = {{"b", kLarge}}});
+  damage(files_of(cluster, 0).at(0));
+  const TestLeader next(cluster[0]);
+  EXPECT_EQ(next.loaded.records.size(), 1U);
+  EXPECT_TRUE(next.loaded.files.empty());
+}
+
+TEST(Store, EtcdIsClosedToAClientWithoutTheCoordinatorsKey) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  for (const Address& address : {cluster.settings(0).etcd_client, cluster.settings(0).etcd_peer}) {
+    httplib::SSLClient stranger(address.host, address.port);
+    stranger.set_ca_cert_path(cluster.folder().authority_file());
+    EXPECT_FALSE(stranger.Get("/version"));
+    EXPECT_EQ(HttpsClient(address, cluster.folder()).post("/nothing", "", Seconds(5)).status, 404);
+  }
+}
+
+TEST(ThreeStores, WithoutAQuorumNothingIsCommittedOrConfirmed) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  Term term(cluster[0].etcd, TestLeader::claim(cluster[0]), Seconds(1));
+  cluster.stop(1);
+  cluster.stop(2);
+  EXPECT_THROW(term.confirm(), Unavailable);
+  EXPECT_THROW(cluster[0].files.write(term.next_head(), "contents"), Unavailable);
+  EXPECT_THROW(term.commit({}), Unavailable);
+  EXPECT_TRUE(term.is_over());
+}
+
+TEST(ThreeStores, EveryDiskCanBeEmptiedInTurnAndADamagedFileIsMended) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  TestLeader(cluster[0]).store.commit({.files = {{"manifest", kLarge}}});
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(eventually([&] { return cluster[(index + 1) % 3].peers.own().disk.age > 0; }));
+    cluster.stop(index);
+    fs::remove_all(cluster.data_folder(index));
+    cluster.start_all();
+    ASSERT_EQ(files_of(cluster, index).size(), 1U);
+  }
+  const Path copy = files_of(cluster, 1).at(0);
+  const std::string sound = read_file(copy);
+  damage(copy);
+  EXPECT_TRUE(eventually([&] { return read_file(copy) == sound; }));
+  EXPECT_EQ(TestLeader(cluster[2]).loaded.files.at("manifest"), kLarge);
+}
+
+// Node 1 forgets a commit that only it and node 0 hold. Were it to vote while node 0 is down, it
+// and node 2 would go on without that commit.
+TEST(ThreeStores, AnOldDiskDoesNotVoteUntilItHasCaughtUp) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  const TemporaryFolder backup;
+  cluster.stop(1);
+  fs::copy(cluster.data_folder(1), backup.path(), fs::copy_options::recursive);
+  const Index copied_age = Json::parse(read_file(backup.path() / "disk.json")).at("age");
+  cluster.start_all();
+  ASSERT_TRUE(eventually([&] { return cluster[2].peers.own().disk.witnessed["c1"] > copied_age; }));
+  cluster.stop(2);
+  TestLeader(cluster[0]).store.commit({.records = {{"acknowledged", Bytes{1}}}});
+  cluster.stop(0);
+  cluster.stop(1);
+  fs::remove_all(cluster.data_folder(1));
+  fs::copy(backup.path(), cluster.data_folder(1), fs::copy_options::recursive);
+
+  cluster.start(1);
+  cluster.start(2);
+  EXPECT_FALSE(eventually([&] { return cluster.is_ready(1) || cluster.is_ready(2); }, 5));
+  cluster.start_all();
+  cluster.stop(0);
+  EXPECT_TRUE(TestLeader(cluster[1]).loaded.records.contains("acknowledged"));
+}
+
+TEST(ThreeStores, AMemberWhoseEtcdDataIsDamagedJoinsAfresh) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  TestLeader(cluster[0]).store.commit({.records = {{"acknowledged", Bytes{1}}}});
+  cluster.stop(1);
+  for (const auto& entry : fs::directory_iterator(cluster.data_folder(1) / "etcd/member/wal"))
+    File(entry.path(), O_WRONLY).write_at(40, bytes_of("damage"));
+  cluster.start_all();
+  cluster.stop(0);
+  EXPECT_TRUE(TestLeader(cluster[1]).loaded.records.contains("acknowledged"));
+}
+
+}  // namespace
+}  // namespace millrace
