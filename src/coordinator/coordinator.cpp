@@ -82,8 +82,9 @@ void run_coordinator(const CoordinatorOptions& options) {
   Election election(site, etcd, peers, files, member);
   WorkerLinks links(std::move(node_listener), site.cluster.key(), election);
   const Api api(site, election, peers, files);
-  const HttpsServer server(std::move(api_listener), site.cluster,
-                           {std::bind_front(&Api::admit, &api), std::bind_front(&Api::answer, &api)});
+  const HttpsServer server(
+      std::move(api_listener), site.cluster,
+      {std::bind_front(&Api::admit, &api), std::bind_front(&Api::answer, &api)});
   spdlog::info("coordinator {} serves https://{}", site.own.name, site.own.api.text());
 
   // The term ends first, so that no request waits on it and nothing is sent to the links.

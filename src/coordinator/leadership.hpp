@@ -64,7 +64,7 @@ class Leadership {
   SendOrders send_orders_;
   Term term_;
   Store store_;
-  std::mutex store_mutex_;  // for changes
+  std::mutex store_mutex_;             // for changes
   std::atomic<bool> started_ = false;  // both threads exist
   std::atomic<bool> loaded_ = false;
   std::atomic<Index> commits_ = 0;

@@ -9,7 +9,6 @@ namespace {
 constexpr Index kLargestBody = Index{1} << 20;
 constexpr Index kLargestPeerFile = Index{1} << 30;
 
-
 struct Route {
   std::string_view method;
   std::string_view path;  // a * stands for one part

@@ -38,7 +38,8 @@ template <class T>
 T parse_number(std::string_view what, std::string_view text, T least, T most) {
   T value{};
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size() || !(least <= value && value <= most))
+  if (error != std::errc() || end != text.data() + text.size() ||
+      !(least <= value && value <= most))
     fail<BadInput>("{} must be a number from {} to {}", what, least, most);
   return value;
 }

@@ -29,8 +29,8 @@ HttpResponse show_nodes(const Call& call) {
   greetings[call.site.own.name] = call.peers.own();
   for (const auto& coordinator : call.site.settings.coordinators) {
     const auto found = greetings.find(coordinator.name);
-    nodes.push_back(describe(call, coordinator,
-                             found == greetings.end() ? std::nullopt : std::optional(found->second)));
+    nodes.push_back(describe(
+        call, coordinator, found == greetings.end() ? std::nullopt : std::optional(found->second)));
   }
   return json_response(nodes);
 }

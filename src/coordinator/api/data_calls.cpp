@@ -86,8 +86,9 @@ HttpResponse upload_slab(const Call& call) {
   for (const char* name : {"u", "v", "w"})
     arrays.push_back({name, ConstView::packed(&values[arrays.size() * cells], box)});
 
-  const ShardRecord record =
-      upload_shard(place.body.at("shard").get<ShardId>(), arrays, place.body.at("placement").get<Placement>(), place.body.at("directory").get<Directory>(), call.key);
+  const ShardRecord record = upload_shard(place.body.at("shard").get<ShardId>(), arrays,
+                                          place.body.at("placement").get<Placement>(),
+                                          place.body.at("directory").get<Directory>(), call.key);
   return response_for(call.ask("slab_done", upload, {{"record", record}}));
 }
 

@@ -60,7 +60,8 @@ HttpResponse submit_job(const Call& call) {
 
 HttpResponse change_job(const Call& call) {
   const std::string& action = call.arguments.at(1);
-  const auto known = {"pause", "resume", "cancel", "delete", "extend", "resize", "amend", "hold", "forget"};
+  const auto known = {"pause",  "resume", "cancel", "delete", "extend",
+                      "resize", "amend",  "hold",   "forget"};
   if (std::ranges::find(known, action) == known.end())
     throw HttpError(404, fmt::format("a job has no action {}", action));
   Json body = json_body(call.request);
@@ -85,7 +86,7 @@ HttpResponse show_rows(const Call& call) {
   Json answer = await_row(call, first, monotonic_seconds() + wait);
   const Step last = std::min(answer.at("step").get<Step>(), first + (limit - 1));
   const std::vector<Row> rows = call.leadership.rows().read(call.arguments[0], first, last);
-  
+
   if (!binary) {
     answer["rows"] = rows;
     return json_response(answer);

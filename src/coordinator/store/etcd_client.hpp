@@ -33,7 +33,8 @@ class EtcdClient {
   std::map<std::string, std::string> list(const std::string& prefix);
   // If `key` holds `expected` (nothing: is absent), sets it to `next` and makes `changes`, all at
   // once. Returns what `key` then holds.
-  std::optional<std::string> swap(const std::string& key, const std::optional<std::string>& expected,
+  std::optional<std::string> swap(const std::string& key,
+                                  const std::optional<std::string>& expected,
                                   const std::string& next, const Changes& changes,
                                   Seconds patience);
 

@@ -24,7 +24,8 @@ bool is_sound(const std::string& name, std::string_view stored) {
 
 // The transaction that a name was made for; also of a half-written file.
 std::optional<Head> transaction_of(const std::string& name) {
-  static const std::regex pattern(R"((\d{1,18})-(\d{1,18})-\d{1,18}-[0-9a-f]{16}(\.\w+\.partial)?)");
+  static const std::regex pattern(
+      R"((\d{1,18})-(\d{1,18})-\d{1,18}-[0-9a-f]{16}(\.\w+\.partial)?)");
   std::smatch parts;
   if (!std::regex_match(name, parts, pattern)) return std::nullopt;
   return Head{.term = std::stoll(parts[1]), .sequence = std::stoll(parts[2])};

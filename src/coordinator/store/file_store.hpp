@@ -12,7 +12,8 @@
 
 namespace millrace {
 
-// The value of each etcd key that begins with this is the name of a file. Any other file is garbage.
+// The value of each etcd key that begins with this is the name of a file. Any other file is
+// garbage.
 inline constexpr const char* kReferencePrefix = "ref/";
 
 // Every coordinator has answered, and none has a sound copy.
@@ -20,7 +21,8 @@ struct FileLost : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Thread-safe. A file's name holds its checksum, and the one transaction that may first refer to it.
+// Thread-safe. A file's name holds its checksum, and the one transaction that may first refer to
+// it.
 class FileStore {
  public:
   explicit FileStore(const Site& site);

@@ -93,7 +93,7 @@ void Member::start() {
 
   const DiskRecord disk = peers_.own().disk;
   const bool has_data = std::filesystem::exists(etcd_folder(site_) / "member" / "wal");
-  
+
   if (has_data && !disk.joining && disk.age >= peers_.age_witnessed()) {
     // etcd stops by itself if its data is damaged, or if it has been removed from the cluster.
     return has_helper() && early_exits_ >= kExitsBeforeJoining ? join() : resume_or_found();
@@ -106,7 +106,8 @@ void Member::start() {
 }
 
 bool Member::has_helper() const {
-  return std::ranges::any_of(peers_.answering(), [](const auto& other) { return other.second.ready; });
+  return std::ranges::any_of(peers_.answering(),
+                             [](const auto& other) { return other.second.ready; });
 }
 
 EtcdClient& Member::helper() {
@@ -137,7 +138,8 @@ void Member::join() {
   const auto listed = etcd.members();
   auto members = site_.settings.coordinators;
   std::erase_if(members, [&](const CoordinatorSettings& coordinator) {
-    return std::ranges::count(listed, url_of(coordinator.etcd_peer), &EtcdMemberInfo::peer_url) == 0;
+    return std::ranges::count(listed, url_of(coordinator.etcd_peer), &EtcdMemberInfo::peer_url) ==
+           0;
   });
   process_.emplace(site_, members, true);
   voting_ = false;

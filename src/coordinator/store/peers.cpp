@@ -23,8 +23,8 @@ std::string peer_token(const ClusterFolder& cluster) {
 }
 
 Peers::Peers(const Site& site) : site_(site) {
-  const std::string owner =
-      fmt::format("{} of cluster {:.12}", site.own.name, digest_of(read_file(site.cluster.authority_file())));
+  const std::string owner = fmt::format("{} of cluster {:.12}", site.own.name,
+                                        digest_of(read_file(site.cluster.authority_file())));
   // A damaged record counts as none, which can only make the disk seem older than it is.
   const Path file = record_file(site);
   const Json stored =

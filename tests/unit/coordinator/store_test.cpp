@@ -34,9 +34,10 @@ TEST(Store, TheNextLeaderLoadsEveryCommittedBatchAfterARestart) {
     leader.store.commit({.records = {{"kept", binary}, {"empty", Bytes()}, {"gone", binary}},
                          .files = {{"shrinks", kLarge}, {"grows", binary}, {"gone", kLarge}},
                          .logs = {{"1", rows_between(1, 5)}, {"10", rows_between(1, 2)}}});
-    leader.store.commit({.records = {{"gone", std::nullopt}},
-                         .files = {{"shrinks", binary}, {"grows", kLarge}, {"gone", std::nullopt}},
-                         .logs = {{.job = "1", .erase = true}, {"10", rows_between(3, 4), Step(1)}}});
+    leader.store.commit(
+        {.records = {{"gone", std::nullopt}},
+         .files = {{"shrinks", binary}, {"grows", kLarge}, {"gone", std::nullopt}},
+         .logs = {{.job = "1", .erase = true}, {"10", rows_between(3, 4), Step(1)}}});
   }
   cluster.stop(0);
   cluster.start_all();
@@ -45,7 +46,8 @@ TEST(Store, TheNextLeaderLoadsEveryCommittedBatchAfterARestart) {
   EXPECT_EQ(next.term.number(), 2);
   EXPECT_EQ(next.loaded.records, (Contents{{"kept", binary}, {"empty", {}}}));
   EXPECT_EQ(next.loaded.files, (Contents{{"shrinks", binary}, {"grows", kLarge}}));
-  EXPECT_EQ(next.loaded.unsaved_rows, (std::map<JobId, std::vector<Row>>{{"10", rows_between(2, 4)}}));
+  EXPECT_EQ(next.loaded.unsaved_rows,
+            (std::map<JobId, std::vector<Row>>{{"10", rows_between(2, 4)}}));
   EXPECT_TRUE(eventually([&] { return files_of(cluster, 0).size() == 1; }));
 }
 
