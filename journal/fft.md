@@ -1,0 +1,44 @@
+# FFTW or an FFT of our own
+
+## The problem
+
+A resumed run must have the same bits on another kind of processor. FFTW picks its codelets by
+processor, and Debian's build has SSE2 and AVX but no AVX2. Its measured plans also depend on
+timing. So it could only be used with estimated plans, on tiles of a fixed shape, and even then two
+machines would have to be checked against each other. The question was what an FFT of our own costs.
+
+## The options
+
+**FFTW on tiles.** One line at a time in x, through an aligned copy; eight adjacent columns at a time
+in z, in place.
+
+**Lane-parallel.** Each vector lane holds a different line, so the arithmetic of a line is the same
+at any vector width. In x, eight lines are transposed into a tile in registers. In z the lanes are
+eight streamwise wavenumbers, which are adjacent already. The passes are in place (radices 8, 4, 2,
+3, 5, 7, any odd prime to 127, and Bluestein's method beyond) and the frequencies stay out of order,
+because a Poisson solve does not care.
+
+Both are in `benchmarks/kernels/fft_benchmark.cpp` at commit 167cd2d. The figures are ns a point for
+x and z, forward and back, on one plane in cache: medians of three interleaved runs on one core of a
+shared AMD EPYC (Zen 4), where repeats differed by up to 30%.
+
+| Plane, nx x nz | FFTW, estimated | FFTW, measured | Ours, AVX2 | Ours, AVX-512 |
+| --- | --- | --- | --- | --- |
+| 256 x 128 | 7.4 | 5.8 | 6.3 | 4.9 |
+| 1024 x 64 | 6.1 | 6.0 | 6.0 | 5.6 |
+| 1024 x 56 | 10.2 | 8.3 | 6.4 | 5.9 |
+| 1024 x 54 | 13.4 | 8.7 | 7.3 | 6.2 |
+| 1024 x 53 | 51.7 | 30.8 | 10.8 | 9.2 |
+| 1050 x 60 | 13.4 | 10.8 | 8.0 | 5.8 |
+| 945 x 64 | 24.2 | 20.5 | 11.3 | 8.1 |
+| 1018 x 64 (2 x 509) | 33.7 | 28.7 | 17.9 | 15.0 |
+| 10240 x 16 | 8.3 | 7.3 | 7.4 | 6.0 |
+
+## The choice
+
+Ours. It is about level with FFTW on powers of two, and 1.3 to 5.6 times faster than FFTW's estimated
+plans on the other sizes, which are the ones that uneven blocks produce. Its bits are the same by
+construction, and the project no longer links a GPL library.
+
+A wrong guess: counting additions gave about 3 ns for the 1024 x 64 plane. The radix-8 butterflies run
+at about 60% of the adders' peak, and the transposes into and out of the tile take a quarter of the time.
