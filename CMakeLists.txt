@@ -11,7 +11,7 @@ layer(base fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json PkgConfig::xxhas
       quadmath Threads::Threads)
 layer(grid base)
 layer(job grid tomlplusplus::tomlplusplus)
-layer(kernels grid PkgConfig::fftw Eigen3::Eigen)
+layer(kernels grid Eigen3::Eigen)
 layer(messages grid OpenSSL::Crypto)
 layer(pressure kernels messages)
 layer(stepping job pressure)
