@@ -15,10 +15,11 @@ MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
 MILLRACE_JSON(StorageReply, outcome, error, damage, missing)
 
 BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
-                               const ClusterKey& key, Seconds patience, std::stop_token stop) {
+                               const ClusterKey& key, Seconds patience,
+                               const std::stop_token& stop) {
   const auto found = directory.find(node);
   if (found == directory.end()) throw LinkError("it is down");
-  return BlockingLink::connect(found->second, key, patience, std::move(stop));
+  return BlockingLink::connect(found->second, key, patience, stop);
 }
 
 void send(BlockingLink& link, const StorageRequest& request) { link.send(encode(request)); }

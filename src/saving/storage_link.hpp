@@ -50,7 +50,8 @@ struct StorageRefusal : std::runtime_error {
 
 // Throws LinkError, also for a node that is not in the directory.
 BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
-                               const ClusterKey& key, Seconds patience, std::stop_token stop);
+                               const ClusterKey& key, Seconds patience,
+                               const std::stop_token& stop);
 
 void send(BlockingLink& link, const StorageRequest& request);
 void send(BlockingLink& link, const StorageReply& reply);

@@ -1,0 +1,206 @@
+"""Times saves and a recovery, from outside, on one-core hosts with slow links.
+
+Each host is a network namespace of this machine, so it needs root and iproute2.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import statistics
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+CASE = """
+[grid]
+size = [12.566, 2.0, 4.189]
+cells = [1024, {ny}, {nz}]
+stretch = 1.0
+[flow]
+re_bulk = 10000
+[time]
+steps = 1000000
+[checkpoint]
+{checkpoint}
+[resources]
+workers = {workers}
+layout = [{rows}, {columns}]
+"""
+PATIENCE_SECONDS = 300
+
+
+def shell(line: str) -> None:
+    subprocess.run(line.split(), check=True)
+
+
+def wait_until(condition: Callable[[], object]) -> float:
+    deadline = time.time() + PATIENCE_SECONDS
+    while not condition():
+        if time.time() > deadline:
+            raise TimeoutError("the cluster made no progress")
+        time.sleep(0.02)
+    return time.time()
+
+
+class Hosts:
+    """Host 0 has the bridge, the coordinator and the clients. The others are workers."""
+
+    def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+        self.options = options
+        self.stack = stack
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.workers: dict[str, subprocess.Popen[bytes]] = {}
+        hub = self.add_namespace(0)
+        shell(f"ip -n {hub} link add hub type bridge")
+        shell(f"ip -n {hub} address add 10.99.0.100/24 dev hub")
+        shell(f"ip -n {hub} link set hub up")
+        shell(f"{options.millrace} cluster init --dir {self.folder}/keys"
+              " --coordinators 10.99.0.100")
+        self.start(0, f"coordinator --name coordinator-1 --data {self.folder}/coordinator")
+
+    def namespace(self, host: int) -> str:
+        return f"saves-{os.getpid()}-{host}"
+
+    def add_namespace(self, host: int) -> str:
+        name = self.namespace(host)
+        shell(f"ip netns add {name}")
+        self.stack.callback(shell, f"ip netns delete {name}")
+        shell(f"ip -n {name} link set lo up")
+        return name
+
+    def add_worker(self, host: int) -> None:
+        name, hub = self.add_namespace(host), self.namespace(0)
+        shell(f"ip -n {name} link add wire type veth peer port{host} netns {hub}")
+        shell(f"ip -n {hub} link set port{host} master hub up")
+        shell(f"ip -n {name} address add 10.99.0.{host}/24 dev wire")
+        shell(f"ip -n {name} link set wire up")
+        shell(f"tc -n {name} qdisc add dev wire root tbf rate {self.options.mbit}mbit"
+              " burst 256kb latency 100ms")
+        shell(f"tc -n {hub} qdisc add dev port{host} root tbf rate {self.options.mbit}mbit"
+              " burst 256kb latency 100ms")
+        self.workers[f"w{host}"] = self.start(
+            host, f"worker --name w{host} --data {self.folder}/w{host} --threads 1")
+
+    def command(self, host: int, arguments: str) -> list[str]:
+        pin = f"taskset -c {self.options.first_core + host - 1}" if host > 0 else ""
+        return (f"ip netns exec {self.namespace(host)} {pin} {self.options.millrace} {arguments}"
+                f" --cluster {self.folder}/keys").split()
+
+    def start(self, host: int, arguments: str,
+              output: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen(self.command(host, arguments), stdout=output,
+                                   stderr=subprocess.DEVNULL, start_new_session=True)
+        self.stack.callback(kill, process)
+        return process
+
+    def ask(self, arguments: str) -> str:
+        return subprocess.check_output(self.command(0, arguments), text=True).strip()
+
+    def ask_json(self, arguments: str) -> Any:
+        return json.loads(self.ask(f"{arguments} --json"))
+
+    def stalls(self, step: int) -> Iterator[tuple[float, float]]:
+        """When each solver created its shard, and when it last wrote to it."""
+        for path in self.folder.glob(f"w*/**/save-*-{step}/*.shard"):
+            rank = path.name.split(".")[0]
+            if not list(path.parent.glob(f"{rank}.fragment*")):
+                born, written = subprocess.check_output(["stat", "-c", "%.6W %.6Y", path]).split()
+                yield float(born), float(written)
+
+
+def kill(process: subprocess.Popen[bytes]) -> None:
+    if process.returncode is None:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+def follow(hosts: Hosts, job: str) -> dict[int, float]:
+    """When each step's row arrived. It goes on filling."""
+    arrivals: dict[int, float] = {}
+    lines = hosts.start(0, f"watch {job} --json", subprocess.PIPE).stdout
+
+    def read() -> None:
+        for line in lines or []:
+            arrivals[json.loads(line)["step"]] = time.time()
+
+    threading.Thread(target=read, daemon=True).start()
+    return arrivals
+
+
+def time_next_save(hosts: Hosts, job: str, arrivals: dict[int, float]) -> dict[str, float]:
+    def saved() -> int:
+        return int(hosts.ask_json(f"status {job}")["saved_step"])
+
+    before = saved()
+    committed = wait_until(lambda: saved() > before)
+    step = saved()
+    stalls = list(hosts.stalls(step))
+    # The steps that the save overlapped, against the quiet ones just before it.
+    last = max(arrivals) + 2
+    wait_until(lambda: last in arrivals)
+    quiet = (arrivals[step - 2] - arrivals[step - 12]) / 10
+    return {
+        "step": quiet,
+        "stall": max(written - born for born, written in stalls),
+        "commit": committed - min(born for born, _ in stalls),
+        "lost": arrivals[last] - arrivals[step - 2] - (last - step + 2) * quiet,
+        "at": committed,
+    }
+
+
+def time_recovery(hosts: Hosts, job: str, arrivals: dict[int, float]) -> float:
+    """From a crash to the first new row, less the steps that are taken again."""
+    status = hosts.ask_json(f"status {job}")
+    victim = next(node["name"] for node in hosts.ask_json("nodes") if node["job"] == job)
+    first = int(status["saved_step"])
+    step_seconds = (arrivals[first - 2] - arrivals[first - 12]) / 10
+    kill(hosts.workers[victim])
+    crashed = time.time()
+    time.sleep(0.5)
+    new = max(arrivals) + 1
+    return wait_until(lambda: new in arrivals) - crashed - (new + 1 - first) * step_seconds
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--millrace", type=Path, default=Path("build/millrace"))
+    parser.add_argument("--rows", type=int, default=2)
+    parser.add_argument("--columns", type=int, default=3)
+    parser.add_argument("--mbit", type=int, default=800)
+    parser.add_argument("--first-core", type=int, default=0)
+    parser.add_argument("--saves", type=int, default=4)
+    parser.add_argument("--every-steps", type=int, help="by default, millrace's own interval")
+    options = parser.parse_args()
+    workers = options.rows * options.columns
+
+    with contextlib.ExitStack() as stack:
+        hosts = Hosts(options, stack)
+        for host in range(1, workers + 2):  # one is the spare
+            hosts.add_worker(host)
+        wait_until(lambda: sum(node["role"] == "worker" for node in hosts.ask_json("nodes"))
+                   > workers)
+        case = hosts.folder / "case.toml"
+        case.write_text(CASE.format(
+            ny=64 * options.rows, nz=64 * options.columns, workers=workers, **vars(options),
+            checkpoint=f"every_steps = {options.every_steps}" if options.every_steps else ""))
+        job = hosts.ask(f"submit {case}")
+        arrivals = follow(hosts, job)
+        saves = [time_next_save(hosts, job, arrivals) for _ in range(options.saves)]
+        for name in ("step", "stall", "commit", "lost"):
+            values = [save[name] for save in saves]
+            print(f"{name:8} median {statistics.median(values):6.2f} s  ",
+                  " ".join(f"{value:.2f}" for value in values))
+        if len(saves) > 1:
+            share = sum(save["lost"] for save in saves[1:]) / (saves[-1]["at"] - saves[0]["at"])
+            print(f"cost     {share:.1%} of the time")
+        print(f"recovery {time_recovery(hosts, job, arrivals):.2f} s")
+
+
+if __name__ == "__main__":
+    main()
