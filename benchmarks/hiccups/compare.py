@@ -51,12 +51,13 @@ def main() -> None:
 
     command = [options.millrace, "bench", *options.bench, "--json", f"--seconds={options.seconds}"]
     clean = json.loads(subprocess.check_output(command))
-    step, ranks = clean["mean_seconds_per_step"], len(clean["ranks"])
+    step = clean["mean_seconds_per_step"]
+    rows, columns = clean["layout"]
     print(f"{clean['layout_id']}: {1e3 * step:.0f} ms a step undisturbed", flush=True)
     for rate in options.rates:
-        report = disturbed(command, ranks, rate, options.seed)
+        report = disturbed(command, rows * columns, rate, options.seed)
         loss = report["mean_seconds_per_step"] - step
-        floor = floor_seconds(tuple(clean["layout"]), step, rate)
+        floor = floor_seconds((rows, columns), step, rate)
         print(f"  {rate:g} freezes a second, {report['steps']} steps: loses {1e3 * loss:.0f} ms, "
               f"{loss / floor:.2f} times the floor of {1e3 * floor:.0f} ms; "
               f"efficiency {step / (step + loss):.0%}", flush=True)
