@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace millrace {
+namespace millrace::coordinator {
 
 Background::Background(std::string purpose, std::function<Seconds()> task)
     : thread_(&Background::run, this, std::move(purpose), std::move(task)) {}
@@ -46,4 +46,4 @@ void Background::run(const std::string& purpose, const std::function<Seconds()>&
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

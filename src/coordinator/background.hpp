@@ -9,7 +9,7 @@
 
 #include "base/clock.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Declare it after every member that the task uses.
 class Background {
@@ -36,4 +36,4 @@ class Background {
   std::thread thread_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -14,6 +14,8 @@
 namespace millrace {
 namespace {
 
+using namespace coordinator;
+
 Site site_of(const CoordinatorOptions& options) {
   Site site{.cluster = {std::filesystem::absolute(options.cluster.path)},
             .settings = options.cluster.settings(),

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr Seconds kPollPatience(1);
@@ -92,4 +92,4 @@ std::string Election::excuse() const {
   return site_.alone() ? "this coordinator's etcd does not answer yet" : std::string(kNoQuorum);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/leadership.hpp"
 #include "coordinator/store/member.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Thread-safe.
 class Election {
@@ -46,4 +46,4 @@ class Election {
   std::shared_ptr<Leadership> leadership_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr double kTickSeconds = 0.1;
@@ -152,4 +152,4 @@ void Leadership::await_commit(Seconds patience, const std::function<bool()>& rea
   committed_.wait_for(lock, patience, ready);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -7,7 +7,7 @@
 
 #include "coordinator/store/store.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Thread-safe. After any failure it is over, and a new term starts again from the store.
 class Leadership {
@@ -85,4 +85,4 @@ class Leadership {
   Background committer_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

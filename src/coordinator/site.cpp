@@ -2,7 +2,7 @@
 
 #include "coordinator/credentials.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 std::vector<CoordinatorSettings> Site::others() const {
   auto found = settings.coordinators;
@@ -21,4 +21,4 @@ Address listening_address(const Address& advertised) {
   return {advertised.host == "localhost" ? "127.0.0.1" : "0.0.0.0", advertised.port};
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -3,7 +3,7 @@
 
 #include "protocol/cluster_settings.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 struct Site {
   ClusterFolder cluster;
@@ -22,4 +22,4 @@ struct Site {
 // loopback address, so a name stands for every interface.
 Address listening_address(const Address& advertised);
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr Index kLargestBacklog = kLargestFrame;
@@ -110,4 +110,4 @@ void WorkerLinks::poll() {
     if (line->term != term) line->link->close();
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -4,7 +4,7 @@
 #include "coordinator/election.hpp"
 #include "messages/link.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Thread-safe.
 class WorkerLinks {
@@ -36,4 +36,4 @@ class WorkerLinks {
   Network network_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

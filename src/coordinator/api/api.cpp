@@ -3,7 +3,7 @@
 #include "coordinator/api/call.hpp"
 #include "coordinator/credentials.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr Index kLargestBody = Index{1} << 20;
@@ -135,4 +135,4 @@ HttpResponse Api::unavailable(const std::string& why) const {
   return json_response({{"error", why}, {"leader", leader ? Json(leader->api) : Json()}}, 503);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -3,7 +3,7 @@
 
 #include "coordinator/election.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Thread-safe.
 class Api {
@@ -30,4 +30,4 @@ class Api {
   std::string peer_digest_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

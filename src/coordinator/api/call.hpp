@@ -6,7 +6,7 @@
 #include "coordinator/leadership.hpp"
 #include "coordinator/store/peers.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 inline constexpr const char* kAdministrator = "admin";
 
@@ -63,4 +63,4 @@ HttpResponse drain_node(const Call& call);
 HttpResponse show_usage(const Call& call);
 HttpResponse add_user(const Call& call);
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

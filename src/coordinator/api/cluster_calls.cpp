@@ -1,7 +1,7 @@
 #include "coordinator/api/call.hpp"
 #include "coordinator/credentials.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr std::size_t kLongestUserName = 64;
@@ -55,4 +55,4 @@ HttpResponse add_user(const Call& call) {
   return json_response({{"name", name}, {"token", token}});
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -4,7 +4,7 @@
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr Index kLargestExtent = Index{1} << 40;
@@ -92,4 +92,4 @@ HttpResponse upload_slab(const Call& call) {
   return response_for(call.ask("slab_done", upload, {{"record", record}}));
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

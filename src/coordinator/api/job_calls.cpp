@@ -1,7 +1,7 @@
 #include "coordinator/api/call.hpp"
 #include "job/case_file.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr Index kMostRows = 10'000;
@@ -96,4 +96,4 @@ HttpResponse show_rows(const Call& call) {
   return cbor_response(answer);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

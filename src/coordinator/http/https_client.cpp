@@ -2,7 +2,7 @@
 
 #include <httplib.h>
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 // Well short of the time after which a server closes an idle connection.
@@ -59,4 +59,4 @@ HttpResponse HttpsClient::post(const std::string& path, const std::string& body,
   return {result->status, std::move(result->body)};
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

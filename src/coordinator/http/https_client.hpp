@@ -9,7 +9,7 @@
 #include "coordinator/http/message.hpp"
 #include "protocol/cluster_settings.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Thread-safe: each request in flight has a connection of its own, which is kept for the next.
 class HttpsClient {
@@ -31,4 +31,4 @@ class HttpsClient {
   std::vector<std::unique_ptr<Connection>> idle_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

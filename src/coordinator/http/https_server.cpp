@@ -10,7 +10,7 @@
 
 #include "coordinator/background.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr std::size_t kMostConnections = 2000;
@@ -228,4 +228,4 @@ HttpsServer::~HttpsServer() {
   state_->connections.clear();
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/http/message.hpp"
 #include "protocol/cluster_settings.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Both run on the connection's thread. An exception becomes error_response().
 struct HttpHandlers {
@@ -27,4 +27,4 @@ class HttpsServer {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -2,7 +2,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 // Copying a JSON value recurses once for each level.
@@ -57,4 +57,4 @@ Json json_body(const HttpRequest& request) {
   return body;
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "base/json_fwd.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 struct HttpRequest {
   std::string method;
@@ -47,4 +47,4 @@ HttpResponse error_response();
 // The request's body as a JSON object; an empty body is an empty object. Throws BadInput.
 Json json_body(const HttpRequest& request);
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -4,7 +4,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr Index kPageKeys = 1000;
@@ -128,4 +128,4 @@ void EtcdClient::promote(const std::string& id) {
   call("cluster/member/promote", {{"ID", id}}, kMemberPatience);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -8,7 +8,7 @@
 
 #include "coordinator/http/https_client.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // No key may be both put and removed.
 struct Changes {
@@ -55,4 +55,4 @@ class EtcdClient {
   HttpsClient https_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

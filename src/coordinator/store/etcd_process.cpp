@@ -7,7 +7,7 @@
 #include "base/error.hpp"
 #include "coordinator/credentials.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr std::uintmax_t kLargestLog = 4 << 20;
@@ -97,4 +97,4 @@ void EtcdProcess::trim_log() const {
   std::filesystem::resize_file(log_, 0, failed);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -4,7 +4,7 @@
 #include "base/process.hpp"
 #include "coordinator/site.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 std::string url_of(const Address& address);
 
@@ -33,4 +33,4 @@ class EtcdProcess {
   Child child_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

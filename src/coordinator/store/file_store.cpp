@@ -6,7 +6,7 @@
 
 #include "coordinator/store/peers.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr std::string_view kFileHeader = "millrace file 1\n";
@@ -196,4 +196,4 @@ HttpResponse FileStore::answer(const HttpRequest& request) {
   return {200, std::move(*stored), kBinaryType};
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

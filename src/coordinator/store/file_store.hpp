@@ -10,7 +10,7 @@
 #include "coordinator/site.hpp"
 #include "coordinator/store/head.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // The value of each etcd key that begins with this is the name of a file. Any other file is
 // garbage.
@@ -56,4 +56,4 @@ class FileStore {
   std::list<Replica> replicas_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -4,7 +4,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr const char* kHeadKey = "head";
@@ -93,4 +93,4 @@ void Term::confirm() {
   if (last_good_check_ < needed) fail<Unavailable>("{}", kNoQuorum);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

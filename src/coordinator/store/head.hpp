@@ -11,7 +11,7 @@
 
 #include "coordinator/store/etcd_client.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 inline constexpr std::string_view kNoQuorum =
     "there is no quorum: a majority of the coordinators must be up and reach each other";
@@ -66,4 +66,4 @@ class Term {
   Index last_good_check_ = 0;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr double kEarlyExitSeconds = 10;
@@ -162,4 +162,4 @@ void Member::catch_up() {
   set_obstacle("");
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -6,7 +6,7 @@
 #include "coordinator/store/file_store.hpp"
 #include "coordinator/store/peers.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 class Member {
  public:
@@ -47,4 +47,4 @@ class Member {
   Background janitor_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

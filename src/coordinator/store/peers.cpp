@@ -5,7 +5,7 @@
 #include "base/json.hpp"
 #include "coordinator/credentials.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr Index kDiskFormat = 1;
@@ -115,4 +115,4 @@ void Peers::store(DiskRecord record) {
   disk_ = std::move(record);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -14,7 +14,7 @@
 #include "coordinator/http/https_client.hpp"
 #include "coordinator/site.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Stored in the data folder.
 struct DiskRecord {
@@ -74,4 +74,4 @@ class Peers {
   std::list<Background> greeters_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -5,7 +5,7 @@
 #include <bit>
 #include <cstring>
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 // A shorter segment is written again together with the next tail.
@@ -178,4 +178,4 @@ std::vector<Row> RowLog::read(const JobId& job, Step first, Step last) const {
   return rows;
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -5,7 +5,7 @@
 #include "coordinator/store/file_store.hpp"
 #include "leader/leader.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // One leader's view. It runs ahead of etcd by the transaction in flight, so read only the rows
 // that the leader has been told are durable. One thread changes it; any may read.
@@ -45,4 +45,4 @@ class RowLog {
   double sealing_failed_ = 0;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 // A small file stays in etcd, where it costs no fsync or round trip of its own.
@@ -71,4 +71,4 @@ void Store::tidy() {
   if (const auto changes = rows_.seal(term_.next_head())) term_.commit(*changes);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

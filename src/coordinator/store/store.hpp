@@ -3,7 +3,7 @@
 
 #include "coordinator/store/row_log.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 class Store {
  public:
@@ -33,4 +33,4 @@ class Store {
   std::map<std::string, std::string> users_;  // digests by name
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -5,7 +5,7 @@
 
 #include "coordinator/test_cluster.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 namespace fs = std::filesystem;
@@ -183,4 +183,4 @@ TEST(ThreeStores, AMemberWhoseEtcdDataIsDamagedJoinsAfresh) {
 }
 
 }  // namespace
-}  // namespace millrace
+}  // namespace millrace::coordinator

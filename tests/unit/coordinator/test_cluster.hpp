@@ -11,7 +11,7 @@
 #include "coordinator/store/member.hpp"
 #include "coordinator/store/store.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 inline bool eventually(const std::function<bool()>& holds, double seconds = 60) {
   for (const double deadline = monotonic_seconds() + seconds; monotonic_seconds() < deadline;
@@ -114,4 +114,4 @@ class TestCluster {
   std::vector<std::unique_ptr<TestNode>> nodes_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::coordinator
