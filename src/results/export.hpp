@@ -40,11 +40,17 @@ struct ExportOptions {
   std::optional<Box> box;                 // of the fields; by default all cells
   std::array<Index, 3> stride{1, 1, 1};   // in x, y and z
   std::optional<double> statistics_from;  // drops the windows that end before this time
-  std::optional<double> statistics_to;
+  std::optional<double> statistics_to;    // drops those that begin after this time
+  bool fields = true;                     // false: no final field, snapshots, planes or probes
+  bool keep_snapshots = false;            // leaves alone those that are already in the folder
 };
 
 // Writes summary.json, the fields, the statistics, planes, probes and the report. The caller writes
 // diagnostics.csv. Each file appears whole or not at all, and no whole field is held in memory.
 void export_results(JobResults& job, const Path& folder, const ExportOptions& options);
+
+// Writes one snapshot, as export_results would.
+void export_snapshot(JobResults& job, const DatasetId& snapshot, const Path& folder,
+                     const ExportOptions& options);
 
 }  // namespace millrace

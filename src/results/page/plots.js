@@ -1,0 +1,144 @@
+// Draws the figures that plots_of describes: curves as SVG, and slices on a canvas.
+const drawPlots = (() => {
+  // Okabe and Ito's colours, which stay distinct with any colour vision.
+  const COLOURS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#888888"];
+  const SHADES = [[8, 29, 88], [34, 94, 168], [65, 182, 196], [237, 248, 217], [253, 174, 97],
+                  [215, 48, 39]];
+  const WIDTH = 420, HEIGHT = 270;
+  const FRAME = {left: 58, right: WIDTH - 14, top: 8, bottom: HEIGHT - 40};
+
+  function html(parent, tag, style, text = "") {
+    const element = parent.appendChild(document.createElement(tag));
+    Object.assign(element.style, style);
+    element.textContent = text;
+    return element;
+  }
+
+  function svg(parent, tag, attributes, text = "") {
+    const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+    for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+    element.textContent = text;
+    return parent.appendChild(element);
+  }
+
+  function numberText(value, digits = 8) {
+    const rounded = Number(value.toPrecision(digits));
+    const plain = rounded === 0 || (Math.abs(rounded) >= 1e-3 && Math.abs(rounded) < 1e6);
+    return (plain ? String(rounded) : rounded.toExponential()).replaceAll("-", "−");
+  }
+
+  const drawable = (axis, value) => Number.isFinite(value) && (!axis.log || value > 0);
+
+  // Maps values to the pixels from `start` to `end`, and chooses round ticks.
+  function scaleOf(axis, values, start, end, margin) {
+    const flatten = axis.log ? Math.log10 : (value) => value;
+    const flat = values.filter((value) => drawable(axis, value)).map(flatten);
+    let low = flat.length ? Math.min(...flat) : 0, high = flat.length ? Math.max(...flat) : 1;
+    if (axis.log) low = Math.max(low, high - 12);
+    const steady = high - low <= 1e-5 * Math.abs(high);
+    const room = steady ? 0.01 * Math.abs(high) || 1 : margin * (high - low);
+    low -= room;
+    high += room;
+    const rough = (high - low) / 7, decade = 10 ** Math.floor(Math.log10(rough));
+    const step = Math.max([1, 2, 5, 10].find((n) => n * decade >= rough) * decade, axis.log ? 1 : 0);
+    const ticks = [];
+    for (let n = Math.ceil(low / step); n * step <= high; ++n) {
+      ticks.push(axis.log ? 10 ** (n * step) : n * step);
+    }
+    const place = (value) => start + (flatten(value) - low) / (high - low) * (end - start);
+    return {ticks, place};
+  }
+
+  function drawAxes(chart, figure, x, y) {
+    const {left, right, top, bottom} = FRAME;
+    const rule = {stroke: "currentColor", opacity: 0.13};
+    for (const tick of x.ticks) {
+      const at = x.place(tick);
+      svg(chart, "line", {x1: at, x2: at, y1: top, y2: bottom, ...rule});
+      svg(chart, "text", {x: at, y: bottom + 15}, numberText(tick));
+    }
+    for (const tick of y.ticks) {
+      const at = y.place(tick);
+      svg(chart, "line", {x1: left, x2: right, y1: at, y2: at, ...rule});
+      svg(chart, "text", {x: left - 5, y: at + 4, "text-anchor": "end"}, numberText(tick));
+    }
+    svg(chart, "rect", {x: left, y: top, width: right - left, height: bottom - top, fill: "none",
+                        stroke: "currentColor", opacity: 0.5});
+    svg(chart, "text", {x: (left + right) / 2, y: HEIGHT - 6}, figure.x.label);
+    svg(chart, "text", {transform: `translate(11 ${(top + bottom) / 2}) rotate(-90)`},
+        figure.y.label);
+  }
+
+  function drawCurves(box, figure) {
+    const {left, right, top, bottom} = FRAME;
+    const x = scaleOf(figure.x, figure.series.flatMap((series) => series.x), left, right, 0);
+    const y = scaleOf(figure.y, figure.series.flatMap((series) => series.y), bottom, top, 0.06);
+    const chart = svg(box, "svg", {"viewBox": `0 0 ${WIDTH} ${HEIGHT}`, "role": "img",
+                                   "aria-label": figure.title, "font-size": 11.5,
+                                   "fill": "currentColor", "text-anchor": "middle"});
+    drawAxes(chart, figure, x, y);
+    // An inner picture clips what it holds.
+    const area = {x: left, y: top, width: right - left, height: bottom - top};
+    const inside = svg(chart, "svg", {...area, viewBox: Object.values(area).join(" ")});
+    const legend = html(box, "div", {display: "flex", flexWrap: "wrap", gap: "0 14px",
+                                     justifyContent: "center", fontSize: "12px"});
+    figure.series.forEach((series, number) => {
+      const colour = series.guide ? COLOURS.at(-1) : COLOURS[number % COLOURS.length];
+      const points = (errors) => series.x.flatMap((along, n) => {
+        const value = series.y[n] + errors * (series.error?.[n] ?? 0);
+        const shown = series.y[n] !== null && drawable(figure.x, along) && drawable(figure.y, value);
+        return shown ? [`${x.place(along).toFixed(1)},${y.place(value).toFixed(1)}`] : [];
+      });
+      if (series.error) {
+        svg(inside, "polygon", {points: [...points(2), ...points(-2).reverse()].join(" "),
+                                fill: colour, opacity: 0.25});
+      }
+      svg(inside, "polyline", {"points": points(0).join(" "), "fill": "none", "stroke": colour,
+                               "stroke-width": 1.5, "stroke-dasharray": series.guide ? "4 3" : ""});
+      if (figure.series.length === 1) return;
+      const entry = html(legend, "span", {});
+      html(entry, "span", {color: colour, fontWeight: "bold"}, series.guide ? "╌ " : "━ ");
+      entry.append(series.name);
+    });
+  }
+
+  function shade(share) {
+    const position = share * (SHADES.length - 1);
+    const below = Math.min(Math.floor(position), SHADES.length - 2);
+    return SHADES[below].map((part, n) => part + (SHADES[below + 1][n] - part) * (position - below));
+  }
+
+  // Each character of `pixels` is a level, counted from "0". The first row is the top.
+  function drawSlice(box, {columns, rows, levels, pixels, low, high, aspect}) {
+    box.style.gridColumn = "1 / -1";
+    const canvas = html(box, "canvas", {display: "block", margin: "6px auto", aspectRatio: aspect,
+                                        width: `min(100%, ${Math.round(440 * aspect)}px)`});
+    Object.assign(canvas, {width: columns, height: rows});
+    const image = new ImageData(columns, rows);
+    for (let n = 0; n < pixels.length; ++n) {
+      image.data.set([...shade((pixels.charCodeAt(n) - 48) / (levels - 1)), 255], 4 * n);
+    }
+    canvas.getContext("2d").putImageData(image, 0, 0);
+    const key = html(box, "div", {display: "flex", gap: "8px", justifyContent: "center",
+                                  alignItems: "center", fontSize: "12px"});
+    const gradient = SHADES.map((parts) => `rgb(${parts})`).join();
+    html(key, "span", {}, numberText(low, 3));
+    html(key, "span", {width: "180px", height: "9px",
+                       background: `linear-gradient(to right, ${gradient})`});
+    html(key, "span", {}, numberText(high, 3));
+  }
+
+  return (element, plots) => {
+    element.replaceChildren();
+    const grid = html(element, "div", {
+      display: "grid", gap: "24px",
+      gridTemplateColumns: "repeat(auto-fill, minmax(min(100%, 360px), 1fr))"});
+    for (const figure of plots.figures) {
+      const box = html(grid, "figure", {margin: 0});
+      html(box, "figcaption", {fontWeight: 600, textAlign: "center"}, figure.title);
+      if (figure.slice) drawSlice(box, figure.slice);
+      else drawCurves(box, figure);
+    }
+    html(element, "p", {opacity: 0.7, fontSize: "13px"}, plots.note);
+  };
+})();

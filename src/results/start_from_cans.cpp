@@ -1,0 +1,104 @@
+// Reading the restart files of CaNS, whose y is spanwise and whose z is wall-normal.
+//
+// Each of fld_u.bin, fld_v.bin and fld_w.bin holds float64 values in millrace's order, then the
+// time and the step. A velocity sits on its cell's upper face. grid.bin holds four arrays along the
+// wall-normal axis, of which the last is the upper faces. geometry.out gives the cells and lengths.
+#include <fcntl.h>
+
+#include <array>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "results/start_formats.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kValueBytes = sizeof(double);
+constexpr Index kTrailingValues = 2;
+constexpr Index kGridArrays = 4;
+constexpr Index kLargestGeometryBytes = 4096;
+
+File open_part(const Path& path) {
+  if (!std::filesystem::is_regular_file(path))
+    fail(
+        "it has no {}; a folder is read as CaNS's restart files, and needs fld_u.bin, fld_v.bin, "
+        "fld_w.bin and grid.bin",
+        path.filename().string());
+  return {path, O_RDONLY};
+}
+
+// In half-heights.
+Grid grid_of(const Path& folder, const Grid& wanted) {
+  const File file = open_part(folder / "grid.bin");
+  const Index ny = file.size() / (kGridArrays * kValueBytes);
+  if (ny < 2 || ny > kMostCellsInStartField || file.size() != ny * kGridArrays * kValueBytes)
+    fail("grid.bin has {} bytes, which is not four float64 arrays along z", file.size());
+  Grid grid = wanted;
+  grid.y_faces.assign(ny + 1, 0);
+  file.read_at((kGridArrays - 1) * ny * kValueBytes,
+               writable_bytes_of(std::span(grid.y_faces).subspan(1)));
+  const double half_height = grid.y_faces.back() / 2;
+  for (double& face : grid.y_faces) face = face / half_height - 1;
+
+  const Path geometry = folder / "geometry.out";
+  if (!std::filesystem::exists(geometry)) return grid;
+  std::istringstream text(
+      std::filesystem::file_size(geometry) <= kLargestGeometryBytes ? read_file(geometry) : "");
+  Index heights = 0;
+  if (!(text >> grid.nx >> grid.nz >> heights >> grid.lx >> grid.lz) || heights != ny ||
+      std::min(grid.nx, grid.nz) < 2 || std::max(grid.nx, grid.nz) > kMostCellsInStartField)
+    fail("geometry.out must give three cell counts, the last {} as in grid.bin, and three lengths",
+         ny);
+  grid.lx /= half_height;
+  grid.lz /= half_height;
+  return grid;
+}
+
+class CansRestart : public ArraySource {
+ public:
+  CansRestart(const Path& folder, Grid grid)
+      : grid_(std::move(grid)),
+        u_(open_part(folder / "fld_u.bin")),
+        v_(open_part(folder / "fld_w.bin")),
+        w_(open_part(folder / "fld_v.bin")),
+        line_(grid_.nx) {
+    const Index bytes = (grid_.points() + kTrailingValues) * kValueBytes;
+    for (const File* file : {&u_, &v_, &w_})
+      if (file->size() != bytes)
+        fail(
+            "{} has {} bytes, but {} x {} x {} cells in double precision need {}. Without "
+            "geometry.out in the folder, the cells in x and across are the case's",
+            file->path().filename().string(), file->size(), grid_.nx, grid_.nz, grid_.ny(), bytes);
+  }
+
+  // A cell's lower face is the upper face of the cell before it. The wall before the first cell has
+  // the same zeros as the wall after the last.
+  void read(std::string_view name, const View& into) override {
+    const File& file = name == "u" ? u_ : name == "v" ? v_ : w_;
+    const auto before = [&](std::string_view own, Index cell, Index cells) {
+      return name != own ? cell : cell == 0 ? cells - 1 : cell - 1;
+    };
+    for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
+      for (Index k = into.box.z.begin; k < into.box.z.end; ++k) {
+        const Index line = before("v", j, grid_.ny()) * grid_.nz + before("w", k, grid_.nz);
+        file.read_at(line * grid_.nx * kValueBytes, writable_bytes_of(std::span(line_)));
+        if (name == "u") std::rotate(line_.rbegin(), line_.rbegin() + 1, line_.rend());
+        std::copy_n(line_.begin() + into.box.x.begin, into.box.x.size(), into.line(j, k));
+      }
+  }
+
+ private:
+  Grid grid_;
+  File u_, v_, w_;
+  std::vector<double> line_;
+};
+
+}  // namespace
+
+FoundField open_cans_restart(const Path& folder, const Grid& wanted) {
+  const Grid grid = grid_of(folder, wanted);
+  return {grid, std::make_shared<CansRestart>(folder, grid)};
+}
+
+}  // namespace millrace
