@@ -1,0 +1,100 @@
+"""Runs a case on a cluster, and measures it from outside, with saves and diagnostics on.
+
+    job_speed.py CASE [--workers N] [--seconds S] [--keep]     with MILLRACE_CLUSTER set
+
+Prints one JSON object. Rates are taken between the first row seen after the warm-up and the last,
+so they include every save, sample and recovery in between.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import threading
+import time
+from typing import Any
+
+MILLRACE = os.environ.get("MILLRACE", "build/millrace")
+ENDED = ("finished", "failed", "cancelled")
+Arrival = tuple[float, dict[str, float]]
+
+
+def millrace(*arguments: str) -> str:
+    return subprocess.run([MILLRACE, *arguments], check=True, stdout=subprocess.PIPE,
+                          text=True).stdout
+
+
+def follow(job: str, seconds: float) -> tuple[list[Arrival], list[dict[str, Any]]]:
+    """The rows with their times of arrival, and the statuses seen meanwhile."""
+    arrivals: list[Arrival] = []
+    statuses: list[dict[str, Any]] = []
+    with subprocess.Popen([MILLRACE, "watch", job, "--json"], stdout=subprocess.PIPE) as watch:
+        def read_rows() -> None:
+            for line in watch.stdout or ():
+                arrivals.append((time.monotonic(), json.loads(line)))
+
+        reader = threading.Thread(target=read_rows)
+        reader.start()
+        deadline = time.monotonic() + seconds
+        try:
+            while time.monotonic() < deadline and watch.poll() is None:
+                statuses.append(json.loads(millrace("status", job, "--json")))
+                time.sleep(0.5)
+        finally:
+            watch.terminate()
+            reader.join()
+    return arrivals, statuses
+
+
+def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str, Any]],
+              warm_up: int) -> dict[str, Any]:
+    timed = arrivals[warm_up:]
+    (began, first), (ended, last) = timed[0], timed[-1]
+    gaps = sorted(later[0] - earlier[0] for earlier, later in zip(timed, timed[1:]))
+    saves = {status["saved_step"]: status["last_save"] for status in statuses}
+    return {
+        "layout_id": statuses[-1]["layout_id"],
+        "attempts": statuses[-1]["attempt"],
+        "seconds_to_first_step": round(arrivals[0][0] - submitted, 2),
+        "steps": len(gaps),
+        "mean_seconds_per_step": round((ended - began) / len(gaps), 4),
+        "median_seconds_between_rows": round(statistics.median(gaps), 4),
+        "p99_seconds_between_rows": round(gaps[int(0.99 * (len(gaps) - 1))], 4),
+        "longest_seconds_between_rows": [round(gap, 2) for gap in gaps[-3:]],
+        "simulated_time_per_hour": round(3600 * (last["time"] - first["time"]) / (ended - began), 2),
+        "dt": last["dt"],
+        "max_divergence": max(row["max_divergence"] for _, row in arrivals),
+        "saves": [{"step": save["step"], "seconds": round(save["seconds"], 2),
+                   "gigabytes": round(save["bytes"] / 1e9, 2)} for save in saves.values() if save],
+        "stragglers": statuses[-1]["stragglers"],
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case")
+    parser.add_argument("--workers")
+    parser.add_argument("--seconds", type=float, default=120, help="cancel the job after this")
+    parser.add_argument("--warm-up", type=int, default=3, help="steps left out of the rates")
+    parser.add_argument("--keep", action="store_true", help="leave the job on the cluster")
+    options = parser.parse_args()
+
+    submitted = time.monotonic()
+    workers = ["--workers", options.workers] if options.workers else []
+    job = millrace("submit", options.case, *workers).strip()
+    try:
+        arrivals, statuses = follow(job, options.seconds)
+        if len(arrivals) < options.warm_up + 2:
+            raise SystemExit(f"too few steps; the job is {statuses[-1]['state']}: "
+                             f"{statuses[-1]['reason']}")
+        print(json.dumps({"job": job, **summarise(submitted, arrivals, statuses, options.warm_up)}))
+    finally:
+        if not options.keep:
+            if json.loads(millrace("status", job, "--json"))["state"] not in ENDED:
+                millrace("cancel", job)
+            millrace("delete", job)
+
+
+if __name__ == "__main__":
+    main()
