@@ -4,7 +4,7 @@ namespace millrace {
 
 std::vector<Command> all_commands() {
   const std::vector<std::vector<Command>> groups{
-      {plan_command(), watch_command()},
+      {plan_command(), watch_command(), bench_command(), solver_command()},
       view_commands(),
       control_commands(),
       cluster_commands(),

@@ -64,6 +64,7 @@ TEST_F(Solver, ResumingGivesTheSameBitsAndSavesFallOnMultiples) {
   assignment_.save = whole->manifest_of(whole->notices.front());
   for (Index i = 5; i < 9; ++i) assignment_.logged_dt.push_back(whole->rows[i].dt);
   const auto resumed = run();
+  ASSERT_EQ(resumed->statuses[0].reason, "");
   EXPECT_EQ(resumed->rows, std::vector(whole->rows.begin() + 5, whole->rows.end()));
   EXPECT_EQ(resumed->notices.back().header.scalars, whole->notices.back().header.scalars);
 }
