@@ -4,10 +4,13 @@ namespace millrace {
 
 std::vector<Command> all_commands() {
   const std::vector<std::vector<Command>> groups{
-      {plan_command(), watch_command(), bench_command(), solver_command()},
+      {run_command(), plan_command(), submit_command(), watch_command(), export_command(),
+       archive_command()},
       view_commands(),
       control_commands(),
       cluster_commands(),
+      node_commands(),
+      {bench_command(), solver_command()},
   };
   std::vector<Command> commands;
   for (const auto& group : groups) commands.insert(commands.end(), group.begin(), group.end());

@@ -17,6 +17,7 @@ Command plan_command();
 Command submit_command();
 Command watch_command();
 Command export_command();
+Command archive_command();
 std::vector<Command> view_commands();     // status, queue, nodes, usage
 std::vector<Command> control_commands();  // pause, resume, ..., drain, user add
 std::vector<Command> cluster_commands();  // cluster up, down and init

@@ -16,6 +16,7 @@ struct ExportRequest {
   std::vector<Index> stride;
   std::optional<double> from_time;
   std::optional<double> to_time;
+  bool no_fields = false;
 };
 
 // "BEGIN:END" as in Python, where either may be left out.
@@ -34,7 +35,9 @@ Range parse_range(std::string_view text, char axis, Index cells) {
 }
 
 ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
-  ExportOptions options{.statistics_from = request.from_time, .statistics_to = request.to_time};
+  ExportOptions options{.statistics_from = request.from_time,
+                        .statistics_to = request.to_time,
+                        .fields = !request.no_fields};
   if (request.from_time && request.to_time && *request.from_time >= *request.to_time)
     throw BadInput("--from-time must be before --to-time");
   if (const auto& box = request.box; !box.empty()) {
@@ -84,6 +87,7 @@ Command export_command() {
        {"--out", &request->out, "The folder to write into", kRequired},
        {"--box", &request->box, "Only these cells of each field: x, y, z ranges, as in 0:64,:,32:"},
        {"--stride", &request->stride, "Every Nth cell of each field: N, or NX,NY,NZ"},
+       {"--no-fields", &request->no_fields, "Leave out fields, planes and probes"},
        {"--from-time", &request->from_time, "Average only the statistics windows after this time"},
        {"--to-time", &request->to_time, "Average only the statistics windows before this time"}},
       [request](Client& client) { export_job(client, *request); });

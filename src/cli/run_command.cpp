@@ -13,6 +13,8 @@
 #include "cli/text.hpp"
 #include "client/diagnostics_file.hpp"
 #include "client/held_job.hpp"
+#include "client/pause.hpp"
+#include "client/snapshot_drain.hpp"
 #include "job/case_file.hpp"
 #include "local/local_cluster.hpp"
 
@@ -21,6 +23,8 @@ namespace {
 
 // With fewer points than this, a thread costs more in waking and waiting than it computes.
 constexpr Index kPointsPerThread = 16'384;
+
+constexpr Seconds kSnapshotPollInterval{2};
 
 struct RunOptions {
   Path case_file;
@@ -33,6 +37,9 @@ struct RunOptions {
 struct Interrupted : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
+
+// An output folder holds one job, so a snapshot that is there already is the right one.
+const ExportOptions kExportOptions{.keep_snapshots = true};
 
 // Stops the cluster however the run ends.
 class ClusterStopper {
@@ -173,6 +180,7 @@ class Run {
   void follow() {
     DiagnosticsFile diagnostics(options_.out / "diagnostics.csv");
     JobFollower follower(cluster_.folder(), record_.job, Step(1));
+    std::jthread snapshots([this](const std::stop_token& stop) { write_snapshots(stop); });
     bool pausing = false;
     while (!follower.has_ended() && !(pausing && follower.is_paused())) {
       if (interrupts() > 1) throw Interrupted("stopped without saving; run again to resume");
@@ -187,6 +195,18 @@ class Run {
     diagnostics.sync();
   }
 
+  void write_snapshots(const std::stop_token& stop) const {
+    if (input_.settings.output.snapshot_times.empty()) return;
+    SnapshotDrain drain(cluster_.folder(), record_.job, options_.out, kExportOptions);
+    while (pause_unless_stopped(stop, kSnapshotPollInterval)) {
+      try {
+        drain.catch_up(Client(cluster_.folder(), 0).get(job()), [](Step) {});
+      } catch (const std::exception&) {
+        // The cluster keeps the snapshot, and the export at the end reports an error that lasts.
+      }
+    }
+  }
+
   void ask_to_pause() const {
     Client client(cluster_.folder());
     try {
@@ -199,7 +219,7 @@ class Run {
   void write_results() const {
     HeldJob results(cluster_.folder(), record_.job);
     const Json& status = results.status();
-    export_results(results, options_.out, {});
+    export_results(results, options_.out, kExportOptions);
     require_success(status);
     fmt::print("{} at step {}, time {:.6g}{}\n",
                status.at("state") == "finished" ? "Finished" : "Saved",

@@ -7,6 +7,8 @@
 
 namespace millrace {
 
+constexpr int kMostUploads = 4;
+
 std::string new_request_id() { return to_hex(random_bytes(12)); }
 
 Json case_request(const CaseInput& input) {
@@ -23,13 +25,20 @@ void check_initial_file(const CaseInput& input) {
 std::string submit_case(Client& client, const CaseInput& input, const std::string& request_id) {
   Json request = case_request(input);
   request["request_id"] = request_id;
-  if (input.settings.initial.kind == StartKind::file) {
-    const StartField field = open_start_field(input.initial_file(), input.settings);
-    request["upload"] = upload_velocity(client, field.grid, *field.arrays);
+  for (int tries = 1;; ++tries) {
+    try {
+      if (input.settings.initial.kind == StartKind::file) {
+        const StartField field = open_start_field(input.initial_file(), input.settings);
+        request["upload"] = upload_velocity(client, field.grid, *field.arrays);
+      }
+      const Json answer = client.post("/v1/jobs", request);
+      remark_warnings(answer.at("warnings"));
+      return answer.at("job");
+    } catch (const NotFound& lost) {
+      // A new leader does not know of an upload that was under way.
+      if (tries == kMostUploads) fail("the initial field could not be sent: {}", lost.what());
+    }
   }
-  const Json answer = client.post("/v1/jobs", request);
-  remark_warnings(answer.value("warnings", Json::array()));
-  return answer.at("job");
 }
 
 }  // namespace millrace

@@ -39,6 +39,7 @@ Json object_in(const std::string& body) {
 [[noreturn]] void throw_for(const httplib::Response& response) {
   const std::string message =
       object_in(response.body).value("error", fmt::format("HTTP status {}", response.status));
+  if (response.status == 404) throw NotFound(message);
   if (response.status == 409) throw Refused(message);
   if (response.status >= 400 && response.status < 500) throw BadInput(message);
   throw std::runtime_error(message);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.hpp"
 #include "protocol/cluster_settings.hpp"
 
 namespace millrace {
@@ -13,6 +14,10 @@ namespace millrace {
 // No leader answered in time. A change that was asked for may or may not have been made.
 struct Unreachable : std::runtime_error {
   using std::runtime_error::runtime_error;
+};
+
+struct NotFound : BadInput {
+  using BadInput::BadInput;
 };
 
 struct HttpRequest {

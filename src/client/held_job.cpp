@@ -1,9 +1,6 @@
 #include "client/held_job.hpp"
 
-#include <condition_variable>
-#include <mutex>
-
-#include "base/clock.hpp"
+#include "client/pause.hpp"
 #include "client/row_stream.hpp"
 #include "client/transfer.hpp"
 
@@ -23,11 +20,8 @@ HeldJob::HeldJob(const ClusterFolder& cluster, std::string job)
       holder_([this](const std::stop_token& stop) { keep_holding(stop); }) {}
 
 void HeldJob::keep_holding(const std::stop_token& stop) const {
-  std::mutex mutex;
-  std::condition_variable_any timer;
-  std::unique_lock lock(mutex);
   for (bool release = false; !release;) {
-    release = timer.wait_for(lock, stop, kRenewalInterval, [&] { return stop.stop_requested(); });
+    release = !pause_unless_stopped(stop, kRenewalInterval);
     try {
       Client(client_.folder(), 0)
           .post(job_path(job_) + "/hold", {{"hold", held_.at("hold")}, {"release", release}});

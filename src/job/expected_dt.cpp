@@ -6,7 +6,7 @@
 namespace millrace {
 namespace {
 
-constexpr double kUsualCfl = 2.0;
+constexpr double kUsualCfl = 2.3;
 // In wall units: the strongest cross-flows, and the height at which they meet the thinnest cells.
 constexpr double kStrongestV = 3;
 constexpr double kStrongestW = 3;

@@ -167,3 +167,15 @@ def test_watch_outlives_the_leader_and_tells_of_a_lost_quorum(start_cluster, cas
         watch.communicate()
     steps = [json.loads(line)["step"] for line in (tmp_path / "rows").read_text().splitlines()]
     assert steps == list(range(1, cluster.status(job)["step"] + 1))
+
+
+def test_archive_moves_each_snapshot_off_the_cluster(cluster, case, tmp_path):
+    path = case(time={"steps": 30, "dt": 0.03125}, output={"snapshot_times": [0.25, 0.5]})
+    job = cluster.submit(path)
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+    times = []
+    for name in (tmp_path / "archive").rglob("*.h5"):
+        with h5py.File(name) as file:
+            times.append(file.attrs["time"])
+    assert sorted(times) == [0.25, 0.5]
+    assert cluster.status(job)["snapshots"] == []
