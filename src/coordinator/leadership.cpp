@@ -142,7 +142,7 @@ Reply Leadership::submit(const Request& request) {
   }
 }
 
-void Leadership::set_user(const std::string& name, const std::string& token_digest) {
+void Leadership::set_user(const std::string& name, const std::optional<std::string>& token_digest) {
   const std::lock_guard lock(store_mutex_);
   store_.set_user(name, token_digest);
 }

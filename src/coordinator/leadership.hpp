@@ -41,11 +41,9 @@ class Leadership {
   }
   void confirm() { term_.confirm(); }
 
-  void set_user(const std::string& name, const std::string& token_digest);
-  std::optional<std::string> user_with(const std::string& token_digest) const {
-    return store_.user_with(token_digest);
-  }
+  void set_user(const std::string& name, const std::optional<std::string>& token_digest);
 
+  const Store& store() const { return store_; }
   const RowLog& rows() const { return store_.rows(); }
   // Returns once `ready`, which is tried after each commit, or after `patience`.
   void await_commit(Seconds patience, const std::function<bool()>& ready);

@@ -1,7 +1,8 @@
 #include "coordinator/api/api.hpp"
 
-#include "coordinator/api/call.hpp"
+#include "coordinator/api/metrics.hpp"
 #include "coordinator/credentials.hpp"
+#include "coordinator/page/page.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -21,6 +22,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/jobs", show_queue},
     {"GET", "/v1/jobs/*", show_job},
     {"GET", "/v1/jobs/*/rows", show_rows},
+    {"GET", "/v1/jobs/*/plots", show_plots},
     {"POST", "/v1/jobs/*/*", change_job},
     {"POST", "/v1/datasets/header", show_header},
     {"POST", "/v1/datasets/read", read_box},
@@ -30,6 +32,9 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"GET", "/v1/usage", show_usage},
     {"POST", "/v1/users", add_user},
+    {"GET", "/v1/users", show_users},
+    {"POST", "/v1/users/*/remove", remove_user},
+    {"GET", "/metrics", show_metrics},
 };
 
 // The parts of `path` that stand where `pattern` has stars, if the rest is the same.
@@ -44,7 +49,7 @@ std::optional<std::vector<std::string>> match(std::string_view pattern, std::str
   return path.empty() ? std::optional(parts) : std::nullopt;
 }
 
-std::pair<Route, std::vector<std::string>> route_of(const HttpRequest& request) {
+std::pair<Route, std::vector<std::string>> route_of(const IncomingRequest& request) {
   for (const Route& route : kRoutes)
     if (auto parts = match(route.path, request.path); parts && route.method == request.method)
       return {route, std::move(*parts)};
@@ -63,21 +68,21 @@ Api::Api(const Site& site, const Election& election, const Peers& peers, FileSto
       peer_digest_(digest_of(peer_token(site.cluster))) {}
 
 // Digests are compared rather than tokens, so the time that it takes tells nothing of use.
-void Api::require_peer(const HttpRequest& request) const {
+void Api::require_peer(const IncomingRequest& request) const {
   if (digest_of(request.token) != peer_digest_)
     throw HttpError(401, "only this cluster's coordinators may ask that");
 }
 
-std::string Api::user_of(const HttpRequest& request, Leadership& leadership) const {
+std::string Api::user_of(const IncomingRequest& request, Leadership& leadership) const {
   const std::string digest = digest_of(request.token);
   if (digest == administrator_digest_) return kAdministrator;
-  if (auto user = leadership.user_with(digest)) return std::move(*user);
+  if (auto user = leadership.store().user_with(digest)) return std::move(*user);
   leadership.confirm();
   throw HttpError(401, "the token is missing or not valid; `millrace user add` makes one");
 }
 
 // Only a known user may make a coordinator hold more than a small body.
-Index Api::admit(const HttpRequest& request) const {
+Index Api::admit(const IncomingRequest& request) const {
   if (request.path.starts_with(kPeerPrefix)) {
     require_peer(request);
     return kLargestPeerFile;
@@ -92,12 +97,14 @@ Index Api::admit(const HttpRequest& request) const {
   return largest;
 }
 
-HttpResponse Api::answer(const HttpRequest& request) const {
+HttpResponse Api::answer(const IncomingRequest& request) const {
   if (request.path.starts_with(kPeerPrefix))
     return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);
   if (request.path == "/v1/health") return health();
+  if (auto file = page_file(request.path)) return std::move(*file);
 
   const auto leadership = election_.leadership();
+  if (!leadership && request.path == "/metrics") return follower_metrics(peers_.own().ready);
   if (!leadership) return unavailable(election_.excuse());
   try {
     HttpResponse response = answer_user(request, *leadership);
@@ -109,7 +116,7 @@ HttpResponse Api::answer(const HttpRequest& request) const {
   }
 }
 
-HttpResponse Api::answer_user(const HttpRequest& request, Leadership& leadership) const {
+HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leadership) const {
   const std::string user = user_of(request, leadership);
   try {
     const auto [route, arguments] = route_of(request);

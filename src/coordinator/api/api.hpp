@@ -11,14 +11,14 @@ class Api {
   Api(const Site& site, const Election& election, const Peers& peers, FileStore& files);
 
   // As HttpHandlers.
-  Index admit(const HttpRequest& request) const;
-  HttpResponse answer(const HttpRequest& request) const;
+  Index admit(const IncomingRequest& request) const;
+  HttpResponse answer(const IncomingRequest& request) const;
 
  private:
-  void require_peer(const HttpRequest& request) const;
-  std::string user_of(const HttpRequest& request, Leadership& leadership) const;
+  void require_peer(const IncomingRequest& request) const;
+  std::string user_of(const IncomingRequest& request, Leadership& leadership) const;
   HttpResponse health() const;
-  HttpResponse answer_user(const HttpRequest& request, Leadership& leadership) const;
+  HttpResponse answer_user(const IncomingRequest& request, Leadership& leadership) const;
   HttpResponse unavailable(const std::string& why) const;
 
   const Site& site_;

@@ -14,7 +14,7 @@ inline constexpr const char* kAdministrator = "admin";
 inline constexpr Index kLargestTransfer = Index{64} << 20;
 
 struct Call {
-  const HttpRequest& request;
+  const IncomingRequest& request;
   std::vector<std::string> arguments;  // the path's variable parts
   std::string user;
   bool administrator = false;
@@ -51,16 +51,23 @@ HttpResponse show_queue(const Call& call);
 HttpResponse show_job(const Call& call);
 HttpResponse show_rows(const Call& call);
 
+// plot_call.cpp
+HttpResponse show_plots(const Call& call);
+
 // data_calls.cpp
+DatasetAccess access_to(const Call& call, const DatasetId& id);
 HttpResponse show_header(const Call& call);
 HttpResponse read_box(const Call& call);
 HttpResponse begin_upload(const Call& call);
 HttpResponse upload_slab(const Call& call);
 
 // cluster_calls.cpp
+Json nodes_of(const Call& call);
 HttpResponse show_nodes(const Call& call);
 HttpResponse drain_node(const Call& call);
 HttpResponse show_usage(const Call& call);
+HttpResponse show_users(const Call& call);
 HttpResponse add_user(const Call& call);
+HttpResponse remove_user(const Call& call);
 
 }  // namespace millrace::coordinator

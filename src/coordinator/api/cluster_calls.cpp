@@ -6,6 +6,10 @@ namespace {
 
 constexpr std::size_t kLongestUserName = 64;
 
+void require_administrator(const Call& call) {
+  if (!call.administrator) throw HttpError(403, "only the administrator may add or remove users");
+}
+
 Json describe(const Call& call, const CoordinatorSettings& coordinator,
               const std::optional<Greeting>& greeting) {
   return {{"name", coordinator.name},
@@ -23,7 +27,7 @@ Json describe(const Call& call, const CoordinatorSettings& coordinator,
 
 }  // namespace
 
-HttpResponse show_nodes(const Call& call) {
+Json nodes_of(const Call& call) {
   Json nodes = call.leadership.view(std::mem_fn(&Leader::workers));
   auto greetings = call.peers.answering();
   greetings[call.site.own.name] = call.peers.own();
@@ -32,8 +36,10 @@ HttpResponse show_nodes(const Call& call) {
     nodes.push_back(describe(
         call, coordinator, found == greetings.end() ? std::nullopt : std::optional(found->second)));
   }
-  return json_response(nodes);
+  return nodes;
 }
+
+HttpResponse show_nodes(const Call& call) { return json_response(nodes_of(call)); }
 
 HttpResponse drain_node(const Call& call) {
   return response_for(call.ask("drain", call.arguments.at(0), json_body(call.request)));
@@ -43,9 +49,20 @@ HttpResponse show_usage(const Call& call) {
   return json_response(call.leadership.view(std::mem_fn(&Leader::usage)));
 }
 
+HttpResponse show_users(const Call& call) { return json_response(call.leadership.store().users()); }
+
+HttpResponse remove_user(const Call& call) {
+  require_administrator(call);
+  const std::string& name = call.arguments.at(0);
+  if (std::ranges::count(call.leadership.store().users(), name) == 0)
+    throw HttpError(404, fmt::format("there is no user {}", name));
+  call.leadership.set_user(name, std::nullopt);
+  return json_response({{"name", name}});
+}
+
 HttpResponse add_user(const Call& call) {
+  require_administrator(call);
   const std::string name = json_body(call.request).at("name");
-  if (!call.administrator) throw HttpError(403, "only the administrator may add a user");
   if (!is_plain_name(name) || name.size() > kLongestUserName)
     fail<BadInput>("a user's name has from 1 to {} ASCII letters, digits, '-', '_' and '.'",
                    kLongestUserName);

@@ -9,13 +9,6 @@ namespace {
 
 constexpr Index kLargestExtent = Index{1} << 40;
 
-DatasetAccess access_to(const Call& call, const Json& body) {
-  const auto id = body.at("dataset").get<DatasetId>();
-  auto access = call.leadership.view([&](const Leader& leader) { return leader.dataset(id); });
-  if (!access) throw HttpError(404, fmt::format("there is no dataset {}", id.text()));
-  return std::move(*access);
-}
-
 void require_transferable(const Box& box) {
   double bytes = sizeof(double);
   for (const Range range : {box.y, box.z, box.x}) {
@@ -38,8 +31,14 @@ void require_stored(const Manifest& manifest, const std::string& array, const Bo
 
 }  // namespace
 
+DatasetAccess access_to(const Call& call, const DatasetId& id) {
+  auto access = call.leadership.view([&](const Leader& leader) { return leader.dataset(id); });
+  if (!access) throw HttpError(404, fmt::format("there is no dataset {}", id.text()));
+  return std::move(*access);
+}
+
 HttpResponse show_header(const Call& call) {
-  return cbor_response(access_to(call, json_body(call.request)).manifest->header);
+  return cbor_response(access_to(call, json_body(call.request).at("dataset")).manifest->header);
 }
 
 HttpResponse read_box(const Call& call) {
@@ -47,7 +46,7 @@ HttpResponse read_box(const Call& call) {
   const std::string array = body.at("array");
   const auto box = body.at("box").get<Box>();
   require_transferable(box);
-  const DatasetAccess access = access_to(call, body);
+  const DatasetAccess access = access_to(call, body.at("dataset"));
   require_stored(*access.manifest, array, box);
 
   DatasetReader reader(*access.manifest, access.directory, call.key);

@@ -78,7 +78,7 @@ void drain(int socket) {
   }
 }
 
-HttpRequest head_of(const httplib::Request& request) {
+IncomingRequest head_of(const httplib::Request& request) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string authorization = request.get_header_value("Authorization");
   return {.method = request.method,
@@ -128,7 +128,7 @@ class Conversation : public httplib::Server {
  private:
   HttpResponse respond(const httplib::Request& parsed) {
     try {
-      HttpRequest request = head_of(parsed);
+      IncomingRequest request = head_of(parsed);
       if (parsed.has_header("Transfer-Encoding") || parsed.has_header("Content-Encoding"))
         throw HttpError(411, "send the body uncompressed, with a Content-Length");
       const auto length = parsed.get_header_value<std::uint64_t>("Content-Length");

@@ -12,8 +12,8 @@ namespace millrace::coordinator {
 // Both run on the connection's thread. An exception becomes error_response().
 struct HttpHandlers {
   // Sees the request before its body is read, and returns the largest body to accept.
-  std::function<Index(const HttpRequest&)> admit;
-  std::function<HttpResponse(const HttpRequest&)> answer;
+  std::function<Index(const IncomingRequest&)> admit;
+  std::function<HttpResponse(const IncomingRequest&)> answer;
 };
 
 class HttpsServer {

@@ -48,7 +48,7 @@ HttpResponse error_response() {
   }
 }
 
-Json json_body(const HttpRequest& request) {
+Json json_body(const IncomingRequest& request) {
   if (request.body.empty()) return Json::object();
   Json body = Json::parse(request.body, nullptr, false);
   if (!body.is_object()) fail<BadInput>("the request's body must be a JSON object, in UTF-8");

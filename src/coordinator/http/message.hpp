@@ -10,7 +10,7 @@
 
 namespace millrace::coordinator {
 
-struct HttpRequest {
+struct IncomingRequest {
   std::string method;
   std::string path;
   std::map<std::string, std::string> query;
@@ -45,6 +45,6 @@ HttpResponse cbor_response(const Json& body);
 HttpResponse error_response();
 
 // The request's body as a JSON object; an empty body is an empty object. Throws BadInput.
-Json json_body(const HttpRequest& request);
+Json json_body(const IncomingRequest& request);
 
 }  // namespace millrace::coordinator

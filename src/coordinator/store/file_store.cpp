@@ -181,7 +181,7 @@ void FileStore::reconcile(EtcdClient& etcd) {
   }
 }
 
-HttpResponse FileStore::answer(const HttpRequest& request) {
+HttpResponse FileStore::answer(const IncomingRequest& request) {
   const auto named = request.query.find("name");
   if (named == request.query.end() || !transaction_of(named->second))
     fail<BadInput>("that is not the name of a file");

@@ -38,7 +38,7 @@ class FileStore {
   void reconcile(EtcdClient& etcd);
 
   // Answers another coordinator's request under /peer/files/.
-  HttpResponse answer(const HttpRequest& request);
+  HttpResponse answer(const IncomingRequest& request);
 
  private:
   struct Copying;

@@ -54,10 +54,18 @@ void Store::commit(const Batch& batch) {
   term_.commit(changes);
 }
 
-void Store::set_user(const std::string& name, const std::string& token_digest) {
+void Store::set_user(const std::string& name, const std::optional<std::string>& token_digest) {
   term_.commit({{{kUsers + name, token_digest}}});
   const std::lock_guard lock(users_mutex_);
-  users_[name] = token_digest;
+  users_.erase(name);
+  if (token_digest) users_.emplace(name, *token_digest);
+}
+
+std::vector<std::string> Store::users() const {
+  const std::lock_guard lock(users_mutex_);
+  std::vector<std::string> names;
+  for (const auto& [name, digest] : users_) names.push_back(name);
+  return names;
 }
 
 std::optional<std::string> Store::user_with(const std::string& token_digest) const {

@@ -17,12 +17,13 @@ class Store {
   // Moves one job's rows from etcd to a file, if that is due. Throws as `commit` does.
   void tidy();
 
-  // Replaces any earlier token of that user. Throws as `commit` does.
-  void set_user(const std::string& name, const std::string& token_digest);
+  // Replaces the user's token, or with none removes the user. Throws as `commit` does.
+  void set_user(const std::string& name, const std::optional<std::string>& token_digest);
 
   // Any thread may call these.
   const RowLog& rows() const { return rows_; }
   std::optional<std::string> user_with(const std::string& token_digest) const;
+  std::vector<std::string> users() const;
 
  private:
   EtcdClient& etcd_;

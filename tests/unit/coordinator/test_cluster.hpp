@@ -27,7 +27,7 @@ inline bool eventually(const std::function<bool()>& holds, double seconds = 60) 
 struct TestNode {
   explicit TestNode(Site where) : site(std::move(where)) {}
 
-  HttpResponse answer(const HttpRequest& request) {
+  HttpResponse answer(const IncomingRequest& request) {
     return request.path.ends_with("/hello") ? json_response(peers.own()) : files.answer(request);
   }
   Seconds watch_quorum() {
@@ -43,7 +43,7 @@ struct TestNode {
   Member member{site, etcd, peers, files};
   HttpsServer server{listen_on(site.own.api),
                      site.cluster,
-                     {[](const HttpRequest&) { return Index{1} << 30; },
+                     {[](const IncomingRequest&) { return Index{1} << 30; },
                       std::bind_front(&TestNode::answer, this)}};
   Background watcher{"watching", [this] { return watch_quorum(); }};
 };

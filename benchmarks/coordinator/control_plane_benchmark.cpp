@@ -1,0 +1,145 @@
+// Loads a running cluster that has no workers: simulated ones run a job of 25 million points each
+// and save it every 10 s, while clients poll.
+//
+//   control_plane_benchmark CLUSTER_FOLDER [WORKERS] [CLIENTS] [SECONDS]
+#include <httplib.h>
+#include <sys/resource.h>
+
+#include <list>
+
+#include "protocol/cluster_settings.hpp"
+#include "simulated_worker.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr const char* kCase = R"(
+[grid]
+size = [25.13, 2.0, 9.42]
+cells = [8192, 1536, {}]
+stretch = 2.0
+[flow]
+re_bulk = 125000
+[time]
+steps = 1000000
+)";
+
+struct User : httplib::SSLClient {
+  User(const ClusterFolder& folder, const Address& api) : SSLClient(api.host, api.port) {
+    set_ca_cert_path(folder.authority_file());
+    set_bearer_token_auth(folder.token());
+    set_keep_alive(true);
+    set_tcp_nodelay(true);
+    set_read_timeout(60);
+  }
+  static Json json_of(const httplib::Result& result) {
+    if (!result || result->status != 200) fail("{}", result ? result->body : "no answer");
+    return Json::parse(result->body);
+  }
+};
+
+class Latencies {
+ public:
+  void poll(User user, const std::string& path, Seconds pause, const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(pause)) {
+      const double began = monotonic_seconds();
+      const auto result = user.Get(path);
+      const std::lock_guard lock(mutex_);
+      milliseconds_.push_back(1e3 * (monotonic_seconds() - began));
+      if (!result || result->status != 200) ++failures_;
+    }
+  }
+  void print(std::string_view what) {
+    std::ranges::sort(milliseconds_);
+    const std::size_t count = milliseconds_.size();
+    fmt::print("{:<7} {} requests, {} failed; median {:.1f} ms, 99% {:.1f} ms, worst {:.1f} ms\n",
+               what, count, failures_, milliseconds_[count / 2], milliseconds_[count * 99 / 100],
+               milliseconds_.back());
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<double> milliseconds_;
+  Index failures_ = 0;
+};
+
+CoordinatorSettings find_leader(const ClusterFolder& folder) {
+  for (const auto& coordinator : folder.settings().coordinators)
+    if (User::json_of(User(folder, coordinator.api).Get("/v1/health")).at("leader") == true)
+      return coordinator;
+  fail("no coordinator leads");
+}
+
+// Each worker once a second, evenly spread. The job steps once every worker has it.
+void keep_beating(std::list<SimulatedWorker>& workers, const std::stop_token& stop) {
+  const Seconds gap(kHeartbeatSeconds / static_cast<double>(workers.size()));
+  auto due = std::chrono::steady_clock::now() + Seconds(0);
+  for (double steps = 0; !stop.stop_requested();) {
+    if (std::ranges::all_of(workers, &SimulatedWorker::has_job))
+      steps += kHeartbeatSeconds / SimulatedWorker::kStepSeconds;
+    for (SimulatedWorker& worker : workers) {
+      worker.beat(Step(static_cast<Index>(steps)));
+      std::this_thread::sleep_until(due += gap);
+    }
+  }
+}
+
+void run(const ClusterFolder& folder, Index worker_count, Index client_count, double seconds) {
+  const CoordinatorSettings leader = find_leader(folder);
+  User user(folder, leader.api);
+  std::list<SimulatedWorker> workers;
+  Network network(folder.key());
+  const double began = monotonic_seconds();
+  for (Index index = 0; index < worker_count; ++index)
+    workers.emplace_back(index, network, leader.nodes);
+  const std::jthread beats([&](const std::stop_token& stop) { keep_beating(workers, stop); });
+  while (std::ssize(User::json_of(user.Get("/v1/nodes"))) <= worker_count)
+    std::this_thread::sleep_for(Seconds(0.5));
+  std::this_thread::sleep_for(Seconds(kHeartbeatSeconds));
+  fmt::print("{} workers joined within {:.1f} s\n", worker_count, monotonic_seconds() - began);
+
+  const double submitted = monotonic_seconds();
+  const Json submission{{"case", fmt::format(kCase, 2 * worker_count)}, {"workers", worker_count}};
+  const std::string job =
+      User::json_of(user.Post("/v1/jobs", submission.dump(), "application/json")).at("job");
+  fmt::print("submit took {:.2f} s\n", monotonic_seconds() - submitted);
+
+  Latencies statuses;
+  Latencies nodes;
+  {
+    std::vector<std::jthread> clients;
+    const auto add = [&](Latencies& into, const std::string& path, Seconds pause) {
+      clients.emplace_back([&, path, pause](const std::stop_token& stop) {
+        into.poll({folder, leader.api}, path, pause, stop);
+      });
+    };
+    for (Index index = 0; index < client_count; ++index)
+      add(statuses, "/v1/jobs/" + job, Seconds(0.1));
+    for (Index index = 0; index <= client_count / 10; ++index) add(nodes, "/v1/nodes", Seconds(2));
+    while (User::json_of(user.Get("/v1/jobs/" + job + "/rows?wait=5")).at("step") == 0 &&
+           monotonic_seconds() < submitted + seconds) {
+    }
+    fmt::print("first row after {:.1f} s\n", monotonic_seconds() - submitted);
+    std::this_thread::sleep_for(Seconds(submitted + seconds - monotonic_seconds()));
+    for (auto& client : clients) client.request_stop();
+  }
+  statuses.print("status");
+  nodes.print("nodes");
+  const Json status = User::json_of(user.Get("/v1/jobs/" + job));
+  for (const char* name : {"state", "reason", "workers", "attempt", "step", "last_save"})
+    fmt::print("{}: {}\n", name, status.at(name).dump());
+}
+
+}  // namespace
+}  // namespace millrace
+
+int main(int count, char** arguments) {
+  rlimit descriptors{};
+  ::getrlimit(RLIMIT_NOFILE, &descriptors);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  const auto number = [&](int index, int otherwise) {
+    return index < count ? std::stoi(arguments[index]) : otherwise;
+  };
+  millrace::run({count > 1 ? arguments[1] : "."}, number(2, 4000), number(3, 40), number(4, 60));
+}

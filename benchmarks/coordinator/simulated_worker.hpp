@@ -1,0 +1,95 @@
+// A worker that speaks the real protocol over a real link, and only pretends to step and save.
+#pragma once
+
+#include <mutex>
+
+#include "base/json.hpp"
+#include "messages/link.hpp"
+#include "protocol/heartbeat.hpp"
+
+namespace millrace {
+
+class SimulatedWorker {
+ public:
+  static constexpr double kStepSeconds = 0.5;
+  static constexpr Index kStepsBetweenSaves = 20;
+
+  SimulatedWorker(Index index, Network& network, const Address& leader)
+      : link_(network.connect(leader, Seconds(30))) {
+    const std::string name = fmt::format("worker-{}", index);
+    // Each seems a machine of its own, and nothing can listen on port 0.
+    const Address nowhere{fmt::format("127.1.{}.{}", index / 250, index % 250 + 1), 0};
+    heartbeat_.info = {.name = name,
+                       .rack = fmt::format("rack-{}", index / 20),
+                       .boot_id = name,
+                       .disk_id = name,
+                       .storage = nowhere,
+                       .mesh = nowhere,
+                       .data_dir = "/var/lib/millrace/" + name,
+                       .build = "simulated",
+                       .fingerprint = "simulated",
+                       .memory_bytes = Index{8} << 30,
+                       .disk_bytes = Index{100} << 30};
+    heartbeat_.free_disk_bytes = heartbeat_.info.disk_bytes;
+    link_->start(
+        {[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },
+         [name](const std::string& why) { fmt::print("{} lost its link: {}\n", name, why); }});
+  }
+
+  // `step` is where the job has got to.
+  void beat(Step step) {
+    const std::lock_guard lock(mutex_);
+    if (heartbeat_.attempt) advance(*heartbeat_.attempt, step);
+    link_->send(encode(heartbeat_));
+  }
+
+  bool has_job() {
+    const std::lock_guard lock(mutex_);
+    return heartbeat_.attempt.has_value();
+  }
+
+ private:
+  void obey(CoordinatorReply reply) {
+    const std::lock_guard lock(mutex_);
+    if (!reply.orders) return;
+    heartbeat_.term = reply.orders->term;
+    if (!reply.orders->duty) return heartbeat_.attempt.reset();
+    duty_ = std::move(*reply.orders->duty);
+    if (!duty_.assignment) return;
+    const Assignment& assignment = *duty_.assignment;
+    heartbeat_.attempt = AttemptReport{assignment.id, assignment.rank};
+    grid_ = assignment.settings.grid;
+    block_ = assignment.layout.block(assignment.rank, grid_.nx);
+  }
+
+  void advance(AttemptReport& report, Step step) const {
+    report.status = {.phase = SolverPhase::stepping,
+                     .step = step,
+                     .seconds_per_step = kStepSeconds,
+                     .busy_seconds_per_step = kStepSeconds / 2};
+    report.rows.clear();
+    report.notices.clear();
+    report.shards.clear();
+    const bool is_first = report.rank == Rank(0);
+    for (Step next = duty_.directive.logged + 1; is_first && next <= step; ++next)
+      report.rows.push_back(
+          {.step = next, .time = 0.01 * static_cast<double>(next.value), .dt = 0.01});
+
+    const Step save(step.value - step.value % kStepsBetweenSaves);
+    if (save <= std::max(duty_.directive.saved, duty_.directive.abandoned)) return;
+    if (is_first) report.notices.push_back({save, {.field = {grid_, save}}});
+    ShardRecord record{report.rank, {}, 40 * block_.size(), 1, duty_.placement};
+    for (const char* array : {"u", "v", "w", "p", "p_before"})
+      record.pieces.push_back({array, block_});
+    report.shards.push_back({{report.id.job, report.id.attempt, save}, record});
+  }
+
+  std::shared_ptr<Link> link_;
+  std::mutex mutex_;
+  Heartbeat heartbeat_;
+  Duty duty_;
+  Grid grid_;
+  Box block_;
+};
+
+}  // namespace millrace

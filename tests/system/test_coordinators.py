@@ -1,0 +1,130 @@
+"""Three coordinators, while they crash, freeze and lose their disks."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from api import Api
+from cluster import living_processes, wait_until
+
+ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
+
+
+@pytest.fixture
+def running(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    job = cluster.submit(case(**ENDLESS))
+    cluster.wait_for(job, lambda status: status["saved_step"] > 0)
+    return cluster, job
+
+
+def wait_for_a_new_save(cluster, job):
+    step = cluster.status(job)["step"]
+    return cluster.wait_for(job, lambda status: status["saved_step"] > step)
+
+
+def all_steps(cluster, job):
+    cluster.command("cancel", job)
+    lines = cluster.command("watch", job, "--json", status=None).stdout.splitlines()
+    assert lines
+    return [int(line.split('"step":')[1].split(",")[0]) for line in lines]
+
+
+def test_losing_each_leader_in_turn_with_its_disk_interrupts_no_stepping(running):
+    cluster, job = running
+    for _ in range(3):
+        (leader,) = cluster.nodes(leader=True)
+        shown = cluster.status(job)
+        cluster.kill(leader)
+        shutil.rmtree(leader["data_dir"])
+        after = cluster.status(job)
+        assert after["step"] >= shown["step"] and after["saved_step"] >= shown["saved_step"]
+        assert wait_for_a_new_save(cluster, job)["attempt"] == 1
+        cluster.up()
+    steps = all_steps(cluster, job)
+    assert steps == list(range(1, len(steps) + 1))
+
+
+def test_a_frozen_leader_that_wakes_answers_nothing_stale(running, case):
+    cluster, job = running
+    (leader,) = cluster.nodes(leader=True)
+    old = Api(cluster, leader["name"])
+    paths = [f"/v1/jobs/{job}", f"/v1/jobs/{job}/rows", "/v1/jobs/2", "/v1/jobs", "/v1/nodes"]
+    connections = [old.connect() for _ in paths]
+    for connection in connections:
+        connection.connect()
+
+    cluster.kill(leader, signal.SIGSTOP)
+    try:
+        assert cluster.submit(case("second.toml")) == "2"
+        wait_for_a_new_save(cluster, job)
+        for path, connection in zip(paths, connections):
+            old.send("GET", path, connection=connection)
+    finally:
+        cluster.kill(leader, signal.SIGCONT)
+    assert [old.receive(connection)[0] for connection in connections] == [503] * len(paths)
+    assert wait_for_a_new_save(cluster, job)["attempt"] == 1
+
+
+def test_without_a_quorum_nothing_is_shown_and_clients_are_told_so(running, case):
+    cluster, job = running
+    api = Api.leader(cluster)
+    for follower in cluster.nodes(leader=False):
+        cluster.kill(follower)
+    submission = {"case": case("second.toml").read_text(), "request_id": "once"}
+    for status, body in api.get(f"/v1/jobs/{job}"), api.post("/v1/jobs", submission):
+        assert status == 503 and "quorum" in body["error"]
+    wait_until(lambda: not api.get("/v1/health")[1]["ready"])
+
+    cluster.up()
+    assert wait_for_a_new_save(cluster, job)["attempt"] == 1
+    for _ in range(2):
+        assert Api.leader(cluster).post("/v1/jobs", submission)[1]["job"] == "2"
+    assert len(cluster.json("queue")) == 2
+
+
+def test_a_coordinator_with_an_old_disk_catches_up_and_can_then_be_relied_on(running, tmp_path):
+    cluster, job = running
+    returning, other = cluster.nodes(leader=False)
+    cluster.kill(returning)
+    shutil.copytree(returning["data_dir"], tmp_path / "backup")
+    cluster.up()
+    shown = wait_for_a_new_save(cluster, job)
+    cluster.kill(cluster.nodes(name=returning["name"])[0])
+    shutil.rmtree(returning["data_dir"])
+    shutil.copytree(tmp_path / "backup", returning["data_dir"])
+    cluster.up()
+
+    cluster.kill(other)
+    assert cluster.status(job)["saved_step"] >= shown["saved_step"]
+    wait_for_a_new_save(cluster, job)
+
+
+def test_killing_everything_at_once_loses_nothing_that_was_shown(running):
+    cluster, job = running
+    nodes = cluster.nodes()
+    shown = cluster.status(job)
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for node in nodes:
+            cluster.kill(node, number)
+    cluster.up()
+    after = cluster.status(job)
+    assert after["step"] >= shown["step"] and after["saved_step"] >= shown["saved_step"]
+    wait_for_a_new_save(cluster, job)
+
+
+def test_an_etcd_member_that_dies_is_started_again(start_cluster, case):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(**ENDLESS))
+    cluster.wait_for(job, "running")
+    (node,) = cluster.nodes(role="coordinator")
+    tasks = Path(f"/proc/{node['pid']}/task")
+    (etcd,) = [pid for file in tasks.glob("*/children") for pid in file.read_text().split()]
+    os.kill(int(etcd), signal.SIGKILL)
+    assert wait_for_a_new_save(cluster, job)["attempt"] == 1
+
+    os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: all(group != node["pid"] for group, _ in living_processes()))
