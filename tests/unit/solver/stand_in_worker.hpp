@@ -10,6 +10,7 @@
 #include "base/json.hpp"
 #include "messages/link.hpp"
 #include "protocol/attempt.hpp"
+#include "saving/copy_file.hpp"
 #include "solver/solver.hpp"
 
 namespace millrace {
@@ -17,7 +18,7 @@ namespace millrace {
 class StandInWorkers {
  public:
   // Every rank is on the node "here", whose storage is `folder`.
-  StandInWorkers(Assignment assignment, const Path& folder) : id_(assignment.id) {
+  StandInWorkers(Assignment assignment, const Path& folder) : id_(assignment.id), folder_(folder) {
     std::vector<Descriptor> listeners;
     for (Rank rank; rank.value < assignment.layout.ranks(); ++rank)
       assignment.peers[rank] = {"127.0.0.1",
@@ -67,6 +68,8 @@ class StandInWorkers {
     if (update.notice) notices.push_back(*update.notice);
     for (WrittenShard shard : update.shards) {
       if (shard.dataset.kind != DatasetKind::save) continue;
+      const Copy copy = Copy::whole(shard.dataset, shard.record);
+      std::filesystem::rename(unsynced_path(folder_, copy), final_path(folder_, copy));
       shard.record.placement.owner = "here";
       std::vector<ShardRecord>& written = shards_[shard.dataset.step];
       written.push_back(shard.record);
@@ -76,6 +79,7 @@ class StandInWorkers {
   }
 
   AttemptId id_;
+  Path folder_;
   std::map<Step, std::vector<ShardRecord>> shards_;
   Inbox inbox_;
   std::deque<std::jthread> solvers_;  // they return once the network has gone
