@@ -1,5 +1,7 @@
 #include "saving/storage_link.hpp"
 
+#include <sys/socket.h>
+
 #include "base/json.hpp"
 
 namespace millrace {
@@ -19,7 +21,12 @@ BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
                                const std::stop_token& stop) {
   const auto found = directory.find(node);
   if (found == directory.end()) throw LinkError("it is down");
-  return BlockingLink::connect(found->second, key, patience, stop);
+  BlockingLink link = BlockingLink::connect(found->second, key, patience, stop);
+  // A caller closes only once it has its answer or has given up. So a reset loses nothing, and
+  // unlike an orderly close it neither sends stale chunks nor holds the port for a minute.
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(link.descriptor(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+  return link;
 }
 
 void send(BlockingLink& link, const StorageRequest& request) { link.send(encode(request)); }
