@@ -24,6 +24,7 @@ void open_run(Cluster& cluster, Job& job) {
   Run& run = job.run.emplace();
   run.estimate = estimate(job.spec().settings, attempt.layout, cluster.machine);
   run.began = run.advanced_at = cluster.now;
+  run.committed.fill(attempt.history.back().date);
   run.statuses.resize(attempt.members.size());
   for (Rank rank; rank.value < attempt.layout.ranks(); ++rank) {
     const NodeName& name = attempt.members[rank.value].name;

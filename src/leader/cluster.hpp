@@ -56,12 +56,12 @@ struct Worker {
 
 struct PendingSave {
   double since = 0;
+  double begun_after = 0;  // a date
   std::optional<SaveNotice> notice;
   std::map<Rank, ShardRecord> shards;  // those whose every copy is durable
   std::map<Rank, ShardRecord> records;
   std::map<Rank, std::string> errors;
   std::optional<Rank> unwritten;  // its solver could not write the shard, so there will be none
-  std::set<NodeName> wiped;       // disks replaced since it began
   std::map<NodeName, double> seconds_waited;
 };
 
@@ -83,6 +83,8 @@ struct Run {
   Index placed_as_of = -1;  // Cluster::storage_changes
   bool patched = false;     // the placements are not those that a fresh choice would give
   std::map<Step, PendingSave> saves;
+  // The dates of its last two commits. A save that is first heard of began after the older.
+  std::array<double, 2> committed{};
   std::string save_trouble;        // since the last commit
   std::optional<Rank> unwritable;  // has failed to write more than one save since then
 
@@ -137,6 +139,7 @@ struct Dataset {
   std::optional<Protection> protection;
   std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
   double inspect_at = 0;
+  Index inspected = 0;  // shards, if the last inspection was cut short
   double scrub_at = 0;
   Index scrubbed = 0;
 };

@@ -10,11 +10,6 @@ namespace {
 constexpr double kInventoryLagSeconds = 15;
 constexpr double kFirstScrubSeconds = 600;
 
-bool has_copy(const Placement& placement, const NodeName& node) {
-  return placement.owner == node || std::find(placement.holders.begin(), placement.holders.end(),
-                                              node) != placement.holders.end();
-}
-
 bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& dataset) {
   if (dataset.next.kept && cluster.jobs.contains(id.job)) return true;
   return std::any_of(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
@@ -45,9 +40,10 @@ bool is_dead(const Cluster& cluster, const DatasetId& id) {
 // Makes the marks that have just been added to `dataset` durable, and has them repaired.
 void on_marked(Cluster& cluster, Dataset& dataset) {
   // A new dataset may be written only with the record of the job that commits it.
-  const Job* const job = find(cluster.jobs, dataset.next.manifest.id.job);
-  if (dataset.durable || job == nullptr || job->new_datasets.empty())
-    cluster.touch(dataset.next.manifest.id);
+  const DatasetId& id = dataset.next.manifest.id;
+  const Job* const job = find(cluster.jobs, id.job);
+  if (job == nullptr || std::count(job->new_datasets.begin(), job->new_datasets.end(), id) == 0)
+    cluster.touch(id);
 }
 
 // Returns whether that is news.
@@ -140,6 +136,11 @@ const std::vector<DatasetId>& dead_on(const Cluster& cluster, Worker& worker) {
   return worker.dead;
 }
 
+bool has_copy(const Placement& placement, const NodeName& node) {
+  return placement.owner == node || std::find(placement.holders.begin(), placement.holders.end(),
+                                              node) != placement.holders.end();
+}
+
 void mark_copies_bad(DatasetRecord& record, const NodeName& node) {
   for (const ShardRecord& shard : record.manifest.shards)
     if (has_copy(shard.placement, node)) record.bad.emplace(shard.rank, node);
@@ -178,6 +179,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
 }
 
 void on_disk_replaced(Cluster& cluster, Worker& worker) {
+  worker.record.wiped = cluster.date;
   worker.inventory.clear();
   worker.note = "it came back with an empty disk";
   for (auto& [id, dataset] : cluster.datasets) {
@@ -186,9 +188,6 @@ void on_disk_replaced(Cluster& cluster, Worker& worker) {
     lose_copies(cluster, dataset, worker.name());
     dataset.inspect_at = cluster.now;
   }
-  for (auto& [id, job] : cluster.jobs)
-    if (job.run)
-      for (auto& [step, save] : job.run->saves) save.wiped.insert(worker.name());
 }
 
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank) {

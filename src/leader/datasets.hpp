@@ -30,6 +30,7 @@ void collect_garbage(Cluster& cluster);
 // read. That rests only on durable records, so even a deposed leader is right.
 const std::vector<DatasetId>& dead_on(const Cluster& cluster, Worker& worker);
 
+bool has_copy(const Placement& placement, const NodeName& node);
 void mark_copies_bad(DatasetRecord& record, const NodeName& node);
 void take_damage(Cluster& cluster, std::span<const Damage> damage);
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory);

@@ -122,6 +122,7 @@ struct WorkerRecord {
   WorkerInfo info;
   bool down = false;
   bool drained = false;
+  double wiped = 0;  // the date when it was last found with a new disk
 };
 
 struct Usage {

@@ -11,14 +11,12 @@ constexpr double kRebuildAfterSeconds = 10;
 constexpr double kRetrySeconds = 5;
 constexpr double kScrubPeriodSeconds = 6 * 3600;
 constexpr std::size_t kRepairsAtOnce = 2;  // on one worker
+constexpr Index kWorkEachTick = 200'000;   // in look-ups of a name, so that a tick stays short
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
-auto strength(const Protection& protection) {
+auto strength(std::span<const Placement> placements, std::span<const StorageNode> nodes) {
+  const Protection protection = protection_of(placements, nodes);
   return std::pair(protection.workers, protection.rack);
-}
-
-auto strength(const Placement& placement, std::span<const StorageNode> nodes) {
-  return strength(protection_of({&placement, 1}, nodes));
 }
 
 template <class Predicate>
@@ -50,9 +48,14 @@ std::vector<Placement> sound_placements(const DatasetRecord& record) {
 
 void Repairer::on_tick() {
   const bool changed = update_nodes();
+  work_left_ = kWorkEachTick;
   for (auto& [id, dataset] : cluster_.datasets) {
     if (!dataset.durable || dataset.deleted) continue;
-    if (changed || dataset.inspect_at <= cluster_.now) inspect(dataset);
+    if (changed) {
+      dataset.inspect_at = cluster_.now;
+      dataset.inspected = 0;
+    }
+    if (dataset.inspect_at <= cluster_.now && work_left_ > 0) inspect(dataset);
     if (dataset.scrub_at <= cluster_.now) scrub(dataset);
   }
 }
@@ -67,6 +70,8 @@ bool Repairer::update_nodes() {
   up_.clear();
   keepers_.clear();
   is_keeper_.clear();
+  is_storage_.clear();
+  for (const StorageNode& node : cluster_.storage) is_storage_.insert(node.name);
   for (const auto& [name, worker] : cluster_.workers) {
     const StorageNode node{name, worker.info().rack};
     // A loss that an earlier leader recorded may have ended while there was no leader.
@@ -82,42 +87,64 @@ bool Repairer::update_nodes() {
 
 void Repairer::inspect(Dataset& dataset) {
   const DatasetRecord& record = *dataset.durable;
+  const std::vector<ShardRecord>& shards = record.manifest.shards;
   const std::vector<Placement> sound = sound_placements(record);
   dataset.protection = protection_of(sound, up_);
+  work_left_ -= 4 * std::ssize(keepers_) + 20 * std::ssize(shards);
+  if (cluster_.is_touched.contains(record.manifest.id) || dataset.next.bad != record.bad) return;
   dataset.inspect_at = kNever;
-  if (keepers_.empty() || sound.empty() || cluster_.is_touched.contains(record.manifest.id)) return;
+  if (keepers_.empty() || shards.empty()) return;
 
   const auto is_up = is_up_in(cluster_);
-  const auto is_keeper = [&](const NodeName& name) { return is_keeper_.contains(name); };
-  const NodeName& first_owner = record.manifest.shards.front().placement.owner;
+  const auto is_intact = [&](const Placement& placement) {
+    return all_nodes(placement, [&](const NodeName& name) { return is_keeper_.contains(name); });
+  };
+  // Shards that were saved while few machines were up can do better now.
+  std::vector<Placement> intact;
+  std::copy_if(sound.begin(), sound.end(), std::back_inserter(intact), is_intact);
   const bool could_be_stronger =
-      strength(protection_of(sound, keepers_)) <
-      strength(place_shards({&first_owner, 1}, keepers_).front(), keepers_);
+      !intact.empty() && strength(intact, keepers_) <
+                             strength(place_shards({&intact[0].owner, 1}, keepers_), keepers_);
 
-  for (const ShardRecord& shard : record.manifest.shards) {
+  for (Index rank = std::exchange(dataset.inspected, 0); rank < std::ssize(shards); ++rank) {
+    const ShardRecord& shard = dataset.next.manifest.shards[rank];
+    if (shard.placement != shards[rank].placement) continue;  // its repair is being recorded
     if (const auto* const repair = find(dataset.repairs, shard.rank)) {
       const Worker& worker = cluster_.workers.at(repair->first);
       if (all_nodes(worker.repairs.at(repair->second).task.record.placement, is_up)) continue;
       cancel_repair(cluster_, dataset, shard.rank);
     }
-    const Placement& as_found = sound[shard.rank.value];
-    if (!could_be_stronger && all_nodes(as_found, is_keeper)) continue;
+    if (!could_be_stronger && is_intact(sound[rank])) continue;
     if (!is_readable(shard.placement, is_up)) continue;
     const Placement best = best_placement(shard);
-    if (best != as_found && all_nodes(best, is_up)) begin(dataset, shard, best);
+    if (best != sound[rank] && all_nodes(best, is_up)) begin(dataset, shard, best);
+    if ((work_left_ -= 2 * std::ssize(keepers_)) > 0) continue;
+    dataset.inspected = rank + 1;
+    dataset.inspect_at = cluster_.now;
+    return;
   }
+  // A pass that was spread over several ticks may have passed shards whose workers were busy.
+  if (!dataset.repairs.empty())
+    dataset.inspect_at = std::min(dataset.inspect_at, cluster_.now + kRetrySeconds);
 }
 
 // Copies may stay on any keeper, but move only to those that are up and fit.
 Placement Repairer::best_placement(const ShardRecord& shard) const {
   std::vector<StorageNode> targets;
-  for (const StorageNode& node : keepers_) {
-    const Worker& worker = cluster_.workers.at(node.name);
-    const bool has_copy =
-        !all_nodes(shard.placement, [&](const NodeName& name) { return name != node.name; });
-    if (has_copy || (worker.up() && worker.unfit_until <= cluster_.now)) targets.push_back(node);
-  }
-  return replace_lost(shard.placement, targets, shard.rank.value);
+  for (const StorageNode& node : keepers_)
+    if (is_storage_.contains(node.name) || has_copy(shard.placement, node.name))
+      targets.push_back(node);
+  Placement best = replace_lost(shard.placement, targets, shard.rank.value);
+  const auto is_staying = [&](const NodeName& name) {
+    const Worker* const worker = find(cluster_.workers, name);
+    return worker == nullptr || !worker->record.drained || !worker->up();
+  };
+  if (targets.empty() || all_nodes(best, is_staying)) return best;
+  // A drained machine's copies must leave it even if that protects them no better.
+  const NodeName& owner = is_keeper_.contains(best.owner)
+                              ? best.owner
+                              : targets[shard.rank.value % std::ssize(targets)].name;
+  return place_shards({&owner, 1}, targets).front();
 }
 
 void Repairer::scrub(Dataset& dataset) {

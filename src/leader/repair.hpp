@@ -24,9 +24,11 @@ class Repairer {
   Index health_seen_ = -1;
   Index storage_seen_ = -1;
   double nodes_due_ = 0;
+  Index work_left_ = 0;
   std::vector<StorageNode> up_;
   std::vector<StorageNode> keepers_;  // whose copies need not move: up, or only just lost
   std::set<NodeName> is_keeper_;
+  std::set<NodeName> is_storage_;
 };
 
 // The nodes that are not up, of a shard that cannot be read without them; else nothing.

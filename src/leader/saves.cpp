@@ -14,7 +14,7 @@ constexpr double kLeastDelaySeconds = 10;
 PendingSave* pending(const Cluster& cluster, Job& job, Step step) {
   if (step <= std::max(job.progress().saved(), job.progress().abandoned)) return nullptr;
   const auto [entry, is_new] = job.run->saves.try_emplace(step);
-  if (is_new) entry->second.since = cluster.now;
+  if (is_new) entry->second = {.since = cluster.now, .begun_after = job.run->committed[0]};
   return &entry->second;
 }
 
@@ -52,7 +52,9 @@ void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind
                        .kept = !is_save || notice.snapshot};
   for (const auto& [rank, shard] : is_save ? save.shards : save.records)
     record.manifest.shards.push_back(shard);
-  for (const NodeName& node : save.wiped) mark_copies_bad(record, node);
+  // A fragment that was durable when it was reported may have gone with its disk since.
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.record.wiped > save.begun_after) mark_copies_bad(record, name);
   job.new_datasets.push_back(record.manifest.id);
   add_dataset(cluster, std::move(record));
 }
@@ -73,6 +75,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
+  run.committed = {run.committed[1], cluster.date};
   cluster.touch(job.id);
   if (save.notice->last || is_complete(job))
     end_attempt(cluster, job, progress.stop == Stop::none ? "it reached its end" : progress.cause);

@@ -1,0 +1,373 @@
+#include "leader/machine_model.hpp"
+
+#include <cmath>
+#include <cstring>
+
+namespace millrace::model {
+namespace {
+
+constexpr double kMeshTimeoutSeconds = 9;
+constexpr Index kGibibyte = Index{1} << 30;
+
+void set_phase(Machine& machine, SolverPhase phase, const std::string& reason = "",
+               std::optional<Rank> suspect = {}) {
+  SolverStatus& status = machine.solver->report.status;
+  if (status.phase > SolverPhase::done || status.phase == phase) return;
+  status.phase = phase;
+  status.reason = reason;
+  status.suspect = suspect;
+  machine.has_news = true;
+}
+
+ShardRecord shard_of(const Solver& solver) {
+  const Assignment& assignment = *solver.team->assignment;
+  const Rank rank = solver.report.rank;
+  return {.rank = rank,
+          .pieces = {{"u", assignment.layout.block(rank, assignment.settings.grid.nx)}},
+          .bytes = 1000,
+          .placement = solver.duty.placement};
+}
+
+}  // namespace
+
+std::uint64_t hash_of(const Layout& layout, const std::string& build) {
+  return checksum(bytes_of(layout.id() + build));
+}
+
+Row Field::advance(std::uint64_t layout, std::optional<double> dt) {
+  const double taken = dt.value_or(0.01 + static_cast<double>(bits % 1000) * 1e-6);
+  bits = checksum(bytes_of(std::span(&taken, 1)), bits ^ layout);
+  time += taken;
+  return {.step = ++step,
+          .time = time,
+          .dt = taken,
+          .turbulent_energy = static_cast<double>(bits >> 12)};
+}
+
+Machine& Machines::add(const std::string& rack) {
+  const NodeName name = fmt::format("w{:04}", all.size());
+  Machine& machine = all[name];
+  machine.info = {.name = name,
+                  .rack = rack.empty() ? name : rack,
+                  .storage = {name, 1},
+                  .mesh = {name, 2},
+                  .build = "a",
+                  .memory_bytes = 4 * kGibibyte,
+                  .disk_bytes = 16 * kGibibyte};
+  wipe(machine);
+  start(machine);
+  return machine;
+}
+
+void Machines::stop(Machine& machine) {
+  end_solver(machine);
+  machine.repairs.clear();
+  machine.up = false;
+}
+
+void Machines::start(Machine& machine) {
+  stop(machine);
+  machine.up = machine.has_news = machine.inventory_changed = true;
+  machine.term = 0;
+  machine.frozen_until = 0;
+  machine.info.boot_id = std::to_string(++boots_);
+}
+
+void Machines::wipe(Machine& machine) {
+  stop(machine);
+  machine.disk.clear();
+  machine.info.disk_id = std::to_string(++boots_);
+}
+
+bool Machines::reaches(const Machine& from, const Machine& to) const {
+  return &from == &to || (to.up && to.frozen_until <= now_ && from.isolated_until <= now_ &&
+                          to.isolated_until <= now_);
+}
+
+bool Machines::read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
+                    const Directory& directory, std::vector<Damage>& damage) const {
+  Index fragments = 0;
+  for (const auto& [node, copy] : copies_of(id, shard)) {
+    const Machine& holder = all.at(node);
+    if (!directory.contains(node) || !reaches(reader, holder)) continue;
+    if (!holder.disk.contains(copy))
+      damage.push_back({{id, shard.rank}, node, "missing"});
+    else if (copy.data_fragments == 0 || ++fragments == copy.data_fragments)
+      return true;
+  }
+  return false;
+}
+
+bool Machines::exists(const Manifest& manifest) const {
+  return std::all_of(manifest.shards.begin(), manifest.shards.end(), [&](const auto& shard) {
+    Index fragments = 0;
+    for (const auto& [node, copy] : copies_of(manifest.id, shard))
+      if (all.at(node).disk.contains(copy) &&
+          (copy.data_fragments == 0 || ++fragments == copy.data_fragments))
+        return true;
+    return false;
+  });
+}
+
+bool Machines::is_whole(const Manifest& manifest) const {
+  for (const ShardRecord& shard : manifest.shards)
+    for (const auto& [node, copy] : copies_of(manifest.id, shard))
+      if (!all.at(node).disk.contains(copy)) return false;
+  return true;
+}
+
+ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
+  ProtectResult result{.dataset = task.dataset, .record = task.record};
+  if (task.source) {
+    ShardRecord source = task.record;
+    source.placement = *task.source;
+    if (!read(owner, task.dataset, source, task.directory, result.damage)) {
+      result.error = "unreadable";
+      return result;
+    }
+  }
+  for (const auto& [node, copy] : copies_of(task.dataset, task.record)) {
+    Machine& holder = all.at(node);
+    const bool has_it = holder.disk.contains(copy);
+    if (!reaches(owner, holder) || (!has_it && holder.full_until > now_)) {
+      result.error = fmt::format("cannot store on {}", node);
+      result.culprit = node;
+      continue;
+    }
+    if (has_it) continue;
+    const auto other = holder.disk.lower_bound({task.dataset});
+    if (other == holder.disk.end() || other->dataset != task.dataset)
+      holder.inventory_changed = true;
+    holder.disk.insert(copy);
+    store_.written.emplace(node, copy);
+  }
+  return result;
+}
+
+void Machines::launch(Machine& machine, const Duty& duty) {
+  const Assignment& assignment = *duty.assignment;
+  std::shared_ptr<Team>& team = teams_[duty.id];
+  const std::uint64_t layout = hash_of(assignment.layout, machine.info.build);
+  Field field;
+  if (assignment.save) {
+    std::memcpy(&field, assignment.save->header.scalars.at("field").data(), sizeof field);
+  } else {
+    require(assignment.start.has_value() == (assignment.settings.initial.kind >= StartKind::file),
+            "job {} was given the wrong start", duty.id.job);
+  }
+  if (!team) {
+    const auto ranks = static_cast<std::size_t>(assignment.layout.ranks());
+    team = std::make_shared<Team>(Team{std::vector<Machine*>(ranks), std::vector<bool>(ranks),
+                                       assignment, layout, field, 0, 0, field.step});
+  }
+  require(team->layout == layout && team->field.bits == field.bits &&
+              team->assignment->logged_dt == assignment.logged_dt &&
+              team->assignment->settings.time == assignment.settings.time,
+          "the ranks of job {} were given different beginnings", duty.id.job);
+  require(!team->started[assignment.rank.value], "a rank of job {} started twice", duty.id.job);
+  team->started[assignment.rank.value] = true;
+  team->ranks[assignment.rank.value] = &machine;
+  machine.solver = Solver{team, {.id = duty.id, .rank = assignment.rank}, duty};
+  machine.has_news = true;
+
+  if (machine.crashes_solvers) set_phase(machine, SolverPhase::crashed, "signal 11");
+  if (const auto& manifest = assignment.save ? assignment.save : assignment.start)
+    for (const ShardRecord& shard : manifest->shards)
+      if (!read(machine, manifest->id, shard, assignment.directory,
+                machine.solver->report.status.damage))
+        set_phase(machine, SolverPhase::unreadable, "too few copies");
+}
+
+void Machines::end_solver(Machine& machine) {
+  if (!machine.solver) return;
+  machine.solver->team->ranks[machine.solver->report.rank.value] = nullptr;
+  machine.solver.reset();
+  machine.has_news = true;
+}
+
+void Machines::obey(Machine& machine, const Orders& orders) {
+  if (!machine.up || orders.term < machine.term) return;
+  if (orders.term > machine.term) {
+    machine.term = orders.term;
+    machine.repairs.clear();
+    machine.has_news = machine.inventory_changed = true;
+  }
+  for (const DatasetId& id : orders.dead) {
+    store_.declare_dead(id);
+    if (std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == id; }) > 0)
+      machine.inventory_changed = true;
+  }
+  std::erase_if(machine.repairs, [&](const auto& known) {
+    return std::none_of(orders.repairs.begin(), orders.repairs.end(),
+                        [&](const Repair& repair) { return repair.id == known.first; });
+  });
+  for (const Repair& repair : orders.repairs)
+    machine.repairs.try_emplace(repair.id, repair.task, std::nullopt);
+
+  if (machine.solver && (!orders.duty || orders.duty->id != machine.solver->report.id))
+    end_solver(machine);
+  if (!orders.duty) return;
+  if (!machine.solver && orders.duty->assignment) launch(machine, *orders.duty);
+  if (!machine.solver) return;
+
+  Solver& solver = *machine.solver;
+  AttemptReport& report = solver.report;
+  if (solver.duty.placement != orders.duty->placement) {
+    for (const ProtectResult& result : report.shards) solver.unprotected[result.dataset] = now_;
+    report.shards.clear();
+  }
+  solver.duty = {orders.duty->id, {}, orders.duty->directive, orders.duty->placement};
+  const Directive& directive = solver.duty.directive;
+  const Step settled = std::max(directive.saved, directive.abandoned);
+  std::erase_if(report.rows, [&](const Row& row) { return row.step <= directive.logged; });
+  std::erase_if(report.notices, [&](const SaveNotice& notice) { return notice.step <= settled; });
+  std::erase_if(report.shards, [&](const auto& result) { return result.dataset.step <= settled; });
+  std::erase_if(solver.unprotected, [&](const auto& shard) { return shard.first.step <= settled; });
+}
+
+std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
+  if (!machine.up || machine.frozen_until > now_ || (!machine.has_news && now_ < machine.beat_at))
+    return std::nullopt;
+  machine.has_news = false;
+  machine.beat_at = now_ + kHeartbeatSeconds;
+  Heartbeat beat{machine.info, machine.term, machine.info.disk_bytes};
+  if (machine.solver) beat.attempt = machine.solver->report;
+  for (const auto& [id, repair] : machine.repairs)
+    if (repair.second) beat.repairs.push_back({id, *repair.second});
+  if (std::exchange(machine.inventory_changed, false) || now_ >= machine.inventory_at) {
+    machine.inventory_at = now_ + 30;
+    std::vector<DatasetId>& inventory = beat.inventory.emplace();
+    for (const CopyId& copy : machine.disk)
+      if (inventory.empty() || inventory.back() != copy.dataset) inventory.push_back(copy.dataset);
+  }
+  return beat;
+}
+
+void Machines::tend(Machine& machine) {
+  for (auto& [id, repair] : machine.repairs) {
+    if (repair.second) continue;
+    repair.second = protect(machine, repair.first);
+    machine.has_news = true;
+  }
+  if (!machine.solver) return;
+  Solver& solver = *machine.solver;
+  for (auto shard = solver.unprotected.begin(); shard != solver.unprotected.end();) {
+    if (shard->second > now_) {
+      ++shard;
+      continue;
+    }
+    const ProtectResult result = protect(machine, {shard->first, shard_of(solver)});
+    std::erase_if(solver.report.shards, [&](auto& old) { return old.dataset == result.dataset; });
+    solver.report.shards.push_back(result);
+    machine.has_news = true;
+    shard->second = now_ + 2;
+    shard = result.error.empty() ? solver.unprotected.erase(shard) : std::next(shard);
+  }
+}
+
+bool Machines::is_ready(Team& team, double seconds) {
+  std::optional<Rank> closed, silent;
+  bool ready = true;
+  for (Rank rank; rank.value < std::ssize(team.ranks); ++rank) {
+    const Machine* const machine = team.ranks[rank.value];
+    const SolverPhase phase = machine ? machine->solver->report.status.phase : SolverPhase::crashed;
+    if (phase == SolverPhase::crashed && team.started[rank.value])
+      closed = rank;
+    else if (machine == nullptr || machine->frozen_until > now_ ||
+             (machine->isolated_until > now_ && team.ranks.size() > 1))
+      silent = rank;
+    if (phase > SolverPhase::done) ready = false;
+  }
+  team.blocked_seconds = silent ? team.blocked_seconds + seconds : 0;
+  if (!closed && team.blocked_seconds < kMeshTimeoutSeconds) return ready && !silent;
+
+  const Rank lost = closed ? *closed : *silent;
+  for (Rank rank; rank.value < std::ssize(team.ranks); ++rank) {
+    Machine* const machine = team.ranks[rank.value];
+    if (machine != nullptr && machine->frozen_until <= now_)
+      set_phase(*machine, SolverPhase::broken, "lost a peer",
+                rank != lost ? lost : Rank(wrap(rank.value + 1, std::ssize(team.ranks))));
+  }
+  return false;
+}
+
+void Machines::save(Team& team, bool last) {
+  const Assignment& assignment = *team.assignment;
+  const Step step = team.last_save = team.field.step;
+  const ByteView field = bytes_of(std::span(&team.field, 1));
+  SaveNotice notice{.step = step, .last = last};
+  notice.header = {{assignment.settings.grid, step, team.field.time},
+                   {{"field", {field.begin(), field.end()}}}};
+  if (!assignment.settings.output.probes.empty()) notice.records = notice.header;
+  for (const double time : assignment.settings.output.snapshot_times)
+    if (step.value == std::lround(time)) notice.snapshot = true;
+  for (Machine* const machine : team.ranks) {
+    Solver& solver = *machine->solver;
+    machine->has_news = true;
+    if (machine->full_until > now_) {
+      solver.report.status.save_error = "no space left on device";
+      solver.report.status.save_error_step = step;
+      continue;
+    }
+    DatasetId id{assignment.id.job, assignment.id.attempt, step};
+    solver.unprotected[id] = now_ + machine->protect_seconds;
+    id.kind = DatasetKind::records;
+    if (notice.records) solver.unprotected[id] = now_ + machine->protect_seconds;
+  }
+  team.ranks[0]->solver->report.notices.push_back(std::move(notice));
+}
+
+void Machines::step(Team& team) {
+  const Assignment& assignment = *team.assignment;
+  Solver& first = *team.ranks[0]->solver;
+  const Index taken = team.field.step - (assignment.save ? assignment.save->id.step : Step());
+  for (Machine* const machine : team.ranks)
+    if (std::exchange(machine->flips_a_bit, false)) team.field.bits ^= 1;
+  Row row = team.field.advance(team.layout, taken < std::ssize(assignment.logged_dt)
+                                                ? std::optional(assignment.logged_dt[taken])
+                                                : std::nullopt);
+  if (row.step == blow_up_at) row.cfl = std::nan("");
+  first.report.rows.push_back(row);
+  team.ranks[0]->has_news = true;
+
+  const bool last =
+      assignment.settings.time.reached(row.step, row.time) || first.duty.directive.save_and_stop;
+  const Index every = assignment.settings.checkpoint.every_steps.value_or(1'000'000);
+  if (last || (row.step.value % every == 0 && first.report.notices.size() < 2)) save(team, last);
+  team.done = last;
+  for (Machine* const machine : team.ranks) {
+    machine->solver->report.status.step = row.step;
+    set_phase(*machine, last ? SolverPhase::done : SolverPhase::stepping);
+  }
+}
+
+void Machines::advance(double now, double seconds) {
+  now_ = now;
+  for (auto& [name, machine] : all)
+    if (machine.up && machine.frozen_until <= now_) tend(machine);
+  for (auto& [id, team] : teams_) {
+    if (team->done || !is_ready(*team, seconds)) {
+      if (team.use_count() == 1 && team->blocked_seconds > 0) team->done = true;
+      continue;
+    }
+    double step_seconds = 0;
+    for (Machine* const machine : team->ranks) {
+      SolverStatus& status = machine->solver->report.status;
+      const Index cells =
+          team->assignment->layout
+              .block(machine->solver->report.rank, team->assignment->settings.grid.nx)
+              .size();
+      status.busy_seconds_per_step = seconds_per_cell * static_cast<double>(cells) / machine->speed;
+      status.send_seconds_per_step = machine->sending_seconds;
+      step_seconds =
+          std::max(step_seconds, status.busy_seconds_per_step + machine->sending_seconds);
+    }
+    for (Machine* const machine : team->ranks)
+      machine->solver->report.status.seconds_per_step = step_seconds;
+    for (team->owed_seconds += seconds; !team->done && team->owed_seconds >= step_seconds;
+         team->owed_seconds -= step_seconds)
+      step(*team);
+  }
+}
+
+}  // namespace millrace::model

@@ -1,0 +1,107 @@
+// Workers with their disks, and solvers whose field is a hash of all that went into it.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <random>
+
+#include "leader/store_model.hpp"
+
+namespace millrace::model {
+
+struct Field {
+  Step step;
+  double time = 0;
+  std::uint64_t bits = 1;
+
+  // The next row, with `dt` if the log gives one.
+  Row advance(std::uint64_t layout, std::optional<double> dt = {});
+};
+
+// What the ranks of one attempt share.
+struct Team {
+  std::vector<struct Machine*> ranks;  // null until started, and once ended
+  std::vector<bool> started;
+  std::optional<Assignment> assignment;
+  std::uint64_t layout = 0;
+  Field field;
+  double owed_seconds = 0;
+  double blocked_seconds = 0;
+  Step last_save;
+  bool done = false;
+};
+
+struct Solver {
+  std::shared_ptr<Team> team;
+  AttemptReport report;
+  Duty duty;
+  std::map<DatasetId, double> unprotected;  // when to try each shard
+};
+
+struct Machine {
+  WorkerInfo info;
+  std::set<CopyId> disk;
+  bool up = true;
+  double speed = 1;
+  double sending_seconds = 0;
+  double protect_seconds = 0.3;
+  // Each fault lasts until its time.
+  double frozen_until = 0;
+  double mute_until = 0;      // the leader does not hear it
+  double deaf_until = 0;      // it does not hear the leader
+  double isolated_until = 0;  // from other workers
+  double full_until = 0;
+  bool crashes_solvers = false;
+  bool flips_a_bit = false;
+
+  Index term = 0;
+  std::optional<Solver> solver;
+  std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
+  bool has_news = true;
+  bool inventory_changed = true;
+  double beat_at = 0;
+  double inventory_at = 0;
+};
+
+class Machines {
+ public:
+  explicit Machines(Store& store) : store_(store) {}
+
+  std::map<NodeName, Machine> all;
+  double seconds_per_cell = 0.25 / 4096;
+  std::optional<Step> blow_up_at;
+
+  Machine& add(const std::string& rack = "");
+  void stop(Machine& machine);
+  void start(Machine& machine);
+  void wipe(Machine& machine);
+
+  void advance(double now, double seconds);
+  std::optional<Heartbeat> heartbeat(Machine& machine);
+  void obey(Machine& machine, const Orders& orders);
+
+  // By the disks' true contents, whether or not their machines are up.
+  bool exists(const Manifest& manifest) const;
+  bool is_whole(const Manifest& manifest) const;
+  ProtectResult protect(Machine& owner, const ProtectTask& task);
+
+ private:
+  bool reaches(const Machine& from, const Machine& to) const;
+  bool read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
+            const Directory& directory, std::vector<Damage>& damage) const;
+  void launch(Machine& machine, const Duty& duty);
+  void end_solver(Machine& machine);
+  void tend(Machine& machine);
+  bool is_ready(Team& team, double seconds);
+  void step(Team& team);
+  void save(Team& team, bool last);
+
+  Store& store_;
+  double now_ = 0;
+  Index boots_ = 0;
+  std::map<AttemptId, std::shared_ptr<Team>> teams_;
+};
+
+std::uint64_t hash_of(const Layout& layout, const std::string& build);
+
+}  // namespace millrace::model

@@ -1,0 +1,296 @@
+#include <gmock/gmock.h>
+
+#include "leader/records.hpp"
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Index kEndless = 1'000'000;
+
+// A job of four workers, on a cluster with `spares` more, some steps past its first saves.
+struct Running {
+  explicit Running(Index spares, const Case& settings = small_case(4, kEndless))
+      : world(4 + spares, 1), job(world.submit(settings)) {
+    world.run_until([&] { return world.seen[job].step >= 25; }, 30);
+  }
+  Json status() { return world.status(job); }
+  std::string reason() { return status()["reason"]; }
+  Machine& rank(Index number) { return world.machines.all.at(status()["nodes"][number]); }
+  // Until a row is shown that needs every machine of the job.
+  double seconds_to_step_again() {
+    const Json attempt = status()["attempt"];
+    return world.run_until(
+        [&] { return status()["attempt"] != attempt && status()["state"] == "running"; }, 120);
+  }
+
+  World world;
+  JobId job;
+};
+
+TEST(Recovery, ASpareKeepsTheLayoutAndSurvivorsKeepTheirRanks) {
+  Running run(1);
+  Json nodes = run.status()["nodes"];
+  run.world.crash(run.rank(1));
+  EXPECT_LT(run.seconds_to_step_again(), 3);
+  nodes[1] = "w0004";
+  EXPECT_EQ(run.status()["nodes"], nodes);
+  EXPECT_EQ(run.status()["lineage"], 1);
+}
+
+TEST(Recovery, ASilentLossIsFoundWithinFifteenSeconds) {
+  Running run(1);
+  run.rank(2).frozen_until = 1e9;
+  EXPECT_LT(run.seconds_to_step_again(), 15);
+  EXPECT_EQ(run.status()["lineage"], 1);
+}
+
+TEST(Recovery, APauseOfFiveSecondsCostsNoRollback) {
+  Running run(1);
+  for (Index rank = 0; rank < 4; ++rank) {
+    run.rank(rank).frozen_until = run.world.now + 5;
+    run.world.run_for(7);
+  }
+  run.world.freeze_leader(60);
+  run.world.run_for(70);
+  EXPECT_EQ(run.status()["attempt"], 1);
+  EXPECT_EQ(run.status()["state"], "running");
+}
+
+TEST(Recovery, ANewLeaderAdoptsAnAttemptWithASaveInFlight) {
+  Running run(0);
+  for (auto& [name, machine] : run.world.machines.all) machine.protect_seconds = 4;
+  for (Index change = 0; change < 10; ++change) {
+    const Index saved = run.world.seen[run.job].saved_step;
+    run.world.replace_leader(static_cast<double>(change));
+    run.world.run_until([&] { return run.world.seen[run.job].saved_step > saved; }, 30);
+  }
+  EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+TEST(Recovery, WithoutASpareItShrinksThenGrowsBackWithoutLosingSteps) {
+  Running run(0);
+  const Json layout = run.status()["layout_id"];
+  Machine& lost = run.rank(0);
+  run.world.crash(lost);
+  EXPECT_GT(run.seconds_to_step_again(), 8);
+  EXPECT_EQ(run.status()["workers"], 3);
+  run.world.machines.start(lost);
+  run.seconds_to_step_again();
+  const Json status = run.status();
+  EXPECT_EQ(status["layout_id"], layout);
+  EXPECT_EQ(status["lineage"], 3);
+  EXPECT_EQ(status["history"][2]["from_step"], status["lineages"][2]["first_step"].get<int>() - 1);
+}
+
+TEST(Recovery, APinnedLayoutPausesAndResumesByItself) {
+  Case settings = small_case(4, kEndless);
+  settings.resources.layout = {2, 2};
+  Running run(0, settings);
+  Machine& lost = run.rank(3);
+  run.world.crash(lost);
+  run.world.run_until(run.job, "paused", 15);
+  EXPECT_THAT(run.reason(), HasSubstr("needs at least 4 workers, and 3 are healthy"));
+  EXPECT_EQ(run.status()["waits"], true);
+  EXPECT_EQ(run.world.ask("submit", "", run.world.submission(settings, "bo").body).status, 409);
+  run.world.machines.start(lost);
+  EXPECT_LT(run.seconds_to_step_again(), 5);
+  EXPECT_EQ(run.status()["lineage"], 1);
+}
+
+TEST(Recovery, ASaveThatCannotBeMadeWholePausesUntilItsMachinesReturn) {
+  Running run(8, small_case(1, kEndless));
+  run.world.ask("pause", run.job);
+  run.world.run_until(run.job, "paused", 10);
+  const ShardRecord shard = run.world.store.manifests.rbegin()->second.shards[0];
+  const Json saved = run.status()["saved_step"];
+  std::vector<NodeName> lost(shard.placement.holders.begin(), shard.placement.holders.begin() + 3);
+  lost.push_back(shard.placement.owner);
+  for (const NodeName& name : lost) run.world.crash(run.world.machines.all.at(name));
+  run.world.ask("resume", run.job);
+  run.world.run_for(60);
+  EXPECT_EQ(run.status()["state"], "paused");
+  EXPECT_THAT(run.reason(), HasSubstr(shard.placement.owner));
+  run.world.machines.start(run.world.machines.all.at(lost[0]));
+  run.seconds_to_step_again();
+  EXPECT_EQ(run.status()["history"].back()["from_step"], saved);
+}
+
+TEST(Recovery, AMachineCutOffFromItsPeersIsTheOneReplaced) {
+  for (Index rank = 0; rank < 4; ++rank) {
+    Running run(1);
+    Machine& cut_off = run.rank(rank);
+    cut_off.isolated_until = 1e9;
+    EXPECT_LT(run.seconds_to_step_again(), 15);
+    const Index saved = run.world.seen[run.job].saved_step;
+    run.world.run_for(200);
+    EXPECT_EQ(run.status()["attempt"], 2);
+    EXPECT_GT(run.status()["saved_step"], saved + 600);
+  }
+}
+
+TEST(Recovery, AFlappingMachineIsLeftOut) {
+  Running run(0, small_case(4, kEndless, 100));
+  Machine& flapping = run.rank(1);
+  for (Index flap = 0; flap < 50; ++flap) {
+    run.world.crash(flapping);
+    run.world.run_for(3);
+    run.world.machines.start(flapping);
+    run.world.run_for(9);
+  }
+  EXPECT_LE(run.status()["attempt"], 5);
+  EXPECT_GT(run.status()["saved_step"], 1400);
+}
+
+TEST(Recovery, SolversThatAlwaysCrashFailTheJobUntilItIsResumed) {
+  World world(2, 1);
+  for (auto& [name, machine] : world.machines.all) machine.crashes_solvers = true;
+  const JobId job = world.submit(small_case(2, 10));
+  world.run_until(job, "failed", 300);
+  EXPECT_THAT(world.status(job)["reason"].get<std::string>(), HasSubstr("signal 11"));
+  for (auto& [name, machine] : world.machines.all) machine.crashes_solvers = false;
+  world.ask("resume", job);
+  world.run_until(job, "finished", 30);
+}
+
+TEST(Recovery, ABlowUpKeepsItsRowsAndIsNeverSavedOrRetried) {
+  Running run(1);
+  run.world.machines.blow_up_at = Step(40);
+  run.world.run_until(run.job, "failed", 10);
+  EXPECT_EQ(run.world.ask("resume", run.job).status, 400);
+  run.world.run_for(60);
+  EXPECT_EQ(run.status()["step"], 39);
+  EXPECT_EQ(run.status()["saved_step"], 30);
+  EXPECT_EQ(run.status()["attempt"], 1);
+  for (const Json& worker : run.world.leader().workers()) EXPECT_EQ(worker["note"], "");
+}
+
+TEST(Recovery, ARecomputedRowWithOtherBitsPausesTheJob) {
+  Running run(1);
+  run.world.machine(4).flips_a_bit = true;
+  run.world.crash(run.rank(0));
+  run.world.run_until(run.job, "paused", 10);
+  EXPECT_THAT(run.reason(), HasSubstr("step 21 came out differently"));
+  EXPECT_EQ(run.status()["waits"], false);
+}
+
+TEST(Recovery, ASpareWithOtherArithmeticNeverJoins) {
+  Running run(1);
+  run.world.machine(4).info.fingerprint = "odd";
+  run.world.crash(run.rank(0));
+  run.seconds_to_step_again();
+  EXPECT_EQ(run.status()["workers"], 3);
+}
+
+TEST(Recovery, AnUpgradeOfEveryMachineBeginsANewLineage) {
+  Running run(0);
+  for (auto& [name, machine] : run.world.machines.all) {
+    machine.info.build = "b";
+    run.world.machines.start(machine);
+  }
+  run.seconds_to_step_again();
+  EXPECT_EQ(run.status()["build"], "b");
+  EXPECT_EQ(run.status()["lineage"], 2);
+}
+
+TEST(Saves, AFullDiskDelaysThemVisiblyAndKeepsTheLast) {
+  Running run(0);
+  const Json saved = run.status()["saved_step"];
+  run.rank(2).full_until = run.world.now + 100;
+  run.world.run_for(90);
+  EXPECT_THAT(run.status()["warnings"].dump(), HasSubstr("w0002: no space left"));
+  EXPECT_EQ(run.status()["saved_step"], saved);
+  EXPECT_TRUE(run.world.machines.is_whole(run.world.store.manifests.begin()->second));
+  run.world.run_for(30);
+  EXPECT_GT(run.status()["saved_step"], 400);
+  EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+TEST(Saves, ASpareReplacesAMemberWhoseDiskIsFull) {
+  Running run(1);
+  run.rank(2).full_until = 1e9;
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step > 100; }, 45);
+  EXPECT_EQ(run.status()["nodes"][2], "w0004");
+}
+
+TEST(Saves, AFinishedJobOutlivesLossesThreeAtATime) {
+  World world(16, 1);
+  const JobId job = world.submit(small_case(4, 20));
+  world.run_until(job, "finished", 30);
+  for (Index round = 0; round < 4; ++round) {
+    const Placement placement = world.store.manifests.rbegin()->second.shards[0].placement;
+    for (const NodeName& name : {placement.owner, placement.holders[0], placement.holders[1]})
+      world.machines.wipe(world.machines.all.at(name));
+    world.run_for(45);
+    ASSERT_EQ(world.store.manifests.size(), 1);
+    EXPECT_TRUE(world.machines.is_whole(world.store.manifests.begin()->second));
+    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+  }
+}
+
+TEST(Saves, ScrubbingMendsHiddenDamageAndNamesItsMachine) {
+  World world(6, 1);
+  const JobId job = world.submit(small_case(2, 5));
+  world.run_until(job, "finished", 30);
+  world.tick_seconds = 1;
+  std::erase_if(world.machine(0).disk, [](const CopyId& copy) { return copy.data_fragments == 0; });
+  world.run_for(7 * 3600);
+  EXPECT_TRUE(world.machines.is_whole(world.store.manifests.begin()->second));
+  EXPECT_EQ(world.leader().workers()[0]["damaged"], 1);
+  EXPECT_THAT(world.status(job)["warnings"].dump(), HasSubstr("w0000"));
+}
+
+TEST(Saves, RecordsStayBoundedThroughAHundredThousand) {
+  World world(2, 1);
+  world.machines.seconds_per_cell /= 10;
+  world.machine(0).protect_seconds = world.machine(1).protect_seconds = 0;
+  const JobId job = world.submit(small_case(1, 100 * kEndless, 10));
+  world.run_until([&] { return world.seen[job].saved_step > 1000; }, 1000);
+  const Index early = world.store.bytes();
+  Index saves = 0;
+  for (Index last = 0; saves < 100'000; world.tick())
+    if (std::exchange(last, world.seen[job].saved_step) != world.seen[job].saved_step) ++saves;
+  EXPECT_LT(world.store.bytes(), 2 * early);
+  EXPECT_LE(world.machine(1).disk.size(), 4);
+}
+
+TEST(Records, ANewerFormatIsRefused) {
+  StoredState stored;
+  stored.records["ledger"] = Json::to_cbor({{"format", 2}, {"record", Json::object()}});
+  EXPECT_THAT([&] { Leader(1, stored, {}, 0, 0); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("format 2")));
+}
+
+TEST(Records, ALostManifestPausesItsJobAndDeletesNothing) {
+  Running run(0);
+  run.world.ask("pause", run.job);
+  run.world.run_for(10);
+  const Manifest save = run.world.store.manifests.begin()->second;
+  run.world.store.state.files.erase(leader::dataset_key(save.id));
+  run.world.replace_leader(0);
+  run.world.ask("resume", run.job);
+  run.world.run_for(100);
+  EXPECT_THAT(run.reason(), HasSubstr("lost the manifest"));
+  EXPECT_TRUE(run.world.machines.is_whole(save));
+}
+
+TEST(Scale, OrdersGrowOnlyWithARowAndAColumn) {
+  const auto largest_orders = [](Index side) {
+    World world(side * side, 1);
+    Case settings = small_case(side * side, 1000);
+    settings.grid = {6, 3, 16, 16 * side, tanh_faces(16 * side, 0)};
+    settings.resources.layout = {side, side};
+    const JobId job = world.submit(settings);
+    world.run_until([&] { return world.seen[job].saved_step > 0; }, 30);
+    world.weighs_orders = true;
+    world.machines.start(world.machine(0));
+    world.run_until([&] { return world.seen[job].saved_step > 20; }, 30);
+    return world.largest_orders;
+  };
+  EXPECT_LT(largest_orders(24), 4 * largest_orders(6));
+}
+
+}  // namespace
+}  // namespace millrace::model

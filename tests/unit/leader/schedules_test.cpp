@@ -1,0 +1,253 @@
+// Seeded schedules of faults and commands. World and Store check the promises at every step; this
+// file checks what must hold once the faults are over.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "leader/world.hpp"
+#include "saving/placement.hpp"
+
+namespace millrace::model {
+namespace {
+
+constexpr Index kShards = 10;
+
+class Schedule {
+ public:
+  explicit Schedule(std::uint64_t seed)
+      : world_(4 + static_cast<Index>(seed % 4), seed, seed % 5 == 0 ? 3 : 0) {
+    world_.tick_seconds = 0.5;
+    world_.machines.seconds_per_cell *= 4;
+    world_.longest_commit_seconds = world_.uniform(0, 1.2);
+    world_.longest_message_seconds = world_.uniform(0, 0.8);
+  }
+
+  // Returns whether every job finished; else more disks were lost than some save could survive.
+  bool run() {
+    submit();
+    for (Index faults = 3 + world_.pick(8); faults > 0; --faults) {
+      world_.run_for(world_.pick(3) == 0 ? world_.uniform(0, 1.5) : world_.uniform(2, 10));
+      if (world_.pick(5) == 0)
+        command();
+      else if (world_.pick(4) == 0)
+        leader_fault();
+      else
+        machine_fault(world_.machine(world_.pick(size())));
+    }
+    world_.run_for(world_.uniform(0, 15));
+    heal();
+    world_.run_until([&] { return all_jobs(&Schedule::is_over); }, 600);
+    require(world_.leader().queue().size() + deleted_ == jobs_.size(), "a job was submitted twice");
+    for (const auto& [job, settings] : jobs_) check_result(job, settings);
+    const double limit = world_.now + 200;
+    world_.run_until([&] { return untidiness().empty() || world_.now > limit; }, 1000);
+    require(untidiness().empty(), "{}", untidiness());
+    return all_jobs(&Schedule::is_finished);
+  }
+
+ private:
+  Index size() const { return std::ssize(world_.machines.all); }
+
+  bool all_jobs(bool (Schedule::*holds)(const JobId&)) {
+    return std::all_of(jobs_.begin(), jobs_.end(),
+                       [&](auto& job) { return (this->*holds)(job.first); });
+  }
+
+  void submit() {
+    const Index workers = 1 + world_.pick(3);
+    Case settings = small_case(workers, 15 + world_.pick(30), 4 + world_.pick(12));
+    if (world_.pick(4) == 0)
+      settings.resources.layout = {1, workers};
+    else
+      settings.resources.min_workers = 1 + world_.pick(workers);
+    if (world_.pick(8) == 0) settings.output.probes = {{0, 0, 0}};
+    if (world_.pick(4) == 0) settings.output.snapshot_times = {8, 9, 10};
+    world_.send(world_.submission(settings, "ada"), [this, settings](const Reply& reply) {
+      if (reply.status == 200)
+        jobs_[reply.body["job"]] = settings;
+      else
+        require(reply.status == 409, "a submission got {}", reply.body.dump());
+    });
+  }
+
+  void send(const std::string& action, const std::string& target, Json body = Json::object()) {
+    world_.send({"admin", true, action, target, std::move(body)});
+  }
+
+  void command() {
+    if (jobs_.empty() || (jobs_.size() < 3 && world_.pick(3) == 0)) return submit();
+    const JobId job = std::next(jobs_.begin(), world_.pick(std::ssize(jobs_)))->first;
+    switch (world_.pick(8)) {
+      case 0:
+      case 1:
+        return send("pause", job);
+      case 2:
+        return send("resume", job);
+      case 3:
+        return send("extend", job, {{"steps", 10 + world_.pick(50)}});
+      case 4:
+        return send("resize", job, {{"workers", 1 + world_.pick(4)}, {"min_workers", 1}});
+      case 5:
+        return send("hold", job);
+      case 6:
+        return send("drain", world_.machine(world_.pick(size())).info.name);
+      default:
+        return send("cancel", job);
+    }
+  }
+
+  void leader_fault() {
+    if (world_.pick(4) == 0) return world_.freeze_leader(world_.uniform(1, 20));
+    world_.replace_leader(world_.uniform(0, 4), world_.pick(2) == 0 ? world_.uniform(0, 25) : 0);
+  }
+
+  void machine_fault(Machine& machine) {
+    if (!machine.up) return world_.machines.start(machine);
+    const double until = world_.now + world_.uniform(1, 25);
+    switch (world_.pick(13)) {
+      case 0:
+        return world_.crash(machine);
+      case 1:
+        return world_.machines.stop(machine);  // silently
+      case 2:
+        return world_.machines.start(machine);
+      case 3:
+        world_.machines.wipe(machine);
+        return world_.machines.start(machine);
+      case 4:
+        machine.frozen_until = until;
+        return;
+      case 5:
+        machine.mute_until = until;
+        return;
+      case 6:
+        machine.deaf_until = until;
+        return;
+      case 7:
+        machine.isolated_until = until + 15;
+        return;
+      case 8:
+        machine.full_until = until;
+        return;
+      case 9:
+        machine.protect_seconds = world_.uniform(1, 8);
+        return;
+      case 10:
+        if (machine.solver) machine.solver->report.status.phase = SolverPhase::crashed;
+        return;
+      case 11:  // a power cut of everything
+        for (auto& [name, each] : world_.machines.all) world_.machines.start(each);
+        return world_.replace_leader(world_.uniform(0, 4));
+      default:
+        if (machine.disk.empty()) return;
+        const DatasetId lost = machine.disk.begin()->dataset;
+        std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == lost; });
+        lost_files_.insert(lost);
+    }
+  }
+
+  void heal() {
+    for (auto& [name, machine] : world_.machines.all) {
+      if (!machine.up) world_.machines.start(machine);
+      machine.frozen_until = machine.mute_until = machine.deaf_until = 0;
+      machine.isolated_until = machine.full_until = 0;
+    }
+    const auto answered = [&] { return world_.has_leader() && !world_.has_requests(); };
+    world_.run_until(answered, 60);
+    for (const auto& [name, machine] : world_.machines.all) send("drain", name, {{"undo", true}});
+    for (const auto& [job, settings] : jobs_) send("resume", job);
+    world_.run_until(answered, 60);
+    for (const auto& [job, settings] : jobs_)
+      if (world_.seen.at(job).state == "cancelled" && world_.ask("delete", job).status == 200)
+        ++deleted_;
+  }
+
+  const Manifest* latest_save(const JobId& job) {
+    for (const auto& [key, manifest] : world_.store.manifests)
+      if (manifest.id.job == job && manifest.id.kind == DatasetKind::save &&
+          manifest.id.step.value == world_.seen.at(job).saved_step)
+        return &manifest;
+    return nullptr;
+  }
+
+  bool is_finished(const JobId& job) {
+    const std::string& state = world_.seen.at(job).state;
+    return state == "finished" || state == "cancelled" || state == "deleted";
+  }
+
+  bool is_over(const JobId& job) {
+    if (is_finished(job)) return true;
+    if (world_.seen.at(job).state != "paused") return false;
+    const Manifest* const save = latest_save(job);
+    return save != nullptr && !world_.machines.exists(*save);
+  }
+
+  void check_result(const JobId& job, const Case& settings) {
+    if (world_.seen.at(job).state != "finished") return;
+    const Json status = world_.status(job);
+    const std::vector<Row>& log = world_.store.logs.at(job);
+    require(status["step"] == status["saved_step"] && status["step"] >= status["end"]["steps"] &&
+                latest_save(job) != nullptr,
+            "job {} finished without its last save", job);
+    if (!settings.output.probes.empty())
+      require(world_.ask("hold", job).body["records"].back()["step"] == status["step"],
+              "job {} lacks its last records", job);
+    if (status["lineages"].size() > 1) return;
+    Field undisturbed;
+    const std::uint64_t layout = checksum(bytes_of(status["layout_id"].get<std::string>() + "a"));
+    for (const Row& row : log)
+      require(row == undisturbed.advance(layout), "row {} of job {} differs", row.step, job);
+    const ByteView bits = bytes_of(std::span(&undisturbed, 1));
+    require(latest_save(job)->header.scalars.at("field") == Bytes(bits.begin(), bits.end()),
+            "job {} ended with another field", job);
+  }
+
+  // No dead data is left, and whatever is kept has every copy that the cluster allows.
+  std::string untidiness() {
+    std::vector<StorageNode> nodes;
+    for (const auto& [name, machine] : world_.machines.all) {
+      nodes.push_back({name, machine.info.rack});
+      for (const CopyId& copy : machine.disk)
+        if (world_.store.manifest(copy.dataset) == nullptr) return copy.dataset.text() + " is left";
+    }
+    for (const auto& [key, manifest] : world_.store.manifests) {
+      // Only scrubbing finds the loss of a file from a dataset that has since gained others.
+      if (!world_.machines.exists(manifest) || lost_files_.contains(manifest.id)) continue;
+      if (!world_.machines.is_whole(manifest)) return key + " lacks a copy";
+      for (const ShardRecord& shard : manifest.shards)
+        if (protection_of({&shard.placement, 1}, nodes).workers < 3) return key + " is weak";
+    }
+    return "";
+  }
+
+  World world_;
+  std::map<JobId, Case> jobs_;
+  std::set<DatasetId> lost_files_;
+  std::size_t deleted_ = 0;
+};
+
+Index from_environment(const char* name, Index otherwise) {
+  const char* const text = std::getenv(name);
+  return text == nullptr ? otherwise : std::stoll(text);
+}
+
+using Schedules = testing::TestWithParam<Index>;
+
+TEST_P(Schedules, KeepThePromisesAndFinish) {
+  const Index count = from_environment("MILLRACE_SCHEDULES", 10'000);
+  const Index first = from_environment("MILLRACE_FIRST_SEED", 0);
+  Index unfinished = 0;
+  for (Index seed = first + GetParam(); seed < first + count; seed += kShards) {
+    try {
+      if (!Schedule(seed).run()) ++unfinished;
+    } catch (const std::exception& error) {
+      FAIL() << "seed " << seed << ": " << error.what();
+    }
+  }
+  EXPECT_LE(unfinished, 1 + count / kShards / 100) << "too many saves were lost with their disks";
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, Schedules, testing::Range<Index>(0, kShards));
+
+}  // namespace
+}  // namespace millrace::model

@@ -1,0 +1,99 @@
+#include "leader/store_model.hpp"
+
+#include "leader/log.hpp"
+#include "leader/records.hpp"
+
+namespace millrace::model {
+namespace {
+
+void put(std::map<std::string, Bytes>& stored,
+         const std::map<std::string, std::optional<Bytes>>& changes) {
+  for (const auto& [key, value] : changes) {
+    if (value)
+      stored[key] = *value;
+    else
+      stored.erase(key);
+  }
+}
+
+void check_commit(const Store& store, const Manifest& manifest, bool is_new) {
+  const DatasetId& id = manifest.id;
+  require(!store.declared_dead.contains(id), "{} committed after it was declared dead", id.text());
+  Index cells = 0;
+  for (const ShardRecord& shard : manifest.shards) {
+    cells += shard.pieces.front().box.size();
+    for (const auto& copy : copies_of(id, shard))
+      require(store.written.contains(copy), "{} names a copy on {} that was never written",
+              id.text(), copy.first);
+  }
+  require(cells == manifest.header.field.grid.points(), "{} is partial", id.text());
+  const auto log = store.logs.find(id.job);
+  require(!is_new || id.kind == DatasetKind::upload ||
+              (log != store.logs.end() && id.step.value <= std::ssize(log->second)),
+          "{} committed before its rows", id.text());
+}
+
+}  // namespace
+
+std::vector<std::pair<NodeName, CopyId>> copies_of(const DatasetId& id, const ShardRecord& shard) {
+  const Placement& placement = shard.placement;
+  std::vector<std::pair<NodeName, CopyId>> copies{{placement.owner, {id, shard.rank}}};
+  for (Index i = 0; i < std::ssize(placement.holders); ++i)
+    copies.emplace_back(placement.holders[i], CopyId{id, shard.rank, placement.data_fragments, i});
+  return copies;
+}
+
+void Store::apply(const Batch& batch) {
+  ++batches;
+  require(batch.records.size() + batch.files.size() + batch.logs.size() <= 40,
+          "a batch has too many entries");
+  Index rows = 0;
+  for (const LogChange& change : batch.logs) {
+    std::vector<Row>& log = logs[change.job];
+    std::vector<Row>& unsaved = state.unsaved_rows[change.job];
+    for (const Row& row : change.append) {
+      require(row.step.value == std::ssize(log) + 1, "row {} follows row {}", row.step, log.size());
+      require(leader::is_finite(row), "row {} is not finite", row.step);
+      log.push_back(row);
+      unsaved.push_back(row);
+      ++rows;
+    }
+    if (change.saved)
+      std::erase_if(unsaved, [&](const Row& row) { return row.step <= *change.saved; });
+    if (change.erase) {
+      logs.erase(change.job);
+      state.unsaved_rows.erase(change.job);
+    }
+  }
+  require(rows * sizeof(Row) < 1'000'000, "a batch has too many rows");
+  put(state.records, batch.records);
+  put(state.files, batch.files);
+  for (const auto& [key, value] : batch.files) {
+    if (!key.starts_with(leader::kDatasetPrefix)) continue;
+    const bool is_new = manifests.erase(key) == 0;
+    if (!value) continue;
+    manifests[key] = leader::unpack<leader::DatasetRecord>(*value).manifest;
+    check_commit(*this, manifests[key], is_new);
+  }
+}
+
+void Store::declare_dead(const DatasetId& id) {
+  if (!declared_dead.insert(id).second) return;
+  require(manifest(id) == nullptr, "{} was declared dead while committed", id.text());
+  std::erase_if(written, [&](const auto& copy) { return copy.second.dataset == id; });
+}
+
+const Manifest* Store::manifest(const DatasetId& id) const {
+  const auto found = manifests.find(leader::dataset_key(id));
+  return found == manifests.end() ? nullptr : &found->second;
+}
+
+Index Store::bytes() const {
+  Index total = 0;
+  for (const auto* entries : {&state.records, &state.files})
+    for (const auto& [key, value] : *entries) total += std::ssize(key) + std::ssize(value);
+  for (const auto& [job, rows] : state.unsaved_rows) total += std::ssize(bytes_of(std::span(rows)));
+  return total;
+}
+
+}  // namespace millrace::model

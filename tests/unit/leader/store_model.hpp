@@ -1,0 +1,45 @@
+// The coordinators' durable store, which also checks every batch that it is given.
+#pragma once
+
+#include <set>
+
+#include "leader/leader.hpp"
+
+namespace millrace::model {
+
+// A broken promise.
+struct Violation : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+template <class... Args>
+void require(bool condition, fmt::format_string<Args...> format, Args&&... args) {
+  if (!condition) fail<Violation>(format, std::forward<Args>(args)...);
+}
+
+struct CopyId {
+  DatasetId dataset;
+  Rank rank;
+  Index data_fragments = 0;  // 0 for the owner's copy
+  Index fragment = 0;
+  auto operator<=>(const CopyId&) const = default;
+};
+
+// Each copy that `shard` should have, with its node.
+std::vector<std::pair<NodeName, CopyId>> copies_of(const DatasetId& id, const ShardRecord& shard);
+
+struct Store {
+  StoredState state;
+  std::map<JobId, std::vector<Row>> logs;
+  std::map<std::string, Manifest> manifests;      // by key
+  std::set<std::pair<NodeName, CopyId>> written;  // to a disk, and not yet declared dead
+  std::set<DatasetId> declared_dead;
+  Index batches = 0;
+
+  void apply(const Batch& batch);
+  void declare_dead(const DatasetId& id);
+  const Manifest* manifest(const DatasetId& id) const;
+  Index bytes() const;
+};
+
+}  // namespace millrace::model

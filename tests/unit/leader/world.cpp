@@ -1,0 +1,244 @@
+#include "leader/world.hpp"
+
+namespace millrace::model {
+
+Case small_case(Index workers, Index steps, Index save_every) {
+  Case settings{.name = "model", .grid = {6, 3, 16, 16 * workers, tanh_faces(16, 0)}};
+  settings.flow = {.viscosity = 1e-3,
+                   .bulk_velocity = 1,
+                   .expected_bulk_velocity = 1,
+                   .expected_friction_velocity = 0.06};
+  settings.time.steps = Step(steps);
+  settings.checkpoint.every_steps = save_every;
+  settings.resources.workers = workers;
+  return settings;
+}
+
+World::World(Index workers, std::uint64_t seed, Index racks) : random(seed) {
+  for (Index i = 0; i < workers; ++i)
+    machines.add(racks > 0 ? fmt::format("rack{}", i % racks) : "");
+  replace_leader(0);
+  run_for(4);
+}
+
+double World::uniform(double low, double high) {
+  return low + (high - low) * static_cast<double>(random() >> 11) * 0x1p-53;
+}
+
+void World::tick() {
+  now += tick_seconds;
+  if (!has_leader() && now >= elect_at_) elect();
+  seats_.remove_if([&](const Seat& seat) { return seat.ends_at <= now; });
+  machines.advance(now, tick_seconds);
+  exchange_messages();
+  for (Seat& seat : seats_)
+    if (seat.frozen_until <= now) serve(seat);
+  if (has_leader()) poll();
+}
+
+void World::run_for(double seconds) {
+  for (const double end = now + seconds; now < end;) tick();
+}
+
+double World::run_until(const std::function<bool()>& done, double limit) {
+  const double start = now;
+  while (!done()) {
+    require(now - start < limit, "still waiting after {} s: {}", limit,
+            has_leader() && now - start >= limit ? leader().queue().dump() : "");
+    tick();
+  }
+  return now - start;
+}
+
+double World::run_until(const JobId& job, const std::string& state, double limit) {
+  return run_until([&] { return seen.at(job).state == state; }, limit);
+}
+
+void World::crash(Machine& machine) {
+  machines.stop(machine);
+  for (Seat& seat : seats_) {
+    if (seat.term != links_[machine.info.name].term || seat.frozen_until > now) continue;
+    std::erase_if(seat.inbox,
+                  [&](auto& sent) { return sent.second.info.name == machine.info.name; });
+    seat.leader->on_link_closed(now, machine.info.name);
+  }
+}
+
+void World::replace_leader(double gap, double zombie_seconds) {
+  if (has_leader()) {
+    Seat& old = seats_.back();
+    // The outcome of a batch in flight is unknown.
+    if (old.batch && !old.applied && pick(2) == 0) store.apply(*old.batch);
+    old.ends_at = now + zombie_seconds;
+  }
+  ++term_;
+  elect_at_ = now + gap;
+  for (auto& [name, link] : links_)
+    link.search_until = elect_at_ + (pick(3) == 0 ? uniform(0, zombie_seconds) : uniform(0, 2));
+}
+
+void World::freeze_leader(double seconds) {
+  if (has_leader()) seats_.back().frozen_until = now + seconds;
+}
+
+void World::elect() {
+  seats_.push_back({term_, std::make_unique<Leader>(term_, store.state, MachineFigures{}, now, 0)});
+  polled_batches_ = -1;
+}
+
+void World::exchange_messages() {
+  for (auto sent = orders_.begin(); sent != orders_.end() && sent->first <= now;) {
+    const auto& [name, boot, orders] = sent->second;
+    Machine& machine = machines.all.at(name);
+    if (machine.info.boot_id == boot && machine.frozen_until <= now && machine.deaf_until <= now)
+      machines.obey(machine, orders);
+    sent = orders_.erase(sent);
+  }
+  for (auto& [name, machine] : machines.all) {
+    Link& link = links_[name];
+    if (link.term != term_ && now >= link.search_until && has_leader()) {
+      link.term = term_;
+      machine.has_news = machine.inventory_changed = true;
+    }
+    std::optional<Heartbeat> beat = machines.heartbeat(machine);
+    if (!beat || machine.mute_until > now) continue;
+    link.up_at = std::max(link.up_at, now + uniform(-1, 1) * longest_message_seconds);
+    for (Seat& seat : seats_)
+      if (seat.term == link.term) seat.inbox.emplace(link.up_at, std::move(*beat));
+  }
+}
+
+void World::serve(Seat& seat) {
+  seat.leader->on_tick(now);
+  for (auto sent = seat.inbox.begin(); sent != seat.inbox.end() && sent->first <= now;) {
+    seat.boots[sent->second.info.name] = sent->second.info.boot_id;
+    seat.leader->on_heartbeat(now, std::move(sent->second));
+    sent = seat.inbox.erase(sent);
+  }
+  for (auto& [id, sent] : requests_)
+    if (seat.term == term_ && std::exchange(sent.term, term_) != term_)
+      seat.leader->on_request(now, id, sent.request);
+  take_output(seat);
+  while (seat.batch && seat.term == term_ && seat.apply_at <= now) {
+    if (!std::exchange(seat.applied, true)) {
+      store.apply(*seat.batch);
+      seat.apply_at = now + uniform(-1, 1) * longest_commit_seconds;
+      continue;
+    }
+    seat.batch.reset();
+    seat.leader->on_committed(now);
+    polled_batches_ = -1;
+    take_output(seat);
+  }
+}
+
+void World::take_output(Seat& seat) {
+  Leader::Output output = seat.leader->take_output(now);
+  if (output.batch) {
+    require(!seat.batch, "a second batch was sent before the first had committed");
+    seat.batch = std::move(output.batch);
+    seat.applied = false;
+    seat.apply_at = now + uniform(-1, 1) * longest_commit_seconds;
+  }
+  for (auto& [name, orders] : output.orders) {
+    if (weighs_orders) largest_orders = std::max(largest_orders, std::ssize(encode(orders)));
+    if (orders.duty && seat.term == term_) {
+      const Duty& duty = *orders.duty;
+      require(duty.directive.logged.value <= std::ssize(store.logs[duty.id.job]),
+              "row {} was acknowledged before it was durable", duty.directive.logged);
+      if (duty.assignment) check_assignment(*duty.assignment);
+    }
+    Link& link = links_[name];
+    if (link.term != seat.term) continue;
+    link.down_at = std::max(link.down_at, now + uniform(-1, 1) * longest_message_seconds);
+    orders_.emplace(link.down_at, std::tuple(name, seat.boots[name], std::move(orders)));
+  }
+  for (const auto& [id, reply] : output.replies) {
+    if (seat.term != term_) continue;
+    const auto sent = requests_.extract(id);
+    require(!sent.empty(), "request {} was answered twice", id);
+    if (sent.mapped().request.action == "submit" && reply.status == 200) {
+      seen.try_emplace(reply.body["job"]);
+      polled_batches_ = -1;
+    }
+    if (sent.mapped().on_reply) sent.mapped().on_reply(reply);
+  }
+}
+
+void World::check_assignment(const Assignment& assignment) {
+  const JobId& job = assignment.id.job;
+  const Index from = assignment.save ? assignment.save->id.step.value : 0;
+  require(from >= seen[job].saved_step, "job {} resumes from step {}, but step {} was saved", job,
+          from, seen[job].saved_step);
+  require(!assignment.save || store.manifest(assignment.save->id) != nullptr,
+          "job {} resumes from a save that is not committed", job);
+  const std::vector<Row>& log = store.logs[job];
+  require(from + std::ssize(assignment.logged_dt) == std::ssize(log) ||
+              assignment.rank != Rank(0) || assignment.layout.ranks() == 1,
+          "job {} would not recompute every row that was shown", job);
+  for (Index i = 0; i < std::ssize(assignment.logged_dt); ++i)
+    require(assignment.logged_dt[i] == log.at(from + i).dt, "job {} replays with another dt", job);
+  const ResourceSettings& resources = assignment.settings.resources;
+  const std::array shape{assignment.layout.rows(), assignment.layout.columns()};
+  require(shape == resources.layout.value_or(shape), "job {} left its pinned layout", job);
+  require(assignment.layout.ranks() >= resources.min_workers.value_or(1),
+          "job {} runs on too few workers", job);
+}
+
+void World::poll() {
+  if (std::exchange(polled_batches_, store.batches) == store.batches) return;
+  for (auto& [job, last] : seen) {
+    if (last.state == "deleted") continue;
+    const std::optional<Json> position = leader().position(job);
+    if (!position && last.state == "cancelled") {
+      last.state = "deleted";
+      continue;
+    }
+    require(position.has_value(), "job {} was acknowledged, and is lost", job);
+    const Seen next{position->at("state"), position->at("step"), position->at("saved_step")};
+    require(next.step >= last.step && next.saved_step >= last.saved_step,
+            "job {} went back from step {} (saved {}) to {} ({})", job, last.step, last.saved_step,
+            next.step, next.saved_step);
+    const auto log = store.logs.find(job);
+    require(next.saved_step <= next.step &&
+                (next.step <= (log == store.logs.end() ? 0 : std::ssize(log->second)) ||
+                 next.state == "cancelled"),
+            "job {} shows step {} before it is durable", job, next.step);
+    require(next.saved_step == last.saved_step ||
+                std::any_of(store.manifests.begin(), store.manifests.end(),
+                            [&, id = job](const auto& entry) {
+                              return entry.second.id.job == id &&
+                                     entry.second.id.step.value == next.saved_step;
+                            }),
+            "job {} shows a save of step {} that has no manifest", job, next.saved_step);
+    last = next;
+  }
+}
+
+void World::send(Request request, std::function<void(const Reply&)> on_reply) {
+  requests_[++requests_sent_] = {std::move(request), std::move(on_reply)};
+}
+
+Reply World::ask(const std::string& action, const std::string& target, const Json& body,
+                 const std::string& user) {
+  std::optional<Reply> answer;
+  send({user, user == "admin", action, target, body}, [&](const Reply& reply) { answer = reply; });
+  run_until([&] { return answer.has_value(); }, 60);
+  return *answer;
+}
+
+Request World::submission(const Case& settings, const std::string& user) {
+  return {user,
+          false,
+          "submit",
+          "",
+          {{"settings", settings}, {"request_id", std::to_string(random())}}};
+}
+
+JobId World::submit(const Case& settings, const std::string& user) {
+  const Reply reply = ask("submit", "", submission(settings, user).body, user);
+  require(reply.status == 200, "refused: {}", reply.body.dump());
+  return reply.body["job"];
+}
+
+}  // namespace millrace::model
