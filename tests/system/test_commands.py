@@ -125,12 +125,14 @@ def test_an_extended_job_has_the_bits_of_a_long_one(cluster, finished, case):
     assert cluster.watch(job) == cluster.watch(finished)
 
 
-def test_a_job_branches_from_another_onto_a_finer_grid(cluster, finished, case):
+def test_a_job_branches_from_another_onto_a_finer_grid(cluster, case):
+    # Early, while the coarse grid still resolves the flow and interpolation loses little.
+    parent = cluster.submit(case(time={"steps": 3, "dt": 0.02}))
+    energy = cluster.watch(parent)[-1]["turbulent_energy"]
     grid = {"size": [6.283, 2.0, 3.142], "cells": [24, 32, 24], "stretch": 1.4}
-    job = cluster.submit(case(grid=grid, initial={"kind": "job", "job": finished}))
-    assert cluster.wait_for(job)["parent"] == {"job": finished, "step": 40}
-    energy = cluster.watch(finished)[-1]["turbulent_energy"]
-    assert cluster.watch(job)[0]["turbulent_energy"] == pytest.approx(energy, rel=0.2)
+    job = cluster.submit(case(grid=grid, time={"steps": 1, "dt": 0.02}, initial={"kind": "job", "job": parent}))
+    assert cluster.wait_for(job)["parent"] == {"job": parent, "step": 3}
+    assert cluster.watch(job)[0]["turbulent_energy"] == pytest.approx(energy, rel=0.1)
 
 
 def test_a_drained_worker_gives_up_its_job(cluster, running):
