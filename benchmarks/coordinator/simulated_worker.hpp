@@ -17,8 +17,9 @@ class SimulatedWorker {
   SimulatedWorker(Index index, Network& network, const Address& leader)
       : link_(network.connect(leader, Seconds(30))) {
     const std::string name = fmt::format("worker-{}", index);
-    // Each seems a machine of its own, and nothing can listen on port 0.
-    const Address nowhere{fmt::format("127.1.{}.{}", index / 250, index % 250 + 1), 0};
+    // Nothing can listen on port 0. Workers on one host share its memory and disk, so they are
+    // vast.
+    const Address nowhere{"127.0.0.1", 0};
     heartbeat_.info = {.name = name,
                        .rack = fmt::format("rack-{}", index / 20),
                        .boot_id = name,
@@ -28,8 +29,8 @@ class SimulatedWorker {
                        .data_dir = "/var/lib/millrace/" + name,
                        .build = "simulated",
                        .fingerprint = "simulated",
-                       .memory_bytes = Index{8} << 30,
-                       .disk_bytes = Index{100} << 30};
+                       .memory_bytes = Index{1} << 46,
+                       .disk_bytes = Index{1} << 48};
     heartbeat_.free_disk_bytes = heartbeat_.info.disk_bytes;
     link_->start(
         {[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },

@@ -81,7 +81,7 @@ def test_a_token_outlives_a_restart_until_it_is_replaced_or_removed(cluster, api
         ("/v1/jobs/%ff%00/pause", None, 404),
         ("/v1/users", {"name": "../x"}, 400),
         ("/v1/users", {"name": "admin"}, 400),
-        ("/v1/datasets/header", {"dataset": {"job": "../1"}}, 404),
+        ("/v1/datasets/header", {"dataset": {"job": "../1"}}, 400),
         ("/v1/uploads", {"grid": {}, "slabs": []}, 400),
     ],
     ids=lambda value: ascii(value)[:30],

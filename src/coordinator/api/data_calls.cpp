@@ -9,6 +9,14 @@ namespace {
 
 constexpr Index kLargestExtent = Index{1} << 40;
 
+DatasetId dataset_in(const Json& body) {
+  try {
+    return body.at("dataset");
+  } catch (const std::runtime_error& error) {
+    fail<BadInput>("`dataset` is not as a hold gives it: {}", error.what());
+  }
+}
+
 void require_transferable(const Box& box) {
   double bytes = sizeof(double);
   for (const Range range : {box.y, box.z, box.x}) {
@@ -38,7 +46,7 @@ DatasetAccess access_to(const Call& call, const DatasetId& id) {
 }
 
 HttpResponse show_header(const Call& call) {
-  return cbor_response(access_to(call, json_body(call.request).at("dataset")).manifest->header);
+  return cbor_response(access_to(call, dataset_in(json_body(call.request))).manifest->header);
 }
 
 HttpResponse read_box(const Call& call) {
@@ -46,7 +54,7 @@ HttpResponse read_box(const Call& call) {
   const std::string array = body.at("array");
   const auto box = body.at("box").get<Box>();
   require_transferable(box);
-  const DatasetAccess access = access_to(call, body.at("dataset"));
+  const DatasetAccess access = access_to(call, dataset_in(body));
   require_stored(*access.manifest, array, box);
 
   DatasetReader reader(*access.manifest, access.directory, call.key);
