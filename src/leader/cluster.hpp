@@ -43,9 +43,9 @@ struct Worker {
   double speed = 1;  // of its arithmetic, relative to the machines that it last worked with
   std::string slow;  // the resource by which it last held a job back
 
-  std::vector<DatasetId> inventory;
-  std::vector<DatasetId> dead;
-  Index dead_as_of = -1;  // Cluster::commits
+  std::vector<DatasetId> inventory;  // sorted
+  std::vector<DatasetId> unlisted;   // the part of it that has no manifest
+  double checked_at = kLongAgo;      // for copies missing from it
   std::map<Index, Repair> repairs;
 
   const WorkerInfo& info() const { return record.info; }
@@ -173,7 +173,8 @@ struct Cluster {
   std::map<JobId, Job, NumericOrder> jobs;
   std::map<std::pair<std::string, std::string>, JobId> submissions;  // by user and request id
   std::map<DatasetId, Dataset> datasets;
-  std::set<DatasetId> loose;  // datasets that may no longer be needed
+  std::set<DatasetId> loose;          // datasets that may no longer be needed
+  std::vector<DatasetId> unmeasured;  // just written, so that their protection is not yet known
   std::map<JobId, Upload> uploads;
   Ledger ledger;
   bool usage_unwritten = false;
@@ -190,7 +191,6 @@ struct Cluster {
   std::deque<std::pair<RecordId, Index>> touched;
   std::set<RecordId> is_touched;
   Index touches = 0;
-  Index commits = 0;
   std::set<NodeName> to_order;
 
   void touch(const RecordId& id) {

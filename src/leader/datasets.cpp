@@ -10,6 +10,10 @@ namespace {
 constexpr double kInventoryLagSeconds = 15;
 constexpr double kFirstScrubSeconds = 600;
 
+bool has_listed(const Worker& worker, const DatasetId& id) {
+  return std::binary_search(worker.inventory.begin(), worker.inventory.end(), id);
+}
+
 bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& dataset) {
   if (dataset.next.kept && cluster.jobs.contains(id.job)) return true;
   return std::any_of(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
@@ -88,7 +92,11 @@ void on_durable(Cluster& cluster, Dataset& dataset, std::shared_ptr<const Datase
 }
 
 void forget(Cluster& cluster, const DatasetId& id) {
-  cluster.to_order.merge(cluster.datasets.at(id).nodes);
+  for (auto& [name, worker] : cluster.workers) {
+    if (!has_listed(worker, id)) continue;
+    worker.unlisted.push_back(id);
+    cluster.to_order.insert(name);
+  }
   cluster.datasets.erase(id);
   cluster.loose.erase(id);
 }
@@ -126,14 +134,11 @@ void collect_garbage(Cluster& cluster) {
   });
 }
 
-const std::vector<DatasetId>& dead_on(const Cluster& cluster, Worker& worker) {
-  if (worker.dead_as_of != cluster.commits) {
-    worker.dead_as_of = cluster.commits;
-    worker.dead.clear();
-    for (const DatasetId& id : worker.inventory)
-      if (is_dead(cluster, id)) worker.dead.push_back(id);
-  }
-  return worker.dead;
+std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker) {
+  std::vector<DatasetId> dead;
+  for (const DatasetId& id : worker.unlisted)
+    if (is_dead(cluster, id)) dead.push_back(id);
+  return dead;
 }
 
 bool has_copy(const Placement& placement, const NodeName& node) {
@@ -167,11 +172,16 @@ void take_damage(Cluster& cluster, std::span<const Damage> damage) {
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory) {
   std::sort(inventory.begin(), inventory.end());
   worker.inventory = std::move(inventory);
-  worker.dead_as_of = -1;
+  worker.unlisted.clear();
+  for (const DatasetId& id : worker.inventory)
+    if (!cluster.datasets.contains(id)) worker.unlisted.push_back(id);
+
+  if (cluster.now - worker.checked_at < kInventoryLagSeconds) return;
+  worker.checked_at = cluster.now;
   for (auto& [id, dataset] : cluster.datasets) {
     if (dataset.deleted || cluster.now - dataset.changed_at < kInventoryLagSeconds ||
-        std::binary_search(worker.inventory.begin(), worker.inventory.end(), id) ||
-        !dataset.nodes.contains(worker.name()) || !lose_copies(cluster, dataset, worker.name()))
+        has_listed(worker, id) || !dataset.nodes.contains(worker.name()) ||
+        !lose_copies(cluster, dataset, worker.name()))
       continue;
     ++worker.damaged;
     worker.note = fmt::format("its part of {} has disappeared", id.text());
@@ -181,6 +191,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
 void on_disk_replaced(Cluster& cluster, Worker& worker) {
   worker.record.wiped = cluster.date;
   worker.inventory.clear();
+  worker.unlisted.clear();
   worker.note = "it came back with an empty disk";
   for (auto& [id, dataset] : cluster.datasets) {
     if (dataset.deleted) continue;

@@ -28,7 +28,7 @@ void collect_garbage(Cluster& cluster);
 
 // Those in the worker's inventory that no leader, of this term or a later one, can ever commit or
 // read. That rests only on durable records, so even a deposed leader is right.
-const std::vector<DatasetId>& dead_on(const Cluster& cluster, Worker& worker);
+std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker);
 
 bool has_copy(const Placement& placement, const NodeName& node);
 void mark_copies_bad(DatasetRecord& record, const NodeName& node);

@@ -137,6 +137,7 @@ void Leader::on_link_closed(double now, const NodeName& name) {
 
 void Leader::on_request(double now, Index request_id, const Request& request) {
   state_->advance(now);
+  if (request.action == "upload" || request.action == "slab_place") update_storage(state_->cluster);
   Answer answer = handle(state_->cluster, request);
   state_->replies.push_back({request_id, state_->cluster.touches, std::move(answer)});
 }
@@ -144,6 +145,7 @@ void Leader::on_request(double now, Index request_id, const Request& request) {
 void Leader::on_committed(double now) {
   state_->advance(now);
   state_->writer.on_committed();
+  state_->repairer.on_committed();
   collect_garbage(state_->cluster);
 }
 

@@ -65,7 +65,7 @@ std::optional<Duty> duty_for(const Cluster& cluster, const Worker& worker) {
 
 }  // namespace
 
-Orders orders_for(const Cluster& cluster, Worker& worker) {
+Orders orders_for(const Cluster& cluster, const Worker& worker) {
   Orders orders{cluster.term, duty_for(cluster, worker), {}, dead_on(cluster, worker)};
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
   return orders;

@@ -5,6 +5,6 @@
 
 namespace millrace::leader {
 
-Orders orders_for(const Cluster& cluster, Worker& worker);
+Orders orders_for(const Cluster& cluster, const Worker& worker);
 
 }  // namespace millrace::leader

@@ -60,6 +60,12 @@ void Repairer::on_tick() {
   }
 }
 
+void Repairer::on_committed() {
+  for (const DatasetId& id : std::exchange(cluster_.unmeasured, {}))
+    if (Dataset* const dataset = find_committed(cluster_, id))
+      dataset->protection = protection_of(sound_placements(*dataset->durable), up_);
+}
+
 bool Repairer::update_nodes() {
   if (health_seen_ == cluster_.health_changes && storage_seen_ == cluster_.storage_changes &&
       cluster_.now < nodes_due_)

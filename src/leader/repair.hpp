@@ -11,6 +11,7 @@ class Repairer {
 
   // Measures each dataset's protection, and sets workers to rebuild or scrub its shards.
   void on_tick();
+  void on_committed();
   void take_report(Worker& worker, const RepairReport& report);
 
  private:

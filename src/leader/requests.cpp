@@ -158,6 +158,18 @@ void erase(Cluster& cluster, Job& job, const Request& /*request*/) {
   cluster.touch(job.id);
 }
 
+// Lets a snapshot go, once it has been archived.
+void forget_snapshot(Cluster& cluster, Job& job, const Request& request) {
+  const auto step = field<Index>(request.body, "step");
+  if (!step) fail<BadInput>("give the step of the snapshot to forget");
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save)) {
+    if (id.step != Step(*step)) continue;
+    cluster.datasets.at(id).next.kept = false;
+    cluster.touch(id);
+    cluster.loose.insert(id);
+  }
+}
+
 // Gives `job` new settings, from its next save on if it is running.
 void change(Cluster& cluster, Job& job, JobSpec spec) {
   require_resumable(job);
@@ -286,7 +298,7 @@ Answer drain(Cluster& cluster, const Request& request) {
 Answer dispatch(Cluster& cluster, const Request& request) {
   static const std::map<std::string, void (*)(Cluster&, Job&, const Request&)> kJobActions{
       {"pause", pause}, {"resume", resume}, {"cancel", cancel}, {"delete", erase},
-      {"amend", amend}, {"extend", extend}, {"resize", resize}};
+      {"amend", amend}, {"extend", extend}, {"resize", resize}, {"forget", forget_snapshot}};
   const std::string& action = request.action;
   if (const auto* const act = find(kJobActions, action)) {
     Job& job = find_job(cluster, request.target);

@@ -84,7 +84,6 @@ std::optional<Batch> Writer::next_batch() {
 void Writer::on_committed() {
   in_flight_ = false;
   durable_through_ = written_through_;
-  ++cluster_.commits;
   for (const auto& effect : std::exchange(effects_, {})) effect();
 }
 
@@ -155,7 +154,10 @@ bool Writer::write(const DatasetId& id, Batch& batch) {
   }
   auto record = std::make_shared<const DatasetRecord>(dataset->next);
   batch.files[dataset_key(id)] = pack(*record);
-  effects_.emplace_back([this, dataset, record] { on_durable(cluster_, *dataset, record); });
+  effects_.emplace_back([this, dataset, record] {
+    on_durable(cluster_, *dataset, record);
+    cluster_.unmeasured.push_back(record->manifest.id);
+  });
   return true;
 }
 

@@ -139,7 +139,7 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
     if (other == holder.disk.end() || other->dataset != task.dataset)
       holder.inventory_changed = true;
     holder.disk.insert(copy);
-    store_.written.emplace(node, copy);
+    store_.written[task.dataset].emplace(node, copy);
   }
   return result;
 }

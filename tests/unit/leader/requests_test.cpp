@@ -138,8 +138,8 @@ TEST(Datasets, ASnapshotOutlivesLaterSavesAndItsJobWhileAChildNeedsIt) {
               HasSubstr("at steps 20, 50"));
   child.initial.step = Step(20);
   const JobId job = world.submit(child, "ada");
-  EXPECT_EQ(world.ask("delete", parent).status, 200);
   world.seen.erase(parent);
+  EXPECT_EQ(world.ask("delete", parent).status, 200);
   world.run_for(100);
   world.ask("cancel", blocker);
   world.run_until(job, "finished", 20);

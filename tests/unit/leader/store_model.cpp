@@ -23,8 +23,8 @@ void check_commit(const Store& store, const Manifest& manifest, bool is_new) {
   for (const ShardRecord& shard : manifest.shards) {
     cells += shard.pieces.front().box.size();
     for (const auto& copy : copies_of(id, shard))
-      require(store.written.contains(copy), "{} names a copy on {} that was never written",
-              id.text(), copy.first);
+      require(store.written.contains(id) && store.written.at(id).contains(copy),
+              "{} names a copy on {} that was never written", id.text(), copy.first);
   }
   require(cells == manifest.header.field.grid.points(), "{} is partial", id.text());
   const auto log = store.logs.find(id.job);
@@ -80,7 +80,7 @@ void Store::apply(const Batch& batch) {
 void Store::declare_dead(const DatasetId& id) {
   if (!declared_dead.insert(id).second) return;
   require(manifest(id) == nullptr, "{} was declared dead while committed", id.text());
-  std::erase_if(written, [&](const auto& copy) { return copy.second.dataset == id; });
+  written.erase(id);
 }
 
 const Manifest* Store::manifest(const DatasetId& id) const {

@@ -31,8 +31,9 @@ std::vector<std::pair<NodeName, CopyId>> copies_of(const DatasetId& id, const Sh
 struct Store {
   StoredState state;
   std::map<JobId, std::vector<Row>> logs;
-  std::map<std::string, Manifest> manifests;      // by key
-  std::set<std::pair<NodeName, CopyId>> written;  // to a disk, and not yet declared dead
+  std::map<std::string, Manifest> manifests;  // by key
+  std::map<DatasetId, std::set<std::pair<NodeName, CopyId>>>
+      written;  // to a disk, and not yet declared dead
   std::set<DatasetId> declared_dead;
   Index batches = 0;
 
