@@ -23,7 +23,7 @@ size = [12.566, 2.0, 4.189]
 cells = [1024, {ny}, {nz}]
 stretch = 1.0
 [flow]
-re_bulk = 10000
+re_bulk = 2800
 [time]
 steps = 1000000
 [checkpoint]
@@ -170,14 +170,15 @@ def time_recovery(hosts: Hosts, job: str, arrivals: dict[int, float]) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--millrace", type=Path, default=Path("build/millrace"))
-    parser.add_argument("--rows", type=int, default=2)
-    parser.add_argument("--columns", type=int, default=3)
+    parser.add_argument("--rows", type=int, default=6)
+    parser.add_argument("--columns", type=int, default=1)
     parser.add_argument("--mbit", type=int, default=800)
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--saves", type=int, default=4)
     parser.add_argument("--every-steps", type=int, help="by default, millrace's own interval")
     options = parser.parse_args()
     workers = options.rows * options.columns
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that it cleans up
 
     with contextlib.ExitStack() as stack:
         hosts = Hosts(options, stack)
