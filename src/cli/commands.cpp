@@ -10,7 +10,7 @@ std::vector<Command> all_commands() {
       control_commands(),
       cluster_commands(),
       node_commands(),
-      {bench_command(), solver_command()},
+      {bench_command(), bench_exchange_command(), calibrate_command(), solver_command()},
   };
   std::vector<Command> commands;
   for (const auto& group : groups) commands.insert(commands.end(), group.begin(), group.end());

@@ -12,6 +12,8 @@ std::vector<Command> all_commands();
 
 Command run_command();
 Command bench_command();
+Command bench_exchange_command();
+Command calibrate_command();
 Command solver_command();
 Command plan_command();
 Command submit_command();

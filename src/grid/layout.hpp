@@ -29,6 +29,11 @@ struct Layout {
   static Layout even(const Grid& grid, Index rows, Index columns, PressureMethod pressure,
                      Scheme scheme);
 
+  // With no cells, for work in which only the ranks matter.
+  static Layout of_ranks(Index rows, Index columns) {
+    return {std::vector<Index>(rows + 1), std::vector<Index>(columns + 1)};
+  }
+
   Index rows() const { return static_cast<Index>(y_cuts.size()) - 1; }
   Index columns() const { return static_cast<Index>(z_cuts.size()) - 1; }
   Index ranks() const { return rows() * columns(); }

@@ -2,20 +2,31 @@
 
 #include <algorithm>
 
+#include "grid/routing.hpp"
+#include "messages/two_level.hpp"
+
 namespace millrace {
 
 struct AllToAll::State {
+  State(Mesh& carrier, std::vector<Rank> members)
+      : mesh(carrier), group(std::move(members)), place(place_of(mesh.rank())) {}
+
+  Index place_of(Rank rank) const { return std::ranges::find(group, rank) - group.begin(); }
+
   Mesh& mesh;
   std::vector<Rank> group;
   Index place;
-  Tag tag;
-  std::vector<Expected> missing;  // in the oldest unfinished round
+  std::optional<TwoLevelExchange> two_level;
+  std::optional<RoundReceiver> direct;
 };
 
-AllToAll::AllToAll(Team& team, std::vector<Rank> group, Index /*typical_bytes*/) {
-  const Index place = std::find(group.begin(), group.end(), team.rank()) - group.begin();
-  state_ = std::make_unique<State>(State{team.mesh, std::move(group), place, team.mesh.new_tag()});
-  for (const Rank member : state_->group) team.mesh.prepare(member, state_->tag);
+AllToAll::AllToAll(Team& team, std::vector<Rank> group, Index typical_bytes)
+    : state_(std::make_unique<State>(team.mesh, std::move(group))) {
+  if (goes_in_two_levels(team.layout, size(), typical_bytes, team.routing)) {
+    state_->two_level.emplace(team.mesh, state_->group, place());
+  } else {
+    state_->direct.emplace(team.mesh, state_->group, team.mesh.new_tag());
+  }
 }
 
 AllToAll::AllToAll(AllToAll&&) noexcept = default;
@@ -25,18 +36,12 @@ Index AllToAll::size() const { return std::ssize(state_->group); }
 Index AllToAll::place() const { return state_->place; }
 
 void AllToAll::send(Index to, Message message) {
-  state_->mesh.send(state_->group[to], state_->tag, std::move(message));
+  if (state_->two_level) return state_->two_level->send(to, std::move(message));
+  state_->mesh.send(state_->group[to], state_->direct->tag(), std::move(message));
 }
 
 AllToAll::Arrival AllToAll::receive() {
-  auto& [mesh, group, place, tag, missing] = *state_;
-  if (missing.empty())
-    for (const Rank member : group) missing.push_back({member, tag});
-  const auto ready = missing.begin() + mesh.wait_any(missing);
-  const Rank from = ready->from;
-  missing.erase(ready);
-  return {std::find(group.begin(), group.end(), from) - group.begin(),
-          *mesh.try_receive(from, tag)};
+  return state_->two_level ? state_->two_level->receive() : state_->direct->receive();
 }
 
 }  // namespace millrace

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "messages/round_receiver.hpp"
 #include "messages/team.hpp"
 
 namespace millrace {
@@ -11,10 +12,7 @@ namespace millrace {
 // Rounds may overlap: a member may send for later rounds before it receives for this one.
 class AllToAll {
  public:
-  struct Arrival {
-    Index from;  // a place in the group
-    Message message;
-  };
+  using Arrival = millrace::Arrival;
 
   // Takes tags, so every rank constructs it at the same point. `typical_bytes`, the size of one
   // message and the same on every member, decides between direct and two-level routing.

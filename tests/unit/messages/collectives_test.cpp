@@ -5,7 +5,6 @@
 #include <set>
 
 #include "messages/all_to_all.hpp"
-#include "messages/layouts.hpp"
 #include "messages/reduction.hpp"
 
 namespace millrace {
@@ -16,7 +15,7 @@ using To = Reduction::To;
 
 TEST(Reduction, OverlappingRoundsFinishInOrderOnAnyLayout) {
   for (const Layout& layout :
-       {layout_of(1, 1), layout_of(1, 7), layout_of(11, 1), layout_of(3, 19), layout_of(1, 70)}) {
+       {Layout::of_ranks(1, 1), Layout::of_ranks(1, 7), Layout::of_ranks(11, 1), Layout::of_ranks(3, 19), Layout::of_ranks(1, 70)}) {
     run_in_process(layout, 1, [](Team& team) {
       Reduction job(team, Over::job, To::all, 1, 1);
       Reduction row(team, Over::row, To::first, 1, 0);
@@ -40,7 +39,7 @@ TEST(Reduction, OverlappingRoundsFinishInOrderOnAnyLayout) {
 
 TEST(Reduction, ANanBeatsAnyNumber) {
   for (Index bad = 0; bad < 6; ++bad) {
-    run_in_process(layout_of(2, 3), 1, [&](Team& team) {
+    run_in_process(Layout::of_ranks(2, 3), 1, [&](Team& team) {
       Reduction largest(team, Over::job, To::all, 0, 1);
       std::array value{team.rank().value == bad ? NAN : 1.0 * team.rank().value};
       largest.start(value);
@@ -51,7 +50,7 @@ TEST(Reduction, ANanBeatsAnyNumber) {
 }
 
 TEST(Reduction, AdvancesWhileInnerRanksAreBusy) {
-  const Layout layout = layout_of(3, 10);
+  const Layout layout = Layout::of_ranks(3, 10);
   std::latch last_has_result(1);
   run_in_process(layout, 1, [&](Team& team) {
     Reduction count(team, Over::job, To::all, 1, 0);
@@ -88,7 +87,7 @@ void exchange_overlapping_rounds(Team& team) {
 TEST(AllToAll, EveryMessageArrivesOnceInItsRoundForAnyGroupSize) {
   for (const Routing routing : {Routing::direct, Routing::two_level})
     for (Index members = 1; members <= 26; ++members)
-      run_in_process(layout_of(2, members), 1, exchange_overlapping_rounds, routing);
+      run_in_process(Layout::of_ranks(2, members), 1, exchange_overlapping_rounds, routing);
 }
 
 TEST(InProcess, OneFailureEndsEveryRankAndIsRethrown) {
@@ -96,7 +95,7 @@ TEST(InProcess, OneFailureEndsEveryRankAndIsRethrown) {
     if (team.rank() == Rank(2)) throw std::domain_error("planted");
     barrier(team);
   };
-  EXPECT_THROW(run_in_process(layout_of(2, 2), 1, body), std::domain_error);
+  EXPECT_THROW(run_in_process(Layout::of_ranks(2, 2), 1, body), std::domain_error);
 }
 
 }  // namespace

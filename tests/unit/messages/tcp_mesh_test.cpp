@@ -6,7 +6,6 @@
 #include <random>
 #include <thread>
 
-#include "messages/layouts.hpp"
 #include "messages/reduction.hpp"
 
 namespace millrace {
@@ -68,7 +67,7 @@ std::vector<std::vector<double>> stream_between(Rank from, Rank to) {
 }
 
 TEST(TcpMesh, MessagesOfEverySizeArriveWholeAndInOrderWhenAllCallAtOnce) {
-  run_over_tcp(layout_of(2, 3), [](Team& team) {
+  run_over_tcp(Layout::of_ranks(2, 3), [](Team& team) {
     const Tag tag = team.mesh.new_tag();
     const std::vector<Rank> peers = team.layout.reachable(team.rank());
     for (const Rank peer : peers)
@@ -81,7 +80,7 @@ TEST(TcpMesh, MessagesOfEverySizeArriveWholeAndInOrderWhenAllCallAtOnce) {
 }
 
 TEST(TcpMesh, OnlyPeersInUseAreConnected) {
-  run_over_tcp(layout_of(1, 6), [](Team& team) {
+  run_over_tcp(Layout::of_ranks(1, 6), [](Team& team) {
     barrier(team);
     EXPECT_EQ(team.mesh.traffic().peers, team.rank() == Rank(0) ? 5 : 1);
   });
