@@ -5,6 +5,7 @@ namespace {
 
 // Up to this much of a message is copied once more, which saves a small one a second system call.
 constexpr Index kStagingBytes = Index{16} << 10;
+constexpr Index kLargestRead = Index{512} << 10;
 
 }  // namespace
 
@@ -12,17 +13,17 @@ void Channel::send(Tag tag, Message message) {
   const FrameHeader header(message.size(), tag.value);
   const std::lock_guard lock(mutex_);
   outgoing_.push(std::move(message), header.word());
-  if (open_ && !blocked_since_) write();
+  if (open_ && !blocked_) write();
 }
 
-double Channel::seconds_blocked() const {
-  const std::lock_guard lock(mutex_);
-  return seconds_blocked_ + (blocked_since_ ? monotonic_seconds() - *blocked_since_ : 0);
+bool Channel::take_heard() {
+  const Index before = std::exchange(bytes_heard_, progress().bytes_received);
+  return bytes_heard_ != before;
 }
 
 void Channel::open(Socket socket) {
   reader_.emplace(static_cast<Receiver&>(*this), FrameHeader::kSizes, kStagingBytes);
-  heard_ = true;
+  tune_for_bursts(socket.native_handle());
   const std::lock_guard lock(mutex_);
   socket_ = std::move(socket);
   open_ = true;
@@ -49,7 +50,7 @@ void Channel::write() {
       written_ += count;
     }
     if (count < std::ssize(rest)) {
-      blocked_since_ = monotonic_seconds();
+      blocked_ = true;
       return asio::post(socket_.get_executor(), [this] { resume_writing(); });
     }
     outgoing_.pop();
@@ -61,15 +62,18 @@ void Channel::resume_writing() {
   socket_.async_wait(Socket::wait_write, [this](const std::error_code& error) {
     if (error) return lose(describe(error));
     const std::lock_guard lock(mutex_);
-    seconds_blocked_ += monotonic_seconds() - *std::exchange(blocked_since_, std::nullopt);
+    blocked_ = false;
     if (open_) write();
   });
 }
 
 void Channel::read() {
+  // Waking for each packet of a large message would take the core from the arithmetic each time.
+  const Index mark = std::clamp<Index>(std::ssize(reader_->space()[0]), 1, kLargestRead);
+  if (std::exchange(low_water_mark_, mark) != mark)
+    set_low_water_mark(socket_.native_handle(), mark);
   socket_.async_read_some(buffers_of(*reader_), [this](const std::error_code& error, Index count) {
     if (error) return lose(describe(error));
-    heard_ = true;
     try {
       reader_->commit(count);
     } catch (const std::exception& failure) {

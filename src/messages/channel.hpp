@@ -6,6 +6,7 @@
 
 #include "messages/mesh.hpp"
 #include "messages/switchboard.hpp"
+#include "messages/tcp_tuning.hpp"
 
 namespace millrace {
 
@@ -19,15 +20,14 @@ class Channel final : private FrameReader::Receiver {
   // These are for any thread. Messages wait in the queue until the channel is open.
   void send(Tag tag, Message message);
   bool is_open() const { return open_; }
-  // For which the kernel had no room, so far.
-  double seconds_blocked() const;
+  TcpProgress progress() { return open_ ? progress_of(socket_.native_handle()) : TcpProgress{}; }
 
   // These are for the switchboard's thread.
   void open(Socket socket);
   void close();
   void send_keep_alive() { send(kKeepAlive, mesh_.allocate(0)); }
   // Whether any bytes have come, or gone, since the last call.
-  bool take_heard() { return std::exchange(heard_, false); }
+  bool take_heard();
   bool take_spoken() { return spoken_.exchange(false); }
 
  private:
@@ -45,15 +45,15 @@ class Channel final : private FrameReader::Receiver {
   Socket socket_;
   std::optional<FrameReader> reader_;
   Message incoming_;
-  bool heard_ = false;
+  Index low_water_mark_ = 1;
+  Index bytes_heard_ = 0;
   std::atomic<bool> spoken_{false};
   std::atomic<bool> open_{false};
 
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   MessageQueue outgoing_;
   std::size_t written_ = 0;  // of the first message
-  std::optional<double> blocked_since_;
-  double seconds_blocked_ = 0;
+  bool blocked_ = false;     // until the kernel has room again
 };
 
 }  // namespace millrace

@@ -92,12 +92,7 @@ void Mesh::abort(const std::string& why, std::optional<Rank> suspect) {
 }
 
 Traffic Mesh::traffic() const {
-  Traffic traffic{.bytes_sent = bytes_sent_,
-                  .messages_sent = messages_sent_,
-                  .seconds_waiting = seconds_waiting_,
-                  .peak_buffer_bytes = pool_->peak_bytes_held()};
-  account(traffic);
-  return traffic;
+  return {bytes_sent_, messages_sent_, peers(), seconds_waiting_, pool_->peak_bytes_held()};
 }
 
 Mesh::Stream& Mesh::stream(Rank from, Tag tag) {

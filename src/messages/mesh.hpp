@@ -44,7 +44,6 @@ struct Traffic {
   Index messages_sent = 0;
   Index peers = 0;
   double seconds_waiting = 0;
-  double seconds_sending = 0;  // for which its messages were held up leaving the machine
   Index peak_buffer_bytes = 0;
 };
 
@@ -92,6 +91,9 @@ class Mesh {
   Traffic traffic() const;
   double seconds_waiting() const { return seconds_waiting_; }
 
+  // How long, since the last call, this machine's own link to the network held up its messages.
+  virtual double take_seconds_sending() { return 0; }
+
   // For transports: hands over a message that has arrived. Any thread.
   void deliver(Rank from, Tag tag, Message message);
 
@@ -102,8 +104,7 @@ class Mesh {
 
   // Takes a message for another rank. Any thread.
   virtual void transmit(Rank to, Tag tag, Message message) = 0;
-  // Fills in `peers` and `seconds_sending`.
-  virtual void account(Traffic& traffic) const = 0;
+  virtual Index peers() const = 0;
 
  private:
   struct Stream {

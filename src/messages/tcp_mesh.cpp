@@ -12,6 +12,8 @@ namespace {
 constexpr Seconds kFirstRedial{0.01};
 // Longer than a step, so that only buffers that no step uses are given back.
 constexpr Index kTicksPerTrim = 20;
+// A connection with under this fraction of the heaviest one's bytes shows latency, not speed.
+constexpr Index kLightestCounted = 16;
 
 class TcpMesh final : public Mesh {
  public:
@@ -29,6 +31,7 @@ class TcpMesh final : public Mesh {
     }
     asio::post(context(), [this, listener = std::move(listener)]() mutable {
       switchboard_.answer(std::move(listener), std::bind_front(&TcpMesh::answer, this));
+      prefer_short_turns();
       tick();
     });
   }
@@ -48,6 +51,26 @@ class TcpMesh final : public Mesh {
 
   void prepare(Rank peer, Tag tag) override {
     if (peer != rank()) wanted_line(peer, tag);
+  }
+
+  // A slow machine holds up all its own connections, but only one of each peer's.
+  double take_seconds_sending() override {
+    Index heaviest = 0;
+    for (auto& [key, line] : lines_) {
+      const TcpProgress before = std::exchange(line.total, line.channel.progress());
+      line.recent = {.bytes_delivered = line.total.bytes_delivered - before.bytes_delivered,
+                     .seconds_sending = line.total.seconds_sending - before.seconds_sending};
+      heaviest = std::max(heaviest, line.recent.bytes_delivered);
+    }
+    std::optional<double> least;
+    for (const auto& [key, line] : lines_) {
+      const auto& [received, bytes, seconds] = line.recent;
+      if (bytes * kLightestCounted <= heaviest) continue;
+      const double as_if_heaviest =
+          seconds * static_cast<double>(heaviest) / static_cast<double>(bytes);
+      least = std::min(least.value_or(as_if_heaviest), as_if_heaviest);
+    }
+    return least.value_or(0);
   }
 
  private:
@@ -73,6 +96,8 @@ class TcpMesh final : public Mesh {
     std::string last_failure = "no answer";
     Index silent_ticks = 0;
     Index idle_ticks = 0;
+    TcpProgress total;  // these two are the stepping thread's
+    TcpProgress recent;
   };
 
   asio::io_context& context() const { return *switchboard_.context(); }
@@ -81,13 +106,14 @@ class TcpMesh final : public Mesh {
     wanted_line(to, tag).channel.send(tag, std::move(message));
   }
 
-  void account(Traffic& traffic) const override {
+  Index peers() const override {
+    Index count = 0;
     std::optional<Rank> counted;
     for (const auto& [key, line] : lines_) {
       if (!line.channel.is_open()) continue;
-      if (std::exchange(counted, line.peer) != line.peer) ++traffic.peers;
-      traffic.seconds_sending = std::max(traffic.seconds_sending, line.channel.seconds_blocked());
+      if (std::exchange(counted, line.peer) != line.peer) ++count;
     }
+    return count;
   }
 
   Line& wanted_line(Rank peer, Tag tag) {

@@ -26,9 +26,7 @@ class MemoryMesh final : public Mesh {
     all_[to.value].deliver(rank(), tag, std::move(message));
   }
 
-  void account(Traffic& traffic) const override {
-    traffic.peers = std::count(used_.begin(), used_.end(), true);
-  }
+  Index peers() const override { return std::count(used_.begin(), used_.end(), true); }
 
   std::deque<MemoryMesh>& all_;
   std::vector<Rank> reachable_;

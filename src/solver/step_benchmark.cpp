@@ -22,13 +22,16 @@ Index peak_memory_bytes() {
 // Turns what a rank has used since its construction into means.
 class CostMeter {
  public:
-  explicit CostMeter(Team& team) : team_(team) { team.profile.reset(); }
+  explicit CostMeter(Team& team) : team_(team) {
+    team.profile.reset();
+    team.mesh.take_seconds_sending();
+  }
 
   RankCost per_step(double steps, Index points) const {
     const Traffic after = team_.mesh.traffic();
     RankCost cost{
         .seconds_waiting = (after.seconds_waiting - before_.seconds_waiting) / steps,
-        .seconds_sending = (after.seconds_sending - before_.seconds_sending) / steps,
+        .seconds_sending = team_.mesh.take_seconds_sending() / steps,
         .processor_seconds = (processor_seconds() - processor_before_) / steps,
         .bytes_sent = static_cast<double>(after.bytes_sent - before_.bytes_sent) / steps,
         .messages_sent = static_cast<double>(after.messages_sent - before_.messages_sent) / steps,

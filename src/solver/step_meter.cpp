@@ -13,9 +13,9 @@ constexpr std::size_t kMostDurations = 1024;
 
 }  // namespace
 
-StepMeter::StepMeter(const Mesh& mesh) : mesh_(mesh) {
+StepMeter::StepMeter(Mesh& mesh) : mesh_(mesh) {
   durations_.reserve(kMostDurations);
-  window_.sending_before = mesh.traffic().seconds_sending;
+  mesh.take_seconds_sending();
 }
 
 void StepMeter::begin_step() {
@@ -39,12 +39,11 @@ void StepMeter::report(SolverStatus& status) {
   status.seconds_per_step = *middle;
   // Means, because a median is blind to a machine that is held up in bursts.
   const auto steps = static_cast<double>(window_.steps);
-  const double sending = mesh_.traffic().seconds_sending;
   status.busy_seconds_per_step = (window_.seconds - window_.waiting) / steps;
-  status.send_seconds_per_step = (sending - window_.sending_before) / steps;
   if (!full) return;
+  status.send_seconds_per_step = mesh_.take_seconds_sending() / steps;
   had_full_window_ = true;
-  window_ = {.sending_before = sending};
+  window_ = {};
   durations_.clear();
 }
 

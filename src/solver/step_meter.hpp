@@ -10,7 +10,7 @@ namespace millrace {
 
 class StepMeter {
  public:
-  explicit StepMeter(const Mesh& mesh);
+  explicit StepMeter(Mesh& mesh);
 
   // Whatever happens between steps, such as a save, is not counted.
   void begin_step();
@@ -24,10 +24,9 @@ class StepMeter {
     Index steps = 0;
     double seconds = 0;
     double waiting = 0;
-    double sending_before = 0;
   };
 
-  const Mesh& mesh_;
+  Mesh& mesh_;
   double began_ = 0;
   double waiting_before_ = 0;
   Window window_;
