@@ -29,6 +29,21 @@ const drawPlots = (() => {
 
   const drawable = (axis, value) => Number.isFinite(value) && (!axis.log || value > 0);
 
+  function linearTicks(low, high, least = 0) {
+    const rough = (high - low) / 7, decade = 10 ** Math.floor(Math.log10(rough));
+    const step = Math.max([1, 2, 5, 10].find((n) => n * decade >= rough) * decade, least);
+    const first = Math.ceil(low / step);
+    return Array.from({length: Math.floor(high / step) - first + 1}, (_, n) => (first + n) * step);
+  }
+
+  // `low` and `high` are powers of ten.
+  function logarithmicTicks(low, high) {
+    const factors = high - low < 3 ? [1, 2, 5] : [1];
+    return linearTicks(Math.floor(low), high, 1)
+        .flatMap((power) => factors.map((factor) => factor * 10 ** power))
+        .filter((tick) => low <= Math.log10(tick) && Math.log10(tick) <= high);
+  }
+
   // Maps values to the pixels from `start` to `end`, and chooses round ticks.
   function scaleOf(axis, values, start, end, margin) {
     const flatten = axis.log ? Math.log10 : (value) => value;
@@ -39,12 +54,7 @@ const drawPlots = (() => {
     const room = steady ? 0.01 * Math.abs(high) || 1 : margin * (high - low);
     low -= room;
     high += room;
-    const rough = (high - low) / 7, decade = 10 ** Math.floor(Math.log10(rough));
-    const step = Math.max([1, 2, 5, 10].find((n) => n * decade >= rough) * decade, axis.log ? 1 : 0);
-    const ticks = [];
-    for (let n = Math.ceil(low / step); n * step <= high; ++n) {
-      ticks.push(axis.log ? 10 ** (n * step) : n * step);
-    }
+    const ticks = (axis.log ? logarithmicTicks : linearTicks)(low, high);
     const place = (value) => start + (flatten(value) - low) / (high - low) * (end - start);
     return {ticks, place};
   }

@@ -1,0 +1,24 @@
+#!/usr/bin/python3
+"""An example: loads a run's results with xarray, and plots them.
+
+Usage: plot_results.py RESULTS_FOLDER PICTURE.png
+"""
+
+import sys
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+import numpy as np
+import xarray as xr
+
+folder, picture = Path(sys.argv[1]), sys.argv[2]
+history = np.genfromtxt(folder / "diagnostics.csv", delimiter=",", names=True)
+profiles = xr.open_dataset(folder / "statistics.h5", group="wall_units", engine="h5netcdf")
+field = xr.open_dataset(folder / "final.h5", engine="h5netcdf")
+
+figure, axes = plt.subplot_mosaic("AB;CC", figsize=(9, 6), constrained_layout=True)
+axes["A"].plot(history["time"], history["re_tau"])
+axes["A"].set(xlabel="time", ylabel="Re_tau")
+profiles.u_mean[: profiles.sizes["y_plus"] // 2].plot(ax=axes["B"], xscale="log")
+field.u.isel(z=0).plot(ax=axes["C"])  # reads only this slice
+figure.savefig(picture)
