@@ -35,7 +35,8 @@ std::string arithmetic_fingerprint() {
   const Case settings = tiny_case();
   std::uint64_t hash = 0;
   for (const auto& [pressure, scheme] : {std::pair(PressureMethod::transpose4, Scheme::rk3),
-                                         std::pair(PressureMethod::transpose2, Scheme::rk3)})
+                                         std::pair(PressureMethod::transpose2, Scheme::rk3_one_solve),
+std::pair(PressureMethod::surface, Scheme::rk3_one_solve)})
     hash = hash_of_run(settings, Layout::even(settings.grid, 3, 2, pressure, scheme), hash);
   return fmt::format("{:016x}", hash);
 }

@@ -22,13 +22,16 @@ struct Stage {
   double band_now = 0;
   double band_next = 0;
   double share = 0;  // of this stage's F in the whole step
+  // With one solve a step, the stage's pressure gets -relaxation div(now) / dt, over the diagonal
+  // of the Laplacian: half a Jacobi sweep towards the projection that was left out.
+  double relaxation = 0;
 
   constexpr bool has_older() const { return older_weight != 0; }
 };
 
 inline constexpr std::array<Stage, 3> kStages{{
     {0.0, 1.0, 0.0, 1.0 / 4, 0.0, 1.0 / 12, 1.0 / 6, 1.0 / 4},
-    {1.0 / 4, 1 - 17.0 / 9, 17.0 / 9, 8.0 / 9, 1.0 / 6, 5.0 / 9, 1.0 / 6, 0.0},
+    {1.0 / 4, 1 - 17.0 / 9, 17.0 / 9, 8.0 / 9, 1.0 / 6, 5.0 / 9, 1.0 / 6, 0.0, 1.5},
     {2.0 / 3, 0.0, 1.0, 3.0 / 4, 4.0 / 15, 11.0 / 40, 5.0 / 24, 3.0 / 4},
 }};
 

@@ -26,27 +26,25 @@ void for_each_line(const View& field, const Change& change) {
     for (Index k = field.box.z.begin; k < field.box.z.end; ++k) change(field.line(j, k), j);
 }
 
-void read_field(ArraySource& source, std::string_view name, const View& field) {
-  source.read(name, field);
-  for_each_line(field, [&](double* line, Index) { wrap_line(line, field.box.x.size()); });
-}
-
 }  // namespace
 
 struct Simulation::State {
   State(Case given, Team& team) : settings(std::move(given)), block(settings.grid, team) {}
 
   void step_rk3(double dt);
+  void step_one_solve(double dt);
   void run_stage(const StageTask& task, const Halo& halo);
   StageTask stage_task(const Stage& stage, double dt);
   void begin();
   void find_first_pressure();
+  void fill_pressure_ghosts() const;
   void measure_now();
   void take_measures();
   std::optional<double> bulk_u() const;
 
   const Case settings;
   const Block block;
+  const bool one_solve = block.team.layout.scheme == Scheme::rk3_one_solve;
   const double wall_u = -settings.flow.frame_velocity;
   const StepSize step_size{settings};
   const Band band{settings.grid, settings.flow.viscosity, step_size.longest()};
@@ -62,6 +60,7 @@ struct Simulation::State {
 
   BandJoints joints{block, band, step_size.longest()};
   const Halo flux_halo{block, kFluxGhosts, joints.crossings()};
+  const Halo stencil_halo{block, kStencilGhosts, joints.crossings()};
   StageSweep stages{block, band, settings.flow, tiles.widest()};
   Projector projector{block, tiles, wall_u};
   Diagnostics diagnostics{block, settings.flow, step_size, means};
@@ -87,6 +86,27 @@ void Simulation::State::step_rk3(double dt) {
   take_measures();
   history.force_before = history.force;
   history.mean_force = bulk_u() ? mean_force : history.force;
+}
+
+// The stages take the pressure and force from the last two steps, and one projection corrects them.
+void Simulation::State::step_one_solve(double dt) {
+  for (const Stage& stage : kStages) {
+    const bool last = &stage == &kStages.back();
+    StageTask task = stage_task(stage, dt);
+    task.guess = history.extrapolate(stage.node * dt);
+    task.guess->relax = -stage.relaxation / dt;
+    task.force = history.force_at(*task.guess);
+    task.divergent = stage.node > 0;
+    run_stage(task, last ? flux_halo : stencil_halo);
+    if (!last) mirror_at_walls(block, now, wall_u);
+  }
+  const PressureGuess mean = history.extrapolate(dt / 2);
+  const double added = projector.project(
+      {now, other[kU], dt, bulk_u(), &stages.drift(), p, p_before, p_before, mean}, means);
+  std::swap(p, p_before);
+  take_measures();
+  history.mean_force = history.force_at(mean) + added / dt;
+  history.force_before = std::exchange(history.force, history.mean_force);
 }
 
 StageTask Simulation::State::stage_task(const Stage& stage, double dt) {
@@ -155,7 +175,16 @@ void Simulation::State::find_first_pressure() {
   PlaneMeans unused(block.box.y);
   const double force = projector.project({now, p_before, 1, 0.0, nullptr, p, p, p, {0, 0}}, unused);
   std::swap(now, other);
+  copy_overlap(p, p_before);
+  fill_pressure_ghosts();
   history.force = history.force_before = settings.flow.pressure_gradient.value_or(force);
+}
+
+void Simulation::State::fill_pressure_ghosts() const {
+  for (const View& field : {p, p_before}) {
+    for_each_line(field, [&](double* line, Index) { wrap_line(line, settings.grid.nx); });
+    projector.fill_ghosts(field);
+  }
 }
 
 Simulation::Simulation(const Case& settings, Team& team)
@@ -177,13 +206,18 @@ void Simulation::start_from(ArraySource& velocity) {
 
 void Simulation::restore(ByteView scalars, ArraySource& arrays) {
   State& s = *state_;
-  s.history = decode_history(scalars).history;
+  const SavedHistory saved = decode_history(scalars);
+  s.history = saved.history;
   s.measured = true;
-  for (int c = 0; c < kComponents; ++c) read_field(arrays, kComponentNames[c], s.now[c]);
-  read_field(arrays, "p", s.p);
+  for (int c = 0; c < kComponents; ++c) {
+    arrays.read(kComponentNames[c], s.now[c]);
+    for_each_line(s.now[c], [&](double* line, Index) { wrap_line(line, s.settings.grid.nx); });
+  }
+  arrays.read("p", s.p);
+  if (s.one_solve) arrays.read(saved.has_p_before ? "p_before" : "p", s.p_before);
   arrays.read("plane_means", s.means.view());
   s.projector.fill_ghosts(s.now);
-  s.projector.fill_ghosts(s.p);
+  s.fill_pressure_ghosts();
 }
 
 void Simulation::follow(std::vector<double> logged_dt) {
@@ -203,7 +237,11 @@ int Simulation::advance(int signal) {
     s.logged_dt.pop_back();
   }
   s.signal_out = signal;
-  s.step_rk3(dt);
+  if (s.one_solve) {
+    s.step_one_solve(dt);
+  } else {
+    s.step_rk3(dt);
+  }
   s.history.record_step(dt);
   s.measured = false;
   return s.signal_in;
@@ -226,15 +264,18 @@ std::optional<Row> Simulation::take_row() {
 
 Flow Simulation::flow() const {
   const State& s = *state_;
-  return {s.now[kU], s.now[kV], s.now[kW], s.p, s.history.step, s.history.time, s.history.dt, s.p};
+  const History& past = s.history;
+  return {s.now[kU], s.now[kV], s.now[kW], s.p, past.step, past.time, past.dt,
+          s.one_solve ? s.p_before : s.p, s.one_solve ? -past.extrapolate(0).older : 0};
 }
 
 SimulationState Simulation::state() const {
   const State& s = *state_;
   if (!s.measured) throw std::logic_error("a simulation's state is whole only after settle");
-  SimulationState state{encode({s.history, false})};
+  SimulationState state{encode({s.history, s.one_solve})};
   for (int c = 0; c < kComponents; ++c) state.arrays.push_back({kComponentNames[c], s.now[c]});
   state.arrays.push_back({"p", s.p});
+  if (s.one_solve) state.arrays.push_back({"p_before", s.p_before});
   if (s.block.team.column() == 0) state.arrays.push_back({"plane_means", s.means.view()});
   return state;
 }

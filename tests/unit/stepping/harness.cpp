@@ -5,7 +5,7 @@
 
 namespace millrace {
 
-INSTANTIATE_TEST_SUITE_P(Stepping, EachScheme, testing::Values(Scheme::rk3), [](const auto& test) {
+INSTANTIATE_TEST_SUITE_P(Stepping, EachScheme, testing::Values(Scheme::rk3, Scheme::rk3_one_solve), [](const auto& test) {
   return test.param == Scheme::rk3 ? "rk3" : "one_solve";
 });
 
