@@ -73,7 +73,7 @@ Row History::record_measures(const Measures& measures, const Case& settings,
   kinetic_energy = measures.kinetic_energy;
   dissipation = measures.dissipation;
   bulk_velocity = measures.bulk_velocity;
-  dt_after_next = step_size.choose(measures.speeds);
+  dt_after_next = step_size.choose(measures.speeds, next_dt);
   return row;
 }
 

@@ -3,8 +3,13 @@
 namespace millrace {
 namespace {
 
-// A thread's scratch holds the pressure of two planes in turn, then one plane of `older`.
-constexpr Index kPressurePlanes = 2;
+// A thread's scratch: the pressure of an even and an odd plane, their divergence, and `older`.
+enum ScratchPlane { kPressure = 0, kDivergence = 2, kOlder = 4, kScratchPlanes = 7 };
+
+// The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
+// pressure. Adding this much of mean u div / 2 to u slows it. Laminar flows are then stable up to a
+// CFL number of 1.65 in any frame: 1.5 with all of it, and 1.5 with half.
+constexpr double kMeanFlowShare = 0.75;
 
 }  // namespace
 
@@ -13,7 +18,7 @@ StageSweep::StageSweep(const Block& block, const Band& band, const FlowSettings&
     : block_(block), band_(band), flow_(flow), weights_(block.box.y.size()), drift_(block.box) {
   for (auto& rows : rows_) rows.resize(block.grid.ny());
   for (int thread = 0; thread < block.team.threads.size(); ++thread)
-    scratch_.emplace_back(Box{{0, kPressurePlanes + kComponents}, {-1, widest_tile}, block.box.x});
+    scratch_.emplace_back(Box{{0, kScratchPlanes}, {-1, widest_tile}, block.box.x});
 }
 
 ComponentWeights StageSweep::weigh(int component, Index j) const {
@@ -63,21 +68,32 @@ void StageSweep::prepare(const StageTask& task, const PlaneMeans& means) {
     weights_[j - y.begin] = {{weigh(kU, j), weigh(kV, j), weigh(kW, j)},
                              grid.dy(std::max<Index>(j - 1, 0)) / grid.gap(j),
                              grid.dy(j) / grid.gap(j),
-                             means.at(j).u};
+                             kMeanFlowShare * means.at(j).u};
   }
 }
 
-// Returns the strip's first line; the line before it is valid too if j is in the block.
-const double* StageSweep::pressure(Strip strip, const View& scratch) const {
-  if (!task_.guess) return task_.p.line(strip.j, strip.z.begin);
-  const Spacing s = block_.spacing(strip.j);
+void StageSweep::find_pressure(Strip strip, const View& scratch, MomentumFields& fields) const {
+  const Index j = strip.j;
+  const double* p_above = task_.p.line(j + 1, strip.z.begin);
+  if (!task_.guess) {
+    fields.q = task_.p.line(j, strip.z.begin);
+    fields.to_plane_below = -task_.p.stride_y;
+    fields.upcoming = {p_above, p_above};
+    return;
+  }
+  fields.q = scratch.line(kPressure + j % 2, 0);
+  fields.divergence = scratch.line(kDivergence + j % 2, 0);
+  fields.to_plane_below = j % 2 == 0 ? scratch.stride_y : -scratch.stride_y;
+  fields.upcoming = {p_above, task_.p_before.line(j + 1, strip.z.begin)};
+
+  const Spacing s = block_.spacing(j);
+  const double scale = task_.stage.rate * task_.dt / 4;
   PressureGuess guess = *task_.guess;
-  guess.relax /= 2 * (s.per_dx * s.per_dx + s.per_dy * s.per_dy + s.per_dz * s.per_dz);
-  const Index extra = block_.box.y.contains(strip.j) ? 1 : 0;
-  const Index plane = strip.j % kPressurePlanes;
-  guess_pressure(task_.p, task_.p_before, task_.now, guess, s,
-                 {strip.j, {strip.z.begin - extra, strip.z.end}}, scratch.line(plane, -extra));
-  return scratch.line(plane, 0);
+  guess.relax /= scale * 2 * (s.per_dx * s.per_dx + s.per_dy * s.per_dy + s.per_dz * s.per_dz);
+  const Index behind = block_.box.y.contains(j) ? 1 : 0;
+  guess_pressure({task_.p, task_.p_before, task_.now, scratch.line(kPressure + j % 2, -behind),
+                  task_.divergent ? scratch.line(kDivergence + j % 2, -behind) : nullptr},
+                 guess, s.times(scale), {j, {strip.z.begin - behind, strip.z.end}});
 }
 
 void StageSweep::advance(Tile tile, int thread) {
@@ -87,13 +103,14 @@ void StageSweep::advance(Tile tile, int thread) {
   for (int c = 0; c < kComponents; ++c) {
     const Velocity& below = band_.joins(tile.y.begin) ? task_.next : task_.now;
     fields.older_below[c] = below[c].line(tile.y.begin - 1, tile.z.begin);
-    fields.older_kept[c] = scratch.line(kPressurePlanes + c, 0);
+    fields.older_kept[c] = scratch.line(kOlder + c, 0);
   }
-  fields.q = pressure({std::max<Index>(tile.y.begin - 1, 0), tile.z}, scratch);
+  if (tile.y.begin > 0) find_pressure({tile.y.begin - 1, tile.z}, scratch, fields);
 
   for (Index j = tile.y.begin; j < tile.y.end; ++j) {
     const Strip strip{j, tile.z};
-    fields.q_below = std::exchange(fields.q, pressure(strip, scratch));
+    find_pressure(strip, scratch, fields);
+    if (j == 0) fields.to_plane_below = 0;
     fields.drift = drift_.at(strip);
     form.joined_below = form.in_band && j > tile.y.begin;
     form.joined_above = band_.joins(j + 1);

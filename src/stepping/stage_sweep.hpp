@@ -35,7 +35,7 @@ class StageSweep {
 
  private:
   ComponentWeights weigh(int component, Index j) const;
-  const double* pressure(Strip strip, const View& scratch) const;
+  void find_pressure(Strip strip, const View& scratch, MomentumFields& fields) const;
   void substitute_back(Tile tile) const;
 
   const Block& block_;

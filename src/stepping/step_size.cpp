@@ -7,9 +7,12 @@
 namespace millrace {
 namespace {
 
-// Advection by a uniform flow is stable up to sqrt(3). The default CFL is higher, since the three
-// speeds of a turbulent flow peak together only briefly; a nearly laminar flow needs this too.
-constexpr double kMeanFlowCfl = 1.7;
+// A steady flow is stable up to sqrt(3), or 1.65 with one solve a step. The default CFL is higher,
+// since a turbulent flow's speeds peak only briefly, so a nearly laminar flow needs this limit too.
+constexpr double kMeanFlowCfl = 1.5;
+
+// In a small box the peak speed has lulls, which are over before a longer step could start.
+constexpr double kFastestGrowth = 1.05;
 
 constexpr double kLongestOfAll = 1;  // for a fluid that nothing moves or slows
 
@@ -40,12 +43,13 @@ StepSize::StepSize(const Case& settings)
       viscous_rate_(in_plane_eigenvalue(settings) / kExplicitInPlane),
       longest_(settings.time.dt.value_or(longest_step(settings, cfl_, viscous_rate_))) {}
 
-double StepSize::choose(Speeds speeds) const {
+double StepSize::choose(Speeds speeds, double previous) const {
   if (fixed_) return longest_;
   const double mean_flow_cfl = kMeanFlowCfl * std::max(1.0, cfl_ / kDefaultCfl);
   const double advective = std::max(speeds.cell / cfl_, speeds.mean / mean_flow_cfl);
   const double rate = std::sqrt(advective * advective + viscous_rate_ * viscous_rate_);
-  return rate * longest_ > 1 ? 1 / rate : longest_;
+  const double limit = previous > 0 ? std::min(kFastestGrowth * previous, longest_) : longest_;
+  return rate * limit > 1 ? 1 / rate : limit;
 }
 
 bool StepSize::is_undamped(double y) const {

@@ -20,8 +20,8 @@ class StepSize {
   // No step of the job is longer. It depends on the case alone.
   double longest() const { return longest_; }
 
-  // The size for a flow with these speeds.
-  double choose(Speeds speeds) const;
+  // The size for a flow with these speeds, after a step of size `previous`, or 0 at the start.
+  double choose(Speeds speeds, double previous) const;
 
   // False so near a wall that viscosity damps whatever the mean flow could amplify.
   bool is_undamped(double y) const;

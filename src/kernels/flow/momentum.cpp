@@ -9,6 +9,31 @@
 HWY_BEFORE_NAMESPACE();
 namespace millrace::HWY_NAMESPACE::flow {
 
+// Advection and viscosity along one axis.
+template <int kOf, int kAxis>
+HWY_INLINE Vector transport(const VelocityLine& now, Index i, const ComponentWeights& w,
+                            Vector share_below, Vector share_above) {
+  const Index step = now.step[kAxis];
+  const double* c = now.at[kOf] + i;
+  const Vector behind = load(c - step);
+  const Vector ahead = load(c + step);
+  const Vector carry = all(w.carry[kAxis]);
+  if constexpr (kAxis == kOf && kAxis != kV) {
+    const Vector both = behind + ahead;
+    return all(w.viscous_ahead[kAxis]) * both + carry * (behind - ahead) * (both + load(c));
+  }
+  const auto flux = [&](const double* b) HWY_ATTR {
+    const double* a = b - now.step[kOf];
+    if constexpr (kOf == kV && kAxis != kV) return share_below * load(a) + share_above * load(b);
+    return load(a) + load(b);
+  };
+  const double* carrier = now.at[kAxis] + i;
+  return (all(w.viscous_behind[kAxis]) + carry * flux(carrier)) * behind +
+         (all(w.viscous_ahead[kAxis]) - carry * flux(carrier + step)) * ahead;
+}
+
+HWY_INLINE void fetch(const double* address) { __builtin_prefetch(address, 0, 2); }
+
 // Advances one component of one line, and returns its drift.
 template <int kOf, bool kHasOlder, bool kDivergent, bool kInBand>
 HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeights& weights,
@@ -19,45 +44,37 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
   const Vector share_above = all(weights.share_above);
   const Vector mean_u = all(weights.mean_u);
   const Index nx = fields.now[kU].box.x.size();
+  const Index up = now.step[kV];
   const Index offset = (k - strip.z.begin) * now.step[kW];
+  const Index behind = kOf == kV ? fields.to_plane_below : -now.step[kOf];
   const double* q = fields.q + offset;
-  const double* q_behind = kOf == kV ? fields.q_below + offset : q - now.step[kOf];
+  const double* divergence = kDivergent ? fields.divergence + offset : nullptr;
+  const double* upcoming = fields.upcoming[kOf == kW ? 1 : 0] + offset;
   double* next = fields.next[kOf].line(strip.j, k);
   // Where a link has no weight, another thread may be writing its far end.
-  const double* next_below = form.joined_below ? next - now.step[kV] : now.at[kOf];
-  const double* older_above = form.joined_above ? next + now.step[kV] : now.at[kOf];
+  const double* next_below = form.joined_below ? next - up : now.at[kOf];
+  const double* older_above = form.joined_above ? next + up : now.at[kOf];
   const double* older_below = kInBand ? fields.older_below[kOf] + offset : nullptr;
   double* older_kept = kInBand ? fields.older_kept[kOf] + offset : nullptr;
-  double viscous = 0;
-  for (int axis = 0; axis < kComponents; ++axis)
-    viscous += w.viscous_behind[axis] + w.viscous_ahead[axis];
 
   LineSum drift;
   for (Index i = 0; i < nx; i += kLanes) {
-    const double* c = now.at[kOf] + i;
-    Vector sum = all(w.own) * load(c) - all(w.gradient) * (load(q + i) - load(q_behind + i));
+    // The next plane comes from memory while this one is computed.
+    fetch(now.at[kOf] + i + 2 * up);
+    fetch(next + i + (kInBand ? 2 : 1) * up);
+    if constexpr (kOf != kV) fetch(upcoming + i);
+
+    const Vector c = load(now.at[kOf] + i);
+    Vector sum = all(w.own) * c - all(w.gradient) * (load(q + i) - load(q + i + behind));
     if constexpr (kOf == kU) sum += all(w.force);
-    Vector half_divergence = all(viscous);
-#pragma GCC unroll 3
-    for (int axis = 0; axis < kComponents; ++axis) {
-      const Index step = now.step[axis];
-      const double* a = now.at[axis] + i - now.step[kOf];
-      const double* b = now.at[axis] + i;
-      const bool shared = kOf == kV && axis != kV;
-      const Vector flux_behind =
-          shared ? share_below * load(a) + share_above * load(b) : load(a) + load(b);
-      const Vector flux_ahead = shared ? share_below * load(a + step) + share_above * load(b + step)
-                                       : load(a + step) + load(b + step);
-      const Vector behind = all(w.viscous_behind[axis]) + all(w.carry[axis]) * flux_behind;
-      const Vector ahead = all(w.viscous_ahead[axis]) - all(w.carry[axis]) * flux_ahead;
-      sum += behind * load(c - step) + ahead * load(c + step);
-      if constexpr (kDivergent) half_divergence -= behind + ahead;
-    }
     if constexpr (kDivergent) {
-      const Vector carried = kOf == kU ? load(c) + mean_u : load(c);
-      sum += carried * half_divergence;
+      const Vector here = load(divergence + i);
+      const Vector there = load(divergence + i + behind);
+      const Vector half = kOf == kV ? share_above * here + share_below * there : here + there;
+      const Vector carried = kOf == kU ? c + mean_u : c;
+      sum += carried * half;
       // The skew-symmetric form itself differs from the conservative one by c div / 2.
-      if constexpr (kOf != kV) drift.add(within((carried + load(c)) * half_divergence, i, nx));
+      if constexpr (kOf != kV) drift.add(within((carried + c) * half, i, nx));
     }
     if constexpr (kHasOlder) {
       const Vector older = load(next + i);
@@ -68,6 +85,9 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
         store(older, older_kept + i);
       }
     }
+    sum = (sum + transport<kOf, kU>(now, i, w, share_below, share_above)) +
+          (transport<kOf, kV>(now, i, w, share_below, share_above) +
+           transport<kOf, kW>(now, i, w, share_below, share_above));
     if constexpr (kInBand) sum = (sum + all(w.eliminate) * load(next_below + i)) * all(w.pivot);
     store(sum, next + i);
   }
@@ -105,20 +125,30 @@ void advance_momentum(const MomentumFields& fields, const MomentumWeights& weigh
   flow::advance_in_form<false>(fields, weights, form, strip);
 }
 
-void guess_pressure(const ConstView& p, const ConstView& p_before, const Velocity& velocity,
-                    PressureGuess guess, const Spacing& spacing, Strip strip, double* q) {
+void guess_pressure(const GuessFields& fields, PressureGuess guess, const Spacing& spacing,
+                    Strip strip) {
   using namespace flow;
-  const Index nx = p.box.x.size();
-  const Spacing relaxed{guess.relax * spacing.per_dx, guess.relax * spacing.per_dy, 0,
-                        guess.relax * spacing.per_dz};
-  for (Index k = strip.z.begin; k < strip.z.end; ++k, q += p.stride_z) {
-    const double* newer = p.line(strip.j, k);
-    const double* older = p_before.line(strip.j, k);
-    const VelocityLine line(velocity, strip.j, k);
-    for (Index i = 0; i < nx; i += kLanes) {
-      Vector sum = all(guess.newer) * load(newer + i) + all(guess.older) * load(older + i);
-      if (guess.relax != 0) sum += line.divergence(i, relaxed);
-      store(sum, q + i);
+  const Index nx = fields.p.box.x.size();
+  for (Index k = strip.z.begin; k < strip.z.end; ++k) {
+    const Index offset = (k - strip.z.begin) * fields.p.stride_z;
+    const double* newer = fields.p.line(strip.j, k);
+    const double* older = fields.p_before.line(strip.j, k);
+    const auto extrapolated = [&](Index i) HWY_ATTR {
+      return all(guess.newer) * load(newer + i) + all(guess.older) * load(older + i);
+    };
+    double* q = fields.q + offset;
+    if (fields.divergence == nullptr) {
+      for (Index i = 0; i < nx; i += kLanes) store(extrapolated(i), q + i);
+    } else {
+      const VelocityLine line(fields.velocity, strip.j, k);
+      const Spacing scaled = spacing;
+      double* kept = fields.divergence + offset;
+      for (Index i = 0; i < nx; i += kLanes) {
+        const Vector divergence = line.divergence(i, scaled);
+        store(extrapolated(i) + all(guess.relax) * divergence, q + i);
+        store(divergence, kept + i);
+      }
+      wrap_line(kept, nx);
     }
     wrap_line(q, nx);
   }
@@ -138,9 +168,9 @@ void advance_momentum(const MomentumFields& fields, const MomentumWeights& weigh
   HWY_DYNAMIC_DISPATCH(advance_momentum)(fields, weights, form, strip);
 }
 
-void guess_pressure(const ConstView& p, const ConstView& p_before, const Velocity& velocity,
-                    PressureGuess guess, const Spacing& spacing, Strip strip, double* q) {
-  HWY_DYNAMIC_DISPATCH(guess_pressure)(p, p_before, velocity, guess, spacing, strip, q);
+void guess_pressure(const GuessFields& fields, PressureGuess guess, const Spacing& spacing,
+                    Strip strip) {
+  HWY_DYNAMIC_DISPATCH(guess_pressure)(fields, guess, spacing, strip);
 }
 
 }  // namespace millrace

@@ -39,7 +39,7 @@ struct MomentumWeights {
 
 struct MomentumForm {
   bool has_older = false;  // `next` holds the velocity of the stage before `now`
-  bool divergent = false;  // adds (c + mean_u / 2 for u) div / 2, which gives the advective form
+  bool divergent = false;  // adds c div / 2, for the advective form, and mean_u div / 2 to u
   bool in_band = false;
   bool joined_below = false;  // in the band, and continuing an elimination
   bool joined_above = false;  // in the band, and so is the link to the plane above
@@ -54,9 +54,12 @@ struct Drift {
 struct MomentumFields {
   Velocity now;   // read one cell each way, and on the edges v(j + 1, k - 1) and w(j - 1, k + 1)
   Velocity next;  // `older` on entry
-  // The pressure in this plane, from k - 1, and in the plane below.
+  // The pressure, and for the divergent form a quarter of the stage's step times div(now). Each is
+  // valid at k - 1 too, and in the plane below.
   const double* q = nullptr;
-  const double* q_below = nullptr;
+  const double* divergence = nullptr;
+  Index to_plane_below = 0;
+  std::array<const double*, 2> upcoming{};  // strips to bring into the cache
   // In the band: `older` of the plane below, and where to keep this plane's for the next call.
   std::array<const double*, kComponents> older_below{};
   std::array<double*, kComponents> older_kept{};
@@ -67,14 +70,21 @@ struct MomentumFields {
 void advance_momentum(const MomentumFields& fields, const MomentumWeights& weights,
                       MomentumForm form, Strip strip);
 
-// q = newer p + older p_before + relax div(velocity); the velocity is unread if relax is 0.
+// q = newer p + older p_before + relax divergence.
 struct PressureGuess {
   double newer = 1;
   double older = 0;
   double relax = 0;
 };
 
-void guess_pressure(const ConstView& p, const ConstView& p_before, const Velocity& velocity,
-                    PressureGuess guess, const Spacing& spacing, Strip strip, double* q);
+struct GuessFields {
+  ConstView p, p_before;
+  Velocity velocity;
+  double* q = nullptr;
+  double* divergence = nullptr;  // of the velocity, with the given spacing; if null, taken as 0
+};
+
+void guess_pressure(const GuessFields& fields, PressureGuess guess, const Spacing& spacing,
+                    Strip strip);
 
 }  // namespace millrace

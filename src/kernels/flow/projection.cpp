@@ -14,7 +14,7 @@ using namespace flow;
 void take_divergence(const Velocity& velocity, double scale, const Spacing& spacing, Strip strip,
                      const View& out, LineTotals* totals) {
   const Index nx = out.box.x.size();
-  const Spacing scaled{scale * spacing.per_dx, scale * spacing.per_dy, 0, scale * spacing.per_dz};
+  const Spacing scaled = spacing.times(scale);
   for (Index k = strip.z.begin; k < strip.z.end; ++k) {
     const VelocityLine line(velocity, strip.j, k);
     double* to = out.line(strip.j, k);

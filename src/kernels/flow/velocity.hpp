@@ -32,6 +32,10 @@ struct Spacing {
   double per_dy = 0;   // the cell's height
   double per_gap = 0;  // between its centre and the one below
   double per_dz = 0;
+
+  Spacing times(double scale) const {
+    return {scale * per_dx, scale * per_dy, scale * per_gap, scale * per_dz};
+  }
 };
 
 // With room for the ghosts, and for the spectrum that a pressure solve leaves in a line.
