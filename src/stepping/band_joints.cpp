@@ -92,24 +92,25 @@ Index BandJoints::depth_of(Source ghost, double factor) {
 void BandJoints::connect(double factor) {
   Team& team = block_.team;
   const Tag tag = team.mesh.new_tag();
-  const auto transfer = [&](Index row, Source source) {
+  const auto passage = [&](Index from, Index to, Source source) {
     const Range plane{source.plane, source.plane + 1};
     const Range z = block_.box.z;
-    return Transfer(team, team.layout.rank(row, team.column()), tag,
-                    {{kU, plane, z}, {kV, plane, z}, {kW, plane, z}});
+    const Rank peer = team.layout.rank(from == team.row() ? to : from, team.column());
+    return Passage{Transfer(block_, peer, tag, {{kU, plane, z}, {kV, plane, z}, {kW, plane, z}}),
+                   team.layout.y_range(to).contains(source.across)};
   };
   if (!band_.joins(block_.box.y.begin) && !band_.joins(block_.box.y.end)) return;
   for (Index row = 0; row < team.layout.rows(); ++row) {
     for (const Source source : sources_for_row(row, factor)) {
       const Index owner = row_holding(team.layout, source.plane);
       if (row != team.row()) {
-        if (owner == team.row()) departures_.push_back(transfer(row, source));
+        if (owner == team.row()) departures_.push_back(passage(owner, row, source));
         continue;
       }
       const Box plane{{source.plane, source.plane + 1}, block_.box.z, block_.box.x};
       Copy copy{source, {Lines(plane), Lines(plane), Lines(plane)}};
       for (int c = 0; c < kComponents; ++c) copy.view[c] = copy.lines[c].view();
-      if (owner != row) copy.arrival = transfer(owner, source);
+      if (owner != row) copy.arrival = passage(owner, row, source);
       copies_.push_back(std::move(copy));
     }
   }
@@ -163,13 +164,16 @@ void BandJoints::correct_lines(const View& field, int component, Index k,
   }
 }
 
-void BandJoints::join(const Velocity& velocity, double factor) {
+void BandJoints::join(const Velocity& velocity, const Velocity& reference, double factor) {
   if (joints_.empty()) return;
   const Profile::Phase phase(block_.team.profile, "band joints");
-  for (const Transfer& departure : departures_) departure.send(velocity);
+  const auto cargo = [&](const Passage& passage, const Velocity& fields) {
+    return passage.is_ghost ? Cargo{fields, reference} : Cargo{fields};
+  };
+  for (const Passage& departure : departures_) departure.transfer.send(cargo(departure, velocity));
   weigh(factor);
   for (const Copy& copy : copies_) {
-    copy.arrival.receive(copy.view);
+    copy.arrival.transfer.receive(cargo(copy.arrival, copy.view));
     for (int c = 0; c < kComponents; ++c) copy_overlap(velocity[c], copy.view[c]);
   }
   const Range z = block_.box.z;

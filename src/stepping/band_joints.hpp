@@ -20,7 +20,8 @@ class BandJoints {
   Crossings crossings() const { return crossings_; }
 
   // `velocity` holds this block's solutions of x - factor L x = r, and then the true ones.
-  void join(const Velocity& velocity, double factor);
+  // `reference` has valid ghost planes, and serves the coding.
+  void join(const Velocity& velocity, const Velocity& reference, double factor);
 
  private:
   // A block's plane beside a joint.
@@ -29,11 +30,15 @@ class BandJoints {
     Index across;  // the plane on the joint's other side
     bool operator==(const Source&) const = default;
   };
+  struct Passage {
+    Transfer transfer;
+    bool is_ghost = false;  // whether the plane is one of the receiver's ghost planes
+  };
   struct Copy {
     Source source;
     std::array<Lines, kComponents> lines;
     Velocity view;
-    Transfer arrival;  // empty for this block's own planes
+    Passage arrival;  // empty for this block's own planes
   };
   struct Joint {
     Index cut;
@@ -58,7 +63,7 @@ class BandJoints {
   std::vector<Index> cuts_;  // of all the joints
   std::vector<Elimination> rows_;
   std::vector<double> response_;
-  std::vector<Transfer> departures_;
+  std::vector<Passage> departures_;
   std::vector<Copy> copies_;
   std::vector<Joint> joints_;  // this block's: none, one or two
   Crossings crossings_;

@@ -9,6 +9,13 @@ Range widened(Range range) { return {range.begin - 1, range.end + 1}; }
 
 }  // namespace
 
+std::vector<Range> split(Range range, Index largest) {
+  std::vector<Range> parts;
+  const Index count = ceil_div(range.size(), largest);
+  for (Index part = 0; part < count; ++part) parts.push_back(range.part(part, count));
+  return parts;
+}
+
 Lines::Lines(const Box& box, Index skew) {
   const Index stride = line_stride(box.x.size());
   const Index lead = kVectorDoubles + skew * kSkewStep;

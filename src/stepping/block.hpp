@@ -26,6 +26,9 @@ struct Block {
   Box box;
 };
 
+// Into as few even parts as are no longer than `largest`.
+std::vector<Range> split(Range range, Index largest);
+
 // Lines as the kernels want them, zero at first.
 class Lines {
  public:

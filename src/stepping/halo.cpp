@@ -46,7 +46,7 @@ Halo::Shift Halo::shift_in_y(const std::vector<Ghosts>& wanted, Crossings crossi
     for (int field = 0; field < std::ssize(wanted); ++field)
       if (upwards ? wanted[field].below : wanted[field].above)
         patches.push_back({field, only(j), box.z});
-    return Transfer(block_.team, block_.neighbour(upper ? 1 : -1, 0), tag, patches);
+    return Transfer(block_, block_.neighbour(upper ? 1 : -1, 0), tag, patches);
   };
   if (upwards) return {end(true, box.y.end - 1), end(false, box.y.begin - 1)};
   return {end(false, box.y.begin), end(true, box.y.end)};
@@ -59,36 +59,36 @@ Halo::Shift Halo::shift_in_z(const std::vector<Patch>& planes, bool onwards) con
   const auto side = [&](Index columns_on, Index k) {
     std::vector<Patch> patches = planes;
     for (Patch& patch : patches) patch.z = only(k);
-    return Transfer(block_.team, block_.neighbour(0, columns_on), tag, patches);
+    return Transfer(block_, block_.neighbour(0, columns_on), tag, patches);
   };
   if (onwards) return {side(1, z.end - 1), side(-1, z.begin - 1)};
   return {side(-1, z.begin), side(1, z.end)};
 }
 
-void Halo::send_sides(std::span<const View> fields) const {
+void Halo::send_sides(Cargo cargo) const {
   const Profile::Phase phase(block_.team.profile, "halos");
-  for (const Shift& shift : sides_) shift.out.send(fields);
+  for (const Shift& shift : sides_) shift.out.send(cargo);
 }
 
-void Halo::send_ends(std::span<const View> fields) const {
+void Halo::send_ends(Cargo cargo) const {
   const Profile::Phase phase(block_.team.profile, "halos");
-  for (const Shift& shift : ends_) shift.out.send(fields);
+  for (const Shift& shift : ends_) shift.out.send(cargo);
 }
 
-void Halo::finish(std::span<const View> fields) const {
+void Halo::finish(Cargo cargo) const {
   const Profile::Phase phase(block_.team.profile, "halos");
-  for (const Transfer& end : late_ends_) end.send(fields);
-  for (const Shift& shift : ends_) shift.in.receive(fields);
-  for (const Shift& shift : late_sides_) shift.out.send(fields);
-  for (const Shift& shift : sides_) shift.in.receive(fields);
-  for (const Shift& shift : late_sides_) shift.in.receive(fields);
-  if (block_.team.layout.columns() == 1) wrap_in_z(fields);
+  for (const Transfer& end : late_ends_) end.send(cargo);
+  for (const Shift& shift : ends_) shift.in.receive(cargo);
+  for (const Shift& shift : late_sides_) shift.out.send(cargo);
+  for (const Shift& shift : sides_) shift.in.receive(cargo);
+  for (const Shift& shift : late_sides_) shift.in.receive(cargo);
+  if (block_.team.layout.columns() == 1) wrap_in_z(cargo.fields);
 }
 
-void Halo::exchange(std::span<const View> fields) const {
-  send_sides(fields);
-  send_ends(fields);
-  finish(fields);
+void Halo::exchange(Cargo cargo) const {
+  send_sides(cargo);
+  send_ends(cargo);
+  finish(cargo);
 }
 
 void Halo::wrap_in_z(std::span<const View> fields) const {

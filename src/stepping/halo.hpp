@@ -36,12 +36,12 @@ class Halo {
   Halo(const Block& block, const std::vector<Ghosts>& wanted, Crossings crossings = {});
 
   // Once the first and last lines in z are ready.
-  void send_sides(std::span<const View> fields) const;
+  void send_sides(Cargo cargo) const;
   // Once the first and last planes in y are ready.
-  void send_ends(std::span<const View> fields) const;
-  void finish(std::span<const View> fields) const;
+  void send_ends(Cargo cargo) const;
+  void finish(Cargo cargo) const;
 
-  void exchange(std::span<const View> fields) const;
+  void exchange(Cargo cargo) const;
 
  private:
   // One way along an axis: to the neighbour on one hand, from the neighbour on the other.

@@ -43,15 +43,16 @@ double Projector::project(const Projection& task, PlaneMeans& means) {
   const double added = finish_sums(task, means);
 
   const Profile::Phase phase(profile, "correction");
-  tiles_.sweep_and_send(velocity_halo_, task.velocity,
+  const Cargo cargo{task.velocity, task.reference};
+  tiles_.sweep_and_send(velocity_halo_, cargo,
                         [&](Tile tile, int) { correct(task, tile); });
-  velocity_halo_.finish(task.velocity);
+  velocity_halo_.finish(cargo);
   mirror_at_walls(block_, task.velocity, wall_u_);
   return added;
 }
 
 void Projector::fill_ghosts(const Velocity& velocity) const {
-  velocity_halo_.exchange(velocity);
+  velocity_halo_.exchange({velocity});
   mirror_at_walls(block_, velocity, wall_u_);
 }
 

@@ -16,6 +16,7 @@ struct Projection {
   View phi;           // overwritten
   double step = 1;    // velocity -= step grad(phi)
   std::optional<double> bulk_u;
+  Velocity reference;  // for the halos
   const PerLine<Drift>* drift = nullptr;  // to be taken back
 
   // p_next = newer p + older p_before + phi, ghosts included, and a constant that keeps it small.
@@ -36,7 +37,7 @@ class Projector {
 
   // For a velocity that comes from elsewhere.
   void fill_ghosts(const Velocity& velocity) const;
-  void fill_ghosts(const View& pressure) const { scalar_halo_.exchange({&pressure, 1}); }
+  void fill_ghosts(const View& pressure) const { scalar_halo_.exchange({{&pressure, 1}}); }
 
  private:
   void start_sums(const Projection& task);

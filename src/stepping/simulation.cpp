@@ -80,7 +80,7 @@ void Simulation::State::step_rk3(double dt) {
     run_stage(stage_task(stage, dt), flux_halo);
     const double step = stage.rate * dt;
     history.force +=
-        projector.project({now, p_before, step, bulk_u(), nullptr, p, p, p}, means) / step;
+        projector.project({now, p_before, step, bulk_u(), other, nullptr, p, p, p}, means) / step;
     mean_force += stage.share * history.force;
   }
   take_measures();
@@ -102,7 +102,7 @@ void Simulation::State::step_one_solve(double dt) {
   }
   const PressureGuess mean = history.extrapolate(dt / 2);
   const double added = projector.project(
-      {now, other[kU], dt, bulk_u(), &stages.drift(), p, p_before, p_before, mean}, means);
+      {now, other[kU], dt, bulk_u(), {View(), other[kV], other[kW]}, &stages.drift(), p, p_before, p_before, mean}, means);
   std::swap(p, p_before);
   take_measures();
   history.mean_force = history.force_at(mean) + added / dt;
@@ -120,10 +120,11 @@ StageTask Simulation::State::stage_task(const Stage& stage, double dt) {
 void Simulation::State::run_stage(const StageTask& task, const Halo& halo) {
   const Profile::Phase phase(block.team.profile, "stages");
   stages.prepare(task, means);
-  tiles.sweep_and_send(halo, other, [&](Tile tile, int thread) { stages.advance(tile, thread); });
+  const Cargo cargo{other, now};
+  tiles.sweep_and_send(halo, cargo, [&](Tile tile, int thread) { stages.advance(tile, thread); });
   if (task.diagnostics != nullptr) diagnostics.start(signal_out);
-  joints.join(other, task.stage.band_next * task.dt);
-  halo.finish(other);
+  joints.join(other, now, task.stage.band_next * task.dt);
+  halo.finish(cargo);
   std::swap(now, other);
 }
 
@@ -162,7 +163,7 @@ void Simulation::State::begin() {
     });
   }
   projector.fill_ghosts(now);
-  projector.project({now, other[kU], 1, bulk_u(), nullptr, p, p, p}, means);
+  projector.project({now, other[kU], 1, bulk_u(), {}, nullptr, p, p, p}, means);
   measure_now();
   history.next_dt = history.dt_after_next;
   find_first_pressure();
@@ -173,7 +174,7 @@ void Simulation::State::find_first_pressure() {
   const View zero = p_before;
   run_stage({kRateOfChange, 1, now, other, zero, zero}, flux_halo);
   PlaneMeans unused(block.box.y);
-  const double force = projector.project({now, p_before, 1, 0.0, nullptr, p, p, p, {0, 0}}, unused);
+  const double force = projector.project({now, p_before, 1, 0.0, {}, nullptr, p, p, p, {0, 0}}, unused);
   std::swap(now, other);
   copy_overlap(p, p_before);
   fill_pressure_ghosts();

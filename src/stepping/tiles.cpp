@@ -8,13 +8,6 @@ constexpr Index kNarrowest = 4;
 constexpr Index kLowest = 8;
 constexpr Index kTilesPerThread = 4;
 
-std::vector<Range> split(Range range, Index largest) {
-  std::vector<Range> parts;
-  const Index count = ceil_div(range.size(), largest);
-  for (Index part = 0; part < count; ++part) parts.push_back(range.part(part, count));
-  return parts;
-}
-
 std::vector<Range> layers(Range y, const Band& band, Index highest) {
   std::vector<Range> found;
   for (Index begin = y.begin, end = begin + 1; begin < y.end; begin = end++) {

@@ -24,13 +24,13 @@ class Tiles {
     run({0, std::ssize(tiles_)}, body);
   }
 
-  // The same, and sends `fields` on their way to the neighbours as early as it can.
+  // The same, and sends the cargo on its way to the neighbours as early as it can.
   template <class Body>
-  void sweep_and_send(const Halo& halo, std::span<const View> fields, const Body& body) const {
+  void sweep_and_send(const Halo& halo, Cargo cargo, const Body& body) const {
     run({0, at_sides_}, body);
-    halo.send_sides(fields);
+    halo.send_sides(cargo);
     run({at_sides_, at_surface_}, body);
-    halo.send_ends(fields);
+    halo.send_ends(cargo);
     run({at_surface_, std::ssize(tiles_)}, body);
   }
 
