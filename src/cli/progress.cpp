@@ -21,10 +21,10 @@ std::size_t terminal_width() {
   return ::ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
 }
 
-std::string line_for(const Json& status, const std::optional<Row>& latest) {
+std::string line_for(const Json& status, const Row& latest) {
   std::string line = fmt::format("{}  step {}  t {:.5g}", percent_text(status),
                                  status.at("step").get<Index>(), status.at("time").get<double>());
-  if (latest) line += fmt::format("  Re_tau {:.1f}", latest->re_tau);
+  line += fmt::format("  Re_tau {:.1f}", latest.re_tau);
   if (const Json& left = status.at("seconds_left"); left.is_number())
     line += fmt::format("  {} left", duration_text(left));
   if (const Json& save = status.at("last_save"); save.is_object())
@@ -66,7 +66,8 @@ void Progress::show(const Json& status, const std::optional<Row>& latest) {
     return;
   }
   news_.clear();
-  line_ = line_for(status, latest);
+  if (!latest) return;
+  line_ = line_for(status, *latest);
   if (on_terminal_) {
     redraw();
   } else if (now - logged_at_ >=

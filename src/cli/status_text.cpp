@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "client/row_stream.hpp"
 
 namespace millrace {
 namespace {
@@ -22,6 +23,10 @@ std::string member(const Json& object, const char* name, std::string (*format)(d
 std::string time_text(double time) { return fmt::format("{:.6g}", time); }
 
 std::string hours_text(double hours) { return fmt::format("{:.2f}", hours); }
+
+std::string left_text(const Json& status) {
+  return has_ended(member(status, "state")) ? "-" : member(status, "seconds_left", duration_text);
+}
 
 std::string end_text(const Json& end) {
   return end.at("steps").is_null() ? "time " + member(end, "end_time", time_text)
@@ -73,7 +78,7 @@ Table status_table(const Json& status) {
                                member(status, "time", time_text), percent_text(status),
                                end_text(status.at("end")))},
       {"a step takes", member(status, "seconds_per_step", duration_text)},
-      {"time left", member(status, "seconds_left", duration_text)},
+      {"time left", left_text(status)},
       {"last save", save_text(status.at("last_save"))},
       {"workers", fmt::format("{} (wants {}, needs {})", member(status, "workers"),
                               member(status, "wanted_workers"), member(status, "min_workers"))},
@@ -100,7 +105,7 @@ Table queue_table(const Json& jobs) {
     table.push_back(
         {member(job, "job"), member(job, "name"), member(job, "user"), member(job, "state"),
          member(job, "workers") + "/" + member(job, "wanted_workers"), member(job, "step"),
-         percent_text(job), member(job, "seconds_left", duration_text), member(job, "reason")});
+         percent_text(job), left_text(job), member(job, "reason")});
   return table;
 }
 

@@ -1,32 +1,74 @@
 #include "client/transfer.hpp"
 
+#include <atomic>
+#include <deque>
+#include <future>
+#include <mutex>
+
 #include "base/json.hpp"
 
 namespace millrace {
 namespace {
 
-constexpr Index kPointsInASlab = 1 << 20;
+constexpr Index kPointsInARead = 1 << 18;
 constexpr double kSlabSeconds = 60;
 
-class RemoteArrays : public ArraySource {
+// A slab passes through a worker, a coordinator and this process in turn, so with only one under
+// way each of them would mostly wait.
+class Lanes {
  public:
-  RemoteArrays(Client& client, DatasetId id) : client_(client), id_(std::move(id)) {}
+  explicit Lanes(const ClusterFolder& cluster) {
+    for (int lane = 0; lane < kLanes; ++lane) clients_.emplace_back(cluster);
+  }
 
-  void read(std::string_view name, const View& into) override {
-    for (const Box& slab : slabs_of(into.box, kPointsInASlab)) {
-      const Json wanted{{"dataset", id_}, {"array", name}, {"box", slab}};
-      const std::string bytes = client_.send({.method = "POST",
-                                              .path = "/v1/datasets/read",
-                                              .body = wanted.dump(),
-                                              .work_seconds = kSlabSeconds});
-      if (bytes.size() != slab.size() * sizeof(double))
-        fail("the cluster sent {} bytes for {} values of {}", bytes.size(), slab.size(), name);
-      copy_overlap(ConstView::packed(reinterpret_cast<const double*>(bytes.data()), slab), into);
-    }
+  // Calls body(index, client) for each index in [0, count), and throws the first error.
+  void for_each(std::size_t count, const std::function<void(std::size_t, Client&)>& body) {
+    std::atomic<std::size_t> next = 0;
+    const auto work = [&](Client* client) {
+      try {
+        for (std::size_t index = next++; index < count; index = next++) body(index, *client);
+      } catch (...) {
+        next = count;
+        throw;
+      }
+    };
+    std::vector<std::future<void>> lanes;
+    for (Client& client : clients_)
+      if (lanes.size() < count) lanes.push_back(std::async(std::launch::async, work, &client));
+    for (auto& lane : lanes) lane.get();
   }
 
  private:
-  Client& client_;
+  static constexpr int kLanes = 4;
+  std::deque<Client> clients_;
+};
+
+// The cluster keeps an index entry for each slab, so a large grid has the largest that may be sent.
+Index points_in_an_upload(const Grid& grid) {
+  return std::clamp<Index>(grid.points() / 1000, 1 << 18, 1 << 21);
+}
+
+class RemoteArrays : public ArraySource {
+ public:
+  RemoteArrays(const ClusterFolder& cluster, DatasetId id) : lanes_(cluster), id_(std::move(id)) {}
+
+  void read(std::string_view name, const View& into) override {
+    const std::vector<Box> slabs = slabs_of(into.box, kPointsInARead);
+    lanes_.for_each(slabs.size(), [&](std::size_t index, Client& client) {
+      const Box& slab = slabs[index];
+      const Json wanted{{"dataset", id_}, {"array", name}, {"box", slab}};
+      const std::string bytes = client.send({.method = "POST",
+                                             .path = "/v1/datasets/read",
+                                             .body = wanted.dump(),
+                                             .work_seconds = kSlabSeconds});
+      if (bytes.size() != slab.size() * sizeof(double))
+        fail("the cluster sent {} bytes for {} values of {}", bytes.size(), slab.size(), name);
+      copy_overlap(ConstView::packed(reinterpret_cast<const double*>(bytes.data()), slab), into);
+    });
+  }
+
+ private:
+  Lanes lanes_;
   DatasetId id_;
 };
 
@@ -44,29 +86,29 @@ std::vector<Box> slabs_of(const Box& box, Index most_points) {
 }
 
 std::string upload_velocity(Client& client, const Grid& grid, ArraySource& velocity) {
-  // The cluster keeps an index entry for each slab, so these are as large as a request may be.
-  const std::vector<Box> slabs = slabs_of(grid.cells(), 2 * kPointsInASlab);
+  const std::vector<Box> slabs = slabs_of(grid.cells(), points_in_an_upload(grid));
   std::string upload = client.post("/v1/uploads", {{"grid", grid}, {"slabs", slabs}}).at("upload");
-  std::vector<double> values;
-  for (std::size_t index = 0; index < slabs.size(); ++index) {
+  std::mutex reading;
+  Lanes(client.folder()).for_each(slabs.size(), [&](std::size_t index, Client& lane) {
     const Box& slab = slabs[index];
-    values.resize(3 * slab.size());
-    double* next = values.data();
+    std::string bytes(3 * slab.size() * sizeof(double), '\0');
+    auto* next = reinterpret_cast<double*>(bytes.data());
     for (const char* name : {"u", "v", "w"}) {
+      const std::lock_guard lock(reading);
       velocity.read(name, View::packed(next, slab));
       next += slab.size();
     }
-    client.send({"PUT", fmt::format("/v1/uploads/{}/{}", upload, index),
-                 std::string(text_of(bytes_of(std::span(values)))), "application/octet-stream",
-                 kSlabSeconds});
-  }
+    lane.send({"PUT", fmt::format("/v1/uploads/{}/{}", upload, index), std::move(bytes),
+               "application/octet-stream", kSlabSeconds});
+  });
   return upload;
 }
 
 StoredDataset open_dataset(Client& client, const DatasetId& id) {
   const std::string header =
       client.send({"POST", "/v1/datasets/header", Json{{"dataset", id}}.dump()});
-  return {decode<DatasetHeader>(bytes_of(header)), std::make_shared<RemoteArrays>(client, id)};
+  return {decode<DatasetHeader>(bytes_of(header)),
+          std::make_shared<RemoteArrays>(client.folder(), id)};
 }
 
 }  // namespace millrace

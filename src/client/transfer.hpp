@@ -13,7 +13,6 @@ std::vector<Box> slabs_of(const Box& box, Index most_points);
 // Sends u, v and w, and gives the upload's id.
 std::string upload_velocity(Client& client, const Grid& grid, ArraySource& velocity);
 
-// `client` must outlive the result.
 StoredDataset open_dataset(Client& client, const DatasetId& id);
 
 }  // namespace millrace
