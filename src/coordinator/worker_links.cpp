@@ -22,6 +22,7 @@ struct WorkerLinks::Line {
   NodeName worker;
   Address storage;
   bool replaced = false;  // by a newer link from the same worker
+  std::optional<AttemptId> assigned;
 };
 
 WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election)
@@ -94,7 +95,16 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
   std::unique_lock lock(mutex_);
   const auto found = lines_.find(worker);
   if (found == lines_.end() || found->second->term != orders.term) return;
-  const std::shared_ptr<Link> link = found->second->link;
+  // The leader repeats an assignment until the worker reports it. It is large and a link loses
+  // nothing, so repeats would only slow the start of a large job, and thereby cause more.
+  Line& line = *found->second;
+  if (!orders.duty)
+    line.assigned.reset();
+  else if (line.assigned == orders.duty->id)
+    orders.duty->assignment.reset();
+  else if (orders.duty->assignment)
+    line.assigned = orders.duty->id;
+  const std::shared_ptr<Link> link = line.link;
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();
   link->send(encode(CoordinatorReply{.orders = std::move(orders)}));

@@ -10,31 +10,35 @@ namespace {
 constexpr Index kLargestBody = Index{1} << 20;
 constexpr Index kLargestPeerFile = Index{1} << 30;
 
+// A shared answer depends on the path alone.
+enum class Sharing { own, shared };
+
 struct Route {
   std::string_view method;
   std::string_view path;  // a * stands for one part
   HttpResponse (*answer)(const Call&);
+  Sharing sharing = Sharing::own;
   Index largest_body = kLargestBody;
 };
 
 constexpr Route kRoutes[] = {
     {"POST", "/v1/jobs", submit_job},
-    {"GET", "/v1/jobs", show_queue},
-    {"GET", "/v1/jobs/*", show_job},
+    {"GET", "/v1/jobs", show_queue, Sharing::shared},
+    {"GET", "/v1/jobs/*", show_job, Sharing::shared},
     {"GET", "/v1/jobs/*/rows", show_rows},
-    {"GET", "/v1/jobs/*/plots", show_plots},
+    {"GET", "/v1/jobs/*/plots", show_plots, Sharing::shared},
     {"POST", "/v1/jobs/*/*", change_job},
     {"POST", "/v1/datasets/header", show_header},
     {"POST", "/v1/datasets/read", read_box},
     {"POST", "/v1/uploads", begin_upload},
-    {"PUT", "/v1/uploads/*/*", upload_slab, kLargestTransfer},
-    {"GET", "/v1/nodes", show_nodes},
+    {"PUT", "/v1/uploads/*/*", upload_slab, Sharing::own, kLargestTransfer},
+    {"GET", "/v1/nodes", show_nodes, Sharing::shared},
     {"POST", "/v1/nodes/*/drain", drain_node},
-    {"GET", "/v1/usage", show_usage},
+    {"GET", "/v1/usage", show_usage, Sharing::shared},
     {"POST", "/v1/users", add_user},
     {"GET", "/v1/users", show_users},
     {"POST", "/v1/users/*/remove", remove_user},
-    {"GET", "/metrics", show_metrics},
+    {"GET", "/metrics", show_metrics, Sharing::shared},
 };
 
 // The parts of `path` that stand where `pattern` has stars, if the rest is the same.
@@ -120,8 +124,11 @@ HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leader
   const std::string user = user_of(request, leadership);
   try {
     const auto [route, arguments] = route_of(request);
-    return route.answer(
-        {request, arguments, user, user == kAdministrator, leadership, site_, peers_, key_});
+    const Call call{request,    arguments, user,   user == kAdministrator,
+                    leadership, site_,     peers_, key_};
+    if (route.sharing == Sharing::own) return route.answer(call);
+    return shared_.get(fmt::format("{} {}", leadership.term(), request.path),
+                       std::bind_front(route.answer, call));
   } catch (const Unavailable&) {
     throw;
   } catch (...) {

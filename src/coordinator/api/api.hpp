@@ -1,6 +1,7 @@
 // The HTTP API of docs/http-api.md: routes, tokens and limits.
 #pragma once
 
+#include "coordinator/api/shared_answers.hpp"
 #include "coordinator/election.hpp"
 
 namespace millrace::coordinator {
@@ -28,6 +29,7 @@ class Api {
   ClusterKey key_;
   std::string administrator_digest_;
   std::string peer_digest_;
+  mutable SharedAnswers shared_;
 };
 
 }  // namespace millrace::coordinator

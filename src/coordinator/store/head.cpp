@@ -68,29 +68,15 @@ void Term::commit(const Changes& changes) {
 }
 
 void Term::confirm() {
-  std::unique_lock lock(check_mutex_);
-  const Index needed = checks_begun_ + 1;
-  while (checks_ended_ < needed) {
+  check_.get([&] {
     require_lasting();
-    if (checks_begun_ > checks_ended_) {
-      check_ended_.wait(lock);
-      continue;
-    }
-    const Index check = ++checks_begun_;
-    lock.unlock();
-    bool answered = true;
     try {
       if (read_head(etcd_, kCheckPatience).value_or(Head{}).term != number_) end();
-    } catch (const std::exception&) {
-      answered = false;
+    } catch (const Unavailable&) {
+      fail<Unavailable>("{}", kNoQuorum);
     }
-    lock.lock();
-    checks_ended_ = check;
-    if (answered) last_good_check_ = check;
-    check_ended_.notify_all();
-  }
-  require_lasting();
-  if (last_good_check_ < needed) fail<Unavailable>("{}", kNoQuorum);
+    require_lasting();
+  });
 }
 
 }  // namespace millrace::coordinator

@@ -6,9 +6,8 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
-#include <mutex>
 
+#include "coordinator/shared_result.hpp"
 #include "coordinator/store/etcd_client.hpp"
 
 namespace millrace::coordinator {
@@ -58,12 +57,7 @@ class Term {
   Index number_;
   Head head_;
   std::atomic<bool> over_ = false;
-
-  std::mutex check_mutex_;
-  std::condition_variable check_ended_;
-  Index checks_begun_ = 0;
-  Index checks_ended_ = 0;
-  Index last_good_check_ = 0;
+  SharedResult<void> check_;
 };
 
 }  // namespace millrace::coordinator
