@@ -106,7 +106,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
                   crew.layout.id(), attempt.lineages.back().lineage, progress.cause},
                  kLongestHistory);
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
-  job.recut.reset();
+  job.rebalance.reset();
   if (progress.attempt == Attempt(1)) job.layouts.clear();  // its scheme is now fixed
   cluster.touch(job.id);
 
@@ -158,7 +158,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
 
 void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   ++job.setbacks;
-  job.recut.reset();
+  job.rebalance.reset();
   end_attempt(cluster, job, cause);
   if (!job.progress().active || ++job.fruitless == 1) return;
   job.retry_at = cluster.now + std::min(std::exp2(static_cast<double>(job.fruitless - 2)),

@@ -41,7 +41,6 @@ struct Worker {
   std::string note;  // the last thing that went wrong with it
 
   double speed = 1;  // of its arithmetic, relative to the machines that it last worked with
-  std::string slow;  // the resource by which it last held a job back
 
   std::vector<DatasetId> inventory;  // sorted
   std::vector<DatasetId> unlisted;   // the part of it that has no manifest
@@ -62,7 +61,7 @@ struct PendingSave {
   std::map<Rank, ShardRecord> records;
   std::map<Rank, std::string> errors;
   std::optional<Rank> unwritten;  // its solver could not write the shard, so there will be none
-  std::map<NodeName, double> seconds_waited;
+  std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
 };
 
 struct Straggler {
@@ -90,8 +89,15 @@ struct Run {
 
   std::vector<double> busy;  // each rank's seconds a step, smoothed
   std::vector<double> sending;
-  std::vector<Straggler> stragglers;
-  std::optional<double> uneven_since;
+  double measured_since = 0;
+  double even_at = 0;
+  std::map<NodeName, Straggler> stragglers;
+  std::map<NodeName, Straggler> slow_disks;
+};
+
+struct Rebalance {
+  Layout layout;
+  std::vector<NodeName> members;  // by rank
 };
 
 struct Job {
@@ -112,8 +118,9 @@ struct Job {
   std::set<NodeName> damaged_on;
 
   std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
-  std::optional<Layout> recut;                     // for the next attempt, on the same machines
-  double recut_at = kLongAgo;
+  std::optional<Rebalance> rebalance;              // for the next attempt
+  double rebalanced_at = kLongAgo;
+  double rebalance_gap = 0;
   Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
   Index capacity_as_of = -1;  // Cluster::health_changes
 

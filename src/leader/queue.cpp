@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "leader/balance.hpp"
 #include "leader/datasets.hpp"
 #include "leader/health.hpp"
 #include "leader/repair.hpp"
@@ -20,6 +21,8 @@ constexpr double kHeldSeconds = 3600;
 // A second in the queue makes up for this many of having used the whole cluster.
 constexpr double kAgeingRate = 0.25;
 constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped for better machines
+constexpr double kNearlyDoneSeconds = 10;
+constexpr double kReplaceAfterSeconds = 30;  // of being slow
 constexpr double kReserveSeconds = 60;
 
 using Workers = std::vector<Worker*>;
@@ -115,6 +118,13 @@ class Round {
     return missing.empty();
   }
 
+  Workers only_sound(Workers workers) const {
+    std::erase_if(workers, [&](const Worker* worker) {
+      return is_doubted(cluster_, *worker) || is_slow(cluster_, *worker);
+    });
+    return workers;
+  }
+
   // Machines that keep failing are left out once they have cost the job two attempts in a row.
   Workers without_offenders(const Job& job, Workers workers) const {
     if (job.setbacks >= 2)
@@ -139,8 +149,11 @@ class Round {
     // Only a lost machine is worth waiting for; a drained one will not come back.
     const bool may_return = patient && members.size() == job.members().size();
     const Workers open = open_to(job, free_);
-    auto crew = choose_crew(cluster_, job, without_offenders(job, open),
-                            may_return ? as_before : spec.fewest);
+    auto crew = rebalanced_crew(job, open);
+    if (!crew) crew = choose_crew(cluster_, job, only_sound(open), as_before);
+    if (!crew)
+      crew = choose_crew(cluster_, job, without_offenders(job, open),
+                         may_return ? as_before : spec.fewest);
     if (!crew && !patient) crew = choose_crew(cluster_, job, open, spec.fewest);
     if (crew) start(job, *crew, job.next.attempt->overtook);
     return crew || patient;
@@ -252,8 +265,7 @@ class Round {
     if (cluster_.now - job.run->began < kLeastRunSeconds) return;
 
     const Index ranks = std::ssize(members);
-    Workers spares = open_to(job, free_);
-    std::erase_if(spares, [&](Worker* worker) { return is_doubted(cluster_, *worker); });
+    const Workers spares = only_sound(open_to(job, free_));
     const auto crew_without = [&](const std::set<NodeName>& left_out, Index least) {
       Workers pool = spares;
       for (Worker* member : members)
@@ -275,12 +287,25 @@ class Round {
         crew_without({}, growth_worth_having(job, ranks)))
       return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
 
-    const std::set<NodeName> slow = worth_replacing(cluster_, job, spares);
+    std::set<NodeName> slow;
+    for (const Straggler& straggler : stragglers_of(cluster_, job, kReplaceAfterSeconds))
+      if (slow.size() < spares.size() && is_member(straggler.node, job))
+        slow.insert(straggler.node);
     if (!slow.empty() && crew_without(slow, ranks))
       return stop_at_save(cluster_, job, Stop::restart,
                           fmt::format("replacing {}, which held it back", list_of(slow)));
-    if (plan_recut(cluster_, job))
+    if (plan_rebalance(cluster_, job))
       stop_at_save(cluster_, job, Stop::restart, "cutting its blocks to suit the machines' speeds");
+  }
+
+  bool is_member(const NodeName& name, const Job& job) const {
+    return job_of(cluster_, cluster_.workers.at(name)) == &job;
+  }
+
+  // Too near its end for a restart to pay.
+  static bool is_nearly_done(const Job& job) {
+    const auto left = seconds_left(job, job.spec().settings.time, job.log.last());
+    return left && *left < kNearlyDoneSeconds + 2 * job.run->estimate.seconds_per_save;
   }
 
   static Index growth_worth_having(const Job& job, Index ranks) {

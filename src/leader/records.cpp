@@ -22,7 +22,7 @@ MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop
 MILLRACE_JSON(Progress, state, reason, cause, active, blown_up, attempt, live, stop, verified,
               abandoned, save, saved_row, saved_date, save_seconds, started, ended)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad)
-MILLRACE_JSON(WorkerRecord, info, down, drained, wiped)
+MILLRACE_JSON(WorkerRecord, info, down, drained, wiped, slow, slow_until, times_slow)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Ledger, next_job, usage)
 

@@ -195,7 +195,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   if (trial.spec().settings.resources != before.resources) require_room(cluster, trial);
   job.next.spec = trial.next.spec;
   job.layouts.clear();
-  job.recut.reset();
+  job.rebalance.reset();
   job.capacity_as_of = -1;
   cluster.touch(job.id);
 

@@ -4,6 +4,7 @@
 #include "leader/datasets.hpp"
 #include "leader/failures.hpp"
 #include "leader/health.hpp"
+#include "leader/stragglers.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -34,7 +35,7 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
   auto& shards = id.kind == DatasetKind::records ? save->records : save->shards;
   if (!shards.insert_or_assign(rank, result.record).second) return;
   job.run->advanced_at = cluster.now;
-  if (!result.slowest.empty()) save->seconds_waited[result.slowest] += result.seconds;
+  if (id.kind == DatasetKind::save) save->waits[result.slowest].push_back(result.seconds);
 }
 
 bool is_ready(const Job& job, Step step, const PendingSave& save) {
@@ -68,6 +69,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   run.advanced_at = cluster.now;
   job.setbacks = job.fruitless = 0;
 
+  measure_disks(cluster, job, save);
   add_to_job(cluster, job, save, DatasetKind::save);
   Progress& progress = job.progress();
   progress.save = job.new_datasets.back();

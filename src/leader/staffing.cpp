@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "leader/health.hpp"
+#include "leader/stragglers.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -52,9 +53,10 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
   for (Worker* const worker : candidates)
-    keyed.emplace_back(Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
-                           !worker->slow.empty(), !former.contains(worker->name()), -worker->speed),
-                       worker);
+    keyed.emplace_back(
+        Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
+            is_slow(cluster, *worker), !former.contains(worker->name()), -worker->speed),
+        worker);
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
 }
@@ -118,7 +120,7 @@ const Layout* layout_for(const Cluster& cluster, Job& job, Index count) {
     const Layout& last = job.next.attempt->layout;
     const std::array shape{last.rows(), last.columns()};
     if (last.ranks() == count && job.spec().settings.resources.layout.value_or(shape) == shape)
-      return job.recut ? &*job.recut : &last;
+      return &last;
   }
   const auto [entry, is_new] = job.layouts.try_emplace(count);
   if (is_new) {
@@ -166,6 +168,20 @@ std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*>
     best_seconds = seconds;
   }
   return best;
+}
+
+std::optional<Crew> rebalanced_crew(const Job& job, std::span<Worker* const> candidates) {
+  if (!job.rebalance) return std::nullopt;
+  std::map<std::string_view, Worker*> by_name;
+  for (Worker* const worker : candidates) by_name[worker->name()] = worker;
+  Crew crew{job.rebalance->layout};
+  for (const NodeName& name : job.rebalance->members) {
+    Worker* const* const worker = find(by_name, name);
+    if (worker == nullptr || (*worker)->arithmetic() != job.next.attempt->arithmetic)
+      return std::nullopt;
+    crew.workers.push_back(*worker);
+  }
+  return crew;
 }
 
 std::vector<Worker*> healthy_workers(Cluster& cluster) {

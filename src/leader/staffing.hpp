@@ -14,6 +14,9 @@ const Layout* layout_for(const Cluster& cluster, Job& job, Index count);
 std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
                                 Index least, bool as_if_alone = false);
 
+// Job::rebalance, if all its machines are among `candidates`.
+std::optional<Crew> rebalanced_crew(const Job& job, std::span<Worker* const> candidates);
+
 // Not known to be down, and not drained; busy or not.
 std::vector<Worker*> healthy_workers(Cluster& cluster);
 

@@ -3,48 +3,36 @@
 #include <algorithm>
 #include <cmath>
 
+#include "leader/health.hpp"
+
 namespace millrace::leader {
 namespace {
 
-constexpr double kSmoothing = 0.2;  // of each second's figure
-// A straggler takes this many times as long as the median machine,
-constexpr double kSlowdown = 1.5;
-// and that costs at least this share of the step.
+constexpr double kSmoothing = 0.2;  // the weight of each second's figure
+// A straggler takes this much longer than the median machine, which costs this share of the step.
+// It stays one until it is below half of either, so that noise does not restart its clock.
+constexpr double kExcessCost = 0.5;
+constexpr double kExcessSending = 2;
 constexpr double kShareOfStep = 0.15;
-constexpr double kNameAfterSeconds = 15;
-constexpr double kReplaceAfterSeconds = 30;
-constexpr double kRecutAfterSeconds = 45;
-constexpr double kRecutGapSeconds = 90;  // times the number of attempts that it has had
-constexpr double kRecutGain = 0.1;       // of the step
-// In shorter steps, the scheduler's noise and fixed costs outweigh a block's size.
-constexpr double kLeastBusySeconds = 2e-3;
-constexpr double kNearlyDoneSeconds = 10;
-
-double median(std::vector<double> values) {
-  // The lower one, so that of two machines the slower stands out.
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::nth_element(values.begin(), middle, values.end());
-  return *middle;
-}
-
-double cells_of(const Layout& layout, std::size_t rank) {
-  return static_cast<double>(layout.block(Rank(static_cast<Index>(rank)), 1).size());
-}
-
-// Each rank's busy seconds a step for one x-line of cells.
-std::vector<double> unit_costs(const Job& job) {
-  std::vector<double> costs = job.run->busy;
-  for (std::size_t rank = 0; rank < costs.size(); ++rank)
-    costs[rank] /= cells_of(job.next.attempt->layout, rank);
-  return costs;
-}
+constexpr double kSlowSaveSeconds = 5;
+constexpr double kSlowSaveFactor = 4;        // times the expected
+constexpr std::size_t kAmpleStorage = 12;    // nodes, so that one fewer protects as well
+constexpr double kFirstRetrySeconds = 3600;  // doubled each time that it is found slow again
 
 void smooth(double& average, double sample) {
   average = average == 0 ? sample : average + kSmoothing * (sample - average);
 }
 
-double longest(const std::vector<double>& values) {
-  return *std::max_element(values.begin(), values.end());
+// An empty `resource` clears the mark.
+void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
+  WorkerRecord& record = worker.record;
+  if (record.slow == resource && (resource.empty() || is_slow(cluster, worker))) return;
+  if (!resource.empty() && record.slow_until < cluster.date) ++record.times_slow;
+  record.slow = resource;
+  if (!resource.empty())
+    record.slow_until =
+        cluster.date + std::ldexp(kFirstRetrySeconds, static_cast<int>(record.times_slow) - 1);
+  cluster.touch(Singleton::roster);
 }
 
 }  // namespace
@@ -57,6 +45,7 @@ void measure_speeds(Cluster& cluster, Job& job) {
         return status.phase == SolverPhase::stepping && status.busy_seconds_per_step > 0;
       }))
     return;
+  if (run.busy.empty()) run.measured_since = cluster.now;
   run.busy.resize(ranks);
   run.sending.resize(ranks);
   for (std::size_t rank = 0; rank < ranks; ++rank) {
@@ -67,91 +56,100 @@ void measure_speeds(Cluster& cluster, Job& job) {
   const std::vector<double> costs = unit_costs(job);
   const double usual_cost = median(costs);
   const double usual_sending = median(run.sending);
-  const double noticeable = kShareOfStep * job.seconds_per_step;
-  std::vector<Straggler> found;
+  const double step = mean_step_seconds(job);
   for (std::size_t rank = 0; rank < ranks; ++rank) {
     Worker& worker = cluster.workers.at(job.members()[rank].name);
+    const Straggler* const known = find(run.stragglers, worker.name());
+    const double bar = known ? 0.5 : 1;
     const double slowdown = costs[rank] / usual_cost;
-    const double sending = run.sending[rank];
-    Straggler straggler{worker.name(), "", slowdown, cluster.now};
-    if (slowdown > kSlowdown && run.busy[rank] * (1 - 1 / slowdown) > noticeable) {
+    const double held_up = run.sending[rank] - usual_sending;
+    Straggler straggler{worker.name(), "", slowdown, known ? known->since : cluster.now};
+    if (slowdown - 1 > bar * kExcessCost &&
+        run.busy[rank] * (1 - 1 / slowdown) > bar * kShareOfStep * step) {
       straggler.resource = "processor";
-    } else if (sending > 2 * kSlowdown * usual_sending && sending - usual_sending > noticeable) {
+    } else if (held_up > bar * std::max(kExcessSending * usual_sending, kShareOfStep * step)) {
       straggler.resource = "network";
-      straggler.slowdown = job.seconds_per_step /
-                           std::max(job.seconds_per_step - sending + usual_sending, run.busy[rank]);
+      straggler.slowdown = step / std::clamp(step - held_up, std::min(run.busy[rank], step), step);
     }
-    const bool established = cluster.now - run.began > kNameAfterSeconds;
-    if (established) worker.speed = 1 / slowdown;
-    if (established) worker.slow.clear();
-    if (straggler.resource.empty()) continue;
-    for (const Straggler& known : run.stragglers)
-      if (known.node == straggler.node) straggler.since = known.since;
-    if (cluster.now - straggler.since >= kNameAfterSeconds) worker.slow = straggler.resource;
-    found.push_back(std::move(straggler));
+    if (cluster.now - run.measured_since >= kNameAfterSeconds) {
+      worker.speed = 1 / slowdown;
+      if (straggler.resource.empty() && worker.record.slow != "disk") mark(cluster, worker, "");
+    }
+    if (straggler.resource.empty()) {
+      run.stragglers.erase(worker.name());
+      continue;
+    }
+    if (cluster.now - straggler.since >= kNameAfterSeconds)
+      mark(cluster, worker, straggler.resource);
+    run.stragglers[worker.name()] = std::move(straggler);
   }
-  run.stragglers = std::move(found);
-
-  const double spread = longest(run.busy) - median(run.busy);
-  if (spread < kRecutGain * job.seconds_per_step)
-    run.uneven_since.reset();
-  else if (!run.uneven_since)
-    run.uneven_since = cluster.now;
 }
 
-std::vector<Straggler> stragglers_of(const Cluster& cluster, const Job& job) {
+void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
+  Run& run = *job.run;
+  const double expected = run.estimate.seconds_per_save;
+  std::map<std::string_view, Index> shards_on;
+  for (const auto& [rank, shard] : save.shards) {
+    ++shards_on[shard.placement.owner];
+    for (const NodeName& holder : shard.placement.holders) ++shards_on[holder];
+  }
+  std::map<NodeName, Straggler> slow;
+  for (const auto& [node, waits] : save.waits) {
+    const double seconds = median(waits);
+    Worker* const worker = find(cluster.workers, node);
+    if (worker == nullptr || 2 * std::ssize(waits) <= shards_on[node] ||
+        seconds < std::max(kSlowSaveSeconds, kSlowSaveFactor * expected))
+      continue;
+    const Straggler* const known = find(run.slow_disks, node);
+    // It was slow all through the save, so it is named at once.
+    slow[node] = {node, "disk", seconds / std::max(expected, 1.0),
+                  known ? known->since : cluster.now - kNameAfterSeconds};
+    if (!run.stragglers.contains(node)) mark(cluster, *worker, "disk");
+    if (cluster.storage.size() > kAmpleStorage) mark_unfit(cluster, node, "its disk is slow");
+  }
+  for (const auto& [node, shards] : shards_on)
+    if (Worker* const worker = find(cluster.workers, NodeName(node));
+        worker != nullptr && worker->record.slow == "disk" && !slow.contains(worker->name()))
+      mark(cluster, *worker, "");
+  run.slow_disks = std::move(slow);
+}
+
+std::vector<Straggler> stragglers_of(const Cluster& cluster, const Job& job, double seconds) {
   std::vector<Straggler> named;
-  for (const Straggler& straggler : job.run->stragglers)
-    if (cluster.now - straggler.since >= kNameAfterSeconds) named.push_back(straggler);
+  for (const auto* found : {&job.run->stragglers, &job.run->slow_disks}) {
+    const auto first = std::ssize(named);
+    for (const auto& [node, straggler] : *found)
+      if (cluster.now - straggler.since >= seconds) named.push_back(straggler);
+    std::stable_sort(named.begin() + first, named.end(),
+                     [](auto& a, auto& b) { return a.slowdown > b.slowdown; });
+  }
   return named;
 }
 
-std::set<NodeName> worth_replacing(const Cluster& cluster, const Job& job,
-                                   std::span<Worker* const> spares) {
-  std::vector<Straggler> slow = job.run->stragglers;
-  std::sort(slow.begin(), slow.end(), [](auto& a, auto& b) { return a.slowdown > b.slowdown; });
-  const auto sound = std::count_if(spares.begin(), spares.end(),
-                                   [](const Worker* spare) { return spare->slow.empty(); });
-  std::set<NodeName> names;
-  for (const Straggler& straggler : slow)
-    if (std::ssize(names) < sound && cluster.now - straggler.since >= kReplaceAfterSeconds)
-      names.insert(straggler.node);
-  return names;
+bool is_slow(const Cluster& cluster, const Worker& worker) {
+  return !worker.record.slow.empty() && cluster.date < worker.record.slow_until;
 }
 
-bool plan_recut(Cluster& cluster, Job& job) {
-  Run& run = *job.run;
-  const Case& settings = job.spec().settings;
-  if (settings.resources.layout || !run.uneven_since ||
-      cluster.now - *run.uneven_since < kRecutAfterSeconds ||
-      cluster.now - job.recut_at < kRecutGapSeconds || longest(run.busy) < kLeastBusySeconds)
-    return false;
-  run.uneven_since = cluster.now;
-  const std::vector<double> costs = unit_costs(job);
-  const double usual_cost = median(costs);
-  std::vector<double> speeds;
-  for (const double cost : costs) speeds.push_back(usual_cost / cost);
-  const Layout cut = cut_by_speed(settings, job.next.attempt->layout, speeds, cluster.machine);
-
-  std::vector<double> busy = costs;
-  for (std::size_t rank = 0; rank < busy.size(); ++rank) busy[rank] *= cells_of(cut, rank);
-  if (longest(run.busy) - longest(busy) < kRecutGain * job.seconds_per_step) return false;
-  job.recut = cut;
-  job.recut_at = cluster.now;
-  return true;
+std::vector<double> unit_costs(const Job& job) {
+  std::vector<double> costs = job.run->busy;
+  for (std::size_t rank = 0; rank < costs.size(); ++rank)
+    costs[rank] /= lines_of(job.next.attempt->layout, rank);
+  return costs;
 }
 
-std::optional<double> seconds_left(const Job& job, const TimeSettings& end, const Row& row) {
-  if (job.seconds_per_step <= 0 || row.dt <= 0) return std::nullopt;
-  double steps = std::numeric_limits<double>::infinity();
-  if (end.steps) steps = static_cast<double>(*end.steps - row.step);
-  if (end.end_time) steps = std::min(steps, (*end.end_time - row.time) / row.dt);
-  return std::max(steps, 0.0) * job.seconds_per_step;
+double lines_of(const Layout& layout, std::size_t rank) {
+  return static_cast<double>(layout.block(Rank(static_cast<Index>(rank)), 1).size());
 }
 
-bool is_nearly_done(const Job& job) {
-  const auto left = seconds_left(job, job.spec().settings.time, job.log.last());
-  return left && *left < kNearlyDoneSeconds + 2 * job.run->estimate.seconds_per_save;
+double mean_step_seconds(const Job& job) {
+  const std::vector<double>& busy = job.run->busy;
+  return std::max(job.seconds_per_step, *std::max_element(busy.begin(), busy.end()));
+}
+
+double median(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::nth_element(values.begin(), middle, values.end());
+  return *middle;
 }
 
 }  // namespace millrace::leader

@@ -1,4 +1,4 @@
-// Finding machines that hold a job back, and deciding what to do about them.
+// Finding the machines that hold a job back.
 #pragma once
 
 #include "leader/cluster.hpp"
@@ -8,19 +8,25 @@ namespace millrace::leader {
 // Compares the ranks of a live job. Call it about once a second.
 void measure_speeds(Cluster& cluster, Job& job);
 
-// Those that have been slow for long enough to name.
-std::vector<Straggler> stragglers_of(const Cluster& cluster, const Job& job);
+// Looks for a disk that most of a committed save's shards had to wait for.
+void measure_disks(Cluster& cluster, Job& job, const PendingSave& save);
 
-// The members that some of `spares` would do much better than.
-std::set<NodeName> worth_replacing(const Cluster& cluster, const Job& job,
-                                   std::span<Worker* const> spares);
+// Those that have been slow for at least `seconds`, the worst first.
+inline constexpr double kNameAfterSeconds = 15;
+std::vector<Straggler> stragglers_of(const Cluster& cluster, const Job& job,
+                                     double seconds = kNameAfterSeconds);
 
-// Sets Job::recut if moving the cuts between the same machines would pay.
-bool plan_recut(Cluster& cluster, Job& job);
+// Whether it held a job back, not so long ago that it deserves another try.
+bool is_slow(const Cluster& cluster, const Worker& worker);
 
-// Wall-clock seconds to the job's end, if its speed is known.
-std::optional<double> seconds_left(const Job& job, const TimeSettings& end, const Row& row);
-// Too near its end for a restart to pay.
-bool is_nearly_done(const Job& job);
+// Each rank's busy seconds a step, for one x-line of cells.
+std::vector<double> unit_costs(const Job& job);
+double lines_of(const Layout& layout, std::size_t rank);
+
+// A step's seconds, with the delays that its median hides.
+double mean_step_seconds(const Job& job);
+
+// The lower one, so that of two machines the slower stands out.
+double median(std::vector<double> values);
 
 }  // namespace millrace::leader

@@ -1,6 +1,7 @@
 #include "leader/views.hpp"
 
 #include "base/json.hpp"
+#include "leader/balance.hpp"
 #include "leader/datasets.hpp"
 #include "leader/health.hpp"
 #include "leader/saves.hpp"
@@ -10,8 +11,6 @@ namespace millrace::leader {
 namespace {
 
 constexpr double kHour = 3600;
-
-Json null_if_empty(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 double fraction_done(const TimeSettings& end, const Row& row) {
   double done = 0;
@@ -189,7 +188,7 @@ Json workers_view(const Cluster& cluster) {
     entry["memory_bytes"] = info.memory_bytes;
     entry["disk_bytes"] = info.disk_bytes;
     entry["free_disk_bytes"] = worker.free_disk_bytes;
-    entry["slow"] = null_if_empty(worker.slow);
+    entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
     entry["damaged"] = worker.damaged;
     entry["note"] = worker.note;
   }

@@ -135,6 +135,8 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
       continue;
     }
     if (has_it) continue;
+    if (holder.disk_seconds > result.seconds) result.slowest = node;
+    result.seconds = std::max(result.seconds, holder.disk_seconds);
     const auto other = holder.disk.lower_bound({task.dataset});
     if (other == holder.disk.end() || other->dataset != task.dataset)
       holder.inventory_changed = true;

@@ -45,6 +45,7 @@ struct Machine {
   double speed = 1;
   double sending_seconds = 0;
   double protect_seconds = 0.3;
+  double disk_seconds = 0;  // as reported for each copy that it stores
   // Each fault lasts until its time.
   double frozen_until = 0;
   double mute_until = 0;      // the leader does not hear it

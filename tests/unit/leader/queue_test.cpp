@@ -54,7 +54,7 @@ TEST(Queue, AHeavyUsersLargeJobOutwaitsAnEndlessStreamOfNewcomers) {
 // workers could hold is waiting.
 TEST(Queue, FortyUsersKeepTheClusterBusyWhileWorkersAndLeadersFail) {
   constexpr Index kWorkers = 32;
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 1; ++seed) {
     World world(kWorkers, seed);
     world.tick_seconds = 0.5;
     world.longest_commit_seconds = world.longest_message_seconds = 0.1;

@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+// A job with blocks wide enough to be cut finely, and a step of a quarter of a second.
+struct Timed {
+  Timed(Index workers, Index spares, bool pinned = false) : world(workers + spares, 1) {
+    Case settings = small_case(workers, 1'000'000, 200);
+    settings.grid = {6, 3, 256, 384, tanh_faces(256, 0)};
+    if (pinned) settings.resources.layout = {2, workers / 2};
+    world.machines.seconds_per_cell = 0.25 * workers / settings.grid.points();
+    job = world.submit(settings);
+    world.run_for(20);
+  }
+  Json status() { return world.status(job); }
+  // Relative to the same number of machines of speed 1.
+  double speed() { return 0.25 / status()["seconds_per_step"].get<double>(); }
+  double seconds_until_named(const NodeName& node, const std::string& resource) {
+    const double seconds = world.run_until([&] { return !status()["stragglers"].empty(); }, 120);
+    EXPECT_EQ(status()["stragglers"].size(), 1);
+    EXPECT_EQ(status()["stragglers"][0]["node"], node);
+    EXPECT_EQ(status()["stragglers"][0]["resource"], resource);
+    return seconds;
+  }
+  void expect_no_more_changes() {
+    const Json attempt = status()["attempt"];
+    world.replace_leader(2);
+    world.run_for(900);
+    EXPECT_EQ(status()["attempt"], attempt);
+  }
+
+  World world;
+  JobId job;
+};
+
+TEST(Stragglers, ASlowProcessorIsNamedThenSwappedForASpareWithTheSameBits) {
+  Timed run(8, 1);
+  run.world.machine(3).speed = 1.0 / 3;
+  EXPECT_LT(run.seconds_until_named("w0003", "processor"), 30);
+  EXPECT_EQ(run.world.leader().workers()[3]["slow"], "processor");
+  run.world.run_for(30);
+  EXPECT_GT(run.speed(), 0.99);
+  EXPECT_EQ(run.status()["lineage"], 1);
+  run.expect_no_more_changes();
+}
+
+TEST(Stragglers, ASlowLinkIsNamedAndLeftOut) {
+  Timed run(8, 0);
+  run.world.machine(5).sending_seconds = 0.5;
+  EXPECT_LT(run.seconds_until_named("w0005", "network"), 30);
+  run.world.run_for(60);
+  EXPECT_GT(run.speed(), 0.8);
+  run.expect_no_more_changes();
+}
+
+TEST(Stragglers, ASlowDiskIsNamedAtTheNextSave) {
+  Timed run(8, 0);
+  run.world.machine(2).disk_seconds = 30;
+  EXPECT_LT(run.seconds_until_named("w0002", "disk"), 60);
+}
+
+TEST(Stragglers, WithoutASpareAJobGetsBackFourFifthsOfItsSpeed) {
+  for (const Index workers : {4, 8, 16, 48}) {
+    Timed run(workers, 0);
+    run.world.machine(1).speed = 1.0 / 3;
+    run.world.run_for(120);
+    EXPECT_GT(run.speed(), 0.8) << workers;
+    fmt::print("{} workers: {:.2f} with {}\n", workers, run.speed(), run.status()["layout"].dump());
+    run.expect_no_more_changes();
+  }
+}
+
+TEST(Stragglers, SpeedsSpreadOverTwofoldRecoverHalfTheGapToTheirMean) {
+  for (const Index workers : {4, 16, 48}) {
+    Timed run(workers, 0);
+    for (Index i = 0; i < workers; ++i)
+      run.world.machine(i * 7 % workers).speed = 0.5 + 0.5 * i / (workers - 1);
+    run.world.run_for(180);
+    EXPECT_GT(run.speed(), (0.5 + 0.75) / 2) << workers;
+    fmt::print("{} workers: {:.2f} with {}\n", workers, run.speed(), run.status()["layout"].dump());
+    run.expect_no_more_changes();
+  }
+}
+
+TEST(Stragglers, APinnedLayoutNeverChanges) {
+  Timed run(8, 0, true);
+  run.world.machine(3).speed = 1.0 / 3;
+  run.expect_no_more_changes();
+  EXPECT_EQ(run.status()["stragglers"].size(), 1);
+}
+
+TEST(Stragglers, ASlownessThatWandersChangesTheLayoutEverLessOften) {
+  Timed run(4, 0);
+  for (Index turn = 0; turn < 40; ++turn) {
+    run.world.machine(turn % 4).speed = 0.5;
+    run.world.run_for(90);
+    run.world.machine(turn % 4).speed = 1;
+  }
+  EXPECT_LE(run.status()["attempt"], 9);
+}
+
+}  // namespace
+}  // namespace millrace::model
