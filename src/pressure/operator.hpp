@@ -8,6 +8,9 @@
 
 namespace millrace {
 
+// A coupling that has decayed by this factor is below the rounding of what it would be added to.
+inline constexpr double kNegligible = 0x1p-54;
+
 // The second difference in y.
 class WallNormalOperator {
  public:

@@ -1,0 +1,47 @@
+// An exchange along a row in which neighbours have much to say, and the others little or nothing.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "messages/all_to_all.hpp"
+
+namespace millrace {
+
+// Neighbours send directly. So do the others in a short row; in a long one they share an AllToAll.
+class RowExchange {
+ public:
+  // doubles(from, to) is the size of the message between two columns, and the same function on
+  // every member. Every rank constructs it at the same point.
+  RowExchange(Team& team, const std::function<Index(Index, Index)>& doubles);
+
+  // Calls fill(column, values) for each message that is not empty, and sends it.
+  template <class Fill>
+  void send(const Fill& fill) {
+    for (const Index column : farthest_first_) {
+      Message message = team_.mesh.allocate_doubles(doubles_to_[column]);
+      if (doubles_to_[column] > 0) fill(column, message.doubles().data());
+      post(column, std::move(message));
+    }
+  }
+
+  // Waits for every message. Each stays until `release`.
+  void receive();
+  const double* from(Index column) const { return received_[column].doubles().data(); }
+  void release();
+
+ private:
+  bool relayed(Index from, Index to) const;
+  void post(Index column, Message message);
+
+  Team& team_;
+  std::vector<Rank> row_;
+  Tag tag_;
+  std::optional<AllToAll> relay_;
+  bool relaying_ = false;
+  std::vector<Index> farthest_first_, doubles_to_, doubles_from_;
+  std::vector<Message> received_;
+};
+
+}  // namespace millrace

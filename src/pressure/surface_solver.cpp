@@ -1,0 +1,169 @@
+// After the transform in x, each bundle of wavenumbers is a problem in y and z, and has an *owner*
+// in every column. It takes three exchanges:
+//
+//   1. Each block solves in isolation, and sends its faces to the owner.
+//   2. The owner joins the column's blocks in y, and exchanges the modes of the traces along the row.
+//   3. The owner sends each block its true surroundings, with which the block solves again.
+#include "pressure/surface_solver.hpp"
+
+#include <deque>
+
+#include "pressure/row_coupling.hpp"
+#include "pressure/streamwise_transform.hpp"
+#include "pressure/surface_sweeps.hpp"
+
+namespace millrace {
+namespace {
+
+// A range of bundles that goes through the exchanges on its own, so that one chunk's messages
+// travel while another is computed. Ownership goes round the rows, which shares out the low
+// wavenumbers, whose influence reaches farthest.
+class Chunk {
+ public:
+  Chunk(Team& team, const SurfaceSweeps& sweeps, std::span<SurfaceSweeps::Workspace> workspaces,
+        Range bundles, double dz, Index message_bytes)
+      : team_(team),
+        sweeps_(sweeps),
+        workspaces_(workspaces),
+        bundles_(bundles),
+        rows_(team.layout.rows()),
+        owned_(count_of(team.row())),
+        column_(team, team.layout.column_group(team.rank()), message_bytes),
+        coupling_(team, dz, owned_shifts()),
+        modes_(owned_ * sweeps.line_size()),
+        messages_(rows_),
+        owned_faces_(owned_ * rows_) {}
+
+  void send_faces(const View& field) {
+    const Profile::Phase phase(team_.profile, "pressure: blocks");
+    for (Index turn = 0; turn < rows_; ++turn) {
+      const Index owner = (team_.row() + 1 + turn) % rows_;
+      Message message = team_.mesh.allocate_doubles(count_of(owner) * own_faces_size());
+      for_each_bundle(owner, [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
+        sweeps_.isolate_block(field, bundle, &message.doubles()[n * own_faces_size()], work);
+      });
+      column_.send(owner, std::move(message));
+    }
+  }
+
+  void send_traces() {
+    for (Index turn = 0; turn < rows_; ++turn) {
+      AllToAll::Arrival arrival = receive_in_column();
+      for (Index n = 0; n < owned_; ++n)
+        owned_faces_[n * rows_ + arrival.from] =
+            &arrival.message.doubles()[n * sweeps_.faces_size(arrival.from)];
+      messages_[arrival.from] = std::move(arrival.message);
+    }
+    const Profile::Phase phase(team_.profile, "pressure: owned lines");
+    for_each_bundle(team_.row(), [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
+      sweeps_.find_traces(bundle, faces_of(n), &modes_[n * sweeps_.line_size()], work);
+    });
+    const Profile::Phase exchange(team_.profile, "pressure: row exchange");
+    coupling_.send(modes_.data());
+  }
+
+  void send_answers() {
+    const Profile::Phase exchange(team_.profile, "pressure: row exchange");
+    coupling_.receive(modes_.data());
+    const Profile::Phase phase(team_.profile, "pressure: owned lines");
+    for_each_bundle(team_.row(), [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
+      sweeps_.answer_blocks(bundle, faces_of(n), &modes_[n * sweeps_.line_size()], work);
+    });
+    for (Index turn = 0; turn < rows_; ++turn) {
+      const Index row = (team_.row() + 1 + turn) % rows_;
+      column_.send(row, std::move(messages_[row]));
+    }
+  }
+
+  void finish(const View& field) {
+    const Profile::Phase phase(team_.profile, "pressure: blocks");
+    for (Index turn = 0; turn < rows_; ++turn) {
+      const AllToAll::Arrival arrival = receive_in_column();
+      for_each_bundle(arrival.from, [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
+        sweeps_.finish_block(field, bundle, &arrival.message.doubles()[n * own_faces_size()], work);
+      });
+    }
+  }
+
+ private:
+  Index first_of(Index owner) const { return bundles_.begin + wrap(owner - bundles_.begin, rows_); }
+  Index count_of(Index owner) const {
+    return ceil_div(Range{first_of(owner), bundles_.end}.size(), rows_);
+  }
+  Index own_faces_size() const { return sweeps_.faces_size(team_.row()); }
+  std::span<double* const> faces_of(Index n) const {
+    return std::span(owned_faces_).subspan(n * rows_, rows_);
+  }
+
+  std::vector<double> owned_shifts() const {
+    std::vector<double> shifts;
+    for (Index n = 0; n < owned_; ++n)
+      sweeps_.append_shifts(first_of(team_.row()) + n * rows_, shifts);
+    return shifts;
+  }
+
+  template <class Body>
+  void for_each_bundle(Index owner, const Body& body) {
+    team_.threads.for_each(count_of(owner), [&](Index n, int thread) {
+      body(n, first_of(owner) + n * rows_, workspaces_[thread]);
+    });
+  }
+
+  AllToAll::Arrival receive_in_column() {
+    const Profile::Phase phase(team_.profile, "pressure: column exchange");
+    return column_.receive();
+  }
+
+  Team& team_;
+  const SurfaceSweeps& sweeps_;
+  std::span<SurfaceSweeps::Workspace> workspaces_;
+  Range bundles_;
+  Index rows_, owned_;
+  AllToAll column_;
+  RowCoupling coupling_;
+  Buffer modes_;                      // a line for each owned bundle
+  std::vector<Message> messages_;     // from each row, and later back to it
+  std::vector<double*> owned_faces_;  // within those, by owned bundle and then row
+};
+
+class SurfaceSolver final : public PressureSolver {
+ public:
+  SurfaceSolver(const Grid& grid, Team& team)
+      : team_(team), x_transform_(grid.nx, team.threads), sweeps_(grid, team.layout, team.rank()) {
+    for (int thread = 0; thread < team.threads.size(); ++thread)
+      workspaces_.push_back(sweeps_.make_workspace());
+    const Layout& layout = team.layout;
+    const Index bundles = spectrum_bundles(grid.nx);
+    const Index bytes = bundles * 2 * (grid.ny() / layout.rows() + grid.nz / layout.columns()) *
+                        kBundle * Index{sizeof(double)} / layout.rows();
+    const Index chunks = getenv("CHUNKS") ? atoi(getenv("CHUNKS")) : 2;
+    for (Index chunk = 0; chunk < chunks; ++chunk)
+      chunks_.emplace_back(team, sweeps_, workspaces_, Range{0, bundles}.part(chunk, chunks),
+                           grid.dz(), bytes / chunks);
+  }
+
+  void solve(const View& field) override {
+    const Profile::Phase phase(team_.profile, "pressure: transform");
+    x_transform_.apply(Direction::forward, field);
+    for (Chunk& chunk : chunks_) chunk.send_faces(field);
+    for (Chunk& chunk : chunks_) chunk.send_traces();
+    for (Chunk& chunk : chunks_) chunk.send_answers();
+    for (Chunk& chunk : chunks_) chunk.finish(field);
+    x_transform_.apply(Direction::inverse, field);
+  }
+
+ private:
+  Team& team_;
+  StreamwiseTransform x_transform_;
+  SurfaceSweeps sweeps_;
+  std::vector<SurfaceSweeps::Workspace> workspaces_;
+  std::deque<Chunk> chunks_;
+};
+
+}  // namespace
+
+std::unique_ptr<PressureSolver> make_surface_solver(const Grid& grid, Team& team) {
+  return std::make_unique<SurfaceSolver>(grid, team);
+}
+
+}  // namespace millrace

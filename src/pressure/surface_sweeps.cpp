@@ -1,0 +1,153 @@
+#include "pressure/surface_sweeps.hpp"
+
+#include <utility>
+
+#include "base/portable_math.hpp"
+#include "kernels/transform/fft_passes.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kElement = WallNormalModes::kElement;
+
+}  // namespace
+
+SurfaceSweeps::SurfaceSweeps(const Grid& grid, const Layout& layout, Rank rank)
+    : layout_(layout),
+      row_(layout.row_of(rank)),
+      ny_(grid.ny()),
+      width_(layout.z_range(layout.column_of(rank)).size()),
+      scale_(1 / static_cast<double>(grid.nx * width_)),
+      y_(grid),
+      modes_(y_.ladder({0, ny_})),
+      x_shifts_(streamwise_shifts(grid)),
+      z_fft_(width_) {
+  for (Index k = 0; k < width_; ++k) append_phase(twist_, k, width_);
+  for (Index turns = 1; turns <= width_; turns += 2)
+    waves_.push_back({z_fft_.place(turns / 2), z_fft_.place(width_ - 1 - turns / 2),
+                      shift_of_wave(turns, 2 * width_, grid.dz()), portable::cos_pi(turns, width_),
+                      portable::sin_pi(turns, width_), turns == width_ ? 0.5 : 1});
+}
+
+SurfaceSweeps::Workspace SurfaceSweeps::make_workspace() const {
+  return {Buffer(std::max(strip_scratch_size(ny_), width_ * kBundle + z_fft_.scratch_size())),
+          Buffer(line_size()), Buffer(2 * rows() * width_ * kBundle), std::vector<StripCell>(ny_)};
+}
+
+Index SurfaceSweeps::faces_size(Index row) const {
+  const Index ends = (row > 0 ? 1 : 0) + (row + 1 < rows() ? 1 : 0);
+  return layout_.y_range(row).size() * kElement + ends * width_ * kBundle;
+}
+
+Bundles SurfaceSweeps::lower_end(Index row, double* faces) const {
+  return {row > 0 ? faces + layout_.y_range(row).size() * kElement : nullptr};
+}
+
+Bundles SurfaceSweeps::upper_end(Index row, double* faces) const {
+  return {row + 1 < rows() ? faces + faces_size(row) - width_ * kBundle : nullptr};
+}
+
+void SurfaceSweeps::append_shifts(Index bundle, std::vector<double>& shifts) const {
+  for (const double eigenvalue : modes_.eigenvalues())
+    for (Index lane = 0; lane < kLaneCount; ++lane)
+      shifts.push_back(eigenvalue + x_shifts_[bundle * kLaneCount + lane]);
+}
+
+Strip SurfaceSweeps::strip_of(Range cells, Index bundle, Workspace& work) const {
+  std::fill_n(work.cells.begin(), cells.size(), StripCell{});
+  return {y_.ladder(cells), waves_, &x_shifts_[bundle * kLaneCount], work.cells.data()};
+}
+
+Strip SurfaceSweeps::block_strip(const View& field, Index bundle, Workspace& work) const {
+  const Strip strip = strip_of(field.box.y, bundle, work);
+  for (Index j = 0; j < strip.ladder.cells; ++j)
+    work.cells[j] = {{field.first + j * field.stride_y + bundle * kBundle, field.stride_z},
+                     -scale_ * strip.ladder.dy[j]};
+  return strip;
+}
+
+// Side by side, the isolated solutions fail their equations only next to each cut, where each
+// lacks the other's end row. With that as its source, this strip solves for the correction.
+Strip SurfaceSweeps::column_strip(Index bundle, std::span<double* const> faces,
+                                  Workspace& work) const {
+  const Strip strip = strip_of({0, ny_}, bundle, work);
+  for (Index row = 1; row < rows(); ++row) {
+    const Index cut = layout_.y_cuts[row];
+    work.cells[cut - 1] = {lower_end(row, faces[row]), strip.ladder.link[cut]};
+    work.cells[cut] = {upper_end(row - 1, faces[row - 1]), strip.ladder.link[cut]};
+  }
+  return strip;
+}
+
+void SurfaceSweeps::isolate_block(const View& field, Index bundle, double* faces,
+                                  Workspace& work) const {
+  Strip strip = block_strip(field, bundle, work);
+  const Index cells = strip.ladder.cells;
+  const Bundles twisted{work.scratch.data()};
+  for (Index j = 0; j < cells; ++j) {
+    multiply_bundles(twist_, false, work.cells[j].source, twisted);
+    z_fft_.forward(twisted, work.cells[j].source, twisted[width_]);
+  }
+  work.cells[0].solution = lower_end(row_, faces);
+  work.cells[cells - 1].solution = upper_end(row_, faces);
+  strip.traces = faces;
+  std::fill_n(faces, cells * kElement, 0.0);
+  sweep_strip(strip, work.scratch.data());
+}
+
+void SurfaceSweeps::find_traces(Index bundle, std::span<double* const> faces, double* modes,
+                                Workspace& work) const {
+  for (Index row = 0; row < rows(); ++row) {
+    const Range cells = layout_.y_range(row);
+    std::copy_n(faces[row], cells.size() * kElement, &work.line[cells.begin * kElement]);
+  }
+  if (rows() > 1) {
+    Strip strip = column_strip(bundle, faces, work);
+    strip.traces = work.line.data();
+    sweep_strip(strip, work.scratch.data());
+  }
+  modes_.to_modes(work.line.data(), modes);
+}
+
+void SurfaceSweeps::answer_blocks(Index bundle, std::span<double* const> faces, const double* modes,
+                                  Workspace& work) const {
+  modes_.from_modes(modes, work.line.data());
+  for (Index row = 0; row < rows(); ++row) {
+    const Range cells = layout_.y_range(row);
+    std::copy_n(&work.line[cells.begin * kElement], cells.size() * kElement, faces[row]);
+  }
+  if (rows() == 1) return;
+  const Index row_size = width_ * kBundle;
+  Strip strip = column_strip(bundle, faces, work);
+  strip.sheets = work.line.data();
+  for (Index row = 1; row < rows(); ++row)
+    for (const Index side : {0, 1})
+      work.cells[layout_.y_cuts[row] - 1 + side].solution = {&work.ends[(2 * row + side) * row_size]};
+  sweep_strip(strip, work.scratch.data());
+  // Each side of a cut gets the other's corrected end row.
+  for (Index row = 1; row < rows(); ++row) {
+    double* const lower = upper_end(row - 1, faces[row - 1]).first;
+    double* const upper = lower_end(row, faces[row]).first;
+    const double* const corrections = &work.ends[2 * row * row_size];
+    for (Index n = 0; n < row_size; ++n)
+      upper[n] = std::exchange(lower[n], upper[n] + corrections[row_size + n]) + corrections[n];
+  }
+}
+
+void SurfaceSweeps::finish_block(const View& field, Index bundle, double* faces,
+                                 Workspace& work) const {
+  Strip strip = block_strip(field, bundle, work);
+  const Index cells = strip.ladder.cells;
+  for (Index j = 0; j < cells; ++j) work.cells[j].solution = work.cells[j].source;
+  strip.below = lower_end(row_, faces);
+  strip.above = upper_end(row_, faces);
+  strip.sheets = faces;
+  sweep_strip(strip, work.scratch.data());
+  const Bundles twisted{work.scratch.data()};
+  for (Index j = 0; j < cells; ++j) {
+    z_fft_.inverse(work.cells[j].source, twisted, twisted[width_]);
+    multiply_bundles(twist_, true, twisted, work.cells[j].source);
+  }
+}
+
+}  // namespace millrace
