@@ -13,10 +13,10 @@ namespace {
 
 using Wide = long double;
 
-// Rounded to a double, because that is the value that the sums will use.
-double decay_per_cell(double shift, double dz) {
+// In extended precision, because a rounding error in rho grows m-fold across a block.
+Wide decay_per_cell(double shift, double dz) {
   const Wide half = Wide{shift} * dz * dz / 2;
-  return static_cast<double>(1 / (1 + half + std::sqrt(half * (half + 2))));
+  return 1 / (1 + half + std::sqrt(half * (half + 2)));
 }
 
 Wide power(Wide base, Index exponent) {
@@ -44,7 +44,7 @@ std::vector<double> reaches(const std::vector<double>& shifts, const std::vector
   const double exponent = portable::log(kNegligible);
   std::vector<double> cells;
   for (const Index element : order) {
-    const double rho = decay_per_cell(shifts[element * kLaneCount], dz);
+    const auto rho = static_cast<double>(decay_per_cell(shifts[element * kLaneCount], dz));
     cells.push_back(rho < 1 ? exponent / portable::log(rho)
                             : std::numeric_limits<double>::infinity());
   }
@@ -109,7 +109,7 @@ void RowCoupling::tabulate(const std::vector<Wide>& rho) {
   for (Index n = has_constant_mode_ ? 1 : 0; n < std::ssize(rho); ++n) {
     Factors& factors = factors_[n / kLaneCount];
     const Index lane = n % kLaneCount;
-    factors.rho[lane] = static_cast<double>(rho[n]);
+    factors.loss[lane] = static_cast<double>(1 - rho[n]);
     factors.through[lane] = static_cast<double>(1 + power(rho[n], width));
     factors.laps[lane] = n < std::ssize(lap) ? static_cast<double>(1 / (1 - lap[n])) : 1;
     factors.sheet[lane] =
@@ -121,12 +121,12 @@ void RowCoupling::send(const double* elements) {
   for (Index n = 0; n < std::ssize(order_); ++n) {
     const Factors& factors = factors_[n];
     const double* const inside = elements + order_[n] * 2 * kBundle;
-    const double* const outside = inside + kBundle;
+    const double* const rise = inside + kBundle;
     double* const rising = &emitted_[kRising][n * kBundle];
     double* const falling = &emitted_[kFalling][n * kBundle];
     for_each_double([&](Index at, Index lane) {
-      rising[at] = factors.through[lane] * (factors.rho[lane] * inside[at] - outside[at]);
-      falling[at] = factors.through[lane] * (inside[at] - factors.rho[lane] * outside[at]);
+      rising[at] = factors.through[lane] * (rise[at] - factors.loss[lane] * inside[at]);
+      falling[at] = factors.through[lane] * (rise[at] + factors.loss[lane] * (inside[at] - rise[at]));
     });
   }
   if (has_constant_mode_) {
@@ -167,7 +167,8 @@ void RowCoupling::gather(Side side) {
 }
 
 // The correction h to a block's solution has R and L that sum, over its two faces, to x and y
-// below. The sheets are its mismatch with an anti-periodic closure: h(-1) + h(m-1) and -h(0) - h(m).
+// below. The sheets are its mismatch with an anti-periodic closure: over m dz^2,
+// b = -h(0) - h(m) and a = b + h(-1) + h(m-1).
 void RowCoupling::receive(double* elements) {
   exchange_.receive();
   gather(kRising);
@@ -181,8 +182,8 @@ void RowCoupling::receive(double* elements) {
     };
     for_each_double([&](Index at, Index lane) {
       const double x = total(kRising, at, lane), y = total(kFalling, at, lane);
-      sheets[at] = factors.sheet[lane] * (x + factors.rho[lane] * y);
-      sheets[kBundle + at] = -factors.sheet[lane] * (y + factors.rho[lane] * x);
+      sheets[at] = factors.sheet[lane] * factors.loss[lane] * (x - y);
+      sheets[kBundle + at] = -factors.sheet[lane] * (x + y - factors.loss[lane] * x);
     });
   }
   if (has_constant_mode_) close_constant_mode(elements);
@@ -197,8 +198,8 @@ void RowCoupling::close_constant_mode(double* element) const {
   };
   const Index columns = layout_.columns();
   const auto traces = [&](Index column) {
-    const Wide inside = *emitted_by(kRising, column), outside = *emitted_by(kFalling, column);
-    return Line{(inside + outside) / 2, inside - outside};
+    const Wide inside = *emitted_by(kRising, column), rise = *emitted_by(kFalling, column);
+    return Line{inside - rise / 2, rise};
   };
   const auto march = [&](Line line, Index blocks) {
     for (Index column = 0; column < blocks; ++column) {
@@ -211,7 +212,7 @@ void RowCoupling::close_constant_mode(double* element) const {
   const Line line = march({0, -march({0, 0}, columns).value / layout_.z_cuts.back()}, column_);
   const Index width = layout_.z_range(column_).size();
   const Wide sum = 2 * line.value + line.slope * width, scale = 1 / (Wide{dz_} * dz_ * width);
-  element[0] = static_cast<double>(scale * (sum - line.slope));
+  element[0] = static_cast<double>(-2 * scale * line.slope);
   element[kBundle] = static_cast<double>(-scale * (sum + line.slope));
 }
 

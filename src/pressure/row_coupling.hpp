@@ -33,7 +33,7 @@ class RowCoupling {
 
   // Multipliers for the lanes of one element.
   struct Factors {
-    double rho[kLaneCount];
+    double loss[kLaneCount];  // 1 - rho, which keeps its digits where rho is nearly 1
     double through[kLaneCount];  // 1 + rho^m
     double laps[kLaneCount];     // 1 / (1 - rho^nz), for going round the row again and again
     double sheet[kLaneCount];    // 1 / ((1 - rho^2) m dz^2)

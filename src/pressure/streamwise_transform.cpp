@@ -14,16 +14,18 @@ void StreamwiseTransform::apply(Direction direction, const View& field) {
 void StreamwiseTransform::apply(Direction direction, const View& field, Range lines,
                                 double* scratch) const {
   const Index width = field.box.z.size();
+  const auto line = [&](Index n) {
+    return field.first + n / width * field.stride_y + n % width * field.stride_z;
+  };
   for (Index first = lines.begin; first < lines.end; first += kLaneCount) {
     RealFft::Lines tile;
-    for (Index lane = 0; lane < kLaneCount; ++lane) {
-      const Index line = std::min(first + lane, lines.end - 1);
-      tile[lane] = field.first + line / width * field.stride_y + line % width * field.stride_z;
-    }
+    for (Index lane = 0; lane < kLaneCount; ++lane)
+      tile[lane] = line(std::min(first + lane, lines.end - 1));
+    double* const upcoming = line(std::min(first + kLaneCount, field.box.y.size() * width - 1));
     if (direction == Direction::forward) {
-      fft_.forward(tile, scratch);
+      fft_.forward(tile, scratch, upcoming);
     } else {
-      fft_.inverse(tile, scratch);
+      fft_.inverse(tile, scratch, upcoming);
     }
   }
 }

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/portable_math.hpp"
-#include "kernels/transform/fft_passes.hpp"
 
 namespace millrace {
 namespace {
@@ -21,16 +20,15 @@ SurfaceSweeps::SurfaceSweeps(const Grid& grid, const Layout& layout, Rank rank)
       y_(grid),
       modes_(y_.ladder({0, ny_})),
       x_shifts_(streamwise_shifts(grid)),
-      z_fft_(width_) {
-  for (Index k = 0; k < width_; ++k) append_phase(twist_, k, width_);
+      z_fft_(width_, Fft::Ends::anti_periodic) {
   for (Index turns = 1; turns <= width_; turns += 2)
     waves_.push_back({z_fft_.place(turns / 2), z_fft_.place(width_ - 1 - turns / 2),
-                      shift_of_wave(turns, 2 * width_, grid.dz()), portable::cos_pi(turns, width_),
+                      shift_of_wave(turns, 2 * width_, grid.dz()), shift_of_wave(turns, 2 * width_, 1) / 2,
                       portable::sin_pi(turns, width_), turns == width_ ? 0.5 : 1});
 }
 
 SurfaceSweeps::Workspace SurfaceSweeps::make_workspace() const {
-  return {Buffer(std::max(strip_scratch_size(ny_), width_ * kBundle + z_fft_.scratch_size())),
+  return {Buffer(std::max(strip_scratch_size(ny_), z_fft_.scratch_size())),
           Buffer(line_size()), Buffer(2 * rows() * width_ * kBundle), std::vector<StripCell>(ny_)};
 }
 
@@ -83,11 +81,9 @@ void SurfaceSweeps::isolate_block(const View& field, Index bundle, double* faces
                                   Workspace& work) const {
   Strip strip = block_strip(field, bundle, work);
   const Index cells = strip.ladder.cells;
-  const Bundles twisted{work.scratch.data()};
-  for (Index j = 0; j < cells; ++j) {
-    multiply_bundles(twist_, false, work.cells[j].source, twisted);
-    z_fft_.forward(twisted, work.cells[j].source, twisted[width_]);
-  }
+  for (Index j = 0; j < cells; ++j)
+    z_fft_.forward(work.cells[j].source, work.cells[j].source, work.scratch.data(),
+                   j + 1 < cells ? work.cells[j + 1].source : Bundles{});
   work.cells[0].solution = lower_end(row_, faces);
   work.cells[cells - 1].solution = upper_end(row_, faces);
   strip.traces = faces;
@@ -143,11 +139,8 @@ void SurfaceSweeps::finish_block(const View& field, Index bundle, double* faces,
   strip.above = upper_end(row_, faces);
   strip.sheets = faces;
   sweep_strip(strip, work.scratch.data());
-  const Bundles twisted{work.scratch.data()};
-  for (Index j = 0; j < cells; ++j) {
-    z_fft_.inverse(work.cells[j].source, twisted, twisted[width_]);
-    multiply_bundles(twist_, true, twisted, work.cells[j].source);
-  }
+  for (Index j = 0; j < cells; ++j)
+    z_fft_.inverse(work.cells[j].source, work.cells[j].source, work.scratch.data());
 }
 
 }  // namespace millrace

@@ -61,7 +61,6 @@ class SurfaceSweeps {
   WallNormalModes modes_;
   Buffer x_shifts_;
   Fft z_fft_;
-  std::vector<double> twist_;  // turns the anti-periodic transform into a periodic one
   std::vector<WavePair> waves_;
 };
 

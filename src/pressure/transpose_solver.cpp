@@ -75,10 +75,11 @@ class TransposeSolver final : public PressureSolver {
   void transform_plane_z(Direction direction, const View& spectrum, Index plane, double* scratch) {
     for (Index i = 0; i < spectrum.box.x.size(); i += kBundle) {
       const Bundles along_z{spectrum.first + plane * spectrum.stride_y + i, spectrum.stride_z};
+      const Bundles upcoming{along_z.first + kBundle, along_z.stride};
       if (direction == Direction::forward) {
-        z_fft_.forward(along_z, along_z, scratch);
+        z_fft_.forward(along_z, along_z, scratch, upcoming);
       } else {
-        z_fft_.inverse(along_z, along_z, scratch);
+        z_fft_.inverse(along_z, along_z, scratch, upcoming);
       }
     }
   }

@@ -17,15 +17,21 @@ class Fft {
  public:
   static constexpr Index kLargestRadix = 127;
 
-  // Splits each run of `span` elements into `radix` runs, by decimation in frequency.
+  // An anti-periodic sequence has frequencies k + 1/2 wherever k is written below.
+  enum class Ends { periodic, anti_periodic };
+
+  // Splits each run of `span` elements into `radix` runs. A run holds the frequencies that leave
+  // one remainder c when divided by the number of runs.
   struct Pass {
     Index radix;
     Index span;
-    std::vector<double> twiddles;  // exp(-2 pi i r n / span) for n < span / radix, 0 < r < radix
-    std::vector<double> roots;     // exp(-2 pi i r n / radix) for 0 < r, n <= radix / 2
+    bool first_run_plain;  // its twiddles are all 1
+    // For each run, exp(-2 pi i c r / (runs radix)) for 0 < r < radix.
+    std::vector<double> twiddles;
+    std::vector<double> roots;  // exp(-2 pi i r n / radix) for 0 < r, n <= radix / 2
   };
 
-  explicit Fft(Index size);
+  explicit Fft(Index size, Ends ends = Ends::periodic);
 
   Index size() const { return static_cast<Index>(places_.size()); }
   Index scratch_size() const { return (padded_ ? padded_->size() : size()) * kBundle; }
@@ -33,20 +39,21 @@ class Fft {
   Index place(Index k) const { return places_[k]; }
 
   // to[place(k)] = sum over n of from[n] exp(-2 pi i k n / size). `from` may be `to`.
-  void forward(Bundles from, Bundles to, double* scratch) const;
+  // Meanwhile it brings size() bundles of `upcoming`, if given, into cache.
+  void forward(Bundles from, Bundles to, double* scratch, Bundles upcoming = {}) const;
   // Undoes `forward`, but for a factor of size().
-  void inverse(Bundles from, Bundles to, double* scratch) const;
+  void inverse(Bundles from, Bundles to, double* scratch, Bundles upcoming = {}) const;
 
  private:
-  void plan_passes(const std::vector<Index>& radices);
-  void plan_convolution();
+  void plan_passes(const std::vector<Index>& radices, Index half_turns);
+  void plan_convolution(Index half_turns);
   void convolve(Bundles from, Bundles to, double* scratch, bool inverse) const;
 
   std::vector<Index> places_;
   std::vector<Pass> passes_;
   // Bluestein's method, for a length with a prime factor beyond kLargestRadix.
   std::unique_ptr<Fft> padded_;
-  std::vector<double> chirp_, chirp_spectrum_;
+  std::vector<double> chirp_, twisted_chirp_, chirp_spectrum_;
 };
 
 }  // namespace millrace

@@ -13,22 +13,22 @@ HWY_BEFORE_NAMESPACE();
 namespace millrace::HWY_NAMESPACE::lanes {
 namespace {
 
-// The inputs and outputs of one butterfly. A forward pass twiddles its outputs, and an inverse pass
-// its inputs. The inverse butterfly is the forward one with real and imaginary parts exchanged.
+// The inputs and outputs of one butterfly. A forward pass twiddles its inputs, and an inverse pass
+// its outputs. The inverse butterfly is the forward one with real and imaginary parts exchanged.
 template <bool kInverse, bool kTwiddled>
 struct Legs {
   Bundles from, to;
   const double* twiddles;
 
   HWY_INLINE Complex get(Index r) const {
-    Complex value = load(from[r]);
-    if (!kInverse) return value;
-    if (kTwiddled && r > 0) value = times_conjugate(value, twiddles + 2 * (r - 1));
-    return {value.im, value.re};
+    const Complex value = load(from[r]);
+    if (kInverse) return {value.im, value.re};
+    return kTwiddled && r > 0 ? times(value, twiddles + 2 * (r - 1)) : value;
   }
   HWY_INLINE void put(Index r, Complex value) const {
-    if (kInverse) return store(Complex{value.im, value.re}, to[r]);
-    store(kTwiddled && r > 0 ? times(value, twiddles + 2 * (r - 1)) : value, to[r]);
+    if (!kInverse) return store(value, to[r]);
+    const Complex plain{value.im, value.re};
+    store(kTwiddled && r > 0 ? times_conjugate(plain, twiddles + 2 * (r - 1)) : plain, to[r]);
   }
 };
 
@@ -113,39 +113,45 @@ HWY_INLINE void butterflies(Legs legs, Index radix, const double* roots) {
 }
 
 template <Index kRadix, bool kInverse>
-void run_radix(const Fft::Pass& pass, Index size, Bundles from, Bundles to) {
+void run_radix(const Fft::Pass& pass, Index size, Bundles from, Bundles to, Prefetch prefetch) {
   const Index radix = kRadix > 0 ? kRadix : pass.radix, span = pass.span, part = span / radix;
   const Index from_leg = part * from.stride, to_leg = part * to.stride;
-  const double* const twiddles = pass.twiddles.data();
+  const double* twiddles = pass.twiddles.data();
   const double* const roots = pass.roots.data();
-  for (Index run = 0; run < size; run += span) {
-    butterflies<kRadix>(Legs<kInverse, false>{{from[run], from_leg}, {to[run], to_leg}}, radix,
-                        roots);
-    for (Index n = 1; n < part; ++n) {
-      const Legs<kInverse, true> legs{
-          {from[run + n], from_leg}, {to[run + n], to_leg}, twiddles + 2 * (radix - 1) * n};
-      butterflies<kRadix>(legs, radix, roots);
+  const bool first_run_plain = pass.first_run_plain;
+  Index credit = 0;
+  for (Index run = 0; run < size; run += span, twiddles += 2 * (radix - 1))
+    for (Index n = run; n < run + part; ++n) {
+      for (credit += prefetch.count * radix; credit >= size; credit -= size) {
+        prefetch_bundle(prefetch.next.first);
+        prefetch.next = prefetch.next.from(1);
+      }
+      const Bundles inputs{from[n], from_leg}, outputs{to[n], to_leg};
+      if (run == 0 && first_run_plain) {
+        butterflies<kRadix>(Legs<kInverse, false>{inputs, outputs}, radix, roots);
+      } else {
+        butterflies<kRadix>(Legs<kInverse, true>{inputs, outputs, twiddles}, radix, roots);
+      }
     }
-  }
 }
 
 template <bool kInverse>
-void run_direction(const Fft::Pass& pass, Index size, Bundles from, Bundles to) {
+void run_direction(const Fft::Pass& pass, Index size, Bundles from, Bundles to, Prefetch prefetch) {
   switch (pass.radix) {
     case 2:
-      return run_radix<2, kInverse>(pass, size, from, to);
+      return run_radix<2, kInverse>(pass, size, from, to, prefetch);
     case 3:
-      return run_radix<3, kInverse>(pass, size, from, to);
+      return run_radix<3, kInverse>(pass, size, from, to, prefetch);
     case 4:
-      return run_radix<4, kInverse>(pass, size, from, to);
+      return run_radix<4, kInverse>(pass, size, from, to, prefetch);
     case 5:
-      return run_radix<5, kInverse>(pass, size, from, to);
+      return run_radix<5, kInverse>(pass, size, from, to, prefetch);
     case 7:
-      return run_radix<7, kInverse>(pass, size, from, to);
+      return run_radix<7, kInverse>(pass, size, from, to, prefetch);
     case 8:
-      return run_radix<8, kInverse>(pass, size, from, to);
+      return run_radix<8, kInverse>(pass, size, from, to, prefetch);
     default:
-      return run_radix<0, kInverse>(pass, size, from, to);
+      return run_radix<0, kInverse>(pass, size, from, to, prefetch);
   }
 }
 
@@ -154,9 +160,9 @@ void run_direction(const Fft::Pass& pass, Index size, Bundles from, Bundles to) 
 
 namespace millrace::HWY_NAMESPACE {
 
-void fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to) {
-  if (inverse) return lanes::run_direction<true>(pass, size, from, to);
-  lanes::run_direction<false>(pass, size, from, to);
+void fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to, Prefetch prefetch) {
+  if (inverse) return lanes::run_direction<true>(pass, size, from, to, prefetch);
+  lanes::run_direction<false>(pass, size, from, to, prefetch);
 }
 
 void multiply(const std::vector<double>& factors, bool conjugated, Bundles from, Bundles to) {
@@ -178,8 +184,8 @@ namespace millrace {
 HWY_EXPORT(fft_pass);
 HWY_EXPORT(multiply);
 
-void run_fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to) {
-  HWY_DYNAMIC_DISPATCH(fft_pass)(pass, inverse, size, from, to);
+void run_fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to, Prefetch prefetch) {
+  HWY_DYNAMIC_DISPATCH(fft_pass)(pass, inverse, size, from, to, prefetch);
 }
 
 void multiply_bundles(const std::vector<double>& factors, bool conjugated, Bundles from,

@@ -111,19 +111,19 @@ void untangle(const RealFft::Tables& tables, Bundles tile) {
 namespace millrace::HWY_NAMESPACE {
 
 void real_forward(const RealFft::Tables& tables, const Fft& fft, const RealFft::Lines& lines,
-                  Bundles tile, double* scratch) {
+                  Bundles tile, double* scratch, Bundles upcoming) {
   const bool even = tables.size % 2 == 0;
   lanes::move_values<true>(tables.size, lines, tile.first);
   if (!even)
     for (Index n = 0; n < tables.size; ++n) std::fill_n(tile[n] + kLaneCount, kLaneCount, 0.0);
-  fft.forward(tile, tile, scratch);
+  fft.forward(tile, tile, scratch, upcoming);
   if (even) lanes::untangle<false>(tables, tile);
   std::fill_n(tile[fft.size() + 1], kBundle, 0.0);
   lanes::move_spectra<false>(tables, lines, tile);
 }
 
 void real_inverse(const RealFft::Tables& tables, const Fft& fft, const RealFft::Lines& lines,
-                  Bundles tile, double* scratch) {
+                  Bundles tile, double* scratch, Bundles upcoming) {
   using namespace lanes;
   move_spectra<true>(tables, lines, tile);
   // These imaginary parts are zero, but for round-off from the transforms across lines.
@@ -136,7 +136,7 @@ void real_inverse(const RealFft::Tables& tables, const Fft& fft, const RealFft::
       for (Index lane = 0; lane < kLaneCount; lane += kWidth)
         store(conjugate(load(tile[fft.place(k)] + lane)), tile[fft.place(tables.size - k)] + lane);
   }
-  fft.inverse(tile, tile, scratch);
+  fft.inverse(tile, tile, scratch, upcoming);
   move_values<false>(tables.size, lines, tile.first);
 }
 
@@ -149,6 +149,15 @@ namespace millrace {
 HWY_EXPORT(real_forward);
 HWY_EXPORT(real_inverse);
 
+namespace {
+
+// Eight lines fill as many bundles as an even size's transform has, and half as many as an odd's.
+Bundles upcoming_of(const RealFft::Tables& tables, double* first) {
+  return {first, tables.size % 2 == 0 ? kBundle : kLaneCount};
+}
+
+}  // namespace
+
 // Two elements follow the complex transform in the tile: an even line's highest frequency, and
 // the zero that fills the last bundle's spare lanes.
 RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size), tables_{size} {
@@ -157,12 +166,12 @@ RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size), tables_{si
   for (Index k = 0; k <= size / 4; ++k) append_phase(tables_.twiddles, 2 * k, size);
 }
 
-void RealFft::forward(const Lines& lines, double* scratch) const {
-  HWY_DYNAMIC_DISPATCH(real_forward)(tables_, fft_, lines, {scratch}, scratch + tile_size());
+void RealFft::forward(const Lines& lines, double* scratch, double* upcoming) const {
+  HWY_DYNAMIC_DISPATCH(real_forward)(tables_, fft_, lines, {scratch}, scratch + tile_size(), upcoming_of(tables_, upcoming));
 }
 
-void RealFft::inverse(const Lines& lines, double* scratch) const {
-  HWY_DYNAMIC_DISPATCH(real_inverse)(tables_, fft_, lines, {scratch}, scratch + tile_size());
+void RealFft::inverse(const Lines& lines, double* scratch, double* upcoming) const {
+  HWY_DYNAMIC_DISPATCH(real_inverse)(tables_, fft_, lines, {scratch}, scratch + tile_size(), upcoming_of(tables_, upcoming));
 }
 
 void RealFft::forward(std::span<const double> lines, std::span<std::complex<double>> spectra,

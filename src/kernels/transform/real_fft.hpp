@@ -23,10 +23,10 @@ class RealFft {
   Index scratch_size() const { return tile_size() + fft_.scratch_size(); }
 
   // Replaces each line f by F(k) = sum over n of f(n) exp(-2 pi i k n / size), for k <= size / 2.
-  // Lanes beyond those become zero.
-  void forward(const Lines& lines, double* scratch) const;
+  // Lanes beyond those become zero. Meanwhile it brings as much of `upcoming`, if given, into cache.
+  void forward(const Lines& lines, double* scratch, double* upcoming = nullptr) const;
   // Undoes `forward`, but for a factor of the size.
-  void inverse(const Lines& lines, double* scratch) const;
+  void inverse(const Lines& lines, double* scratch, double* upcoming = nullptr) const;
 
   // The same spectra for plain arrays. `lines` holds any number of lines end to end, and `spectra`
   // size / 2 + 1 values for each. `scratch` grows as needed; keep one for each thread.

@@ -68,7 +68,7 @@ struct Elimination {
     if (kSheets) {
       const double* const sheets = strip.sheets + 2 * j * kBundle + lane;
       const Complex b = load(sheets + kBundle);
-      const Complex even = load(sheets) + all(pair.cos) * b, odd = all(pair.sin) * b;
+      const Complex even = load(sheets) - all(pair.versine) * b, odd = all(pair.sin) * b;
       sum = {sum.wave + plus_i(even, odd), sum.opposite + minus_i(even, odd)};
     }
     partial = {inverse * sum.wave, inverse * sum.opposite};
@@ -81,11 +81,11 @@ HWY_INLINE Amplitudes substitute(const Eliminated& cell, const Amplitudes& next)
           cell.partial.opposite + cell.gain * next.opposite};
 }
 
-HWY_INLINE void add_traces(const Amplitudes& p, const WavePair& pair, Complex& inside,
-                           Complex& outside) {
+HWY_INLINE void add_traces(const Amplitudes& p, const WavePair& pair, Complex& value,
+                           Complex& rise) {
   const Complex sum = all(pair.share) * (p.wave + p.opposite);
-  inside = inside + sum;
-  outside = outside + minus_i(all(pair.cos) * sum, all(pair.share * pair.sin) * (p.wave - p.opposite));
+  value = value + sum;
+  rise = rise + plus_i(all(pair.versine) * sum, all(pair.share * pair.sin) * (p.wave - p.opposite));
 }
 
 template <bool kSheets>
@@ -109,11 +109,11 @@ void sweep_batch(const Strip strip, const Batch batch, const Batch next, Index l
     }
     if (strip.traces == nullptr) continue;
     double* const traces = strip.traces + 2 * j * kBundle + lane;
-    Complex inside = load(traces), outside = load(traces + kBundle);
-    add_traces(p, batch.first, inside, outside);
-    add_traces(q, batch.second, inside, outside);
-    store(inside, traces);
-    store(outside, traces + kBundle);
+    Complex value = load(traces), rise = load(traces + kBundle);
+    add_traces(p, batch.first, value, rise);
+    add_traces(q, batch.second, value, rise);
+    store(value, traces);
+    store(rise, traces + kBundle);
   }
 }
 

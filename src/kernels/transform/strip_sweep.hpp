@@ -4,10 +4,11 @@
 // t = pi (2 l + 1) / m. A *row* is their m amplitudes in one cell of y. Each wave has the equation
 // of tridiagonal.hpp, whose right-hand side here is
 //
-//   weight(j) source(j) + a(j) + exp(i t) b(j).
+//   weight(j) source(j) + a(j) + (exp(i t) - 1) b(j).
 //
-// a and b, the *sheets*, are sources in the block's two end planes. The *traces* are the solution's
-// values at k = 0 and k = -1; the second is minus its value at k = m - 1.
+// a and b, the *sheets*, are a source and a dipole at the block's faces in z. The *traces* are the
+// solution's value at k = 0 and its rise from k = -1. The values in the two end planes would say
+// the same, but a rounding error in their difference grows m-fold across the block.
 #pragma once
 
 #include <span>
@@ -20,7 +21,7 @@ namespace millrace {
 struct WavePair {
   Index place, opposite_place;  // in a row
   double shift;
-  double cos, sin;
+  double versine, sin;  // 1 - cos t and sin t
   double share;  // in the traces: 1, or 1/2 where the two waves are one
 };
 

@@ -53,7 +53,7 @@ class EveryMethod : public testing::TestWithParam<PressureMethod> {
     SCOPED_TRACE(fmt::format("{} x {} x {} in {} x {}, first cell {}, {}", grid.nx, grid.ny(),
                              grid.nz, grid.lx, grid.lz, grid.dy(0), layout.id()));
     const Field source = random_source(grid, 1), p = solve(grid, layout, source);
-    EXPECT_LT(residual_in_roundings(grid, p, source), 30);
+    EXPECT_LT(residual_in_roundings(grid, p, source), 15);
     if (!compare) return;
     EXPECT_LT(relative_difference(grid, p, reference_solution(grid, source)), 1e-11);
   }
@@ -89,6 +89,20 @@ TEST_P(EveryMethod, LeavesOnlyRoundOffOnLargerGrids) {
   expect_round_off(tall, even(tall, 4, 1), false);
   expect_round_off(wide, even(wide, 2, 8), false);
   expect_round_off(wide, even(wide, 1, 3), false);
+}
+
+TEST_P(EveryMethod, LeavesOnlyRoundOffInTheRowsAndColumnsOfFourThousandRanks) {
+  const Grid row = make_grid(16, 24, 7668, 2, 25, 9.4), column = make_grid(16, 1536, 108, 2.8, 25, 0.13);
+  expect_round_off(row, even(row, 1, 142), false);
+  expect_round_off(row, even(row, 2, 4), false);
+  expect_round_off(column, even(column, 28, 2), false);
+}
+
+TEST_P(EveryMethod, LeavesOnlyRoundOffOnANearlySymmetricGrid) {
+  // The two walls' modes then have eigenvalues that no double can tell apart.
+  Grid grid = make_grid(8, 301, 40, 2.8);
+  grid.y_faces[150] += 1e-9;
+  expect_round_off(grid, even(grid, 3, 4));
 }
 
 TEST_P(EveryMethod, HandlesLengthsWithLargePrimeFactors) {
