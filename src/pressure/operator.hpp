@@ -19,6 +19,7 @@ class WallNormalOperator {
   Ladder ladder(Range cells) const {
     return {cells.size(), dy_.data() + cells.begin, link_.data() + cells.begin};
   }
+  double link(Index face) const { return link_[face]; }
 
  private:
   std::vector<double> dy_, link_;

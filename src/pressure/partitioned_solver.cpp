@@ -1,167 +1,227 @@
-// Each block eliminates all its cells but its *ports*, those that touch another block. The ports of
-// a column form a short ladder of their own, which one member solves, and each block then solves
-// between its ports.
+// Blocks eliminate their interiors, find the values at their ports together, and solve between them.
+//
+// Bundles are numbered by rising shift. At each cut the first few are *shared*: their ports go to an
+// owner, who solves the whole column's. For the rest the cut is isolated, and its two sides swap
+// ports once. That is the parallel diagonal dominant method, used only where it is exact.
+#include <algorithm>
+
 #include "messages/all_to_all.hpp"
+#include "pressure/port_system.hpp"
 #include "pressure/wall_normal_solver.hpp"
 
 namespace millrace {
 namespace {
 
-// The cells of a block that are not ports.
-Range interior_of(const Layout& layout, Index row) {
-  const Range cells = layout.y_range(row);
-  return {cells.begin + (row > 0 ? 1 : 0), cells.end - (row + 1 < layout.rows() ? 1 : 0)};
+struct SpectralBundle {
+  Index k, offset;  // its line in a plane of the spectrum, and its first double in that line
+  const double* x_shifts;
+  double z_shift;
+
+  double shift(Index lane = 0) const { return x_shifts[lane] + z_shift; }
+};
+
+std::vector<SpectralBundle> bundles_by_shift(const SpectralSystems& systems, const Box& box) {
+  std::vector<SpectralBundle> bundles;
+  for (Index k = box.z.begin; k < box.z.end; ++k)
+    for (Index i = box.x.begin; i < box.x.end; i += kBundle)
+      bundles.push_back({k, i - box.x.begin, &systems.x_shifts[i / 2], systems.z_shifts[k]});
+  std::stable_sort(bundles.begin(), bundles.end(),
+                   [](const auto& a, const auto& b) { return a.shift() < b.shift(); });
+  return bundles;
 }
 
-// Ports are numbered upwards: 2 i is just below interface i, and 2 i + 1 just above it.
-Range ports_of(const Layout& layout, Index row) {
-  return Range{2 * row - 1, 2 * row + 1}.intersect({0, 2 * layout.rows() - 2});
+std::vector<Index> shared_at_each_cut(const PortSystem& system,
+                                      const std::vector<SpectralBundle>& bundles) {
+  std::vector<Index> counts;
+  for (Index cut = 0; 2 * cut < system.ports(); ++cut) {
+    const auto shared = [&](const auto& bundle) { return !system.is_isolated(cut, bundle.shift()); };
+    counts.push_back(std::partition_point(bundles.begin(), bundles.end(), shared) - bundles.begin());
+  }
+  return counts;
 }
 
-Index cell_of(const Layout& layout, Index port) {
-  return layout.y_cuts[port / 2 + 1] - 1 + port % 2;
-}
-
-// The bundles of a plane of the spectrum are numbered along x first, and shared out in ranges.
 class PartitionedSolver final : public WallNormalSolver {
  public:
   PartitionedSolver(const SpectralSystems& systems, const Box& box, Team& team)
       : systems_(systems),
         team_(team),
-        layout_(team.layout),
-        box_(box),
-        interior_(interior_of(layout_, team.row())),
-        ports_(2 * layout_.rows() - 2),
-        line_bundles_(box.x.size() / kBundle),
-        owned_(share_of(team.row())),
-        exchange_(team, layout_.column_group(team.rank()),
-                  2 * share_of(0).size() * kBundle * Index{sizeof(double)}),
-        loops_(team.threads, sweep_scratch_size(interior_.size())),
-        factors_(owned_.size() * ports_ * kBundle),
-        gathered_(layout_.rows()),
-        port_values_(ports_) {
-    team.threads.for_each(owned_.size(), [&](Index n, int) { factorise(n); });
+        system_(systems.y, team.layout),
+        rows_(team.layout.rows()),
+        own_ports_(system_.ports_of(team.row())),
+        bundles_(bundles_by_shift(systems, box)),
+        shared_(shared_at_each_cut(system_, bundles_)),
+        most_shared_(*std::max_element(shared_.begin(), shared_.end())),
+        owners_(team, team.layout.column_group(team.rank()),
+                2 * most_shared_ / rows_ * kBundle * Index{sizeof(double)}),
+        pair_tag_(team.mesh.new_tag()),
+        loops_(team.threads, std::max(sweep_scratch_size(box.y.size()), system_.ports() * kBundle)),
+        factors_(owned_among(most_shared_, team.row()) * system_.ports() * kBundle),
+        gathered_(rows_),
+        gathered_ports_(system_.ports()) {
+    team.threads.for_each(owned_among(most_shared_, team.row()), [&](Index n, int) {
+      for (Index lane = 0; lane < kLaneCount; ++lane)
+        system_.factorise(bundles_[team.row() + n * rows_].shift(lane), factors_of(n), lane);
+    });
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port) weigh_pairs(port);
   }
 
   void solve(const View& spectrum) override {
-    systems_.for_each_piece(spectrum, interior_.begin, loops_,
-                            [&](const Columns& columns, double*) {
-                              condense_columns(systems_.y.ladder(interior_), columns);
-                            });
-    join_ports(spectrum);
-    systems_.solve(spectrum, interior_, loops_);
+    const Range interior = system_.interior_of(team_.row());
+    systems_.for_each_piece(spectrum, interior.begin, loops_, [&](const Columns& columns, double*) {
+      condense_columns(systems_.y.ladder(interior), columns);
+    });
+    join_blocks(spectrum);
+    systems_.solve(spectrum, interior, loops_);
   }
 
  private:
-  Range share_of(Index row) const {
-    return Range{0, box_.z.size() * line_bundles_}.part(row, layout_.rows());
-  }
-
-  // For each port, the inverse pivots and then the gains towards the next port.
-  double* factors(Index n, Index port) { return &factors_[(n * ports_ + port) * kBundle]; }
-
-  void factorise(Index n) {
-    const Index bundle = owned_.begin + n;
-    const Index first_lane = box_.x.begin / 2 + bundle % line_bundles_ * kLaneCount;
-    for (Index lane = 0; lane < kLaneCount; ++lane) {
-      const double shift =
-          systems_.x_shifts[first_lane + lane] + systems_.z_shifts[bundle / line_bundles_];
-      const auto block = [&](Index row) {
-        return condense(systems_.y.ladder(interior_of(layout_, row)), shift);
-      };
-      double leak = block(0).leak_above;
-      for (Index port = 0; port < ports_; ++port) {
-        const Index j = cell_of(layout_, port);
-        const Ladder cell = systems_.y.ladder({j, j + 1});
-        const Condensed next = port % 2 == 0 ? Condensed{cell.link[1], 0, 0} : block(port / 2 + 1);
-        leak += shift * cell.dy[0] + next.leak_below;
-        // Only the last pivot of the mean mode is zero. This pins that port's value.
-        const double pivot = leak + next.link, inverse = pivot == 0 ? 0 : 1 / pivot;
-        factors(n, port)[lane] = inverse;
-        factors(n, port)[kLaneCount + lane] = next.link * inverse;
-        leak = next.link * inverse * leak + next.leak_above;
-      }
-    }
-  }
-
-  void solve_ports(Index n) {
-    const auto add_scaled = [&](Index to, Index from, Index lower_port) {
-      const double* gain = factors(n, lower_port) + kLaneCount;
-      const double* __restrict source = port_values_[from] + n * kBundle;
-      double* __restrict target = port_values_[to] + n * kBundle;
-      for (Index part = 0; part < kBundle; part += kLaneCount)
-        for (Index lane = 0; lane < kLaneCount; ++lane)
-          target[part + lane] += gain[lane] * source[part + lane];
-    };
-    for (Index port = 1; port < ports_; ++port) add_scaled(port, port - 1, port - 1);
-    for (Index port = ports_ - 1; port >= 0; --port) {
-      double* __restrict value = port_values_[port] + n * kBundle;
-      const double* inverse = factors(n, port);
-      for (Index part = 0; part < kBundle; part += kLaneCount)
-        for (Index lane = 0; lane < kLaneCount; ++lane) value[part + lane] *= inverse[lane];
-      if (port + 1 < ports_) add_scaled(port, port + 1, port);
-    }
-  }
-
-  // Calls visit(in_spectrum, in_message) for this block's ports in a member's share.
-  template <class Visit>
-  void for_each_value(const View& spectrum, Index owner, const Message& message, Visit visit) {
-    const Range ports = ports_of(layout_, team_.row()), share = share_of(owner);
-    double* next = message.doubles().data();
-    for (Index port = ports.begin; port < ports.end; ++port)
-      for (Index bundle = share.begin; bundle < share.end; ++bundle, next += kBundle)
-        visit(spectrum.line(cell_of(layout_, port), bundle / line_bundles_) +
-                  bundle % line_bundles_ * kBundle,
-              next);
-  }
-
-  void join_ports(const View& spectrum) {
+  void join_blocks(const View& spectrum) {
     const Profile::Phase phase(team_.profile, "pressure: join blocks");
-    const Index rows = layout_.rows(), own_ports = ports_of(layout_, team_.row()).size();
-    for (Index turn = 1; turn <= rows; ++turn) {
-      const Index owner = (team_.row() + turn) % rows;
-      Message message = team_.mesh.allocate_doubles(own_ports * share_of(owner).size() * kBundle);
-      for_each_value(spectrum, owner, message,
-                     [](const double* held, double* sent) { std::copy_n(held, kBundle, sent); });
-      exchange_.send(owner, std::move(message));
+    if (most_shared_ > 0) send_to_owners(spectrum);
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port) send_pairs(spectrum, port);
+    if (most_shared_ > 0) solve_owned();
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port) solve_pairs(spectrum, port);
+    if (most_shared_ > 0) receive_from_owners(spectrum);
+  }
+
+  double* value(const View& spectrum, Index port, Index bundle) const {
+    return spectrum.line(system_.cell_of(port), bundles_[bundle].k) + bundles_[bundle].offset;
+  }
+
+  // Ownership goes round the rows.
+  Index owned_among(Index bundles, Index owner) const {
+    return ceil_div(Range{owner, bundles}.size(), rows_);
+  }
+  Index owned_at(Index port, Index owner) const { return owned_among(shared_[port / 2], owner); }
+  Bundles factors_of(Index n) { return {&factors_[n * system_.ports() * kBundle]}; }
+
+  // Calls visit(in_spectrum, in_message) for this block's ports in the bundles that `owner` has.
+  template <class Visit>
+  void for_each_shared(const View& spectrum, Index owner, const Message& message, Visit visit) {
+    double* next = message.doubles().data();
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port)
+      for (Index bundle = owner; bundle < shared_[port / 2]; bundle += rows_, next += kBundle)
+        visit(value(spectrum, port, bundle), next);
+  }
+
+  void send_to_owners(const View& spectrum) {
+    for (Index turn = 1; turn <= rows_; ++turn) {
+      const Index owner = (team_.row() + turn) % rows_;
+      Index count = 0;
+      for (Index port = own_ports_.begin; port < own_ports_.end; ++port)
+        count += owned_at(port, owner);
+      Message message = team_.mesh.allocate_doubles(count * kBundle);
+      for_each_shared(spectrum, owner, message,
+                      [](const double* held, double* sent) { std::copy_n(held, kBundle, sent); });
+      owners_.send(owner, std::move(message));
     }
-    for (Index turn = 0; turn < rows; ++turn) {
-      AllToAll::Arrival arrival = exchange_.receive();
-      const Range ports = ports_of(layout_, arrival.from);
-      for (Index port = ports.begin; port < ports.end; ++port)
-        port_values_[port] =
-            arrival.message.doubles().data() + (port - ports.begin) * owned_.size() * kBundle;
+  }
+
+  void solve_owned() {
+    for (Index turn = 0; turn < rows_; ++turn) {
+      AllToAll::Arrival arrival = owners_.receive();
+      const Range ports = system_.ports_of(arrival.from);
+      Bundles next{arrival.message.doubles().data()};
+      for (Index port = ports.begin; port < ports.end; ++port) {
+        gathered_ports_[port] = {next, owned_at(port, team_.row())};
+        next = next.from(gathered_ports_[port].count);
+      }
       gathered_[arrival.from] = std::move(arrival.message);
     }
     constexpr Index kTasks = 64;
-    team_.threads.for_each(kTasks, [&](Index task, int) {
-      const Range part = Range{0, owned_.size()}.part(task, kTasks);
-      for (Index n = part.begin; n < part.end; ++n) solve_ports(n);
+    loops_.for_each(kTasks, [&](Index task, double* scratch) {
+      const Range part = Range{0, owned_among(most_shared_, team_.row())}.part(task, kTasks);
+      for (Index n = part.begin; n < part.end; ++n) solve_owned(n, {scratch});
     });
-    for (Index turn = 1; turn <= rows; ++turn) {
-      const Index row = (team_.row() + turn) % rows;
-      exchange_.send(row, std::move(gathered_[row]));
-    }
-    for (Index turn = 0; turn < rows; ++turn) {
-      const AllToAll::Arrival arrival = exchange_.receive();
-      for_each_value(spectrum, arrival.from, arrival.message,
-                     [](double* held, const double* got) { std::copy_n(got, kBundle, held); });
+    for (Index turn = 1; turn <= rows_; ++turn) {
+      const Index row = (team_.row() + turn) % rows_;
+      owners_.send(row, std::move(gathered_[row]));
     }
   }
 
+  // The ports of an isolated cut are absent, and zero does as well: they affect no others.
+  void solve_owned(Index n, Bundles values) {
+    for (Index port = 0; port < std::ssize(gathered_ports_); ++port) {
+      if (n < gathered_ports_[port].count) {
+        std::copy_n(gathered_ports_[port].values[n], kBundle, values[port]);
+      } else {
+        std::fill_n(values[port], kBundle, 0.0);
+      }
+    }
+    system_.solve(factors_of(n), values);
+    for (Index port = 0; port < std::ssize(gathered_ports_); ++port)
+      if (n < gathered_ports_[port].count)
+        std::copy_n(values[port], kBundle, gathered_ports_[port].values[n]);
+  }
+
+  void receive_from_owners(const View& spectrum) {
+    for (Index turn = 0; turn < rows_; ++turn) {
+      const AllToAll::Arrival arrival = owners_.receive();
+      for_each_shared(spectrum, arrival.from, arrival.message,
+                      [](double* held, const double* got) { std::copy_n(got, kBundle, held); });
+    }
+  }
+
+  Range paired_at(Index port) const { return {shared_[port / 2], std::ssize(bundles_)}; }
+  Rank across(Index port) const {
+    return team_.layout.rank(team_.row() + (port % 2 == 0 ? 1 : -1), team_.column());
+  }
+
+  void weigh_pairs(Index port) {
+    const Range paired = paired_at(port);
+    Buffer& weights = pair_weights_[port % 2] = Buffer(paired.size() * kBundle);
+    team_.threads.for_each(paired.size(), [&](Index n, int) {
+      for (Index lane = 0; lane < kLaneCount; ++lane) {
+        const auto found = system_.pair_weights(port, bundles_[paired.begin + n].shift(lane));
+        weights[n * kBundle + lane] = found.both;
+        weights[n * kBundle + kLaneCount + lane] = found.own;
+      }
+    });
+  }
+
+  void send_pairs(const View& spectrum, Index port) {
+    const Range paired = paired_at(port);
+    if (paired.empty()) return;
+    Message message = team_.mesh.allocate_doubles(paired.size() * kBundle);
+    for (Index n = 0; n < paired.size(); ++n)
+      std::copy_n(value(spectrum, port, paired.begin + n), kBundle, &message.doubles()[n * kBundle]);
+    team_.mesh.send(across(port), pair_tag_, std::move(message));
+  }
+
+  void solve_pairs(const View& spectrum, Index port) {
+    const Range paired = paired_at(port);
+    if (paired.empty()) return;
+    const Message message = team_.mesh.receive(across(port), pair_tag_);
+    for (Index n = 0; n < paired.size(); ++n) {
+      double* const own = value(spectrum, port, paired.begin + n);
+      const double* const other = &message.doubles()[n * kBundle];
+      const double* const weights = &pair_weights_[port % 2][n * kBundle];
+      for_each_double([&](Index at, Index lane) {
+        own[at] = weights[lane] * (own[at] + other[at]) + weights[kLaneCount + lane] * own[at];
+      });
+    }
+  }
+
+  struct GatheredPort {
+    Bundles values;  // within `gathered_`
+    Index count = 0;
+  };
+
   const SpectralSystems& systems_;
   Team& team_;
-  const Layout& layout_;
-  Box box_;
-  Range interior_;
-  Index ports_;
-  Index line_bundles_;
-  Range owned_;
-  AllToAll exchange_;
+  PortSystem system_;
+  Index rows_;
+  Range own_ports_;
+  std::vector<SpectralBundle> bundles_;
+  std::vector<Index> shared_;  // how many bundles, at each cut
+  Index most_shared_;
+  AllToAll owners_;
+  Tag pair_tag_;
   ScratchLoops loops_;
   Buffer factors_;
-  std::vector<Message> gathered_;     // from each row
-  std::vector<double*> port_values_;  // within `gathered_`
+  Buffer pair_weights_[2];
+  std::vector<Message> gathered_;  // from each row, and later back to it
+  std::vector<GatheredPort> gathered_ports_;
 };
 
 }  // namespace

@@ -51,15 +51,6 @@ std::vector<double> reaches(const std::vector<double>& shifts, const std::vector
   return cells;
 }
 
-// Calls body(n, lane) for each double of a bundle.
-template <class Body>
-void for_each_double(const Body& body) {
-  for (Index part = 0; part < kBundle; part += kLaneCount) {
-#pragma GCC ivdep
-    for (Index lane = 0; lane < kLaneCount; ++lane) body(part + lane, lane);
-  }
-}
-
 }  // namespace
 
 RowCoupling::RowCoupling(Team& team, double dz, const std::vector<double>& shifts)

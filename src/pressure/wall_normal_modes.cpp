@@ -47,12 +47,12 @@ void WallNormalModes::fold(double* cells) const {
   for (Index j = 0; j < cells_ / 2; ++j) {
     double* const lower = cells + j * kElement;
     double* const upper = cells + (cells_ - 1 - j) * kElement;
-#pragma GCC ivdep
-    for (Index n = 0; n < kElement; ++n) {
-      const double a = lower[n], b = upper[n];
-      lower[n] = a + b;
-      upper[n] = a - b;
-    }
+    for (Index first = 0; first < kElement; first += kBundle)
+      for_each_double([&](Index at, Index) {
+        const double a = lower[first + at], b = upper[first + at];
+        lower[first + at] = a + b;
+        upper[first + at] = a - b;
+      });
   }
 }
 

@@ -19,4 +19,14 @@ struct Bundles {
   Bundles from(Index i) const { return {(*this)[i], stride}; }
 };
 
+// Calls body(at, lane) for each double of a bundle, in a form that compilers vectorise. No call may
+// depend on another. For work on the faces of blocks, which is too little to need a kernel.
+template <class Body>
+void for_each_double(const Body& body) {
+  for (Index part = 0; part < kBundle; part += kLaneCount) {
+#pragma GCC ivdep
+    for (Index lane = 0; lane < kLaneCount; ++lane) body(part + lane, lane);
+  }
+}
+
 }  // namespace millrace
