@@ -15,6 +15,10 @@
 namespace millrace {
 namespace {
 
+// A chunk more is worth its messages only while each of them, in the column, stays this large.
+constexpr Index kLeastChunkBytes = 256 << 10;
+constexpr Index kMostChunks = 4;
+
 // A range of bundles that goes through the exchanges on its own, so that one chunk's messages
 // travel while another is computed. Ownership goes round the rows, which shares out the low
 // wavenumbers, whose influence reaches farthest.
@@ -36,13 +40,13 @@ class Chunk {
 
   void send_faces(const View& field) {
     const Profile::Phase phase(team_.profile, "pressure: blocks");
-    for (Index turn = 0; turn < rows_; ++turn) {
-      const Index owner = (team_.row() + 1 + turn) % rows_;
-      Message message = team_.mesh.allocate_doubles(count_of(owner) * own_faces_size());
-      for_each_bundle(owner, [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
-        sweeps_.isolate_block(field, bundle, &message.doubles()[n * own_faces_size()], work);
-      });
-      column_.send(owner, std::move(message));
+    for (Index turn = 1; turn <= rows_; ++turn) {
+      const Index owner = (team_.row() + turn) % rows_;
+      messages_[owner] = team_.mesh.allocate_doubles(count_of(owner) * own_faces_size());
+      if (!add_to_batch(owner, turn)) continue;
+      for_each_in_batch(&SurfaceSweeps::isolate_block, field);
+      for (const Index done : batch_) column_.send(done, std::move(messages_[done]));
+      batch_.clear();
     }
   }
 
@@ -55,7 +59,7 @@ class Chunk {
       messages_[arrival.from] = std::move(arrival.message);
     }
     const Profile::Phase phase(team_.profile, "pressure: owned lines");
-    for_each_bundle(team_.row(), [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
+    for_each_owned([&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
       sweeps_.find_traces(bundle, faces_of(n), &modes_[n * sweeps_.line_size()], work);
     });
     const Profile::Phase exchange(team_.profile, "pressure: row exchange");
@@ -66,7 +70,7 @@ class Chunk {
     const Profile::Phase exchange(team_.profile, "pressure: row exchange");
     coupling_.receive(modes_.data());
     const Profile::Phase phase(team_.profile, "pressure: owned lines");
-    for_each_bundle(team_.row(), [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
+    for_each_owned([&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
       sweeps_.answer_blocks(bundle, faces_of(n), &modes_[n * sweeps_.line_size()], work);
     });
     for (Index turn = 0; turn < rows_; ++turn) {
@@ -77,11 +81,13 @@ class Chunk {
 
   void finish(const View& field) {
     const Profile::Phase phase(team_.profile, "pressure: blocks");
-    for (Index turn = 0; turn < rows_; ++turn) {
-      const AllToAll::Arrival arrival = receive_in_column();
-      for_each_bundle(arrival.from, [&](Index n, Index bundle, SurfaceSweeps::Workspace& work) {
-        sweeps_.finish_block(field, bundle, &arrival.message.doubles()[n * own_faces_size()], work);
-      });
+    for (Index turn = 1; turn <= rows_; ++turn) {
+      AllToAll::Arrival arrival = receive_in_column();
+      messages_[arrival.from] = std::move(arrival.message);
+      if (!add_to_batch(arrival.from, turn)) continue;
+      for_each_in_batch(&SurfaceSweeps::finish_block, field);
+      for (const Index done : batch_) messages_[done] = {};
+      batch_.clear();
     }
   }
 
@@ -103,9 +109,28 @@ class Chunk {
   }
 
   template <class Body>
-  void for_each_bundle(Index owner, const Body& body) {
-    team_.threads.for_each(count_of(owner), [&](Index n, int thread) {
-      body(n, first_of(owner) + n * rows_, workspaces_[thread]);
+  void for_each_owned(const Body& body) {
+    team_.threads.for_each(owned_, [&](Index n, int thread) {
+      body(n, first_of(team_.row()) + n * rows_, workspaces_[thread]);
+    });
+  }
+
+  // A block works for one owner at a time, or for as many as keep its threads busy. Returns whether
+  // the batch is ready.
+  bool add_to_batch(Index owner, Index turn) {
+    constexpr Index kTasksPerThread = 4;
+    batch_.push_back(owner);
+    return turn == rows_ ||
+           std::ssize(batch_) * bundles_.size() / rows_ >= kTasksPerThread * (team_.threads.size() - 1);
+  }
+
+  void for_each_in_batch(decltype(&SurfaceSweeps::isolate_block) step, const View& field) {
+    const Index most = ceil_div(bundles_.size(), rows_);
+    team_.threads.for_each(std::ssize(batch_) * most, [&](Index task, int thread) {
+      const Index owner = batch_[task / most], n = task % most;
+      if (n >= count_of(owner)) return;
+      (sweeps_.*step)(field, first_of(owner) + n * rows_,
+                      &messages_[owner].doubles()[n * own_faces_size()], workspaces_[thread]);
     });
   }
 
@@ -122,8 +147,9 @@ class Chunk {
   AllToAll column_;
   RowCoupling coupling_;
   Buffer modes_;                      // a line for each owned bundle
-  std::vector<Message> messages_;     // from each row, and later back to it
+  std::vector<Message> messages_;     // to or from each row
   std::vector<double*> owned_faces_;  // within those, by owned bundle and then row
+  std::vector<Index> batch_;  // of owners
 };
 
 class SurfaceSolver final : public PressureSolver {
@@ -136,7 +162,7 @@ class SurfaceSolver final : public PressureSolver {
     const Index bundles = spectrum_bundles(grid.nx);
     const Index bytes = bundles * 2 * (grid.ny() / layout.rows() + grid.nz / layout.columns()) *
                         kBundle * Index{sizeof(double)} / layout.rows();
-    const Index chunks = getenv("CHUNKS") ? atoi(getenv("CHUNKS")) : 2;
+    const Index chunks = std::clamp<Index>(bytes / kLeastChunkBytes, 1, kMostChunks);
     for (Index chunk = 0; chunk < chunks; ++chunk)
       chunks_.emplace_back(team, sweeps_, workspaces_, Range{0, bundles}.part(chunk, chunks),
                            grid.dz(), bytes / chunks);

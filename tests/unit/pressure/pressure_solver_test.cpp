@@ -4,19 +4,42 @@
 
 #include <cmath>
 #include <cstring>
+#include <mutex>
 #include <random>
 
 #include "base/buffer.hpp"
 #include "base/vector_width.hpp"
 #include "pressure/reference.hpp"
 
+namespace {
+thread_local millrace::Index allocations_on_this_thread = 0;
+}
+
+// The message pool takes aligned memory, so its warming up is not counted.
+[[gnu::noinline]] void* operator new(std::size_t bytes) {
+  ++allocations_on_this_thread;
+  if (void* memory = std::malloc(bytes)) return memory;
+  throw std::bad_alloc();
+}
+[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, std::size_t) noexcept { std::free(memory); }
+
 namespace millrace {
 namespace {
 
+constexpr double kMostRoundings = 15;
+
+struct Outcome {
+  Field p;
+  // The most on any rank, in its second solve.
+  Index bytes = 0, messages = 0, allocations = 0;
+};
+
 // Solves twice on each rank, in a block whose ghost lines and spare room hold NaN.
-Field solve(const Grid& grid, const Layout& layout, const Field& source, int threads = 1,
+Outcome run(const Grid& grid, const Layout& layout, const Field& source, int threads = 1,
             Routing routing = Routing::automatic) {
-  Field solution(source.size());
+  Outcome outcome{Field(source.size())};
+  std::mutex mutex;
   run_in_process(layout, threads, [&](Team& team) {
     team.routing = routing;
     const Box box = layout.block(team.rank(), grid.nx);
@@ -24,19 +47,26 @@ Field solve(const Grid& grid, const Layout& layout, const Field& source, int thr
     Buffer storage((box.y.size() + 2) * plane);
     const View field{storage.data() + plane + line, box, plane, line};
     const auto solver = make_pressure_solver(grid, team);
+    Index allocations = 0;
     for (int repeat = 0; repeat < 2; ++repeat) {
       std::fill_n(storage.data(), storage.size(), std::nan(""));
       copy_overlap(ConstView::packed(source.data(), grid.cells()), field);
+      allocations_on_this_thread = 0;
       solver->solve(field);
+      allocations = allocations_on_this_thread;
     }
-    copy_overlap(field, View::packed(solution.data(), grid.cells()));
+    copy_overlap(field, View::packed(outcome.p.data(), grid.cells()));
     for (Index n = 0; n < storage.size(); ++n) {
       const bool ghost = !box.y.contains(box.y.begin + n / plane - 1) ||
                          !box.z.contains(box.z.begin + n % plane / line - 1);
       ASSERT_TRUE(!ghost || std::isnan(storage[n]));
     }
+    const std::lock_guard lock(mutex);
+    outcome.bytes = std::max(outcome.bytes, team.mesh.traffic().bytes_sent / 2);
+    outcome.messages = std::max(outcome.messages, team.mesh.traffic().messages_sent / 2);
+    outcome.allocations = std::max(outcome.allocations, allocations);
   });
-  return solution;
+  return outcome;
 }
 
 Grid make_grid(Index nx, Index ny, Index nz, double stretch = 2, double lx = 6, double lz = 3) {
@@ -52,8 +82,8 @@ class EveryMethod : public testing::TestWithParam<PressureMethod> {
   static void expect_round_off(const Grid& grid, const Layout& layout, bool compare = true) {
     SCOPED_TRACE(fmt::format("{} x {} x {} in {} x {}, first cell {}, {}", grid.nx, grid.ny(),
                              grid.nz, grid.lx, grid.lz, grid.dy(0), layout.id()));
-    const Field source = random_source(grid, 1), p = solve(grid, layout, source);
-    EXPECT_LT(residual_in_roundings(grid, p, source), 15);
+    const Field source = random_source(grid, 1), p = run(grid, layout, source).p;
+    EXPECT_LT(residual_in_roundings(grid, p, source), kMostRoundings);
     if (!compare) return;
     EXPECT_LT(relative_difference(grid, p, reference_solution(grid, source)), 1e-11);
   }
@@ -114,17 +144,48 @@ TEST_P(EveryMethod, GivesTheSameBitsForAnyThreadsVectorWidthAndRouting) {
   const Grid grid = make_grid(210, 45, 88);
   const Field source = random_source(grid, 2);
   for (const Layout& layout : {even(grid, 1, 1), even(grid, 4, 1), even(grid, 4, 5)}) {
-    const Field expected = solve(grid, layout, source);
-    const auto same = [&](const Field& found) {
-      return std::memcmp(found.data(), expected.data(), found.size() * sizeof(double)) == 0;
+    const Field expected = run(grid, layout, source).p;
+    const auto same = [&](const Outcome& found) {
+      return std::memcmp(found.p.data(), expected.data(), expected.size() * sizeof(double)) == 0;
     };
-    EXPECT_TRUE(same(solve(grid, layout, source, 3))) << layout.id();
-    EXPECT_TRUE(same(solve(grid, layout, source, 1, Routing::two_level))) << layout.id();
+    EXPECT_TRUE(same(run(grid, layout, source, 3))) << layout.id();
+    EXPECT_TRUE(same(run(grid, layout, source, 1, Routing::two_level))) << layout.id();
     for (const int bits : {64, 128, 256, 512}) {
       limit_vector_width(bits);
-      EXPECT_TRUE(same(solve(grid, layout, source))) << layout.id() << " at " << bits;
+      EXPECT_TRUE(same(run(grid, layout, source))) << layout.id() << " at " << bits;
     }
   }
+}
+
+TEST_P(EveryMethod, AllocatesNothingAfterItsFirstSolve) {
+  const Grid grid = make_grid(40, 30, 36);
+  for (const Layout& layout : {even(grid, 1, 1), even(grid, 3, 4)})
+    EXPECT_EQ(run(grid, layout, random_source(grid, 3)).allocations, 0) << layout.id();
+}
+
+TEST(SurfaceMethod, SendsAboutOneByteAPointFromPencilsOf64By64) {
+  const Grid grid = make_grid(510, 192, 192, 2.2, 21, 4);
+  const Layout layout = Layout::even(grid, 3, 3, PressureMethod::surface, Scheme::rk3);
+  const Field source = random_source(grid, 4);
+  const Outcome outcome = run(grid, layout, source);
+  EXPECT_LT(residual_in_roundings(grid, outcome.p, source), kMostRoundings);
+  EXPECT_LT(outcome.bytes, grid.points() / layout.ranks());
+}
+
+TEST(SurfaceMethod, SendsFewMessagesAlongALongRow) {
+  const Grid grid = make_grid(8, 8, 400);
+  const Layout layout = Layout::even(grid, 1, 100, PressureMethod::surface, Scheme::rk3);
+  EXPECT_LE(run(grid, layout, random_source(grid, 5)).messages, 24);
+}
+
+TEST(PartitionedSolve, SwapsPortsOnlyOnceWhereBlocksAreOpaque) {
+  const Grid grid = make_grid(510, 256, 16, 0, 2, 0.125);
+  const Layout layout = Layout::even(grid, 4, 1, PressureMethod::transpose2, Scheme::rk3);
+  const Field source = random_source(grid, 6);
+  const Outcome outcome = run(grid, layout, source);
+  EXPECT_LT(residual_in_roundings(grid, outcome.p, source), kMostRoundings);
+  // Through owners, a middle block would send 2.5 planes; by swaps alone, 2.
+  EXPECT_LT(outcome.bytes, 2.1 * 512 * 16 * sizeof(double));
 }
 
 INSTANTIATE_TEST_SUITE_P(Pressure, EveryMethod,
