@@ -1,0 +1,47 @@
+#include "allocations.hpp"
+#include "stepping/harness.hpp"
+
+namespace millrace {
+namespace {
+
+TEST_P(EachScheme, AStepAllocatesNothing) {
+  const Case settings = channel({4, 2, 20, 18, tanh_faces(36, 3)}, 1e-3);
+  const Layout layout = Layout::even(settings.grid, 4, 2, PressureMethod::surface, GetParam());
+  run_in_process(layout, 1, [&](Team& team) {
+    Simulation simulation(settings, team);
+    simulation.start();
+    Index before = 0;
+    for (int step = 0; step < 20; ++step) {
+      if (step == 3) before = allocations_on_this_thread;
+      simulation.advance();
+      while (simulation.take_row()) continue;
+    }
+    EXPECT_EQ(allocations_on_this_thread, before);
+  });
+}
+
+// Of the rank that sends the most.
+Traffic traffic_of_a_step(const Case& settings, const Layout& layout) {
+  std::vector<Traffic> each(layout.ranks());
+  run_in_process(layout, 1, [&](Team& team) {
+    Simulation simulation(settings, team);
+    simulation.start();
+    simulation.advance();
+    const Traffic before = team.mesh.traffic();
+    simulation.advance();
+    each[team.rank().value].bytes_sent = team.mesh.traffic().bytes_sent - before.bytes_sent;
+  });
+  return *std::max_element(each.begin(), each.end(), [](const Traffic& a, const Traffic& b) {
+    return a.bytes_sent < b.bytes_sent;
+  });
+}
+
+TEST(Traffic, SixteenPencilsSendAtMostEightBytesAPointWithABandAcrossThem) {
+  const Case settings = channel({1.5, 3, 64, 256, tanh_faces(256, 3)}, 1e-4);
+  const Layout layout =
+      Layout::even(settings.grid, 4, 4, PressureMethod::surface, Scheme::rk3_one_solve);
+  EXPECT_LE(traffic_of_a_step(settings, layout).bytes_sent / (64.0 * 64 * 64), 8);
+}
+
+}  // namespace
+}  // namespace millrace
