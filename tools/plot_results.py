@@ -8,11 +8,11 @@ import sys
 from pathlib import Path
 
 import matplotlib.pyplot as plt
-import numpy as np
+import pandas as pd
 import xarray as xr
 
 folder, picture = Path(sys.argv[1]), sys.argv[2]
-history = np.genfromtxt(folder / "diagnostics.csv", delimiter=",", names=True)
+history = pd.read_csv(folder / "diagnostics.csv")
 profiles = xr.open_dataset(folder / "statistics.h5", group="wall_units", engine="h5netcdf")
 field = xr.open_dataset(folder / "final.h5", engine="h5netcdf")
 

@@ -35,15 +35,15 @@ def job(tmp_path_factory):
     try:
         submitted = cluster.submit(case)
         cluster.wait_for(submitted)
-        yield lambda *options, status=0: export(cluster, submitted, tmp_path_factory, options, status)
+
+        def export(*options, status=0):
+            out = tmp_path_factory.mktemp("export")
+            done = cluster.command("export", submitted, "--out", out, *options, status=status)
+            return out if status == 0 else done.stderr
+
+        yield export
     finally:
         cluster.down()
-
-
-def export(cluster, job, tmp_path_factory, options, status):
-    folder = tmp_path_factory.mktemp("export")
-    done = cluster.command("export", job, "--out", folder, *options, status=status)
-    return folder if status == 0 else done.stderr
 
 
 @pytest.fixture(scope="module")
@@ -96,7 +96,8 @@ def test_xdmf_describes_the_datasets_beside_it(results):
     ("3:17,2:9,5:", "1", [*range(2, 10)]), (":,:,:", "3,4,2", [0, 4, 8, 12, 16, 17]),
     ("19:,17:,:1", "2", [17, 18])])
 def test_a_box_or_stride_picks_cells_of_the_whole(job, results, box, stride, y_faces):
-    part, whole = load(job("--box", box, "--stride", stride) / "final.h5"), load(results / "final.h5")
+    part = load(job("--box", box, "--stride", stride) / "final.h5")
+    whole = load(results / "final.h5")
     picks = {"y_face": y_faces}
     for axis, text, step in zip("xyz", box.split(","), 3 * stride.split(",")):
         picks[axis] = slice(*(int(end) if end else None for end in text.split(":")), int(step))
@@ -173,8 +174,8 @@ def test_the_report_draws_itself_and_keeps_the_users_text_as_text(results, tmp_p
 
 
 def test_the_python_example_runs(results, tmp_path):
-    picture = tmp_path / "picture.png"
-    subprocess.run([sys.executable, ROOT / "tools" / "plot_results.py", results, picture], check=True)
+    example, picture = ROOT / "tools" / "plot_results.py", tmp_path / "picture.png"
+    subprocess.run([sys.executable, example, results, picture], check=True)
     assert picture.stat().st_size > 10_000
 
 
@@ -202,6 +203,6 @@ def test_records_are_written_once_despite_a_crash(start_cluster, case, tmp_path)
         assert (folders[0] / name).read_bytes() == (folders[1] / name).read_bytes()
 
 
-@pytest.mark.parametrize("path", sorted((ROOT / "cases").glob("*.toml")), ids=lambda path: path.stem)
+@pytest.mark.parametrize("path", sorted(ROOT.glob("cases/*.toml")), ids=lambda path: path.stem)
 def test_each_shipped_case_is_planned_without_a_warning(path):
     assert millrace("plan", path).stderr == ""

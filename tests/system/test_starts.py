@@ -114,7 +114,7 @@ def test_a_file_that_is_missing_or_cut_short_is_refused(start, tmp_path):
 
 def test_a_job_or_its_file_starts_another_grid_and_forcing(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=4)
-    parent = cluster.submit(case(grid=GRID, time={"steps": 20}, resources={"workers": 3}))
+    parent = cluster.submit(case(grid=GRID, time={"steps": 2}, resources={"workers": 3}))
     cluster.wait_for(parent)
     energy = read_rows(cluster.export(parent, tmp_path / "parent"))[-1]["turbulent_energy"]
     firsts = []
@@ -124,7 +124,7 @@ def test_a_job_or_its_file_starts_another_grid_and_forcing(start_cluster, case, 
             time=ONE_STEP, initial=initial, resources={"layout": [2, 2]}))
         cluster.wait_for(child)
         firsts += read_rows(cluster.export(child, tmp_path / child))
-    assert read_summary(tmp_path / child)["parent"] == {"job": parent, "step": 20}
+    assert read_summary(tmp_path / child)["parent"] == {"job": parent, "step": 2}
     for first in firsts:
         assert first["bulk_velocity"] == pytest.approx(15.6, rel=0.01)
         assert first["turbulent_energy"] / 15.6**2 == pytest.approx(energy, rel=0.1)

@@ -1,0 +1,59 @@
+# Statistics that close, cost little, and survive any layout
+
+## The problem
+
+Statistics had to cost at most 3% of a run, be bitwise the same across saves and restarts, be
+restorable on another layout, and give budgets that close within 5% of peak production.
+
+## Budgets: rearrange the solver's equations, do not discretise the textbook's
+
+The obvious way is to take the continuous terms (-2 uv dU/dy, -d(uuv)/dy, ...) and difference them.
+Their sum then differs from the rate of change by a truncation error, which cannot be told from
+sampling error or from a bug. That version was never built. Instead each budget is the solver's own
+right-hand side, multiplied by the velocity and regrouped:
+
+- The advection conserves energy, so for uu, vv and ww it reduces exactly to a production and the
+  difference of a flux on the faces, such as <V u(j) u(j-1)>. Note the product of neighbours: the
+  square of their mean does not close.
+- For uv no such flux exists. The kernel evaluates the whole advection of u and v, and the turbulent
+  diffusion is that total less the production. It is the largest of the kernel's five passes.
+- Only one ghost layer, with two of its edges, is valid. Sums that seemed to need more were moved to
+  another plane, or summed by parts: <dV/dz du/dz> became -<u d2V/dz2>. p needs no ghost at all.
+- Everything is taken about the plane mean of that instant. The row's first rank removes the means
+  from the reduced sums, so no rank waits for a mean before it sums. It also removes p's arbitrary
+  constant, and makes averaging linear, so windows add.
+
+That gave a test with no physics in it: over a step of 1e-5, each residual must equal the measured
+rate of change of its stress to 1e-4 of the dissipation, at every height, on a 3 x 2 layout. It
+passed the first time that it ran to the end.
+
+In `rk3-one-solve` the stored pressure is half a step old, which would make the pressure terms first
+order in dt. The budgets extrapolate it with the step's own two pressures.
+
+## Waiting
+
+A sample starts a reduction along the row and returns. Its result is collected at the next sample
+or save. Since collection always happens in sample order, a save changes no bit. The spanwise
+spectra need whole lines, so their five planes for each height are transposed in the row; they are
+transformed one step later, when the data have surely arrived. Sending only every eighth x, or
+single precision, would save bytes, but the spectra would no longer sum exactly to the variances.
+At one height in a block of 64 planes it is 0.06 bytes a point a step, so it was not worth it.
+
+## Same bits for any vector width
+
+A sum is kept in eight interleaved parts, whatever the vector. A narrower machine makes several
+passes over a line that is already in cache. The cells beyond the last whole vector go to a ninth
+part through the same code at width 1, so nothing reads past a line.
+
+## Windows
+
+Users cannot know beforehand when the transient ends, nor how long they will extend a run. A fixed
+window length is either too coarse for a short run or unbounded for a long one. So there are at most
+64, and when they run out, pairs are joined. The default starts very short, since joining only goes
+one way. Which window a sample falls in depends on its time alone, and not on the run's end.
+
+## The mean pressure rides with the save
+
+Outputs give p a zero volume mean. Computing it at export would read all of p to write a small box:
+32 GB at 4 billion points. A save now reduces it once. Planes and probes store each rank's part of
+it instead, and export adds the parts, so a probe at every step needs no message.
