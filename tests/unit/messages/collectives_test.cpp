@@ -4,6 +4,7 @@
 #include <latch>
 #include <set>
 
+#include "grid/routing.hpp"
 #include "messages/all_to_all.hpp"
 #include "messages/reduction.hpp"
 
@@ -15,7 +16,8 @@ using To = Reduction::To;
 
 TEST(Reduction, OverlappingRoundsFinishInOrderOnAnyLayout) {
   for (const Layout& layout :
-       {Layout::of_ranks(1, 1), Layout::of_ranks(1, 7), Layout::of_ranks(11, 1), Layout::of_ranks(3, 19), Layout::of_ranks(1, 70)}) {
+       {Layout::of_ranks(1, 1), Layout::of_ranks(1, 7), Layout::of_ranks(11, 1),
+        Layout::of_ranks(3, 19), Layout::of_ranks(1, 70)}) {
     run_in_process(layout, 1, [](Team& team) {
       Reduction job(team, Over::job, To::all, 1, 1);
       Reduction row(team, Over::row, To::first, 1, 0);
@@ -88,6 +90,16 @@ TEST(AllToAll, EveryMessageArrivesOnceInItsRoundForAnyGroupSize) {
   for (const Routing routing : {Routing::direct, Routing::two_level})
     for (Index members = 1; members <= 26; ++members)
       run_in_process(Layout::of_ranks(2, members), 1, exchange_overlapping_rounds, routing);
+}
+
+TEST(AllToAll, TwoLevelsAreChosenForTinyMessagesAndForTooManyPeers) {
+  const auto chosen = [](Index rows, Index columns, Index bytes) {
+    return goes_in_two_levels(Layout::of_ranks(rows, columns), columns, bytes, Routing::automatic);
+  };
+  EXPECT_TRUE(chosen(1, 64, 1000));
+  EXPECT_FALSE(chosen(1, 64, 100'000));
+  EXPECT_FALSE(chosen(4, 4, 8));
+  EXPECT_TRUE(chosen(28, 142, 10'000'000));
 }
 
 TEST(InProcess, OneFailureEndsEveryRankAndIsRethrown) {

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "messages/bundle.hpp"
 #include "messages/frame.hpp"
 
 namespace millrace::fuzz {
@@ -52,6 +53,18 @@ inline bool frames(ByteView stream) {
   return bytewise.size() <= stream.size() &&
          std::ranges::equal(bytewise, stream.first(bytewise.size())) &&
          reread(stream, 13) == bytewise && reread(stream, 10'000) == bytewise;
+}
+
+// The parts that can be taken from a bundle, put together again, are its start.
+inline bool bundle(ByteView given) {
+  Bytes rebuilt(given.size());
+  std::span room(rebuilt);
+  try {
+    for (ByteView rest = given; !rest.empty();) room = put_part(room, take_part(rest));
+  } catch (const std::runtime_error&) {
+    rebuilt.resize(rebuilt.size() - room.size());
+  }
+  return std::ranges::equal(rebuilt, given.first(rebuilt.size()));
 }
 
 // Whether `handshake` ends well after hearing this.

@@ -23,7 +23,7 @@ TEST(FrameReader, FindsTheSameFramesHoweverAStreamIsCutOrDamaged) {
     ASSERT_EQ(fuzz::reread(stream, 1 + trial % 200), stream);
     stream[random() % stream.size()] ^= 1U << random() % 8;
     stream.resize(stream.size() - random() % 8);
-    ASSERT_TRUE(fuzz::frames(stream)) << trial;
+    ASSERT_TRUE(fuzz::frames(stream) && fuzz::bundle(stream)) << trial;
   }
 }
 

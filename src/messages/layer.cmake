@@ -1,0 +1,5 @@
+if(MILLRACE_SANITIZE MATCHES "fuzzer")
+  add_executable(messages_fuzzer tests/fuzz/messages_fuzzer.cpp)
+  target_include_directories(messages_fuzzer PRIVATE tests/unit)
+  target_link_libraries(messages_fuzzer PRIVATE messages -fsanitize=fuzzer)
+endif()

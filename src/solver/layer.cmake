@@ -1,0 +1,5 @@
+if(MILLRACE_SANITIZE MATCHES "fuzzer")
+  add_executable(protocol_fuzzer tests/fuzz/protocol_fuzzer.cpp)
+  target_include_directories(protocol_fuzzer PRIVATE tests/unit)
+  target_link_libraries(protocol_fuzzer PRIVATE protocol -fsanitize=fuzzer)
+endif()

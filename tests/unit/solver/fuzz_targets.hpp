@@ -1,0 +1,40 @@
+// What must hold for any frame that a solver, worker or coordinator is sent.
+#pragma once
+
+#include "base/json.hpp"
+#include "protocol/heartbeat.hpp"
+
+namespace millrace::fuzz {
+
+// It is refused with an exception, or else what was read survives being sent on.
+template <class Record>
+bool is_refused_or_stable(ByteView frame) {
+  Bytes resent;
+  try {
+    resent = encode(decode<Record>(frame));
+  } catch (const std::exception&) {
+    return true;
+  }
+  return encode(decode<Record>(resent)) == resent;
+}
+
+inline bool control_messages(ByteView frame) {
+  return is_refused_or_stable<SolverLaunch>(frame) && is_refused_or_stable<Directive>(frame) &&
+         is_refused_or_stable<SolverUpdate>(frame) && is_refused_or_stable<Heartbeat>(frame) &&
+         is_refused_or_stable<CoordinatorReply>(frame);
+}
+
+inline std::vector<Bytes> valid_control_messages() {
+  const Address address{"host", 1};
+  const Assignment assignment{.peers = {{Rank(1), address}},
+                              .save = Manifest{.id = {"job"}, .shards = {{}}},
+                              .directory = {{"node", address}},
+                              .logged_dt = {0.5}};
+  const SolverUpdate update{.rows = {{}}, .shards = {{}}, .notice = SaveNotice{}};
+  const AttemptReport report{.rows = {{}}, .notices = {{}}, .shards = {{}}};
+  const Orders orders{.duty = Duty{.assignment = assignment}, .repairs = {{}}, .dead = {{}}};
+  return {encode(SolverLaunch{assignment}), encode(Directive{}), encode(update),
+          encode(Heartbeat{.attempt = report}), encode(CoordinatorReply{orders, address})};
+}
+
+}  // namespace millrace::fuzz
