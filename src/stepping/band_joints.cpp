@@ -156,24 +156,29 @@ void BandJoints::correct_lines(const View& field, int component, Index k,
   for (Index j = first; j < last; ++j) {
     std::size_t count = 0;
     terms[count++] = {1, field.line(j, k)};
-    if (j < y.begin + crossings_.planes_below)
-      terms[count++] = {joints_.front().spike[component][j], field.line(y.begin - 1, k)};
-    if (j >= y.end - crossings_.planes_above)
-      terms[count++] = {joints_.back().spike[component][j], field.line(y.end, k)};
+    for (const Joint& joint : joints_) {
+      const Index ghost = ghost_at(joint).plane;
+      const Index depth = ghost < j ? crossings_.planes_below : crossings_.planes_above;
+      const double spike = joint.spike[component][j];
+      if (std::abs(j - ghost) <= depth && spike > kNegligible)
+        terms[count++] = {spike, field.line(ghost, k)};
+    }
     if (count > 1) combine_lines(field.line(j, k), nx, terms.first(count));
   }
 }
 
-void BandJoints::join(const Velocity& velocity, const Velocity& reference, double factor) {
+void BandJoints::send(Cargo cargo) const {
+  const Profile::Phase phase(block_.team.profile, "halos");
+  for (const Passage& departure : departures_) departure.transfer.send(departure.load(cargo));
+}
+
+void BandJoints::join(Cargo cargo, double factor) {
   if (joints_.empty()) return;
   const Profile::Phase phase(block_.team.profile, "band joints");
-  const auto cargo = [&](const Passage& passage, const Velocity& fields) {
-    return passage.is_ghost ? Cargo{fields, reference} : Cargo{fields};
-  };
-  for (const Passage& departure : departures_) departure.transfer.send(cargo(departure, velocity));
+  const std::span<const View> velocity = cargo.fields;
   weigh(factor);
   for (const Copy& copy : copies_) {
-    copy.arrival.transfer.receive(cargo(copy.arrival, copy.view));
+    copy.arrival.transfer.receive(copy.arrival.load({copy.view, cargo.references}));
     for (int c = 0; c < kComponents; ++c) copy_overlap(velocity[c], copy.view[c]);
   }
   const Range z = block_.box.z;

@@ -19,9 +19,9 @@ class BandJoints {
 
   Crossings crossings() const { return crossings_; }
 
-  // `velocity` holds this block's solutions of x - factor L x = r, and then the true ones.
-  // `reference` has valid ghost planes, and serves the coding.
-  void join(const Velocity& velocity, const Velocity& reference, double factor);
+  // The cargo is this block's solutions of x - factor L x = r. `join` makes them the true ones.
+  void send(Cargo cargo) const;
+  void join(Cargo cargo, double factor);
 
  private:
   // A block's plane beside a joint.
@@ -33,6 +33,9 @@ class BandJoints {
   struct Passage {
     Transfer transfer;
     bool is_ghost = false;  // whether the plane is one of the receiver's ghost planes
+
+    // Only of a ghost plane do both ends hold a reference.
+    Cargo load(Cargo cargo) const { return is_ghost ? cargo : Cargo{cargo.fields}; }
   };
   struct Copy {
     Source source;

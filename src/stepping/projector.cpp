@@ -44,8 +44,9 @@ double Projector::project(const Projection& task, PlaneMeans& means) {
 
   const Profile::Phase phase(profile, "correction");
   const Cargo cargo{task.velocity, task.reference};
-  tiles_.sweep_and_send(velocity_halo_, cargo,
-                        [&](Tile tile, int) { correct(task, tile); });
+  tiles_.sweep_inwards([&](Tile tile, int) { correct(task, tile); },
+                       [&] { velocity_halo_.send_sides(cargo); },
+                       [&] { velocity_halo_.send_ends(cargo); });
   velocity_halo_.finish(cargo);
   mirror_at_walls(block_, task.velocity, wall_u_);
   return added;

@@ -6,6 +6,7 @@
 #include "kernels/flow/momentum.hpp"
 #include "messages/reduction.hpp"
 #include "pressure/pressure_solver.hpp"
+#include "stepping/halo.hpp"
 #include "stepping/plane_means.hpp"
 #include "stepping/tiles.hpp"
 
@@ -16,7 +17,7 @@ struct Projection {
   View phi;           // overwritten
   double step = 1;    // velocity -= step grad(phi)
   std::optional<double> bulk_u;
-  Velocity reference;  // for the halos
+  Velocity reference;                     // for the halos
   const PerLine<Drift>* drift = nullptr;  // to be taken back
 
   // p_next = newer p + older p_before + phi, ghosts included, and a constant that keeps it small.

@@ -101,8 +101,17 @@ void Simulation::State::step_one_solve(double dt) {
     if (!last) mirror_at_walls(block, now, wall_u);
   }
   const PressureGuess mean = history.extrapolate(dt / 2);
-  const double added = projector.project(
-      {now, other[kU], dt, bulk_u(), {View(), other[kV], other[kW]}, &stages.drift(), p, p_before, p_before, mean}, means);
+  const double added = projector.project({now,
+                                          other[kU],
+                                          dt,
+                                          bulk_u(),
+                                          {View(), other[kV], other[kW]},
+                                          &stages.drift(),
+                                          p,
+                                          p_before,
+                                          p_before,
+                                          mean},
+                                         means);
   std::swap(p, p_before);
   take_measures();
   history.mean_force = history.force_at(mean) + added / dt;
@@ -121,9 +130,14 @@ void Simulation::State::run_stage(const StageTask& task, const Halo& halo) {
   const Profile::Phase phase(block.team.profile, "stages");
   stages.prepare(task, means);
   const Cargo cargo{other, now};
-  tiles.sweep_and_send(halo, cargo, [&](Tile tile, int thread) { stages.advance(tile, thread); });
+  tiles.sweep_inwards([&](Tile tile, int thread) { stages.advance(tile, thread); },
+                      [&] { halo.send_sides(cargo); },
+                      [&] {
+                        joints.send(cargo);
+                        halo.send_ends(cargo);
+                      });
   if (task.diagnostics != nullptr) diagnostics.start(signal_out);
-  joints.join(other, now, task.stage.band_next * task.dt);
+  joints.join(cargo, task.stage.band_next * task.dt);
   halo.finish(cargo);
   std::swap(now, other);
 }
@@ -174,7 +188,8 @@ void Simulation::State::find_first_pressure() {
   const View zero = p_before;
   run_stage({kRateOfChange, 1, now, other, zero, zero}, flux_halo);
   PlaneMeans unused(block.box.y);
-  const double force = projector.project({now, p_before, 1, 0.0, {}, nullptr, p, p, p, {0, 0}}, unused);
+  const double force =
+      projector.project({now, p_before, 1, 0.0, {}, nullptr, p, p, p, {0, 0}}, unused);
   std::swap(now, other);
   copy_overlap(p, p_before);
   fill_pressure_ghosts();
@@ -266,8 +281,15 @@ std::optional<Row> Simulation::take_row() {
 Flow Simulation::flow() const {
   const State& s = *state_;
   const History& past = s.history;
-  return {s.now[kU], s.now[kV], s.now[kW], s.p, past.step, past.time, past.dt,
-          s.one_solve ? s.p_before : s.p, s.one_solve ? -past.extrapolate(0).older : 0};
+  return {s.now[kU],
+          s.now[kV],
+          s.now[kW],
+          s.p,
+          past.step,
+          past.time,
+          past.dt,
+          s.one_solve ? s.p_before : s.p,
+          s.one_solve ? -past.extrapolate(0).older : 0};
 }
 
 SimulationState Simulation::state() const {

@@ -111,7 +111,7 @@ void StageSweep::advance(Tile tile, int thread) {
     const Strip strip{j, tile.z};
     find_pressure(strip, scratch, fields);
     if (j == 0) fields.to_plane_below = 0;
-    fields.drift = drift_.at(strip);
+    if (task_.divergent && task_.stage.share != 0) fields.drift = drift_.at(strip);
     form.joined_below = form.in_band && j > tile.y.begin;
     form.joined_above = band_.joins(j + 1);
     advance_momentum(fields, weights_[j - block_.box.y.begin], form, strip);

@@ -30,7 +30,7 @@ class StageSweep {
   // Leaves in `next` the stage's result, but for the band's joints.
   void advance(Tile tile, int thread);
 
-  // Of the last divergent stage.
+  // Of the divergent stage that has a share in the step.
   const PerLine<Drift>& drift() const { return drift_; }
 
  private:

@@ -57,6 +57,8 @@ bool StepSize::is_undamped(double y) const {
   return viscosity_ * longest_ < 0.1 * distance * distance;
 }
 
-bool StepSize::is_runaway(Speeds speeds) const { return speeds.cell * longest_ > 1e6 * cfl_; }
+bool StepSize::is_runaway(Speeds speeds) const {
+  return speeds.cell * std::min(longest_, kLongestOfAll) > 1e6 * cfl_;
+}
 
 }  // namespace millrace

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "stepping/band.hpp"
-#include "stepping/halo.hpp"
+#include "stepping/block.hpp"
 
 namespace millrace {
 
@@ -24,13 +24,14 @@ class Tiles {
     run({0, std::ssize(tiles_)}, body);
   }
 
-  // The same, and sends the cargo on its way to the neighbours as early as it can.
-  template <class Body>
-  void sweep_and_send(const Halo& halo, Cargo cargo, const Body& body) const {
+  // The same, in an order that lets halos leave early. Calls `sides_ready` once the block's first
+  // and last lines in z are done, and then `ends_ready` once its first and last planes are.
+  template <class Body, class Sides, class Ends>
+  void sweep_inwards(const Body& body, const Sides& sides_ready, const Ends& ends_ready) const {
     run({0, at_sides_}, body);
-    halo.send_sides(cargo);
+    sides_ready();
     run({at_sides_, at_surface_}, body);
-    halo.send_ends(cargo);
+    ends_ready();
     run({at_surface_, std::ssize(tiles_)}, body);
   }
 

@@ -57,6 +57,7 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
   const double* older_below = kInBand ? fields.older_below[kOf] + offset : nullptr;
   double* older_kept = kInBand ? fields.older_kept[kOf] + offset : nullptr;
 
+  const bool drifts = kDivergent && kOf != kV && fields.drift != nullptr;
   LineSum drift;
   for (Index i = 0; i < nx; i += kLanes) {
     // The next plane comes from memory while this one is computed.
@@ -74,7 +75,7 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
       const Vector carried = kOf == kU ? c + mean_u : c;
       sum += carried * half;
       // The skew-symmetric form itself differs from the conservative one by c div / 2.
-      if constexpr (kOf != kV) drift.add(within((carried + c) * half, i, nx));
+      if (drifts) drift.add(within((carried + c) * half, i, nx));
     }
     if constexpr (kHasOlder) {
       const Vector older = load(next + i);
@@ -92,7 +93,7 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
     store(sum, next + i);
   }
   wrap_line(next, nx);
-  return kDivergent && kOf != kV ? drift.total() : 0;
+  return drifts ? drift.total() : 0;
 }
 
 template <bool kHasOlder, bool kDivergent, bool kInBand>
@@ -103,7 +104,7 @@ void advance_lines(const MomentumFields& fields, const MomentumWeights& weights,
     drift.u = advance_line<kU, kHasOlder, kDivergent, kInBand>(fields, weights, form, strip, k);
     advance_line<kV, kHasOlder, kDivergent, kInBand>(fields, weights, form, strip, k);
     drift.w = advance_line<kW, kHasOlder, kDivergent, kInBand>(fields, weights, form, strip, k);
-    if constexpr (kDivergent) fields.drift[k - strip.z.begin] = drift;
+    if (fields.drift != nullptr) fields.drift[k - strip.z.begin] = drift;
   }
 }
 

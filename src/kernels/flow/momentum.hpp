@@ -63,7 +63,7 @@ struct MomentumFields {
   // In the band: `older` of the plane below, and where to keep this plane's for the next call.
   std::array<const double*, kComponents> older_below{};
   std::array<double*, kComponents> older_kept{};
-  Drift* drift = nullptr;  // one for each line, if the form is divergent
+  Drift* drift = nullptr;  // one for each line, if it is wanted
 };
 
 // Plain pointers address the strip's first line, and have the fields' stride in z.
