@@ -28,7 +28,8 @@ class Election {
   std::string excuse() const;
 
  private:
-  bool should_claim(const std::optional<Head>& head, double now) const;
+  bool should_claim(const std::optional<Head>& head, double now);
+  bool should_rescue(const Greeting& leader, double now);
 
   const Site& site_;
   EtcdClient& etcd_;
@@ -39,7 +40,8 @@ class Election {
   std::optional<Head> head_;
   double head_moved_ = 0;
   std::optional<double> quorum_since_;
-  bool has_claimed_ = false;
+  double rescue_at_ = 0;
+bool has_claimed_ = false;
   std::vector<std::shared_ptr<Leadership>> past_;  // until their last users have left
 
   mutable std::mutex mutex_;

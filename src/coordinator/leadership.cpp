@@ -10,7 +10,7 @@ constexpr double kTickSeconds = 0.1;
 constexpr double kPulseSeconds = 0.3;
 // Long enough for etcd to elect a leader of its own, and short enough that workers cut off with
 // this coordinator find the next one before they are missed.
-constexpr Seconds kCommitPatience(4);
+constexpr Seconds kCommitPatience(7);
 // Nobody else could do better.
 constexpr Seconds kLoneCommitPatience(40);
 
@@ -134,6 +134,8 @@ Reply Leadership::submit(const Request& request) {
   std::future<Reply> reply = waiting_[last_request_].get_future();
   lock.unlock();
   decider_.wake();
+  // A commit is retried for longer than a client should wait to hear that there is no quorum.
+  while (reply.wait_for(Seconds(0.5)) == std::future_status::timeout) confirm();
   try {
     return reply.get();
   } catch (const std::future_error&) {

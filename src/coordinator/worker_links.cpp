@@ -23,6 +23,7 @@ struct WorkerLinks::Line {
   Address storage;
   bool replaced = false;  // by a newer link from the same worker
   std::optional<AttemptId> assigned;
+  Index counted_in = -1;
 };
 
 WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election)
@@ -43,7 +44,8 @@ WorkerLinks::~WorkerLinks() {
 }
 
 void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame) {
-  const auto leadership = election_.leadership();
+if (const Index period = period_; std::exchange(line->counted_in, period) != period) ++heard_now_;
+const auto leadership = election_.leadership();
   if (line->term && *line->term != term_of(leadership)) return line->link->close();
   if (!leadership) {
     line->term = 0;
@@ -111,6 +113,8 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
 }
 
 void WorkerLinks::poll() {
+  const auto period = static_cast<Index>(monotonic_seconds() / (2 * kHeartbeatSeconds));
+  if (period_.exchange(period) != period) heard_before_ = heard_now_.exchange(0);
   const std::lock_guard lock(mutex_);
   for (; !probes_.empty() && probes_.front().deadline < monotonic_seconds(); probes_.pop_front())
     probes_.front().link->close();

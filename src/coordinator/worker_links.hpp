@@ -15,6 +15,8 @@ class WorkerLinks {
   void send(const NodeName& worker, Orders orders);
   // Several times a second. Closes the links of a term that has ended, and finished probes.
   void poll();
+  // How many links brought a heartbeat in the last whole period of two heartbeats.
+  Index heard() const { return heard_before_; }
 
  private:
   struct Line;
@@ -33,6 +35,9 @@ class WorkerLinks {
   std::deque<Probe> probes_;
   Index term_ = 0;
   bool closing_ = false;
+  std::atomic<Index> period_ = 0;
+  std::atomic<Index> heard_now_ = 0;
+  Index heard_before_ = 0;
   Network network_;
 };
 

@@ -1,5 +1,6 @@
 """Three coordinators, while they crash, freeze and lose their disks."""
 
+import json
 import os
 import shutil
 import signal
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from api import Api
-from cluster import living_processes, wait_until
+from cluster import background, living_processes, wait_until
 
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
 
@@ -128,3 +129,33 @@ def test_an_etcd_member_that_dies_is_started_again(start_cluster, case):
 
     os.kill(node["pid"], signal.SIGTERM)
     wait_until(lambda: all(group != node["pid"] for group, _ in living_processes()))
+
+
+def test_a_sole_survivor_can_refound_the_cluster_when_told_to(running):
+    cluster, job = running
+    nodes = sorted(cluster.nodes(role="coordinator"), key=lambda node: not node["leader"])
+    shown = cluster.status(job)
+    for node in nodes:
+        cluster.kill(node)
+    for node in nodes[1:]:
+        shutil.rmtree(node["data_dir"])
+    Path(nodes[0]["data_dir"], "sole-survivor").touch()
+    cluster.up()
+    cluster.kill(cluster.nodes(name=nodes[0]["name"])[0])
+    assert cluster.status(job)["saved_step"] >= shown["saved_step"]
+    wait_for_a_new_save(cluster, job)
+
+
+def test_a_leader_that_no_worker_can_reach_is_replaced(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    cluster.kill(cluster.nodes(role="worker")[0])
+    (leader,) = cluster.nodes(leader=True)
+
+    settings = json.loads((cluster.folder / "cluster.json").read_text())
+    settings["coordinators"] = [c for c in settings["coordinators"] if c["name"] != leader["name"]]
+    folder = tmp_path / "without-leader"
+    folder.mkdir()
+    (folder / "cluster.json").write_text(json.dumps(settings))
+    shutil.copy(cluster.folder / "node.key", folder)
+    with background("worker", "--cluster", folder, "--data", folder / "data", "--name", "cut-off"):
+        wait_until(lambda: cluster.nodes(name="cut-off", state="idle"))

@@ -8,6 +8,9 @@ namespace millrace::coordinator {
 namespace {
 
 constexpr Index kLargestBody = Index{1} << 20;
+constexpr Index kLargestUnknownBody = Index{64} << 10;
+constexpr std::string_view kReadPath = "/v1/datasets/read";
+constexpr std::chrono::seconds kTransferPatience(30);
 constexpr Index kLargestPeerFile = Index{1} << 30;
 
 // A shared answer depends on the path alone.
@@ -18,7 +21,7 @@ struct Route {
   std::string_view path;  // a * stands for one part
   HttpResponse (*answer)(const Call&);
   Sharing sharing = Sharing::own;
-  Index largest_body = kLargestBody;
+  
 };
 
 constexpr Route kRoutes[] = {
@@ -29,9 +32,9 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/jobs/*/plots", show_plots, Sharing::shared},
     {"POST", "/v1/jobs/*/*", change_job},
     {"POST", "/v1/datasets/header", show_header},
-    {"POST", "/v1/datasets/read", read_box},
+    {"POST", kReadPath, read_box},
     {"POST", "/v1/uploads", begin_upload},
-    {"PUT", "/v1/uploads/*/*", upload_slab, Sharing::own, kLargestTransfer},
+    {"PUT", "/v1/uploads/*/*", upload_slab},
     {"GET", "/v1/nodes", show_nodes, Sharing::shared},
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"GET", "/v1/usage", show_usage, Sharing::shared},
@@ -86,19 +89,28 @@ std::string Api::user_of(const IncomingRequest& request, Leadership& leadership)
 }
 
 // Only a known user may make a coordinator hold more than a small body.
-Index Api::admit(const IncomingRequest& request) const {
+std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t length) const {
+  const auto require_at_most = [&](std::uint64_t limit) {
+    if (length > limit)
+      throw HttpError(413, fmt::format("the body has {} bytes, and the limit is {}", length, limit));
+  };
   if (request.path.starts_with(kPeerPrefix)) {
     require_peer(request);
-    return kLargestPeerFile;
+    require_at_most(kLargestPeerFile);
+    return nullptr;
   }
-  if (request.method == "GET") return 0;
-  const Index largest = route_of(request).first.largest_body;
-  if (largest > kLargestBody) {
-    const auto leadership = election_.leadership();
-    if (!leadership) throw Unavailable(election_.excuse());
-    user_of(request, *leadership);
-  }
-  return largest;
+  const bool is_upload = request.method == "PUT";
+  const bool is_transfer = is_upload || request.path == kReadPath;
+  require_at_most(is_upload ? kLargestTransfer : kLargestBody);
+  if (!is_transfer && length <= kLargestUnknownBody) return nullptr;
+
+  const auto leadership = election_.leadership();
+  if (!leadership) throw Unavailable(election_.excuse());
+  user_of(request, *leadership);
+  if (!is_transfer) return nullptr;
+  if (!transfers_.try_acquire_for(kTransferPatience))
+    throw Unavailable("too many fields are being sent at once; try again");
+  return {&transfers_, [](auto* transfers) { transfers->release(); }};
 }
 
 HttpResponse Api::answer(const IncomingRequest& request) const {
@@ -109,7 +121,7 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
 
   const auto leadership = election_.leadership();
   if (!leadership && request.path == "/metrics") return follower_metrics(peers_.own().ready);
-  if (!leadership) return unavailable(election_.excuse());
+  if (!leadership || !peers_.own().ready) return unavailable(election_.excuse());
   try {
     HttpResponse response = answer_user(request, *leadership);
     // Whatever it says, even "no such job", is shown only if no later term had begun.

@@ -1,6 +1,8 @@
 // The HTTP API of docs/http-api.md: routes, tokens and limits.
 #pragma once
 
+#include <semaphore>
+
 #include "coordinator/api/shared_answers.hpp"
 #include "coordinator/election.hpp"
 
@@ -12,7 +14,7 @@ class Api {
   Api(const Site& site, const Election& election, const Peers& peers, FileStore& files);
 
   // As HttpHandlers.
-  Index admit(const IncomingRequest& request) const;
+  std::shared_ptr<void> admit(const IncomingRequest& request, std::uint64_t length) const;
   HttpResponse answer(const IncomingRequest& request) const;
 
  private:
@@ -30,6 +32,8 @@ class Api {
   std::string administrator_digest_;
   std::string peer_digest_;
   mutable SharedAnswers shared_;
+  // Of field data, at once. Each can take twice its 64 MiB of memory.
+  mutable std::counting_semaphore<> transfers_{8};
 };
 
 }  // namespace millrace::coordinator

@@ -84,7 +84,7 @@ void add_nodes(Scrape& scrape, const Json& nodes) {
     scrape.gauge("worker_free_disk_bytes", "Room for saves", {{"node", name}},
                  node.value("free_disk_bytes", Json()));
     if (const Json slow = node.value("slow", Json()); slow.is_string())
-      scrape.gauge("worker_slow", "1 for a machine that holds jobs back",
+      scrape.gauge("node_slow", "1 for a machine that is found to be slow",
                    {{"node", name}, {"resource", slow}}, 1);
   }
   for (const auto& [kind, count] : counts)

@@ -120,7 +120,8 @@ class Conversation : public httplib::Server {
         request.headers.erase("Accept-Encoding");  // its Brotli takes seconds for a large answer
         request.ranges.clear();
       });
-      if (!answered) return;
+      admission_.reset();
+if (!answered) return;
       if (!body_read_) return drain(stream_.socket());
     }
   }
@@ -133,9 +134,7 @@ class Conversation : public httplib::Server {
         throw HttpError(411, "send the body uncompressed, with a Content-Length");
       const auto length = parsed.get_header_value<std::uint64_t>("Content-Length");
       body_read_ = length == 0;
-      if (const Index limit = handlers_.admit(request); length > static_cast<std::uint64_t>(limit))
-        throw HttpError(413,
-                        fmt::format("the body has {} bytes, and the limit is {}", length, limit));
+admission_ = handlers_.admit(request, length);
       request.body = read_body(static_cast<Index>(length));
       return handlers_.answer(request);
     } catch (...) {
@@ -155,6 +154,7 @@ class Conversation : public httplib::Server {
   TlsStream& stream_;
   const HttpHandlers& handlers_;
   bool body_read_ = false;
+std::shared_ptr<void> admission_;
 };
 
 struct Connection {

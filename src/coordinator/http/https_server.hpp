@@ -11,8 +11,9 @@ namespace millrace::coordinator {
 
 // Both run on the connection's thread. An exception becomes error_response().
 struct HttpHandlers {
-  // Sees the request before its body is read, and returns the largest body to accept.
-  std::function<Index(const IncomingRequest&)> admit;
+  // Sees the request and its body's length before that is read, and throws to refuse it. What it
+  // returns is kept until the answer has been sent.
+  std::function<std::shared_ptr<void>(const IncomingRequest&, std::uint64_t length)> admit;
   std::function<HttpResponse(const IncomingRequest&)> answer;
 };
 

@@ -6,7 +6,7 @@ const PLOT_REFRESH_MS = 10000;
 const PATIENCE_MS = 8000;
 const PLOT_PATIENCE_MS = 60000;
 const MOST_JOBS = 200;
-const MOST_MACHINES = 40;
+const MOST_MACHINES = 20;
 
 let chosenJob = null;
 let plotted = {}; // job, step, saved_step and date of the figures on show
@@ -76,7 +76,7 @@ function showQueue(jobs) {
     Step: (job) => count(job.step),
     Saved: (job) => count(job.saved_step),
     Workers: (job) => `${job.workers} of ${job.wanted_workers}`,
-    Left: (job) => duration(job.seconds_left),
+    Left: (job) => (job.ended === null ? duration(job.seconds_left) : ""),
     Reason: (job) => job.reason,
   });
 }

@@ -124,6 +124,15 @@ void EtcdClient::add_learner(const std::string& peer_url) {
        kMemberPatience);
 }
 
+bool EtcdClient::leads() {
+  const Json status = call("maintenance/status", Json::object(), kMemberPatience);
+  return status.value("leader", "") == status.at("header").value("member_id", "unknown");
+}
+
+void EtcdClient::hand_over(const std::string& id) {
+  call("maintenance/transfer-leadership", {{"targetID", id}}, kMemberPatience);
+}
+
 void EtcdClient::promote(const std::string& id) {
   call("cluster/member/promote", {{"ID", id}}, kMemberPatience);
 }

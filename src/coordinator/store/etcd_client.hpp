@@ -48,6 +48,9 @@ class EtcdClient {
   void add_learner(const std::string& peer_url);
   // Refused until the learner has caught up.
   void promote(const std::string& id);
+  // Whether this member is etcd's own leader, and making another that.
+  bool leads();
+  void hand_over(const std::string& id);
 
  private:
   Json call(const std::string& method, const Json& request, Seconds patience);

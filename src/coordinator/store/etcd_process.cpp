@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uintmax_t kLargestLog = 4 << 20;
 
-Launch describe(const Site& site, const std::vector<CoordinatorSettings>& members, bool exists) {
+Launch describe(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start) {
   std::vector<std::string> member_urls;
   member_urls.reserve(members.size());
   for (const auto& member : members)
@@ -26,7 +26,8 @@ Launch describe(const Site& site, const std::vector<CoordinatorSettings>& member
       {"listen-peer-urls", url_of(listening_address(site.own.etcd_peer))},
       {"initial-advertise-peer-urls", url_of(site.own.etcd_peer)},
       {"initial-cluster", fmt::format("{}", fmt::join(member_urls, ","))},
-      {"initial-cluster-state", exists ? "existing" : "new"},
+      {"initial-cluster-state", start == EtcdStart::join ? "existing" : "new"},
+{"force-new-cluster", start == EtcdStart::survive ? "true" : "false"},
       {"initial-cluster-token", digest_of(read_file(site.cluster.authority_file()))},
       // A member that returns from a partition must not depose a working leader.
       {"pre-vote", "true"},
@@ -86,8 +87,8 @@ Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }
 Path etcd_log(const Site& site) { return site.data_folder / "etcd.log"; }
 
 EtcdProcess::EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members,
-                         bool exists)
-    : log_(etcd_log(site)), child_(describe(site, members, exists)) {}
+                         EtcdStart start)
+    : log_(etcd_log(site)), child_(describe(site, members, start)) {}
 
 void EtcdProcess::trim_log() const {
   std::error_code failed;

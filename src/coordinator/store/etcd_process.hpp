@@ -14,12 +14,17 @@ Path find_etcd();
 Path etcd_folder(const Site& site);
 Path etcd_log(const Site& site);
 
+enum class EtcdStart {
+  resume_or_found,  // from its data; with none, as a founder of the cluster
+  join,             // without data, having been added to the cluster
+  survive,          // from its data, as the only member left
+};
+
 // It is killed if the thread that started it ends.
 class EtcdProcess {
  public:
-  // These matter only if the member has no data: `members` make up the cluster, which `exists`
-  // already or is being founded.
-  EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, bool exists);
+  // `members` matter only if it has no data.
+  EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start);
 
   // Nothing while it runs.
   std::optional<int> exit_status() { return child_.status(); }

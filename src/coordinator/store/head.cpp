@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kHeadKey = "head";
 constexpr Index kStoreFormat = 1;  // of every key in etcd
-constexpr Seconds kCheckPatience(1.5);
+constexpr Seconds kCheckPatience(4);
 
 std::string text_of_head(const Head& head) {
   return Json{{"format", kStoreFormat},
@@ -36,7 +36,7 @@ std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen
   Head claimed{name, last.term + 1, last.sequence + 1};
   const std::string text = text_of_head(claimed);
   const auto expected = seen ? std::optional(text_of_head(*seen)) : std::nullopt;
-  if (etcd.swap(kHeadKey, expected, text, {}, Seconds(3)) != text) return std::nullopt;
+  if (etcd.swap(kHeadKey, expected, text, {}, Seconds(5)) != text) return std::nullopt;
   return claimed;
 }
 
@@ -47,12 +47,12 @@ void Term::require_lasting() const {
 void Term::commit(const Changes& changes) {
   const std::string next = text_of_head(next_head());
   const double deadline = monotonic_seconds() + patience_.count();
-  for (;;) {
+  for (Seconds wait = patience_ / 7;; wait = std::min(2 * wait, patience_ / 2)) {
     require_lasting();
     try {
       // A proposal sent while etcd changes its own leader is lost without a word, so ask again
-      // early. If the first one did commit, the head already reads `next`.
-      if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, patience_ / 4) != next) end();
+      // early; a slow disk needs longer. If the first one did commit, the head already reads `next`.
+      if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, wait) != next) end();
     } catch (const Unavailable&) {
       if (monotonic_seconds() < deadline) {
         std::this_thread::sleep_for(Seconds(0.05));

@@ -19,6 +19,17 @@ std::map<std::string, EtcdClient> clients_of_others(const Site& site) {
   return clients;
 }
 
+std::optional<EtcdMemberInfo> entry_for(const CoordinatorSettings& coordinator, EtcdClient& etcd) {
+  for (const auto& member : etcd.members())
+    if (member.peer_url == url_of(coordinator.etcd_peer)) return member;
+  return std::nullopt;
+}
+
+bool has_taken_part(const std::pair<const std::string, Greeting>& other) { return other.second.disk.age > 0; }
+
+// An administrator makes this file when the other coordinators' disks are gone for good.
+Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"; }
+
 }  // namespace
 
 Member::Member(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files)
@@ -71,20 +82,24 @@ Seconds Member::supervise() {
   }
   process_->trim_log();
   if (!voting_) catch_up();
-  if (!site_.alone() && peers_.own().ready && now - aged_ >= kAgeingSeconds) {
+  if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
     peers_.grow_older();
-    aged_ = now;
+    aged_ = monotonic_seconds();
+    spare_a_slow_disk();
   }
   return Seconds(0.1);
 }
 
 void Member::start() {
   const auto resume_or_found = [&] {
-    process_.emplace(site_, site_.settings.coordinators, false);
+    process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found);
     voting_ = site_.alone();
     set_obstacle(std::string(voting_ ? "" : kNoQuorum));
   };
   if (site_.alone()) return resume_or_found();
+
+  const bool has_data = std::filesystem::exists(etcd_folder(site_) / "member" / "wal");
+  if (has_data && std::filesystem::exists(survivor_file(site_))) return survive();
 
   // It needs the others for a quorum anyway, so waiting for witnesses costs nothing.
   if (!peers_.has_asked_all()) return;
@@ -92,17 +107,26 @@ void Member::start() {
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
 
   const DiskRecord disk = peers_.own().disk;
-  const bool has_data = std::filesystem::exists(etcd_folder(site_) / "member" / "wal");
+  
 
   if (has_data && !disk.joining && disk.age >= peers_.age_witnessed()) {
     // etcd stops by itself if its data is damaged, or if it has been removed from the cluster.
     return has_helper() && early_exits_ >= kExitsBeforeJoining ? join() : resume_or_found();
   }
-  const auto has_taken_part = [](const auto& other) { return other.second.disk.age > 0; };
+  
   if (disk.age > 0 || std::ranges::any_of(others, has_taken_part)) return join();
   // Two empty disks must not found a second cluster while the third holds the first.
   if (others.size() + 1 == site_.settings.coordinators.size()) return resume_or_found();
   set_obstacle("there is no quorum yet: a new cluster begins once all its coordinators are up");
+}
+
+// Every commit and every read waits for the disk of etcd's leader, but only for the faster of its
+// two followers.
+void Member::spare_a_slow_disk() {
+  const auto faster = peers_.faster_peer();
+  if (!faster || !etcd_.leads()) return;
+  spdlog::warn("this coordinator's disk is slow, so etcd's leadership goes to {}", *faster);
+  if (const auto entry = entry_for(site_.find(*faster).value(), etcd_)) etcd_.hand_over(entry->id);
 }
 
 bool Member::has_helper() const {
@@ -116,12 +140,6 @@ EtcdClient& Member::helper() {
   fail<Unavailable>("the other coordinators have no quorum");
 }
 
-std::optional<EtcdMemberInfo> Member::own_entry(EtcdClient& etcd) const {
-  for (const auto& member : etcd.members())
-    if (member.peer_url == url_of(site_.own.etcd_peer)) return member;
-  return std::nullopt;
-}
-
 // As a new member, and at first as a learner, which has no vote. The old data goes only after the
 // others have shown that they have a quorum without it.
 void Member::join() {
@@ -130,7 +148,7 @@ void Member::join() {
       "need a quorum");
   EtcdClient& etcd = helper();
   etcd.require_quorum();  // brings that member's list up to date
-  if (const auto entry = own_entry(etcd)) etcd.remove_member(entry->id);
+  if (const auto entry = entry_for(site_.own, etcd)) etcd.remove_member(entry->id);
   peers_.begin_joining();
   std::filesystem::remove_all(etcd_folder(site_));
   etcd.add_learner(url_of(site_.own.etcd_peer));
@@ -141,9 +159,21 @@ void Member::join() {
     return std::ranges::count(listed, url_of(coordinator.etcd_peer), &EtcdMemberInfo::peer_url) ==
            0;
   });
-  process_.emplace(site_, members, true);
+  process_.emplace(site_, members, EtcdStart::join);
   voting_ = false;
   early_exits_ = 0;
+}
+
+void Member::survive() {
+  
+  if (!peers_.has_asked_all()) return;
+  if (std::ranges::any_of(peers_.answering(), has_taken_part))
+    return set_obstacle(fmt::format("another coordinator has data; remove {}", survivor_file(site_).string()));
+  std::filesystem::remove(survivor_file(site_));
+  sync_folder(site_.data_folder);
+  set_obstacle("this coordinator is starting as the sole survivor");
+  process_.emplace(site_, site_.settings.coordinators, EtcdStart::survive);
+  voting_ = false;
 }
 
 void Member::catch_up() {
@@ -155,7 +185,7 @@ void Member::catch_up() {
   }
   if (has_helper()) {
     EtcdClient& etcd = helper();
-    if (const auto entry = own_entry(etcd); entry && entry->learner) etcd.promote(entry->id);
+    if (const auto entry = entry_for(site_.own, etcd); entry && entry->learner) etcd.promote(entry->id);
   }
   etcd_.require_quorum();
   voting_ = true;

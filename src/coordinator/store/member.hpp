@@ -21,11 +21,12 @@ class Member {
   Seconds supervise();
   void start();
   void join();
+void survive();
   void catch_up();
   // The etcd member of another coordinator that has a quorum.
   EtcdClient& helper();
   bool has_helper() const;
-  std::optional<EtcdMemberInfo> own_entry(EtcdClient& etcd) const;
+  void spare_a_slow_disk();
   void set_obstacle(std::string text);
 
   const Site& site_;

@@ -11,12 +11,14 @@ namespace {
 constexpr Index kDiskFormat = 1;
 constexpr Seconds kGreetingPatience(1);
 
+constexpr double kMuchFaster = 5;
+
 Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
 
 }  // namespace
 
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, joining)
-MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, disk)
+MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, workers, write_seconds, disk)
 
 std::string peer_token(const ClusterFolder& cluster) {
   return digest_of("peer " + read_file(cluster.private_key_file()));
@@ -68,7 +70,7 @@ Seconds Peers::greet(const std::string& name, HttpsClient& client) {
 
 Greeting Peers::own() const {
   const std::lock_guard lock(mutex_);
-  return {::getpid(), site_.data_folder, ready_, leading_, disk_};
+  return {::getpid(), site_.data_folder, ready_, leading_, workers_, std::ranges::min(write_seconds_), disk_};
 }
 
 std::map<std::string, Greeting> Peers::answering() const {
@@ -82,6 +84,14 @@ std::map<std::string, Greeting> Peers::answering() const {
 bool Peers::has_asked_all() const {
   const std::lock_guard lock(mutex_);
   return heard_.size() + 1 == site_.settings.coordinators.size();
+}
+
+std::optional<std::string> Peers::faster_peer() const {
+  const Greeting self = own();
+if (!self.has_slow_disk()) return std::nullopt;
+  for (const auto& [name, greeting] : answering())
+    if (greeting.write_seconds > 0 && kMuchFaster * greeting.write_seconds < self.write_seconds) return name;
+  return std::nullopt;
 }
 
 Index Peers::age_witnessed() const {
@@ -110,9 +120,12 @@ void Peers::begin_joining() {
 void Peers::store(DiskRecord record) {
   Json stored = record;
   stored["format"] = kDiskFormat;
-  write_file_durably(record_file(site_), bytes_of(stored.dump() + "\n"));
+  const double began = monotonic_seconds();
+write_file_durably(record_file(site_), bytes_of(stored.dump() + "\n"));
   const std::lock_guard lock(mutex_);
   disk_ = std::move(record);
+std::shift_left(write_seconds_.begin(), write_seconds_.end(), 1);
+write_seconds_.back() = monotonic_seconds() - began;
 }
 
 }  // namespace millrace::coordinator

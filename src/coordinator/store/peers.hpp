@@ -29,7 +29,11 @@ struct Greeting {
   std::string data_dir;
   bool ready = false;    // its etcd member has caught up and has a quorum
   bool leading = false;  // or about to
+  Index workers = 0;         // that have sent it heartbeats lately
+  double write_seconds = 0;  // the least that its last few durable writes took
   DiskRecord disk;
+
+  bool has_slow_disk() const { return write_seconds >= 0.3; }
 };
 
 MILLRACE_HAS_JSON(Greeting);
@@ -49,10 +53,13 @@ class Peers {
   Greeting own() const;
   void set_ready(bool ready) { ready_ = ready; }
   void set_leading(bool leading) { leading_ = leading; }
+  void set_workers(Index count) { workers_ = count; }
 
   // Of the others that answered when last asked.
   std::map<std::string, Greeting> answering() const;
   bool has_asked_all() const;
+  // If this coordinator's disk is slow, another whose disk is much faster.
+  std::optional<std::string> faster_peer() const;
 
   // The greatest age of this coordinator's disk that any of those remembers.
   Index age_witnessed() const;
@@ -67,7 +74,9 @@ class Peers {
   const Site& site_;
   std::atomic<bool> ready_ = false;
   std::atomic<bool> leading_ = false;
-  mutable std::mutex mutex_;
+  std::atomic<Index> workers_ = 0;
+mutable std::mutex mutex_;
+std::array<double, 3> write_seconds_{};
   DiskRecord disk_;
   std::map<std::string, std::optional<Greeting>> heard_;
   std::list<HttpsClient> clients_;

@@ -43,7 +43,7 @@ struct TestNode {
   Member member{site, etcd, peers, files};
   HttpsServer server{listen_on(site.own.api),
                      site.cluster,
-                     {[](const IncomingRequest&) { return Index{1} << 30; },
+                     {[](const IncomingRequest&, std::uint64_t) { return nullptr; },
                       std::bind_front(&TestNode::answer, this)}};
   Background watcher{"watching", [this] { return watch_quorum(); }};
 };
