@@ -80,7 +80,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   EtcdClient etcd(site.own.etcd_client, site.cluster);
   Peers peers(site);
   FileStore files(site);
-  const Member member(site, etcd, peers, files);
+  Member member(site, etcd, peers, files);
   Election election(site, etcd, peers, files, member);
   WorkerLinks links(std::move(node_listener), site.cluster.key(), election);
   const Api api(site, election, peers, files);
@@ -89,18 +89,20 @@ void run_coordinator(const CoordinatorOptions& options) {
       {std::bind_front(&Api::admit, &api), std::bind_front(&Api::answer, &api)});
   spdlog::info("coordinator {} serves https://{}", site.own.name, site.own.api.text());
 
-  // The term ends first, so that no request waits on it and nothing is sent to the links.
+  // The term ends before the server and the links do, so that no request waits on it and nothing is
+  // sent to the links.
   try {
     do {
       member.require_viable();
       election.poll(std::bind_front(&WorkerLinks::send, &links));
       links.poll();
-peers.set_workers(links.heard());
+      peers.set_workers(links.heard());
     } while (!stop_signals.arrive_within(peers.own().ready ? 100ms : 20ms));
   } catch (...) {
     election.resign();
     throw;
   }
+  member.stop();
   election.resign();
   spdlog::info("coordinator {} stops", site.own.name);
 }

@@ -13,7 +13,7 @@ constexpr double kAbandonedSeconds = 1;
 constexpr double kStuckSeconds = 6;
 // Workers that hear nothing from the leader try every coordinator. If this one hears no fewer of
 // them than the leader does for this long, the leader is cut off from them.
-constexpr double kStrandedSeconds = 5;
+constexpr double kStrandedSeconds = 6;
 constexpr double kRescueGapSeconds = 60;
 
 }  // namespace
@@ -36,7 +36,8 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
 
 bool Election::should_rescue(const Greeting& leader, double now) {
   const Index stranded = peers_.own().workers;
-  if (stranded == 0 || stranded < leader.workers) rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds);
+  if (stranded == 0 || stranded < leader.workers)
+    rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds);
   if (now < rescue_at_) return false;
   spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", stranded);
   return true;

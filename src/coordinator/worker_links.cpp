@@ -7,6 +7,7 @@ namespace {
 
 constexpr Index kLargestBacklog = kLargestFrame;
 constexpr double kProbeSeconds = 0.5;
+constexpr double kCountingSeconds = 1.25 * kHeartbeatSeconds;
 
 Index term_of(const std::shared_ptr<Leadership>& leadership) {
   return leadership ? leadership->term() : 0;
@@ -44,8 +45,8 @@ WorkerLinks::~WorkerLinks() {
 }
 
 void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame) {
-if (const Index period = period_; std::exchange(line->counted_in, period) != period) ++heard_now_;
-const auto leadership = election_.leadership();
+  if (const Index period = period_; std::exchange(line->counted_in, period) != period) ++heard_now_;
+  const auto leadership = election_.leadership();
   if (line->term && *line->term != term_of(leadership)) return line->link->close();
   if (!leadership) {
     line->term = 0;
@@ -113,7 +114,7 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
 }
 
 void WorkerLinks::poll() {
-  const auto period = static_cast<Index>(monotonic_seconds() / (2 * kHeartbeatSeconds));
+  const auto period = static_cast<Index>(monotonic_seconds() / kCountingSeconds);
   if (period_.exchange(period) != period) heard_before_ = heard_now_.exchange(0);
   const std::lock_guard lock(mutex_);
   for (; !probes_.empty() && probes_.front().deadline < monotonic_seconds(); probes_.pop_front())

@@ -15,7 +15,7 @@ class WorkerLinks {
   void send(const NodeName& worker, Orders orders);
   // Several times a second. Closes the links of a term that has ended, and finished probes.
   void poll();
-  // How many links brought a heartbeat in the last whole period of two heartbeats.
+  // How many links brought a heartbeat lately.
   Index heard() const { return heard_before_; }
 
  private:

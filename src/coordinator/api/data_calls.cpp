@@ -11,7 +11,9 @@ constexpr Index kLargestExtent = Index{1} << 40;
 
 DatasetId dataset_in(const Json& body) {
   try {
-    return body.at("dataset");
+    auto id = body.at("dataset").get<DatasetId>();
+    id.text();  // refuses an id that could not be a file's name
+    return id;
   } catch (const std::runtime_error& error) {
     fail<BadInput>("`dataset` is not as a hold gives it: {}", error.what());
   }

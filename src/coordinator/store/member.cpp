@@ -25,7 +25,9 @@ std::optional<EtcdMemberInfo> entry_for(const CoordinatorSettings& coordinator, 
   return std::nullopt;
 }
 
-bool has_taken_part(const std::pair<const std::string, Greeting>& other) { return other.second.disk.age > 0; }
+bool has_taken_part(const std::pair<const std::string, Greeting>& other) {
+  return other.second.disk.age > 0;
+}
 
 // An administrator makes this file when the other coordinators' disks are gone for good.
 Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"; }
@@ -47,6 +49,14 @@ Member::Member(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& file
         // With very many files, it still takes only a small share of the time.
         return Seconds(std::clamp(20 * (monotonic_seconds() - began), 2.0, 10.0));
       }) {}
+
+Member::~Member() { stop(); }
+
+void Member::stop() {
+  janitor_.stop();
+  supervisor_.join();
+  process_.reset();
+}
 
 std::string Member::obstacle() const {
   const std::lock_guard lock(mutex_);
@@ -107,13 +117,12 @@ void Member::start() {
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
 
   const DiskRecord disk = peers_.own().disk;
-  
 
   if (has_data && !disk.joining && disk.age >= peers_.age_witnessed()) {
     // etcd stops by itself if its data is damaged, or if it has been removed from the cluster.
     return has_helper() && early_exits_ >= kExitsBeforeJoining ? join() : resume_or_found();
   }
-  
+
   if (disk.age > 0 || std::ranges::any_of(others, has_taken_part)) return join();
   // Two empty disks must not found a second cluster while the third holds the first.
   if (others.size() + 1 == site_.settings.coordinators.size()) return resume_or_found();
@@ -165,10 +174,10 @@ void Member::join() {
 }
 
 void Member::survive() {
-  
   if (!peers_.has_asked_all()) return;
   if (std::ranges::any_of(peers_.answering(), has_taken_part))
-    return set_obstacle(fmt::format("another coordinator has data; remove {}", survivor_file(site_).string()));
+    return set_obstacle(
+        fmt::format("another coordinator has data; remove {}", survivor_file(site_).string()));
   std::filesystem::remove(survivor_file(site_));
   sync_folder(site_.data_folder);
   set_obstacle("this coordinator is starting as the sole survivor");
@@ -185,7 +194,8 @@ void Member::catch_up() {
   }
   if (has_helper()) {
     EtcdClient& etcd = helper();
-    if (const auto entry = entry_for(site_.own, etcd); entry && entry->learner) etcd.promote(entry->id);
+    if (const auto entry = entry_for(site_.own, etcd); entry && entry->learner)
+      etcd.promote(entry->id);
   }
   etcd_.require_quorum();
   voting_ = true;

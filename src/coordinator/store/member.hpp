@@ -12,6 +12,11 @@ class Member {
  public:
   Member(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files);
 
+  ~Member();
+
+  // Ends etcd, and with it every call that waits for etcd.
+  void stop();
+
   // Why it does not take part; empty if it does.
   std::string obstacle() const;
   // Throws if etcd cannot be made to run and no other coordinator can help.
@@ -21,7 +26,7 @@ class Member {
   Seconds supervise();
   void start();
   void join();
-void survive();
+  void survive();
   void catch_up();
   // The etcd member of another coordinator that has a quorum.
   EtcdClient& helper();
