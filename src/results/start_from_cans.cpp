@@ -1,8 +1,9 @@
 // Reading the restart files of CaNS, whose y is spanwise and whose z is wall-normal.
 //
 // Each of fld_u.bin, fld_v.bin and fld_w.bin holds float64 values in millrace's order, then the
-// time and the step. A velocity sits on its cell's upper face. grid.bin holds four arrays along the
-// wall-normal axis, of which the last is the upper faces. geometry.out gives the cells and lengths.
+// time and the step; older versions join u, v, w and p in fld.bin. A velocity sits on its cell's
+// upper face. grid.bin holds four arrays along the wall-normal axis, of which the last is the upper
+// faces. geometry.out gives the cells and lengths.
 #include <fcntl.h>
 
 #include <array>
@@ -16,14 +17,15 @@ namespace {
 
 constexpr Index kValueBytes = sizeof(double);
 constexpr Index kTrailingValues = 2;
+constexpr Index kJoinedFields = 4;
 constexpr Index kGridArrays = 4;
 constexpr Index kLargestGeometryBytes = 4096;
 
 File open_part(const Path& path) {
   if (!std::filesystem::is_regular_file(path))
     fail(
-        "it has no {}; a folder is read as CaNS's restart files, and needs fld_u.bin, fld_v.bin, "
-        "fld_w.bin and grid.bin",
+        "it has no {}; a folder is read as CaNS's restart files, and needs grid.bin, and either "
+        "fld.bin or fld_u.bin, fld_v.bin and fld_w.bin",
         path.filename().string());
   return {path, O_RDONLY};
 }
@@ -55,34 +57,48 @@ Grid grid_of(const Path& folder, const Grid& wanted) {
   return grid;
 }
 
+// Where one component's values are.
+struct Component {
+  File file;
+  Index first_value;
+};
+
+// `place` counts CaNS's own u, v and w.
+Component open_component(const Path& folder, const Grid& grid, Index place) {
+  const bool joined =
+      std::filesystem::exists(folder / "fld.bin") && !std::filesystem::exists(folder / "fld_w.bin");
+  File file = open_part(folder / (joined ? "fld.bin" : fmt::format("fld_{}.bin", "uvw"[place])));
+  const Index bytes =
+      ((joined ? kJoinedFields : 1) * grid.points() + kTrailingValues) * kValueBytes;
+  if (file.size() != bytes)
+    fail(
+        "{} has {} bytes, but {} x {} x {} cells in double precision need {}. Without "
+        "geometry.out in the folder, the cells in x and across are the case's",
+        file.path().filename().string(), file.size(), grid.nx, grid.nz, grid.ny(), bytes);
+  return {std::move(file), joined ? place * grid.points() : 0};
+}
+
 class CansRestart : public ArraySource {
  public:
   CansRestart(const Path& folder, Grid grid)
       : grid_(std::move(grid)),
-        u_(open_part(folder / "fld_u.bin")),
-        v_(open_part(folder / "fld_w.bin")),
-        w_(open_part(folder / "fld_v.bin")),
-        line_(grid_.nx) {
-    const Index bytes = (grid_.points() + kTrailingValues) * kValueBytes;
-    for (const File* file : {&u_, &v_, &w_})
-      if (file->size() != bytes)
-        fail(
-            "{} has {} bytes, but {} x {} x {} cells in double precision need {}. Without "
-            "geometry.out in the folder, the cells in x and across are the case's",
-            file->path().filename().string(), file->size(), grid_.nx, grid_.nz, grid_.ny(), bytes);
-  }
+        u_(open_component(folder, grid_, 0)),
+        v_(open_component(folder, grid_, 2)),
+        w_(open_component(folder, grid_, 1)),
+        line_(grid_.nx) {}
 
   // A cell's lower face is the upper face of the cell before it. The wall before the first cell has
   // the same zeros as the wall after the last.
   void read(std::string_view name, const View& into) override {
-    const File& file = name == "u" ? u_ : name == "v" ? v_ : w_;
+    const Component& from = name == "u" ? u_ : name == "v" ? v_ : w_;
     const auto before = [&](std::string_view own, Index cell, Index cells) {
       return name != own ? cell : cell == 0 ? cells - 1 : cell - 1;
     };
     for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
       for (Index k = into.box.z.begin; k < into.box.z.end; ++k) {
         const Index line = before("v", j, grid_.ny()) * grid_.nz + before("w", k, grid_.nz);
-        file.read_at(line * grid_.nx * kValueBytes, writable_bytes_of(std::span(line_)));
+        from.file.read_at((from.first_value + line * grid_.nx) * kValueBytes,
+                          writable_bytes_of(std::span(line_)));
         if (name == "u") std::rotate(line_.rbegin(), line_.rbegin() + 1, line_.rend());
         std::copy_n(line_.begin() + into.box.x.begin, into.box.x.size(), into.line(j, k));
       }
@@ -90,7 +106,7 @@ class CansRestart : public ArraySource {
 
  private:
   Grid grid_;
-  File u_, v_, w_;
+  Component u_, v_, w_;
   std::vector<double> line_;
 };
 

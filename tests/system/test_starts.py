@@ -68,15 +68,18 @@ def test_a_file_on_its_own_grid_is_interpolated(start, tmp_path):
     assert start() < 2e-3
 
 
-@pytest.mark.parametrize("with_geometry", [False, True])
-def test_cans_restart_files_are_imported(start, tmp_path, with_geometry):
+@pytest.mark.parametrize("with_geometry, joined", [(False, False), (True, False), (False, True)])
+def test_cans_restart_files_are_imported(start, tmp_path, with_geometry, joined):
     cells = [25, 37, 19] if with_geometry else GRID["cells"]
     field, folder = field_on(cells, 1.2), tmp_path / "start"
     folder.mkdir()
     upper_faces = {"u": np.roll(field["u"], -1, 2), "v": np.roll(field["w"], -1, 1),
                    "w": field["v"][1:]}
-    for name, values in upper_faces.items():
-        np.r_[values.ravel(), 100.0, 5000.0].tofile(folder / f"fld_{name}.bin")
+    files = {f"fld_{name}.bin": values for name, values in upper_faces.items()}
+    if joined:
+        files = {"fld.bin": np.array([*upper_faces.values(), np.zeros_like(field["u"])])}
+    for name, values in files.items():
+        np.r_[values.ravel(), 100.0, 5000.0].tofile(folder / name)
     z_face = (field["y_face"] + 1) / 2  # a channel of height 1
     np.r_[np.zeros(3 * cells[1]), z_face[1:]].tofile(folder / "grid.bin")
     if with_geometry:
