@@ -2,7 +2,8 @@
 // in every column. It takes three exchanges:
 //
 //   1. Each block solves in isolation, and sends its faces to the owner.
-//   2. The owner joins the column's blocks in y, and exchanges the modes of the traces along the row.
+//   2. The owner joins the column's blocks in y, and exchanges the modes of the traces along the
+//   row.
 //   3. The owner sends each block its true surroundings, with which the block solves again.
 #include "pressure/surface_solver.hpp"
 
@@ -16,7 +17,7 @@ namespace millrace {
 namespace {
 
 // A chunk more is worth its messages only while each of them, in the column, stays this large.
-constexpr Index kLeastChunkBytes = 256 << 10;
+constexpr Index kLeastChunkBytes = 128 << 10;
 constexpr Index kMostChunks = 4;
 
 // A range of bundles that goes through the exchanges on its own, so that one chunk's messages
@@ -120,8 +121,8 @@ class Chunk {
   bool add_to_batch(Index owner, Index turn) {
     constexpr Index kTasksPerThread = 4;
     batch_.push_back(owner);
-    return turn == rows_ ||
-           std::ssize(batch_) * bundles_.size() / rows_ >= kTasksPerThread * (team_.threads.size() - 1);
+    return turn == rows_ || std::ssize(batch_) * bundles_.size() / rows_ >=
+                                kTasksPerThread * (team_.threads.size() - 1);
   }
 
   void for_each_in_batch(decltype(&SurfaceSweeps::isolate_block) step, const View& field) {
@@ -149,7 +150,7 @@ class Chunk {
   Buffer modes_;                      // a line for each owned bundle
   std::vector<Message> messages_;     // to or from each row
   std::vector<double*> owned_faces_;  // within those, by owned bundle and then row
-  std::vector<Index> batch_;  // of owners
+  std::vector<Index> batch_;          // of owners
 };
 
 class SurfaceSolver final : public PressureSolver {

@@ -7,22 +7,10 @@
 #include <mutex>
 #include <random>
 
+#include "allocations.hpp"
 #include "base/buffer.hpp"
 #include "base/vector_width.hpp"
 #include "pressure/reference.hpp"
-
-namespace {
-thread_local millrace::Index allocations_on_this_thread = 0;
-}
-
-// The message pool takes aligned memory, so its warming up is not counted.
-[[gnu::noinline]] void* operator new(std::size_t bytes) {
-  ++allocations_on_this_thread;
-  if (void* memory = std::malloc(bytes)) return memory;
-  throw std::bad_alloc();
-}
-[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
-[[gnu::noinline]] void operator delete(void* memory, std::size_t) noexcept { std::free(memory); }
 
 namespace millrace {
 namespace {
@@ -122,7 +110,8 @@ TEST_P(EveryMethod, LeavesOnlyRoundOffOnLargerGrids) {
 }
 
 TEST_P(EveryMethod, LeavesOnlyRoundOffInTheRowsAndColumnsOfFourThousandRanks) {
-  const Grid row = make_grid(16, 24, 7668, 2, 25, 9.4), column = make_grid(16, 1536, 108, 2.8, 25, 0.13);
+  const Grid row = make_grid(16, 24, 7668, 2, 25, 9.4),
+             column = make_grid(16, 1536, 108, 2.8, 25, 0.13);
   expect_round_off(row, even(row, 1, 142), false);
   expect_round_off(row, even(row, 2, 4), false);
   expect_round_off(column, even(column, 28, 2), false);
