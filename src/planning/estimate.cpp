@@ -12,7 +12,7 @@ constexpr double kFragmentShare = 1.25;  // 8 + 2 fragments
 // A save shares the link with the steps that go on meanwhile.
 constexpr double kSaveShareOfLink = 0.4;
 
-double seconds_of(const StepWork& work, const MachineFigures& machine) {
+double seconds_of(const Work& work, const MachineFigures& machine) {
   return work.arithmetic_seconds / machine.arithmetic_speed +
          work.bytes / machine.network_bytes_per_second + work.messages * machine.message_seconds;
 }
@@ -22,12 +22,13 @@ double seconds_of(const StepWork& work, const MachineFigures& machine) {
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine,
                   std::span<const double> speeds) {
   const Index saved_arrays = layout.scheme == Scheme::rk3 ? 4 : 5;
+  const std::vector<Work> all = step_work(settings, layout);
   Estimate most;
   const auto raise = [](auto& largest, double value) {
     largest = std::max<double>(largest, value);
   };
   for (Rank rank; rank.value < layout.ranks(); ++rank) {
-    const StepWork work = step_work(settings, layout, rank);
+    const Work& work = all[rank.value];
     const double speed = speeds.empty() ? 1 : speeds[rank.value];
     raise(most.seconds_per_step,
           seconds_of(work, machine) / speed + work.exchanges * machine.exchange_seconds);

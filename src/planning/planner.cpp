@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/json.hpp"
+#include "planning/pressure_work.hpp"
 
 namespace millrace {
 namespace {
@@ -47,14 +48,16 @@ Index fewest_workers(const Case& settings, Index wanted) {
 
 std::optional<Layout> choose_layout(const Case& settings, Index workers,
                                     const MachineFigures& machine) {
-  const auto methods = candidates(settings.solver.pressure,
-                                  {PressureMethod::transpose2, PressureMethod::transpose4});
-  const Scheme scheme = settings.solver.scheme.value_or(Scheme::rk3);
+  const auto methods =
+      candidates(settings.solver.pressure,
+                 {PressureMethod::transpose2, PressureMethod::surface, PressureMethod::transpose4});
+  const Scheme scheme = settings.solver.scheme.value_or(Scheme::rk3_one_solve);
   std::optional<Layout> best;
   double least = 0;
   for (const auto& [rows, columns] : shapes_of(settings, workers)) {
     for (const PressureMethod method : methods) {
-      const Layout layout = Layout::even(settings.grid, rows, columns, method, scheme);
+      const Layout layout =
+          with_fast_widths(Layout::even(settings.grid, rows, columns, method, scheme));
       const double seconds = estimate(settings, layout, machine).seconds_per_step;
       if (best && seconds >= least) continue;
       best = layout;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "planning/planner.hpp"
+#include "planning/pressure_work.hpp"
 
 namespace millrace {
 namespace {
@@ -51,6 +52,7 @@ Layout cut_by_speed(const Case& settings, const Layout& layout, std::span<const 
                                 layout.scheme);
     for (int round = first; round < first + kRounds; ++round) {
       recut(trial, speeds, round % 2 == 0);
+      trial = with_fast_widths(trial);
       const double seconds = estimate(settings, trial, machine, speeds).seconds_per_step;
       if (seconds >= least) continue;
       best = trial;

@@ -1,0 +1,91 @@
+#include "planning/planner.hpp"
+
+#include <gmock/gmock.h>
+
+namespace millrace {
+namespace {
+
+Case case_of(Index nx, Index ny, Index nz) {
+  Case settings;
+  settings.grid = {12.0 * nx / ny, 4.0 * nz / ny, nx, nz, tanh_faces(ny, 1.8)};
+  settings.flow = {.viscosity = 1 / 2800.0,
+                   .bulk_velocity = 1,
+                   .expected_bulk_velocity = 1,
+                   .expected_friction_velocity = 0.064};
+  return settings;
+}
+
+void expect_sound_cuts(const std::vector<Index>& cuts, Index cells) {
+  EXPECT_EQ(cuts.front(), 0);
+  EXPECT_EQ(cuts.back(), cells);
+  for (std::size_t n = 1; n < cuts.size(); ++n) EXPECT_GE(cuts[n] - cuts[n - 1], kThinnestBlock);
+}
+
+TEST(Planner, EveryWorkerCountThatFitsGetsALayout) {
+  const Case settings = case_of(30, 47, 101);
+  for (Index workers = 1; workers <= 50; ++workers) {
+    const std::optional<Layout> layout = choose_layout(settings, workers, {});
+    ASSERT_TRUE(layout) << workers;
+    EXPECT_EQ(layout->ranks(), workers);
+    expect_sound_cuts(layout->y_cuts, 47);
+    expect_sound_cuts(layout->z_cuts, 101);
+  }
+  EXPECT_FALSE(choose_layout(settings, 53, {}));
+}
+
+TEST(Planner, KeepsWhatTheCasePins) {
+  Case settings = case_of(1024, 256, 256);
+  settings.resources.layout = {2, 8};
+  settings.solver = {PressureMethod::transpose4, Scheme::rk3};
+  EXPECT_EQ(choose_layout(settings, 16, {}),
+            Layout::even(settings.grid, 2, 8, PressureMethod::transpose4, Scheme::rk3));
+  EXPECT_FALSE(choose_layout(settings, 12, {}));
+  EXPECT_EQ(fewest_workers(settings, wanted_workers(settings, 100)), 16);
+}
+
+TEST(Planner, AvoidsBlocksOfPrimeWidth) {
+  Case settings = case_of(1024, 256, 8 * 53);
+  settings.resources.layout = {4, 8};
+  const Layout layout = choose_layout(settings, 32, {}).value();
+  for (Index column = 0; column < 8; ++column)
+    EXPECT_THAT(layout.z_range(column).size(), testing::AnyOf(49, 50, 52, 54));
+}
+
+TEST(Planner, LeastWorkersAreThreeQuartersRoundedUp) {
+  EXPECT_EQ(fewest_workers(case_of(64, 64, 64), 5), 4);
+  EXPECT_EQ(fewest_workers(case_of(64, 64, 64), 8), 6);
+}
+
+TEST(Planner, AHundredBillionPointsFitOnFourThousandSmallMachines) {
+  const Case settings = case_of(10240, 1536, 6400);
+  const Layout layout = choose_layout(settings, 4000, {}).value();
+  EXPECT_EQ(layout.pressure, PressureMethod::surface);
+  const Estimate cost = estimate(settings, layout, {});
+  EXPECT_THAT(cost.memory_bytes, testing::AllOf(testing::Gt(1.6e9), testing::Lt(2.8e9)));
+  EXPECT_THAT(cost.disk_bytes, testing::AllOf(testing::Gt(4e9), testing::Lt(5e9)));
+}
+
+TEST(Planner, ASlowMachineIsGivenFewerCells) {
+  const Case settings = case_of(1024, 256, 256);
+  const Layout even = choose_layout(settings, 16, {}).value();
+  std::vector<double> speeds(16, 1);
+  speeds[5] = 1.0 / 3;
+  const Layout recut = cut_by_speed(settings, even, speeds, {});
+  expect_sound_cuts(recut.y_cuts, 256);
+  expect_sound_cuts(recut.z_cuts, 256);
+  EXPECT_LT(recut.block(Rank(5), 1).size(), 0.6 * even.block(Rank(5), 1).size());
+  EXPECT_LT(estimate(settings, recut, {}, speeds).seconds_per_step,
+            0.7 * estimate(settings, even, {}, speeds).seconds_per_step);
+}
+
+TEST(Planner, WarnsOfACoarseGridOnly) {
+  Case settings = case_of(256, 128, 128);
+  settings.grid.lx = 12;
+  EXPECT_THAT(resolution_warnings(settings), testing::IsEmpty());
+  settings.grid.nx = 64;
+  EXPECT_THAT(resolution_warnings(settings),
+              testing::ElementsAre(testing::HasSubstr("cells in x")));
+}
+
+}  // namespace
+}  // namespace millrace
