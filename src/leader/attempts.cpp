@@ -23,7 +23,7 @@ void open_run(Cluster& cluster, Job& job) {
   const AttemptRecord& attempt = *job.next.attempt;
   Run& run = job.run.emplace();
   run.estimate = estimate(job.spec().settings, attempt.layout, cluster.machine);
-  run.began = run.advanced_at = cluster.now;
+  run.began = run.advanced_at = run.heeded_at = cluster.now;
   run.committed.fill(attempt.history.back().date);
   run.statuses.resize(attempt.members.size());
   for (Rank rank; rank.value < attempt.layout.ranks(); ++rank) {
@@ -126,7 +126,7 @@ void adopt(Cluster& cluster, Job& job) {
 
 void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& cause) {
   Progress& progress = job.progress();
-  progress.stop = stop;
+  progress.stop = std::max(progress.stop, stop);
   progress.cause = cause;
   cluster.touch(job.id);
   if (computed(job.next, job.log.end()) == job.next.attempt->from)
@@ -208,11 +208,12 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
       job.log.append(row);
       job.fruitless = 0;
     } else if (row.step >= comparable && row.hash() != job.log.at(row.step).hash()) {
-      return halt(cluster, job, JobState::paused,
-                  fmt::format("step {} came out differently when it was computed again with the "
-                              "same layout and build, so a machine's memory or processor may be "
-                              "faulty; resume to try again from step {}",
-                              row.step, job.progress().saved()));
+      return halt(
+          cluster, job, JobState::paused,
+          fmt::format("step {} came out differently when it was computed again with the "
+                      "same layout and build, so a machine's memory or processor may be "
+                      "faulty; resume to try again from step {}, or resize to go on regardless",
+                      row.step, job.progress().saved()));
     } else {
       job.progress().verified = row.step;
     }

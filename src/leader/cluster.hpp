@@ -50,6 +50,9 @@ struct Worker {
   const WorkerInfo& info() const { return record.info; }
   const NodeName& name() const { return record.info.name; }
   Arithmetic arithmetic() const { return {record.info.build, record.info.fingerprint}; }
+  bool has(const Arithmetic& kind) const {
+    return record.info.build == kind.build && record.info.fingerprint == kind.fingerprint;
+  }
   bool up() const { return heard && !record.down; }
 };
 
@@ -60,7 +63,7 @@ struct PendingSave {
   std::map<Rank, ShardRecord> shards;  // those whose every copy is durable
   std::map<Rank, ShardRecord> records;
   std::map<Rank, std::string> errors;
-  std::optional<Rank> unwritten;  // its solver could not write the shard, so there will be none
+  std::optional<Rank> unwritten;                  // its solver could not write the shard
   std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
 };
 
@@ -76,6 +79,8 @@ struct Run {
   Estimate estimate;
   double began = 0;
   double advanced_at = 0;
+  double heeded_at = 0;  // when rank 0 last showed that it hears the leader
+  bool all_started = false;
   std::vector<SolverStatus> statuses;  // by rank
   std::optional<double> trouble_since;
 
@@ -145,6 +150,7 @@ struct Dataset {
   std::set<NodeName> nodes;  // that should have a copy
   std::optional<Protection> protection;
   std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
+  bool mended = false;  // `next` has repairs that are waiting to be written together
   double inspect_at = 0;
   Index inspected = 0;  // shards, if the last inspection was cut short
   double scrub_at = 0;

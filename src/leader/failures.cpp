@@ -12,6 +12,7 @@ namespace {
 constexpr double kHearingSeconds = 1;
 // For rank 0 to hand in the rows before a blow-up.
 constexpr double kLastRowsSeconds = 5;
+constexpr double kDeafSeconds = kSearchSeconds + 5;
 constexpr Index kCrashesToFail = 8;
 constexpr double kUnreadableRetrySeconds = 30;
 
@@ -111,6 +112,23 @@ void judge(Cluster& cluster, Job& job) {
   }
 }
 
+// One whose heartbeats arrive, but show that it has not had its orders for a long time.
+Worker* find_deaf_member(Cluster& cluster, Job& job) {
+  Run& run = *job.run;
+  Worker& first = worker_at(cluster, job, Rank(0));
+  if (first.heard_at - run.heeded_at > kDeafSeconds) return &first;
+  if (run.all_started || cluster.now - run.began < kDeafSeconds) return nullptr;
+  bool all_started = true;
+  for (const Member& member : job.members()) {
+    Worker& worker = cluster.workers.at(member.name);
+    if (worker.running == worker.claim->id) continue;
+    if (worker.heard_at - run.began > kDeafSeconds) return &worker;
+    all_started = false;
+  }
+  run.all_started = all_started;
+  return nullptr;
+}
+
 void end_stalled(Cluster& cluster, Job& job) {
   const std::vector<SolverStatus>& statuses = job.run->statuses;
   const auto last = std::min_element(statuses.begin(), statuses.end(), [](auto& a, auto& b) {
@@ -162,15 +180,20 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
 void watch_attempt(Cluster& cluster, Job& job) {
   const Run& run = *job.run;
   if (run.trouble_since) return judge(cluster, job);
-  // A slow disk is no reason to throw a save away.
-  const double limit = patience(job) * (run.saves.empty() ? 1 : 5);
+  if (Worker* const deaf = find_deaf_member(cluster, job)) {
+    blame(cluster, *deaf, "it did not follow its orders");
+    return fail_attempt(cluster, job, fmt::format("{} does not hear the leader", deaf->name()));
+  }
+  const double limit = patience(job) * (run.saves.empty() ? 1 : 2 * kPatienceWithDisks);
   if (cluster.now - run.advanced_at > limit) end_stalled(cluster, job);
 }
 
 double patience(const Job& job) {
   const Estimate& expected = job.run->estimate;
-  return 45 + 50 * std::max(job.seconds_per_step, expected.seconds_per_step) +
-         20 * expected.seconds_per_save;
+  const double seconds = 45 + 50 * std::max(job.seconds_per_step, expected.seconds_per_step) +
+                         20 * expected.seconds_per_save;
+  // The machines may simply be far slower than the cost model thinks.
+  return seconds * static_cast<double>(1 + job.fruitless);
 }
 
 }  // namespace millrace::leader

@@ -16,5 +16,7 @@ void watch_attempt(Cluster& cluster, Job& job);
 
 // Far longer than anything that a healthy attempt does without a word.
 double patience(const Job& job);
+// A slow or full disk is a poor reason to throw steps away, so it is given this many times as long.
+inline constexpr double kPatienceWithDisks = 10;
 
 }  // namespace millrace::leader

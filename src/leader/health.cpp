@@ -88,6 +88,23 @@ bool is_repeat_offender(const Cluster& cluster, const Worker& worker) {
   return worker.strikes >= kRepeatStrikes && is_doubted(cluster, worker);
 }
 
+std::vector<std::pair<Arithmetic, Index>> count_arithmetics(const Cluster& cluster) {
+  std::vector<std::pair<Arithmetic, Index>> kinds;
+  for (const auto& entry : cluster.workers) {
+    const Worker& worker = entry.second;
+    if (worker.record.down || worker.record.drained) continue;
+    const auto known = std::find_if(kinds.begin(), kinds.end(),
+                                    [&](const auto& kind) { return worker.has(kind.first); });
+    if (known == kinds.end())
+      kinds.emplace_back(worker.arithmetic(), 1);
+    else
+      ++known->second;
+  }
+  std::stable_sort(kinds.begin(), kinds.end(),
+                   [](auto& a, auto& b) { return a.second > b.second; });
+  return kinds;
+}
+
 void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why) {
   Worker* const worker = find(cluster.workers, node);
   if (worker == nullptr || worker->unfit_until > cluster.now) return;
@@ -96,12 +113,18 @@ void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why) 
 }
 
 void update_storage(Cluster& cluster) {
-  std::vector<const Worker*> nodes, unfit;
+  std::vector<const Worker*> nodes, unfit, drained;
   for (const auto& [name, worker] : cluster.workers) {
-    if (worker.record.down || worker.record.drained) continue;
-    if (!worker.heard && cluster.now > kPresumedStorageSeconds) continue;
-    (worker.unfit_until > cluster.now ? unfit : nodes).push_back(&worker);
+    // No save commits without the members of its attempt, so waiting for them costs nothing.
+    if (worker.record.down ||
+        (!worker.heard && !worker.claim && cluster.now > kPresumedStorageSeconds))
+      continue;
+    if (worker.record.drained)
+      drained.push_back(&worker);
+    else
+      (worker.unfit_until > cluster.now ? unfit : nodes).push_back(&worker);
   }
+  if (nodes.empty() && unfit.empty()) nodes = drained;
   // A machine that is cut off accuses all the others. Believing it would leave saves unprotected.
   if (unfit.size() >= nodes.size()) {
     nodes.insert(nodes.end(), unfit.begin(), unfit.end());

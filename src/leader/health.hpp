@@ -25,6 +25,9 @@ void blame(Cluster& cluster, Worker& worker, const std::string& why);
 bool is_doubted(const Cluster& cluster, const Worker& worker);
 bool is_repeat_offender(const Cluster& cluster, const Worker& worker);
 
+// How many healthy workers have each, the commonest first.
+std::vector<std::pair<Arithmetic, Index>> count_arithmetics(const Cluster& cluster);
+
 // Keeps new fragments away from a node for a while.
 void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why);
 void update_storage(Cluster& cluster);

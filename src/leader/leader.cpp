@@ -23,6 +23,7 @@ namespace {
 // A longer gap between calls means that the leader itself was frozen, which is nobody's silence.
 constexpr double kLongestGapSeconds = 1;
 constexpr double kRoundSeconds = 1;
+constexpr double kScheduleGapSeconds = 50e-6;  // for each worker and job
 constexpr double kLedgerSeconds = 10;
 
 void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
@@ -53,6 +54,7 @@ struct Leader::State {
   double called_at = 0;
   double charged_at = 0;
   double round_at = 0;
+  double schedule_at = 0;
   double ledger_at = 0;
 
   void advance(double now) {
@@ -73,6 +75,15 @@ struct Leader::State {
       ledger_at = cluster.now + kLedgerSeconds;
       cluster.touch(Singleton::ledger);
     }
+  }
+
+  // At once on a small cluster, where waiting for a tick would be felt.
+  void schedule_if_due() {
+    if (!cluster.reschedule || cluster.now < schedule_at) return;
+    schedule_at = cluster.now + kScheduleGapSeconds * static_cast<double>(cluster.workers.size() +
+                                                                          cluster.jobs.size());
+    update_storage(cluster);
+    schedule(cluster);
   }
 
   const Job* shown(const JobId& id) const {
@@ -162,7 +173,7 @@ void Leader::on_tick(double now) {
     if (job.run) place_saves(cluster, job);
   }
   if (cluster.now >= state_->round_at) state_->run_round();
-  if (cluster.reschedule) schedule(cluster);
+  state_->schedule_if_due();
   collect_garbage(cluster);
   state_->repairer.on_tick();
 }
@@ -170,6 +181,7 @@ void Leader::on_tick(double now) {
 Leader::Output Leader::take_output(double now) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
+  state_->schedule_if_due();
   Output output{.batch = state_->writer.next_batch()};
   for (const NodeName& name : std::exchange(cluster.to_order, {}))
     if (Worker* const worker = find(cluster.workers, name); worker != nullptr && worker->up())

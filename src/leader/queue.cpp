@@ -23,6 +23,7 @@ constexpr double kAgeingRate = 0.25;
 constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped for better machines
 constexpr double kNearlyDoneSeconds = 10;
 constexpr double kReplaceAfterSeconds = 30;  // of being slow
+constexpr Index kMostEachRound = 50;
 constexpr double kReserveSeconds = 60;
 
 using Workers = std::vector<Worker*>;
@@ -94,6 +95,7 @@ class Round {
 
   void start(Job& job, const Crew& crew, const JobId& overtook) {
     start_attempt(cluster_, job, crew, overtook);
+    ++starts_;
     held_[job.spec().user] += crew.layout.ranks();
     std::erase_if(free_, [](const Worker* worker) { return !worker->idle; });
   }
@@ -189,6 +191,13 @@ class Round {
     while (!waiting_.empty()) {
       Job& job = *waiting_.front();
       waiting_.erase(waiting_.begin());
+      // Both take time in proportion to the cluster, and the rest can wait for the next round.
+      if (starts_ >= kMostEachRound) return void(cluster_.reschedule = true);
+      const bool stale = job.capacity_as_of != cluster_.health_changes;
+      if (stale && ++measured_ > kMostEachRound) {
+        cluster_.reschedule = true;
+        continue;
+      }
       const Index capacity = capacity_for(cluster_, job);
       if (capacity == 0) {
         if (!still_searching())
@@ -198,7 +207,8 @@ class Round {
       }
       // Machines often return together, so those that are first should not fix a smaller layout.
       if (capacity < job.spec().wanted && !has_settled()) continue;
-      const Index least = is_displaced(job) ? job.spec().fewest : capacity;
+      const bool takes_fewer = is_displaced(job) && has_settled();
+      const Index least = takes_fewer ? job.spec().fewest : capacity;
       if (const auto crew = choose_crew(cluster_, job, open_to(job, free_), least)) {
         start(job, *crew, head_ ? head_->id : JobId());
         sort_queue();
@@ -214,7 +224,9 @@ class Round {
     }
   }
 
-  bool has_settled() const { return cluster_.now - cluster_.arrived_at > kRollCallSeconds; }
+  bool has_settled() const {
+    return !still_searching() && cluster_.now - cluster_.arrived_at > kRollCallSeconds;
+  }
 
   // Returns whether `head` will soon have its workers.
   bool make_way(Job& head, Index least) {
@@ -282,7 +294,8 @@ class Round {
       blame(cluster_, worker, cause);
       return fail_attempt(cluster_, job, cause);
     }
-    if (is_nearly_done(job)) return;
+    // A stop waits for its save, so it would turn a delay of saves into one of steps.
+    if (is_nearly_done(job) || !job.run->save_trouble.empty()) return;
     if (ranks < job.spec().wanted && head_ == nullptr && !spares.empty() &&
         crew_without({}, growth_worth_having(job, ranks)))
       return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
@@ -327,13 +340,15 @@ class Round {
   std::map<std::string, Index> held_;  // workers, by user
   std::set<JobId> overtaken_;
   Job* head_ = nullptr;
+  Index starts_ = 0;
+  Index measured_ = 0;
 };
 
 }  // namespace
 
 void schedule(Cluster& cluster) {
-  Round(cluster).run();
   cluster.reschedule = false;
+  Round(cluster).run();
 }
 
 void charge_usage(Cluster& cluster, double seconds) {

@@ -9,6 +9,7 @@ namespace {
 // A machine that is only restarting should not have all its data copied elsewhere.
 constexpr double kRebuildAfterSeconds = 10;
 constexpr double kRetrySeconds = 5;
+constexpr double kRecordAfterSeconds = 2;  // a large manifest is costly to store for each shard
 constexpr double kScrubPeriodSeconds = 6 * 3600;
 constexpr std::size_t kRepairsAtOnce = 2;  // on one worker
 constexpr Index kWorkEachTick = 200'000;   // in look-ups of a name, so that a tick stays short
@@ -55,7 +56,12 @@ void Repairer::on_tick() {
       dataset.inspect_at = cluster_.now;
       dataset.inspected = 0;
     }
-    if (dataset.inspect_at <= cluster_.now && work_left_ > 0) inspect(dataset);
+    if (dataset.mended &&
+        (dataset.repairs.empty() || cluster_.now - dataset.changed_at > kRecordAfterSeconds)) {
+      dataset.mended = false;
+      cluster_.touch(id);
+    }
+    if (dataset.inspect_at <= cluster_.now && work_left_ > 0 && !dataset.mended) inspect(dataset);
     if (dataset.scrub_at <= cluster_.now) scrub(dataset);
   }
 }
@@ -196,7 +202,7 @@ void Repairer::take_report(Worker& worker, const RepairReport& report) {
       std::erase_if(dataset.next.bad, [&](const Copy& copy) { return copy.first == rebuilt.rank; });
   if (mended == 0 && shard == rebuilt) return;
   shard = rebuilt;
-  cluster_.touch(id);
+  dataset.mended = true;
 }
 
 std::set<NodeName> missing_nodes(const Cluster& cluster, const Manifest& manifest) {

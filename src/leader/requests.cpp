@@ -12,6 +12,7 @@ namespace millrace::leader {
 namespace {
 
 constexpr Index kMostWorkers = 1'000'000;
+constexpr Index kMostActiveJobs = 1000;  // for one user
 constexpr std::size_t kLongestName = 256;
 
 Answer answer(Json body, int status = 200) {
@@ -93,6 +94,10 @@ Answer submit(Cluster& cluster, const Request& request) {
   if (const JobId* earlier = find(cluster.submissions, std::pair(spec.user, spec.request_id)))
     return accepted(*earlier);
 
+  if (std::count_if(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
+        return entry.second.progress().active && entry.second.spec().user == spec.user;
+      }) >= kMostActiveJobs)
+    fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
   spec.start = start_of(cluster, request, spec.settings);
   spec.wanted = wanted_workers(spec.settings, std::ssize(healthy_workers(cluster)));
   spec.fewest = fewest_workers(spec.settings, spec.wanted);
@@ -240,7 +245,7 @@ void resize(Cluster& cluster, Job& job, const Request& request) {
     fail<BadInput>("min_workers must be from 1 to workers, which is {}", workers);
   JobSpec spec = job.spec();
   override_workers(spec.settings, workers);
-  spec.settings.resources.min_workers = fewest;
+  if (fewest) spec.settings.resources.min_workers = fewest;
   change(cluster, job, std::move(spec));
 }
 

@@ -31,7 +31,10 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
       mark_unfit(cluster, result.culprit, result.error);
     return;
   }
+  // An earlier placement may protect less, or name a machine that has been lost.
+  if (result.record.placement != job.placements[rank.value]) return;
   save->errors.erase(rank);
+  if (save->unwritten == rank) save->unwritten.reset();
   auto& shards = id.kind == DatasetKind::records ? save->records : save->shards;
   if (!shards.insert_or_assign(rank, result.record).second) return;
   job.run->advanced_at = cluster.now;
@@ -103,19 +106,29 @@ void place_saves(Cluster& cluster, Job& job) {
     for (const StorageNode& node : cluster.storage) usable.insert(node.name);
     for (std::size_t rank = 0; rank < owners.size(); ++rank) {
       const std::vector<NodeName>& holders = job.placements[rank].holders;
-      if (std::all_of(holders.begin(), holders.end(),
+      if (holders.size() >= placements[rank].holders.size() &&
+          std::all_of(holders.begin(), holders.end(),
                       [&](const NodeName& holder) { return usable.contains(holder); }))
         placements[rank] = job.placements[rank];
     }
   }
-  for (std::size_t rank = 0; rank < job.placements.size(); ++rank)
-    if (placements[rank] != job.placements[rank]) cluster.to_order.insert(owners[rank]);
+  for (Rank rank; rank.value < std::ssize(job.placements); ++rank) {
+    if (placements[rank.value] == job.placements[rank.value]) continue;
+    cluster.to_order.insert(owners[rank.value]);
+    for (auto& [step, save] : run.saves) {
+      save.shards.erase(rank);
+      save.records.erase(rank);
+    }
+  }
   job.placements = std::move(placements);
   run.placed_as_of = cluster.storage_changes;
   run.patched = in_flight;
 }
 
 void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
+  const Step settled = std::max(job.durable->progress.saved(), job.durable->progress.abandoned);
+  if (report.rank == Rank(0) && (report.notices.empty() || report.notices.front().step > settled))
+    job.run->heeded_at = cluster.now;
   if (report.rank == Rank(0))
     for (const SaveNotice& notice : report.notices)
       if (PendingSave* const save = pending(cluster, job, notice.step); save && !save->notice)
@@ -130,7 +143,8 @@ void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
 
 void commit_ready_save(Cluster& cluster, Job& job) {
   // One save a batch keeps a job's entries few enough to commit together.
-  if (!job.run || !job.new_datasets.empty()) return;
+  if (!job.run || job.run->saves.empty() || !job.new_datasets.empty()) return;
+  place_saves(cluster, job);
   std::optional<Step> newest;
   for (const auto& [step, save] : job.run->saves) {
     if (is_ready(job, step, save)) newest = step;
@@ -144,23 +158,25 @@ void watch_saves(Cluster& cluster, Job& job) {
   if (run.saves.empty()) return;
   const auto& [step, save] = *run.saves.begin();
   if (!save.notice || save.errors.empty()) return;
-  if (!save.unwritten && cluster.now - save.since < patience(job)) return;
-
   const Rank rank = save.unwritten.value_or(save.errors.begin()->first);
-  const std::string error = save.errors.contains(rank) ? save.errors.at(rank) : "write failed";
-  const std::string trouble =
-      fmt::format("the save of step {} failed on {}", step, trouble_of(job, rank, error));
+  const std::string error = save.errors.at(rank);
   Worker& worker = cluster.workers.at(job.members()[rank.value].name);
   if (save.unwritten) mark_unfit(cluster, worker.name(), error);
-  if (save.notice->required()) {
+  const bool required = save.notice->required();
+  const double waited = cluster.now - save.since;
+  if (waited < patience(job) && (required || !save.unwritten)) return;
+
+  if (required || !run.save_trouble.empty()) run.unwritable = rank;
+  run.save_trouble =
+      fmt::format("the save of step {} failed on {}", step, trouble_of(job, rank, error));
+  if (!required) {
+    job.progress().abandoned = step;
+    run.saves.erase(run.saves.begin());
+    cluster.touch(job.id);
+  } else if (!job.progress().active || waited > kPatienceWithDisks * patience(job)) {
     blame(cluster, worker, error);
-    return fail_attempt(cluster, job, trouble);
+    fail_attempt(cluster, job, std::string(run.save_trouble));
   }
-  if (!run.save_trouble.empty()) run.unwritable = rank;
-  run.save_trouble = trouble;
-  job.progress().abandoned = step;
-  run.saves.erase(run.saves.begin());
-  cluster.touch(job.id);
 }
 
 std::optional<std::string> save_delay(const Cluster& cluster, const Job& job) {

@@ -22,22 +22,13 @@ std::string_view host_of(const Worker& worker) {
 // Keeps the candidates with the job's own arithmetic, or if the cluster has too few of those to run
 // it, with the commonest.
 void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
-  using Key = std::pair<std::string_view, std::string_view>;
-  const auto key_of = [](const Worker& worker) {
-    return Key(worker.info().build, worker.info().fingerprint);
-  };
-  std::map<Key, Index> counts;
-  for (const auto& [name, worker] : cluster.workers)
-    if (!worker.record.down && !worker.record.drained) ++counts[key_of(worker)];
-  if (counts.size() < 2) return;
-  Key chosen = std::max_element(counts.begin(), counts.end(), [](auto& a, auto& b) {
-                 return a.second < b.second;
-               })->first;
-  if (job.next.attempt) {
-    const Key own(job.next.attempt->arithmetic.build, job.next.attempt->arithmetic.fingerprint);
-    if (counts[own] >= job.spec().fewest) chosen = own;
-  }
-  std::erase_if(candidates, [&](const Worker* worker) { return key_of(*worker) != chosen; });
+  const std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
+  if (kinds.size() < 2) return;
+  const Arithmetic* chosen = &kinds.front().first;
+  for (const auto& [kind, count] : kinds)
+    if (job.next.attempt && kind == job.next.attempt->arithmetic && count >= job.spec().fewest)
+      chosen = &kind;
+  std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(*chosen); });
 }
 
 std::map<std::string_view, Rank> former_ranks(const Job& job) {
@@ -177,8 +168,7 @@ std::optional<Crew> rebalanced_crew(const Job& job, std::span<Worker* const> can
   Crew crew{job.rebalance->layout};
   for (const NodeName& name : job.rebalance->members) {
     Worker* const* const worker = find(by_name, name);
-    if (worker == nullptr || (*worker)->arithmetic() != job.next.attempt->arithmetic)
-      return std::nullopt;
+    if (worker == nullptr || !(*worker)->has(job.next.attempt->arithmetic)) return std::nullopt;
     crew.workers.push_back(*worker);
   }
   return crew;

@@ -169,6 +169,7 @@ Json queue_view(const Cluster& cluster) {
 }
 
 Json workers_view(const Cluster& cluster) {
+  const auto kinds = count_arithmetics(cluster);
   Json view = Json::array();
   for (const auto& [name, worker] : cluster.workers) {
     const WorkerInfo& info = worker.info();
@@ -190,7 +191,9 @@ Json workers_view(const Cluster& cluster) {
     entry["free_disk_bytes"] = worker.free_disk_bytes;
     entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
     entry["damaged"] = worker.damaged;
-    entry["note"] = worker.note;
+    const bool odd = !kinds.empty() && !worker.record.down && !worker.has(kinds.front().first);
+    entry["note"] = odd ? "its build or arithmetic differs from most, so it cannot share their jobs"
+                        : worker.note;
   }
   return view;
 }

@@ -306,7 +306,8 @@ void Machines::save(Team& team, bool last) {
   for (Machine* const machine : team.ranks) {
     Solver& solver = *machine->solver;
     machine->has_news = true;
-    if (machine->full_until > now_) {
+    // A required shard is tried until it is written, which protecting it stands for here.
+    if (machine->full_until > now_ && !notice.required()) {
       solver.report.status.save_error = "no space left on device";
       solver.report.status.save_error_step = step;
       continue;

@@ -131,6 +131,13 @@ TEST(Recovery, AMachineCutOffFromItsPeersIsTheOneReplaced) {
   }
 }
 
+TEST(Recovery, AMachineThatCannotHearTheLeaderIsReplaced) {
+  Running run(2);
+  run.rank(0).deaf_until = run.world.machine(4).deaf_until = 1e9;
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step > 100; }, 70);
+  EXPECT_EQ(run.status()["nodes"][0], "w0005");
+}
+
 TEST(Recovery, AFlappingMachineIsLeftOut) {
   Running run(0, small_case(4, kEndless, 100));
   Machine& flapping = run.rank(1);
@@ -206,6 +213,18 @@ TEST(Saves, AFullDiskDelaysThemVisiblyAndKeepsTheLast) {
   run.world.run_for(30);
   EXPECT_GT(run.status()["saved_step"], 400);
   EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+TEST(Saves, NoneCommitsUnprotectedWhileWorkersLookForANewLeader) {
+  for (double late = 4; late < 12; late += 0.5) {
+    Running run(1);
+    for (auto& [name, machine] : run.world.machines.all) machine.mute_until = run.world.now + late;
+    run.world.replace_leader(0);
+    for (const double end = run.world.now + 20; run.world.now < end; run.world.tick())
+      for (const auto& [key, manifest] : run.world.store.manifests)
+        ASSERT_GE(manifest.shards[0].placement.holders.size(), 3) << late;
+    EXPECT_EQ(run.status()["attempt"], 1);
+  }
 }
 
 TEST(Saves, ASpareReplacesAMemberWhoseDiskIsFull) {

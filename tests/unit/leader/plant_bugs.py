@@ -1,0 +1,97 @@
+"""Plants one bug at a time in the leader, and shows that the seeded schedules catch each.
+
+    plant_bugs.py [BUILD_FOLDER]      after building leader_tests with Ninja; changes no source
+"""
+
+import json
+import os
+import re
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+# Its name, its file, the code that it replaces, and the bug.
+BUGS = [
+    ("a save commits with a shard missing", "saves.cpp",
+     "save.shards.size() == ranks", "save.shards.size() + 1 >= std::max<std::size_t>(ranks, 2)"),
+    ("a shard counts although a fragment failed", "saves.cpp",
+     "if (!result.error.empty()) {", "if (false) {"),
+    ("a save's records need not be durable", "saves.cpp",
+     "(!save.notice->records || save.records.size() == ranks)", "true"),
+    ("an abandoned save can still commit", "saves.cpp",
+     "step <= std::max(job.progress().saved(), job.progress().abandoned)",
+     "step <= job.progress().saved()"),
+    ("a disk replaced during a save is trusted", "saves.cpp",
+     "worker.record.wiped > save.begun_after", "worker.record.wiped > save.begun_after + 1e9"),
+    ("rows are shown before they are durable", "views.cpp",
+     '{"step", job.log.durable()}', '{"step", job.log.end()}'),
+    ("a save is shown before it is durable", "views.cpp",
+     "const Progress& progress = job.durable->progress;",
+     "const Progress& progress = job.next.progress;"),
+    ("rows are acknowledged before they are durable", "orders.cpp",
+     "computed(record, job.log.durable())", "computed(record, job.log.end())"),
+    ("a replay ignores the logged dt", "orders.cpp",
+     "job.log.time_steps(attempt.from, attempt.replay_to)", "{}"),
+    ("rows of another lineage are compared", "attempts.cpp",
+     "row.step >= comparable &&", "comparable.value >= 0 &&"),
+    ("a change of layout keeps the lineage", "attempts.cpp",
+     "attempt.layout != crew.layout ||", "attempt.lineages.empty() ||"),
+    ("an old attempt's report counts", "leader.cpp",
+     "report.id != worker.claim->id || report.rank != worker.claim->rank",
+     "report.rank != worker.claim->rank"),
+    ("a submission is answered before it is durable", "leader.cpp",
+     "replies.front().touches <= state_->writer.durable_through()", "true"),
+    ("a retried submission runs twice", "store.cpp",
+     "if (!job.spec().request_id.empty())", "if (false)"),
+    ("a deposed leader deletes a later attempt's save", "datasets.cpp",
+     "return id.attempt < progress.attempt;", "return true;"),
+    ("a deposed leader deletes a later job's save", "datasets.cpp",
+     "number < cluster.durable_next_job", "true"),
+    ("a save is deleted before its death is durable", "datasets.cpp",
+     "const Progress& progress = job->durable->progress;",
+     "const Progress& progress = job->next.progress;"),
+    ("a job shrinks below its minimum", "queue.cpp",
+     "may_return ? as_before : spec.fewest", "may_return ? as_before : 1"),
+    ("lost copies are never rebuilt", "datasets.cpp",
+     "record.bad.emplace(shard.rank, node);", "record.bad.clear();"),
+]
+
+
+def try_bug(build, link, name, file, old, new):
+    """Gives whether the bug was caught, and a line to print."""
+    commands = json.loads((build / "compile_commands.json").read_text())
+    entry = next(each for each in commands if each["file"].endswith(f"src/leader/{file}"))
+    pattern = r"\s+".join(map(re.escape, old.split()))
+    source, count = re.subn(pattern, lambda _: new, Path(entry["file"]).read_text(), count=1)
+    assert count == 1, f"{file} no longer has: {old}"
+    with tempfile.TemporaryDirectory() as scratch:
+        (Path(scratch) / file).write_text(source)
+        compiler = shlex.split(entry["command"])
+        compiler = compiler[:compiler.index("-o")]
+        subprocess.run([*compiler, "-w", "-c", f"{scratch}/{file}", "-o", f"{scratch}/bug.o"],
+                       cwd=build, check=True)
+        # An object that is named first takes the place of the library's own.
+        linker = link.replace("-o leader_tests", f"{scratch}/bug.o -o {scratch}/tests")
+        subprocess.run(linker, shell=True, cwd=build, check=True)
+        done = subprocess.run([f"{scratch}/tests", "--gtest_filter=*Schedules*",
+                               "--gtest_fail_fast"], capture_output=True, text=True)
+    found = re.search(r"seed \d+: .{0,70}", done.stdout)
+    outcome = "MISSED" if done.returncode == 0 else found[0] if found else "the test crashed"
+    return done.returncode != 0, f"{name}: {outcome}"
+
+
+def main():
+    build = Path(sys.argv[1] if len(sys.argv) > 1 else "build").resolve()
+    commands = subprocess.check_output(["ninja", "-t", "commands", "leader_tests"], cwd=build)
+    link = commands.decode().splitlines()[-1]
+    with ThreadPoolExecutor(min(os.cpu_count(), 4)) as pool:
+        outcomes = list(pool.map(lambda bug: try_bug(build, link, *bug), BUGS))
+    print(*(line for _, line in outcomes), sep="\n")
+    sys.exit(not all(caught for caught, _ in outcomes))
+
+
+if __name__ == "__main__":
+    main()
