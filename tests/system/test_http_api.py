@@ -3,13 +3,15 @@
 import json
 import re
 import stat
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from api import Api
-from cluster import Cluster, write_case
+from cluster import ROOT, Cluster, write_case
 
 
 @pytest.fixture(scope="module")
@@ -146,3 +148,11 @@ def test_a_local_cluster_listens_on_loopback_and_keeps_its_secrets_from_other_us
         port = int(coordinator[service].split(":")[1])
         hosts = [host for host, bound in listening if int(bound, 16) == port]
         assert hosts and all(host.endswith("7F") for host in hosts)
+
+
+def test_the_example_in_the_manual_runs(cluster):
+    manual = (ROOT / "docs" / "http-api.md").read_text()
+    example = re.search("```python\n(.*?)```", manual, re.DOTALL)[1]
+    command = [sys.executable, "-c", example, cluster.folder, "1"]
+    output = subprocess.check_output(command, text=True)
+    assert [line.split()[0] for line in output.splitlines()] == ["finished", *"12345"]

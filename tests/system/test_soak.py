@@ -15,6 +15,8 @@ from api import Api
 
 SAVES = int(os.environ.get("MILLRACE_SOAK_SAVES", 400))
 SAMPLES = 20
+ROW_BYTES = 96
+ROWS_IN_A_FILE = 8192
 
 # The most for any one node. etcd keeps 5,000 to 7,000 entries in memory, and a few 64 MB log files.
 LIMITS = {
@@ -37,7 +39,7 @@ def family(pid):
             yield from family(child)
 
 
-def measure(node):
+def measure(node, rows):
     """Gives (name, value) for each figure of each of the node's processes and of its disk."""
     for pid in family(node["pid"]):
         lines = Path(f"/proc/{pid}/status").read_text().splitlines()
@@ -51,8 +53,10 @@ def measure(node):
         for name in names:
             with contextlib.suppress(FileNotFoundError):
                 sizes[folder, name] = os.stat(Path(folder, name)).st_size / 1e6
-    yield f"{node['role']} disk MB", sum(sizes.values())
-    yield "files", len(sizes)
+    # The diagnostics log is the one thing that is meant to grow.
+    rows = rows if node["role"] == "coordinator" else 0
+    yield f"{node['role']} disk MB", sum(sizes.values()) - rows * ROW_BYTES / 1e6
+    yield "files", len(sizes) - rows // ROWS_IN_A_FILE
     yield from (("etcd database MB", size) for (_, name), size in sizes.items() if name == "db")
 
 
@@ -88,9 +92,10 @@ def test_memory_descriptors_and_disk_stay_bounded_over_many_saves(start_cluster,
         if saves % (SAVES // SAMPLES) != 0:
             continue
         worst = dict.fromkeys(LIMITS, 0)
+        rows = cluster.status(job)["step"]
         for node in cluster.nodes():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                for name, value in measure(node):
+                for name, value in measure(node, rows):
                     worst[name] = max(worst[name], value)
         figures = saves, time.monotonic() - began, *worst.values()
         print(", ".join(f"{figure:.0f}" for figure in figures), flush=True)

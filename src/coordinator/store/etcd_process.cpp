@@ -48,7 +48,8 @@ Launch describe(const Site& site, const std::vector<CoordinatorSettings>& member
       // The certificate is the proof. A machine with several interfaces may call from any of them.
       {"experimental-peer-skip-client-san-verification", "true"},
       {"logger", "zap"},
-      {"log-level", "warn"},
+      // It warns about every request that reaches it through its JSON gateway.
+{"log-level", "error"},
       {"log-outputs", "stderr"}};
   for (const std::string side : {"", "peer-"}) {
     options.emplace_back(side + "cert-file", site.cluster.certificate_file());
@@ -77,7 +78,7 @@ Path find_etcd() {
   for (std::string entry; std::getline(entries, entry, ':');) folders.emplace_back(entry);
   for (const Path& folder : folders)
     if (Path program = folder / "etcd";
-        std::filesystem::is_regular_file(program) && ::access(program.c_str(), X_OK) == 0)
+        ::access(program.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(program))
       return program;
   fail("cannot find etcd beside {} or on PATH; install the package etcd-server",
        own_program().string());

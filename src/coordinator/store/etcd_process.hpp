@@ -28,7 +28,7 @@ class EtcdProcess {
 
   // Nothing while it runs.
   std::optional<int> exit_status() { return child_.status(); }
-  // Keeps the log short. etcd complains without end while another member is down.
+  // Keeps the log short. etcd can repeat a complaint without end.
   void trim_log() const;
 
  private:
