@@ -29,15 +29,49 @@ std::vector<T> candidates(const std::optional<T>& pinned, std::vector<T> all) {
   return pinned ? std::vector<T>{*pinned} : std::move(all);
 }
 
+std::optional<double> step_seconds(const Case& settings, Index workers) {
+  const std::optional<Layout> layout = choose_layout(settings, workers, {});
+  if (!layout) return std::nullopt;
+  return estimate(settings, *layout, {}).seconds_per_step;
+}
+
+// A count with few factors allows only flat pencils, so a slightly lower one can be faster.
+Index fastest_count(const Case& settings, Index most) {
+  constexpr Index kCountsTried = 4;
+  Index best = 0;
+  double least = 0;
+  const Index lowest = std::max(most - kCountsTried + 1, ceil_div(3 * most, 4));
+  for (Index count = most; count >= 1 && (count >= lowest || best == 0); --count) {
+    const std::optional<double> seconds = step_seconds(settings, count);
+    if (!seconds || (best != 0 && *seconds >= least)) continue;
+    best = count;
+    least = *seconds;
+  }
+  return best;
+}
+
 }  // namespace
 
 Index wanted_workers(const Case& settings, Index available) {
   const ResourceSettings& resources = settings.resources;
   if (resources.layout) return (*resources.layout)[0] * (*resources.layout)[1];
   if (resources.workers) return *resources.workers;
-  Index workers = std::min(settings.grid.points() / kPointsPerWorker, available);
-  while (workers > 1 && shapes_of(settings, workers).empty()) --workers;
-  return std::max<Index>({workers, resources.min_workers.value_or(1), 1});
+  const Index most = std::clamp<Index>(settings.grid.points() / kPointsPerWorker, 1,
+                                       std::max<Index>(available, 1));
+  return std::max(fastest_count(settings, most), resources.min_workers.value_or(1));
+}
+
+std::optional<std::string> worker_count_warning(const Case& settings) {
+  constexpr double kWorthSaying = 1.2;
+  if (!settings.resources.workers || settings.resources.layout) return std::nullopt;
+  const Index asked = *settings.resources.workers, better = fastest_count(settings, asked);
+  const std::optional<double> slow = step_seconds(settings, asked);
+  const std::optional<double> fast = step_seconds(settings, better);
+  if (!slow || !fast || *slow < kWorthSaying * *fast) return std::nullopt;
+  return fmt::format(
+      "on separate machines, {} workers would be about {:.1f} times as fast as {}, because their "
+      "pencils have less surface",
+      better, *slow / *fast, asked);
 }
 
 Index fewest_workers(const Case& settings, Index wanted) {

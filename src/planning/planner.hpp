@@ -51,6 +51,9 @@ Layout cut_by_speed(const Case& settings, const Layout& layout, std::span<const 
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine,
                   std::span<const double> speeds = {});
 
+// A sentence if slightly fewer workers than the case asks for would be clearly faster.
+std::optional<std::string> worker_count_warning(const Case& settings);
+
 // Sentences about a grid too coarse, or a box too small, for the expected Reynolds number.
 std::vector<std::string> resolution_warnings(const Case& settings);
 

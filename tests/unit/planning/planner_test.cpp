@@ -51,6 +51,16 @@ TEST(Planner, AvoidsBlocksOfPrimeWidth) {
     EXPECT_THAT(layout.z_range(column).size(), testing::AnyOf(49, 50, 52, 54));
 }
 
+TEST(Planner, PrefersFewerWorkersToAPrimeCount) {
+  Case settings = case_of(1088, 256, 256);
+  EXPECT_EQ(wanted_workers(settings, 17), 16);
+  settings.resources.workers = 17;
+  EXPECT_EQ(wanted_workers(settings, 17), 17);
+  EXPECT_THAT(worker_count_warning(settings), testing::Optional(testing::HasSubstr("16 workers")));
+  settings.resources.workers = 16;
+  EXPECT_FALSE(worker_count_warning(settings));
+}
+
 TEST(Planner, LeastWorkersAreThreeQuartersRoundedUp) {
   EXPECT_EQ(fewest_workers(case_of(64, 64, 64), 5), 4);
   EXPECT_EQ(fewest_workers(case_of(64, 64, 64), 8), 6);
