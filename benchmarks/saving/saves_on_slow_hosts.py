@@ -105,6 +105,12 @@ class Hosts:
     def ask_json(self, arguments: str) -> Any:
         return json.loads(self.ask(f"{arguments} --json"))
 
+    def worker_seconds(self) -> float:
+        """The mean processor time of the workers, without their solvers."""
+        ticks = [sum(map(int, Path(f"/proc/{worker.pid}/stat").read_text().split()[13:15]))
+                 for worker in self.workers.values()]
+        return statistics.mean(ticks) / os.sysconf("SC_CLK_TCK")
+
     def stalls(self, step: int) -> Iterator[tuple[float, float]]:
         """When each solver created its shard, and when it last wrote to it."""
         for path in self.folder.glob(f"w*/**/save-*-{step}/*.shard"):
@@ -138,6 +144,7 @@ def time_next_save(hosts: Hosts, job: str, arrivals: dict[int, float]) -> dict[s
         return int(hosts.ask_json(f"status {job}")["saved_step"])
 
     before = saved()
+    used = hosts.worker_seconds()
     committed = wait_until(lambda: saved() > before)
     step = saved()
     stalls = list(hosts.stalls(step))
@@ -150,6 +157,7 @@ def time_next_save(hosts: Hosts, job: str, arrivals: dict[int, float]) -> dict[s
         "stall": max(written - born for born, written in stalls),
         "commit": committed - min(born for born, _ in stalls),
         "lost": arrivals[last] - arrivals[step - 2] - (last - step + 2) * quiet,
+        "cpu": hosts.worker_seconds() - used,
         "at": committed,
     }
 
@@ -193,7 +201,7 @@ def main() -> None:
         job = hosts.ask(f"submit {case}")
         arrivals = follow(hosts, job)
         saves = [time_next_save(hosts, job, arrivals) for _ in range(options.saves)]
-        for name in ("step", "stall", "commit", "lost"):
+        for name in ("step", "stall", "commit", "lost", "cpu"):
             values = [save[name] for save in saves]
             print(f"{name:8} median {statistics.median(values):6.2f} s  ",
                   " ".join(f"{value:.2f}" for value in values))

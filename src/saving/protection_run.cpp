@@ -141,7 +141,7 @@ class ProtectionRun {
         holder.attempt([&] {
           holder.link.emplace(
               connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
-          lower_link_priority(*holder.link);
+          lower_link_priority(*holder.link, holder.copy);
           send(*holder.link, StorageRequest{StorageVerb::store, holder.copy});
           holder.first_reply = await_reply(*holder.link);
           if (holder.first_reply.outcome == StorageOutcome::done) holder.link.reset();
@@ -233,7 +233,8 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task, std::sto
   std::jthread([&] {
     try {
       validate(home, task);
-      if (is_bulk(Copy::whole(task.dataset, task.record))) lower_thread_priority();
+      if (is_bulk(Copy::whole(task.dataset, task.record)))
+        lower_thread_priority(Copy::whole(task.dataset, task.record));
       ProtectionRun(home, task, stop, result).run();
     } catch (const Unreadable& error) {
       result.error = error.what();
