@@ -13,7 +13,7 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -111,13 +111,14 @@ class Hosts:
                  for worker in self.workers.values()]
         return statistics.mean(ticks) / os.sysconf("SC_CLK_TCK")
 
-    def stalls(self, step: int) -> Iterator[tuple[float, float]]:
-        """When each solver created its shard, and when it last wrote to it."""
-        for path in self.folder.glob(f"w*/**/save-*-{step}/*.shard"):
-            rank = path.name.split(".")[0]
-            if not list(path.parent.glob(f"{rank}.fragment*")):
-                born, written = subprocess.check_output(["stat", "-c", "%.6W %.6Y", path]).split()
-                yield float(born), float(written)
+    def writing(self, step: int) -> tuple[float, float]:
+        """From the first solver making its folder to the last one's last write.
+
+        With fewer than five hosts, holders' files would look like shards.
+        """
+        shards = list(self.folder.glob(f"w*/storage/save-*-{step}/*.shard"))
+        born = subprocess.check_output(["stat", "-c", "%.6W", *(path.parent for path in shards)])
+        return min(map(float, born.split())), max(path.stat().st_mtime for path in shards)
 
 
 def kill(process: subprocess.Popen[bytes]) -> None:
@@ -147,15 +148,15 @@ def time_next_save(hosts: Hosts, job: str, arrivals: dict[int, float]) -> dict[s
     used = hosts.worker_seconds()
     committed = wait_until(lambda: saved() > before)
     step = saved()
-    stalls = list(hosts.stalls(step))
+    began, written = hosts.writing(step)
     # The steps that the save overlapped, against the quiet ones just before it.
     last = max(arrivals) + 2
     wait_until(lambda: last in arrivals)
     quiet = (arrivals[step - 2] - arrivals[step - 12]) / 10
     return {
         "step": quiet,
-        "stall": max(written - born for born, written in stalls),
-        "commit": committed - min(born for born, _ in stalls),
+        "stall": written - began,
+        "commit": committed - began,
         "lost": arrivals[last] - arrivals[step - 2] - (last - step + 2) * quiet,
         "cpu": hosts.worker_seconds() - used,
         "at": committed,

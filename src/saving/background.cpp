@@ -7,7 +7,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-namespace millrace {
+namespace millrace::storage {
 
 // Failure of either call only leaves the priority as it was.
 
@@ -35,4 +35,4 @@ void lower_link_priority(const BlockingLink& link, const Copy& copy) {
   ::setsockopt(link.descriptor(), IPPROTO_IP, IP_TOS, &service, sizeof service);
 }
 
-}  // namespace millrace
+}  // namespace millrace::storage

@@ -4,10 +4,7 @@
 #include "messages/link.hpp"
 #include "saving/copy.hpp"
 
-namespace millrace {
-
-// A smaller shard is over too soon to matter, and would only be delayed.
-inline bool is_bulk(const Copy& copy) { return copy.shard_bytes > (Index{8} << 20); }
+namespace millrace::storage {
 
 // Lowers the calling thread's share of the processor, for good.
 void lower_thread_priority(const Copy& copy);
@@ -19,4 +16,4 @@ void lower_link_priority(const BlockingLink& link, const Copy& copy);
 enum class Trial { nice, equal, idle, paced, narrow, buffered };
 Trial trial_of(const Copy& copy);
 
-}  // namespace millrace
+}  // namespace millrace::storage

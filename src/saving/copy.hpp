@@ -41,6 +41,8 @@ struct Copy {
 
   Index chunks() const { return ceil_div(shard_bytes, data_fragments * kPayloadBytes); }
   Index file_bytes() const { return kCopyHeaderBytes + chunks() * kChunkBytes; }
+  // Whether the shard is large enough for its saving to hold up the stepping.
+  bool is_bulk() const { return shard_bytes > (Index{8} << 20); }
   // As in "save-JOB-2-1500/7.shard" and "save-JOB-2-1500/7.fragment-8-9".
   std::string name() const;
   Bytes header() const;

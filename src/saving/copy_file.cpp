@@ -37,11 +37,14 @@ Path unsynced_path(const Path& folder, const Copy& copy) {
   return folder / (copy.name() + ".unsynced");
 }
 Path incoming_folder(const Path& folder) { return folder / "incoming"; }
+Path spare_path(const Path& folder) { return folder / "spare"; }
 
-File create_copy_file(const Path& path, const Copy& copy) {
+File create_copy_file(const Path& folder, const Path& path, const Copy& copy) {
   std::filesystem::create_directories(path.parent_path());
-  const std::filesystem::space_info space = std::filesystem::space(path.parent_path());
+  std::filesystem::space_info space = std::filesystem::space(folder);
   const std::uintmax_t needed = copy.file_bytes() + std::min(kReserveBytes, space.capacity / 50);
+  if (space.available < needed && std::filesystem::remove(spare_path(folder)))
+    space = std::filesystem::space(folder);
   if (space.available < needed)
     fail("the disk is full: {} needs {} MB to be free, and {} MB are", copy.name(),
          needed / 1'000'000 + 1, space.available / 1'000'000);
@@ -52,6 +55,21 @@ File create_copy_file(const Path& path, const Copy& copy) {
     fail("the disk is full: there is no room for {}", copy.name());
   }
   return file;
+}
+
+File create_shard_file(const Path& folder, const Copy& copy) {
+  const Path path = unsynced_path(folder, copy);
+  if (copy.is_bulk() && copy.shard.dataset.kind == DatasetKind::save) {
+    std::filesystem::create_directories(path.parent_path());
+    if (::rename(spare_path(folder).c_str(), path.c_str()) == 0) {
+      // Statistics make each save a little larger than the last.
+      const Index growth = copy.file_bytes() - static_cast<Index>(std::filesystem::file_size(path));
+      if (growth < copy.file_bytes() / 16 && ::truncate(path.c_str(), copy.file_bytes()) == 0)
+        return {path, O_WRONLY};
+      ::unlink(path.c_str());
+    }
+  }
+  return create_copy_file(folder, path, copy);
 }
 
 void publish(File& file, const Path& folder, const Copy& copy) {
@@ -93,6 +111,11 @@ void CopyReader::read(Index first, Chunks into) const {
   }
 }
 
+void CopyReader::begin_sync(Index first, Index count) const {
+  ::sync_file_range(file_.descriptor(), kCopyHeaderBytes + first * kChunkBytes, count * kChunkBytes,
+                    SYNC_FILE_RANGE_WRITE);
+}
+
 void CopyReader::verify(const std::function<void()>& on_progress) const {
   const Seal seal(copy_);
   const Index batch = std::min(kDiskBatchBytes / kChunkBytes, copy_.chunks());
@@ -118,10 +141,10 @@ CopyWriter::CopyWriter(Path folder, const Copy& copy)
       capacity_(std::min(kDiskBatchBytes, copy.file_bytes())),
       staging_(static_cast<std::uint8_t*>(std::aligned_alloc(kDirectAlignment, capacity_)),
                &std::free),
-      file_(create_copy_file(incoming_folder(folder_) / to_hex(random_bytes(8)), copy)) {
+      file_(create_copy_file(folder_, incoming_folder(folder_) / to_hex(random_bytes(8)), copy)) {
   if (!staging_) throw std::bad_alloc();
   // A file system that refuses this works as well, only through its cache.
-  if (copy.file_bytes() > capacity_ && trial_of(copy) != Trial::buffered)
+  if (copy.file_bytes() > capacity_ && storage::trial_of(copy) != storage::Trial::buffered)
     ::fcntl(file_.descriptor(), F_SETFL, O_DIRECT);
   append(copy.header());
 }

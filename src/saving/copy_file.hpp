@@ -20,9 +20,15 @@ struct BadCopy : std::runtime_error {
 Path final_path(const Path& folder, const Copy& copy);
 Path unsynced_path(const Path& folder, const Copy& copy);  // where a solver leaves its shard
 Path incoming_folder(const Path& folder);
+// A dead save's shard, which the next one overwrites. Its pages are already in the cache, and on a
+// virtual machine new ones can take ten times as long to fill.
+Path spare_path(const Path& folder);
 
 // Creates the file with room for the whole copy, or throws if that would fill the disk.
-File create_copy_file(const Path& path, const Copy& copy);
+File create_copy_file(const Path& folder, const Path& path, const Copy& copy);
+
+// Opens `unsynced_path`, likewise. It may hold the bytes of another copy.
+File create_shard_file(const Path& folder, const Copy& copy);
 
 // Syncs `file` and gives it the copy's final name, durably. If the sync fails, the file is removed:
 // a second sync would succeed without the lost pages.
@@ -39,6 +45,9 @@ class CopyReader {
   // Does not check the chunks. Any that the disk cannot give come back as zeros, which no seal
   // holds.
   void read(Index first, Chunks into) const;
+
+  // Sets the disk to work on these chunks, so that a later sync has little to wait for.
+  void begin_sync(Index first, Index count) const;
 
   // Checks every chunk. Throws BadCopy.
   void verify(const std::function<void()>& on_progress) const;

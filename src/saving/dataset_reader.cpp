@@ -8,6 +8,8 @@
 namespace millrace {
 namespace {
 
+using namespace storage;
+
 // Gathers the wanted bytes of one shard into batches of chunks, and copies them out.
 class Gather {
  public:

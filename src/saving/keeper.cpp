@@ -2,24 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/json.hpp"
 #include "saving/protection_run.hpp"
 #include "saving/storage_server.hpp"
 
 namespace millrace {
 namespace {
 
-// Runs tasks on a few threads, and never two for one shard at once.
+using namespace storage;
+
+// Runs a few tasks at once, and never two for one shard. Each has a new thread, because a thread's
+// priority cannot be raised again.
 class TaskQueue {
  public:
-  TaskQueue(Home home, Store& store) : home_(std::move(home)), store_(store) {
-    for (int i = 0; i < kThreads; ++i) threads_.emplace_back([this] { work(); });
-  }
+  TaskQueue(Home home, Store& store) : home_(std::move(home)), store_(store) {}
 
   ~TaskQueue() {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     is_closing_ = true;
     for (Entry& entry : entries_) entry.stop.request_stop();
-    wake_.notify_all();
+    emptied_.wait(lock, [&] { return entries_.empty(); });
   }
 
   void add(ProtectTask task, std::function<void(ProtectResult)> done) {
@@ -32,18 +34,18 @@ class TaskQueue {
         older.stop.request_stop();
     if (is_closing_) entry.stop.request_stop();
     entries_.push_back(std::move(entry));
-    wake_.notify_one();
+    dispatch();
   }
 
  private:
-  static constexpr int kThreads = 4;
-  static constexpr Index kMostRepairs = 2;  // so there are always threads for a save
+  static constexpr std::size_t kMostTasks = 4;
+  static constexpr Index kMostRepairs = 2;  // so there is always room for a save
 
   struct Entry {
     ProtectTask task;
     std::function<void(ProtectResult)> done;
     std::stop_source stop;
-    bool is_running = false;
+    std::jthread thread;  // once it runs
 
     ShardId shard() const { return {task.dataset, task.record.rank}; }
     bool is_repair() const { return task.source.has_value(); }
@@ -53,11 +55,12 @@ class TaskQueue {
     std::set<ShardId> busy;
     Index repairs = 0;
     for (const Entry& entry : entries_) {
-      if (!entry.is_running) continue;
+      if (!entry.thread.joinable()) continue;
       busy.insert(entry.shard());
       repairs += entry.is_repair() ? 1 : 0;
     }
     auto repair = entries_.end();
+    if (busy.size() == kMostTasks) return repair;
     for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
       if (busy.contains(entry->shard())) continue;
       if (!entry->is_repair()) return entry;
@@ -66,21 +69,29 @@ class TaskQueue {
     return repair;
   }
 
-  void work() {
-    std::unique_lock lock(mutex_);
-    while (!is_closing_ || !entries_.empty()) {
-      const auto entry = next_entry();
-      if (entry == entries_.end()) {
-        wake_.wait(lock);
-        continue;
+  // With the mutex held.
+  void dispatch() {
+    for (auto entry = next_entry(); entry != entries_.end(); entry = next_entry()) {
+      try {
+        entry->thread = std::jthread([this, entry] {
+          run(*entry);
+          retire(entry);
+        });
+      } catch (const std::system_error& error) {
+        entry->done({entry->task.dataset, entry->task.record, error.what(), home_.name});
+        entries_.erase(entry);
       }
-      entry->is_running = true;
-      lock.unlock();
-      run(*entry);
-      lock.lock();
-      entries_.erase(entry);
-      if (is_closing_ || !entries_.empty()) wake_.notify_all();
     }
+  }
+
+  // A thread cannot join itself, so each joins the one that ended before it.
+  void retire(std::list<Entry>::iterator entry) {
+    std::jthread earlier;
+    const std::lock_guard lock(mutex_);
+    earlier = std::exchange(last_retired_, std::move(entry->thread));
+    entries_.erase(entry);
+    dispatch();
+    emptied_.notify_all();
   }
 
   void run(Entry& entry) {
@@ -88,6 +99,7 @@ class TaskQueue {
     try {
       const Store::Use use(store_, entry.task.dataset, entry.stop);
       store_.note(entry.task.dataset);
+      if (!entry.is_repair()) store_.note_written(Copy::whole(result.dataset, result.record));
       result = run_protection(home_, entry.task, entry.stop.get_token());
     } catch (const std::exception& error) {
       result.error = error.what();
@@ -99,10 +111,10 @@ class TaskQueue {
   Home home_;
   Store& store_;
   std::mutex mutex_;
-  std::condition_variable wake_;
+  std::condition_variable emptied_;
   std::list<Entry> entries_;
   bool is_closing_ = false;
-  std::vector<std::jthread> threads_;
+  std::jthread last_retired_;
 };
 
 }  // namespace
@@ -135,5 +147,8 @@ std::vector<DatasetId> Keeper::inventory() const { return state_->store.inventor
 void Keeper::remove(const DatasetId& dataset) { state_->store.remove(dataset); }
 Index Keeper::free_bytes() const { return state_->store.free_bytes(); }
 Index Keeper::total_bytes() const { return state_->store.total_bytes(); }
+
+MILLRACE_JSON(ProtectTask, dataset, record, source, directory)
+MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage)
 
 }  // namespace millrace

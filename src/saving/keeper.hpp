@@ -51,8 +51,8 @@ class Keeper {
   // New for each empty folder, so that a replaced disk can be told from one that has returned.
   const std::string& disk_id() const;
 
-  // Calls `done`, once, from another thread, at the latest during the destructor. New saves go
-  // before repairs. A new shard's task is cancelled by a later one with another placement.
+  // Calls `done` once, from any thread, by the destructor's end; it must not call back here. New
+  // saves go before repairs. A new shard's task is cancelled by a later one with another placement.
   void protect(ProtectTask task, std::function<void(ProtectResult)> done);
 
   // Every dataset that has a shard or fragment here, whole or not.

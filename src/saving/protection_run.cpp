@@ -10,7 +10,7 @@
 #include "saving/erasure.hpp"
 #include "saving/shard_fetcher.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 namespace {
 
 // One node's part in the task.
@@ -57,18 +57,15 @@ class ProtectionRun {
     const bool is_new = std::filesystem::exists(unsynced);
     if (!is_new) check_own_copy();
     CopyReader shard(is_new ? unsynced : final_path(home_.folder, whole_), whole_);
-    {
-      const std::jthread own_disk([&] {
-        owner_.attempt([&] {
-          is_new ? publish(shard.file(), home_.folder, whole_) : sync_name(home_.folder, whole_);
-        });
-      });
-      offer();
-      stream(shard);
-      if (is_new && holders_.empty()) shard.verify([&] { throw_if_stopped(); });
-      for (Party& holder : holders_)
-        if (holder.link) holder.attempt([&] { await_reply(*holder.link); });
-    }
+    offer();
+    stream(shard);
+    if (is_new && holders_.empty()) shard.verify([&] { throw_if_stopped(); });
+    throw_if_stopped();
+    owner_.attempt([&] {
+      is_new ? publish(shard.file(), home_.folder, whole_) : sync_name(home_.folder, whole_);
+    });
+    for (Party& holder : holders_)
+      if (holder.link) holder.attempt([&] { await_reply(*holder.link); });
     throw_if_stopped();
     report();
   }
@@ -132,20 +129,28 @@ class ProtectionRun {
     writer.finish();
   }
 
-  // Side by side, since each may have a copy to check, or a link that is slow to wake.
   void offer() {
-    std::vector<std::jthread> callers;
-    callers.reserve(holders_.size());
+    const auto call = [this](Party& holder) {
+      holder.attempt([&] {
+        holder.link.emplace(
+            connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
+        lower_link_priority(*holder.link, holder.copy);
+        send(*holder.link, StorageRequest{StorageVerb::store, holder.copy});
+      });
+    };
+    if (whole_.is_bulk()) {
+      // Side by side: on a large network, a link that has lain idle can take seconds to wake.
+      std::vector<std::jthread> callers;
+      callers.reserve(holders_.size());
+      for (Party& holder : holders_) callers.emplace_back(call, std::ref(holder));
+    } else {
+      std::for_each(holders_.begin(), holders_.end(), call);
+    }
     for (Party& holder : holders_) {
-      callers.emplace_back([this, &holder] {
-        holder.attempt([&] {
-          holder.link.emplace(
-              connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
-          lower_link_priority(*holder.link, holder.copy);
-          send(*holder.link, StorageRequest{StorageVerb::store, holder.copy});
-          holder.first_reply = await_reply(*holder.link);
-          if (holder.first_reply.outcome == StorageOutcome::done) holder.link.reset();
-        });
+      if (!holder.link) continue;
+      holder.attempt([&] {
+        holder.first_reply = await_reply(*holder.link);
+        if (holder.first_reply.outcome == StorageOutcome::done) holder.link.reset();
       });
     }
   }
@@ -183,7 +188,10 @@ class ProtectionRun {
   // Past the shard's end, a stripe is zeros.
   void read_stripes(const CopyReader& shard, Index first, Chunks into) {
     const Chunks chunks = chunks_at(into, 0, std::min(chunk_count(into), whole_.chunks() - first));
-    shard.read(first, chunks);
+    owner_.attempt([&] {
+      shard.read(first, chunks);
+      shard.begin_sync(first, chunk_count(chunks));
+    });
     if (!Seal(whole_).holds(first, chunks)) fail<BadCopy>("{} fails its checksum", whole_.name());
     std::fill(into.begin() + std::ssize(chunks), into.end(), 0);
   }
@@ -216,7 +224,7 @@ class ProtectionRun {
   std::vector<Party> holders_;
 };
 
-void validate(const Home& home, const ProtectTask& task) {
+void check_task(const Home& home, const ProtectTask& task) {
   validate(task.record);
   Copy::whole(task.dataset, task.record).validate();
   if (task.source) validate(*task.source);
@@ -226,23 +234,21 @@ void validate(const Home& home, const ProtectTask& task) {
 
 }  // namespace
 
-ProtectResult run_protection(const Home& home, const ProtectTask& task, std::stop_token stop) {
+ProtectResult run_protection(const Home& home, const ProtectTask& task,
+                             const std::stop_token& stop) {
   const double start = monotonic_seconds();
   ProtectResult result{task.dataset, task.record};
-  // A thread of its own, because a priority cannot be raised again.
-  std::jthread([&] {
-    try {
-      validate(home, task);
-      if (is_bulk(Copy::whole(task.dataset, task.record)))
-        lower_thread_priority(Copy::whole(task.dataset, task.record));
-      ProtectionRun(home, task, stop, result).run();
-    } catch (const Unreadable& error) {
-      result.error = error.what();
-    } catch (const std::exception& error) {
-      result.error = fmt::format("cannot store a copy on {}: {}", home.name, error.what());
-      result.culprit = home.name;
-    }
-  }).join();
+  try {
+    check_task(home, task);
+    if (const Copy whole = Copy::whole(task.dataset, task.record); whole.is_bulk())
+      lower_thread_priority(whole);
+    ProtectionRun(home, task, stop, result).run();
+  } catch (const Unreadable& error) {
+    result.error = error.what();
+  } catch (const std::exception& error) {
+    result.error = fmt::format("cannot store a copy on {}: {}", home.name, error.what());
+    result.culprit = home.name;
+  }
   if (stop.stop_requested() && !result.error.empty()) {
     result.error = "the task was cancelled";
     result.culprit.clear();
@@ -251,4 +257,4 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task, std::sto
   return result;
 }
 
-}  // namespace millrace
+}  // namespace millrace::storage

@@ -5,7 +5,7 @@
 
 #include "saving/keeper.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 
 // The node on which a task runs.
 struct Home {
@@ -14,8 +14,9 @@ struct Home {
   ClusterKey key;
 };
 
-// Reports every failure in the result. One holder's failure does not keep the others from their
-// fragments, so a second try has less to do.
-ProtectResult run_protection(const Home& home, const ProtectTask& task, std::stop_token stop);
+// It may lower the thread's priority for good. It reports every failure in the result. One holder's
+// failure does not keep the others from their fragments, so a second try has less to do.
+ProtectResult run_protection(const Home& home, const ProtectTask& task,
+                             const std::stop_token& stop);
 
-}  // namespace millrace
+}  // namespace millrace::storage

@@ -11,6 +11,8 @@
 namespace millrace {
 namespace {
 
+using namespace storage;
+
 // Cuts a stream of bytes into sealed chunks, in a buffer that stays in the processor's cache.
 class Chunker {
  public:
@@ -87,7 +89,7 @@ ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
 ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays) {
   ShardRecord record = describe(id.rank, arrays);
   const Copy copy = Copy::whole(id.dataset, record);
-  File file = create_copy_file(unsynced_path(folder, copy), copy);
+  File file = create_shard_file(folder, copy);
   try {
     record.checksum = pack(copy, arrays, [&](Index first, ByteView chunks) {
       file.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);

@@ -4,10 +4,8 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 
-MILLRACE_JSON(ProtectTask, dataset, record, source, directory)
-MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage)
 MILLRACE_JSON_ENUM(StorageVerb, {StorageVerb::read, "read"}, {StorageVerb::store, "store"},
                    {StorageVerb::protect, "protect"})
 MILLRACE_JSON(StorageRequest, verb, copy, runs, task)
@@ -60,4 +58,4 @@ void receive_chunks(BlockingLink& link, Index most, Bytes& frame) {
     fail<LinkError>("it sent {} bytes in place of up to {} chunks", frame.size(), most);
 }
 
-}  // namespace millrace
+}  // namespace millrace::storage

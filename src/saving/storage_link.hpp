@@ -16,7 +16,7 @@
 #include "saving/copy.hpp"
 #include "saving/keeper.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 
 // For progress from a peer. Well above the pauses that a healthy machine can have.
 inline constexpr Seconds kStoragePatience{20};
@@ -65,4 +65,4 @@ StorageReply await_reply(BlockingLink& link);
 // The next data frame, which must hold 1 to `most` chunks.
 void receive_chunks(BlockingLink& link, Index most, Bytes& frame);
 
-}  // namespace millrace
+}  // namespace millrace::storage

@@ -11,7 +11,7 @@
 #include "saving/copy_file.hpp"
 #include "saving/storage_link.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 namespace {
 
 // Further callers wait in the listener's queue.
@@ -75,7 +75,7 @@ class Conversation {
   }
 
   void store(const Copy& copy) {
-    if (is_bulk(copy)) lower_thread_priority(copy);
+    if (copy.is_bulk()) lower_thread_priority(copy);
     store_.note(copy.shard.dataset);
     StorageReply reply{StorageOutcome::ready};
     reply.missing = !std::filesystem::exists(final_path(store_.folder(), copy));
@@ -214,4 +214,4 @@ void StorageServer::accept_links(const std::stop_token& stop) {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::storage

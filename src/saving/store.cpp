@@ -6,12 +6,13 @@
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 namespace {
 
 constexpr std::size_t kRememberedDead = 1024;
 constexpr Seconds kMeasureInterval{1};
 constexpr Seconds kSurveyInterval{10};
+constexpr Seconds kSpareLife{3600};  // longer than the longest default interval between saves
 
 std::string disk_id_of(const Path& folder) {
   const Path path = folder / "disk-id";
@@ -24,6 +25,7 @@ std::string disk_id_of(const Path& folder) {
 Store::Store(Path folder) : folder_(std::move(folder)) {
   create_folders(folder_);
   std::filesystem::remove_all(incoming_folder(folder_));
+  std::filesystem::remove(spare_path(folder_));
   disk_id_ = disk_id_of(folder_);
   survey();
   measure();
@@ -51,6 +53,13 @@ void Store::note(const DatasetId& dataset) {
   if (dead_.contains(dataset)) return;
   held_.insert(dataset);
   noted_.insert(dataset);
+}
+
+void Store::note_written(const Copy& shard) {
+  const DatasetId& dataset = shard.shard.dataset;
+  if (!shard.is_bulk() || dataset.kind != DatasetKind::save) return;
+  const std::lock_guard lock(mutex_);
+  if (!dead_.contains(dataset)) written_[dataset] = final_path(folder_, shard);
 }
 
 std::vector<DatasetId> Store::inventory() const {
@@ -85,8 +94,14 @@ void Store::keep_house(const std::stop_token& stop) {
     }
     try {
       std::error_code ignored;  // the next survey finds whatever is left
-      for (const DatasetId& dataset : doomed)
+      for (const DatasetId& dataset : doomed) {
+        recycle(dataset);
         std::filesystem::remove_all(folder_ / dataset.text(), ignored);
+      }
+      if (spare_until_ > 0 && (is_last || monotonic_seconds() > spare_until_)) {
+        std::filesystem::remove(spare_path(folder_), ignored);
+        spare_until_ = 0;
+      }
       measure();
       if (monotonic_seconds() - last_survey > kSurveyInterval.count()) {
         last_survey = monotonic_seconds();
@@ -96,6 +111,20 @@ void Store::keep_house(const std::stop_token& stop) {
       spdlog::warn("cannot look after {}: {}", folder_.string(), error.what());
     }
   }
+}
+
+// A spare is kept only while its job has a later save here, so it goes when the job is deleted.
+void Store::recycle(const DatasetId& dead) {
+  std::unique_lock lock(mutex_);
+  const auto shard = written_.extract(dead);
+  if (shard.empty()) return;
+  const auto later = written_.upper_bound(dead);
+  const bool is_job_alive = later != written_.end() && later->first.job == dead.job;
+  lock.unlock();
+
+  std::error_code ignored;  // then the next save makes a new file
+  if (is_job_alive) std::filesystem::rename(shard.mapped(), spare_path(folder_), ignored);
+  spare_until_ = monotonic_seconds() + (is_job_alive ? kSpareLife.count() : 0);
 }
 
 // Finds what other processes have written, such as a solver that died before it could say so.
@@ -114,8 +143,10 @@ void Store::survey() {
 
 void Store::measure() {
   const std::filesystem::space_info space = std::filesystem::space(folder_);
-  free_bytes_ = static_cast<Index>(space.available);
+  std::error_code no_spare;
+  const std::uintmax_t spare = std::filesystem::file_size(spare_path(folder_), no_spare);
+  free_bytes_ = static_cast<Index>(space.available + (no_spare ? 0 : spare));
   total_bytes_ = static_cast<Index>(space.capacity);
 }
 
-}  // namespace millrace
+}  // namespace millrace::storage

@@ -5,14 +5,15 @@
 #include <condition_variable>
 #include <deque>
 #include <list>
+#include <map>
 #include <mutex>
 #include <set>
 #include <stop_token>
 #include <thread>
 
-#include "saving/dataset.hpp"
+#include "saving/copy.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 
 // Thread-safe. Only its constructor and its own thread touch the disk.
 class Store {
@@ -39,11 +40,14 @@ class Store {
 
   // Lists the dataset now, rather than after the next look at the disk.
   void note(const DatasetId& dataset);
+  // This node's solver wrote the shard, so when it is removed it can become the spare.
+  void note_written(const Copy& shard);
   std::vector<DatasetId> inventory() const;
   void remove(const DatasetId& dataset);
 
  private:
   void keep_house(const std::stop_token& stop);
+  void recycle(const DatasetId& dead);
   void survey();
   void measure();
 
@@ -61,9 +65,11 @@ class Store {
   std::set<DatasetId> dead_;
   std::deque<DatasetId> dead_in_order_;
   std::set<DatasetId> to_delete_;
+  std::map<DatasetId, Path> written_;
   std::list<std::pair<DatasetId, std::stop_source>> uses_;
 
+  double spare_until_ = 0;  // the housekeeper's
   std::jthread housekeeper_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::storage

@@ -5,8 +5,8 @@
 
 namespace {
 
-const millrace::SavingFuzzTargets& targets() {
-  static const millrace::SavingFuzzTargets instance;
+const millrace::storage::SavingFuzzTargets& targets() {
+  static const millrace::storage::SavingFuzzTargets instance;
   return instance;
 }
 

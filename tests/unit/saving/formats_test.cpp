@@ -4,7 +4,7 @@
 
 #include "saving/fuzz_targets.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 namespace {
 
 using testing::HasSubstr;
@@ -78,4 +78,4 @@ TEST(Formats, TheStoredBytesAreThoseOfVersionOne) {
 }
 
 }  // namespace
-}  // namespace millrace
+}  // namespace millrace::storage

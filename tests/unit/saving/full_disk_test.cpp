@@ -4,7 +4,7 @@
 
 #include "saving/storage_cluster.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 namespace {
 
 using testing::HasSubstr;
@@ -51,4 +51,4 @@ TEST(FullDisk, NamesItsMachineHarmsNoEarlierSaveAndClearsWhenRoomIsMade) {
 }
 
 }  // namespace
-}  // namespace millrace
+}  // namespace millrace::storage

@@ -6,7 +6,7 @@
 #include "saving/storage_cluster.hpp"
 #include "saving/storage_link.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -225,6 +225,35 @@ TEST(Keeper, RemovalInTheMiddleOfASaveLeavesNothing) {
   }
 }
 
+TEST(Keeper, ALargeSaveOverwritesOnlyADeadOneAndNothingOutlivesTheJob) {
+  StorageCluster cluster(1);
+  const Path spare = spare_path(cluster.folder("node00"));
+  std::vector<Manifest> saves;
+  const auto inode_of_save = [&](const Manifest& save) {
+    return inode_of(cluster.path_of("node00", Copy::whole(save.id, save.shards[0])));
+  };
+  const auto save = [&](Index planes) {
+    saves.push_back(cluster.save({"job", Attempt(1), Step(std::ssize(saves))},
+                                 {{{0, planes}, {0, 10}, {0, 1000}}}));
+  };
+  save(60);
+  save(60);
+  for (const Index planes : {61, 55}) {
+    const Manifest dead = saves.end()[-2];
+    const ino_t inode = inode_of_save(dead);
+    cluster.keeper("node00").remove(dead.id);
+    ASSERT_TRUE(eventually([&] { return std::filesystem::exists(spare); }));
+    save(planes);
+    EXPECT_EQ(inode_of_save(saves.back()), inode);
+    for (const Manifest& live : std::span(saves).last(2)) {
+      DatasetReader reader = cluster.reader(live);
+      EXPECT_TRUE(reads_known_values(reader, "v", live.shards[0].pieces[1].box));
+    }
+  }
+  for (const Manifest& each : saves) cluster.keeper("node00").remove(each.id);
+  EXPECT_TRUE(eventually([&] { return entries_in(cluster.folder("node00")) == 1; }));
+}
+
 TEST(Keeper, ARestartKeepsItsDiskIdAndDatasetsAndAnEmptyDiskHasNeither) {
   StorageCluster cluster(2);
   cluster.save(kSave, {kBlock});
@@ -286,4 +315,4 @@ TEST(Keeper, ManySavesLeaveNoThreadsDescriptorsOrFilesBehind) {
 }
 
 }  // namespace
-}  // namespace millrace
+}  // namespace millrace::storage

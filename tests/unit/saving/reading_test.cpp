@@ -8,7 +8,7 @@
 
 #include "saving/storage_cluster.hpp"
 
-namespace millrace {
+namespace millrace::storage {
 namespace {
 
 using testing::AllOf;
@@ -208,4 +208,4 @@ TEST(Reading, ABoxPastFourGibibytesIsReadAlone) {
 }
 
 }  // namespace
-}  // namespace millrace
+}  // namespace millrace::storage
