@@ -36,7 +36,7 @@ void plane_round_trip(benchmark::State& state) {
 }
 
 void planes(benchmark::internal::Benchmark* cases) {
-  for (const Index nz : {64, 56, 54, 53}) cases->Args({1024, nz});
+  for (const Index nz : {64, 60, 56, 55, 54, 53, 58, 61, 89, 127, 131}) cases->Args({1024, nz});
   cases->Args({256, 128})->Args({1050, 60})->Args({945, 64})->Args({1018, 64})->Args({10240, 16});
 }
 

@@ -64,6 +64,8 @@ RowCoupling::RowCoupling(Team& team, double dz, const std::vector<double>& shift
         return from == to ? 0
                           : (reaching(kRising, from, to) + reaching(kFalling, from, to)) * kBundle;
       }) {
+  for (Index column = 0; column < layout_.columns(); ++column)
+    closures_.emplace_back(layout_.z_range(column).size());
   for (const Side side : {kRising, kFalling}) {
     emitted_[side] = Buffer(std::ssize(order_) * kBundle);
     incoming_[side] = Buffer(std::ssize(order_) * kBundle);
@@ -88,23 +90,26 @@ Index RowCoupling::reaching(Side side, Index from, Index to) const {
 
 void RowCoupling::tabulate(const std::vector<Wide>& rho) {
   std::vector<Wide> lap(reaching(layout_.z_cuts.back()) * kLaneCount, 1);
-  for (Index column = 0; column < layout_.columns(); ++column) {
-    const Index width = layout_.z_range(column).size();
+  for (const BlockClosure& block : closures_) {
+    const Index width = block.width;
     std::vector<double>& decay = decay_across_[width];
     while (std::ssize(decay) < reaching(width) * kLaneCount)
       decay.push_back(static_cast<double>(power(rho[decay.size()], width)));
     for (Index n = 0; n < std::ssize(lap); ++n) lap[n] *= decay[n];
   }
-  const Index width = layout_.z_range(column_).size();
+  const BlockClosure& own = closures_[column_];
   factors_.resize(order_.size());
   for (Index n = has_constant_mode_ ? 1 : 0; n < std::ssize(rho); ++n) {
     Factors& factors = factors_[n / kLaneCount];
     const Index lane = n % kLaneCount;
-    factors.loss[lane] = static_cast<double>(1 - rho[n]);
-    factors.through[lane] = static_cast<double>(1 + power(rho[n], width));
-    factors.laps[lane] = n < std::ssize(lap) ? static_cast<double>(1 / (1 - lap[n])) : 1;
-    factors.sheet[lane] =
-        static_cast<double>(1 / ((1 - rho[n]) * (1 + rho[n]) * width * dz_ * dz_));
+    const Wide echo = power(rho[n], own.gap() - 1), loss = 1 - echo * rho[n];
+    const Wide images = 1 + power(rho[n], own.period), spread = loss * (2 - loss);
+    factors.loss[lane] = static_cast<double>(loss);
+    factors.emit[lane] = static_cast<double>(images * (1 - rho[n]) * (1 + rho[n]) / spread);
+    factors.accept[lane] =
+        static_cast<double>(n < std::ssize(lap) ? images / (1 - lap[n]) : images);
+    factors.echo[lane] = static_cast<double>(echo);
+    factors.sheet[lane] = static_cast<double>(1 / (spread * own.period * dz_ * dz_));
   }
 }
 
@@ -116,8 +121,8 @@ void RowCoupling::send(const double* elements) {
     double* const rising = &emitted_[kRising][n * kBundle];
     double* const falling = &emitted_[kFalling][n * kBundle];
     for_each_double([&](Index at, Index lane) {
-      rising[at] = factors.through[lane] * (rise[at] - factors.loss[lane] * inside[at]);
-      falling[at] = factors.through[lane] * (rise[at] + factors.loss[lane] * (inside[at] - rise[at]));
+      rising[at] = factors.emit[lane] * (rise[at] - factors.loss[lane] * inside[at]);
+      falling[at] = factors.emit[lane] * (rise[at] + factors.loss[lane] * (inside[at] - rise[at]));
     });
   }
   if (has_constant_mode_) {
@@ -126,7 +131,8 @@ void RowCoupling::send(const double* elements) {
   }
   exchange_.send([&](Index column, double* values) {
     for (const Side side : {kRising, kFalling})
-      values = std::copy_n(emitted_[side].data(), reaching(side, column_, column) * kBundle, values);
+      values =
+          std::copy_n(emitted_[side].data(), reaching(side, column_, column) * kBundle, values);
   });
 }
 
@@ -146,7 +152,7 @@ void RowCoupling::gather(Side side) {
     const Index count = reaching(side, column, column_);
     if (count == 0) continue;
     const double* const emitted = emitted_by(side, column);
-    const double* const decay = decay_across_.at(layout_.z_range(column).size()).data();
+    const double* const decay = decay_across_.at(closures_[column].width).data();
     for (Index n = 0; n < started; ++n)
       for_each_double([&](Index at, Index lane) {
         double& sum = sums[n * kBundle + at];
@@ -157,9 +163,9 @@ void RowCoupling::gather(Side side) {
   }
 }
 
-// The correction h to a block's solution has R and L that sum, over its two faces, to x and y
-// below. The sheets are its mismatch with an anti-periodic closure: over m dz^2,
-// b = -h(0) - h(m) and a = b + h(-1) + h(m-1).
+// The correction h brings in what the other blocks emit, and takes out what the block's own images
+// did: x from the left and y from the right. The sheets are the sources that make h. Without
+// padding, and over m dz^2, they are b = -h(0) - h(m) and a = b + h(-1) + h(m-1).
 void RowCoupling::receive(double* elements) {
   exchange_.receive();
   gather(kRising);
@@ -168,8 +174,8 @@ void RowCoupling::receive(double* elements) {
     const Factors& factors = factors_[n];
     double* const sheets = elements + order_[n] * 2 * kBundle;
     const auto total = [&](Side side, Index at, Index lane) {
-      return factors.through[lane] * factors.laps[lane] * incoming_[side][n * kBundle + at] +
-             emitted_[side][n * kBundle + at];
+      return factors.accept[lane] * incoming_[side][n * kBundle + at] +
+             factors.echo[lane] * emitted_[side][n * kBundle + at];
     };
     for_each_double([&](Index at, Index lane) {
       const double x = total(kRising, at, lane), y = total(kFalling, at, lane);
@@ -185,26 +191,31 @@ void RowCoupling::receive(double* elements) {
 // a straight line in each block, which starts from zero in the first and closes round the row.
 void RowCoupling::close_constant_mode(double* element) const {
   struct Line {
-    Wide value, slope;  // at the block's first face
+    Wide value, slope;  // at a face
   };
   const Index columns = layout_.columns();
-  const auto traces = [&](Index column) {
-    const Wide inside = *emitted_by(kRising, column), rise = *emitted_by(kFalling, column);
-    return Line{inside - rise / 2, rise};
+  const auto at_first_face = [&](Index column) {
+    const Wide slope = Wide{*emitted_by(kFalling, column)} / closures_[column].gap();
+    return Line{*emitted_by(kRising, column) - slope / 2, slope};
   };
-  const auto march = [&](Line line, Index blocks) {
+  const auto at_last_face = [&](Index column) {
+    const Line first = at_first_face(column);
+    return Line{first.slope * (closures_[column].gap() - 1) - first.value, -first.slope};
+  };
+  const auto march = [&](Line h, Index blocks) {
     for (Index column = 0; column < blocks; ++column) {
-      const Line here = traces(column), next = traces((column + 1) % columns);
-      line = {line.value + line.slope * layout_.z_range(column).size() - here.value - next.value,
-              line.slope - here.slope - next.slope};
+      const Line here = at_last_face(column), next = at_first_face((column + 1) % columns);
+      h = {h.value + h.slope * closures_[column].width + here.value - next.value,
+           h.slope + here.slope - next.slope};
     }
-    return line;
+    return h;
   };
-  const Line line = march({0, -march({0, 0}, columns).value / layout_.z_cuts.back()}, column_);
-  const Index width = layout_.z_range(column_).size();
-  const Wide sum = 2 * line.value + line.slope * width, scale = 1 / (Wide{dz_} * dz_ * width);
-  element[0] = static_cast<double>(-2 * scale * line.slope);
-  element[kBundle] = static_cast<double>(-scale * (sum + line.slope));
+  const Line h = march({0, -march({0, 0}, columns).value / layout_.z_cuts.back()}, column_);
+  const BlockClosure& own = closures_[column_];
+  const Wide slope_in_gap = (2 * h.value + h.slope * own.width) / own.gap();
+  const Wide scale = 1 / (Wide{dz_} * dz_ * own.period);
+  element[0] = static_cast<double>(-2 * scale * h.slope);
+  element[kBundle] = static_cast<double>(-scale * (slope_in_gap + h.slope));
 }
 
 }  // namespace millrace

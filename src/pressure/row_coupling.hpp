@@ -1,7 +1,7 @@
 // Joins the blocks of a row, one streamwise wavenumber and wall-normal mode at a time.
 //
-// Such a mode obeys p(k+1) - (rho + 1/rho) p(k) + p(k-1) = dz^2 r(k), with 0 < rho <= 1. At the face
-// before cell k, R = p(k-1) - rho p(k) measures the part that dies away towards rising k, and
+// Such a mode obeys p(k+1) - (rho + 1/rho) p(k) + p(k-1) = dz^2 r(k), with 0 < rho <= 1. At the
+// face before cell k, R = p(k-1) - rho p(k) measures the part that dies away towards rising k, and
 // L = p(k) - rho p(k-1) the part that dies away towards falling k. Across a block of m cells,
 //
 //   R after = rho^m R before + emitted R,    L before = rho^m L after + emitted L,
@@ -12,7 +12,7 @@
 
 #include <map>
 
-#include "kernels/transform/bundle.hpp"
+#include "pressure/block_closure.hpp"
 #include "pressure/row_exchange.hpp"
 
 namespace millrace {
@@ -31,12 +31,14 @@ class RowCoupling {
  private:
   enum Side { kRising, kFalling };
 
-  // Multipliers for the lanes of one element.
+  // Multipliers for the lanes of one element. M and g are the closure's period and gap.
   struct Factors {
-    double loss[kLaneCount];  // 1 - rho, which keeps its digits where rho is nearly 1
-    double through[kLaneCount];  // 1 + rho^m
-    double laps[kLaneCount];     // 1 / (1 - rho^nz), for going round the row again and again
-    double sheet[kLaneCount];    // 1 / ((1 - rho^2) m dz^2)
+    double loss[kLaneCount];  // 1 - rho^g, which keeps its digits where rho is nearly 1
+    double emit[kLaneCount];  // (1 + rho^M) (1 - rho^2) / (1 - rho^2g)
+    // (1 + rho^M) / (1 - rho^nz), the second for going round the row again and again
+    double accept[kLaneCount];
+    double echo[kLaneCount];   // rho^(g-1), the decay on the way to the block's own image
+    double sheet[kLaneCount];  // 1 / ((1 - rho^2g) M dz^2)
   };
 
   Index reaching(Index cells) const;
@@ -48,6 +50,7 @@ class RowCoupling {
 
   const Layout& layout_;
   Index column_;
+  std::vector<BlockClosure> closures_;  // of each column
   double dz_;
   // Everything below is in this order of elements, the most slowly decaying first.
   std::vector<Index> order_;

@@ -8,6 +8,7 @@
 #include "grid/view.hpp"
 #include "kernels/transform/fft.hpp"
 #include "kernels/transform/strip_sweep.hpp"
+#include "pressure/block_closure.hpp"
 #include "pressure/operator.hpp"
 #include "pressure/wall_normal_modes.hpp"
 
@@ -21,7 +22,7 @@ class SurfaceSweeps {
  public:
   // For one thread.
   struct Workspace {
-    Buffer scratch, line, ends;
+    Buffer scratch, line, ends, padded_rows;
     std::vector<StripCell> cells;
   };
 
@@ -34,7 +35,8 @@ class SurfaceSweeps {
   // Appends the shift of each lane of each wall-normal mode.
   void append_shifts(Index bundle, std::vector<double>& shifts) const;
 
-  // Transforms the bundle's part of `field` in z, and solves it with zero beyond its ends in y.
+  // Solves the bundle's part of `field` with zero beyond its ends in y. That part keeps its
+  // transform in z, unless padding makes that too long; then `finish_block` repeats it.
   void isolate_block(const View& field, Index bundle, double* faces, Workspace& work) const;
   // Gives the modes of the traces that the column's blocks have once they are joined in y. `faces`
   // has an entry for each row.
@@ -52,10 +54,13 @@ class SurfaceSweeps {
   Bundles upper_end(Index row, double* faces) const;
   Strip strip_of(Range cells, Index bundle, Workspace& work) const;
   Strip block_strip(const View& field, Index bundle, Workspace& work) const;
+  void transform_rows(const View& field, Index bundle, Workspace& work) const;
   Strip column_strip(Index bundle, std::span<double* const> faces, Workspace& work) const;
 
   const Layout& layout_;
-  Index row_, ny_, width_;
+  Index row_, ny_;
+  BlockClosure closure_;
+  Index row_size_;  // in doubles
   double scale_;
   WallNormalOperator y_;
   WallNormalModes modes_;

@@ -24,12 +24,18 @@ std::vector<Index> radices_of(Index size) {
   return radices;
 }
 
-Index smooth_size_from(Index size) {
-  while (radices_of(size).back() > 8) ++size;
-  return size;
+}  // namespace
+
+Index largest_prime_factor(Index size) {
+  if (size == 1) return 1;
+  const Index radix = radices_of(size).back();
+  return radix % 2 == 0 ? 2 : radix;
 }
 
-}  // namespace
+Index fast_size_from(Index size) {
+  while (largest_prime_factor(size) > 7) ++size;
+  return size;
+}
 
 void append_phase(std::vector<double>& table, Index numerator, Index denominator, double scale) {
   table.push_back(scale * portable::cos_pi(numerator, denominator));
@@ -37,12 +43,11 @@ void append_phase(std::vector<double>& table, Index numerator, Index denominator
 }
 
 Fft::Fft(Index size, Ends ends) : places_(size) {
-  const std::vector<Index> radices = radices_of(size);
   const Index half_turns = ends == Ends::anti_periodic ? 1 : 0;
-  if (!radices.empty() && radices.back() > kLargestRadix) {
+  if (largest_prime_factor(size) > kLargestRadix) {
     plan_convolution(half_turns);
   } else {
-    plan_passes(radices, half_turns);
+    plan_passes(radices_of(size), half_turns);
   }
 }
 
@@ -67,7 +72,7 @@ void Fft::plan_passes(const std::vector<Index>& radices, Index half_turns) {
 // conj(c), which a longer, convenient transform can do.
 void Fft::plan_convolution(Index half_turns) {
   std::iota(places_.begin(), places_.end(), 0);
-  padded_ = std::make_unique<Fft>(smooth_size_from(2 * size() - 1));
+  padded_ = std::make_unique<Fft>(fast_size_from(2 * size() - 1));
   const Index length = padded_->size();
   Buffer kernel(length * kBundle);
   const Bundles elements{kernel.data()};
@@ -100,7 +105,7 @@ namespace {
 // Only the first pass reads `from` and only the last writes `to`; the rest work on packed bundles.
 template <class Iterator>
 void run_passes(Iterator begin, Iterator end, bool inverse, Index size, Bundles from, Bundles to,
-double* scratch, Bundles upcoming) {
+                double* scratch, Bundles upcoming) {
   if (begin == end && from.first != to.first) std::copy_n(from[0], kBundle, to[0]);
   const Bundles work = to.stride == kBundle ? to : Bundles{scratch};
   for (Iterator pass = begin; pass != end; ++pass) {

@@ -11,6 +11,10 @@ namespace millrace {
 // Appends the real and imaginary parts of scale * exp(-i pi numerator / denominator).
 void append_phase(std::vector<double>& table, Index numerator, Index denominator, double scale = 1);
 
+Index largest_prime_factor(Index size);
+// The first size from this one up that has no prime factor beyond 7.
+Index fast_size_from(Index size);
+
 // Any length works. Factors 2, 3, 5 and 7 are fastest, primes up to kLargestRadix cost in
 // proportion to their size, and a larger prime makes the transform about five times dearer.
 class Fft {

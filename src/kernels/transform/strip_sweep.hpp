@@ -1,14 +1,15 @@
 // The wall-normal sweep of the surface method, for one bundle of streamwise wavenumbers.
 //
-// A block that is m cells wide and closed anti-periodically in z has the waves exp(i t k), with
-// t = pi (2 l + 1) / m. A *row* is their m amplitudes in one cell of y. Each wave has the equation
-// of tridiagonal.hpp, whose right-hand side here is
+// A block that is closed anti-periodically in z, with period M, has the waves exp(i t k), with
+// t = pi (2 l + 1) / M. A *row* is their M amplitudes in one cell of y. The last cell of the
+// block's image is at k = -g. Each wave has the equation of tridiagonal.hpp, whose right-hand side
+// here is
 //
-//   weight(j) source(j) + a(j) + (exp(i t) - 1) b(j).
+//   weight(j) source(j) + a(j) + (exp(i t g) - 1) b(j).
 //
 // a and b, the *sheets*, are a source and a dipole at the block's faces in z. The *traces* are the
-// solution's value at k = 0 and its rise from k = -1. The values in the two end planes would say
-// the same, but a rounding error in their difference grows m-fold across the block.
+// solution's value at k = 0 and its rise from k = -g. The values in the two end planes would say
+// the same, but a rounding error in their difference grows M-fold across the block.
 #pragma once
 
 #include <span>
@@ -21,8 +22,8 @@ namespace millrace {
 struct WavePair {
   Index place, opposite_place;  // in a row
   double shift;
-  double versine, sin;  // 1 - cos t and sin t
-  double share;  // in the traces: 1, or 1/2 where the two waves are one
+  double versine, sin;  // 1 - cos(t g) and sin(t g)
+  double share;         // in the traces: 1, or 1/2 where the two waves are one
 };
 
 // A bundle sequence with no data stands for zero as an input, and is skipped as an output.

@@ -129,8 +129,15 @@ TEST_P(EveryMethod, HandlesLengthsWithLargePrimeFactors) {
   expect_round_off(grid, even(grid, 2, 2), false);
 }
 
+TEST_P(EveryMethod, MatchesASerialSolveOnBlocksOfPrimeWidth) {
+  const Layout layout{{0, 4, 6, 11}, {0, 23, 25, 68, 85, 142, 153}, GetParam()};
+  for (const double lx : {0.5, 6.0, 1000.0})
+    for (const double lz : {0.5, 1000.0})
+      expect_round_off(make_grid(10, 11, 153, 2.8, lx, lz), layout);
+}
+
 TEST_P(EveryMethod, GivesTheSameBitsForAnyThreadsVectorWidthAndRouting) {
-  const Grid grid = make_grid(210, 45, 88);
+  const Grid grid = make_grid(210, 45, 112);
   const Field source = random_source(grid, 2);
   for (const Layout& layout : {even(grid, 1, 1), even(grid, 4, 1), even(grid, 4, 5)}) {
     const Field expected = run(grid, layout, source).p;
