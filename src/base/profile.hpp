@@ -34,6 +34,8 @@ class Profile {
   // In the order first seen.
   std::span<const Total> totals() const { return {totals_.data(), count_}; }
 
+  std::string_view current() const { return current_ != nullptr ? current_->phase : ""; }
+
   void reset() {
     for (Total& total : totals_) total.seconds = 0;
   }

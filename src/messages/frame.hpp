@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <memory>
 #include <optional>
 
 #include "base/error.hpp"
@@ -57,12 +58,13 @@ class FrameReader {
   };
 
   FrameReader(Receiver& receiver, Index largest_frame, Index staging_bytes)
-      : receiver_(receiver), largest_(largest_frame), staging_(staging_bytes) {}
+      : receiver_(receiver),
+        largest_(largest_frame),
+        storage_(new std::uint8_t[staging_bytes]),
+        staging_(storage_.get(), staging_bytes) {}
 
   // Where the next bytes go: the first span, and then the second.
-  std::array<std::span<std::uint8_t>, 2> space() {
-    return {unfilled_, std::span(staging_).subspan(staged_)};
-  }
+  std::array<std::span<std::uint8_t>, 2> space() { return {unfilled_, staging_.subspan(staged_)}; }
 
   // Takes the `count` bytes just put in space(). Throws LinkError.
   void commit(Index count) {
@@ -92,7 +94,8 @@ class FrameReader {
 
   Receiver& receiver_;
   Index largest_;
-  Bytes staging_;
+  std::unique_ptr<std::uint8_t[]> storage_;  // not zeroed, so that it takes memory only if used
+  std::span<std::uint8_t> staging_;
   Index staged_ = 0;                  // the start of a header
   std::optional<Index> tag_;          // of the frame under way
   std::span<std::uint8_t> unfilled_;  // the rest of its contents

@@ -20,6 +20,7 @@ Message Mesh::copy_of(std::span<const double> values) {
 
 void Mesh::send(Rank to, Tag tag, Message message) {
   if (!message.allocated()) message = allocate(0);
+  note({MeshEvent::Kind::sent, to, tag, message.size()});
   if (to == rank_) return deliver(to, tag, std::move(message));
   bytes_sent_.fetch_add(message.size() + kFrameHeaderBytes, std::memory_order_relaxed);
   messages_sent_.fetch_add(1, std::memory_order_relaxed);
@@ -30,7 +31,7 @@ void Mesh::deliver(Rank from, Tag tag, Message message) {
   std::unique_lock lock(mutex_);
   if (const auto found = handlers_.find(tag); found != handlers_.end()) {
     lock.unlock();
-    return run(found->second, from, std::move(message));
+    return run(found->second, from, tag, std::move(message));
   }
   Stream& target = stream(from, tag);
   target.queue.push(std::move(message));
@@ -44,6 +45,7 @@ std::optional<Message> Mesh::try_receive(Rank from, Tag tag) {
   const std::lock_guard lock(mutex_);
   MessageQueue& queue = stream(from, tag).queue;
   if (queue.empty()) return std::nullopt;
+  note({MeshEvent::Kind::taken, from, tag});
   return queue.pop();
 }
 
@@ -81,7 +83,7 @@ void Mesh::on_arrival(Tag tag, Handler handler) {
     const Rank from(early->first % kRanksPerTag);
     Message message = early->second.queue.pop();
     lock.unlock();
-    run(handler, from, std::move(message));
+    run(handler, from, tag, std::move(message));
   }
 }
 
@@ -106,12 +108,14 @@ std::optional<Index> Mesh::first_ready(std::span<const Expected> expected) {
   return std::nullopt;
 }
 
-void Mesh::run(const Handler& handler, Rank from, Message message) {
+void Mesh::run(const Handler& handler, Rank from, Tag tag, Message message) {
+  note({MeshEvent::Kind::handler_began, from, tag});
   try {
     handler(from, std::move(message));
   } catch (const std::exception& error) {
     abort(error.what());
   }
+  note({MeshEvent::Kind::handler_ended, from, tag});
 }
 
 }  // namespace millrace

@@ -47,6 +47,15 @@ struct Traffic {
   Index peak_buffer_bytes = 0;
 };
 
+// For tools that study a step's pattern of waits.
+struct MeshEvent {
+  enum class Kind { sent, taken, handler_began, handler_ended };
+  Kind kind;
+  Rank peer;
+  Tag tag;
+  Index bytes = 0;
+};
+
 // Sends never wait, and bytes move in the background. Messages with one sender, receiver and tag
 // arrive in order. A rank may send to itself and to Layout::reachable. Once the pool has warmed
 // up nothing is allocated. For one thread, apart from `allocate`, `send` and `abort`.
@@ -94,6 +103,9 @@ class Mesh {
   // How long, since the last call, this machine's own link to the network held up its messages.
   virtual double take_seconds_sending() { return 0; }
 
+  // Call it before any rank sends. `tracer` runs on the thread that causes the event.
+  void trace(std::function<void(const MeshEvent&)> tracer) { tracer_ = std::move(tracer); }
+
   // For transports: hands over a message that has arrived. Any thread.
   void deliver(Rank from, Tag tag, Message message);
 
@@ -113,11 +125,15 @@ class Mesh {
   };
   Stream& stream(Rank from, Tag tag);
   std::optional<Index> first_ready(std::span<const Expected> expected);
-  void run(const Handler& handler, Rank from, Message message);
+  void run(const Handler& handler, Rank from, Tag tag, Message message);
+  void note(const MeshEvent& event) const {
+    if (tracer_) tracer_(event);
+  }
 
   Rank rank_;
   std::shared_ptr<MessagePool> pool_;
   Index tags_ = 0;
+  std::function<void(const MeshEvent&)> tracer_;
   std::atomic<Index> bytes_sent_{0};
   std::atomic<Index> messages_sent_{0};
   double seconds_waiting_ = 0;

@@ -108,7 +108,8 @@ Reduction::Reduction(Team& team, Over over, To to, Index sums, Index maxima)
 }
 
 void Reduction::start(std::span<const double> values) {
-  state_->gather(state_->mesh.rank(), state_->mesh.copy_of(values));
+  state_->check(std::ssize(values));
+  state_->mesh.send(state_->mesh.rank(), state_->up, state_->mesh.copy_of(values));
 }
 
 void Reduction::finish(std::span<double> result) {

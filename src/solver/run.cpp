@@ -102,7 +102,8 @@ void Run::begin() {
   barrier(team_);
 
   first_step_ = simulation_.flow().step;
-  schedule_.emplace(settings_.checkpoint, simulation_.flow().u.box.size(), monotonic_seconds());
+  schedule_.emplace(settings_.checkpoint, simulation_.flow().u.box.size(),
+                    !assignment.logged_dt.empty(), monotonic_seconds());
   meter_.emplace(team_.mesh);
   status().phase = SolverPhase::stepping;
   status().step = first_step_;

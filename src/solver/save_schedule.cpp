@@ -8,16 +8,22 @@ namespace {
 constexpr double kShareOfTime = 0.03;
 constexpr double kShortestInterval = 10;
 constexpr double kLongestInterval = 1800;
-// Until a save has been timed. It lets a job advance even if machines fail every few minutes.
+// These two hold until a save has been timed.
 constexpr double kLongestFirstInterval = 60;
 constexpr double kGuessedSecondsPerPoint = 0.5e-6;
 constexpr std::size_t kSavesRemembered = 3;
 
+double guess_interval(Index points) {
+  const double cost = kGuessedSecondsPerPoint * static_cast<double>(points);
+  return std::clamp(cost / kShareOfTime, kShortestInterval, kLongestFirstInterval);
+}
+
 }  // namespace
 
-SaveSchedule::SaveSchedule(const CheckpointSettings& settings, Index points, double now)
+SaveSchedule::SaveSchedule(const CheckpointSettings& settings, Index points, bool rolled_back,
+                           double now)
     : settings_(settings),
-      guessed_cost_(kGuessedSecondsPerPoint * static_cast<double>(points)),
+      first_interval_(rolled_back ? kShortestInterval : guess_interval(points)),
       began_(now) {}
 
 bool SaveSchedule::take_request(const Directive& directive, double now) {
@@ -46,8 +52,7 @@ void SaveSchedule::on_save(Step step, double now) {
 // that much longer, so the shortest recent one is the best bound.
 std::optional<double> SaveSchedule::interval() const {
   if (settings_.every_seconds || settings_.every_steps) return settings_.every_seconds;
-  if (commit_times_.empty())
-    return std::clamp(guessed_cost_ / kShareOfTime, kShortestInterval, kLongestFirstInterval);
+  if (commit_times_.empty()) return first_interval_;
   const double cost = *std::min_element(commit_times_.begin(), commit_times_.end());
   return std::clamp(cost / kShareOfTime, kShortestInterval, kLongestInterval);
 }

@@ -10,8 +10,9 @@ namespace millrace {
 
 class SaveSchedule {
  public:
-  // `points` is the size of a rank's block, from which the first save's cost is guessed.
-  SaveSchedule(const CheckpointSettings& settings, Index points, double now);
+  // `points` is the size of a rank's block, from which the first save's cost is guessed. After a
+  // rollback the first comes early, so that a job advances even while machines keep failing.
+  SaveSchedule(const CheckpointSettings& settings, Index points, bool rolled_back, double now);
 
   // True once for each save that falls due, and never while an earlier save is unsettled.
   bool take_request(const Directive& directive, double now);
@@ -26,7 +27,7 @@ class SaveSchedule {
 
  private:
   CheckpointSettings settings_;
-  double guessed_cost_;
+  double first_interval_;
   double began_;                     // the latest save, or else stepping
   std::optional<Step> unsettled_;    // the latest save, until it is seen to be settled
   std::deque<double> commit_times_;  // of the last few saves

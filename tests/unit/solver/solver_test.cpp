@@ -164,9 +164,14 @@ TEST_F(Solver, TheOthersNameALostRank) {
   EXPECT_EQ(workers->statuses[0].suspect, Rank(1));
 }
 
+TEST(SaveSchedule, TheFirstSaveComesEarlyAfterARollback) {
+  EXPECT_FALSE(SaveSchedule({}, 25'000'000, false, 0).take_request({}, 10));
+  EXPECT_TRUE(SaveSchedule({}, 25'000'000, true, 0).take_request({}, 10));
+}
+
 TEST(SaveSchedule, ByDefaultSavesTakeUnderThreePercent) {
   for (const double cost : {0.01, 2.0, 40.0}) {
-    SaveSchedule schedule({}, 4'000'000, 0);
+    SaveSchedule schedule({}, 4'000'000, false, 0);
     Directive directive;
     Index saves = 0;
     double began = 0;
