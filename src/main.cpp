@@ -47,6 +47,10 @@ ExitStatus run(int count, const char* const* arguments) {
     return report(error, kBadInput);
   } catch (const Refused& error) {
     return report(error, kRefused);
+  } catch (const std::system_error& error) {
+    // A reader such as `head` has had all that it wants.
+    if (std::ferror(stdout) != 0 && error.code().value() == EPIPE) return kFailed;
+    return report(error, kFailed);
   } catch (const std::exception& error) {
     return report(error, kFailed);
   }

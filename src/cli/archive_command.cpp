@@ -27,7 +27,7 @@ void archive(Client& client, const ArchiveOptions& options) {
   const Path folder = options.out / fmt::format("job-{}-{:.0f}", first.at("job").get<std::string>(),
                                                 first.at("submitted").get<double>());
   create_output_folder(folder);
-  SnapshotDrain drain(client.folder(), options.job, folder, {});
+  SnapshotDrain drain(client, options.job, folder, {});
   Progress progress;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     try {

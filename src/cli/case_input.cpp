@@ -8,6 +8,13 @@
 
 namespace millrace {
 
+Path CaseInput::initial_file() const {
+  using std::filesystem::exists;
+  const Path given = settings.initial.path;
+  const Path beside = path.parent_path() / given;
+  return !exists(beside) && exists(given) ? given : beside;
+}
+
 CaseInput read_case(const Path& path, std::optional<Index> workers) {
   // One byte past the limit is enough for the parser to refuse, however large the file.
   std::string text(kLargestCaseBytes + 1, '\0');

@@ -16,8 +16,9 @@ struct CaseInput {
   std::optional<Index> workers;  // from --workers; already applied to `settings`
   Case settings;
 
-  // A relative initial.path is taken from the case file's folder.
-  Path initial_file() const { return path.parent_path() / settings.initial.path; }
+  // A relative initial.path is taken from the case file's folder or, if it is not there, from the
+  // working folder.
+  Path initial_file() const;
 };
 
 // Throws BadInput.

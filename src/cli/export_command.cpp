@@ -67,7 +67,7 @@ void write_diagnostics(JobResults& job, const Path& folder) {
 }
 
 void export_job(Client& client, const ExportRequest& request) {
-  HeldJob job(client.folder(), request.job);
+  HeldJob job(client, request.job);
   const ExportOptions options = options_for(request, job.settings().grid);
   create_output_folder(request.out);
   write_diagnostics(job, request.out);

@@ -15,8 +15,8 @@ constexpr double kShortestPollSeconds = 0.02;
 
 }  // namespace
 
-JobFollower::JobFollower(const ClusterFolder& cluster, const std::string& job, Step first)
-    : client_(cluster, kPatienceSeconds), job_(job), rows_(client_, job, first) {}
+JobFollower::JobFollower(const Client& client, const std::string& job, Step first)
+    : client_(client.another(kPatienceSeconds)), job_(job), rows_(client_, job, first) {}
 
 std::span<const Row> JobFollower::poll() {
   if (caught_up())

@@ -8,7 +8,7 @@ namespace millrace {
 
 class JobFollower {
  public:
-  JobFollower(const ClusterFolder& cluster, const std::string& job, Step first);
+  JobFollower(const Client& client, const std::string& job, Step first);
 
   // The next rows. It returns within moments, with none if the job is not stepping or the cluster
   // cannot be reached, and says which.

@@ -30,6 +30,8 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
   const double steps = settings.time.steps
                            ? static_cast<double>(settings.time.steps->value)
                            : std::ceil(*settings.time.end_time / expected_dt(settings));
+  std::vector<std::string> warnings = resolution_warnings(settings);
+  if (const auto warning = worker_count_warning(settings)) warnings.push_back(*warning);
   Json plan = cost;
   plan.update({{"name", settings.name},
                {"cells", {settings.grid.nx, settings.grid.ny(), settings.grid.nz}},
@@ -46,7 +48,7 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
                {"seconds_to_finish", steps * cost.seconds_per_step},
                {"days_to_finish", steps * cost.seconds_per_step / kSecondsInADay},
                {"extrapolated", workers > kMostMeasuredWorkers},
-               {"warnings", resolution_warnings(settings)}});
+               {"warnings", warnings}});
   return plan;
 }
 
@@ -59,8 +61,8 @@ Table plan_table(const Json& plan) {
   const std::string mark = plan.at("extrapolated") ? " (extrapolated)" : "";
   return {
       {"case", text("name")},
-      {"grid", fmt::format("{} x {} x {} = {:.4g} million points", cells[0], cells[1], cells[2],
-                           number("points") / 1e6)},
+      {"grid", fmt::format("{} x {} x {} = {} points", cells[0], cells[1], cells[2],
+                           fmt::group_digits(plan.at("points").get<Index>()))},
       {"wall units",
        fmt::format(
            "Re_tau {:.0f}: dx+ {:.1f}, dz+ {:.1f}, dy+ {:.2f} to {:.1f}, box {:.0f} x {:.0f}",

@@ -34,10 +34,6 @@ struct RunOptions {
   std::optional<Index> threads;
 };
 
-struct Interrupted : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
 // An output folder holds one job, so a snapshot that is there already is the right one.
 const ExportOptions kExportOptions{.keep_snapshots = true};
 
@@ -84,13 +80,18 @@ class Run {
     ::prctl(PR_SET_CHILD_SUBREAPER, 1);
     const ClusterStopper stopper(cluster_);
     start();
-    follow();
-    write_results();
+    Client client(cluster_.folder(), give_up_if_interrupted_twice);
+    follow(client);
+    write_results(client);
   }
 
  private:
   static void give_up_if_interrupted() {
-    if (interrupts() > 0) throw Interrupted("interrupted before the job had started");
+    if (interrupts() > 0) fail("interrupted before the first step");
+  }
+
+  static void give_up_if_interrupted_twice() {
+    if (interrupts() > 1) fail("stopped at once; run again to resume from the latest save");
   }
 
   void load_record() {
@@ -144,10 +145,9 @@ class Run {
     cluster_.stop();
     cluster_.set_shape(shape());
     cluster_.start_coordinators();
-    Client client(cluster_.folder());
+    Client client(cluster_.folder(), give_up_if_interrupted);
     // The job must not take a step before it knows its new end and size.
-    if (!record_.job.empty() && !has_ended(client.get(job()).at("state").get<std::string>()))
-      client.post(job() + "/pause");
+    if (!record_.job.empty()) client.post(job() + "/pause");
     cluster_.start_workers();
     const bool is_new = !std::filesystem::exists(record_file_);
     record_.write(record_file_);
@@ -158,14 +158,18 @@ class Run {
   void submit(Client& client) {
     try {
       record_.job = submit_case(client, input_, record_.request_id);
-    } catch (const Unreachable&) {
-      throw;
-    } catch (const std::exception&) {
-      // There is no job, so the next run in this folder may bring any case.
-      std::filesystem::remove(record_file_);
-      throw;
+    } catch (const BadInput&) {
+      forget_and_rethrow();
+    } catch (const Refused&) {
+      forget_and_rethrow();
     }
     record_.write(record_file_);
+  }
+
+  // There is no job, so the next run in this folder may bring any case.
+  [[noreturn]] void forget_and_rethrow() const {
+    std::filesystem::remove(record_file_);
+    throw;
   }
 
   void resume(Client& client) {
@@ -177,16 +181,15 @@ class Run {
   }
 
   // Until the job ends, or has saved and paused after an interrupt.
-  void follow() {
+  void follow(Client& client) {
     DiagnosticsFile diagnostics(options_.out / "diagnostics.csv");
-    JobFollower follower(cluster_.folder(), record_.job, Step(1));
-    std::jthread snapshots([this](const std::stop_token& stop) { write_snapshots(stop); });
+    JobFollower follower(client, record_.job, Step(1));
+    std::jthread snapshots([&](const std::stop_token& stop) { write_snapshots(client, stop); });
     bool pausing = false;
     while (!follower.has_ended() && !(pausing && follower.is_paused())) {
-      if (interrupts() > 1) throw Interrupted("stopped without saving; run again to resume");
       if (interrupts() > 0 && !std::exchange(pausing, true)) {
         follower.progress().announce("Saving, then stopping. Ctrl-C again stops without saving.");
-        ask_to_pause();
+        client.post(job() + "/pause");
       }
       for (const Row& row : follower.poll()) diagnostics.add(row);
       follower.caught_up() ? diagnostics.trim() : diagnostics.flush();
@@ -195,29 +198,21 @@ class Run {
     diagnostics.sync();
   }
 
-  void write_snapshots(const std::stop_token& stop) const {
+  void write_snapshots(const Client& model, const std::stop_token& stop) const {
     if (input_.settings.output.snapshot_times.empty()) return;
-    SnapshotDrain drain(cluster_.folder(), record_.job, options_.out, kExportOptions);
+    Client client = model.another(0);
+    SnapshotDrain drain(client, record_.job, options_.out, kExportOptions);
     while (pause_unless_stopped(stop, kSnapshotPollInterval)) {
       try {
-        drain.catch_up(Client(cluster_.folder(), 0).get(job()), [](Step) {});
+        drain.catch_up(client.get(job()), [](Step) {});
       } catch (const std::exception&) {
         // The cluster keeps the snapshot, and the export at the end reports an error that lasts.
       }
     }
   }
 
-  void ask_to_pause() const {
-    Client client(cluster_.folder());
-    try {
-      client.post(job() + "/pause");
-    } catch (const BadInput&) {
-      if (!has_ended(client.get(job()).at("state").get<std::string>())) throw;
-    }
-  }
-
-  void write_results() const {
-    HeldJob results(cluster_.folder(), record_.job);
+  void write_results(const Client& client) const {
+    HeldJob results(client, record_.job);
     const Json& status = results.status();
     export_results(results, options_.out, kExportOptions);
     require_success(status);

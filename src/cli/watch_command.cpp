@@ -28,7 +28,7 @@ std::string table_line(const Row& row) {
 
 void watch(Client& client, const WatchOptions& options) {
   if (options.from.value_or(0) < 0) throw BadInput("--from must not be negative");
-  JobFollower follower(client.folder(), options.job, Step(options.from.value_or(1)));
+  JobFollower follower(client, options.job, Step(options.from.value_or(1)));
   bool needs_header = !options.json;
   while (!follower.has_ended()) {
     const auto rows = follower.poll();

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <httplib.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -16,7 +17,7 @@ constexpr double kAnswerSeconds = 5;
 // A frozen coordinator accepts connections and says nothing. The first round passes it quickly;
 // later ones allow for a machine that is merely busy.
 constexpr double kFirstHandshakeSeconds = 1;
-constexpr double kLongestPauseSeconds = 0.5;
+constexpr double kLongestPauseSeconds = 0.25;
 
 std::string describe(httplib::Error error) {
   switch (error) {
@@ -87,47 +88,71 @@ class Client::Connection {
   std::unique_ptr<httplib::SSLClient> http_;
 };
 
-Client::Client(ClusterFolder folder, double patience_seconds)
-    : folder_(std::move(folder)), patience_(patience_seconds) {
+Client::Client(ClusterFolder folder, std::function<void()> check)
+    : folder_(std::move(folder)), check_(std::move(check)) {
   for (const CoordinatorSettings& coordinator : folder_.settings().coordinators)
     connections_.emplace_back(coordinator.api, folder_);
+  std::ifstream(hint_file()) >> hinted_;
+  current_ = hinted_ % connections_.size();
 }
 
+Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
+
+Client Client::another(double patience_seconds) const {
+  Client other(folder_, check_);
+  other.patience_ = patience_seconds;
+  return other;
+}
 
 std::string Client::send(const HttpRequest& request) {
   const double start = monotonic_seconds();
-  for (int round = 0;; ++round) {
-    std::vector<std::string> failures(connections_.size());
-    bool heard = false;
-    for (std::size_t tried = 0; tried < connections_.size(); ++tried) {
-      Connection& connection = connections_[current_];
-      auto answer = connection.send(request, round == 0 ? kFirstHandshakeSeconds : kAnswerSeconds);
-      if (answer && answer->status / 100 == 2) return std::move(answer->body);
-      if (answer && answer->status != kUnavailable) throw_for(*answer);
-      heard = heard || answer;
-      const Json refusal = answer ? object_in(answer->body) : Json::object();
-      failures[current_] = fmt::format("{}: {}", connection.address().text(),
-                                       refusal.value("error", describe(answer.error())));
-      current_ = next_to_try(refusal, failures);
+  const std::size_t count = connections_.size();
+  std::vector<std::string> failures(count);
+  std::vector<bool> tried(count);
+  bool heard = false;
+  for (std::size_t tries = 1;; ++tries) {
+    check_();
+    Connection& connection = connections_[current_];
+    auto answer =
+        connection.send(request, tries <= count ? kFirstHandshakeSeconds : kAnswerSeconds);
+    if (answer && answer->status != kUnavailable) {
+      remember_leader();
+      if (answer->status / 100 != 2) throw_for(*answer);
+      return std::move(answer->body);
     }
+    heard = heard || answer;
+    const Json refusal = answer ? object_in(answer->body) : Json::object();
+    failures[current_] = fmt::format("{}: {}", connection.address().text(),
+                                     refusal.value("error", describe(answer.error())));
+    tried[current_] = true;
+    const bool ends_round = tries % count == 0;
+    if (ends_round) tried.assign(count, false);
+    current_ = next_to_try(refusal, tried);
+
     const double waited = monotonic_seconds() - start;
-    if (waited >= patience_)
+    if (tries >= count && waited >= patience_)
       fail<Unreachable>("{} ({})",
                         heard ? "the cluster has no leader, which needs a quorum of coordinators"
                               : "no coordinator answers, so there is no quorum; is the cluster up?",
                         fmt::join(failures, "; "));
-    std::this_thread::sleep_for(Seconds(std::clamp(waited / 4, 0.02, kLongestPauseSeconds)));
+    if (ends_round)
+      std::this_thread::sleep_for(Seconds(std::clamp(waited / 8, 0.02, kLongestPauseSeconds)));
   }
 }
 
+// It spares the next command a wait for a coordinator that is down. It is only a hint, so the
+// folder may be read-only.
+void Client::remember_leader() {
+  if (std::exchange(hinted_, current_) != current_) std::ofstream(hint_file()) << current_;
+}
+
 // The one named as leader, or else the next, among those that have not failed in this round.
-std::size_t Client::next_to_try(const Json& refusal,
-                                const std::vector<std::string>& failures) const {
+std::size_t Client::next_to_try(const Json& refusal, const std::vector<bool>& tried) const {
   std::size_t next = current_;
   for (std::size_t ahead = connections_.size() - 1; ahead > 0; --ahead) {
     const std::size_t candidate = (current_ + ahead) % connections_.size();
-    if (!failures[candidate].empty()) continue;
+    if (tried[candidate]) continue;
     next = candidate;
     if (refusal.value("leader", Json()) == connections_[next].address().text()) break;
   }

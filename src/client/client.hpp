@@ -1,7 +1,7 @@
 // Requests to a cluster's HTTP API (docs/http-api.md), sent to whichever coordinator leads.
 #pragma once
 
-#include <memory>
+#include <functional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -32,10 +32,17 @@ struct HttpRequest {
 class Client {
  public:
   // Long enough for an election.
-  static constexpr double kUsualPatience = 20;
+  static constexpr double kUsualPatience = 15;
 
-  explicit Client(ClusterFolder folder, double patience_seconds = kUsualPatience);
+  // `check` is called before each try, and may throw to give up.
+  explicit Client(
+      ClusterFolder folder, std::function<void()> check = [] {});
+  Client(Client&&) noexcept;
   ~Client();
+
+  // A client with connections of its own, which keeps trying for that long, and for at least one
+  // round of the coordinators.
+  Client another(double patience_seconds = kUsualPatience) const;
 
   // The answer's body. Throws BadInput or Refused as the leader says, or Unreachable.
   std::string send(const HttpRequest& request);
@@ -50,12 +57,16 @@ class Client {
 
  private:
   class Connection;
-  std::size_t next_to_try(const Json& refusal, const std::vector<std::string>& failures) const;
+  Path hint_file() const { return folder_.path / ".last-leader"; }
+  void remember_leader();
+  std::size_t next_to_try(const Json& refusal, const std::vector<bool>& tried) const;
 
   ClusterFolder folder_;
-  double patience_;
+  std::function<void()> check_;
+  double patience_ = kUsualPatience;
   std::vector<Connection> connections_;
   std::size_t current_ = 0;
+  std::size_t hinted_ = 0;
 };
 
 // These escape the name, so that it stays one part of the path.

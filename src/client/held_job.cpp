@@ -12,19 +12,19 @@ constexpr Seconds kRenewalInterval{10};
 
 }  // namespace
 
-HeldJob::HeldJob(const ClusterFolder& cluster, std::string job)
+HeldJob::HeldJob(const Client& client, std::string job)
     : job_(std::move(job)),
-      client_(cluster),
+      client_(client.another()),
+      renewer_(client.another(0)),
       held_(client_.post(job_path(job_) + "/hold")),
       settings_(held_.at("settings").get<Case>()),
       holder_([this](const std::stop_token& stop) { keep_holding(stop); }) {}
 
-void HeldJob::keep_holding(const std::stop_token& stop) const {
+void HeldJob::keep_holding(const std::stop_token& stop) {
   for (bool release = false; !release;) {
     release = !pause_unless_stopped(stop, kRenewalInterval);
     try {
-      Client(client_.folder(), 0)
-          .post(job_path(job_) + "/hold", {{"hold", held_.at("hold")}, {"release", release}});
+      renewer_.post(job_path(job_) + "/hold", {{"hold", held_.at("hold")}, {"release", release}});
     } catch (const std::exception&) {
       // If the hold lapses and a dataset goes, the read of it fails and says so.
     }

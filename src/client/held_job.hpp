@@ -12,7 +12,7 @@ namespace millrace {
 
 class HeldJob : public JobResults {
  public:
-  HeldJob(const ClusterFolder& cluster, std::string job);
+  HeldJob(const Client& client, std::string job);
 
   const Case& settings() const override { return settings_; }
   const Json& status() const override { return held_.at("status"); }
@@ -23,10 +23,11 @@ class HeldJob : public JobResults {
   StoredDataset open(const DatasetId& id) override;
 
  private:
-  void keep_holding(const std::stop_token& stop) const;
+  void keep_holding(const std::stop_token& stop);
 
   std::string job_;
   Client client_;
+  Client renewer_;
   Json held_;
   Case settings_;
   std::jthread holder_;

@@ -4,18 +4,15 @@
 
 namespace millrace {
 
-SnapshotDrain::SnapshotDrain(ClusterFolder cluster, std::string job, Path folder,
+SnapshotDrain::SnapshotDrain(const Client& client, std::string job, Path folder,
                              ExportOptions options)
-    : cluster_(std::move(cluster)),
-      job_(std::move(job)),
-      folder_(std::move(folder)),
-      options_(options) {}
+    : client_(client), job_(std::move(job)), folder_(std::move(folder)), options_(options) {}
 
 void SnapshotDrain::catch_up(const Json& status, const std::function<void(Step)>& written) {
   const std::vector<Step> listed = status.at("snapshots");
   if (std::all_of(listed.begin(), listed.end(), [&](Step step) { return written_.contains(step); }))
     return;
-  HeldJob job(cluster_, job_);
+  HeldJob job(client_, job_);
   for (const DatasetId& snapshot : job.snapshots()) {
     if (written_.contains(snapshot.step)) continue;
     export_snapshot(job, snapshot, folder_, options_);

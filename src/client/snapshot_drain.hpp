@@ -10,14 +10,14 @@ namespace millrace {
 
 class SnapshotDrain {
  public:
-  SnapshotDrain(ClusterFolder cluster, std::string job, Path folder, ExportOptions options);
+  SnapshotDrain(const Client& client, std::string job, Path folder, ExportOptions options);
 
   // Durably writes the snapshots in `status` that it has not yet written, and calls `written` after
   // each.
   void catch_up(const Json& status, const std::function<void(Step)>& written);
 
  private:
-  ClusterFolder cluster_;
+  const Client& client_;
   std::string job_;
   Path folder_;
   ExportOptions options_;

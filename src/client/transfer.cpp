@@ -1,7 +1,6 @@
 #include "client/transfer.hpp"
 
 #include <atomic>
-#include <deque>
 #include <future>
 #include <mutex>
 
@@ -17,8 +16,8 @@ constexpr double kSlabSeconds = 60;
 // way each of them would mostly wait.
 class Lanes {
  public:
-  explicit Lanes(const ClusterFolder& cluster) {
-    for (int lane = 0; lane < kLanes; ++lane) clients_.emplace_back(cluster);
+  explicit Lanes(const Client& model) {
+    for (int lane = 0; lane < kLanes; ++lane) clients_.push_back(model.another());
   }
 
   // Calls body(index, client) for each index in [0, count), and throws the first error.
@@ -40,7 +39,7 @@ class Lanes {
 
  private:
   static constexpr int kLanes = 4;
-  std::deque<Client> clients_;
+  std::vector<Client> clients_;
 };
 
 // The cluster keeps an index entry for each slab, so a large grid has the largest that may be sent.
@@ -50,7 +49,7 @@ Index points_in_an_upload(const Grid& grid) {
 
 class RemoteArrays : public ArraySource {
  public:
-  RemoteArrays(const ClusterFolder& cluster, DatasetId id) : lanes_(cluster), id_(std::move(id)) {}
+  RemoteArrays(const Client& client, DatasetId id) : lanes_(client), id_(std::move(id)) {}
 
   void read(std::string_view name, const View& into) override {
     const std::vector<Box> slabs = slabs_of(into.box, kPointsInARead);
@@ -89,7 +88,7 @@ std::string upload_velocity(Client& client, const Grid& grid, ArraySource& veloc
   const std::vector<Box> slabs = slabs_of(grid.cells(), points_in_an_upload(grid));
   std::string upload = client.post("/v1/uploads", {{"grid", grid}, {"slabs", slabs}}).at("upload");
   std::mutex reading;
-  Lanes(client.folder()).for_each(slabs.size(), [&](std::size_t index, Client& lane) {
+  Lanes(client).for_each(slabs.size(), [&](std::size_t index, Client& lane) {
     const Box& slab = slabs[index];
     std::string bytes(3 * slab.size() * sizeof(double), '\0');
     auto* next = reinterpret_cast<double*>(bytes.data());
@@ -107,8 +106,7 @@ std::string upload_velocity(Client& client, const Grid& grid, ArraySource& veloc
 StoredDataset open_dataset(Client& client, const DatasetId& id) {
   const std::string header =
       client.send({"POST", "/v1/datasets/header", Json{{"dataset", id}}.dump()});
-  return {decode<DatasetHeader>(bytes_of(header)),
-          std::make_shared<RemoteArrays>(client.folder(), id)};
+  return {decode<DatasetHeader>(bytes_of(header)), std::make_shared<RemoteArrays>(client, id)};
 }
 
 }  // namespace millrace

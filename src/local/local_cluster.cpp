@@ -28,6 +28,8 @@ namespace fs = std::filesystem;
 
 constexpr Index kShapeFormat = 1;
 constexpr double kLongestStartSeconds = 180;
+// A node that has just been killed may keep its folder and ports from its successor this long.
+constexpr double kDyingSeconds = 3;
 
 std::string rack_of(Index index, const std::string& name, const LocalShape& shape) {
   return shape.racks == 0 ? name : fmt::format("rack-{}", index % shape.racks + 1);
@@ -39,18 +41,27 @@ void create_private_folder(const Path& folder) {
   fs::permissions(folder, fs::perms::owner_all);
 }
 
-std::string tail_of(const Path& log) {
+std::string last_line_of(const Path& log) {
   constexpr Index kBytes = 1500;
   const File file(log, O_RDONLY);
   const Index size = file.size();
   std::string tail(std::min(size, kBytes), '\0');
   file.read_at(size - std::ssize(tail), writable_bytes_of(std::span(tail)));
-  return size > kBytes ? tail.substr(tail.find('\n') + 1) : tail;
+  if (tail.ends_with('\n')) tail.pop_back();
+  return tail.substr(tail.rfind('\n') + 1);
 }
 
-std::set<std::string> names_of(const std::vector<NodeProcess>& nodes) {
+// The names of the nodes that are up, once any that were being killed have gone.
+std::set<std::string> survivors(const Path& nodes_folder) {
   std::set<std::string> names;
-  for (const NodeProcess& node : nodes) names.insert(node.name);
+  std::vector<NodeProcess> dying;
+  for (const NodeProcess& node : running_nodes(nodes_folder)) {
+    if (node.killed)
+      dying.push_back(node);
+    else
+      names.insert(node.name);
+  }
+  end_nodes(dying, SIGKILL);
   return names;
 }
 
@@ -62,7 +73,7 @@ void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClai
   settings.coordinators.resize(shape.coordinators);
   for (Index index = 0; index < shape.coordinators; ++index) {
     CoordinatorSettings& coordinator = settings.coordinators[index];
-    if (!is_new && claims.claim(coordinator.api.port)) continue;
+    if (!is_new && claims.reclaim(coordinator.api.port, kDyingSeconds)) continue;
     if (!is_new && shape.coordinators > 1)
       fail("{} needs ports {} to {}, which another program is using; stop that first",
            coordinator.name, coordinator.api.port, coordinator.etcd_peer.port);
@@ -118,19 +129,19 @@ void LocalCluster::set_shape(LocalShape wanted) const {
 
 void LocalCluster::start_coordinators() const {
   const File held = lock();
-  const auto running = names_of(running_nodes(nodes_folder()));
+  const auto running = survivors(nodes_folder());
   PortClaims claims;
   if (running.empty()) settle_ports(folder_, shape().value(), claims);
 
   const auto coordinators = folder_.settings().coordinators;
-  std::vector<NodeProcess> started;
+  std::vector<Starting> started;
   std::vector<std::size_t> awaited;
   for (std::size_t index = 0; index < coordinators.size(); ++index) {
     if (running.contains(coordinators[index].name)) continue;
     started.push_back(start_node("coordinator", coordinators[index].name, {}));
     awaited.push_back(index);
   }
-  Client client(folder_, 0);
+  Client client = Client(folder_).another(0);
   await(started, [&]() -> std::string {
     std::erase_if(awaited, [&](std::size_t index) { return client.is_ready(index); });
     if (!awaited.empty()) return coordinators[awaited.front()].name + " is not ready";
@@ -144,9 +155,8 @@ void LocalCluster::start_workers() const {
   const LocalShape wanted = shape().value();
   const Index threads =
       wanted.threads > 0 ? wanted.threads : std::max<Index>(available_cores() / wanted.workers, 1);
-  const auto running = names_of(running_nodes(nodes_folder()));
-  std::vector<NodeProcess> started;
-  std::map<std::string, pid_t> awaited;
+  const auto running = survivors(nodes_folder());
+  std::vector<Starting> started;
   for (Index index = 0; index < wanted.workers; ++index) {
     const std::string name = fmt::format("worker-{}", index + 1);
     if (running.contains(name)) continue;
@@ -154,15 +164,15 @@ void LocalCluster::start_workers() const {
     started.push_back(start_node("worker", name,
                                  {"--host", kLoopback, "--rack", rack_of(index, name, wanted),
                                   "--threads", std::to_string(threads)}));
-    awaited[name] = started.back().pid;
   }
-  Client client(folder_, 0);
+  Client client = Client(folder_).another(0);
   await(started, [&] {
+    std::set<pid_t> joined;
     for (const Json& node : client.get("/v1/nodes"))
-      if (const auto found = awaited.find(node.at("name"));
-          found != awaited.end() && node.at("pid") == found->second && node.at("state") != "down")
-        awaited.erase(found);
-    return awaited.empty() ? "" : awaited.begin()->first + " has not joined";
+      if (node.at("role") == "worker" && node.at("state") != "down")
+        joined.insert(node.at("pid").get<pid_t>());
+    std::erase_if(started, [&](const Starting& node) { return joined.contains(node.pid); });
+    return started.empty() ? "" : started.front().name + " has not joined";
   });
 }
 
@@ -178,19 +188,19 @@ Index LocalCluster::stop() const {
   return std::ssize(coordinators) + std::ssize(workers);
 }
 
-NodeProcess LocalCluster::start_node(const std::string& role, const std::string& name,
-                                     const std::vector<std::string>& options) const {
+LocalCluster::Starting LocalCluster::start_node(const std::string& role, const std::string& name,
+                                                const std::vector<std::string>& options) const {
   Launch node{.program = own_program(),
               .arguments = {role, "--data", nodes_folder() / name, "--name", name, "--cluster",
                             folder_.path},
               .log = log_file(name),
               .detached = true};
   node.arguments.insert(node.arguments.end(), options.begin(), options.end());
-  return {role, name, launch(node)};
+  return {name, node, launch(node)};
 }
 
 // `obstacle` says what is not ready yet, or nothing.
-void LocalCluster::await(const std::vector<NodeProcess>& started,
+void LocalCluster::await(std::vector<Starting>& started,
                          const std::function<std::string()>& obstacle) const {
   const double start = monotonic_seconds();
   while (true) {
@@ -202,11 +212,14 @@ void LocalCluster::await(const std::vector<NodeProcess>& started,
     }
     if (reason.empty()) return;
     check_();
-    for (const NodeProcess& node : started)
-      if (::waitpid(node.pid, nullptr, WNOHANG) == node.pid)
-        fail("{} stopped as it started. {} ends:\n{}", node.name, log_file(node.name).string(),
-             tail_of(log_file(node.name)));
     const double waited = monotonic_seconds() - start;
+    for (Starting& node : started) {
+      if (::waitpid(node.pid, nullptr, WNOHANG) != node.pid) continue;
+      if (waited > kDyingSeconds)
+        fail("{} stopped as it started. {} ends with: {}", node.name, node.launch.log.string(),
+             last_line_of(node.launch.log));
+      node.pid = launch(node.launch);
+    }
     if (waited > kLongestStartSeconds)
       fail("after {} s, {}; see the logs in {}", kLongestStartSeconds, reason,
            log_file("").parent_path().string());

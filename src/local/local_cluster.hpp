@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/process.hpp"
 #include "local/node_processes.hpp"
 #include "protocol/cluster_settings.hpp"
 
@@ -46,14 +47,19 @@ class LocalCluster {
   Index stop() const;
 
  private:
+  struct Starting {
+    std::string name;
+    Launch launch;
+    pid_t pid = 0;
+  };
+
   Path nodes_folder() const { return folder_.path / "nodes"; }
   Path shape_file() const { return folder_.path / "local.json"; }
   Path log_file(const std::string& node) const { return folder_.path / "logs" / (node + ".log"); }
   File lock() const;
-  NodeProcess start_node(const std::string& role, const std::string& name,
-                         const std::vector<std::string>& options) const;
-  void await(const std::vector<NodeProcess>& started,
-             const std::function<std::string()>& obstacle) const;
+  Starting start_node(const std::string& role, const std::string& name,
+                      const std::vector<std::string>& options) const;
+  void await(std::vector<Starting>& started, const std::function<std::string()>& obstacle) const;
 
   ClusterFolder folder_;
   std::function<void()> check_;

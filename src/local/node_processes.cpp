@@ -37,6 +37,15 @@ bool is_alive(pid_t pid) {
                              status.find("\nThreads:\t1\n") == std::string::npos);
 }
 
+bool is_killed(pid_t pid) {
+  constexpr std::string_view kPending = "\nShdPnd:";
+  const std::string status = read_about(pid, "status");
+  const auto found = status.find(kPending);
+  return found == std::string::npos ||
+         (std::stoull(status.substr(found + kPending.size()), nullptr, 16) >> (SIGKILL - 1) & 1) !=
+             0;
+}
+
 std::vector<Process> all_processes() {
   std::vector<Process> processes;
   for (const auto& entry : std::filesystem::directory_iterator("/proc"))
@@ -64,7 +73,7 @@ std::vector<NodeProcess> running_nodes(const Path& nodes_folder) {
       std::getline(command_line, *word, '\0');
     if ((role == "worker" || role == "coordinator") && option == "--data" &&
         Path(data).parent_path() == nodes_folder)
-      nodes.push_back({role, Path(data).filename(), process.pid});
+      nodes.push_back({role, Path(data).filename(), process.pid, is_killed(process.pid)});
   }
   return nodes;
 }

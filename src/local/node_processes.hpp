@@ -16,7 +16,8 @@ namespace millrace {
 struct NodeProcess {
   std::string role;  // "worker" or "coordinator"
   std::string name;
-  pid_t pid = 0;  // leads its process group
+  pid_t pid = 0;        // leads its process group
+  bool killed = false;  // and about to go
 };
 
 // The group leaders that were started as `millrace ROLE --data NODES_FOLDER/NAME ...`.

@@ -4,7 +4,9 @@
 #include <sys/un.h>
 
 #include <random>
+#include <thread>
 
+#include "base/clock.hpp"
 #include "base/error.hpp"
 
 namespace millrace {
@@ -36,6 +38,13 @@ bool PortClaims::claim(std::uint16_t first) {
     return false;
   }
   claims_.push_back(std::move(claim));
+  return true;
+}
+
+bool PortClaims::reclaim(std::uint16_t first, double patience_seconds) {
+  const double deadline = monotonic_seconds() + patience_seconds;
+  for (; !claim(first); std::this_thread::sleep_for(Seconds(0.05)))
+    if (monotonic_seconds() >= deadline) return false;
   return true;
 }
 

@@ -17,12 +17,14 @@ CoordinatorSettings coordinator_at(std::string name, std::string rack, const Add
 // Keeps other clusters that start meanwhile from choosing the same ports, until it is destroyed.
 class PortClaims {
  public:
-  // Whether the ports from `first` are free, and now claimed.
-  bool claim(std::uint16_t first);
+  // Whether the ports from `first` are free, or become so within that time, and are now claimed.
+  bool reclaim(std::uint16_t first, double patience_seconds);
   // Claims free ports below those that the kernel hands to outgoing connections.
   std::uint16_t claim_any();
 
  private:
+  bool claim(std::uint16_t first);
+
   std::vector<Descriptor> claims_;
 };
 

@@ -1,9 +1,11 @@
 """`millrace run`, as a user sees it."""
 
+import os
 import re
 import shutil
 import signal
 import subprocess
+import time
 
 import h5py
 import numpy as np
@@ -200,3 +202,33 @@ def test_bad_input_is_refused_before_anything_starts(case, out, tables, argument
     done = millrace("run", case(**tables), "--out", out, *arguments, status=2)
     assert re.search(named, done.stderr)
     assert not out.exists()
+
+
+def test_a_run_stopped_at_any_moment_still_ends_with_the_same_bits(case, out):
+    """MILLRACE_STOPS sets how many times it is stopped."""
+    random = np.random.default_rng(7)
+    arguments = ["--out", out, "--workers", 2]
+    saves = {"every_steps": 20}
+    for _ in range(int(os.environ.get("MILLRACE_STOPS", 8))):
+        with background("run", case(time=ENDLESS, checkpoint=saves), *arguments) as run:
+            time.sleep(random.uniform(0, 1.3))
+            run.send_signal(random.choice([signal.SIGINT, signal.SIGKILL]))
+            assert run.wait(120) in (0, 1, -signal.SIGINT, -signal.SIGKILL)
+            assert run.returncode < 0 or processes_in(out) == []
+    # A killed run's cluster may have gone on beyond the rows in the file.
+    before = rows_written(out)
+    with background("run", case(time=ENDLESS), *arguments) as run:
+        wait_until(lambda: rows_written(out) > max(before, 0))
+        run.terminate()
+        assert run.wait(120) == 0
+    assert_same_as_one_run(case, out, rows_written(out), "--workers", 2)
+
+
+def test_snapshots_appear_while_the_run_goes_on(case, out):
+    path = case(time=ENDLESS, output={"snapshot_times": [0.5]})
+    with background("run", path, "--out", out) as run:
+        (name,) = wait_until(lambda: list(out.glob("snapshots/*.xdmf")))
+        assert run.poll() is None
+    times = [row["time"] for row in read_rows(out)[:-1]]
+    with h5py.File(name.with_suffix(".h5")) as file:
+        assert file.attrs["time"] == next(t for t in times if t >= 0.5)

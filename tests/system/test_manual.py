@@ -1,0 +1,56 @@
+"""The manual's examples work, and it names every key and option."""
+
+import os
+import re
+import subprocess
+
+from cluster import BINARY, ROOT, millrace, read_summary
+
+CASE_FILES = (ROOT / "docs" / "case-files.md").read_text()
+COMMANDS = (ROOT / "docs" / "commands.md").read_text()
+
+
+def examples(page, language):
+    return re.findall(rf"```{language}\n(.*?)```", page, re.DOTALL)
+
+
+def test_the_example_case_and_its_additions_are_accepted(tmp_path):
+    whole, *additions = examples(CASE_FILES, "toml")
+    (tmp_path / "case.toml").write_text("\n".join([whole, *additions]))
+    assert "256 x 128 x 128" in millrace("plan", tmp_path / "case.toml").stdout
+
+
+def test_the_example_mistake_gives_the_example_message(tmp_path):
+    whole = examples(CASE_FILES, "toml")[0]
+    (tmp_path / "retau180.toml").write_text(whole.replace("re_bulk", "re_blk"))
+    message = millrace("plan", "retau180.toml", cwd=tmp_path, status=2).stderr
+    assert [message] == examples(CASE_FILES, "text")
+
+
+def test_the_example_commands_run(case, tmp_path):
+    case()
+    environment = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    (tmp_path / "millrace").symlink_to(BINARY)
+    for script in examples(COMMANDS, "sh"):
+        subprocess.run(["sh", "-ec", script], cwd=tmp_path, env=environment, check=True)
+    for folder in ("results", "exported"):
+        assert read_summary(tmp_path / folder)["state"] == "finished"
+
+
+def commands_under(*words):
+    text = millrace(*words, "--help").stdout
+    children = re.findall(r"^  ([a-z]+) ", text.partition("Subcommands:")[2], re.MULTILINE)
+    if not children:
+        yield " ".join(words), set(re.findall(r"--[a-z-]+", text)) - {"--help"}
+    for child in children:
+        yield from commands_under(*words, child)
+
+
+def test_every_command_and_option_is_described():
+    missing = [
+        (command, word)
+        for command, options in commands_under()
+        for word in (f"`{command}", *options)
+        if word not in COMMANDS
+    ]
+    assert missing == []
