@@ -13,19 +13,30 @@ namespace {
 
 static_assert(std::is_same_v<hid_t, std::int64_t>);
 
-// The innermost error is the one that names the cause, such as a full disk.
-template <class Result>
-Result checked(Result result) {
-  if (result >= 0) return result;
-  std::string cause = "unknown error";
+// The innermost error is the one that names the cause.
+[[noreturn]] void throw_error() {
+  const int system_error = errno;
+  struct Cause {
+    std::string text = "unknown error";
+    hid_t kind = H5I_INVALID_HID;
+  } cause;
   H5Ewalk2(
       H5E_DEFAULT, H5E_WALK_UPWARD,
-      [](unsigned depth, const H5E_error2_t* error, void* text) {
-        if (depth == 0 && error->desc != nullptr) *static_cast<std::string*>(text) = error->desc;
+      [](unsigned depth, const H5E_error2_t* error, void* found) {
+        if (depth == 0 && error->desc != nullptr)
+          *static_cast<Cause*>(found) = {error->desc, error->min_num};
         return herr_t{0};
       },
       &cause);
-  fail("HDF5: {}", cause);
+  if (cause.kind == H5E_WRITEERROR && system_error != 0)
+    throw std::system_error(system_error, std::generic_category(), "cannot write an HDF5 file");
+  fail("HDF5: {}", cause.text);
+}
+
+template <class Result>
+Result checked(Result result) {
+  if (result < 0) throw_error();
+  return result;
 }
 
 void prepare_library() {

@@ -1,6 +1,7 @@
 #include "results/plots.hpp"
 
 #include <cmath>
+#include <functional>
 #include <numbers>
 
 #include "base/json.hpp"
@@ -71,8 +72,8 @@ std::vector<Row> history_of(JobResults& job) {
 void add_history(JobResults& job, const Statistics* statistics, Json& figures) {
   const std::vector<Row> rows = history_of(job);
   const auto column = [&](double Row::*member) {
-    Values values;
-    for (const Row& row : rows) values.push_back(row.*member);
+    Values values(rows.size());
+    std::transform(rows.begin(), rows.end(), values.begin(), std::mem_fn(member));
     return values;
   };
   const Values time = column(&Row::time);
@@ -93,6 +94,12 @@ class ProfileFigures {
       : statistics_(statistics), settings_(settings), grid_(settings.grid) {
     for (Index j = 0; j < grid_.ny() && grid_.y(j) <= 0; ++j)
       y_plus_.push_back((1 + grid_.y(j)) * statistics.re_tau());
+  }
+
+  // Then the fluctuations are only rounding errors.
+  bool is_laminar() const {
+    const Values variance = in_wall_units("vv").values;
+    return *std::max_element(variance.begin(), variance.end()) < 1e-20;
   }
 
   Json mean_velocity() const {
@@ -144,6 +151,7 @@ class ProfileFigures {
 
   Json per_variable(std::string_view title, std::string_view group) const {
     std::vector<Json> series;
+    series.reserve(kVariableCount);
     for (const Variable variable : kVariables)
       series.push_back(lower_half(name_of(variable),
                                   in_wall_units(fmt::format("{}/{}", group, name_of(variable)))));
@@ -192,8 +200,9 @@ class ProfileFigures {
 void add_profiles(const Statistics& statistics, const Case& settings, Json& figures) {
   const ProfileFigures profiles(statistics, settings);
   figures.push_back(profiles.mean_velocity());
-  figures.push_back(profiles.fluctuations());
   figures.push_back(profiles.stress_balance());
+  if (profiles.is_laminar()) return;
+  figures.push_back(profiles.fluctuations());
   if (statistics.total().budget_samples > 0) figures.push_back(profiles.energy_budget());
   for (const char axis : {'x', 'z'}) figures.push_back(profiles.spectrum(axis));
   figures.push_back(profiles.per_variable("Skewness", "skewness"));

@@ -1,4 +1,5 @@
 // The statistics as HDF5 and as CSV.
+#include <functional>
 #include <numbers>
 
 #include "results/writers.hpp"
@@ -62,8 +63,8 @@ void add_windows(const hdf5::Writer& file, const Statistics& statistics, const h
   const Index count = std::ssize(windows);
   const auto axis = file.axis("windows/window", evenly_spaced(0, 1, {0, count}), Numbers::whole);
   const auto add = [&](const std::string& name, auto Window::*member, Numbers numbers) {
-    std::vector<double> values;
-    for (const Window& window : windows) values.push_back(static_cast<double>(window.*member));
+    std::vector<double> values(count);
+    std::transform(windows.begin(), windows.end(), values.begin(), std::mem_fn(member));
     file.add("windows/" + name, {axis}, values, numbers);
   };
   add("first_time", &Window::first_time, Numbers::real);

@@ -1,11 +1,16 @@
 #include "statistics/profiles.hpp"
 
+#include <cmath>
+
 #include "statistics/budgets.hpp"
 #include "statistics/column.hpp"
 #include "statistics/spectra.hpp"
 
 namespace millrace {
 namespace {
+
+// Below this share of the mean's square, the higher moments are lost in the mean's rounding.
+constexpr double kLeastRelativeVariance = 1e-6;
 
 // About the time mean, at the cell centres.
 Powers<Column> central_moments(const std::vector<MomentSample>& samples, Variable variable) {
@@ -76,9 +81,10 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
   add("moments/pp", {4, 0}, p.second);
   for (const Variable variable : kVariables) {
     const Powers<Column>& of = moments[index_of(variable)];
-    add(fmt::format("skewness/{}", name_of(variable)), {},
-        of.third / (of.second * std::sqrt(of.second)));
-    add(fmt::format("flatness/{}", name_of(variable)), {}, of.fourth / (of.second * of.second));
+    Column variance = of.second;
+    variance[variance <= kLeastRelativeVariance * of.first * of.first] = std::nan("");
+    add(fmt::format("skewness/{}", name_of(variable)), {}, of.third / (variance * std::sqrt(variance)));
+    add(fmt::format("flatness/{}", name_of(variable)), {}, of.fourth / (variance * variance));
   }
   if (!averages.budgets.empty()) add_budget_quantities(averages.budgets, settings, quantities);
   add_spectra(averages, settings, quantities);

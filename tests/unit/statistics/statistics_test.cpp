@@ -238,6 +238,13 @@ TEST(Statistics, TheErrorOfAMeanIsTheStandardErrorOfItsBatches) {
   }
 }
 
+TEST(Statistics, ALaminarFlowHasNoSkewnessRatherThanNoise) {
+  const Case settings = small_channel("[initial]\nkind = 'laminar'");
+  const Statistics statistics = last_save(settings, {.last_step = 10}).statistics(settings);
+  for (const double skewness : values(statistics, "skewness/u")) EXPECT_TRUE(std::isnan(skewness));
+  for (const double variance : values(statistics, "uu")) EXPECT_GE(variance, 0);
+}
+
 TEST(Statistics, ANewerFormatIsRefused) {
   Json stored = parse_cbor(ObservedSummary().encoded());
   stored["format"] = 2;
