@@ -14,7 +14,8 @@ constexpr std::string_view kUsage =
     "usage: hiccup_model ROWS COLUMNS SCHEME PRESSURE MILLION_POINTS_A_RANK NS_A_POINT RATE...\n"
     "such as: hiccup_model 4 12 rk3-one-solve surface 4 40 2 10";
 constexpr Index kPencilWidth = 64;
-constexpr Index kRecordedPoints = 60'000'000;
+// Shorter lines would leave some rows without wavenumbers to own. A rank takes 90 MB.
+constexpr Index kLineLength = 256;
 constexpr Index kUndisturbedSteps = 30;
 constexpr Index kReplayedRankSteps = 50'000;
 
@@ -58,12 +59,10 @@ void model(const std::vector<std::string>& arguments) {
   for (const std::string& rate : std::span(arguments).subspan(6)) rates.push_back(std::stod(rate));
 
   const Index section = kPencilWidth * kPencilWidth;
-  const auto nx = static_cast<Index>(std::bit_floor<std::size_t>(
-      std::clamp<Index>(kRecordedPoints / (rows * columns * section), 32, 256)));
   Case settings = parse_case(
       fmt::format("[grid]\nsize = [6.283, 2.0, {}]\ncells = [{}, {}, {}]\n[flow]\nre_tau = {}\n"
                   "[time]\nsteps = 1\n",
-                  3.0 * static_cast<double>(columns) / static_cast<double>(rows), nx,
+                  3.0 * static_cast<double>(columns) / static_cast<double>(rows), kLineLength,
                   rows * kPencilWidth, columns * kPencilWidth, 90 * rows),
       "the model's case");
   // The recorded messages are too small to choose their own routing.
@@ -73,7 +72,7 @@ void model(const std::vector<std::string>& arguments) {
   const std::vector<RankTrace> traces = trace_step(settings, layout);
 
   ReplaySettings replay{.arithmetic_seconds = 1e-9 * std::stod(arguments[5]) * points,
-                        .byte_scale = points / static_cast<double>(nx * section),
+                        .byte_scale = points / static_cast<double>(kLineLength * section),
                         .steps = kReplayedRankSteps / layout.ranks()};
   print_losses(traces, replay, rates, "as it is (efficiency in brackets)");
   if (layout.scheme != Scheme::rk3_one_solve) return;
