@@ -37,8 +37,7 @@ struct Worker {
   double strikes = 0;  // failures laid at its door, fading with age
   double struck_at = kLongAgo;
   double unfit_until = kLongAgo;  // to be given fragments
-  Index damaged = 0;
-  std::string note;  // the last thing that went wrong with it
+  std::string note;               // the last thing that went wrong with it
 
   double speed = 1;  // of its arithmetic, relative to the machines that it last worked with
 
@@ -126,6 +125,7 @@ struct Job {
   std::optional<Rebalance> rebalance;              // for the next attempt
   double rebalanced_at = kLongAgo;
   double rebalance_gap = 0;
+  Index place = 0;            // in the queue, from 1
   Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
   Index capacity_as_of = -1;  // Cluster::health_changes
 
@@ -153,7 +153,8 @@ struct Dataset {
   bool mended = false;  // `next` has repairs that are waiting to be written together
   double inspect_at = 0;
   Index inspected = 0;  // shards, if the last inspection was cut short
-  double scrub_at = 0;
+  double known_since = 0;
+  double scrubbed_at = kLongAgo;
   Index scrubbed = 0;
 };
 

@@ -8,7 +8,6 @@ namespace {
 
 // An inventory can be this much older than the heartbeat's arrival.
 constexpr double kInventoryLagSeconds = 15;
-constexpr double kFirstScrubSeconds = 600;
 
 bool has_listed(const Worker& worker, const DatasetId& id) {
   return std::binary_search(worker.inventory.begin(), worker.inventory.end(), id);
@@ -59,6 +58,13 @@ bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
   return true;
 }
 
+void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const std::string& what) {
+  ++worker.record.damaged;
+  worker.note = fmt::format("damage in {}: {}", id.text(), what);
+  cluster.touch(Singleton::roster);
+  if (Job* const job = find(cluster.jobs, id.job)) job->damaged_on.insert(worker.name());
+}
+
 void cancel_repairs(Cluster& cluster, Dataset& dataset) {
   while (!dataset.repairs.empty()) cancel_repair(cluster, dataset, dataset.repairs.begin()->first);
 }
@@ -68,7 +74,7 @@ void cancel_repairs(Cluster& cluster, Dataset& dataset) {
 Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
   Dataset& dataset = cluster.datasets[record.manifest.id];
   dataset.next = std::move(record);
-  dataset.scrub_at = cluster.now + kFirstScrubSeconds;
+  dataset.known_since = cluster.now;
   return dataset;
 }
 
@@ -161,11 +167,8 @@ void take_damage(Cluster& cluster, std::span<const Damage> damage) {
         !dataset->next.bad.emplace(shard.rank, node).second)
       continue;
     on_marked(cluster, *dataset);
-    if (Job* const job = find(cluster.jobs, shard.dataset.job)) job->damaged_on.insert(node);
-    if (Worker* const worker = find(cluster.workers, node)) {
-      ++worker->damaged;
-      worker->note = fmt::format("damage in {}: {}", shard.dataset.text(), what);
-    }
+    if (Worker* const worker = find(cluster.workers, node))
+      count_damage(cluster, *worker, shard.dataset, what);
   }
 }
 
@@ -183,8 +186,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
         has_listed(worker, id) || !dataset.nodes.contains(worker.name()) ||
         !lose_copies(cluster, dataset, worker.name()))
       continue;
-    ++worker.damaged;
-    worker.note = fmt::format("its part of {} has disappeared", id.text());
+    count_damage(cluster, worker, id, "its files have disappeared");
   }
 }
 

@@ -155,8 +155,6 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
   SolverStatus& known = run.statuses[rank.value];
   if (status.phase != known.phase) run.advanced_at = cluster.now;
   known = status;
-  if (rank == Rank(0) && status.seconds_per_step > 0)
-    job.seconds_per_step = status.seconds_per_step;
 
   switch (status.phase) {
     case SolverPhase::starting:

@@ -31,6 +31,8 @@ void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& re
   if (job == nullptr || report.id != worker.claim->id || report.rank != worker.claim->rank) return;
   if (report.status.damage.size() != job->run->statuses[report.rank.value].damage.size())
     take_damage(cluster, report.status.damage);
+  if (report.rank == Rank(0) && report.status.seconds_per_step > 0)
+    job->seconds_per_step = report.status.seconds_per_step;
   if (report.rank == Rank(0)) take_rows(cluster, *job, report.rows);
   if (job->run) take_save_report(cluster, *job, report);
   commit_ready_save(cluster, *job);

@@ -140,8 +140,9 @@ class Round {
     if (!is_restarting(job) || !job.next.attempt) return false;
     const double waited = cluster_.now - job.stopped_at;
     const Workers members = members_of(job);
-    if (waited < kRollCallSeconds && std::any_of(members.begin(), members.end(), [](Worker* w) {
-          return !w->record.down && !w->idle && !w->claim;
+    if (waited < kRollCallSeconds && std::any_of(members.begin(), members.end(), [&](Worker* w) {
+          return (w->heard ? is_responsive(cluster_, *w) : !w->record.down) && !w->idle &&
+                 !w->claim;
         }))
       return true;
 
@@ -188,6 +189,7 @@ class Round {
   // back, at a save, as soon as that lets it start.
   void serve_queue() {
     sort_queue();
+    for (Index place = 0; Job * job : waiting_) job->place = ++place;
     while (!waiting_.empty()) {
       Job& job = *waiting_.front();
       waiting_.erase(waiting_.begin());
@@ -296,7 +298,7 @@ class Round {
     }
     // A stop waits for its save, so it would turn a delay of saves into one of steps.
     if (is_nearly_done(job) || !job.run->save_trouble.empty()) return;
-    if (ranks < job.spec().wanted && head_ == nullptr && !spares.empty() &&
+    if (ranks < job.spec().wanted && !spares.empty() && !would_delay_head(ranks) &&
         crew_without({}, growth_worth_having(job, ranks)))
       return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
 
@@ -309,6 +311,11 @@ class Round {
                           fmt::format("replacing {}, which held it back", list_of(slow)));
     if (plan_rebalance(cluster_, job))
       stop_at_save(cluster_, job, Stop::restart, "cutting its blocks to suit the machines' speeds");
+  }
+
+  // It would not if the head must wait for the job's present workers anyway.
+  bool would_delay_head(Index ranks) {
+    return head_ != nullptr && std::ssize(healthy_workers(cluster_)) - ranks >= head_->capacity;
   }
 
   bool is_member(const NodeName& name, const Job& job) const {

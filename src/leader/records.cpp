@@ -20,9 +20,10 @@ MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "
                    {JobState::cancelled, "cancelled"})
 MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
 MILLRACE_JSON(Progress, state, reason, cause, active, blown_up, attempt, live, stop, verified,
-              abandoned, save, saved_row, saved_date, save_seconds, started, ended)
+              abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step, started,
+              ended)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad)
-MILLRACE_JSON(WorkerRecord, info, down, drained, wiped, slow, slow_until, times_slow)
+MILLRACE_JSON(WorkerRecord, info, down, drained, wiped, slow, slow_until, times_slow, damaged)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Ledger, next_job, usage)
 

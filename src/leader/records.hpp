@@ -94,6 +94,7 @@ struct Progress {
   Row saved_row;
   double saved_date = 0;
   double save_seconds = 0;
+  double seconds_per_step = 0;  // at that save
 
   std::optional<double> started;
   std::optional<double> ended;
@@ -126,6 +127,7 @@ struct WorkerRecord {
   std::string slow;       // the resource by which it last held a job back
   double slow_until = 0;  // the date when it is to be tried again
   Index times_slow = 0;
+  Index damaged = 0;  // copies found missing or wrong on it
 };
 
 struct Usage {

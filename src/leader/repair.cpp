@@ -10,7 +10,11 @@ namespace {
 constexpr double kRebuildAfterSeconds = 10;
 constexpr double kRetrySeconds = 5;
 constexpr double kRecordAfterSeconds = 2;  // a large manifest is costly to store for each shard
-constexpr double kScrubPeriodSeconds = 6 * 3600;
+// Scrubbing is slow because each pause on one machine holds up the whole of its job.
+constexpr double kScrubBytesPerSecond = 20e3;  // for each machine
+constexpr double kBytesLikeOneScrub = 1e6;     // the fixed cost of a shard
+constexpr double kShortestScrubSeconds = 60;   // for all shards
+constexpr double kLongestScrubSeconds = 7 * 24 * 3600;
 constexpr std::size_t kRepairsAtOnce = 2;  // on one worker
 constexpr Index kWorkEachTick = 200'000;   // in look-ups of a name, so that a tick stays short
 constexpr double kNever = std::numeric_limits<double>::infinity();
@@ -50,6 +54,7 @@ std::vector<Placement> sound_placements(const DatasetRecord& record) {
 void Repairer::on_tick() {
   const bool changed = update_nodes();
   work_left_ = kWorkEachTick;
+  double stored = 0;
   for (auto& [id, dataset] : cluster_.datasets) {
     if (!dataset.durable || dataset.deleted) continue;
     if (changed) {
@@ -62,8 +67,17 @@ void Repairer::on_tick() {
       cluster_.touch(id);
     }
     if (dataset.inspect_at <= cluster_.now && work_left_ > 0 && !dataset.mended) inspect(dataset);
-    if (dataset.scrub_at <= cluster_.now) scrub(dataset);
+    const std::vector<ShardRecord>& shards = dataset.next.manifest.shards;
+    if (shards.empty()) continue;
+    const auto count = static_cast<double>(shards.size());
+    stored += count * (kBytesLikeOneScrub +
+                       static_cast<double>(shards[0].bytes) * storage_factor(shards[0].placement));
+    if (cluster_.now > std::max(dataset.known_since + scrub_seconds_ / 2,
+                                dataset.scrubbed_at + scrub_seconds_ / count))
+      scrub(dataset);
   }
+  scrub_seconds_ = std::clamp(stored / kScrubBytesPerSecond / static_cast<double>(up_.size() + 1),
+                              kShortestScrubSeconds, kLongestScrubSeconds);
 }
 
 void Repairer::on_committed() {
@@ -161,8 +175,7 @@ Placement Repairer::best_placement(const ShardRecord& shard) const {
 
 void Repairer::scrub(Dataset& dataset) {
   const std::vector<ShardRecord>& shards = dataset.next.manifest.shards;
-  dataset.scrub_at = cluster_.now + kScrubPeriodSeconds / static_cast<double>(shards.size());
-  if (shards.empty()) return;
+  dataset.scrubbed_at = cluster_.now;
   const ShardRecord& shard = shards[dataset.scrubbed++ % shards.size()];
   if (!dataset.repairs.contains(shard.rank) && all_nodes(shard.placement, is_up_in(cluster_)))
     begin(dataset, shard, shard.placement);

@@ -26,6 +26,7 @@ class Repairer {
   Index storage_seen_ = -1;
   double nodes_due_ = 0;
   Index work_left_ = 0;
+  double scrub_seconds_ = 0;  // in which every shard is checked once
   std::vector<StorageNode> up_;
   std::vector<StorageNode> keepers_;  // whose copies need not move: up, or only just lost
   std::set<NodeName> is_keeper_;

@@ -77,6 +77,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   Progress& progress = job.progress();
   progress.save = job.new_datasets.back();
   progress.saved_row = job.log.at(step);
+  progress.seconds_per_step = job.seconds_per_step;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);

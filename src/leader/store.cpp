@@ -38,6 +38,7 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, Byte
     job.progress().live = job.progress().active = false;
     show(cluster, job, JobState::failed, "every coordinator has lost its case");
   }
+  job.seconds_per_step = job.progress().seconds_per_step;
   job.durable = job.next;
   if (!job.spec().request_id.empty())
     cluster.submissions[{job.spec().user, job.spec().request_id}] = id;

@@ -30,6 +30,7 @@ Json summary_view(const Job& job) {
   view["user"] = spec->user;
   view["file_name"] = spec->file_name;
   view["reason"] = progress.reason;
+  view["place"] = progress.state == JobState::queued && job.place > 0 ? Json(job.place) : Json();
   view["waits"] = progress.state == JobState::paused && progress.active;
   view["time"] = row.time;
   view["saved_time"] = progress.saved_row.time;
@@ -190,7 +191,7 @@ Json workers_view(const Cluster& cluster) {
     entry["disk_bytes"] = info.disk_bytes;
     entry["free_disk_bytes"] = worker.free_disk_bytes;
     entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
-    entry["damaged"] = worker.damaged;
+    entry["damaged"] = worker.record.damaged;
     const bool odd = !kinds.empty() && !worker.record.down && !worker.has(kinds.front().first);
     entry["note"] = odd ? "its build or arithmetic differs from most, so it cannot share their jobs"
                         : worker.note;

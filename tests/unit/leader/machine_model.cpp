@@ -315,7 +315,7 @@ void Machines::save(Team& team, bool last) {
     DatasetId id{assignment.id.job, assignment.id.attempt, step};
     solver.unprotected[id] = now_ + machine->protect_seconds;
     id.kind = DatasetKind::records;
-    if (notice.records) solver.unprotected[id] = now_ + machine->protect_seconds;
+    if (notice.records) solver.unprotected[id] = now_ + 2 * machine->protect_seconds;
   }
   team.ranks[0]->solver->report.notices.push_back(std::move(notice));
 }

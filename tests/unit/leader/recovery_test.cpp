@@ -253,9 +253,8 @@ TEST(Saves, ScrubbingMendsHiddenDamageAndNamesItsMachine) {
   World world(6, 1);
   const JobId job = world.submit(small_case(2, 5));
   world.run_until(job, "finished", 30);
-  world.tick_seconds = 1;
   std::erase_if(world.machine(0).disk, [](const CopyId& copy) { return copy.data_fragments == 0; });
-  world.run_for(7 * 3600);
+  world.run_for(100);
   EXPECT_TRUE(world.machines.is_whole(world.store.manifests.begin()->second));
   EXPECT_EQ(world.leader().workers()[0]["damaged"], 1);
   EXPECT_THAT(world.status(job)["warnings"].dump(), HasSubstr("w0000"));

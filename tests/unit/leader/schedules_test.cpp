@@ -19,6 +19,7 @@ class Schedule {
     world_.tick_seconds = 0.5;
     world_.machines.seconds_per_cell *= 4;
     world_.longest_commit_seconds = world_.uniform(0, 1.2);
+    world_.echo_chance = seed % 3 == 0 ? 0.1 : 0;
     world_.longest_message_seconds = world_.uniform(0, 0.8);
   }
 
@@ -98,7 +99,7 @@ class Schedule {
 
   void leader_fault() {
     if (world_.pick(4) == 0) return world_.freeze_leader(world_.uniform(1, 20));
-    world_.replace_leader(world_.uniform(0, 4), world_.pick(2) == 0 ? world_.uniform(0, 25) : 0);
+    world_.replace_leader(world_.uniform(0, 4), world_.pick(2) == 0 ? world_.uniform(0, 40) : 0);
   }
 
   void machine_fault(Machine& machine) {
@@ -142,11 +143,11 @@ class Schedule {
         if (machine.disk.empty()) return;
         const DatasetId lost = machine.disk.begin()->dataset;
         std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == lost; });
-        lost_files_.insert(lost);
     }
   }
 
   void heal() {
+    world_.echo_chance = 0;
     for (auto& [name, machine] : world_.machines.all) {
       if (!machine.up) world_.machines.start(machine);
       machine.frozen_until = machine.mute_until = machine.deaf_until = 0;
@@ -211,8 +212,7 @@ class Schedule {
         if (world_.store.manifest(copy.dataset) == nullptr) return copy.dataset.text() + " is left";
     }
     for (const auto& [key, manifest] : world_.store.manifests) {
-      // Only scrubbing finds the loss of a file from a dataset that has since gained others.
-      if (!world_.machines.exists(manifest) || lost_files_.contains(manifest.id)) continue;
+      if (!world_.machines.exists(manifest)) continue;
       if (!world_.machines.is_whole(manifest)) return key + " lacks a copy";
       for (const ShardRecord& shard : manifest.shards)
         if (protection_of({&shard.placement, 1}, nodes).workers < 3) return key + " is weak";
@@ -222,7 +222,6 @@ class Schedule {
 
   World world_;
   std::map<JobId, Case> jobs_;
-  std::set<DatasetId> lost_files_;
   std::size_t deleted_ = 0;
 };
 

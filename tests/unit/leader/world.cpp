@@ -103,8 +103,11 @@ void World::exchange_messages() {
     std::optional<Heartbeat> beat = machines.heartbeat(machine);
     if (!beat || machine.mute_until > now) continue;
     link.up_at = std::max(link.up_at, now + uniform(-1, 1) * longest_message_seconds);
-    for (Seat& seat : seats_)
-      if (seat.term == link.term) seat.inbox.emplace(link.up_at, std::move(*beat));
+    for (Seat& seat : seats_) {
+      if (seat.term != link.term) continue;
+      if (uniform(0, 1) < echo_chance) seat.inbox.emplace(now + uniform(1, 15), *beat);
+      seat.inbox.emplace(link.up_at, std::move(*beat));
+    }
   }
 }
 
@@ -173,8 +176,9 @@ void World::check_assignment(const Assignment& assignment) {
   require(!assignment.save || store.manifest(assignment.save->id) != nullptr,
           "job {} resumes from a save that is not committed", job);
   const std::vector<Row>& log = store.logs[job];
-  require(from + std::ssize(assignment.logged_dt) == std::ssize(log) ||
-              assignment.rank != Rank(0) || assignment.layout.ranks() == 1,
+  // An assignment can be sent again once the attempt has added to the log.
+  require(!assigned_.insert(assignment.id).second ||
+              from + std::ssize(assignment.logged_dt) == std::ssize(log),
           "job {} would not recompute every row that was shown", job);
   for (Index i = 0; i < std::ssize(assignment.logged_dt); ++i)
     require(assignment.logged_dt[i] == log.at(from + i).dt, "job {} replays with another dt", job);

@@ -23,6 +23,7 @@ class World {
   double tick_seconds = 0.25;
   double longest_commit_seconds = 0;
   double longest_message_seconds = 0;
+  double echo_chance = 0;  // that a heartbeat arrives again much later, as from an old link
 
   double uniform(double low, double high);
   Index pick(Index count) { return static_cast<Index>(random() % count); }
@@ -99,6 +100,7 @@ class World {
   std::map<NodeName, Link> links_;
   std::multimap<double, std::tuple<NodeName, std::string, Orders>> orders_;
   std::map<Index, Sent> requests_;
+  std::set<AttemptId> assigned_;
   Index requests_sent_ = 0;
   Index polled_batches_ = -1;
 };
