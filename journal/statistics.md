@@ -57,3 +57,11 @@ one way. Which window a sample falls in depends on its time alone, and not on th
 Outputs give p a zero volume mean. Computing it at export would read all of p to write a small box:
 32 GB at 4 billion points. A save now reduces it once. Planes and probes store each rank's part of
 it instead, and export adds the parts, so a probe at every step needs no message.
+
+## A fault found by reading
+
+The spectra's all-to-all was told each row's own message size. Once two-level routing existed, a row
+without a spectral height (size 0) chose it, and a row with one went direct. The two take different
+numbers of tags, so every later job-wide reduction was mismatched, and the first save failed.
+Only rows of about twenty ranks on a large grid show it, which no test had. Every row now gives the
+same size, and a test has that shape.

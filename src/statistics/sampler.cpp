@@ -7,6 +7,8 @@ namespace {
 constexpr Index kStepsBetweenBudgets = 40;
 constexpr Index kMostSamplesBetweenBudgets = 4;
 
+enum Kept { kMoments, kBudgets, kFirstSpectra };
+
 template <class Sums>
 Reduction row_reduction(Team& team, const std::vector<Sums>& planes) {
   return {team, Reduction::Over::row, Reduction::To::first, std::ssize(planes) * kValuesIn<Sums>,
@@ -26,25 +28,17 @@ Sampler::Sampler(const Case& settings, Team& team)
       budget_reduction_(row_reduction(team, budgets_)),
       spectra_(settings, team) {
   if (team.column() != 0) return;
-  kept_moments_.emplace(kMomentsArray, heights_, kValuesIn<MomentSample>);
-  kept_budgets_.emplace(kBudgetsArray, heights_, kValuesIn<BudgetSample>);
+  kept_.emplace_back(kMomentsArray, heights_, kValuesIn<MomentSample>);
+  kept_.emplace_back(kBudgetsArray, heights_, kValuesIn<BudgetSample>);
   for (const Index j : spectra_.heights())
-    kept_spectra_.emplace_back(spectra_array(j), Range{j, j + 1},
-                               SpectrumShape(settings.grid).size());
-}
-
-std::vector<WindowSums*> Sampler::kept() {
-  if (!kept_moments_) return {};
-  std::vector<WindowSums*> all{&*kept_moments_, &*kept_budgets_};
-  for (WindowSums& sums : kept_spectra_) all.push_back(&sums);
-  return all;
+    kept_.emplace_back(spectra_array(j), Range{j, j + 1}, SpectrumShape(settings.grid).size());
 }
 
 void Sampler::restore(Windows windows, ArraySource& arrays) {
   windows_ = std::move(windows);
   windows_.all.reserve(kMostWindows);
   if (windows_.count() == 0) return;
-  for (WindowSums* sums : kept()) sums->restore(arrays, windows_.count());
+  for (WindowSums& sums : kept_) sums.restore(arrays, windows_.count());
 }
 
 void Sampler::observe(const Flow& flow) {
@@ -57,7 +51,7 @@ void Sampler::sample(const Flow& flow) {
   collect();
   while (!windows_.can_hold(flow.time)) {
     windows_.join_pairs();
-    for (WindowSums* sums : kept()) sums->join_pairs();
+    for (WindowSums& sums : kept_) sums.join_pairs();
   }
   const Index period = std::min(kMostSamplesBetweenBudgets,
                                 ceil_div(kStepsBetweenBudgets, settings_.statistics.every_steps));
@@ -81,22 +75,22 @@ void Sampler::collect() {
   spectra_.finish();
   moment_reduction_.finish(values_of(std::span(moments_)));
   if (with_budgets) budget_reduction_.finish(values_of(std::span(budgets_)));
-  if (!kept_moments_) return;
+  if (kept_.empty()) return;
 
   const Index window = windows_.count() - 1;
   for (Index j = heights_.begin; j < heights_.end; ++j) {
     MomentSample moments = moment_sample(moments_[j - heights_.begin], settings_.grid);
-    kept_moments_->add(j, window, weight, values_of_one(moments));
+    kept_[kMoments].add(j, window, weight, values_of_one(moments));
     if (!with_budgets) continue;
     BudgetSample budgets = budget_sample(budgets_[j - heights_.begin], settings_.grid, j);
-    kept_budgets_->add(j, window, weight, values_of_one(budgets));
+    kept_[kBudgets].add(j, window, weight, values_of_one(budgets));
   }
-  for (Index place = 0; place < std::ssize(kept_spectra_); ++place) {
+  for (Index place = 0; place < std::ssize(spectra_.heights()); ++place) {
     const Index j = spectra_.heights()[place];
     const std::span<double> energies = spectra_.energies(place);
     const MomentSample moments = moment_sample(moments_[j - heights_.begin], settings_.grid);
     SpectrumShape(settings_.grid).remove_mean(energies, Variable::p, moments.p.first);
-    kept_spectra_[place].add(j, window, weight, energies);
+    kept_[kFirstSpectra + place].add(j, window, weight, energies);
   }
 }
 
@@ -104,7 +98,7 @@ std::vector<NamedArray> Sampler::arrays() {
   collect();
   std::vector<NamedArray> named;
   if (windows_.count() == 0) return named;
-  for (WindowSums* sums : kept()) named.push_back(sums->array(windows_.count()));
+  for (WindowSums& sums : kept_) named.push_back(sums.array(windows_.count()));
   return named;
 }
 

@@ -35,7 +35,6 @@ class Sampler {
 
   void sample(const Flow& flow);
   void collect();
-  std::vector<WindowSums*> kept();
 
   const Case& settings_;
   Team& team_;
@@ -49,10 +48,8 @@ class Sampler {
   Reduction budget_reduction_;
   Spectra spectra_;
 
-  // On the row's first rank.
-  std::optional<WindowSums> kept_moments_;
-  std::optional<WindowSums> kept_budgets_;
-  std::vector<WindowSums> kept_spectra_;
+  // On the row's first rank: the moments, the budgets, then the spectra of each height.
+  std::vector<WindowSums> kept_;
 };
 
 }  // namespace millrace

@@ -17,6 +17,12 @@ std::vector<Index> own_planes(const Case& settings, const Team& team) {
   return planes;
 }
 
+// Of one height. The routing decides how many tags are taken, so every row must choose alike.
+Index typical_bytes(const Grid& grid, const Layout& layout) {
+  return kPlanesAtHeight * grid.nx * grid.nz * Index{sizeof(double)} /
+         (layout.columns() * layout.columns());
+}
+
 }  // namespace
 
 std::vector<Index> spectra_planes(const Case& settings) {
@@ -45,8 +51,7 @@ Spectra::Spectra(const Case& settings, Team& team)
       by_plane_(planes() * (shape_.x_modes + shape_.z_modes)),
       energies_(heights_.size() * shape_.size()),
       exchange_(team, team.layout.row_group(team.rank()),
-                planes() * settings.grid.nx * settings.grid.nz * Index{sizeof(double)} /
-                    (team.layout.columns() * team.layout.columns())),
+                typical_bytes(settings.grid, team.layout)),
       reduction_(team, Reduction::Over::row, Reduction::To::first, std::ssize(energies_), 0) {
   const Index longest = std::max(settings.grid.nx, settings.grid.nz);
   for (Workspace& workspace : workspaces_) {
