@@ -45,6 +45,9 @@ void up(const ClusterOptions& options) {
   }
   fmt::print("The cluster is up. Workers: {}. Coordinators: {}. Use it with --cluster {}\n",
              cluster.shape()->workers, shape.coordinators, options.folder.string());
+  fmt::print("Its live page is https://{}/ and the token is in {}\n",
+             cluster.folder().settings().coordinators.front().api.text(),
+             (options.folder / "token").string());
 }
 
 void down(const ClusterOptions& options) {

@@ -1,3 +1,6 @@
+#include <thread>
+
+#include "base/clock.hpp"
 #include "base/json.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
@@ -6,6 +9,8 @@
 namespace millrace {
 namespace {
 
+constexpr double kLongestPauseSeconds = 60;
+
 struct ControlOptions {
   std::string target;
   std::optional<double> end_time;
@@ -13,6 +18,7 @@ struct ControlOptions {
   std::optional<Index> workers;
   std::optional<Index> min_workers;
   bool undo = false;
+  bool no_wait = false;
   Path out;
 };
 
@@ -28,11 +34,28 @@ Command change(const std::string& action, std::string summary) {
     const Json status = client.post(job_path(*job) + "/" + action);
     if (action == "delete")
       fmt::print("Job {} is deleted\n", *job);
-    else if (action == "pause" && status.at("state") == "running")
-      fmt::print("Job {} is saving, and will then pause\n", *job);
     else
       print_state(*job, status);
   });
+}
+
+// It waits, so that an export or a `cluster down` that follows finds the save.
+Command pause(const Options& options) {
+  return client_command(
+      "pause", "Save a job and free its workers",
+      {job_option(options->target), {"--no-wait", &options->no_wait, "Do not wait for the save"}},
+      [options](Client& client) {
+        const std::string path = job_path(options->target);
+        const double deadline = monotonic_seconds() + (options->no_wait ? 0 : kLongestPauseSeconds);
+        Json status = client.post(path + "/pause");
+        while (status.at("state") == "running" || status.at("state") == "recovering") {
+          if (monotonic_seconds() >= deadline)
+            return fmt::print("Job {} will pause once it has saved\n", options->target);
+          std::this_thread::sleep_for(Seconds(0.05));
+          status = client.get(path);
+        }
+        print_state(options->target, status);
+      });
 }
 
 Command extend(const Options& options) {
@@ -106,7 +129,7 @@ Command add_user(const Options& options) {
 
 std::vector<Command> control_commands() {
   const auto options = std::make_shared<ControlOptions>();
-  return {change("pause", "Save a job and free its workers"),
+  return {pause(options),
           change("resume", "Continue a paused job"),
           extend(options),
           resize(options),

@@ -103,8 +103,8 @@ def test_a_job_pauses_resizes_resumes_and_is_cancelled(cluster, running):
     with background("watch", running, "--json", "--cluster", cluster.folder,
                     stdout=subprocess.PIPE) as watch:
         cluster.command("pause", running)
-        paused = cluster.wait_for(running, "paused")
-        assert paused["saved_step"] == paused["step"]
+        paused = cluster.status(running)
+        assert (paused["state"], paused["saved_step"]) == ("paused", paused["step"])
         cluster.command("resize", running, "--workers", 3)
         cluster.command("resume", running)
         resumed = cluster.wait_for(running, lambda status: status["step"] > paused["step"])
