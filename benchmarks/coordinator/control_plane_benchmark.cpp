@@ -1,10 +1,11 @@
-// Loads a running cluster that has no workers: simulated ones run a job of 25 million points each
-// and save it every 10 s, while clients poll.
+// Loads three coordinators that run on this machine, without workers: simulated ones run a job of 25 million points each
+// and save it every 10 s, while clients poll. Then it kills the leader.
 //
 //   control_plane_benchmark CLUSTER_FOLDER [WORKERS] [CLIENTS] [SECONDS]
 #include <httplib.h>
 #include <sys/resource.h>
 
+#include <csignal>
 #include <list>
 
 #include "protocol/cluster_settings.hpp"
@@ -64,8 +65,9 @@ class Latencies {
 };
 
 CoordinatorSettings find_leader(const ClusterFolder& folder) {
-  for (const auto& coordinator : folder.settings().coordinators)
-    if (User::json_of(User(folder, coordinator.api).Get("/v1/health")).at("leader") == true)
+  for (int round = 0; round < 600; ++round, std::this_thread::sleep_for(Seconds(0.05)))
+    for (const auto& coordinator : folder.settings().coordinators)
+      if (const auto health = User(folder, coordinator.api).Get("/v1/health"); health && User::json_of(health).at("leader") == true)
       return coordinator;
   fail("no coordinator leads");
 }
@@ -84,6 +86,28 @@ void keep_beating(std::list<SimulatedWorker>& workers, const std::stop_token& st
   }
 }
 
+void print_status(User& user, const std::string& job) {
+  const Json status = User::json_of(user.Get("/v1/jobs/" + job));
+  fmt::print("{} on {} workers in attempt {}, at step {}; last save {}\n", status.at("state").dump(), status.at("workers").dump(),
+             status.at("attempt").dump(), status.at("step").dump(), status.at("last_save").dump());
+}
+
+void kill_leader(const ClusterFolder& folder, User& user, const std::string& job, Network& network, std::list<SimulatedWorker>& workers) {
+  for (const Json& node : User::json_of(user.Get("/v1/nodes")))
+    if (node.value("leader", false)) ::kill(node.at("pid").get<pid_t>(), SIGKILL);
+  const double killed = monotonic_seconds();
+  std::this_thread::sleep_for(Seconds(0.1));
+  const CoordinatorSettings leader = find_leader(folder);
+  fmt::print("another led {:.1f} s after the leader was killed\n", monotonic_seconds() - killed);
+  User next(folder, leader.api);
+  const Index step = User::json_of(next.Get("/v1/jobs/" + job)).at("step");
+  for (SimulatedWorker& worker : workers) worker.connect(network, leader.nodes);
+  User::json_of(next.Get(fmt::format("/v1/jobs/{}/rows?from={}&wait=30", job, step + 1)));
+  fmt::print("the next row came after {:.1f} s\n", monotonic_seconds() - killed);
+  std::this_thread::sleep_for(Seconds(20));
+  print_status(next, job);
+}
+
 void run(const ClusterFolder& folder, Index worker_count, Index client_count, double seconds) {
   const CoordinatorSettings leader = find_leader(folder);
   User user(folder, leader.api);
@@ -91,7 +115,7 @@ void run(const ClusterFolder& folder, Index worker_count, Index client_count, do
   Network network(folder.key());
   const double began = monotonic_seconds();
   for (Index index = 0; index < worker_count; ++index)
-    workers.emplace_back(index, network, leader.nodes);
+    workers.emplace_back(index).connect(network, leader.nodes);
   const std::jthread beats([&](const std::stop_token& stop) { keep_beating(workers, stop); });
   while (std::ssize(User::json_of(user.Get("/v1/nodes"))) <= worker_count)
     std::this_thread::sleep_for(Seconds(0.5));
@@ -125,16 +149,16 @@ void run(const ClusterFolder& folder, Index worker_count, Index client_count, do
   }
   statuses.print("status");
   nodes.print("nodes");
-  const Json status = User::json_of(user.Get("/v1/jobs/" + job));
-  for (const char* name : {"state", "reason", "workers", "attempt", "step", "last_save"})
-    fmt::print("{}: {}\n", name, status.at(name).dump());
+  print_status(user, job);
+  kill_leader(folder, user, job, network, workers);
 }
 
 }  // namespace
 }  // namespace millrace
 
 int main(int count, char** arguments) {
-  rlimit descriptors{};
+  std::signal(SIGPIPE, SIG_IGN);
+rlimit descriptors{};
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &descriptors);

@@ -18,7 +18,7 @@ void report(std::string_view what, int repeats, const std::function<void()>& wor
   std::vector<double> times(repeats);
   for (double& time : times) time = 1e3 * seconds_of(work);
   std::ranges::sort(times);
-  fmt::print("  {:<28} median {:7.2f} ms, worst {:7.2f} ms\n", what, times[repeats / 2],
+  fmt::print("  {:<34} median {:7.2f} ms, worst {:7.2f} ms\n", what, times[repeats / 2],
              times.back());
 }
 
@@ -33,6 +33,10 @@ void run(Index most_rows) {
     leader->store.commit({.logs = {{"job", rows, last}}});
     leader->store.tidy();
   };
+  for (const Index bytes : {32'000, 33'000})
+    report(fmt::format("commit a manifest of {} bytes", bytes), 200, [&] {
+      leader->store.commit({.files = {{"manifest", Bytes(bytes)}}});
+    });
   std::mt19937 random(1);
   for (const Index rows : {most_rows / 100, most_rows}) {
     const Index missing = rows - last.value;

@@ -14,8 +14,7 @@ class SimulatedWorker {
   static constexpr double kStepSeconds = 0.5;
   static constexpr Index kStepsBetweenSaves = 20;
 
-  SimulatedWorker(Index index, Network& network, const Address& leader)
-      : link_(network.connect(leader, Seconds(30))) {
+  explicit SimulatedWorker(Index index) {
     const std::string name = fmt::format("worker-{}", index);
     // Nothing can listen on port 0. Workers on one host share its memory and disk, so they are
     // vast.
@@ -32,9 +31,13 @@ class SimulatedWorker {
                        .memory_bytes = Index{1} << 46,
                        .disk_bytes = Index{1} << 48};
     heartbeat_.free_disk_bytes = heartbeat_.info.disk_bytes;
-    link_->start(
-        {[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },
-         [name](const std::string& why) { fmt::print("{} lost its link: {}\n", name, why); }});
+  }
+
+  void connect(Network& network, const Address& leader) {
+    const std::lock_guard lock(mutex_);
+    link_ = network.connect(leader, Seconds(30));
+    link_->start({[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },
+                  [](const std::string& /*why*/) {}});
   }
 
   // `step` is where the job has got to.

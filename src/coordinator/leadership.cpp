@@ -8,8 +8,8 @@ namespace {
 constexpr double kTickSeconds = 0.1;
 // An idle leader advances the head this often, to show the others that it lives.
 constexpr double kPulseSeconds = 0.3;
-// Long enough for etcd to elect a leader of its own, and short enough that workers cut off with
-// this coordinator find the next one before they are missed.
+constexpr double kDoubtSeconds = 1.5;
+// Long enough for etcd to elect a leader of its own, on slow disks.
 constexpr Seconds kCommitPatience(7);
 // Nobody else could do better.
 constexpr Seconds kLoneCommitPatience(40);
@@ -35,6 +35,10 @@ void Leadership::stop() {
   end();
   decider_.join();
   committer_.join();
+}
+
+bool Leadership::is_in_doubt() const {
+  return !site_.alone() && term_.stalled_seconds() > kDoubtSeconds;
 }
 
 void Leadership::end() {

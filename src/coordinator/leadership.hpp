@@ -23,6 +23,8 @@ class Leadership {
   bool is_over() const { return term_.is_over(); }
   // The methods below need this to have been true.
   bool is_serving() const { return loaded_ && !is_over(); }
+  // Whether it may have been cut off from the other coordinators.
+  bool is_in_doubt() const;
   void end();
   // Ends the term and waits for its threads.
   void stop();

@@ -95,9 +95,13 @@ void WorkerLinks::on_probe_closed(const Line& line, double deadline) {
 }
 
 void WorkerLinks::send(const NodeName& worker, Orders orders) {
+  const auto leadership = election_.leadership();
   std::unique_lock lock(mutex_);
   const auto found = lines_.find(worker);
   if (found == lines_.end() || found->second->term != orders.term) return;
+  // Without orders a worker tries every coordinator, this one included, and so finds any successor.
+  if (!leadership || leadership->is_in_doubt())
+    return found->second->link->send(encode(CoordinatorReply{}));
   // The leader repeats an assignment until the worker reports it. It is large and a link loses
   // nothing, so repeats would only slow the start of a large job, and thereby cause more.
   Line& line = *found->second;

@@ -44,9 +44,14 @@ void Term::require_lasting() const {
   if (over_) fail<Unavailable>("this coordinator no longer leads");
 }
 
+double Term::stalled_seconds() const {
+  const double began = commit_began_;
+  return began > 0 ? monotonic_seconds() - began : 0;
+}
+
 void Term::commit(const Changes& changes) {
   const std::string next = text_of_head(next_head());
-  const double deadline = monotonic_seconds() + patience_.count();
+  commit_began_ = monotonic_seconds();
   for (Seconds wait = patience_ / 7;; wait = std::min(2 * wait, patience_ / 2)) {
     require_lasting();
     try {
@@ -54,7 +59,7 @@ void Term::commit(const Changes& changes) {
       // early; a slow disk needs longer. If the first one did commit, the head already reads `next`.
       if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, wait) != next) end();
     } catch (const Unavailable&) {
-      if (monotonic_seconds() < deadline) {
+      if (stalled_seconds() < patience_.count()) {
         std::this_thread::sleep_for(Seconds(0.05));
         continue;
       }
@@ -63,6 +68,7 @@ void Term::commit(const Changes& changes) {
     }
     require_lasting();
     ++head_.sequence;
+commit_began_ = 0;
     return;
   }
 }
