@@ -76,6 +76,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   const File lock = lock_data_folder(site.data_folder);
   Descriptor api_listener = listen_on(listening_address(site.own.api));
   Descriptor node_listener = listen_on(listening_address(site.own.nodes));
+  spdlog::info("coordinator {} serves https://{}", site.own.name, site.own.api.text());
 
   EtcdClient etcd(site.own.etcd_client, site.cluster);
   Peers peers(site);
@@ -87,7 +88,6 @@ void run_coordinator(const CoordinatorOptions& options) {
   const HttpsServer server(
       std::move(api_listener), site.cluster,
       {std::bind_front(&Api::admit, &api), std::bind_front(&Api::answer, &api)});
-  spdlog::info("coordinator {} serves https://{}", site.own.name, site.own.api.text());
 
   // The term ends before the server and the links do, so that no request waits on it and nothing is
   // sent to the links.

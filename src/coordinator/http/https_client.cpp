@@ -2,11 +2,21 @@
 
 #include <httplib.h>
 
+#ifdef __SANITIZE_THREAD__
+// libcpp-httplib is not instrumented, so the sanitizer misses the guards of its static variables.
+extern "C" const char* __tsan_default_suppressions() { return "race:post_through_library\n"; }
+#endif
+
 namespace millrace::coordinator {
 namespace {
 
 // Well short of the time after which a server closes an idle connection.
 constexpr double kLongestIdleSeconds = 20;
+
+httplib::Result post_through_library(httplib::SSLClient& client, const std::string& path,
+                                     const std::string& body) {
+  return client.Post(path, body, kJsonType);
+}
 
 }  // namespace
 
@@ -47,7 +57,7 @@ HttpResponse HttpsClient::post(const std::string& path, const std::string& body,
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
   client.set_bearer_token_auth(token_);
-  auto result = client.Post(path, body, kJsonType);
+  auto result = post_through_library(client, path, body);
 
   const std::lock_guard lock(mutex_);
   if (!result) {

@@ -106,7 +106,7 @@ std::optional<Changes> RowLog::seal(const Head& transaction) {
            now - log.appended >= kIdleSeconds;
   });
   if (due == with_tails_.end() || now - sealing_failed_ < kRetrySeconds) return std::nullopt;
-  const JobId job = *due;
+  const JobId& job = *due;
   Log& log = logs_.at(job);
   const Step sealed = log.sealed();
   const Step before = log.segments.size() > 1 ? std::next(log.segments.rbegin())->first : Step(0);
@@ -136,7 +136,7 @@ std::optional<Changes> RowLog::seal(const Head& transaction) {
   }
   log.tail = std::vector<Row>();
   log.tail_keys = 0;
-  with_tails_.erase(job);
+  with_tails_.erase(due);
   return changes;
 }
 
