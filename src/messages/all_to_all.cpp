@@ -22,10 +22,13 @@ struct AllToAll::State {
 
 AllToAll::AllToAll(Team& team, std::vector<Rank> group, Index typical_bytes)
     : state_(std::make_unique<State>(team.mesh, std::move(group))) {
+  // Both are taken either way, since two rows may choose differently.
+  const Tag first_hop = team.mesh.new_tag();
+  const Tag last_hop = team.mesh.new_tag();
   if (goes_in_two_levels(team.layout, size(), typical_bytes, team.routing)) {
-    state_->two_level.emplace(team.mesh, state_->group, place());
+    state_->two_level.emplace(team.mesh, state_->group, place(), first_hop, last_hop);
   } else {
-    state_->direct.emplace(team.mesh, state_->group, team.mesh.new_tag());
+    state_->direct.emplace(team.mesh, state_->group, last_hop);
   }
 }
 

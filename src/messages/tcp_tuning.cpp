@@ -26,7 +26,8 @@ struct SchedulerRequest {
 
 bool tried(char letter) {
   static const char* const letters = std::getenv("MILLRACE_TCP_TRIAL");
-  return letters != nullptr && std::string_view(letters).find(letter) != std::string_view::npos;
+  return std::string_view(letters != nullptr ? letters : "ls").find(letter) !=
+         std::string_view::npos;
 }
 
 }  // namespace

@@ -23,8 +23,11 @@ std::vector<Rank> ranks_at(const std::vector<Rank>& group, std::span<const Index
 
 // Shared with the mesh's handler. It sends while locked, so that rounds leave in order.
 struct TwoLevelExchange::Router {
-  Router(Mesh& carrier, const std::vector<Rank>& members, Index own_place)
+  Router(Mesh& carrier, const std::vector<Rank>& members, Index own_place, Tag first_hop,
+         Tag last_hop)
       : mesh(carrier),
+        to_relay(first_hop),
+        from_relay(last_hop),
         group(members),
         table(std::ssize(members)),
         place(own_place),
@@ -50,7 +53,8 @@ struct TwoLevelExchange::Router {
       parts.push(std::move(part));
     }
     Message bundle = mesh.allocate(size);
-    for (std::span room = bundle.bytes(); !parts.empty();) room = put_part(room, parts.pop().bytes());
+    for (std::span room = bundle.bytes(); !parts.empty();)
+      room = put_part(room, parts.pop().bytes());
     mesh.send(group[table.relay(place, to)], to_relay, std::move(bundle));
   }
 
@@ -79,8 +83,8 @@ struct TwoLevelExchange::Router {
   }
 
   Mesh& mesh;
-  const Tag to_relay = mesh.new_tag();
-  const Tag from_relay = mesh.new_tag();
+  const Tag to_relay;
+  const Tag from_relay;
   const std::vector<Rank> group;
   const RelayTable table;
   const Index place;
@@ -97,9 +101,10 @@ struct TwoLevelExchange::Router {
   std::vector<ByteView> passing_parts;
 };
 
-TwoLevelExchange::TwoLevelExchange(Mesh& mesh, const std::vector<Rank>& group, Index place)
+TwoLevelExchange::TwoLevelExchange(Mesh& mesh, const std::vector<Rank>& group, Index place,
+                                   Tag to_relay, Tag from_relay)
     : mesh_(mesh),
-      router_(std::make_shared<Router>(mesh, group, place)),
+      router_(std::make_shared<Router>(mesh, group, place, to_relay, from_relay)),
       from_relays_(mesh, ranks_at(group, router_->files[router_->table.file_of(place)]),
                    router_->from_relay) {
   for (const Index relay : router_->files[router_->table.file_of(place)])

@@ -11,8 +11,8 @@ namespace millrace {
 // Relaying happens on arrival, so a member that is busy computing holds nobody up.
 class TwoLevelExchange {
  public:
-  // Takes tags.
-  TwoLevelExchange(Mesh& mesh, const std::vector<Rank>& group, Index place);
+  TwoLevelExchange(Mesh& mesh, const std::vector<Rank>& group, Index place, Tag to_relay,
+                   Tag from_relay);
 
   void send(Index to, Message message);
   Arrival receive();

@@ -102,6 +102,16 @@ TEST(AllToAll, TwoLevelsAreChosenForTinyMessagesAndForTooManyPeers) {
   EXPECT_TRUE(chosen(28, 142, 10'000'000));
 }
 
+TEST(AllToAll, RowsThatRouteDifferentlyStillAgreeOnLaterTags) {
+  std::array<Tag, 2> next;
+  run_in_process(Layout::of_ranks(2, 25), 1, [&](Team& team) {
+    const AllToAll exchange(team, team.layout.row_group(team.rank()),
+                            team.row() == 0 ? 8 : 1'000'000);
+    if (team.column() == 0) next.at(team.row()) = team.mesh.new_tag();
+  });
+  EXPECT_EQ(next[0], next[1]);
+}
+
 TEST(InProcess, OneFailureEndsEveryRankAndIsRethrown) {
   const auto body = [](Team& team) {
     if (team.rank() == Rank(2)) throw std::domain_error("planted");
