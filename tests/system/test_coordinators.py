@@ -131,21 +131,6 @@ def test_an_etcd_member_that_dies_is_started_again(start_cluster, case):
     wait_until(lambda: all(group != node["pid"] for group, _ in living_processes()))
 
 
-def test_a_sole_survivor_can_refound_the_cluster_when_told_to(running):
-    cluster, job = running
-    nodes = sorted(cluster.nodes(role="coordinator"), key=lambda node: not node["leader"])
-    shown = cluster.status(job)
-    for node in nodes:
-        cluster.kill(node)
-    for node in nodes[1:]:
-        shutil.rmtree(node["data_dir"])
-    Path(nodes[0]["data_dir"], "sole-survivor").touch()
-    cluster.up()
-    cluster.kill(cluster.nodes(name=nodes[0]["name"])[0])
-    assert cluster.status(job)["saved_step"] >= shown["saved_step"]
-    wait_for_a_new_save(cluster, job)
-
-
 def test_a_leader_that_no_worker_can_reach_is_replaced(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=3)
     cluster.kill(cluster.nodes(role="worker")[0])

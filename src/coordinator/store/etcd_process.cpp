@@ -12,7 +12,8 @@ namespace {
 
 constexpr std::uintmax_t kLargestLog = 4 << 20;
 
-Launch describe(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start) {
+Launch describe(const Site& site, const std::vector<CoordinatorSettings>& members,
+                EtcdStart start) {
   std::vector<std::string> member_urls;
   member_urls.reserve(members.size());
   for (const auto& member : members)
@@ -27,7 +28,6 @@ Launch describe(const Site& site, const std::vector<CoordinatorSettings>& member
       {"initial-advertise-peer-urls", url_of(site.own.etcd_peer)},
       {"initial-cluster", fmt::format("{}", fmt::join(member_urls, ","))},
       {"initial-cluster-state", start == EtcdStart::join ? "existing" : "new"},
-{"force-new-cluster", start == EtcdStart::survive ? "true" : "false"},
       {"initial-cluster-token", digest_of(read_file(site.cluster.authority_file()))},
       // A member that returns from a partition must not depose a working leader.
       {"pre-vote", "true"},
@@ -49,7 +49,7 @@ Launch describe(const Site& site, const std::vector<CoordinatorSettings>& member
       {"experimental-peer-skip-client-san-verification", "true"},
       {"logger", "zap"},
       // It warns about every request that reaches it through its JSON gateway.
-{"log-level", "error"},
+      {"log-level", "error"},
       {"log-outputs", "stderr"}};
   for (const std::string side : {"", "peer-"}) {
     options.emplace_back(side + "cert-file", site.cluster.certificate_file());

@@ -75,6 +75,8 @@ void Member::require_viable() const {
 }
 
 Seconds Member::supervise() {
+  if (peers_.own().ready) std::filesystem::remove(survivor_file(site_));
+  peers_.set_sole_survivor(std::filesystem::exists(survivor_file(site_)));
   const double now = monotonic_seconds();
   if (const auto status = process_ ? process_->exit_status() : std::nullopt) {
     set_obstacle(fmt::format("this coordinator's etcd stopped with status {}; see {}", *status,
@@ -109,7 +111,6 @@ void Member::start() {
   if (site_.alone()) return resume_or_found();
 
   const bool has_data = std::filesystem::exists(etcd_folder(site_) / "member" / "wal");
-  if (has_data && std::filesystem::exists(survivor_file(site_))) return survive();
 
   // It needs the others for a quorum anyway, so waiting for witnesses costs nothing.
   if (!peers_.has_asked_all()) return;
@@ -123,6 +124,12 @@ void Member::start() {
     return has_helper() && early_exits_ >= kExitsBeforeJoining ? join() : resume_or_found();
   }
 
+  if (!has_data && is_called_by_survivor()) {
+    set_obstacle("this coordinator is catching up from the sole survivor");
+    process_.emplace(site_, site_.settings.coordinators, EtcdStart::join);
+    voting_ = false;
+    return;
+  }
   if (disk.age > 0 || std::ranges::any_of(others, has_taken_part)) return join();
   // Two empty disks must not found a second cluster while the third holds the first.
   if (others.size() + 1 == site_.settings.coordinators.size()) return resume_or_found();
@@ -173,16 +180,18 @@ void Member::join() {
   early_exits_ = 0;
 }
 
-void Member::survive() {
-  if (!peers_.has_asked_all()) return;
-  if (std::ranges::any_of(peers_.answering(), has_taken_part))
-    return set_obstacle(
-        fmt::format("another coordinator has data; remove {}", survivor_file(site_).string()));
-  std::filesystem::remove(survivor_file(site_));
-  sync_folder(site_.data_folder);
-  set_obstacle("this coordinator is starting as the sole survivor");
-  process_.emplace(site_, site_.settings.coordinators, EtcdStart::survive);
-  voting_ = false;
+// Just enough empty members take their old places to elect a sole survivor, and too few to elect
+// one of themselves. etcd's own --force-new-cluster would drop the survivor's last commits.
+bool Member::is_called_by_survivor() const {
+  const auto others = peers_.answering();
+  const auto survivor = std::ranges::find_if(others, has_taken_part);
+  if (survivor == others.end() || !survivor->second.sole_survivor || survivor->second.ready)
+    return false;
+  Index places = site_.majority() - 1;
+  for (const auto& coordinator : site_.settings.coordinators)
+    if (coordinator.name != survivor->first && places-- > 0 && coordinator.name == site_.own.name)
+      return true;
+  return false;
 }
 
 void Member::catch_up() {

@@ -26,7 +26,7 @@ class Member {
   Seconds supervise();
   void start();
   void join();
-  void survive();
+  bool is_called_by_survivor() const;
   void catch_up();
   // The etcd member of another coordinator that has a quorum.
   EtcdClient& helper();

@@ -18,7 +18,7 @@ Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
 }  // namespace
 
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, joining)
-MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, workers, write_seconds, disk)
+MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk)
 
 std::string peer_token(const ClusterFolder& cluster) {
   return digest_of("peer " + read_file(cluster.private_key_file()));
@@ -70,7 +70,14 @@ Seconds Peers::greet(const std::string& name, HttpsClient& client) {
 
 Greeting Peers::own() const {
   const std::lock_guard lock(mutex_);
-  return {::getpid(), site_.data_folder, ready_, leading_, workers_, std::ranges::min(write_seconds_), disk_};
+  return {::getpid(),
+          site_.data_folder,
+          ready_,
+          leading_,
+          sole_survivor_,
+          workers_,
+          std::ranges::min(write_seconds_),
+          disk_};
 }
 
 std::map<std::string, Greeting> Peers::answering() const {
@@ -88,9 +95,10 @@ bool Peers::has_asked_all() const {
 
 std::optional<std::string> Peers::faster_peer() const {
   const Greeting self = own();
-if (!self.has_slow_disk()) return std::nullopt;
+  if (!self.has_slow_disk()) return std::nullopt;
   for (const auto& [name, greeting] : answering())
-    if (greeting.write_seconds > 0 && kMuchFaster * greeting.write_seconds < self.write_seconds) return name;
+    if (greeting.write_seconds > 0 && kMuchFaster * greeting.write_seconds < self.write_seconds)
+      return name;
   return std::nullopt;
 }
 
@@ -121,11 +129,11 @@ void Peers::store(DiskRecord record) {
   Json stored = record;
   stored["format"] = kDiskFormat;
   const double began = monotonic_seconds();
-write_file_durably(record_file(site_), bytes_of(stored.dump() + "\n"));
+  write_file_durably(record_file(site_), bytes_of(stored.dump() + "\n"));
   const std::lock_guard lock(mutex_);
   disk_ = std::move(record);
-std::shift_left(write_seconds_.begin(), write_seconds_.end(), 1);
-write_seconds_.back() = monotonic_seconds() - began;
+  std::shift_left(write_seconds_.begin(), write_seconds_.end(), 1);
+  write_seconds_.back() = monotonic_seconds() - began;
 }
 
 }  // namespace millrace::coordinator

@@ -27,10 +27,11 @@ struct DiskRecord {
 struct Greeting {
   Index pid = 0;
   std::string data_dir;
-  bool ready = false;    // its etcd member has caught up and has a quorum
-  bool leading = false;  // or about to
-  Index workers = 0;         // that have sent it heartbeats lately
-  double write_seconds = 0;  // the least that its last few durable writes took
+  bool ready = false;          // its etcd member has caught up and has a quorum
+  bool leading = false;        // or about to
+  bool sole_survivor = false;  // the administrator says that the other disks are gone
+  Index workers = 0;           // that have sent it heartbeats lately
+  double write_seconds = 0;    // the least that its last few durable writes took
   DiskRecord disk;
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
@@ -53,6 +54,7 @@ class Peers {
   Greeting own() const;
   void set_ready(bool ready) { ready_ = ready; }
   void set_leading(bool leading) { leading_ = leading; }
+  void set_sole_survivor(bool sole) { sole_survivor_ = sole; }
   void set_workers(Index count) { workers_ = count; }
 
   // Of the others that answered when last asked.
@@ -74,9 +76,10 @@ class Peers {
   const Site& site_;
   std::atomic<bool> ready_ = false;
   std::atomic<bool> leading_ = false;
+  std::atomic<bool> sole_survivor_ = false;
   std::atomic<Index> workers_ = 0;
-mutable std::mutex mutex_;
-std::array<double, 3> write_seconds_{};
+  mutable std::mutex mutex_;
+  std::array<double, 3> write_seconds_{};
   DiskRecord disk_;
   std::map<std::string, std::optional<Greeting>> heard_;
   std::list<HttpsClient> clients_;

@@ -170,6 +170,22 @@ TEST(ThreeStores, AnOldDiskDoesNotVoteUntilItHasCaughtUp) {
   EXPECT_TRUE(TestLeader(cluster[1]).loaded.records.contains("acknowledged"));
 }
 
+TEST(ThreeStores, ASoleSurvivorGoesOnOnlyWhenToldToAndKeepsItsLastCommit) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(eventually([&] { return cluster[1].peers.own().disk.age > 0; }));
+  TestLeader(cluster[1]).store.commit({.files = {{"manifest", kLarge}}});
+  for (const int index : {1, 0, 2}) cluster.stop(index);
+  for (const int index : {0, 2}) fs::remove_all(cluster.data_folder(index));
+
+  for (const int index : {0, 2, 1}) cluster.start(index);
+  EXPECT_FALSE(eventually([&] { return cluster.is_ready(0) || cluster.is_ready(1); }, 3));
+  write_file_durably(cluster.data_folder(1) / "sole-survivor", {});
+  cluster.start_all();
+  cluster.stop(1);
+  EXPECT_EQ(TestLeader(cluster[0]).loaded.files.at("manifest"), kLarge);
+}
+
 TEST(ThreeStores, AMemberWhoseEtcdDataIsDamagedJoinsAfresh) {
   TestCluster cluster(3);
   cluster.start_all();
