@@ -32,7 +32,7 @@ std::string line_for(const Json& status, const Row& latest) {
   else
     line += "  not saved yet";
   if (const Json& cost = status.at("seconds_per_step"); cost.is_number())
-    line += fmt::format("  {} a step", duration_text(cost));
+    line += fmt::format("  {}/step", duration_text(cost));
   return line;
 }
 
@@ -86,7 +86,11 @@ void Progress::announce(const std::string& news) {
 
 void Progress::redraw() {
   if (!on_terminal_) return;
-  std::fprintf(stderr, "\r%s\033[K", line_.substr(0, terminal_width() - 1).c_str());
+  // A line that wrapped could not be drawn over, so it loses its last parts.
+  const std::size_t width = terminal_width();
+  const std::string fitted = line_.substr(
+      0, line_.size() < width ? width : std::min(line_.rfind("  ", width - 1), width - 1));
+  std::fprintf(stderr, "\r%s\033[K", fitted.c_str());
   drawn_ = true;
 }
 

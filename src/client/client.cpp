@@ -17,6 +17,8 @@ constexpr double kAnswerSeconds = 5;
 // A frozen coordinator accepts connections and says nothing. The first round passes it quickly;
 // later ones allow for a machine that is merely busy.
 constexpr double kFirstHandshakeSeconds = 1;
+// A cluster that has never answered is more likely down than electing a leader.
+constexpr double kDownSeconds = 4;
 constexpr double kLongestPauseSeconds = 0.25;
 
 std::string describe(httplib::Error error) {
@@ -102,6 +104,7 @@ Client::~Client() = default;
 Client Client::another(double patience_seconds) const {
   Client other(folder_, check_);
   other.patience_ = patience_seconds;
+  other.ever_heard_ = ever_heard_;
   return other;
 }
 
@@ -116,6 +119,7 @@ std::string Client::send(const HttpRequest& request) {
     Connection& connection = connections_[current_];
     auto answer =
         connection.send(request, tries <= count ? kFirstHandshakeSeconds : kAnswerSeconds);
+    ever_heard_ = ever_heard_ || answer;
     if (answer && answer->status != kUnavailable) {
       remember_leader();
       if (answer->status / 100 != 2) throw_for(*answer);
@@ -131,7 +135,7 @@ std::string Client::send(const HttpRequest& request) {
     current_ = next_to_try(refusal, tried);
 
     const double waited = monotonic_seconds() - start;
-    if (tries >= count && waited >= patience_)
+    if (tries >= count && waited >= (ever_heard_ ? patience_ : std::min(patience_, kDownSeconds)))
       fail<Unreachable>("{} ({})",
                         heard ? "the cluster has no leader, which needs a quorum of coordinators"
                               : "no coordinator answers, so there is no quorum; is the cluster up?",

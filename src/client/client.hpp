@@ -67,6 +67,7 @@ class Client {
   std::vector<Connection> connections_;
   std::size_t current_ = 0;
   std::size_t hinted_ = 0;
+  bool ever_heard_ = false;
 };
 
 // These escape the name, so that it stays one part of the path.

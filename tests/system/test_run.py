@@ -232,3 +232,35 @@ def test_snapshots_appear_while_the_run_goes_on(case, out):
     times = [row["time"] for row in read_rows(out)[:-1]]
     with h5py.File(name.with_suffix(".h5")) as file:
         assert file.attrs["time"] == next(t for t in times if t >= 0.5)
+
+
+def test_a_spare_takes_over_with_the_same_bits(case, out):
+    cluster = Cluster(out / "cluster")
+    path = case(time=ENDLESS, checkpoint={"every_steps": 20})
+    with background("run", path, "--out", out, "--workers", 2, "--spares", 1) as run:
+        wait_until(lambda: rows_written(out) >= 30)
+        (job,) = cluster.json("queue")
+        victim = cluster.nodes(job=job["job"])[0]
+        cluster.kill(victim)
+        shutil.rmtree(victim["data_dir"])
+        again = cluster.wait_for(job["job"], lambda status: status["attempt"] > 1)
+        wait_until(lambda: rows_written(out) > again["step"])
+        run.terminate()
+        assert run.wait(120) == 0
+    assert_same_as_one_run(case, out, rows_written(out), "--workers", 2)
+
+
+def test_a_second_run_may_change_its_output(case, out):
+    millrace("run", case(time={"steps": 10, "dt": 0.03125}), "--out", out)
+    output = {"final_field": False, "snapshot_times": [0.5]}
+    millrace("run", case(time={"end_time": 1, "dt": 0.03125}, output=output), "--out", out)
+    assert read_summary(out)["steps"] == 32
+    assert [name.name for name in out.glob("snapshots/*.h5")] == ["step_000000016.h5"]
+    assert not (out / "final.h5").exists(), "the field of step 10 would pass for the last"
+
+
+def test_a_case_too_large_for_the_machine_is_refused_and_can_be_replaced(case, out):
+    grid = {"size": [6, 2, 3], "cells": [65536, 4096, 65536]}
+    assert "memory" in millrace("run", case(grid=grid), "--out", out, status=3).stderr
+    assert processes_in(out) == []
+    millrace("run", case(), "--out", out)
