@@ -52,6 +52,22 @@ window length is either too coarse for a short run or unbounded for a long one. 
 64, and when they run out, pairs are joined. The default starts very short, since joining only goes
 one way. Which window a sample falls in depends on its time alone, and not on the run's end.
 
+## Are the error bars honest?
+
+The first version made each batch one eddy turnover long, on the guess that this was enough. To
+check, 24 seeds of a small channel (48 x 48 x 40, Re_b 2800, `rk3`) were each averaged over 19
+turnovers, and the reported error was set against the true scatter between seeds:
+
+| Batches | Turnovers in each | Reported / true, U | The same, uu | Within two errors, U |
+| --- | --- | --- | --- | --- |
+| 16 | 1.2 | 0.71 | 0.88 | 81% |
+| 9 | 2.1 | 0.82 | 0.96 | 86% |
+| 6 | 3.1 | 0.89 | 0.99 | 86% |
+| 4 | 4.7 | 0.94 | 1.07 | 83% |
+
+The guess was wrong for the mean velocity, which remembers longest. Longer batches cure the bias, but
+too few make the estimate itself noisy. So a batch is three turnovers, and there are at least six.
+
 ## The mean pressure rides with the save
 
 Outputs give p a zero volume mean. Computing it at export would read all of p to write a small box:

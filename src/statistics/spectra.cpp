@@ -17,7 +17,7 @@ std::vector<Index> own_planes(const Case& settings, const Team& team) {
   return planes;
 }
 
-// Of one height. The routing decides how many tags are taken, so every row must choose alike.
+// Of one height.
 Index typical_bytes(const Grid& grid, const Layout& layout) {
   return kPlanesAtHeight * grid.nx * grid.nz * Index{sizeof(double)} /
          (layout.columns() * layout.columns());

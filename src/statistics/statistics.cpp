@@ -10,8 +10,9 @@ namespace {
 
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 
-// Batches are nearly independent once each lasts about an eddy turnover, h / u_tau.
-constexpr double kFewestBatches = 4;
+// Batches are nearly independent once each lasts a few eddy turnovers, h / u_tau.
+constexpr double kTurnoversInABatch = 3;
+constexpr double kFewestBatches = 6;
 constexpr double kMostBatches = 16;
 
 Averages zeros(const Case& settings) {
@@ -115,9 +116,8 @@ Averages Statistics::average(Range windows, Range left_out) const {
 void Statistics::estimate_errors() {
   const Range all{0, std::ssize(windows_)};
   const double turnovers = (total_.last_time - total_.first_time) * friction_velocity_;
-  batches_ =
-      std::min(all.size(),
-               static_cast<Index>(std::fmin(std::fmax(turnovers, kFewestBatches), kMostBatches)));
+  const double wanted = std::clamp(turnovers / kTurnoversInABatch, kFewestBatches, kMostBatches);
+  batches_ = std::min(all.size(), static_cast<Index>(wanted));
   std::vector<std::vector<Quantity>> partial;
   std::vector<double> estimates;
   for (Index batch = 0; batch < batches_; ++batch) {
