@@ -18,12 +18,13 @@ PERIOD_SECONDS = 0.02
 CASE = """
 [grid]
 size = [12.566, 2.0, 6.283]
-cells = [128, 192, 240]
+cells = [192, 192, 180]
 stretch = 1.2
 [flow]
 re_bulk = 2800
 [time]
 steps = 10000000
+dt = 0.01
 """
 
 

@@ -24,8 +24,6 @@ BUGS = [
     ("an abandoned save can still commit", "saves.cpp",
      "step <= std::max(job.progress().saved(), job.progress().abandoned)",
      "step <= job.progress().saved()"),
-    ("a disk replaced during a save is trusted", "saves.cpp",
-     "worker.record.wiped > save.begun_after", "worker.record.wiped > save.begun_after + 1e9"),
     ("rows are shown before they are durable", "views.cpp",
      '{"step", job.log.durable()}', '{"step", job.log.end()}'),
     ("a save is shown before it is durable", "views.cpp",

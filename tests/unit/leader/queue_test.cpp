@@ -50,48 +50,59 @@ TEST(Queue, AHeavyUsersLargeJobOutwaitsAnEndlessStreamOfNewcomers) {
   }
 }
 
-// The share of healthy workers that hold a rank, over the time for which some job that the healthy
-// workers could hold is waiting.
+// Busy is the share of healthy workers that hold a rank, over the time for which a job is waiting.
 TEST(Queue, FortyUsersKeepTheClusterBusyWhileWorkersAndLeadersFail) {
   constexpr Index kWorkers = 32;
-  for (std::uint64_t seed = 1; seed <= 1; ++seed) {
-    World world(kWorkers, seed);
-    world.tick_seconds = 0.5;
-    world.longest_commit_seconds = world.longest_message_seconds = 0.1;
-    const auto heavy_tailed = [&](double least, double most) {
-      return static_cast<Index>(std::min(least / std::pow(world.uniform(0, 1), 0.9), most));
-    };
-    Index submitted = 0, finished = 0;
-    double busy = 0, healthy = 0;
-    Machine* lost = nullptr;
-    for (Index second = 0; finished < 200; ++second) {
-      ASSERT_LT(second, 20'000);
-      if (submitted < 200 && world.pick(2) == 0) {
-        const Index user = submitted++ % 5 == 0 ? submitted / 5 : world.pick(3);
-        world.send(world.submission(small_case(heavy_tailed(1, 24), heavy_tailed(80, 1200), 40),
-                                    fmt::format("user{}", user)));
-      }
-      if (second % 300 == 150) world.replace_leader(2);
-      if (second % 60 == 10) world.crash(*(lost = &world.machine(world.pick(kWorkers))));
-      if (second % 60 == 40) world.machines.start(*lost);
-      world.run_for(1);
-
-      bool waiting = false;
-      finished = 0;
-      for (const auto& [job, seen] : world.seen) {
-        waiting |= seen.state == "queued" || seen.state == "paused";
-        if (seen.state == "finished") ++finished;
-      }
-      for (const auto& [name, machine] : world.machines.all) {
-        if (waiting && machine.up) ++healthy;
-        if (waiting && machine.solver) ++busy;
-      }
+  World world(kWorkers, 1);
+  world.tick_seconds = 0.5;
+  world.longest_commit_seconds = world.longest_message_seconds = 0.1;
+  // The load has its own generator, so that it is the same for any policy. --gtest_random_seed
+  // gives another.
+  std::mt19937_64 load(GTEST_FLAG_GET(random_seed));
+  const auto heavy_tailed = [&](double least, double most) {
+    const double uniform = static_cast<double>(load() % 10'000 + 1) / 10'000;
+    return static_cast<Index>(std::min(least / std::pow(uniform, 0.9), most));
+  };
+  Index submitted = 0, finished = 0;
+  double busy = 0, healthy = 0;
+  Machine* lost = nullptr;
+  for (Index second = 0; finished < 200; ++second) {
+    ASSERT_LT(second, 20'000);
+    if (submitted < 200 && load() % 2 == 0) {
+      const auto user = submitted++ % 5 == 0 ? submitted / 5 : static_cast<Index>(load() % 3);
+      const Index workers = heavy_tailed(1, 24);
+      world.send(world.submission(small_case(workers, heavy_tailed(80, 1200), 200),
+                                  fmt::format("user{}", user)));
     }
-    EXPECT_EQ(world.leader().queue().size(), 200);
-    EXPECT_EQ(world.leader().usage().size(), 40);
-    EXPECT_GE(busy / healthy, 0.85);
-    fmt::print("seed {}: {:.1f}% busy over {:.0f} s\n", seed, 100 * busy / healthy, world.now);
+    if (second % 300 == 150) world.replace_leader(2);
+    if (second % 60 == 10) world.crash(*(lost = &world.machine(world.pick(kWorkers))));
+    if (second % 60 == 40) world.machines.start(*lost);
+    world.run_for(1);
+
+    bool waiting = false;
+    finished = 0;
+    for (const auto& [job, seen] : world.seen) {
+      waiting |= seen.state == "queued" || seen.state == "paused";
+      if (seen.state == "finished") ++finished;
+    }
+    for (const auto& [name, machine] : world.machines.all) {
+      if (waiting && machine.up) ++healthy;
+      if (waiting && machine.solver) ++busy;
+    }
   }
+  EXPECT_EQ(world.leader().queue().size(), 200);
+  EXPECT_EQ(world.leader().usage().size(), 40);
+  EXPECT_GE(busy / healthy, 0.85);
+
+  std::array<double, 2> waited{}, jobs{};  // of the three heavy users, and of the others
+  for (const Json& job : world.leader().queue()) {
+    const bool light = std::stoi(job["user"].get<std::string>().substr(4)) >= 3;
+    waited[light] += job["started"].get<double>() - job["submitted"].get<double>();
+    ++jobs[light];
+  }
+  EXPECT_LT(waited[1] / jobs[1], waited[0] / jobs[0] / 3);
+  fmt::print("{:.1f}% busy; done in {:.0f} s; heavy users waited {:.0f} s, others {:.0f} s\n",
+             100 * busy / healthy, world.now, waited[0] / jobs[0], waited[1] / jobs[1]);
 }
 
 }  // namespace

@@ -234,6 +234,18 @@ TEST(Saves, ASpareReplacesAMemberWhoseDiskIsFull) {
   EXPECT_EQ(run.status()["nodes"][2], "w0004");
 }
 
+TEST(Saves, FragmentsOnADiskReplacedBeforeTheCommitAreRebuiltAtOnce) {
+  World world(5, 1);
+  world.machine(1).protect_seconds = 8;
+  const JobId job = world.submit(small_case(2, 4));
+  world.run_for(5);
+  world.machines.wipe(world.machine(4));
+  world.machines.start(world.machine(4));
+  world.run_until(job, "finished", 10);
+  world.run_for(3);
+  EXPECT_TRUE(world.machines.is_whole(world.store.manifests.begin()->second));
+}
+
 TEST(Saves, AFinishedJobOutlivesLossesThreeAtATime) {
   World world(16, 1);
   const JobId job = world.submit(small_case(4, 20));
