@@ -40,5 +40,21 @@ Ours. It is about level with FFTW on powers of two, and 1.3 to 5.6 times faster 
 plans on the other sizes, which are the ones that uneven blocks produce. Its bits are the same by
 construction, and the project no longer links a GPL library.
 
-A wrong guess: counting additions gave about 3 ns for the 1024 x 64 plane. The radix-8 butterflies run
+## Afterwards
+
+Out of cache, the transforms waited for memory and then computed, in turn. Each pass now prefetches
+its share of the next tile, a few cache lines for each butterfly. The twiddles also moved from after
+each butterfly to before it, which makes the surface method's anti-periodic transform cost no extra
+pass. Together (d452e7f) they took a 1 x 1 solve of 256 x 128 x 128 from 6.6 to 5.3 ns a point, and a
+surface solve from 10.7 to 8.3 (best solves of three alternating runs, for the second).
+
+Computing two outputs of a large prime butterfly at once, to share their loads, showed no gain above
+the noise, and was dropped. The surface method pads such widths instead.
+
+On all 32 cores a solve is three passes over memory, at about 7 core-ns a point each: 24 for
+1024 x 256 x 512, where a plane no longer fits a core's cache. Splitting the z transform between two
+passes, or fusing the divergence into the first, would each save an estimated 2 to 4% of that step,
+whose stages take two thirds of it. Neither was built.
+
+A wrong guess at the start: counting additions gave about 3 ns for the 1024 x 64 plane. The radix-8 butterflies run
 at about 60% of the adders' peak, and the transposes into and out of the tile take a quarter of the time.

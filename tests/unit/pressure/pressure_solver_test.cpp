@@ -136,6 +136,13 @@ TEST_P(EveryMethod, MatchesASerialSolveOnBlocksOfPrimeWidth) {
       expect_round_off(make_grid(10, 11, 153, 2.8, lx, lz), layout);
 }
 
+TEST_P(EveryMethod, WorksWhenOnlySomeRowsHaveMessagesSmallEnoughToRelay) {
+  const Grid grid = make_grid(254, 122, 90);
+  Layout layout = even(grid, 2, 30);
+  layout.y_cuts[1] = kThinnestBlock;
+  expect_round_off(grid, layout, false);
+}
+
 TEST_P(EveryMethod, GivesTheSameBitsForAnyThreadsVectorWidthAndRouting) {
   const Grid grid = make_grid(210, 45, 112);
   const Field source = random_source(grid, 2);
