@@ -7,12 +7,12 @@ namespace {
 
 using Values = std::map<std::string, double>;
 
-// The mean, then the mean squares of u, v and w about it, over the planes nearest to a height.
-std::array<double, 4> moments(const Flow& flow, const Grid& grid, double wall_distance) {
+// Over the planes nearest to a height: mean u, the variances of u, v and w, and the mean of v^4.
+std::array<double, 5> moments(const Flow& flow, const Grid& grid, double wall_distance) {
   Index nearest = 0;
   while (grid.y_faces[nearest + 1] + 1 < wall_distance) ++nearest;
   const auto cells = static_cast<double>(grid.nx * grid.nz);
-  std::array<double, 4> found{};
+  std::array<double, 5> found{};
   const std::array fields{flow.u, flow.v, flow.w};
   for (const Index j : {nearest, grid.ny() - 1 - nearest}) {
     for (int c = 0; c < 3; ++c) {
@@ -22,6 +22,7 @@ std::array<double, 4> moments(const Flow& flow, const Grid& grid, double wall_di
         for (const double value : std::span(fields[c].line(j, k), grid.nx)) {
           sum += value;
           squares += value * value;
+          if (c == 1) found[4] += value * value * value * value / cells / 2;
         }
       }
       if (c == 0) found[0] += sum / cells / 2;
@@ -34,6 +35,7 @@ std::array<double, 4> moments(const Flow& flow, const Grid& grid, double wall_di
 Values observe(const Case& settings, const Flow& flow, const Row& row) {
   const double wall_unit = settings.flow.viscosity / settings.flow.expected_friction_velocity;
   const auto at = [&](double distance) { return moments(flow, settings.grid, distance); };
+  const std::array<double, 5> buffer_layer = at(15 * wall_unit);
   return {{"re_tau", row.re_tau},
           {"dt", row.dt},
           {"cfl", row.cfl},
@@ -41,7 +43,8 @@ Values observe(const Case& settings, const Flow& flow, const Row& row) {
           {"residual / dissipation", row.energy_residual / row.dissipation},
           {"gradient / wall stress", row.pressure_gradient / row.wall_stress},
           {"centre u", at(0.999)[0] + settings.flow.frame_velocity},
-          {"rms u at 15", std::sqrt(at(15 * wall_unit)[1])},
+          {"rms u at 15", std::sqrt(buffer_layer[1])},
+          {"flatness of v at 15", buffer_layer[4] / (buffer_layer[2] * buffer_layer[2])},
           {"rms v at 60", std::sqrt(at(60 * wall_unit)[2])},
           {"rms w at 40", std::sqrt(at(40 * wall_unit)[3])}};
 }

@@ -1,12 +1,10 @@
 #include "stepping/diagnostics.hpp"
 
-#include <cmath>
-
 namespace millrace {
 namespace {
 
 enum Sum { kBulk, kWallShear, kFluctuation, kMeanFlow, kGradient, kSignal, kSums };
-enum Maximum { kDivergence = kSums, kCellSpeed, kMeanSpeed, kValues };
+enum Maximum { kDivergence = kSums, kSpeed, kValues };
 constexpr Index kMaxima = kValues - kDivergence;
 
 // The part of the squared gradient between the last plane's line and the upper wall.
@@ -23,11 +21,9 @@ double squared_shear_at_top(const Velocity& velocity, Index j, Index k, double p
 
 }  // namespace
 
-Diagnostics::Diagnostics(const Block& block, const FlowSettings& flow, const StepSize& step_size,
-                         const PlaneMeans& means)
+Diagnostics::Diagnostics(const Block& block, const FlowSettings& flow, const PlaneMeans& means)
     : block_(block),
       flow_(flow),
-      step_size_(step_size),
       means_(means),
       lines_(block.box),
       reduction_(block.team, Reduction::Over::job, Reduction::To::all, kSums, kMaxima) {}
@@ -64,9 +60,7 @@ void Diagnostics::start(int signal) {
     values[kGradient] += plane.squared_gradient;
     if (j == 0 || j == grid.ny() - 1) values[kWallShear] += cells * mean_u / (grid.dy(j) / 2);
     values[kDivergence] = std::max(values[kDivergence], plane.largest_divergence);
-    values[kCellSpeed] = std::max(values[kCellSpeed], plane.largest_speed);
-    if (step_size_.is_undamped(grid.y(j)))
-      values[kMeanSpeed] = std::max(values[kMeanSpeed], std::abs(mean.u) / grid.dx());
+    values[kSpeed] = std::max(values[kSpeed], plane.largest_speed);
   }
   if (block_.team.rank() == Rank(0)) values[kSignal] = signal;
   reduction_.start(values);
@@ -84,7 +78,7 @@ Measures Diagnostics::finish() {
           share * (values[kFluctuation] + values[kMeanFlow]) / 2,
           share * flow_.viscosity * values[kGradient],
           values[kDivergence],
-          {values[kCellSpeed], values[kMeanSpeed]},
+          values[kSpeed],
           static_cast<int>(values[kSignal])};
 }
 

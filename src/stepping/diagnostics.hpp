@@ -1,11 +1,11 @@
 // Measures of the whole flow after a step.
 #pragma once
 
+#include "job/case.hpp"
 #include "kernels/flow/measure.hpp"
 #include "messages/reduction.hpp"
 #include "stepping/block.hpp"
 #include "stepping/plane_means.hpp"
-#include "stepping/step_size.hpp"
 
 namespace millrace {
 
@@ -17,15 +17,14 @@ struct Measures {
   double kinetic_energy = 0;
   double dissipation = 0;
   double max_divergence = 0;
-  Speeds speeds;
-  int signal = 0;  // rank 0's, which travels with them
+  double speed = 0;  // the largest |u|/dx + |v|/dy + |w|/dz, in the computing frame
+  int signal = 0;    // rank 0's, which travels with them
 };
 
 // Call `measure` for every strip, then `start`, then `finish`.
 class Diagnostics {
  public:
-  Diagnostics(const Block& block, const FlowSettings& flow, const StepSize& step_size,
-              const PlaneMeans& means);
+  Diagnostics(const Block& block, const FlowSettings& flow, const PlaneMeans& means);
 
   // From any thread.
   void measure(const Velocity& velocity, Strip strip);
@@ -36,7 +35,6 @@ class Diagnostics {
  private:
   const Block& block_;
   const FlowSettings& flow_;
-  const StepSize& step_size_;
   const PlaneMeans& means_;
   PerLine<LineMeasures> lines_;
   Reduction reduction_;

@@ -41,17 +41,17 @@ double History::force_at(PressureGuess guess) const {
   return force - guess.older * (force - force_before);
 }
 
-void History::record_step(double size) {
+void History::record_step(double size, double next_size) {
   ++step;
   time += size;
   dt_before = std::exchange(dt, size);
-  next_dt = dt_after_next;
+  next_dt = next_size;
 }
 
 Row History::record_measures(const Measures& measures, const Case& settings,
                              const StepSize& step_size) {
-  if (!std::isfinite(measures.kinetic_energy + measures.dissipation + measures.speeds.cell) ||
-      step_size.is_runaway(measures.speeds))
+  if (!std::isfinite(measures.kinetic_energy + measures.dissipation + measures.speed) ||
+      step_size.is_runaway(measures.speed))
     fail<BlowUp>("the flow blew up at step {} (time {:.6g}): {}", step, time,
                  likely_cause(settings, *this));
 
@@ -61,7 +61,7 @@ Row History::record_measures(const Measures& measures, const Case& settings,
   const Row row{step,
                 time,
                 dt,
-                dt * measures.speeds.cell,
+                dt * measures.speed,
                 measures.bulk_velocity,
                 mean_force,
                 measures.wall_stress,
@@ -73,7 +73,7 @@ Row History::record_measures(const Measures& measures, const Case& settings,
   kinetic_energy = measures.kinetic_energy;
   dissipation = measures.dissipation;
   bulk_velocity = measures.bulk_velocity;
-  dt_after_next = step_size.choose(measures.speeds, next_dt);
+  if (step == Step(0)) next_dt = step_size.choose({measures.speed}, 0);
   return row;
 }
 

@@ -5,6 +5,7 @@
 #include "job/row.hpp"
 #include "kernels/flow/momentum.hpp"
 #include "stepping/diagnostics.hpp"
+#include "stepping/step_size.hpp"
 
 namespace millrace {
 
@@ -13,9 +14,7 @@ struct History {
   double time = 0;
   double dt = 0;  // of the last step, and of the one before; 0 before the start
   double dt_before = 0;
-  // The next two steps. Each is chosen from the flow one step before its own start.
   double next_dt = 0;
-  double dt_after_next = 0;
   // -dp/dx of the stages' last guess, as the projection corrected it, and of the step before.
   double force = 0;
   double force_before = 0;
@@ -30,7 +29,7 @@ struct History {
   double force_at(PressureGuess guess) const;
 
   // Moves on by a step, whose flow is not yet measured.
-  void record_step(double size);
+  void record_step(double size, double next_size);
   // Takes in the measures of the present flow, and gives its row. Throws BlowUp.
   Row record_measures(const Measures& measures, const Case& settings, const StepSize& step_size);
 };

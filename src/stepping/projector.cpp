@@ -6,7 +6,8 @@ namespace {
 static_assert(line_stride(256) >= line_capacity(256) && line_stride(255) >= line_capacity(255));
 
 enum PlaneSum { kSumU, kSumW, kDriftU, kDriftW, kPlaneSums };
-enum JobSum { kFlowRate, kCornerPressure, kJobSums };
+enum JobValue { kFlowRate, kCornerPressure, kSpeed, kStrain, kDivergence, kJobValues };
+constexpr Index kJobSums = kSpeed;
 
 }  // namespace
 
@@ -19,19 +20,20 @@ Projector::Projector(const Block& block, const Tiles& tiles, double wall_u)
       velocity_halo_(block, kStencilGhosts),
       over_row_(block.team, Reduction::Over::row, Reduction::To::all,
                 kPlaneSums * block.box.y.size(), 0),
-      over_job_(block.team, Reduction::Over::job, Reduction::To::all, kJobSums, 0),
-      totals_(block.box),
+      over_job_(block.team, Reduction::Over::job, Reduction::To::all, kJobSums,
+                kJobValues - kJobSums),
+      surveys_(block.box),
       plane_sums_(kPlaneSums * block.box.y.size()),
       shifts_(block.box.y) {}
 
-double Projector::project(const Projection& task, PlaneMeans& means) {
+Projected Projector::project(const Projection& task, PlaneMeans& means) {
   Profile& profile = block_.team.profile;
   {
     const Profile::Phase phase(profile, "divergence");
     tiles_.sweep([&](Tile tile, int) {
       for (Index j = tile.y.begin; j < tile.y.end; ++j)
         take_divergence(task.velocity, 1 / task.step, block_.spacing(j), {j, tile.z}, task.phi,
-                        totals_.at({j, tile.z}));
+                        surveys_.at({j, tile.z}));
     });
   }
   start_sums(task);
@@ -40,7 +42,7 @@ double Projector::project(const Projection& task, PlaneMeans& means) {
     solver_->solve(task.phi);
   }
   fill_ghosts(task.phi);
-  const double added = finish_sums(task, means);
+  const Projected projected = finish_sums(task, means);
 
   const Profile::Phase phase(profile, "correction");
   const Cargo cargo{task.velocity, task.reference};
@@ -49,7 +51,7 @@ double Projector::project(const Projection& task, PlaneMeans& means) {
                        [&] { velocity_halo_.send_ends(cargo); });
   velocity_halo_.finish(cargo);
   mirror_at_walls(block_, task.velocity, wall_u_);
-  return added;
+  return projected;
 }
 
 void Projector::fill_ghosts(const Velocity& velocity) const {
@@ -60,12 +62,15 @@ void Projector::fill_ghosts(const Velocity& velocity) const {
 void Projector::start_sums(const Projection& task) {
   const Profile::Phase phase(block_.team.profile, "plane means");
   const Range y = block_.box.y;
-  std::array<double, kJobSums> job{};
+  std::array<double, kJobValues> job{};
   for (Index j = y.begin; j < y.end; ++j) {
     std::array<double, kPlaneSums> sums{};
-    for (const LineTotals& line : totals_.plane(j)) {
-      sums[kSumU] += line.u;
-      sums[kSumW] += line.w;
+    for (const LineSurvey& line : surveys_.plane(j)) {
+      sums[kSumU] += line.sum.u;
+      sums[kSumW] += line.sum.w;
+      job[kSpeed] = std::max(job[kSpeed], line.peaks.speed);
+      job[kStrain] = std::max(job[kStrain], line.peaks.strain);
+      job[kDivergence] = std::max(job[kDivergence], line.peaks.divergence);
     }
     if (task.drift != nullptr) {
       for (const Drift& line : task.drift->plane(j)) {
@@ -84,9 +89,9 @@ void Projector::start_sums(const Projection& task) {
   over_job_.start(job);
 }
 
-double Projector::finish_sums(const Projection& task, PlaneMeans& means) {
+Projected Projector::finish_sums(const Projection& task, PlaneMeans& means) {
   const Profile::Phase phase(block_.team.profile, "plane means");
-  std::array<double, kJobSums> job{};
+  std::array<double, kJobValues> job{};
   over_row_.finish(plane_sums_);
   over_job_.finish(job);
   pressure_shift_ = -job[kCornerPressure];
@@ -100,7 +105,7 @@ double Projector::finish_sums(const Projection& task, PlaneMeans& means) {
     shifts_.set(j, shift);
     means.set(j, {sums[kSumU] / cells + shift.u, sums[kSumW] / cells + shift.w});
   }
-  return added;
+  return {added, {job[kSpeed], job[kStrain], job[kDivergence]}};
 }
 
 void Projector::correct(const Projection& task, Tile tile) const {

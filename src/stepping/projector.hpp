@@ -27,14 +27,19 @@ struct Projection {
   PressureGuess guess;
 };
 
+struct Projected {
+  double added_u = 0;  // for the flow rate
+  Peaks peaks;         // of the velocity as it came
+};
+
 // Plane means and the flow rate are summed before the solve, since a gradient changes neither, so
 // those sums travel while it runs.
 class Projector {
  public:
   Projector(const Block& block, const Tiles& tiles, double wall_u);
 
-  // Renews `means`, and returns what it added to u for the flow rate.
-  double project(const Projection& task, PlaneMeans& means);
+  // Renews `means`.
+  Projected project(const Projection& task, PlaneMeans& means);
 
   // For a velocity that comes from elsewhere.
   void fill_ghosts(const Velocity& velocity) const;
@@ -42,7 +47,7 @@ class Projector {
 
  private:
   void start_sums(const Projection& task);
-  double finish_sums(const Projection& task, PlaneMeans& means);
+  Projected finish_sums(const Projection& task, PlaneMeans& means);
   void correct(const Projection& task, Tile tile) const;
 
   const Block& block_;
@@ -51,7 +56,7 @@ class Projector {
   std::unique_ptr<PressureSolver> solver_;
   Halo scalar_halo_, velocity_halo_;
   Reduction over_row_, over_job_;
-  PerLine<LineTotals> totals_;
+  PerLine<LineSurvey> surveys_;
   std::vector<double> plane_sums_;
   PlaneMeans shifts_;
   double pressure_shift_ = 0;

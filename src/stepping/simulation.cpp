@@ -31,8 +31,8 @@ void for_each_line(const View& field, const Change& change) {
 struct Simulation::State {
   State(Case given, Team& team) : settings(std::move(given)), block(settings.grid, team) {}
 
-  void step_rk3(double dt);
-  void step_one_solve(double dt);
+  Peaks step_rk3(double dt);
+  Peaks step_one_solve(double dt);
   void run_stage(const StageTask& task, const Halo& halo);
   StageTask stage_task(const Stage& stage, double dt);
   void begin();
@@ -63,7 +63,7 @@ struct Simulation::State {
   const Halo stencil_halo{block, kStencilGhosts, joints.crossings()};
   StageSweep stages{block, band, settings.flow, tiles.widest()};
   Projector projector{block, tiles, wall_u};
-  Diagnostics diagnostics{block, settings.flow, step_size, means};
+  Diagnostics diagnostics{block, settings.flow, means};
 
   bool measured = false;  // whether `history` has taken in the present flow
   int signal_out = 0;
@@ -74,22 +74,24 @@ struct Simulation::State {
 };
 
 // A projection after every stage, each correcting the pressure and force that the stage used.
-void Simulation::State::step_rk3(double dt) {
+Peaks Simulation::State::step_rk3(double dt) {
   double mean_force = 0;
+  Projected projected;
   for (const Stage& stage : kStages) {
     run_stage(stage_task(stage, dt), flux_halo);
     const double step = stage.rate * dt;
-    history.force +=
-        projector.project({now, p_before, step, bulk_u(), other, nullptr, p, p, p}, means) / step;
+    projected = projector.project({now, p_before, step, bulk_u(), other, nullptr, p, p, p}, means);
+    history.force += projected.added_u / step;
     mean_force += stage.share * history.force;
   }
   take_measures();
   history.force_before = history.force;
   history.mean_force = bulk_u() ? mean_force : history.force;
+  return {projected.peaks.speed, projected.peaks.strain};
 }
 
 // The stages take the pressure and force from the last two steps, and one projection corrects them.
-void Simulation::State::step_one_solve(double dt) {
+Peaks Simulation::State::step_one_solve(double dt) {
   for (const Stage& stage : kStages) {
     const bool last = &stage == &kStages.back();
     StageTask task = stage_task(stage, dt);
@@ -101,21 +103,22 @@ void Simulation::State::step_one_solve(double dt) {
     if (!last) mirror_at_walls(block, now, wall_u);
   }
   const PressureGuess mean = history.extrapolate(dt / 2);
-  const double added = projector.project({now,
-                                          other[kU],
-                                          dt,
-                                          bulk_u(),
-                                          {View(), other[kV], other[kW]},
-                                          &stages.drift(),
-                                          p,
-                                          p_before,
-                                          p_before,
-                                          mean},
-                                         means);
+  const Projected projected = projector.project({now,
+                                                 other[kU],
+                                                 dt,
+                                                 bulk_u(),
+                                                 {View(), other[kV], other[kW]},
+                                                 &stages.drift(),
+                                                 p,
+                                                 p_before,
+                                                 p_before,
+                                                 mean},
+                                                means);
   std::swap(p, p_before);
   take_measures();
-  history.mean_force = history.force_at(mean) + added / dt;
+  history.mean_force = history.force_at(mean) + projected.added_u / dt;
   history.force_before = std::exchange(history.force, history.mean_force);
+  return projected.peaks;
 }
 
 StageTask Simulation::State::stage_task(const Stage& stage, double dt) {
@@ -179,7 +182,6 @@ void Simulation::State::begin() {
   projector.fill_ghosts(now);
   projector.project({now, other[kU], 1, bulk_u(), {}, nullptr, p, p, p}, means);
   measure_now();
-  history.next_dt = history.dt_after_next;
   find_first_pressure();
 }
 
@@ -189,7 +191,7 @@ void Simulation::State::find_first_pressure() {
   run_stage({kRateOfChange, 1, now, other, zero, zero}, flux_halo);
   PlaneMeans unused(block.box.y);
   const double force =
-      projector.project({now, p_before, 1, 0.0, {}, nullptr, p, p, p, {0, 0}}, unused);
+      projector.project({now, p_before, 1, 0.0, {}, nullptr, p, p, p, {0, 0}}, unused).added_u;
   std::swap(now, other);
   copy_overlap(p, p_before);
   fill_pressure_ghosts();
@@ -253,12 +255,8 @@ int Simulation::advance(int signal) {
     s.logged_dt.pop_back();
   }
   s.signal_out = signal;
-  if (s.one_solve) {
-    s.step_one_solve(dt);
-  } else {
-    s.step_rk3(dt);
-  }
-  s.history.record_step(dt);
+  const Peaks peaks = s.one_solve ? s.step_one_solve(dt) : s.step_rk3(dt);
+  s.history.record_step(dt, s.step_size.choose(peaks, dt));
   s.measured = false;
   return s.signal_in;
 }

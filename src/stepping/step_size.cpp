@@ -7,12 +7,18 @@
 namespace millrace {
 namespace {
 
-// A steady flow is stable up to sqrt(3), or 1.65 with one solve a step. The default CFL is higher,
-// since a turbulent flow's speeds peak only briefly, so a nearly laminar flow needs this limit too.
-constexpr double kMeanFlowCfl = 1.5;
+// Advection is stable up to a CFL number of sqrt(3), or 1.65 with one solve a step. Turbulence can
+// take more, since its peaks of speed are a few cells wide and soon gone. Peak speed over peak
+// strain tells that width, in cells.
+constexpr double kSmoothCfl = 1.6;
+constexpr double kNarrowPeak = 4;
+constexpr double kWidePeak = 8;
 
-// In a small box the peak speed has lulls, which are over before a longer step could start.
-constexpr double kFastestGrowth = 1.05;
+// With one solve a step, grid noise shows in dt div(u) long before it shows in the speeds, and
+// explodes once that passes 1. Turbulence at the default CFL number has 0.05 to 0.3.
+constexpr double kMostDivergence = 0.4;
+
+constexpr double kFastestGrowth = 1.1;
 
 constexpr double kLongestOfAll = 1;  // for a fluid that nothing moves or slows
 
@@ -22,7 +28,7 @@ double longest_step(const Case& settings, double cfl, double viscous_rate) {
   // A developed flow holds every speed from the wall's to a little over the bulk's.
   const double speed = std::max(std::abs(flow.frame_velocity),
                                 std::abs(1.1 * flow.expected_bulk_velocity - flow.frame_velocity));
-  // Speeds are known a step late, so the force may add only a tenth to the CFL number in a step.
+  // From rest, the force may add only a tenth of the CFL number in a step.
   const double gain = std::sqrt(std::abs(flow.pressure_gradient.value_or(0)) / (0.1 * cfl * dx));
   const double rate = std::max({speed / (cfl * dx), gain, viscous_rate});
   return rate > 0 ? 1 / rate : kLongestOfAll;
@@ -39,26 +45,30 @@ double in_plane_eigenvalue(const Case& settings) {
 StepSize::StepSize(const Case& settings)
     : fixed_(settings.time.dt.has_value()),
       cfl_(settings.time.cfl.value_or(kDefaultCfl)),
-      viscosity_(settings.flow.viscosity),
       viscous_rate_(in_plane_eigenvalue(settings) / kExplicitInPlane),
       longest_(settings.time.dt.value_or(longest_step(settings, cfl_, viscous_rate_))) {}
 
-double StepSize::choose(Speeds speeds, double previous) const {
+double StepSize::choose(Peaks peaks, double previous) const {
   if (fixed_) return longest_;
-  const double mean_flow_cfl = kMeanFlowCfl * std::max(1.0, cfl_ / kDefaultCfl);
-  const double advective = std::max(speeds.cell / cfl_, speeds.mean / mean_flow_cfl);
+  // A cfl above the default raises every limit with it.
+  const double daring = std::max(1.0, cfl_ / kDefaultCfl);
+  const double width = peaks.strain > 0 ? peaks.speed / peaks.strain : kWidePeak;
+  const double roughness = std::clamp((kWidePeak - width) / (kWidePeak - kNarrowPeak), 0.0, 1.0);
+  const double cfl = std::min(cfl_, daring * (kSmoothCfl + roughness * (kDefaultCfl - kSmoothCfl)));
+  const double advective = peaks.speed / cfl;
   const double rate = std::sqrt(advective * advective + viscous_rate_ * viscous_rate_);
-  const double limit = previous > 0 ? std::min(kFastestGrowth * previous, longest_) : longest_;
+
+  double limit = longest_;
+  if (previous > 0) {
+    // The divergence goes as the fourth power of the step.
+    const double excess = std::sqrt(std::sqrt(previous * peaks.divergence / kMostDivergence));
+    limit = std::min(limit, previous / std::max(excess / daring, 1 / kFastestGrowth));
+  }
   return rate * limit > 1 ? 1 / rate : limit;
 }
 
-bool StepSize::is_undamped(double y) const {
-  const double distance = 1 - std::abs(y);
-  return viscosity_ * longest_ < 0.1 * distance * distance;
-}
-
-bool StepSize::is_runaway(Speeds speeds) const {
-  return speeds.cell * std::min(longest_, kLongestOfAll) > 1e6 * cfl_;
+bool StepSize::is_runaway(double speed) const {
+  return speed * std::min(longest_, kLongestOfAll) > 1e6 * cfl_;
 }
 
 }  // namespace millrace

@@ -77,6 +77,15 @@ struct VelocityLine {
            across(kW, i) * all(spacing.per_dz);
   }
 
+  // Twice |u|/dx + |v|/dy + |w|/dz at the cells' centres.
+  HWY_INLINE Vector twice_speed(Index i, const Spacing& spacing) const {
+    const auto twice = [&](int c) HWY_ATTR {
+      return hn::Abs(load(at[c] + i + step[c]) + load(at[c] + i));
+    };
+    return twice(kU) * all(spacing.per_dx) + twice(kV) * all(spacing.per_dy) +
+           twice(kW) * all(spacing.per_dz);
+  }
+
   std::array<double*, kComponents> at;
   std::array<Index, kComponents> step;  // to the next cell along each axis
 };

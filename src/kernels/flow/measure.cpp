@@ -16,6 +16,7 @@ HWY_INLINE Vector squared(Vector value) { return value * value; }
 void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacing& spacing,
                    Strip strip, LineMeasures* measures) {
   const Index nx = velocity[kU].box.x.size();
+  const Spacing s = spacing;
   const double dy = 1 / spacing.per_dy;
   const Vector per_dx = all(spacing.per_dx);
   const Vector per_dy = all(spacing.per_dy);
@@ -59,10 +60,7 @@ void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacin
       squared_gradient.add(within(along + per_dx2 * in_x + shear * in_y + per_dz2 * in_z, i, nx));
 
       divergence = hn::Max(divergence, within(hn::Abs(du_dx + dv_dy + dw_dz), i, nx));
-      const Vector twice_speed = hn::Abs(u + load(at_u + 1)) * per_dx +
-                                 hn::Abs(v + load(at_v + up)) * per_dy +
-                                 hn::Abs(w + load(at_w + side)) * per_dz;
-      speed = hn::Max(speed, within(twice_speed, i, nx));
+      speed = hn::Max(speed, within(line.twice_speed(i, s), i, nx));
     }
     measures[k - strip.z.begin] = {dy * departure.total(), dy * squared_departure.total(),
                                    dy * squared_gradient.total(), largest_lane(speed) / 2,

@@ -12,20 +12,32 @@ namespace millrace::HWY_NAMESPACE {
 using namespace flow;
 
 void take_divergence(const Velocity& velocity, double scale, const Spacing& spacing, Strip strip,
-                     const View& out, LineTotals* totals) {
+                     const View& out, LineSurvey* surveys) {
   const Index nx = out.box.x.size();
-  const Spacing scaled = spacing.times(scale);
+  const Spacing s = spacing;
   for (Index k = strip.z.begin; k < strip.z.end; ++k) {
     const VelocityLine line(velocity, strip.j, k);
     double* to = out.line(strip.j, k);
     LineSum u;
     LineSum w;
+    Vector speed = all(0);
+    Vector strain = all(0);
+    Vector largest = all(0);
     for (Index i = 0; i < nx; i += kLanes) {
       u.add(within(load(line.at[kU] + i), i, nx));
       w.add(within(load(line.at[kW] + i), i, nx));
-      store(line.divergence(i, scaled), to + i);
+      const Vector du_dx = line.across(kU, i) * all(s.per_dx);
+      const Vector dv_dy = line.across(kV, i) * all(s.per_dy);
+      const Vector dw_dz = line.across(kW, i) * all(s.per_dz);
+      const Vector divergence = du_dx + dv_dy + dw_dz;
+      strain = hn::Max(strain, within(hn::Abs(du_dx) + hn::Abs(dv_dy) + hn::Abs(dw_dz), i, nx));
+      largest = hn::Max(largest, within(hn::Abs(divergence), i, nx));
+      speed = hn::Max(speed, within(line.twice_speed(i, s), i, nx));
+      store(all(scale) * divergence, to + i);
     }
-    totals[k - strip.z.begin] = {u.total(), w.total()};
+    surveys[k - strip.z.begin] = {
+        {u.total(), w.total()},
+        {largest_lane(speed) / 2, largest_lane(strain), largest_lane(largest)}};
   }
 }
 
@@ -90,8 +102,8 @@ HWY_EXPORT(subtract_gradient);
 HWY_EXPORT(combine_lines);
 
 void take_divergence(const Velocity& velocity, double scale, const Spacing& spacing, Strip strip,
-                     const View& out, LineTotals* totals) {
-  HWY_DYNAMIC_DISPATCH(take_divergence)(velocity, scale, spacing, strip, out, totals);
+                     const View& out, LineSurvey* surveys) {
+  HWY_DYNAMIC_DISPATCH(take_divergence)(velocity, scale, spacing, strip, out, surveys);
 }
 
 void subtract_gradient(const Velocity& velocity, const ConstView& phi, double step,

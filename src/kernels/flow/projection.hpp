@@ -10,10 +10,21 @@ struct LineTotals {
   double w = 0;
 };
 
-// out = scale div(velocity), and the sum of u and of w along each line. Reads v(j + 1) and
-// w(k + 1).
+// The largest values over some cells.
+struct Peaks {
+  double speed = 0;       // |u|/dx + |v|/dy + |w|/dz
+  double strain = 0;      // |du/dx| + |dv/dy| + |dw/dz|
+  double divergence = 0;  // in magnitude
+};
+
+struct LineSurvey {
+  LineTotals sum;
+  Peaks peaks;
+};
+
+// out = scale div(velocity), and a survey of each line. Reads v(j + 1) and w(k + 1).
 void take_divergence(const Velocity& velocity, double scale, const Spacing& spacing, Strip strip,
-                     const View& out, LineTotals* totals);
+                     const View& out, LineSurvey* surveys);
 
 // velocity += shift - step grad(phi). Reads phi(j - 1) and phi(k - 1), but no ghost cell along x.
 // On the lower wall, v is left alone.

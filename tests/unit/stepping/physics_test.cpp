@@ -173,6 +173,12 @@ TEST_P(EachScheme, ANearlyLaminarFlowGathersNoNoiseAtTheDefaultCfl) {
   }
 }
 
+// The start's smooth rolls hold a high CFL number for dozens of steps, which breeds grid noise.
+TEST_P(EachScheme, TheAdaptiveStepKeepsControlThroughASmoothStart) {
+  const Case settings = channel({2 * pi, 2 * pi / 3, 96, 64, tanh_faces(128, 1.8)}, 1.0 / 2793);
+  for (const Row& row : simulate(settings, {GetParam(), 80}).rows) EXPECT_LT(row.cfl, 2.8);
+}
+
 TEST_P(EachScheme, TheAdaptiveStepIsSafeFromRest) {
   Case settings = driven_by_gradient(channel(small_grid(1.5), 1e-3, 0), 1);
   settings.initial.kind = StartKind::rest;
