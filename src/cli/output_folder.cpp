@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.hpp"
@@ -14,6 +15,20 @@ void create_output_folder(const Path& folder) {
   if (error || ::access(folder.c_str(), W_OK | X_OK) != 0)
     fail<BadInput>("cannot write into the folder {}: {}; name another with --out", folder.string(),
                    error ? error.message() : std::strerror(errno));
+}
+
+bool holds_results(const Path& folder) {
+  const auto names = {"summary.json", "final.h5", "snapshots"};
+  return std::any_of(names.begin(), names.end(),
+                     [&](const char* name) { return std::filesystem::exists(folder / name); });
+}
+
+void set_final_field_aside(const Path& folder) {
+  for (const char* name : {"final.h5", "final.xdmf"}) {
+    if (!std::filesystem::exists(folder / name)) continue;
+    create_folders(folder / "earlier");
+    std::filesystem::rename(folder / name, folder / "earlier" / name);
+  }
 }
 
 void point_to_results(const Path& folder) {

@@ -103,7 +103,7 @@ class Run {
         input_.workers = record_.workers;
         override_workers(input_.settings, record_.workers);
       }
-    } else if (std::filesystem::exists(options_.out / "summary.json")) {
+    } else if (holds_results(options_.out)) {
       fail<BadInput>("{} holds results that cannot be resumed; remove them, or name another --out",
                      options_.out.string());
     } else {
@@ -214,6 +214,7 @@ class Run {
   void write_results(const Client& client) const {
     HeldJob results(client, record_.job);
     const Json& status = results.status();
+    if (!input_.settings.output.final_field) set_final_field_aside(options_.out);
     export_results(results, options_.out, kExportOptions);
     require_success(status);
     fmt::print("{} at step {}, time {:.6g}{}\n",

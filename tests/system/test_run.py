@@ -257,6 +257,7 @@ def test_a_second_run_may_change_its_output(case, out):
     assert read_summary(out)["steps"] == 32
     assert [name.name for name in out.glob("snapshots/*.h5")] == ["step_000000016.h5"]
     assert not (out / "final.h5").exists(), "the field of step 10 would pass for the last"
+    assert (out / "earlier" / "final.h5").exists()
 
 
 def test_a_case_too_large_for_the_machine_is_refused_and_can_be_replaced(case, out):
