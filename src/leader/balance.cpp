@@ -43,6 +43,7 @@ class Predictor {
 
   void try_layout(const Layout& even, const std::vector<Machine>& machines) {
     std::vector<double> speeds;
+    speeds.reserve(machines.size());
     for (const Machine& machine : machines) speeds.push_back(1 / machine.cost);
     const double usual = median(speeds);
     for (double& speed : speeds) speed /= usual;

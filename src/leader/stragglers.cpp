@@ -23,6 +23,18 @@ void smooth(double& average, double sample) {
   average = average == 0 ? sample : average + kSmoothing * (sample - average);
 }
 
+// Messages are also held up by a receiver that is slow, or whose own link is.
+bool has_slower_peer(const Job& job, std::size_t rank) {
+  const Run& run = *job.run;
+  const std::vector<Rank> peers =
+      job.next.attempt->layout.reachable(Rank(static_cast<Index>(rank)));
+  return std::any_of(peers.begin(), peers.end(), [&](Rank peer) {
+    const Straggler* const straggler = find(run.stragglers, job.members()[peer.value].name);
+    return run.sending[peer.value] > run.sending[rank] ||
+           (straggler != nullptr && straggler->resource == "processor");
+  });
+}
+
 // An empty `resource` clears the mark.
 void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
   WorkerRecord& record = worker.record;
@@ -67,7 +79,8 @@ void measure_speeds(Cluster& cluster, Job& job) {
     if (slowdown - 1 > bar * kExcessCost &&
         run.busy[rank] * (1 - 1 / slowdown) > bar * kShareOfStep * step) {
       straggler.resource = "processor";
-    } else if (held_up > bar * std::max(kExcessSending * usual_sending, kShareOfStep * step)) {
+    } else if (held_up > bar * std::max(kExcessSending * usual_sending, kShareOfStep * step) &&
+               !has_slower_peer(job, rank)) {
       straggler.resource = "network";
       straggler.slowdown = step / std::clamp(step - held_up, std::min(run.busy[rank], step), step);
     }

@@ -50,7 +50,9 @@ TEST(Stragglers, ASlowProcessorIsNamedThenSwappedForASpareWithTheSameBits) {
 TEST(Stragglers, ASlowLinkIsNamedAndLeftOut) {
   Timed run(8, 0);
   run.world.machine(5).sending_seconds = 0.5;
+  run.world.machine(4).sending_seconds = 0.2;  // held up by its neighbour
   EXPECT_LT(run.seconds_until_named("w0005", "network"), 30);
+  run.world.machine(4).sending_seconds = 0;
   run.world.run_for(60);
   EXPECT_GT(run.speed(), 0.8);
   run.expect_no_more_changes();
