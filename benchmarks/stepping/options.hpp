@@ -19,7 +19,7 @@ inline Case case_of(const Options& options) {
   settings.grid = {options.at("dx_plus") * wall_unit * options.at("nx"),
                    options.at("dz_plus") * wall_unit * options.at("nz"), count("nx"), count("nz"),
                    tanh_faces(count("ny"), options.at("stretch"))};
-  settings.flow = {viscosity, 1.0, std::nullopt, 1.0, friction, 0.8};
+  settings.flow = {viscosity, 1.0, std::nullopt, 1.0, friction, options.at("frame")};
   if (options.at("cfl") > 0) settings.time.cfl = options.at("cfl");
   settings.initial.seed = count("seed");
   return settings;
@@ -28,9 +28,21 @@ inline Case case_of(const Options& options) {
 // Calls body(settings, options, team) on every rank. `options` are the program's own.
 template <class Body>
 void run_with_options(std::span<char*> arguments, Options options, const Body& body) {
-  options.insert({{"nx", 256}, {"ny", 128}, {"nz", 128}, {"stretch", 1}, {"re_bulk", 2800},
-                  {"dx_plus", 9}, {"dz_plus", 6}, {"cfl", 0}, {"seed", 1}, {"rows", 1}, {"columns", 1}, {"threads", 1},
-                  {"one_solve", 1}, {"surface", 1}});
+  options.insert({{"nx", 256},
+                  {"ny", 128},
+                  {"nz", 128},
+                  {"stretch", 1},
+                  {"re_bulk", 2800},
+                  {"dx_plus", 9},
+                  {"dz_plus", 6},
+                  {"cfl", 0},
+                  {"frame", 0.8},
+                  {"seed", 1},
+                  {"rows", 1},
+                  {"columns", 1},
+                  {"threads", 1},
+                  {"one_solve", 1},
+                  {"surface", 1}});
   for (const std::string argument : arguments.subspan(1)) {
     const std::size_t equals = argument.find('=');
     options.at(argument.substr(0, equals)) = std::stod(argument.substr(equals + 1));

@@ -11,10 +11,12 @@ constexpr Index kJobSums = kSpeed;
 
 }  // namespace
 
-Projector::Projector(const Block& block, const Tiles& tiles, double wall_u)
+Projector::Projector(const Block& block, const Band& band, const Tiles& tiles,
+                     const FlowSettings& flow)
     : block_(block),
+      band_(band),
       tiles_(tiles),
-      wall_u_(wall_u),
+      flow_(flow),
       solver_(make_pressure_solver(block.grid, block.team)),
       scalar_halo_(block, kGradientGhosts),
       velocity_halo_(block, kStencilGhosts),
@@ -24,6 +26,8 @@ Projector::Projector(const Block& block, const Tiles& tiles, double wall_u)
                 kJobValues - kJobSums),
       surveys_(block.box),
       plane_sums_(kPlaneSums * block.box.y.size()),
+      rows_(block.grid.ny()),
+      response_(block.grid.ny()),
       shifts_(block.box.y) {}
 
 Projected Projector::project(const Projection& task, PlaneMeans& means) {
@@ -36,13 +40,14 @@ Projected Projector::project(const Projection& task, PlaneMeans& means) {
                         surveys_.at({j, tile.z}));
     });
   }
+  find_response(task.band_factor);
   start_sums(task);
   {
     const Profile::Phase phase(profile, "pressure");
     solver_->solve(task.phi);
   }
   fill_ghosts(task.phi);
-  const Projected projected = finish_sums(task, means);
+  const Projected projected = finish_sums(means);
 
   const Profile::Phase phase(profile, "correction");
   const Cargo cargo{task.velocity, task.reference};
@@ -50,13 +55,21 @@ Projected Projector::project(const Projection& task, PlaneMeans& means) {
                        [&] { velocity_halo_.send_sides(cargo); },
                        [&] { velocity_halo_.send_ends(cargo); });
   velocity_halo_.finish(cargo);
-  mirror_at_walls(block_, task.velocity, wall_u_);
+  mirror_at_walls(block_, task.velocity, -flow_.frame_velocity);
   return projected;
 }
 
 void Projector::fill_ghosts(const Velocity& velocity) const {
   velocity_halo_.exchange({velocity});
-  mirror_at_walls(block_, velocity, wall_u_);
+  mirror_at_walls(block_, velocity, -flow_.frame_velocity);
+}
+
+// What is added to a plane has missed the implicit solve. Unweighted, it would be slip at a wall.
+void Projector::find_response(double band_factor) {
+  const Range y = block_.grid.cells().y;
+  band_.factorise(kU, band_factor, y, rows_);
+  std::fill(response_.begin(), response_.end(), 1.0);
+  solve_rows(rows_, y, response_);
 }
 
 void Projector::start_sums(const Projection& task) {
@@ -74,8 +87,8 @@ void Projector::start_sums(const Projection& task) {
     }
     if (task.drift != nullptr) {
       for (const Drift& line : task.drift->plane(j)) {
-        sums[kDriftU] += line.u;
-        sums[kDriftW] += line.w;
+        sums[kDriftU] += response_[j] * line.u;
+        sums[kDriftW] += response_[j] * line.w;
       }
     }
     std::copy(sums.begin(), sums.end(), &plane_sums_[kPlaneSums * (j - y.begin)]);
@@ -83,13 +96,13 @@ void Projector::start_sums(const Projection& task) {
   }
   // Extrapolation would let the arbitrary constant in p grow without bound.
   if (block_.team.rank() == Rank(0))
-    job[kCornerPressure] =
-        task.guess.newer * task.p(0, 0, 0) + task.guess.older * task.p_before(0, 0, 0);
+    job[kCornerPressure] = task.pressure.guess.newer * task.pressure.p(0, 0, 0) +
+                           task.pressure.guess.older * task.pressure.p_before(0, 0, 0);
   over_row_.start(plane_sums_);
   over_job_.start(job);
 }
 
-Projected Projector::finish_sums(const Projection& task, PlaneMeans& means) {
+Projected Projector::finish_sums(PlaneMeans& means) {
   const Profile::Phase phase(block_.team.profile, "plane means");
   std::array<double, kJobValues> job{};
   over_row_.finish(plane_sums_);
@@ -97,11 +110,16 @@ Projected Projector::finish_sums(const Projection& task, PlaneMeans& means) {
   pressure_shift_ = -job[kCornerPressure];
 
   const auto cells = static_cast<double>(block_.grid.nx * block_.grid.nz);
-  const double added = task.bulk_u ? *task.bulk_u - job[kFlowRate] / (2 * cells) : 0;
+  double added = 0;
+  if (flow_.bulk_velocity) {
+    double height = 0;
+    for (Index j = 0; j < block_.grid.ny(); ++j) height += response_[j] * block_.grid.dy(j);
+    added = (2 * (*flow_.bulk_velocity - flow_.frame_velocity) - job[kFlowRate] / cells) / height;
+  }
   const Range y = block_.box.y;
   for (Index j = y.begin; j < y.end; ++j) {
     const double* sums = &plane_sums_[kPlaneSums * (j - y.begin)];
-    const LineTotals shift{added - sums[kDriftU] / cells, -sums[kDriftW] / cells};
+    const LineTotals shift{response_[j] * added - sums[kDriftU] / cells, -sums[kDriftW] / cells};
     shifts_.set(j, shift);
     means.set(j, {sums[kSumU] / cells + shift.u, sums[kSumW] / cells + shift.w});
   }
@@ -111,10 +129,11 @@ Projected Projector::finish_sums(const Projection& task, PlaneMeans& means) {
 void Projector::correct(const Projection& task, Tile tile) const {
   const Box& box = block_.box;
   const auto renew_pressure = [&](Index j, Index k) {
-    const std::array terms{Term{task.guess.newer, task.p.line(j, k)}, Term{1, task.phi.line(j, k)},
-                           Term{task.guess.older, task.p_before.line(j, k)}};
-    combine_lines(task.p_next.line(j, k), box.x.size(),
-                  std::span(terms).first(task.guess.older == 0 ? 2 : 3), pressure_shift_);
+    const std::array terms{Term{task.pressure.guess.newer, task.pressure.p.line(j, k)},
+                           Term{1, task.phi.line(j, k)},
+                           Term{task.pressure.guess.older, task.pressure.p_before.line(j, k)}};
+    combine_lines(task.pressure.p_next.line(j, k), box.x.size(),
+                  std::span(terms).first(task.pressure.guess.older == 0 ? 2 : 3), pressure_shift_);
   };
   if (tile.y.begin == box.y.begin && !block_.on_lower_wall())
     for (Index k = tile.z.begin; k < tile.z.end; ++k) renew_pressure(box.y.begin - 1, k);

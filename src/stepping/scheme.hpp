@@ -35,9 +35,6 @@ inline constexpr std::array<Stage, 3> kStages{{
     {2.0 / 3, 0.0, 1.0, 3.0 / 4, 4.0 / 15, 11.0 / 40, 5.0 / 24, 3.0 / 4},
 }};
 
-// Gives next = dt (F + L)(now): the rate of change itself.
-inline constexpr Stage kRateOfChange{0.0, 0.0, 0.0, 1.0, 0.0, 1.0, 0.0, 0.0};
-
 inline constexpr double kLargestBandNext = kStages[2].band_next;
 
 // The largest dt times viscous eigenvalue that stays explicit: in y, and in x and z together. The

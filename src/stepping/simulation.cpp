@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::array<const char*, kComponents> kComponentNames{"u", "v", "w"};
 constexpr Index kFields = 8;
+constexpr int kFirstTrials = 2;
 
 std::vector<Field> make_fields(const Box& box) {
   std::vector<Field> fields;
@@ -34,13 +35,13 @@ struct Simulation::State {
   Peaks step_rk3(double dt);
   Peaks step_one_solve(double dt);
   void run_stage(const StageTask& task, const Halo& halo);
+  Peaks run_projected_stage(const StageTask& task, PlaneMeans& new_means);
   StageTask stage_task(const Stage& stage, double dt);
   void begin();
   void find_first_pressure();
   void fill_pressure_ghosts() const;
   void measure_now();
   void take_measures();
-  std::optional<double> bulk_u() const;
 
   const Case settings;
   const Block block;
@@ -62,7 +63,7 @@ struct Simulation::State {
   const Halo flux_halo{block, kFluxGhosts, joints.crossings()};
   const Halo stencil_halo{block, kStencilGhosts, joints.crossings()};
   StageSweep stages{block, band, settings.flow, tiles.widest()};
-  Projector projector{block, tiles, wall_u};
+  Projector projector{block, band, tiles, settings.flow};
   Diagnostics diagnostics{block, settings.flow, means};
 
   bool measured = false;  // whether `history` has taken in the present flow
@@ -73,21 +74,18 @@ struct Simulation::State {
   std::size_t rows_taken = 0;
 };
 
-// A projection after every stage, each correcting the pressure and force that the stage used.
+// A projection after every stage.
 Peaks Simulation::State::step_rk3(double dt) {
   double mean_force = 0;
-  Projected projected;
+  Peaks peaks;
   for (const Stage& stage : kStages) {
-    run_stage(stage_task(stage, dt), flux_halo);
-    const double step = stage.rate * dt;
-    projected = projector.project({now, p_before, step, bulk_u(), other, nullptr, p, p, p}, means);
-    history.force += projected.added_u / step;
+    peaks = run_projected_stage(stage_task(stage, dt), means);
     mean_force += stage.share * history.force;
   }
   take_measures();
   history.force_before = history.force;
-  history.mean_force = bulk_u() ? mean_force : history.force;
-  return {projected.peaks.speed, projected.peaks.strain};
+  history.mean_force = settings.flow.bulk_velocity ? mean_force : history.force;
+  return {peaks.speed, peaks.strain};
 }
 
 // The stages take the pressure and force from the last two steps, and one projection corrects them.
@@ -103,17 +101,11 @@ Peaks Simulation::State::step_one_solve(double dt) {
     if (!last) mirror_at_walls(block, now, wall_u);
   }
   const PressureGuess mean = history.extrapolate(dt / 2);
-  const Projected projected = projector.project({now,
-                                                 other[kU],
-                                                 dt,
-                                                 bulk_u(),
-                                                 {View(), other[kV], other[kW]},
-                                                 &stages.drift(),
-                                                 p,
-                                                 p_before,
-                                                 p_before,
-                                                 mean},
-                                                means);
+  const PressureUpdate update{p, p_before, p_before, mean};
+  const Velocity reference{View(), other[kV], other[kW]};  // the solve overwrites u
+  const Projected projected = projector.project(
+      {now, reference, other[kU], dt, update, kStages.back().band_next * dt, &stages.drift()},
+      means);
   std::swap(p, p_before);
   take_measures();
   history.mean_force = history.force_at(mean) + projected.added_u / dt;
@@ -145,6 +137,16 @@ void Simulation::State::run_stage(const StageTask& task, const Halo& halo) {
   std::swap(now, other);
 }
 
+// The projection corrects the pressure and force that the stage used.
+Peaks Simulation::State::run_projected_stage(const StageTask& task, PlaneMeans& new_means) {
+  run_stage(task, flux_halo);
+  const double step = task.stage.rate * task.dt;
+  const Projected projected = projector.project(
+      {now, other, p_before, step, {p, p, p}, task.stage.band_next * task.dt}, new_means);
+  history.force += projected.added_u / step;
+  return projected.peaks;
+}
+
 // The measures are of the flow at the step's start, which `settle` may have taken in already.
 void Simulation::State::take_measures() {
   const Measures measures = diagnostics.finish();
@@ -164,11 +166,6 @@ void Simulation::State::measure_now() {
   take_measures();
 }
 
-std::optional<double> Simulation::State::bulk_u() const {
-  if (!settings.flow.bulk_velocity) return std::nullopt;
-  return *settings.flow.bulk_velocity + wall_u;
-}
-
 // From a velocity in the walls' frame.
 void Simulation::State::begin() {
   const Index nx = settings.grid.nx;
@@ -180,22 +177,25 @@ void Simulation::State::begin() {
     });
   }
   projector.fill_ghosts(now);
-  projector.project({now, other[kU], 1, bulk_u(), {}, nullptr, p, p, p}, means);
+  projector.project({now, {}, other[kU], 1, {p, p, p_before}}, means);
   measure_now();
   find_first_pressure();
 }
 
-// The pressure and force that keep the rate of change divergence-free and the flow rate steady.
+// From trials of the first stage, which leave the velocity alone. Without a band the first trial is
+// exact. With one they stay bounded where the instantaneous values do not, as for slip at a wall.
 void Simulation::State::find_first_pressure() {
-  const View zero = p_before;
-  run_stage({kRateOfChange, 1, now, other, zero, zero}, flux_halo);
+  history.force = settings.flow.pressure_gradient.value_or(0);
   PlaneMeans unused(block.box.y);
-  const double force =
-      projector.project({now, p_before, 1, 0.0, {}, nullptr, p, p, p, {0, 0}}, unused).added_u;
-  std::swap(now, other);
+  for (int trial = 0; trial < kFirstTrials; ++trial) {
+    StageTask task = stage_task(kStages[0], history.next_dt);
+    task.diagnostics = nullptr;
+    run_projected_stage(task, unused);
+    std::swap(now, other);
+  }
+  history.force_before = history.force;
   copy_overlap(p, p_before);
   fill_pressure_ghosts();
-  history.force = history.force_before = settings.flow.pressure_gradient.value_or(force);
 }
 
 void Simulation::State::fill_pressure_ghosts() const {

@@ -179,6 +179,16 @@ TEST_P(EachScheme, TheAdaptiveStepKeepsControlThroughASmoothStart) {
   for (const Row& row : simulate(settings, {GetParam(), 80}).rows) EXPECT_LT(row.cfl, 2.8);
 }
 
+TEST_P(EachScheme, AnyStartSurvivesTheFinestWalls) {
+  for (const double stretch : {4, 6, 8}) {
+    for (const StartKind kind : {StartKind::turbulent, StartKind::rest}) {
+      Case settings = channel({6, 3, 16, 16, tanh_faces(64, stretch)}, 1.0 / 2800);
+      settings.initial.kind = kind;
+      EXPECT_LT(simulate(settings, {GetParam(), 100, 2}).rows.back().re_tau, 300) << stretch;
+    }
+  }
+}
+
 TEST_P(EachScheme, TheAdaptiveStepIsSafeFromRest) {
   Case settings = driven_by_gradient(channel(small_grid(1.5), 1e-3, 0), 1);
   settings.initial.kind = StartKind::rest;
