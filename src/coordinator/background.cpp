@@ -31,11 +31,14 @@ void Background::stop() {
 void Background::run(const std::string& purpose, const std::function<Seconds()>& task) {
   std::string last_error;
   for (;;) {
-    Seconds rest(0.25);
+    // Set in both branches: GCC 12 can drop a struct's first value when a call that throws assigns
+    // it.
+    Seconds rest;
     try {
       rest = task();
       last_error.clear();
     } catch (const std::exception& error) {
+      rest = Seconds(0.25);
       if (std::exchange(last_error, error.what()) != error.what())
         spdlog::warn("{}: {}", purpose, error.what());
     }

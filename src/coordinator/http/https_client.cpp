@@ -4,7 +4,7 @@
 
 #ifdef __SANITIZE_THREAD__
 // libcpp-httplib is not instrumented, so the sanitizer misses the guards of its static variables.
-extern "C" const char* __tsan_default_suppressions() { return "race:post_through_library\n"; }
+extern "C" const char* __tsan_default_suppressions() { return "race:HttpsClient::post\n"; }
 #endif
 
 namespace millrace::coordinator {
@@ -13,8 +13,10 @@ namespace {
 // Well short of the time after which a server closes an idle connection.
 constexpr double kLongestIdleSeconds = 20;
 
-httplib::Result post_through_library(httplib::SSLClient& client, const std::string& path,
-                                     const std::string& body) {
+// Not inlined, so that its caller appears in the sanitizer's stacks.
+[[gnu::noinline]] httplib::Result post_through_library(httplib::SSLClient& client,
+                                                       const std::string& path,
+                                                       const std::string& body) {
   return client.Post(path, body, kJsonType);
 }
 
