@@ -129,13 +129,15 @@ void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
 
 std::vector<Straggler> stragglers_of(const Cluster& cluster, const Job& job, double seconds) {
   std::vector<Straggler> named;
-  for (const auto* found : {&job.run->stragglers, &job.run->slow_disks}) {
-    const auto first = std::ssize(named);
-    for (const auto& [node, straggler] : *found)
-      if (cluster.now - straggler.since >= seconds) named.push_back(straggler);
-    std::stable_sort(named.begin() + first, named.end(),
-                     [](auto& a, auto& b) { return a.slowdown > b.slowdown; });
-  }
+  const auto add = [&](const Straggler& straggler) {
+    if (cluster.now - straggler.since >= seconds) named.push_back(straggler);
+  };
+  for (const auto& [node, straggler] : job.run->stragglers) add(straggler);
+  std::stable_sort(named.begin(), named.end(),
+                   [](auto& a, auto& b) { return a.slowdown > b.slowdown; });
+  // A slow processor or link delays saves too.
+  for (const auto& [node, straggler] : job.run->slow_disks)
+    if (!job.run->stragglers.contains(node)) add(straggler);
   return named;
 }
 

@@ -1,0 +1,77 @@
+# How the leader keeps from saying what is not yet durable
+
+## The problem
+
+Every promise comes down to one rule: nothing leaves the leader, as an order, a reply or a view,
+before the state that it rests on is in the store. A commit takes milliseconds to seconds, its
+outcome can be unknown, and a deposed leader can go on talking to workers that have not found the
+new one.
+
+## The options
+
+These were weighed on paper; only the last was built.
+
+**Block on each commit.** Simple, but heartbeats from 4,000 workers would queue behind an fsync, and
+a slow store would look like silent workers.
+
+**Hold all output until the pending batch commits.** Rows are always pending, so views would need a
+snapshot of everything at every batch.
+
+**Two copies of each record.** Decisions change `next`; orders and views read `durable`. The large
+parts (the case, the members, a manifest) are shared pointers, so a copy is cheap and "changed" is
+a pointer comparison. Touched records are written in the order of their first change, and a reply
+waits for everything touched before it. This is what `src/leader/cluster.hpp` and `store.cpp` do.
+
+Three things followed from it.
+
+- Deletion needs no list of the dead. A dataset is dead if the durable records show that nobody can
+  commit it: its attempt is over, or its step is settled. A job, attempt or term that the leader has
+  never heard of is *not* dead, because the leader may be the one that is out of date. So a deposed
+  leader's orders to delete are still right.
+- A worker stays claimed until its attempt's end is durable. Otherwise two jobs' records could land
+  in different batches, and a new leader would find both claiming it.
+- Holds and unfinished uploads are not stored. A hold's id names its save, and a new leader keeps
+  everything for a minute, so any leader can renew one. An upload's id carries its term.
+
+## What the simulation found
+
+A schedule is 3 to 10 faults and commands on 4 to 7 model workers, then healing. It takes 3 to 5 ms.
+The first run of 10,000 found no broken promise, but 3 schedules that ended with a save weaker than
+it should be; 30,000 and 60,000 found more. All were in repair:
+
+| Found | Cause |
+| --- | --- |
+| A fragment stayed missing | Its disk was replaced while the save was in flight. A later fragment of the same save put the dataset back in the inventory, so nothing looked wrong. The roster now records the date of each new disk, and a commit doubts every disk replaced since the save could have begun |
+| The same, 1 in 60,000 | The first fix assumed two saves in flight at most, and the model had three |
+| Marks of lost copies were never written | They were held back to go with the job's next batch, which was for the *next* save |
+| A save stayed at two holders | Repair avoided nodes that had refused a fragment, and nothing woke it when that doubt expired |
+
+Two other failures were faults of the model: it delivered a dead process's orders to its successor,
+and it took a repaired manifest of a deleted job for a new commit.
+
+The worst bug was found by reading, not by the schedules. A new leader that had heard few workers
+placed fragments on those few, or on none, and would commit that save and delete the protected one
+before it. Repair put it right seconds later, and the schedules looked at protection only at the
+end. A shard now counts only with the placement that its rank has at present, and a test watches
+every manifest through a slow change of leader.
+
+## Planted bugs
+
+`tests/unit/leader/plant_bugs.py` compiles one wrong line at a time into the leader. At first the
+schedules caught 17 of 19. One miss was a commit that did not wait for the records' shards: the model
+always finished both together. The other was an old attempt's report being believed: the model's
+links never reordered. With a delay for records, and heartbeats that arrive again up to 15 s late,
+both are caught.
+
+Faster scrubbing then hid the bug "a disk replaced during a save is trusted", since the copy is
+rebuilt within a minute anyway. It left the list and has a test of its own. The 18 that remain are
+all caught. The rarest, a deposed leader deleting a later attempt's save, first showed at seed 7,740
+of the thousand seeds that end in 0.
+
+## Wrong guesses
+
+- That a save which a member cannot write should end the attempt. For the last save that throws away
+  everything since the one before, and then fails in the same way. It now waits for room.
+- That scrubbing could run at 0.5 MB/s a machine unnoticed. By arithmetic, not measurement: checking a
+  160 MB shard takes about 0.1 s of a machine's only core, and on 1,000 machines that would be more than
+  one freeze of the whole job a second. It runs at 20 kB/s.

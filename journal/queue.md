@@ -1,0 +1,45 @@
+# Backfill without estimates of run time
+
+## The problem
+
+Workers must be 85% busy while jobs wait, and large jobs must not starve. The usual answer reserves a
+start time for the first job that does not fit, and lets others in only if they will end by then.
+That needs run times. Ours depend on an adaptive dt, on machines that differ twofold, and on users who
+extend jobs as they watch them converge.
+
+But a millrace job can stop at any step for the price of one save, and go on later with the same bits.
+
+## The options
+
+All three use the same fair-share order. They differ in one line of `serve_queue` in
+`src/leader/queue.cpp` (at commit 1a7ca5c), in what follows the first job that does not fit.
+
+- **Strict:** nothing may pass it.
+- **Greedy:** anything that fits may pass it.
+- **Give way:** anything that fits may pass it, but saves and stops as soon as that lets it start.
+
+The load is `Queue.FortyUsers...` in `leader_tests`: 32 model workers, 200 jobs of 1 to 24 workers and 20 to
+300 s, four fifths of them from three users, a worker lost every minute and the leader every five.
+Each cell has three loads (`--gtest_random_seed` 0, 1 and 2).
+
+| | Busy while jobs wait | All done after | Light users' mean wait | Heavy users' mean wait |
+| --- | --- | --- | --- | --- |
+| Strict | 74, 80, 77% | 1801, 1869, 2342 s | 46, 65, 300 s | 504, 573, 1236 s |
+| Greedy | 86, 80, 84% | 1434, 1870, 1903 s | 114, 109, 195 s | 135, 185, 183 s |
+| Give way | 91, 93, 92% | 1449, 1780, 1905 s | 16, 23, 94 s | 295, 381, 676 s |
+
+Giving way was kept. Reservations from estimates were not built.
+
+Greedy was expected to be the busiest, and is not. It runs the small jobs first and leaves the large
+ones to the end, where they fit together badly. It also undoes fair share, since a light user's large
+job waits behind any number of a heavy user's small ones, and it fails the test in which a large job
+faces an endless stream of newcomers.
+
+## Details that mattered
+
+- The head must stay the head through a change of leader, or its overtakers would become ordinary
+  jobs. Each attempt records the job that it overtook, so the queue itself has no stored state.
+- Past usage alone lets a user who has used nothing take every free worker in one pass. Each worker
+  held now counts as an hour used.
+- Fair share alone starves a heavy user's job under a stream of new users. Usage fades, so it is
+  bounded, and a job's wait is not.
