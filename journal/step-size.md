@@ -24,7 +24,7 @@ A second limit on the plane mean of u cured this case, and only this one.
 
 **The start's rolls.** Within minutes of one solve becoming the default, four ordinary grids blew up
 near time 3, the shipped Re_tau 180 case among them. The rolls are smooth, and hold their peak for
-dozens of steps. Grid noise grew by a third each step while the `cfl` column showed a steady 2.3;
+dozens of steps. Grid noise grew by about 30% a step while the `cfl` column showed a steady 2.3;
 then it read 2.6, 20, 300,000. `rk3` breeds the same noise, but its projections contain it. My small
 boxes had survived by luck.
 
@@ -40,7 +40,7 @@ boxes had survived by luck.
 The last two. The width lowers the CFL number to 1.6 for a smooth flow, in both schemes, and replaces
 the limit on the mean. The divergence, held under 0.4, is the net beneath it. With thresholds of 8 and
 16 cells for the width, the rolls still bred noise, and the net held it at CFL 2.0; with 4 and 8 the
-start stays clean.
+energy residual stays under 0.05% through the start.
 
 Both are measured in the divergence sweep, which waits on memory anyway, and they ride on the flow
 rate's sum during the solve. That removed the lag too, which I had assumed was the price of not
