@@ -30,6 +30,22 @@ passed the first time that it ran to the end.
 In `rk3-one-solve` the stored pressure is half a step old, which would make the pressure terms first
 order in dt. The budgets extrapolate it with the step's own two pressures.
 
+## Cost
+
+Best of 15 on one core of a busy machine, 256 x 128 x 128, in ns a point for one sample:
+
+| | AVX-512 | AVX2 |
+| --- | --- | --- |
+| Moments (bound by memory) | 1.5 | 2.4 |
+| Spectra at three heights | 0.9 | 0.9 |
+| Budgets | 9.1 | 11.8 |
+| A step, for scale | 34 | 38 |
+
+Budgets at every sample would cost 3.4% of that step. At every fourth they came to 1.4% in all, but
+the step is limited by memory and gains more from a quiet machine than the budgets do, so that left
+little room. Their residual was 0.2% of peak production against a limit of 5%, so they can spare the
+samples: now every eighth.
+
 ## Waiting
 
 A sample starts a reduction along the row and returns. Its result is collected at the next sample

@@ -144,8 +144,9 @@ def plot_profiles(run: Run, reference: Reference) -> None:
     for column, name in enumerate("uvwp", 2):
         add(skewness, name, run.profile(f"skewness/{name}"), reference.table("skew")[column])
         add(flatness, name, run.profile(f"flatness/{name}"), reference.table("flat")[column])
-    skewness.set(title="Skewness")
-    flatness.set(title="Flatness", ylim=(0, 12))
+    for axes, title, limits in (skewness, "Skewness", (-1.6, 1.6)), (flatness, "Flatness", (0, 14)):
+        axes.set(title=title, ylim=limits)
+        axes.legend(frameon=False, ncols=4, loc="upper right", columnspacing=1, handlelength=1)
 
 
 def plot_budgets(run: Run, reference: Reference) -> None:

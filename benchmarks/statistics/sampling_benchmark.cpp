@@ -9,7 +9,7 @@ namespace millrace {
 namespace {
 
 // One round of the sampler's pattern.
-constexpr int kSteps = 40;
+constexpr int kSteps = 80;
 
 void steps_with_statistics(benchmark::State& state) {
   const Case settings = parse_case(
@@ -48,7 +48,7 @@ BENCHMARK(steps_with_statistics)
     ->Args({96, 64, 80, 1})
     ->Args({256, 128, 128, 1})
     ->Args({256, 128, 128, 4})
-    ->Iterations(2)
+    ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
 }  // namespace

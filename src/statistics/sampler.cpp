@@ -4,8 +4,8 @@ namespace millrace {
 namespace {
 
 // Budgets cost several times what moments do, and samples this close tell little that is new.
-constexpr Index kStepsBetweenBudgets = 40;
-constexpr Index kMostSamplesBetweenBudgets = 4;
+constexpr Index kStepsBetweenBudgets = 80;
+constexpr Index kMostSamplesBetweenBudgets = 8;
 
 enum Kept { kMoments, kBudgets, kFirstSpectra };
 

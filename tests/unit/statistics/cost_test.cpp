@@ -11,7 +11,7 @@ namespace {
 // Calls `check` with what observing cost each rank, once the buffers are warm.
 template <class Check>
 void observe_steps(const Case& settings, Index rows, Index columns, const Check& check) {
-  constexpr Index kSteps = 40;
+  constexpr Index kSteps = 80;
   const Layout layout =
       Layout::even(settings.grid, rows, columns, PressureMethod::transpose2, Scheme::rk3);
   run_in_process(layout, 1, [&](Team& team) {

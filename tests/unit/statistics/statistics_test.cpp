@@ -149,7 +149,7 @@ TEST(Statistics, SpectraSumToTheVariances) {
 TEST(Statistics, EachBudgetSumsToItsStressesRateOfChange) {
   Case settings = small_channel("[statistics]\nstart_time = 1e9");
   const MemorySave developed = last_save(settings, {.last_step = 60});
-  // Each short step gets a window of its own. The fifth sample has budgets.
+  // Each short step gets a window of its own. The ninth sample has budgets.
   constexpr double kStep = 1e-5;
   settings.time.dt = kStep;
   const MemorySave slowed = last_save(settings, {.last_step = 70, .resume = &developed});
@@ -157,12 +157,12 @@ TEST(Statistics, EachBudgetSumsToItsStressesRateOfChange) {
   settings.statistics = {.start_time = slowed.field.time, .every_steps = 1, .window = kStep / 2};
   fresh.observers = ObservedSummary{Windows::for_case(settings)}.encoded();
   const MemorySave save =
-      last_save(settings, {.last_step = 76, .rows = 3, .columns = 2, .resume = &fresh});
+      last_save(settings, {.last_step = 80, .rows = 3, .columns = 2, .resume = &fresh});
   const auto at = [&](double steps) {
     const double time = slowed.field.time + steps * kStep;
     return save.statistics(settings, time - kStep / 4, time + kStep / 4);
   };
-  const Statistics before = at(4), now = at(5), after = at(6);
+  const Statistics before = at(8), now = at(9), after = at(10);
   for (const std::string stress : {"uu", "vv", "ww", "uv"}) {
     const double scale = largest(values(now, "budgets/" + stress + "/dissipation"));
     for (Index j = 0; j < settings.grid.ny(); ++j)
@@ -217,12 +217,12 @@ TEST(Statistics, WindowsStayBoundedAndLoseNoSample) {
 }
 
 TEST(Statistics, DroppingWindowsEqualsStartingLater) {
-  Case settings = small_channel("dt = 0.03125\n[statistics]\nevery_steps = 40\nwindow = 1.25");
-  const MemorySave all = last_save(settings, {.last_step = 160});
+  Case settings = small_channel("dt = 0.015625\n[statistics]\nevery_steps = 80\nwindow = 1.25");
+  const MemorySave all = last_save(settings, {.last_step = 320});
   const Statistics dropped = all.statistics(settings, 2.4);
   EXPECT_EQ(dropped.total().samples, 3);
   settings.statistics.start_time = 2.4;
-  expect_alike(dropped, last_save(settings, {.last_step = 160}).statistics(settings), 1e-12);
+  expect_alike(dropped, last_save(settings, {.last_step = 320}).statistics(settings), 1e-12);
 }
 
 TEST(Statistics, TheErrorOfAMeanIsTheStandardErrorOfItsBatches) {
