@@ -61,7 +61,7 @@ void Progress::show(const Json& status, const std::optional<Row>& latest) {
 
   const std::string state = status.at("state");
   if (state != "running") {
-    if (!has_ended(state) && status.at("reason") != "")
+    if (!has_ended(state) && state_text(status) != state)
       announce("The job is " + state_text(status));
     return;
   }

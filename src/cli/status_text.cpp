@@ -47,7 +47,7 @@ std::string node_note(const Json& node) {
   if (node.value("slow", Json()).is_string()) notes.push_back("slow " + member(node, "slow"));
   if (node.value("damaged", Json()) > 0)
     notes.push_back(member(node, "damaged") + " damaged files");
-  if (const Json note = node.value("note", Json()); note.is_string() && note != "")
+  if (const std::string note = member(node, "note"); !note.empty() && note != "-")
     notes.push_back(note);
   return fmt::format("{}", fmt::join(notes, "; "));
 }

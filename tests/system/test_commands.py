@@ -130,7 +130,8 @@ def test_a_job_branches_from_another_onto_a_finer_grid(cluster, case):
     parent = cluster.submit(case(time={"steps": 3, "dt": 0.02}))
     energy = cluster.watch(parent)[-1]["turbulent_energy"]
     grid = {"size": [6.283, 2.0, 3.142], "cells": [24, 32, 24], "stretch": 1.4}
-    job = cluster.submit(case(grid=grid, time={"steps": 1, "dt": 0.02}, initial={"kind": "job", "job": parent}))
+    initial = {"kind": "job", "job": parent}
+    job = cluster.submit(case(grid=grid, time={"steps": 1, "dt": 0.02}, initial=initial))
     assert cluster.wait_for(job)["parent"] == {"job": parent, "step": 3}
     assert cluster.watch(job)[0]["turbulent_energy"] == pytest.approx(energy, rel=0.1)
 
