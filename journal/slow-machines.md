@@ -24,7 +24,7 @@ one line of `plan_rebalance` in `src/leader/balance.cpp` (at commit 1a7ca5c).
 | Move the cuts | 0.58 | 0.61 | 0.51 |
 | Also try other shapes, with ranks sorted by speed | 0.74 | 0.73 | 0.72 |
 
-Moving the cuts alone misses both targets in six of the seven cases. With speeds scattered at random,
+Moving the cuts alone misses the target in six of the seven cases. With speeds scattered at random,
 every row of a large job has a slow machine in it, and there is nothing to gain until they are sorted.
 All three were kept. Leaving a machine out is also the only remedy for a slow link.
 

@@ -18,6 +18,7 @@ constexpr double kUnevenSeconds = 40;
 constexpr double kLeastBusySeconds = 2e-3;
 constexpr double kFirstGapSeconds = 45;  // doubled by each change, so that none can oscillate
 constexpr double kCalmSeconds = 3600;    // after which the gap is forgotten
+constexpr double kLongestRestSeconds = 600;
 constexpr Index kCountsTried = 4;
 constexpr std::size_t kShapesTried = 4;
 
@@ -137,9 +138,11 @@ bool plan_rebalance(Cluster& cluster, Job& job) {
   if (!is_uneven(job)) run.even_at = cluster.now;
   if (cluster.now - job.rebalanced_at > kCalmSeconds + job.rebalance_gap) job.rebalance_gap = 0;
   if (cluster.now - std::max(run.even_at, run.measured_since) < kUnevenSeconds ||
-      cluster.now - job.rebalanced_at < job.rebalance_gap)
+      cluster.now - job.rebalanced_at < job.rebalance_gap ||
+      (cluster.now < run.futile_until && run.stragglers.size() <= run.stragglers_planned_for))
     return false;
   run.even_at = cluster.now;
+  run.stragglers_planned_for = run.stragglers.size();
 
   std::vector<Machine> machines = machines_of(job);
   double held_up = 0;
@@ -156,7 +159,11 @@ bool plan_rebalance(Cluster& cluster, Job& job) {
     for (Index count = most; count >= job.spec().fewest && count > most - kCountsTried; --count)
       predictor.try_machines({machines.begin(), machines.begin() + count});
   }
-  if (predictor.best_seconds > (1 - kLeastGain) * mean_step_seconds(job)) return false;
+  if (predictor.best_seconds > (1 - kLeastGain) * mean_step_seconds(job)) {
+    // The search takes seconds on thousands of machines, and would mostly find the same again.
+    run.futile_until = cluster.now + std::min(cluster.now - run.began, kLongestRestSeconds);
+    return false;
+  }
 
   job.rebalance = std::move(predictor.best);
   job.rebalanced_at = cluster.now;

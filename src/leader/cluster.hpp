@@ -95,6 +95,8 @@ struct Run {
   std::vector<double> sending;
   double measured_since = 0;
   double even_at = 0;
+  double futile_until = 0;  // to look for a better balance, unless more machines become slow
+  std::size_t stragglers_planned_for = 0;
   std::map<NodeName, Straggler> stragglers;
   std::map<NodeName, Straggler> slow_disks;
 };

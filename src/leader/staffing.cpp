@@ -8,7 +8,7 @@
 namespace millrace::leader {
 namespace {
 
-constexpr Index kCountsCompared = 8;
+constexpr Index kCountsCompared = 4;
 constexpr double kWorthFewerWorkers = 0.8;  // of the step time
 constexpr double kWorthNewLayout = 1.1;     // times as many workers
 constexpr double kGibibyte = 1 << 30;
