@@ -3,6 +3,7 @@
 #include "messages/tcp_mesh.hpp"
 
 #include <asio/read.hpp>
+#include <set>
 
 #include "messages/channel.hpp"
 
@@ -133,6 +134,7 @@ class TcpMesh final : public Mesh {
 
   void call(Line& line) {
     if (settled(line)) return;
+    in_use_.insert(&line);
     switchboard_.call(line.address, purpose_of(rank(), line.peer, line.lane), std::nullopt,
                       [this, &line](Socket socket, const std::string& error) {
                         if (!error.empty()) return call_later(line, error);
@@ -168,13 +170,14 @@ class TcpMesh final : public Mesh {
     // Eight bytes always fit in a new connection.
     std::error_code error;
     socket.send(asio::buffer(FrameHeader().bytes().data(), kFrameHeaderBytes), 0, error);
-    if (!error) line.channel.open(std::move(socket));
+    if (error) return;
+    in_use_.insert(&line);
+    line.channel.open(std::move(socket));
   }
 
   void tick() {
     if (stopped_) return;
-    for (auto& [key, line] : lines_)
-      if (line.wanted || line.channel.is_open()) watch(line);
+    for (Line* line : in_use_) watch(*line);
     if (++ticks_ % kTicksPerTrim == 0) pool().trim();
     expire_after(ticker_, times_.tick);
     ticker_.async_wait([this](const std::error_code&) { tick(); });
@@ -202,6 +205,7 @@ class TcpMesh final : public Mesh {
   Switchboard switchboard_;
   asio::steady_timer ticker_;
   std::map<std::pair<Rank, Lane>, Line> lines_;
+  std::set<Line*> in_use_;
   Index ticks_ = 0;
   bool stopped_ = false;
 };
