@@ -26,6 +26,7 @@ stretch = 1.0
 re_bulk = 2800
 [time]
 steps = 1000000
+dt = 0.002
 [checkpoint]
 {checkpoint}
 [resources]
@@ -95,7 +96,7 @@ class Hosts:
     def start(self, host: int, arguments: str,
               output: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
         process = subprocess.Popen(self.command(host, arguments), stdout=output,
-                                   stderr=subprocess.DEVNULL, start_new_session=True)
+                                   start_new_session=True)
         self.stack.callback(kill, process)
         return process
 
@@ -142,7 +143,10 @@ def follow(hosts: Hosts, job: str) -> dict[int, float]:
 
 def time_next_save(hosts: Hosts, job: str, arrivals: dict[int, float]) -> dict[str, float]:
     def saved() -> int:
-        return int(hosts.ask_json(f"status {job}")["saved_step"])
+        status = hosts.ask_json(f"status {job}")
+        if status["state"] in ("failed", "paused"):
+            raise RuntimeError(status["reason"])
+        return int(status["saved_step"])
 
     before = saved()
     used = hosts.worker_seconds()

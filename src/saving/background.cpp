@@ -29,7 +29,7 @@ void lower_link_priority(const BlockingLink& link, const Copy& copy) {
   if (const auto rate = static_cast<unsigned>(copy.file_bytes() / 6);
       trial_of(copy) == Trial::paced)
     ::setsockopt(link.descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
-  if (const int bytes = 16 << 10; trial_of(copy) == Trial::narrow)
+  if (const int bytes = 64 << 10; trial_of(copy) == Trial::narrow)
     ::setsockopt(link.descriptor(), SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
   const int service = IPTOS_THROUGHPUT;
   ::setsockopt(link.descriptor(), IPPROTO_IP, IP_TOS, &service, sizeof service);
