@@ -2,37 +2,47 @@
 
 #include <netinet/in.h>
 #include <netinet/ip.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <thread>
+
 namespace millrace::storage {
+namespace {
 
-// Failure of either call only leaves the priority as it was.
+// A save has about ten such threads, so together they still get a third of a busy core.
+constexpr int kNiceness = 13;
 
-Trial trial_of(const Copy& copy) {
-  const char* const every = std::getenv("MILLRACE_SAVE_TRIAL");
-  return Trial(every == nullptr ? 0 : copy.shard.dataset.step.value / std::stoll(every) % 6);
-}
+constexpr double kLongestSpreadSeconds = 6;
+constexpr double kLeastBytesPerSecond = 35e6;  // a third of a gigabit link
 
-void lower_thread_priority(const Copy& copy) {
-  if (trial_of(copy) == Trial::equal) return;
-  const sched_param none{};
-  if (trial_of(copy) == Trial::idle) return void(::sched_setscheduler(0, SCHED_IDLE, &none));
-  // A save has about ten such threads, so together they still get a third of a busy core.
-  constexpr int kNiceness = 13;
-  ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness);
-}
+}  // namespace
 
-void lower_link_priority(const BlockingLink& link, const Copy& copy) {
-  if (const auto rate = static_cast<unsigned>(copy.file_bytes() / 6);
-      trial_of(copy) == Trial::paced)
-    ::setsockopt(link.descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
-  if (const int bytes = 64 << 10; trial_of(copy) == Trial::narrow)
-    ::setsockopt(link.descriptor(), SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
+// Failure of either of these only leaves the priority as it was.
+void lower_thread_priority() { ::setpriority(PRIO_PROCESS, ::gettid(), kNiceness); }
+
+void lower_link_priority(const BlockingLink& link) {
   const int service = IPTOS_THROUGHPUT;
   ::setsockopt(link.descriptor(), IPPROTO_IP, IP_TOS, &service, sizeof service);
+}
+
+bool leaves_the_machine(const BlockingLink& link) {
+  sockaddr_in own{};
+  sockaddr_in peer{};
+  socklen_t size = sizeof own;
+  ::getsockname(link.descriptor(), reinterpret_cast<sockaddr*>(&own), &size);
+  ::getpeername(link.descriptor(), reinterpret_cast<sockaddr*>(&peer), &size);
+  return own.sin_addr.s_addr != peer.sin_addr.s_addr;
+}
+
+Pace::Pace(Index total_bytes)
+    : bytes_per_second_(std::max(static_cast<double>(total_bytes) / kLongestSpreadSeconds,
+                                 kLeastBytesPerSecond)) {}
+
+void Pace::wait_to_send(Index bytes) {
+  std::this_thread::sleep_for(Seconds(next_ - monotonic_seconds()));
+  next_ += static_cast<double>(bytes) / bytes_per_second_;
 }
 
 }  // namespace millrace::storage

@@ -7,7 +7,6 @@
 #include <cstring>
 
 #include "base/error.hpp"
-#include "saving/background.hpp"
 
 namespace millrace {
 namespace {
@@ -144,8 +143,7 @@ CopyWriter::CopyWriter(Path folder, const Copy& copy)
       file_(create_copy_file(folder_, incoming_folder(folder_) / to_hex(random_bytes(8)), copy)) {
   if (!staging_) throw std::bad_alloc();
   // A file system that refuses this works as well, only through its cache.
-  if (copy.file_bytes() > capacity_ && storage::trial_of(copy) != storage::Trial::buffered)
-    ::fcntl(file_.descriptor(), F_SETFL, O_DIRECT);
+  if (copy.file_bytes() > capacity_) ::fcntl(file_.descriptor(), F_SETFL, O_DIRECT);
   append(copy.header());
 }
 

@@ -19,6 +19,7 @@ struct Party {
   Copy copy;
   std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
   StorageReply first_reply;
+  bool is_paced = false;
   double waited = 0;
   std::string error;
 
@@ -134,7 +135,8 @@ class ProtectionRun {
       holder.attempt([&] {
         holder.link.emplace(
             connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
-        lower_link_priority(*holder.link, holder.copy);
+        lower_link_priority(*holder.link);
+        holder.is_paced = whole_.is_bulk() && leaves_the_machine(*holder.link);
         send(*holder.link, StorageRequest{StorageVerb::store, holder.copy});
       });
     };
@@ -166,6 +168,11 @@ class ProtectionRun {
       makers.emplace_back(FragmentRecipe(holder.copy.fragment, k), Seal(holder.copy));
     const auto wants_chunks = [](const Party& holder) { return holder.link.has_value(); };
 
+    Index paced_bytes = 0;
+    for (const Party& holder : holders_)
+      if (holder.link && holder.is_paced) paced_bytes += holder.copy.file_bytes();
+    Pace pace(paced_bytes);
+
     Bytes input(batch * k * kChunkBytes);
     Bytes output(batch * kChunkBytes);
     std::vector<const std::uint8_t*> data(batch * k);
@@ -180,6 +187,7 @@ class ProtectionRun {
         for (Index stripe = 0; stripe < chunk_count(frame); ++stripe)
           makers[i].first.apply(std::span(data).subspan(stripe * k, k), chunks_at(frame, stripe));
         makers[i].second.apply(first, frame);
+        if (holders_[i].is_paced) pace.wait_to_send(std::ssize(frame));
         holders_[i].attempt([&] { holders_[i].link->send(frame); });
       }
     }
@@ -240,8 +248,7 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task,
   ProtectResult result{task.dataset, task.record};
   try {
     check_task(home, task);
-    if (const Copy whole = Copy::whole(task.dataset, task.record); whole.is_bulk())
-      lower_thread_priority(whole);
+    if (Copy::whole(task.dataset, task.record).is_bulk()) lower_thread_priority();
     ProtectionRun(home, task, stop, result).run();
   } catch (const Unreadable& error) {
     result.error = error.what();

@@ -75,7 +75,7 @@ class Conversation {
   }
 
   void store(const Copy& copy) {
-    if (copy.is_bulk()) lower_thread_priority(copy);
+    if (copy.is_bulk()) lower_thread_priority();
     store_.note(copy.shard.dataset);
     StorageReply reply{StorageOutcome::ready};
     reply.missing = !std::filesystem::exists(final_path(store_.folder(), copy));
