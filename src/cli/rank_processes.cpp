@@ -6,6 +6,7 @@
 
 #include "base/json.hpp"
 #include "base/process.hpp"
+#include "grid/routing.hpp"
 #include "messages/reduction.hpp"
 #include "messages/tcp_mesh.hpp"
 
@@ -58,6 +59,8 @@ void run_one_rank(const RankOptions& options, const Layout& layout, Routing rout
                             .times = {.first_contact_ticks = kFirstContactTicks}};
   for (const Rank peer : layout.reachable(membership.rank))
     membership.peers[peer] = addresses[peer.value];
+  // Direct exchanges among a thousand ranks would otherwise be timed with as many keep-alives.
+  membership.times.tick *= ceil_div(std::ssize(membership.peers) + 1, kMostPeers);
 
   const auto mesh = make_tcp_mesh(membership, listener_for(options, addresses[*options.rank]));
   ThreadPool threads(static_cast<int>(options.threads));
