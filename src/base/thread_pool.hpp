@@ -36,19 +36,22 @@ class ThreadPool {
     void (*call)(const void* closure, Index task, int thread);
   };
 
+  static constexpr int kClosed = 1 << 30;
+
   void run(Loop loop);
   void take_tasks(int thread);
   void serve(int thread);
 
   Loop loop_{};
-  bool stopping_ = false;
+  std::atomic<bool> stopping_{false};
   alignas(64) std::atomic<Index> next_task_{0};
   alignas(64) std::atomic<int> round_{0};
-  alignas(64) std::atomic<int> busy_{0};
+  // The number of threads inside the loop, plus kClosed while none may enter.
+  alignas(64) std::atomic<int> gate_{kClosed};
   std::vector<std::thread> threads_;
 };
 
-// The processors that this process may run on.
+// The processors that this process may run on, or fewer if it has a quota.
 int available_cores();
 
 }  // namespace millrace
