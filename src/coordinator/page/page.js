@@ -3,13 +3,14 @@
 
 const REFRESH_MS = 2000;
 const PLOT_REFRESH_MS = 10000;
+const PLOT_REST_PER_WORK = 50; // a large job's figures are read from its workers' disks
 const PATIENCE_MS = 8000;
 const PLOT_PATIENCE_MS = 60000;
 const MOST_JOBS = 200;
 const MOST_MACHINES = 20;
 
 let chosenJob = null;
-let plotted = {}; // job, step, saved_step and date of the figures on show
+let plotted = {}; // job, step and saved_step of the figures on show, and when the next are due
 let plotting = false;
 
 const byId = (id) => document.getElementById(id);
@@ -103,17 +104,19 @@ function showJob(job) {
 async function showPlots({ job, step, saved_step }) {
   const unchanged = plotted.step === step && plotted.saved_step === saved_step;
   if (plotted.job !== job) fill("plots");
-  else if (unchanged || Date.now() - plotted.date < PLOT_REFRESH_MS) return;
+  else if (unchanged || Date.now() < plotted.due) return;
   if (plotting) return;
   plotting = true;
+  const began = Date.now();
+  const due = () => Date.now() + Math.max(PLOT_REFRESH_MS, PLOT_REST_PER_WORK * (Date.now() - began));
   try {
     const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, PLOT_PATIENCE_MS);
     if (job !== chosenJob) return;
     drawPlots(byId("plots"), plots);
-    plotted = { job, step, saved_step, date: Date.now() };
+    plotted = { job, step, saved_step, due: due() };
   } catch (failure) {
     fill("plots", element("p", { class: "note" }, `No plots: ${failure.error ?? failure}`));
-    plotted = { job, date: Date.now() };
+    plotted = { job, due: due() };
   } finally {
     plotting = false;
   }

@@ -1,0 +1,36 @@
+# The control plane at 4,000 workers, 10 million rows and 100,000 saves
+
+All figures are from one shared 32-core machine that was fully loaded with other work.
+
+## Polling and starting a job
+
+`control_plane_benchmark` runs 4,000 simulated workers over real links, with a job of 100 billion
+points that saves every 10 s, 40 clients asking for its status ten times a second, and five listing
+the nodes. One run each:
+
+| | First row | Status, 99% | Leader's processor time |
+| --- | --- | --- | --- |
+| First version (commit 2f6c9a5) | 21.1 s | 306 ms | 54 s in 49 |
+| Concurrent views share one answer | 12.9 s | 138 ms | 29 s in 34 |
+| And each assignment is sent once (commit 8aa7faa) | 5.8 s | 168 ms | not noted |
+
+The status names all 4,000 nodes, and nearly all the time went on building and printing JSON. A cache
+with a lifetime would have let `step` go backwards between two clients. Instead, requests that wait
+together share an answer that is begun after all of them arrived, so its cost is bounded however
+many poll. The slow start was a feedback loop: the leader repeats an assignment, with the grid's
+faces, until the worker reports it, and encoding the repeats delayed the reports.
+
+cpp-httplib's own server was read and not used: it has a fixed pool of threads, which long polls
+would fill, a backlog of 5, and no limit on headers. We keep its parser, and own the connections.
+
+## The log
+
+A key for each commit would leave millions of keys in etcd, and a file for each commit would add two
+fsyncs and a round trip. So rows go to etcd, and a tail of 256 keys or 8,192 rows is sealed into a
+file. A short last file is rewritten with the next tail, so slow jobs do not leave tiny files.
+
+ROWLOG
+
+## The soak
+
+SOAK
