@@ -29,8 +29,27 @@ A key for each commit would leave millions of keys in etcd, and a file for each 
 fsyncs and a round trip. So rows go to etcd, and a tail of 256 keys or 8,192 rows is sealed into a
 file. A short last file is rewritten with the next tail, so slow jobs do not leave tiny files.
 
-ROWLOG
+`row_log_benchmark`, on three members; medians of two runs:
+
+| | 100,000 rows | 10 million rows |
+| --- | --- | --- |
+| Appending, rows a second | 39,000 and 36,000 | 40,000 and 39,000 |
+| Committing one row, ms | 9.4 and 6.4 | 5.2 and 5.9 |
+| Reading 10,000 rows anywhere, ms | 1.5 and 1.0 | 1.1 and 0.9 |
+| Claiming and loading, ms | 88 and 32 | 59 and 90 |
+
+A small manifest stays in etcd. We committed each size both ways, alternately, three times (median ms):
+
+| Bytes | In etcd | As a file on a majority |
+| --- | --- | --- |
+| 1,000 | 4.7 to 7.9 | 14.0 to 16.6 |
+| 8,000 | 6.8 to 9.5 | 14.0 to 16.7 |
+| 32,000 | 7.9 to 15.0 | 9.9 to 17.2 |
+
+An earlier single run at 32,000 bytes had the file ahead, 14.5 to 18.4, so that is about where they meet.
 
 ## The soak
 
-SOAK
+`tests/system/test_soak.py` saves a tiny job as often as it can. The first long run ended after 20,000
+saves, on a timeout that was too short (see `coordinator-election.md`). It also showed that etcd logs a
+warning for every request through its JSON gateway, so it now logs only errors.

@@ -88,11 +88,7 @@ Answer submit(Cluster& cluster, const Request& request) {
                .submitted = cluster.date};
   if (spec.request_id.size() > kLongestName)
     fail<BadInput>("request_id may have at most {} bytes", kLongestName);
-  std::vector<std::string> warnings = resolution_warnings(spec.settings);
-  if (const auto warning = worker_count_warning(spec.settings)) warnings.push_back(*warning);
-  const auto accepted = [&](const JobId& id) {
-    return answer({{"job", id}, {"warnings", warnings}});
-  };
+  const auto accepted = [](const JobId& id) { return answer({{"job", id}}); };
   if (const JobId* earlier = find(cluster.submissions, std::pair(spec.user, spec.request_id)))
     return accepted(*earlier);
 

@@ -55,7 +55,14 @@ Json await_row(const Call& call, Step first, double deadline) {
 }  // namespace
 
 HttpResponse submit_job(const Call& call) {
-  return response_for(call.ask("submit", "", with_settings(json_body(call.request))));
+  const Json body = with_settings(json_body(call.request));
+  Reply reply = call.ask("submit", "", body);
+  if (reply.status != 200) return response_for(reply);
+  // Here rather than in the leader, which would hear no heartbeats while layouts are compared.
+  const Case settings = body.at("settings");
+  Json& warnings = reply.body["warnings"] = resolution_warnings(settings);
+  if (const auto warning = worker_count_warning(settings)) warnings.push_back(*warning);
+  return response_for(reply);
 }
 
 HttpResponse change_job(const Call& call) {
