@@ -1,0 +1,170 @@
+"""A user's two ways to a cluster, the commands and the HTTP API, with every exchange recorded."""
+
+import csv
+import hashlib
+import http.client
+import json
+import os
+import select
+import shutil
+import ssl
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from recipes import Recipe
+from record import Event, Recorder, rows_digest
+
+STATUS_FIELDS = (
+    "state reason waits step saved_step attempt workers min_workers layout layout_id protection"
+).split()
+BULKY_FIELDS = ("history", "lineages", "nodes")
+PROFILES = ("u_mean", "uu", "vv", "ww", "uv")
+# These two tell of the job's history and pace, so they differ from run to run.
+UNREPEATABLE_FILES = ("summary.json", "report.html")
+COMMAND_SECONDS = 900
+
+
+def status_fields(status: dict[str, Any], previous: dict[str, Any]) -> dict[str, Any]:
+    """Keeps the record small by leaving out long fields that have not changed."""
+    changed = [name for name in BULKY_FIELDS if status[name] != previous.get(name)]
+    previous.update(status)
+    return {name: status.get(name) for name in STATUS_FIELDS + changed}
+
+
+def read_table(path: Path) -> list[dict[str, float]]:
+    with path.open() as file:
+        return [{name: float(text) for name, text in row.items()} for row in csv.DictReader(file)]
+
+
+def describe_export(folder: Path) -> dict[str, Any]:
+    files = {}
+    for path in sorted(folder.rglob("*")):
+        if path.is_file() and path.name not in UNREPEATABLE_FILES:
+            with path.open("rb") as file:
+                digest = hashlib.file_digest(file, "sha256").hexdigest()
+            files[str(path.relative_to(folder))] = digest
+    summary = json.loads((folder / "summary.json").read_text())
+    rows, statistics, probes = (
+        read_table(folder / name) if name in files else []
+        for name in ("diagnostics.csv", "statistics.csv", "probes.csv")
+    )
+    return {
+        "step": summary["steps"],
+        "files": files,
+        "rows": len(rows),
+        "rows_digest": rows_digest(rows),
+        "profiles": {name: [row[name] for row in statistics] for name in PROFILES},
+        "probe_steps": [int(row["step"]) for row in probes],
+    }
+
+
+class Commands:
+    """One user at the command line."""
+
+    def __init__(self, binary: Path, cluster: Path, scratch: Path, recorder: Recorder) -> None:
+        self.binary, self.cluster, self.scratch, self.recorder = binary, cluster, scratch, recorder
+        self._statuses: dict[str, dict[str, Any]] = {}
+
+    def _line(self, *words: object) -> list[str]:
+        return [str(word) for word in (self.binary, *words, "--cluster", self.cluster)]
+
+    def _run(self, *words: object) -> subprocess.CompletedProcess[str]:
+        line = self._line(*words)
+        try:
+            return subprocess.run(line, capture_output=True, text=True, timeout=COMMAND_SECONDS)
+        except subprocess.TimeoutExpired:
+            return subprocess.CompletedProcess(line, -9, "", "the command hung")
+
+    def _write(
+        self, kind: str, begin: float, done: subprocess.CompletedProcess[str], **fields: Any
+    ) -> Event:
+        error = done.stderr[-600:] if done.returncode else ""
+        return self.recorder.write(kind, begin, exit=done.returncode, error=error, **fields)
+
+    def command(self, *words: object) -> bool:
+        begin, done = time.time(), self._run(*words)
+        self._write("command", begin, done, words=list(map(str, words)))
+        return done.returncode == 0
+
+    def submit(self, recipe: Recipe, request: str) -> Event:
+        """The file is named after the request, so that the queue shows which request made a job."""
+        case = self.scratch / f"{request}.toml"
+        case.write_text(recipe.text())
+        begin, done = time.time(), self._run("submit", case, "--request-id", request)
+        return self._write(
+            "submit", begin, done, request=request, job=done.stdout.strip() or None,
+            recipe=recipe.name, case=recipe.text(), min_workers=recipe.min_workers,
+            pinned=recipe.pinned,
+        )
+
+    def status(self, job: str) -> Event | None:
+        begin, done = time.time(), self._run("status", job, "--json")
+        if done.returncode:
+            self._write("unanswered", begin, done, via="command", job=job)
+            return None
+        fields = status_fields(json.loads(done.stdout), self._statuses.setdefault(job, {}))
+        return self.recorder.write("status", begin, via="command", job=job, **fields)
+
+    def queue(self) -> bool:
+        begin, done = time.time(), self._run("queue", "--json")
+        if done.returncode == 0:
+            jobs = {job["job"]: Path(job["file_name"]).stem for job in json.loads(done.stdout)}
+            self.recorder.write("queue", begin, via="command", jobs=jobs)
+        return done.returncode == 0
+
+    def export(self, job: str, *options: str) -> bool:
+        folder = Path(tempfile.mkdtemp(dir=self.scratch))
+        begin, done = time.time(), self._run("export", job, "--out", folder, *options)
+        found = {} if done.returncode else describe_export(folder)
+        self._write("export", begin, done, job=job, **found)
+        shutil.rmtree(folder)
+        return done.returncode == 0
+
+    def watch(self, job: str, first: int, stream: str, give_up: threading.Event) -> None:
+        """Runs one `watch` to the job's end. It must find its own way through every fault."""
+        begin, pending = time.time(), b""
+        line = self._line("watch", job, "--json", "--from", first)
+        with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+            assert process.stdout
+            while not give_up.is_set():
+                if not select.select([process.stdout], [], [], 1)[0]:
+                    continue
+                if not (data := os.read(process.stdout.fileno(), 1 << 20)):
+                    break
+                *lines, pending = (pending + data).split(b"\n")
+                rows = [json.loads(text) for text in lines]
+                self.recorder.write("watch", begin, job=job, stream=stream, first=first, rows=rows)
+            else:
+                process.kill()
+        self.recorder.write(
+            "watch_end", begin, job=job, stream=stream, first=first, exit=process.returncode
+        )
+
+
+class Coordinator:
+    """Asks one coordinator only, leader or not, as a client that has just moved to it would."""
+
+    def __init__(self, cluster: Path, name: str, address: str, recorder: Recorder) -> None:
+        self.name, self._recorder = name, recorder
+        self._headers = {"Authorization": "Bearer " + (cluster / "token").read_text().strip()}
+        context = ssl.create_default_context(cafile=cluster / "ca.pem")
+        self._connection = http.client.HTTPSConnection(address, context=context, timeout=5)
+
+    def get(self, path: str, job: str | None = None) -> Any:
+        """Gives the answer, or records why there was none and gives None."""
+        begin, code = time.time(), None
+        try:
+            self._connection.request("GET", path, headers=self._headers)
+            response = self._connection.getresponse()
+            code, body = response.status, response.read().decode()
+            if code == 200:
+                return json.loads(body)
+        except (OSError, http.client.HTTPException) as error:
+            self._connection.close()
+            body = repr(error)
+        self._recorder.write("unanswered", begin, via=self.name, job=job, code=code, error=body)
+        return None

@@ -1,0 +1,90 @@
+"""A record and its faults, sorted by job, for the checks to read."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from record import Event, Fault, Row
+
+OUTAGES = ("crash", "silence", "pause")
+
+
+@dataclass
+class Job:
+    submission: Event
+    events: dict[str, list[Event]] = field(default_factory=lambda: defaultdict(list))
+
+    @property
+    def name(self) -> str:
+        return f"job {self.submission['job']} ({self.submission['recipe']})"
+
+    @property
+    def statuses(self) -> list[Event]:
+        return self.events["status"]
+
+    @property
+    def exports(self) -> list[Event]:
+        return [event for event in self.events["export"] if event["exit"] == 0]
+
+    @property
+    def last_step(self) -> int | None:
+        """The step at which it finished, if it did."""
+        return next((s["step"] for s in self.statuses if s["state"] == "finished"), None)
+
+    @property
+    def final_exports(self) -> list[Event]:
+        return [export for export in self.exports if export["step"] == self.last_step]
+
+    def attempts(self) -> list[Event]:
+        seen = {a["attempt"]: a for s in self.statuses for a in s.get("history", [])}
+        return [seen[number] for number in sorted(seen)]
+
+    def rows(self, stream: str = "whole") -> list[Row]:
+        return [row for e in self.events["watch"] if e["stream"] == stream for row in e["rows"]]
+
+
+class History:
+    """`slack` is how many seconds the faults' times may be out by."""
+
+    def __init__(self, events: list[Event], faults: list[Fault], slack: float = 0) -> None:
+        self.faults, self.slack = faults, slack
+        self.events: dict[str, list[Event]] = defaultdict(list)
+        self.jobs: dict[str, Job] = {}
+        events = sorted(events, key=lambda event: event["end"])
+        for event in events:
+            self.events[event["kind"]].append(event)
+            if event["kind"] == "submit" and event["job"]:
+                self.jobs.setdefault(event["job"], Job(event))
+        for event in events:
+            if event.get("job") in self.jobs:
+                self.jobs[event["job"]].events[event["kind"]].append(event)
+        self.start = self.events["start"][0]["begin"]
+        self.coordinators = frozenset(self.events["start"][0]["coordinators"])
+        self.workers = frozenset(name for e in self.events["nodes"] for name in e["workers"])
+
+    def when(self, moment: float) -> str:
+        return f"at {moment:.1f} (+{moment - self.start:.1f} s)"
+
+    def spells_short_of(self, nodes: frozenset[str], least: int) -> Iterator[tuple[float, float]]:
+        """Gives the spans in which fewer than `least` of these nodes were surely up."""
+        outages = [fault for fault in self.faults if fault.kind in OUTAGES]
+        moments = {moment for fault in outages for moment in (fault.start, fault.end)}
+        since = None
+        for moment in sorted({-math.inf, math.inf, *moments}):
+            down = {n for fault in outages if fault.start <= moment < fault.end for n in fault.nodes}
+            short = len(nodes - down) < least and moment < math.inf
+            if short and since is None:
+                since = moment
+            elif not short and since is not None:
+                yield since + self.slack, moment - self.slack
+                since = None
+
+    def lag(self, start: float, end: float) -> float:
+        """The longest time for which the recorder's own machine stood still in this span."""
+        spans = [(e["begin"], e["end"]) for e in self.events["lag"]]
+        return float(max((b - a for a, b in spans if a <= end and start <= b), default=0))
+
+
+def within(events: list[Event], start: float, end: float) -> list[Event]:
+    return [event for event in events if start <= event["begin"] and event["end"] <= end]

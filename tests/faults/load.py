@@ -1,0 +1,217 @@
+"""Runs several users against a cluster, and records all that they send and see.
+
+Each user submits a job, follows it, exports it, and exports it again after their next one.
+Meanwhile one observer for each coordinator polls it, whether it leads or not.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import random
+import signal
+import tempfile
+import threading
+import time
+import tomllib
+import traceback
+import uuid
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from client import Commands, Coordinator, status_fields
+from recipes import SMALL_CASE, Recipe, make_recipes
+from record import Recorder
+
+DEFAULT_BINARY = Path(os.environ.get("MILLRACE", Path(__file__).parents[2] / "build" / "millrace"))
+ENDED = ("finished", "failed", "cancelled")
+POLL_SECONDS = 0.2
+
+
+class Load:
+    """With `repeat`, users go through the recipes until `finish`; otherwise each is run once.
+
+    With `meddle`, they also pause, resume and resize their jobs.
+    """
+
+    def __init__(
+        self, binary: Path, cluster: Path, record: Path, recipes: list[Recipe], seed: int = 0,
+        repeat: bool = False, meddle: bool = False, export_options: tuple[str, ...] = (),
+    ) -> None:
+        self.recorder = Recorder(record)
+        self.statuses: dict[str, dict[str, Any]] = {}
+        self._binary, self._cluster = binary.resolve(), cluster
+        self._seed, self._meddle, self._export_options = seed, meddle, export_options
+        self._temporary = tempfile.TemporaryDirectory(dir=record.parent)
+        self._scratch = Path(self._temporary.name)
+        self._recipes: Iterator[Recipe] = itertools.cycle(recipes) if repeat else iter(recipes)
+        self._give_up = threading.Event()
+        self._users: list[threading.Thread] = []
+        self._observers: list[threading.Thread] = []
+        self.administrator = Commands(self._binary, cluster, self._scratch, self.recorder)
+
+    def start(self, users: int) -> None:
+        coordinators = json.loads((self._cluster / "cluster.json").read_text())["coordinators"]
+        self.recorder.write("start", time.time(), coordinators=[c["name"] for c in coordinators])
+        self._observers = [self._thread(self._observe, c["name"], c["api"]) for c in coordinators]
+        self._observers.append(self._thread(self._measure_lag))
+        self._users = [self._thread(self._use, number) for number in range(users)]
+
+    def finish(self, seconds: float) -> None:
+        """Submits no more, and gives the jobs that long to end."""
+        self._recipes = iter(())
+        self.wait(seconds)
+        self.administrator.queue()
+        self._give_up.set()
+        for thread in self._users + self._observers:
+            thread.join()
+        self.recorder.write("finish", time.time())
+        self._temporary.cleanup()
+
+    def wait(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        for thread in self._users:
+            thread.join(max(0, deadline - time.monotonic()))
+
+    def _thread(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
+        def guarded() -> None:
+            try:
+                work(*arguments)
+            except Exception:
+                self.recorder.write("trouble", time.time(), error=traceback.format_exc())
+
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    def _retry(self, attempt: Callable[[], object]) -> None:
+        while not attempt() and not self._give_up.wait(1):
+            pass
+
+    def _use(self, number: int) -> None:
+        chance = random.Random(f"{self._seed} {number}")
+        name = f"load-{uuid.uuid4().hex[:8]}"
+        folder = self._scratch / name
+        self._retry(lambda: self.administrator.command("user", "add", name, "--out", folder))
+        user = Commands(self._binary, folder, self._scratch, self.recorder)
+        kept: list[str] = []
+        while recipe := next(self._recipes, None):
+            if job := self._submit(user, recipe):
+                self._follow(user, job, recipe, chance)
+                kept.append(job)
+            for job in kept:
+                self._retry(lambda: user.export(job, *self._export_options))
+            user.queue()
+            if len(kept) > 1 and user.command("delete", kept[0]):
+                self.statuses.pop(kept.pop(0))
+            del kept[:-1]
+
+    def _submit(self, user: Commands, recipe: Recipe) -> str | None:
+        request = uuid.uuid4().hex
+        while not (job := user.submit(recipe, request)["job"]):
+            if self._give_up.wait(1):
+                return None
+        self.statuses[job] = {}
+        user.submit(recipe, request)  # as if the answer had been lost
+        return str(job)
+
+    def _follow(self, user: Commands, job: str, recipe: Recipe, chance: random.Random) -> None:
+        watches = [self._thread(user.watch, job, 1, "whole", self._give_up)]
+        while not self._give_up.wait(1):
+            if not (status := user.status(job)):
+                continue
+            if status["state"] in ENDED:
+                break
+            draw = chance.random()
+            if len(watches) == 1 and status["step"] > 1:
+                first = chance.randint(2, status["step"])
+                watches.append(self._thread(user.watch, job, first, "late", self._give_up))
+            elif draw < 0.08 and status["saved_step"]:
+                user.export(job, *self._export_options)
+            elif self._meddle and draw > 0.98:
+                user.command("pause", job)
+                self._give_up.wait(chance.uniform(0, 3))
+                self._retry(lambda: user.command("resume", job) or self._has_ended(job))
+            elif self._meddle and draw > 0.9 and "min_workers" in recipe.case["resources"]:
+                least = recipe.min_workers
+                workers = chance.randint(least, recipe.workers)
+                user.command("resize", job, "--workers", workers, "--min-workers", least)
+        for watch in watches:
+            watch.join()
+
+    def _has_ended(self, job: str) -> bool:
+        return self.statuses[job].get("state") in ENDED
+
+    def _observe(self, name: str, address: str) -> None:
+        coordinator = Coordinator(self._cluster, name, address, self.recorder)
+        chance = random.Random(f"{self._seed} {name}")
+        previous: dict[str, dict[str, Any]] = {}
+        for turn in itertools.count():
+            if self._give_up.wait(POLL_SECONDS):
+                return
+            for job, latest in list(self.statuses.items()):
+                if latest.get("state") in ENDED and turn % 5:
+                    continue
+                begin = time.time()
+                if not (status := coordinator.get(f"/v1/jobs/{job}", job)):
+                    continue
+                latest.update(status)
+                fields = status_fields(status, previous.setdefault(job, {}))
+                self.recorder.write("status", begin, via=name, job=job, **fields)
+                first = max(1, chance.choice([status["step"], chance.randint(0, status["step"])]))
+                begin = time.time()
+                if page := coordinator.get(f"/v1/jobs/{job}/rows?from={first}&limit=2", job):
+                    self.recorder.write("page", begin, via=name, job=job, first=first, **page)
+            begin = time.time()
+            if turn % 5 == 0 and (nodes := coordinator.get("/v1/nodes")):
+                workers = {n["name"]: n["state"] for n in nodes if n["role"] == "worker"}
+                self.recorder.write("nodes", begin, via=name, workers=workers)
+
+    def _measure_lag(self) -> None:
+        """Leaves evidence of when this machine itself was too busy to keep time."""
+        while True:
+            begin = time.time()
+            if self._give_up.wait(0.1):
+                return
+            if time.time() - begin > 0.4:
+                self.recorder.write("lag", begin)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster", type=Path, required=True, help="the administrator's folder")
+    parser.add_argument("--record", type=Path, required=True, help="the file to write")
+    parser.add_argument("--millrace", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--case", type=Path, help="by default a tiny channel")
+    parser.add_argument("--workers", type=int, default=4, help="for each job")
+    parser.add_argument("--users", type=int, default=1, help="each has one job at a time")
+    names = ",".join(make_recipes(SMALL_CASE, 4))
+    parser.add_argument("--recipes", default="default", help=f"`all`, or some of {names}")
+    parser.add_argument("--save-steps", type=int, default=10, help="between frequent saves")
+    parser.add_argument("--seconds", type=float, default=0, help="repeat the recipes for so long")
+    parser.add_argument("--patience", type=float, default=3600, help="seconds for jobs to end")
+    parser.add_argument("--meddle", action="store_true", help="pause, resume and resize too")
+    parser.add_argument("--no-fields", action="store_true", help="for fields too large to export")
+    options = parser.parse_args()
+
+    base = tomllib.loads(options.case.read_text()) if options.case else SMALL_CASE
+    recipes = make_recipes(base, options.workers, options.save_steps)
+    chosen = recipes if options.recipes == "all" else options.recipes.split(",")
+    load = Load(
+        options.millrace, options.cluster, options.record, [recipes[name] for name in chosen],
+        repeat=options.seconds > 0, meddle=options.meddle,
+        export_options=("--no-fields",) if options.no_fields else (),
+    )
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    load.start(options.users)
+    try:
+        load.wait(options.seconds or options.patience)
+    except KeyboardInterrupt:
+        load.finish(0)
+    else:
+        load.finish(options.patience if options.seconds else 0)
+
+
+if __name__ == "__main__":
+    main()
