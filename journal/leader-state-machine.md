@@ -75,3 +75,7 @@ of the thousand seeds that end in 0.
 - That scrubbing could run at 0.5 MB/s a machine unnoticed. By arithmetic, not measurement: checking a
   160 MB shard takes about 0.1 s of a machine's only core, and on 1,000 machines that would be more than
   one freeze of the whole job a second. It runs at 20 kB/s.
+- That a job with no live attempt, durable or not, could be deleted. A start, a cancel and a delete can
+  all come before one commit, which left workers claimed by a job that was gone, and the leader threw.
+  It was found by reading. Once the schedules sent `delete` straight after `cancel`, they met it within
+  500 seeds.

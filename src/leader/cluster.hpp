@@ -135,11 +135,12 @@ struct Job {
   Progress& progress() { return next.progress; }
   const Progress& progress() const { return next.progress; }
   const std::vector<Member>& members() const { return next.attempt->members; }
-  // Wants workers, and has let go of any that it had.
-  bool waiting() const {
-    return next.progress.active && !next.progress.live && durable && !durable->progress.live &&
+  // No attempt runs, and none has a claim on any worker.
+  bool has_let_go() const {
+    return !next.progress.live && durable && !durable->progress.live &&
            durable->progress.attempt == next.progress.attempt;
   }
+  bool waiting() const { return next.progress.active && has_let_go(); }
 };
 
 struct Dataset {

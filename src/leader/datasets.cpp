@@ -117,7 +117,8 @@ std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, D
   std::vector<DatasetId> kept;
   for (auto entry = cluster.datasets.lower_bound(DatasetId{job});
        entry != cluster.datasets.end() && entry->first.job == job; ++entry)
-    if (entry->first.kind == kind && entry->second.durable && entry->second.durable->kept)
+    if (entry->first.kind == kind && entry->second.durable && !entry->second.deleted &&
+        entry->second.durable->kept)
       kept.push_back(entry->first);
   return kept;
 }

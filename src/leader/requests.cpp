@@ -155,7 +155,7 @@ void cancel(Cluster& cluster, Job& job, const Request& request) {
 }
 
 void erase(Cluster& cluster, Job& job, const Request& /*request*/) {
-  if (job.progress().active || job.progress().live || job.durable->progress.live)
+  if (job.progress().active || !job.has_let_go())
     fail<BadInput>("job {} has not stopped; cancel it first", job.id);
   job.deleted = true;
   cluster.touch(job.id);

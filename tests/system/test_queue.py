@@ -61,7 +61,7 @@ def test_every_job_finishes_once_while_workers_and_the_leader_fail(start_cluster
     client, chance = Client(cluster), random.Random(1)
     tokens = [client.call("POST", "/v1/users", {"name": f"user{n}"})["token"] for n in range(USERS)]
     done, killed, steps = threading.Event(), [], {}
-    busy = healthy = 0
+    busy, wasted, healthy = 0, 0, 1e-9
     killer = threading.Thread(target=kill_nodes, args=(cluster, done, killed))
     killer.start()
     try:
@@ -74,14 +74,17 @@ def test_every_job_finishes_once_while_workers_and_the_leader_fail(start_cluster
                 token = tokens[number // 5 if number % 5 == 0 else chance.randrange(3)]
                 steps[client.call("POST", "/v1/jobs", body, token, "submit")["job"]] = length
             client.call("GET", f"/v1/jobs/{chance.choice(list(steps))}", kind="status")
-            states = [job["state"] for job in client.call("GET", "/v1/jobs")]
+            jobs = client.call("GET", "/v1/jobs")
+            states = [job["state"] for job in jobs]
             assert "failed" not in states
             if states == ["finished"] * JOBS:
                 break
-            if "queued" in states:
+            if waiting := [job["wanted_workers"] for job in jobs if job["state"] == "queued"]:
                 nodes = [n for n in client.call("GET", "/v1/nodes") if n["role"] == "worker"]
                 healthy += sum(node["state"] != "down" for node in nodes)
                 busy += sum(node["job"] is not None for node in nodes)
+                idle = sum(node["state"] == "idle" for node in nodes)
+                wasted += idle if idle >= min(waiting) else 0
             time.sleep(0.2)
     finally:
         done.set()
@@ -91,7 +94,8 @@ def test_every_job_finishes_once_while_workers_and_the_leader_fail(start_cluster
         assert [row["step"] for row in cluster.watch(job)] == list(range(1, length + 1))
     assert sum(user["jobs"] for user in cluster.json("usage")) == JOBS
     assert len(cluster.json("usage")) == USERS and killed
-    print(f"{len(killed)} nodes killed; {busy / max(healthy, 1):.1%} busy while jobs waited")
+    print(f"{len(killed)} nodes killed; while jobs waited, workers were {busy / healthy:.1%} busy,"
+          f" and {wasted / healthy:.1%} idle although a waiting job fitted in the idle ones")
     for kind, seconds in client.seconds.items():
         slow = sorted(seconds)[len(seconds) * 99 // 100]
         print(f"{kind}: {1000 * slow:.0f} ms at the 99th percentile of {len(seconds)}")

@@ -138,7 +138,6 @@ TEST(Datasets, ASnapshotOutlivesLaterSavesAndItsJobWhileAChildNeedsIt) {
               HasSubstr("at steps 20, 50"));
   child.initial.step = Step(20);
   const JobId job = world.submit(child, "ada");
-  world.seen.erase(parent);
   EXPECT_EQ(world.ask("delete", parent).status, 200);
   world.run_for(100);
   world.ask("cancel", blocker);
@@ -146,6 +145,20 @@ TEST(Datasets, ASnapshotOutlivesLaterSavesAndItsJobWhileAChildNeedsIt) {
   EXPECT_EQ(world.status(job)["parent"], (Json{{"job", parent}, {"step", 20}}));
   world.run_for(5);
   for (const auto& [key, manifest] : world.store.manifests) EXPECT_NE(manifest.id.job, parent);
+}
+
+TEST(Datasets, AForgottenSnapshotIsDeletedAndNoJobCanStartFromIt) {
+  World world(2, 1);
+  Case settings = small_case(1, 30);
+  settings.output.snapshot_times = {10, 30};
+  const JobId parent = world.submit(settings);
+  world.run_until(parent, "finished", 30);
+  for (const Index step : {10, 30}) world.ask("forget", parent, {{"step", step}});
+  settings.initial = {.kind = StartKind::job, .job = parent, .step = Step(10)};
+  EXPECT_EQ(world.ask("submit", "", world.submission(settings, "ada").body).status, 400);
+  world.run_for(2);
+  ASSERT_EQ(world.store.manifests.size(), 1);
+  EXPECT_EQ(world.store.manifests.begin()->second.id.step, Step(30));
 }
 
 TEST(Datasets, AJobStartsFromAnUploadAndAnUnfinishedOneIsRemoved) {

@@ -93,7 +93,8 @@ class Schedule {
       case 6:
         return send("drain", world_.machine(world_.pick(size())).info.name);
       default:
-        return send("cancel", job);
+        send("cancel", job);
+        if (world_.pick(2) == 0) send("delete", job);
     }
   }
 
@@ -158,9 +159,10 @@ class Schedule {
     for (const auto& [name, machine] : world_.machines.all) send("drain", name, {{"undo", true}});
     for (const auto& [job, settings] : jobs_) send("resume", job);
     world_.run_until(answered, 60);
-    for (const auto& [job, settings] : jobs_)
-      if (world_.seen.at(job).state == "cancelled" && world_.ask("delete", job).status == 200)
-        ++deleted_;
+    for (const auto& [job, settings] : jobs_) {
+      if (world_.seen.at(job).state == "cancelled") world_.ask("delete", job);
+      if (!world_.leader().position(job)) ++deleted_;
+    }
   }
 
   const Manifest* latest_save(const JobId& job) {

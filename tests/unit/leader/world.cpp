@@ -194,7 +194,7 @@ void World::poll() {
   for (auto& [job, last] : seen) {
     if (last.state == "deleted") continue;
     const std::optional<Json> position = leader().position(job);
-    if (!position && last.state == "cancelled") {
+    if (!position && deletable_.contains(job)) {
       last.state = "deleted";
       continue;
     }
@@ -206,7 +206,7 @@ void World::poll() {
     const auto log = store.logs.find(job);
     require(next.saved_step <= next.step &&
                 (next.step <= (log == store.logs.end() ? 0 : std::ssize(log->second)) ||
-                 next.state == "cancelled"),
+                 deletable_.contains(job)),
             "job {} shows step {} before it is durable", job, next.step);
     require(next.saved_step == last.saved_step ||
                 std::any_of(store.manifests.begin(), store.manifests.end(),
@@ -220,6 +220,7 @@ void World::poll() {
 }
 
 void World::send(Request request, std::function<void(const Reply&)> on_reply) {
+  if (request.action == "delete") deletable_.insert(request.target);
   requests_[++requests_sent_] = {std::move(request), std::move(on_reply)};
 }
 

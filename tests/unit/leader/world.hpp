@@ -100,6 +100,7 @@ class World {
   std::map<NodeName, Link> links_;
   std::multimap<double, std::tuple<NodeName, std::string, Orders>> orders_;
   std::map<Index, Sent> requests_;
+  std::set<JobId> deletable_;
   std::set<AttemptId> assigned_;
   Index requests_sent_ = 0;
   Index polled_batches_ = -1;
