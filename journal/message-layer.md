@@ -41,7 +41,23 @@ commit c7df5cb:
 
 Whole steps ranged from 172 to 286 ms under every setting alike, so they decided nothing.
 
-REAL
+Sixteen real one-core machines then decided it: 1024 x 256 x 256 on 4 x 4 at commit 55f471f, mean ms a
+step in two runs each (three for the fifth).
+
+| Reno | Low-water mark | Short turns | Fixed buffers | ms a step |
+| --- | --- | --- | --- | --- |
+| | | | | 507, 531 |
+| yes | | | | 497, 494 |
+| yes | yes | | | 498, 505 |
+| yes | yes | yes | | 475, 568 |
+| | yes | yes | | 510, 516, 537 |
+| yes | yes | yes | yes | 529, 465 |
+| | yes | yes | yes | 467, 474 |
+
+The last row stays, about 9% better than the first, though repeats of one row differ by as much. The
+guess from the namespaces, that BBR was the trouble and buffers did not matter, was the wrong way
+round. Buffers are fixed only where the system grants them: Debian's limit is 208 KB, and a request
+cut down to that would also turn off the kernel's own sizing.
 
 ## What is left in a message
 

@@ -42,3 +42,12 @@ agrees with the 20 KB in the automatic rule.
 
 The direct exchange's time does not depend on the size at all, which is the stall that was feared:
 seconds for a transpose of a few kilobytes. It also held over a million sockets.
+
+On 16 real one-core machines, one run, ms a round:
+
+| Bytes a message | 64 | 4,096 | 16,384 | 65,536 | 1,000,000 |
+| --- | --- | --- | --- | --- | --- |
+| Direct | 3.1 | 4.9 | 3.5 | 14.7 | 110 |
+| Two levels | 2.3 | 2.3 | 6.5 | 15.5 | 230 |
+
+The automatic rule changes over at 4.4 KB for a group of 16, which lies between the right columns.

@@ -6,8 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <cstdlib>
-#include <string_view>
+#include "base/file.hpp"
 
 namespace millrace {
 namespace {
@@ -24,32 +23,40 @@ struct SchedulerRequest {
   std::uint64_t period = 0;
 };
 
-bool tried(char letter) {
-  static const char* const letters = std::getenv("MILLRACE_TCP_TRIAL");
-  return std::string_view(letters != nullptr ? letters : "ls").find(letter) !=
-         std::string_view::npos;
+constexpr int kBufferBytes = 4 << 20;
+
+void ask_for_buffer(int socket, int option) {
+  ::setsockopt(socket, SOL_SOCKET, option, &kBufferBytes, sizeof kBufferBytes);
+}
+
+// Asking turns off the kernel's own sizing, which is better than a request cut down to its limit.
+bool grants_buffer(int option) {
+  const Descriptor probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ask_for_buffer(probe.get(), option);
+  int granted = 0;
+  socklen_t size = sizeof granted;
+  ::getsockopt(probe.get(), SOL_SOCKET, option, &granted, &size);
+  return granted >= kBufferBytes;
 }
 
 }  // namespace
 
 void tune_for_bursts(int socket) {
-  constexpr std::string_view kControl = "reno";
-  if (tried('r'))
-    ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kControl.data(), kControl.size());
-  const int size = 4 << 20;
-  if (tried('b')) ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &size, sizeof size);
-  if (tried('c')) ::setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &size, sizeof size);
+  static const bool for_sending = grants_buffer(SO_SNDBUF);
+  static const bool for_receiving = grants_buffer(SO_RCVBUF);
+  if (for_sending) ask_for_buffer(socket, SO_SNDBUF);
+  if (for_receiving) ask_for_buffer(socket, SO_RCVBUF);
 }
 
 void set_low_water_mark(int socket, Index bytes) {
   const auto mark = static_cast<int>(bytes);
-  if (tried('l')) ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+  ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
 void prefer_short_turns() {
   const SchedulerRequest wanted{.nice = ::getpriority(PRIO_PROCESS, 0),
                                 .turn_nanoseconds = 100'000};
-  if (tried('s')) ::syscall(SYS_sched_setattr, 0, &wanted, 0);
+  ::syscall(SYS_sched_setattr, 0, &wanted, 0);
 }
 
 TcpProgress progress_of(int socket) {
