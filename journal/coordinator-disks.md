@@ -20,9 +20,8 @@ No scheme can tell an old disk from a sound one when all its witnesses are down,
 all three, and then a power cut with one coordinator lost would be fatal. For the same reason a new
 cluster waits for all three once: two emptied disks look like two new ones.
 
-`AnOldDiskDoesNotVoteUntilItHasCaughtUp` builds the losing case. A throwaway script also put three
-clusters through 243 random faults (kills, freezes, emptied and restored disks, kills while joining,
-two or all three at once) under submissions and polling. None of 817 acknowledged jobs was lost or
+`AnOldDiskDoesNotVoteUntilItHasCaughtUp` builds the losing case. A throwaway script also put five clusters through 519 random faults (kills, freezes, emptied and restored disks, kills while joining,
+two or all three at once) under submissions and polling. None of 1,686 acknowledged jobs was lost or
 doubled, no step went backwards, and the long job stayed in its first attempt.
 
 ## What failed

@@ -12,8 +12,9 @@ namespace {
 
 constexpr std::uintmax_t kLargestLog = 4 << 20;
 
-Launch describe(const Site& site, const std::vector<CoordinatorSettings>& members,
-                EtcdStart start) {
+Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start) {
+  // etcd would make these folders without syncing their parents.
+  create_folders(etcd_folder(site) / "member");
   std::vector<std::string> member_urls;
   member_urls.reserve(members.size());
   for (const auto& member : members)
@@ -89,7 +90,7 @@ Path etcd_log(const Site& site) { return site.data_folder / "etcd.log"; }
 
 EtcdProcess::EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members,
                          EtcdStart start)
-    : log_(etcd_log(site)), child_(describe(site, members, start)) {}
+    : log_(etcd_log(site)), child_(prepare(site, members, start)) {}
 
 void EtcdProcess::trim_log() const {
   std::error_code failed;
