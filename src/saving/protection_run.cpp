@@ -19,7 +19,6 @@ struct Party {
   Copy copy;
   std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
   StorageReply first_reply;
-  bool is_paced = false;
   double waited = 0;
   std::string error;
 
@@ -136,7 +135,6 @@ class ProtectionRun {
         holder.link.emplace(
             connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
         lower_link_priority(*holder.link);
-        holder.is_paced = whole_.is_bulk() && leaves_the_machine(*holder.link);
         send(*holder.link, StorageRequest{StorageVerb::store, holder.copy});
       });
     };
@@ -168,11 +166,6 @@ class ProtectionRun {
       makers.emplace_back(FragmentRecipe(holder.copy.fragment, k), Seal(holder.copy));
     const auto wants_chunks = [](const Party& holder) { return holder.link.has_value(); };
 
-    Index paced_bytes = 0;
-    for (const Party& holder : holders_)
-      if (holder.link && holder.is_paced) paced_bytes += holder.copy.file_bytes();
-    Pace pace(paced_bytes);
-
     Bytes input(batch * k * kChunkBytes);
     Bytes output(batch * kChunkBytes);
     std::vector<const std::uint8_t*> data(batch * k);
@@ -187,7 +180,6 @@ class ProtectionRun {
         for (Index stripe = 0; stripe < chunk_count(frame); ++stripe)
           makers[i].first.apply(std::span(data).subspan(stripe * k, k), chunks_at(frame, stripe));
         makers[i].second.apply(first, frame);
-        if (holders_[i].is_paced) pace.wait_to_send(std::ssize(frame));
         holders_[i].attempt([&] { holders_[i].link->send(frame); });
       }
     }
