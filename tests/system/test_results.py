@@ -179,6 +179,25 @@ def test_the_python_example_runs(results, tmp_path):
     assert picture.stat().st_size > 10_000
 
 
+def test_the_comparison_finds_a_planted_difference(results, tmp_path):
+    """Its reference here is the run's own profiles, with 21% more vv."""
+    wall = load(results / "statistics.h5", "wall_units")
+
+    def folded(name, sign=1):
+        return (wall[name].values + sign * wall[name].values[::-1])[:9] / 2
+
+    heights = [wall.y_plus[:9], wall.y_plus[:9]]
+    stresses = [folded("uu"), 1.21 * folded("vv"), folded("ww"), folded("uv", -1)]
+    np.savetxt(tmp_path / "chan180.means", np.transpose([*heights, folded("u_mean")]))
+    np.savetxt(tmp_path / "chan180.reystress", np.transpose([*heights, *stresses]))
+    tool = ROOT / "tools" / "compare_with_mkm.py"
+    done = subprocess.run([sys.executable, tool, results, tmp_path], capture_output=True, text=True)
+    rows = {row[1].strip(): row[4:6] for row in csv.reader(done.stdout.splitlines(), delimiter="|")}
+    assert done.returncode == 1 and rows["Peak rms v"] == [" -9.1% ", " 3% (missed) "]
+    for name in "Mean velocity, worst height", "Peak rms u", "Peak -uv":
+        assert abs(float(rows[name][0].strip(" %"))) < 1e-9
+
+
 def test_a_run_that_ends_before_its_statistics_says_so(case, tmp_path):
     millrace("run", case(statistics={"start_time": 1e3}), "--out", tmp_path / "out")
     statistics = load(tmp_path / "out" / "statistics.h5")
