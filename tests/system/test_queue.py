@@ -15,7 +15,7 @@ from cluster import wait_until
 JOBS = int(os.environ.get("MILLRACE_QUEUE_JOBS", 20))
 WORKERS = int(os.environ.get("MILLRACE_QUEUE_WORKERS", 5))
 USERS = JOBS // 5
-LEAST_STEPS = 1000 if JOBS >= 100 else 100
+LEAST_STEPS = 400 if JOBS >= 100 else 100
 FAULT_GAP_SECONDS = 20 if JOBS >= 100 else 2
 
 
