@@ -51,7 +51,7 @@ def describe_coverage(histories: list[History], reference: History) -> str:
     for (kind, promised), group in sorted(groups.items()):
         running, stepped = [r.running for r in group], [r.new_step for r in group]
         lines.append(
-            f"{kind}, {'alone with a spare' if promised else 'otherwise'}: {len(group)} recoveries, "
+            f"{kind}, {'alone with a spare' if promised else 'otherwise'}: {len(group)} times, "
             f"running after {statistics.median(running):.1f} s (at worst {max(running):.1f}), "
             f"a new step after {statistics.median(stepped):.1f} s ({max(stepped):.1f})"
         )

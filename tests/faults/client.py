@@ -21,7 +21,7 @@ from record import Event, Recorder, rows_digest
 STATUS_FIELDS = (
     "state reason waits step saved_step attempt workers min_workers layout layout_id protection"
 ).split()
-BULKY_FIELDS = ("history", "lineages", "nodes")
+BULKY_FIELDS = ("history", "lineages", "nodes", "warnings")
 PROFILES = ("u_mean", "uu", "vv", "ww", "uv")
 # These two tell of the job's history and pace, so they differ from run to run.
 UNREPEATABLE_FILES = ("summary.json", "report.html")

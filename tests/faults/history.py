@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from operator import itemgetter
 
 from record import Event, Fault, Row
 
@@ -51,7 +52,7 @@ class History:
         self.faults, self.slack = faults, slack
         self.events: dict[str, list[Event]] = defaultdict(list)
         self.jobs: dict[str, Job] = {}
-        events = sorted(events, key=lambda event: event["end"])
+        events = sorted(events, key=itemgetter("end"))
         for event in events:
             self.events[event["kind"]].append(event)
             if event["kind"] == "submit" and event["job"]:
@@ -72,7 +73,7 @@ class History:
         moments = {moment for fault in outages for moment in (fault.start, fault.end)}
         since = None
         for moment in sorted({-math.inf, math.inf, *moments}):
-            down = {n for fault in outages if fault.start <= moment < fault.end for n in fault.nodes}
+            down = {n for f in outages if f.start <= moment < f.end for n in f.nodes}
             short = len(nodes - down) < least and moment < math.inf
             if short and since is None:
                 since = moment

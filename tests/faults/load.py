@@ -5,6 +5,7 @@ Meanwhile one observer for each coordinator polls it, whether it leads or not.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import os
@@ -30,7 +31,7 @@ POLL_SECONDS = 0.2
 
 
 class Load:
-    """With `repeat`, users go through the recipes until `finish`; otherwise each is run once.
+    """With `repeat`, users go through the recipes until told to stop; otherwise each runs once.
 
     With `meddle`, they also pause, resume and resize their jobs.
     """
@@ -58,10 +59,12 @@ class Load:
         self._observers.append(self._thread(self._measure_lag))
         self._users = [self._thread(self._use, number) for number in range(users)]
 
-    def finish(self, seconds: float) -> None:
-        """Submits no more, and gives the jobs that long to end."""
+    def stop_submitting(self) -> None:
         self._recipes = iter(())
-        self.wait(seconds)
+
+    def finish(self) -> None:
+        """Gives up whatever has not ended, and closes the record."""
+        self.stop_submitting()
         self.administrator.queue()
         self._give_up.set()
         for thread in self._users + self._observers:
@@ -69,10 +72,12 @@ class Load:
         self.recorder.write("finish", time.time())
         self._temporary.cleanup()
 
-    def wait(self, seconds: float) -> None:
+    def wait(self, seconds: float) -> bool:
+        """Tells whether the users were done in that time."""
         deadline = time.monotonic() + seconds
         for thread in self._users:
             thread.join(max(0, deadline - time.monotonic()))
+        return not any(thread.is_alive() for thread in self._users)
 
     def _thread(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
         def guarded() -> None:
@@ -100,8 +105,8 @@ class Load:
             if job := self._submit(user, recipe):
                 self._follow(user, job, recipe, chance)
                 kept.append(job)
-            for job in kept:
-                self._retry(lambda: user.export(job, *self._export_options))
+            for finished in kept:
+                self._retry(lambda: user.export(finished, *self._export_options))
             user.queue()
             if len(kept) > 1 and user.command("delete", kept[0]):
                 self.statuses.pop(kept.pop(0))
@@ -205,12 +210,12 @@ def main() -> None:
     )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     load.start(options.users)
-    try:
-        load.wait(options.seconds or options.patience)
-    except KeyboardInterrupt:
-        load.finish(0)
-    else:
-        load.finish(options.patience if options.seconds else 0)
+    with contextlib.suppress(KeyboardInterrupt):
+        if options.seconds:
+            load.wait(options.seconds)
+            load.stop_submitting()
+        load.wait(options.patience)
+    load.finish()
 
 
 if __name__ == "__main__":

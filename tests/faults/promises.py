@@ -8,6 +8,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from operator import itemgetter
 
 from history import History, Job, within
 from record import Event, Row, row_bits, rows_digest
@@ -21,11 +22,13 @@ HORIZON_STEPS, HORIZON_CFL = 100, 200.0
 NOTICE_SECONDS = 90.0
 
 
-def highest_before(events: list[Event], value: Callable[[Event], int]) -> Callable[[float], int]:
+def highest_before(events: list[Event], name: str) -> Callable[[float], int]:
     """Gives a function of a moment: the highest value that any client had seen by then."""
-    events = sorted(events, key=lambda event: event["end"])
+    events = sorted(events, key=itemgetter("end"))
     ends = [event["end"] for event in events]
-    highest = [0, *itertools.accumulate(map(value, events), max)]
+    highest = [0]
+    for event in events:
+        highest.append(max(highest[-1], int(event[name])))
     return lambda moment: highest[bisect.bisect_left(ends, moment)]
 
 
@@ -46,7 +49,7 @@ def resumes_from_the_latest_save(history: History) -> Findings:
 def exports_hold_the_latest_save(history: History) -> Findings:
     for job in history.jobs.values():
         rows = job.rows()
-        saved_before = highest_before(job.statuses, lambda status: status["saved_step"])
+        saved_before = highest_before(job.statuses, "saved_step")
         for export in job.exports:
             step, label = export["step"], f"{job.name}: the export {history.when(export['begin'])}"
             later = [s["saved_step"] for s in within(job.statuses, export["end"], math.inf)]
@@ -144,7 +147,7 @@ def steps_never_go_backwards(history: History) -> Findings:
             for event in job.events["watch"] if event["rows"]
         ]
         for name, seen in (("step", answers + watched), ("saved_step", answers)):
-            highest = highest_before(seen, lambda event: event[name])
+            highest = highest_before(seen, name)
             for answer in answers:
                 if answer[name] < (before := highest(answer["begin"])):
                     yield (
@@ -212,7 +215,8 @@ def refuses_what_cannot_be_placed(history: History, notice: float = NOTICE_SECON
         # A retry is answered with its job, which an earlier try may have made.
         if submission["exit"] == 0 and submission is first_tries[submission["request"]]:
             for start, stop in history.spells_short_of(history.workers, least):
-                known = any(healthy(e) < least for e in within(history.events["nodes"], start, begin))
+                listings = within(history.events["nodes"], start, begin)
+                known = any(healthy(listing) < least for listing in listings)
                 if end <= stop and (known or begin > start + notice):
                     yield f"{label} was accepted, with fewer than that healthy"
         if submission["exit"] == 3:
@@ -230,7 +234,7 @@ def submissions_run_exactly_once(history: History) -> Findings:
     exits: dict[str, set[int]] = defaultdict(set)
     for submission in history.events["submit"]:
         exits[submission["request"]].add(submission["exit"])
-    pairs += [pair for e in history.events["queue"] for pair in e["jobs"].items() if pair[1] in exits]
+    pairs += [(n, r) for e in history.events["queue"] for n, r in e["jobs"].items() if r in exits]
     for number, request in pairs:
         made[request].add(number)
         owners[number].add(request)

@@ -1,0 +1,147 @@
+"""Injects random faults into local clusters under load, and checks what their clients saw.
+
+Each round has a cluster of its own and a seed. Its folder keeps the record, the list of faults and
+the nodes' logs.
+"""
+
+import argparse
+import random
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from catalogue import CATALOGUE
+from check import broken_promises, describe_coverage, describe_findings
+from history import History
+from hosts import ISOLATION, Hosts, why_not_isolated
+from injector import PATIENCE_SECONDS, Injector, Stuck
+from load import DEFAULT_BINARY, Load
+from recipes import SMALL_CASE, make_recipes
+from record import read_faults, read_record
+
+WORKERS, RACKS, USERS, JOB_WORKERS = 13, 3, 3, 4
+RECIPES = make_recipes(SMALL_CASE, JOB_WORKERS)
+
+
+def draw_faults(seed: int, count: int, isolated: bool) -> list[str]:
+    names = [name for name, entry in CATALOGUE.items() if isolated or not entry.needs_isolation]
+    return random.Random(seed).choices(names, [CATALOGUE[name].weight for name in names], k=count)
+
+
+@dataclass(frozen=True)
+class Round:
+    """With no faults it is a reference, which runs each recipe once."""
+
+    binary: Path
+    folder: Path
+    seed: int
+    faults: list[str]
+    recipes: list[str]
+
+    def run(self) -> History:
+        """Plays it in a process of its own, in namespaces of its own if it may."""
+        self.folder.mkdir(parents=True)
+        line: list[object] = [*([] if why_not_isolated() else ISOLATION), sys.executable, __file__]
+        line += ["--play", "--millrace", self.binary, "--out", self.folder, "--seed", self.seed]
+        line += ["--only", ",".join(self.faults), "--recipes", ",".join(self.recipes)]
+        subprocess.run(list(map(str, line)), check=True)
+        shutil.rmtree(self.folder / "nodes")
+        return self.history()
+
+    def history(self) -> History:
+        events = read_record(self.folder / "record.jsonl")
+        return History(events, read_faults(self.folder / "faults.txt"))
+
+    def play(self) -> None:
+        disturbed = bool(self.faults)
+        hosts = Hosts(self.binary, self.folder, WORKERS, RACKS, not why_not_isolated(), disturbed)
+        names = random.Random(self.seed).sample(self.recipes, len(self.recipes))
+        load = Load(
+            self.binary, hosts.cluster, self.folder / "record.jsonl",
+            [RECIPES[name] for name in names], self.seed, repeat=disturbed, meddle=disturbed,
+        )
+        (self.folder / "faults.txt").touch()
+        injector = Injector(hosts, load, self.folder / "faults.txt")
+        try:
+            hosts.start(hosts.nodes)
+            injector.until(injector.is_whole, "the cluster did not start")
+            load.start(USERS)
+            try:
+                if disturbed:
+                    self._inject(injector)
+                    load.stop_submitting()
+                if load.wait(3 * PATIENCE_SECONDS):
+                    injector.until(injector.is_tidy, "abandoned saves were not removed")
+            except Stuck as error:
+                seen = {command: injector.ask(command) for command in ("nodes", "queue")}
+                load.recorder.write("trouble", time.time(), error=str(error), **seen)
+            load.finish()
+        finally:
+            hosts.kill(hosts.nodes)
+            for node in hosts.coordinators:
+                for log in node.data.glob("etcd.log"):
+                    shutil.copy(log, self.folder / "logs" / f"{node.name}-etcd.log")
+
+    def _inject(self, injector: Injector) -> None:
+        injector.ask_for(WORKERS + 1)
+        must_settle = True
+        for number, name in enumerate(self.faults):
+            entry = CATALOGUE[name]
+            injector.chance.seed(f"{self.seed} {number}")
+            # Some faults follow the last at once, while the cluster is still recovering.
+            if injector.chance.random() < 0.75 or entry.loses_data or must_settle:
+                injector.until(injector.is_whole, "nodes or redundancy did not come back")
+                injector.until(injector.is_stepping, "jobs did not run again")
+                injector.sleep(1, 4)
+            injector.note = f"{name} #{number}"
+            entry.make(injector)
+            injector.restart_stopped_nodes()
+            must_settle = entry.loses_data
+        injector.until(injector.is_whole, "nodes or redundancy did not come back")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--out", type=Path, required=True, help="a new folder")
+    parser.add_argument("--millrace", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--seed", type=int, default=1, help="of the first round")
+    parser.add_argument("--rounds", type=int, default=26)
+    parser.add_argument("--faults", type=int, default=20, help="in each round")
+    parser.add_argument("--side-by-side", type=int, default=4, help="each needs about 2 cores")
+    parser.add_argument("--only", default="", help="these in turn: " + ", ".join(CATALOGUE))
+    parser.add_argument("--recipes", default=",".join(RECIPES))
+    parser.add_argument("--play", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    binary, out = options.millrace.resolve(), options.out.resolve()
+    only, recipes = options.only.replace(",", " ").split(), options.recipes.split(",")
+
+    if options.play:
+        Round(binary, out, options.seed, only, recipes).play()
+        return 0
+    if reason := why_not_isolated():
+        print(f"Leaving some faults out: {reason}")
+    reference = Round(binary, out / "reference", 0, [], recipes).run()
+
+    def judge(seed: int) -> tuple[History, bool]:
+        faults = only or draw_faults(seed, options.faults, not reason)
+        history = Round(binary, out / f"seed-{seed}", seed, faults, recipes).run()
+        findings = describe_findings(broken_promises(history, reference, timed=True))
+        print(f"Seed {seed}: {findings or 'every promise was kept'}", flush=True)
+        return history, not findings
+
+    with ThreadPoolExecutor(options.side_by_side) as pool:
+        results = list(pool.map(judge, range(options.seed, options.seed + options.rounds)))
+    histories = [history for history, _ in results]
+    made = Counter(note.split()[0] for h in histories for note in {f.note for f in h.faults})
+    print(f"{made.total()} faults:", ", ".join(f"{n} {name}" for name, n in made.most_common()))
+    print(describe_coverage(histories, reference), end="")
+    return 0 if all(kept for _, kept in results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,276 @@
+"""Every fault that the injector can make. None loses more than a save is promised to survive.
+
+Each heals itself. The seed fixes which come and how long they last; whom they strike also depends
+on who leads and who computes at that moment.
+"""
+
+import contextlib
+import shutil
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from hosts import Node
+from injector import Injector
+
+Make = Callable[[Injector], None]
+
+
+@dataclass(frozen=True)
+class Entry:
+    make: Make
+    weight: int
+    loses_data: bool  # so redundancy must be whole before it, and is awaited after it
+    needs_isolation: bool
+
+
+CATALOGUE: dict[str, Entry] = {}
+
+
+def fault(weight: int, loses_data: bool = False, isolated: bool = False) -> Callable[[Make], Make]:
+    def register(make: Make) -> Make:
+        CATALOGUE[make.__name__] = Entry(make, weight, loses_data, isolated)
+        return make
+
+    return register
+
+
+@fault(4)
+def worker_crashes(cluster: Injector) -> None:
+    with cluster.crashed(cluster.busy()):
+        cluster.sleep(0, 5)
+
+
+@fault(2, loses_data=True)
+def worker_loses_its_disk(cluster: Injector) -> None:
+    with cluster.crashed(cluster.busy(), wipe=True):
+        cluster.sleep(0, 5)
+
+
+@fault(3)
+def solver_crashes(cluster: Injector) -> None:
+    with cluster.logged("solver", victims := cluster.busy()):
+        victims[0].kill_children()
+
+
+@fault(2)
+def coordinator_crashes(cluster: Injector) -> None:
+    with cluster.crashed(cluster.some(cluster.hosts.coordinators)):
+        cluster.sleep(0, 5)
+
+
+@fault(3)
+def leader_crashes(cluster: Injector) -> None:
+    with cluster.crashed(cluster.leader()):
+        cluster.sleep(0, 7)
+
+
+@fault(2)
+def etcd_crashes(cluster: Injector) -> None:
+    victims = cluster.some(cluster.hosts.coordinators, cluster.chance.randint(1, 3))
+    with cluster.logged("other", victims):
+        for victim in victims:
+            victim.kill_children()
+
+
+@fault(2, loses_data=True)
+def coordinator_loses_its_disk(cluster: Injector) -> None:
+    victims = cluster.chance.choice([cluster.leader(), cluster.some(cluster.hosts.coordinators)])
+    with cluster.crashed(victims, wipe=True):
+        cluster.sleep(0, 4)
+
+
+def return_with_an_old_disk(cluster: Injector, victim: Node) -> None:
+    backup = cluster.hosts.folder / "backup"
+    with cluster.frozen([victim]):
+        time.sleep(0.2)
+        shutil.copytree(victim.data, backup)
+    cluster.sleep(4, 7)
+    with cluster.crashed([victim], wipe=True):
+        shutil.copytree(backup, victim.data, dirs_exist_ok=True)
+    shutil.rmtree(backup)
+
+
+@fault(2, loses_data=True)
+def coordinator_has_an_old_disk(cluster: Injector) -> None:
+    return_with_an_old_disk(cluster, cluster.some(cluster.hosts.coordinators)[0])
+
+
+@fault(1, loses_data=True)
+def worker_has_an_old_disk(cluster: Injector) -> None:
+    return_with_an_old_disk(cluster, cluster.busy()[0])
+
+
+@fault(3, loses_data=True)
+def three_workers_and_the_leader_lose_their_disks(cluster: Injector) -> None:
+    with cluster.crashed(cluster.leader() + cluster.busy(3), wipe=True):
+        cluster.sleep(2, 16)
+
+
+@fault(2, loses_data=True)
+def rack_loses_its_disks(cluster: Injector) -> None:
+    with cluster.crashed(cluster.rack(), wipe=True):
+        cluster.sleep(2, 20)
+
+
+@fault(2)
+def everything_crashes(cluster: Injector) -> None:
+    with cluster.crashed(cluster.hosts.nodes):
+        cluster.sleep(0, 2)
+
+
+@fault(3)
+def short_pause(cluster: Injector) -> None:
+    choices = [cluster.busy(), cluster.busy(3), cluster.leader(), cluster.rack()]
+    with cluster.frozen(cluster.chance.choice([*choices, cluster.hosts.nodes])):
+        cluster.sleep(3, 4.9)
+
+
+@fault(2)
+def old_worker_wakes(cluster: Injector) -> None:
+    with cluster.frozen(cluster.busy()):
+        cluster.sleep(7, 20)
+
+
+@fault(2)
+def old_leader_wakes(cluster: Injector) -> None:
+    with cluster.frozen(cluster.leader()):
+        cluster.sleep(5, 14)
+
+
+@fault(1)
+def old_job_wakes(cluster: Injector) -> None:
+    """All of a job's workers, which can then go on stepping and saving among themselves."""
+    with cluster.frozen(cluster.busy(4)):
+        cluster.sleep(13, 20)
+
+
+@fault(2)
+def quorum_is_lost(cluster: Injector) -> None:
+    with cluster.crashed_or_frozen(cluster.some(cluster.hosts.coordinators, 2)):
+        cluster.sleep(4, 24)
+
+
+@fault(1)
+def machine_flaps(cluster: Injector) -> None:
+    victims = cluster.chance.choice([cluster.busy(), cluster.leader()])
+    for _ in range(4):
+        with cluster.crashed(victims):
+            cluster.sleep(0, 1)
+        cluster.sleep(0.2, 2)
+
+
+@fault(4, loses_data=True)
+def crash_during_a_save(cluster: Injector) -> None:
+    leader, workers = cluster.leader(), cluster.hosts.workers
+    saver = [cluster.catch_a_save()]
+    victims = cluster.chance.choice([saver, saver + leader, leader, cluster.some(workers, 3)])
+    cluster.sleep(0, 0.15)
+    with cluster.crashed(victims, wipe=cluster.chance.random() < 0.6):
+        cluster.sleep(0, 3)
+
+
+@fault(3, loses_data=True)
+def crash_during_recovery(cluster: Injector) -> None:
+    victims = cluster.busy(3) + cluster.leader()
+    with contextlib.ExitStack() as stack:
+        for victim in victims[:1] + cluster.some(victims[1:], cluster.chance.randint(1, 3)):
+            stack.enter_context(cluster.crashed([victim], wipe=cluster.chance.random() < 0.5))
+            cluster.sleep(0.02, 0.6)
+        cluster.sleep(0, 4)
+
+
+@fault(3, loses_data=True)
+def saves_are_damaged(cluster: Injector) -> None:
+    """The disks are replaced afterwards, as damage that nothing has read yet counts as a loss."""
+    victims = cluster.busy(cluster.chance.randint(1, 3))
+    with cluster.logged("other", victims):
+        with cluster.frozen(victims):
+            files = [path for victim in victims for path in victim.data.glob("storage/*-*-*/*")]
+            cluster.spoil(files, truncate=cluster.chance.random() < 0.4)
+            victims[0].kill_children()
+        cluster.sleep(3, 5)
+    with cluster.crashed(victims, wipe=True):
+        pass
+
+
+@fault(2, loses_data=True)
+def coordinator_is_damaged(cluster: Injector) -> None:
+    (victim,) = cluster.some(cluster.hosts.coordinators)
+    pattern = cluster.chance.choice(["files/*", "etcd/member/wal/*.wal", "disk.json", "**/*"])
+    with cluster.crashed([victim]):
+        cluster.spoil(sorted(victim.data.glob(pattern)), truncate=cluster.chance.random() < 0.5)
+
+
+@fault(1)
+def too_few_workers(cluster: Injector) -> None:
+    left = cluster.chance.randint(1, 2)
+    workers = cluster.hosts.workers
+    with cluster.crashed_or_frozen(cluster.some(workers, len(workers) - left)):
+        cluster.await_shortage(left)
+
+
+@fault(1)
+def no_spare_is_left(cluster: Injector) -> None:
+    with cluster.crashed(cluster.some(cluster.hosts.workers, len(cluster.hosts.workers) - 3)):
+        cluster.sleep(12, 18)
+
+
+@fault(2, isolated=True)
+def disks_fill_up(cluster: Injector) -> None:
+    with cluster.full(cluster.chance.choice([cluster.busy(), cluster.busy(3), cluster.leader()])):
+        cluster.sleep(3, 10)
+
+
+@fault(1, isolated=True)
+def every_disk_fills_up(cluster: Injector) -> None:
+    with cluster.full(cluster.hosts.workers):
+        cluster.until(cluster.tells_of_a_full_disk, "no job's status told of a full disk")
+        cluster.sleep(1, 5)
+
+
+@fault(2, isolated=True)
+def worker_is_cut_off(cluster: Injector) -> None:
+    with cluster.cut_off(cluster.busy()):
+        cluster.sleep(5, 20)
+
+
+@fault(2, isolated=True)
+def leader_is_cut_off(cluster: Injector) -> None:
+    with cluster.cut_off(cluster.leader()):
+        cluster.sleep(4, 14)
+
+
+@fault(1, isolated=True)
+def rack_is_cut_off(cluster: Injector) -> None:
+    with cluster.cut_off(cluster.rack()):
+        cluster.sleep(5, 20)
+
+
+@fault(1, isolated=True)
+def leader_and_a_job_are_cut_off(cluster: Injector) -> None:
+    with cluster.cut_off(cluster.leader() + cluster.busy(4)):
+        cluster.sleep(10, 25)
+
+
+@fault(3, isolated=True)
+def one_way_partition(cluster: Injector) -> None:
+    few = cluster.chance.choice([cluster.busy(), cluster.leader(), cluster.rack()])
+    sides = [few, cluster.others(few)]
+    cluster.chance.shuffle(sides)
+    with cluster.deaf(sides[0], to=sides[1]):
+        cluster.sleep(4, 18)
+
+
+@fault(2, isolated=True)
+def workers_cannot_reach_each_other(cluster: Injector) -> None:
+    first, second, *rest = cluster.busy(len(cluster.hosts.workers))
+    with cluster.deaf([first], cluster.chance.choice([[second], [second, *rest]]), both_ways=True):
+        cluster.sleep(8, 20)
+
+
+@fault(1, isolated=True)
+def workers_cannot_reach_the_leader(cluster: Injector) -> None:
+    workers = cluster.chance.choice([cluster.busy(2), cluster.hosts.workers])
+    with cluster.deaf(cluster.leader(), workers, both_ways=True):
+        cluster.sleep(5, 18)

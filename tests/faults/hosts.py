@@ -1,0 +1,167 @@
+"""A cluster of real processes on this machine, set up as the manual sets up a real one.
+
+Run under ISOLATION, each node has a network namespace and a small disk of its own, so it can be
+cut off and filled up, and nothing outlives the run. Otherwise the nodes have loopback addresses.
+"""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+ISOLATION = "unshare --net --mount --pid --mount-proc --fork --kill-child".split()
+# Resembles a cluster, where the network and not the processor sets the pace, and saves take time.
+WORKER_LINK = "tbf rate 40mbit burst 128k latency 100ms"
+
+
+def run(*words: object, feed: str | None = None) -> str:
+    line = list(map(str, words))
+    done = subprocess.run(line, input=feed, capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"{' '.join(line)}: {done.stderr}")
+    return done.stdout
+
+
+def why_not_isolated() -> str | None:
+    """Gives the reason if this user on this machine cannot cut links and fill disks."""
+    if os.geteuid() != 0:
+        return "partitions and full disks need root"
+    trial = "nft add table ip trial && ip link add type veth && mount -t tmpfs trial /mnt"
+    try:
+        run(*ISOLATION, "sh", "-c", f"{trial} && tc qdisc add dev veth0 root {WORKER_LINK}")
+    except (OSError, RuntimeError) as error:
+        return f"partitions and full disks need namespaces, nftables and iproute2: {error}"
+    return None
+
+
+@dataclass
+class Node:
+    name: str
+    rack: str
+    address: str
+    data: Path
+    enter: tuple[str, ...] = ()
+    process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def role(self) -> str:
+        return self.name.split("-")[0]
+
+    def members(self) -> Iterator[int]:
+        """The living processes of its group."""
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            with contextlib.suppress(OSError):
+                state, _, group = stat.read_text().rpartition(")")[2].split()[:3]
+                if self.process and int(group) == self.process.pid:
+                    if state != "Z" or len(os.listdir(stat.parent / "task")) > 1:
+                        yield int(stat.parent.name)
+
+    def signal(self, number: int) -> None:
+        if self.process:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.process.pid, number)
+
+    def kill_children(self) -> None:
+        """Kills a worker's solver, or a coordinator's etcd."""
+        for member in list(self.members()):
+            if self.process and member != self.process.pid:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(member, signal.SIGKILL)
+
+    def wipe(self) -> None:
+        for path in self.data.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+class Hosts:
+    def __init__(
+        self, binary: Path, folder: Path, workers: int, racks: int, isolated: bool,
+        slow_links: bool = True,
+    ) -> None:
+        self.binary, self.folder, self.cluster = binary, folder, folder / "cluster"
+        loopback = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}"
+        network = "10.77.0" if isolated else loopback
+        names = [("coordinator", n) for n in range(3)] + [("worker", n) for n in range(workers)]
+        self.nodes = [
+            Node(f"{role}-{n + 1}", f"rack-{n % racks + 1}", f"{network}.{place}",
+                 folder / "nodes" / f"{role}-{n + 1}")
+            for place, (role, n) in enumerate(names, 2)
+        ]
+        self.coordinators, self.workers = self.nodes[:3], self.nodes[3:]
+        for node in self.nodes:
+            node.data.mkdir(parents=True)
+        (folder / "logs").mkdir()
+        if isolated:
+            self._build_machines(network, slow_links)
+        run(
+            binary, "cluster", "init", "--dir", self.cluster,
+            "--coordinators", ",".join(node.address for node in self.coordinators),
+            "--racks", ",".join(node.rack for node in self.coordinators),
+        )
+
+    def _build_machines(self, network: str, slow_links: bool) -> None:
+        if os.getpid() != 1:
+            raise RuntimeError("machines are built only inside namespaces of their own")
+        run("ip", "-batch", "-", feed=(
+            "link set lo up\nlink add name switch type bridge\nlink set switch up\n"
+            f"address add {network}.1/24 dev switch\n"
+        ))
+        for place, node in enumerate(self.nodes):
+            line = ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"]
+            holder = subprocess.Popen(line, stdout=subprocess.PIPE)
+            assert holder.stdout and holder.stdout.readline()
+            node.enter = ("nsenter", f"--net=/proc/{holder.pid}/ns/net")
+            run("ip", "-batch", "-", feed=(
+                f"link add name port{place} type veth peer name eth0 netns {holder.pid}\n"
+                f"link set port{place} master switch up\n"
+            ))
+            run(*node.enter, "ip", "-batch", "-", feed=(
+                f"link set lo up\nlink set eth0 up\naddress add {node.address}/24 dev eth0\n"
+            ))
+            if node.role == "worker" and slow_links:
+                run(*node.enter, "tc", *f"qdisc add dev eth0 root {WORKER_LINK}".split())
+            size = "256m" if node.role == "worker" else "640m"
+            run("mount", "-t", "tmpfs", "-o", f"size={size}", node.name, node.data)
+
+    def start(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            if node.process:
+                continue
+            line = [*node.enter, self.binary, node.role, "--cluster", self.cluster]
+            line += ["--data", node.data, "--name", node.name]
+            if node.role == "worker":
+                line += ["--rack", node.rack, "--host", node.address, "--threads", "1"]
+            with (self.folder / "logs" / f"{node.name}.log").open("a") as log:
+                node.process = subprocess.Popen(
+                    list(map(str, line)), stdout=log, stderr=log, start_new_session=True
+                )
+
+    def kill(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            node.signal(signal.SIGKILL)
+        for node in nodes:
+            while any(node.members()):
+                node.signal(signal.SIGKILL)
+                time.sleep(0.02)
+            if node.process:
+                node.process.wait()
+            node.process = None
+
+    def deafen(self, nodes: Iterable[Node], to: list[Node]) -> None:
+        """Drops what `to` sends to `nodes`. The clients still reach everyone."""
+        for node in nodes:
+            addresses = ", ".join(other.address for other in to if other is not node)
+            run(*node.enter, "nft", "-f", "-", feed=(
+                "table ip faults { chain input { type filter hook input priority 0; "
+                f"ip saddr {{ {addresses} }} drop; }}; }}\n"
+            ))
+
+    def reconnect(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            run(*node.enter, "nft", "flush", "ruleset")

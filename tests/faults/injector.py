@@ -1,0 +1,220 @@
+"""The means of making faults, and of writing down what was done and when."""
+
+import contextlib
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from hosts import Hosts, Node, run
+from load import Load
+from promises import NOTICE_SECONDS
+from recipes import SMALL_CASE, make_recipes
+from record import Fault
+
+PATIENCE_SECONDS = 180
+WELL = ("up", "idle", "busy")
+
+
+class Stuck(Exception):
+    """The cluster did not do what it must, however long it was given."""
+
+
+class Injector:
+    def __init__(self, hosts: Hosts, load: Load, log: Path) -> None:
+        self.hosts, self.load, self._log = hosts, load, log
+        self.chance = random.Random()
+        self.note = "the start"
+
+    def ask(self, *words: str) -> Any:
+        with contextlib.suppress(RuntimeError):
+            answer = run(self.hosts.binary, *words, "--json", "--cluster", self.hosts.cluster)
+            return json.loads(answer)
+        return []
+
+    def until(self, probe: Callable[[], object], failure: str, seconds: float = 0) -> None:
+        seconds = seconds or PATIENCE_SECONDS
+        deadline = time.monotonic() + seconds
+        while not probe():
+            if time.monotonic() > deadline:
+                raise Stuck(f"after {self.note}, {failure} within {seconds:.0f} s")
+            time.sleep(0.3)
+
+    def sleep(self, least: float, most: float) -> None:
+        time.sleep(self.chance.uniform(least, most))
+
+    def some(self, nodes: list[Node], count: int = 1) -> list[Node]:
+        return self.chance.sample(nodes, count)
+
+    def others(self, nodes: list[Node]) -> list[Node]:
+        return [node for node in self.hosts.nodes if node not in nodes]
+
+    def leader(self) -> list[Node]:
+        names = [node["name"] for node in self.ask("nodes") if node.get("leader")]
+        return sorted(self.hosts.coordinators, key=lambda node: node.name not in names)[:1]
+
+    def busy(self, count: int = 1) -> list[Node]:
+        """Workers of one job as far as they go, and then any."""
+        teams = [s["nodes"] for s in list(self.load.statuses.values()) if s.get("nodes")] or [[]]
+        team = teams[int(self.chance.random() * len(teams))]
+        workers = self.some(self.hosts.workers, len(self.hosts.workers))
+        return sorted(workers, key=lambda worker: worker.name not in team)[:count]
+
+    def rack(self) -> list[Node]:
+        rack = self.busy()[0].rack
+        return [node for node in self.hosts.nodes if node.rack == rack]
+
+    @contextlib.contextmanager
+    def logged(self, kind: str, nodes: list[Node]) -> Iterator[None]:
+        start = time.time()
+        try:
+            yield
+        finally:
+            names = frozenset(node.name for node in nodes)
+            with self._log.open("a") as log:
+                log.write(Fault(start, time.time(), kind, names, self.note).line())
+
+    @contextlib.contextmanager
+    def crashed(self, nodes: list[Node], wipe: bool = False) -> Iterator[None]:
+        for node in nodes:  # so that none outlives another
+            node.signal(signal.SIGSTOP)
+        with self.logged("crash", nodes):
+            self.hosts.kill(nodes)
+            for node in nodes if wipe else []:
+                node.wipe()
+            yield
+        self.hosts.start(nodes)
+
+    @contextlib.contextmanager
+    def frozen(self, nodes: list[Node]) -> Iterator[None]:
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        with self.logged("pause", nodes):
+            yield
+        for node in nodes:
+            node.signal(signal.SIGCONT)
+
+    def crashed_or_frozen(self, nodes: list[Node]) -> contextlib.AbstractContextManager[None]:
+        return self.crashed(nodes) if self.chance.random() < 0.6 else self.frozen(nodes)
+
+    @contextlib.contextmanager
+    def cut_off(self, nodes: list[Node]) -> Iterator[None]:
+        """They neither hear the rest, nor are heard by them."""
+        rest = self.others(nodes)
+        self.hosts.deafen(nodes, to=rest)
+        with self.logged("silence", nodes):
+            self.hosts.deafen(rest, to=nodes)
+            yield
+        self.hosts.reconnect(nodes + rest)
+
+    @contextlib.contextmanager
+    def deaf(self, nodes: list[Node], to: list[Node], both_ways: bool = False) -> Iterator[None]:
+        with self.logged("other", nodes + to):
+            self.hosts.deafen(nodes, to)
+            self.hosts.deafen(to if both_ways else [], nodes)
+            yield
+            self.hosts.reconnect(nodes + to)
+
+    @contextlib.contextmanager
+    def full(self, nodes: list[Node]) -> Iterator[None]:
+        with self.logged("other", nodes):
+            for node in nodes:
+                with (node.data / "ballast").open("wb") as file:
+                    while free := shutil.disk_usage(node.data).free:
+                        with contextlib.suppress(OSError):
+                            os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), free)
+            yield
+            for node in nodes:
+                (node.data / "ballast").unlink()
+
+    def spoil(self, paths: list[Path], truncate: bool) -> None:
+        """Truncates each file, or flips a bit in each 8 KiB of its start."""
+        for path in filter(Path.is_file, paths):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                size = min(file.seek(0, os.SEEK_END), 1 << 20)
+                place = int(self.chance.random() * size)
+                if truncate:
+                    file.truncate(place)
+                    continue
+                for offset in range(place % 8192, size, 8192):
+                    (byte,) = os.pread(file.fileno(), 1, offset)
+                    os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+
+    def catch_a_save(self) -> Node:
+        """Gives a worker that has just begun a save, or any busy one if none comes soon."""
+        def saves() -> dict[str, Node]:
+            workers = self.hosts.workers
+            return {path.name: node for node in workers for path in node.data.glob("*/save-*")}
+
+        known, deadline = saves(), time.monotonic() + 12
+        while time.monotonic() < deadline:
+            if fresh := [node for name, node in saves().items() if name not in known]:
+                return fresh[0]
+            time.sleep(0.005)
+        return self.busy()[0]
+
+    def restart_stopped_nodes(self) -> None:
+        """A node may stop with an error, and its service manager starts it. None may crash."""
+        for node in self.hosts.nodes:
+            if node.process and (status := node.process.poll()) is not None:
+                if status < 0:
+                    error = f"{node.name} died of signal {-status} after {self.note}"
+                    self.load.recorder.write("trouble", time.time(), error=error)
+                with self.crashed([node]):
+                    self.load.recorder.write("exit", time.time(), node=node.name, status=status)
+
+    def is_whole(self) -> bool:
+        """All nodes are back, and `status` claims that every save has its full protection."""
+        self.restart_stopped_nodes()
+        well = {node["pid"] for node in self.ask("nodes") if node["state"] in WELL}
+        if any(not node.process or node.process.pid not in well for node in self.hosts.nodes):
+            return False
+        statuses = (self.ask("status", job) for job in list(self.load.statuses))
+        return all(status and is_protected(status) for status in statuses)
+
+    def is_stepping(self) -> bool:
+        states = [status.get("state") for status in list(self.load.statuses.values())]
+        return "running" in states and "recovering" not in states
+
+    def is_tidy(self) -> bool:
+        """No disk holds a save but each job's latest, and its snapshots."""
+        statuses = [self.ask("status", job["job"]) for job in self.ask("queue")]
+        kept = {
+            (status["job"], str(step))
+            for status in statuses if status for step in (status["saved_step"], *status["snapshots"])
+        }
+        saves = {path.name for node in self.hosts.workers for path in node.data.glob("*/save-*")}
+        return sorted(tuple(name.split("-")[1::2]) for name in saves) == sorted(kept)
+
+    def tells_of_a_full_disk(self) -> bool:
+        said = [f"{s.get('reason')} {s.get('warnings')}" for s in list(self.load.statuses.values())]
+        return any(re.search("disk|space|room", text) for text in said)
+
+    def await_shortage(self, left: int) -> None:
+        """Waits until the cluster admits that so few workers are left, and asks for more."""
+        def admitted() -> bool:
+            workers = [node for node in self.ask("nodes") if node["role"] == "worker"]
+            return sum(node["state"] != "down" for node in workers) == left and all(
+                job["state"] not in ("running", "recovering") or job["min_workers"] <= left
+                for job in self.ask("queue")
+            )
+
+        self.until(admitted, "jobs did not pause", NOTICE_SECONDS + 5)
+        time.sleep(2)
+        self.ask_for(left + 1)
+
+    def ask_for(self, workers: int) -> None:
+        grid = SMALL_CASE["grid"] | {"cells": [16, 32, 32]}
+        recipe = make_recipes(SMALL_CASE | {"grid": grid}, workers)["pinned"]
+        self.load.administrator.submit(recipe, f"too-many-{time.time_ns()}")
+
+
+def is_protected(status: dict[str, Any]) -> bool:
+    protection = status["protection"]
+    return not status["saved_step"] or (protection["workers"] == 3 and protection["rack"])
