@@ -34,7 +34,7 @@ and wire at once, and a chunk from another save or another place is rejected. Th
 overwrite a dead save's file (see [save-cost.md](save-cost.md)).
 
 Restoring 160 MB on loopback took 0.23 s from the owner, 0.17 s from data fragments and 0.23 s with three machines lost
-(`saving_benchmark`, one run on a busy machine). So decoding is not what a restore waits for: the link needs 1.8 s.
+(`saving_benchmark`, one run), and up to 0.63 s when the machine was overloaded. So decoding is not what a restore waits for: the link needs 1.8 s.
 
 A Cauchy matrix has rows that do not depend on the number of fragments, so a file is named by k and its index alone.
 Holders can be added or dropped without touching the others, and re-encoding with another k never overwrites a file that
