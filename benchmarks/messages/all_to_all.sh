@@ -3,7 +3,8 @@
 # usage: all_to_all.sh [PROCESSES...]    1,024 need half a million connections and about 10 GB.
 set -euo pipefail
 millrace=${MILLRACE:-build/millrace}
-for processes in ${@:-64 256 1024}; do
+(($# > 0)) || set -- 64 256 1024
+for processes in "$@"; do
   for exchange in direct two-level; do
     echo "$processes processes, $exchange"
     "$millrace" bench-exchange --workers "$processes" --exchange "$exchange" \
