@@ -63,5 +63,5 @@ save's shard is kept as a spare, and the next save overwrites it. This needs no 
 exist during a save anyway. A job's first two saves have no spare. Aligning the writes would gain another 6 ms, and was
 left alone.
 
-Through the cluster, from the first solver starting to the last one finishing, the stall is 0.07 to 0.22 s over 47 saves.
+Through the cluster, from the first solver starting to the last one finishing, the stall is 0.07 to 0.22 s over 48 saves.
 One further save took 2.8 s, while the machine was so overloaded that quiet steps took 5.3 s.
