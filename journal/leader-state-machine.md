@@ -55,6 +55,16 @@ before it. Repair put it right seconds later, and the schedules looked at protec
 end. A shard now counts only with the placement that its rank has at present, and a test watches
 every manifest through a slow change of leader.
 
+## What the black-box faults found
+
+A worker that restarted with an old copy of its disk, and so with the same disk id, was trusted.
+Its inventory did lack the save, but inventories were compared only every 15 s, and only with saves
+at least that old, for fear of one that had been overtaken in the post. `status` claimed full
+protection, three more workers were destroyed 10 s later, and the save was gone. The schedules had
+no such fault, and asked only that copies be rebuilt in the end. Now a process's first inventory is
+compared at once, and every shard with a copy on a restarted worker is verified, since an inventory
+names datasets and not copies.
+
 ## Planted bugs
 
 `tests/unit/leader/plant_bugs.py` compiles one wrong line at a time into the leader. At first the

@@ -180,27 +180,37 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   for (const DatasetId& id : worker.inventory)
     if (!cluster.datasets.contains(id)) worker.unlisted.push_back(id);
 
+  // A process's first inventory is newer than any commit that its predecessor took part in.
+  const bool is_first = worker.checked_at == kLongAgo;
   if (cluster.now - worker.checked_at < kInventoryLagSeconds) return;
   worker.checked_at = cluster.now;
   for (auto& [id, dataset] : cluster.datasets) {
-    if (dataset.deleted || cluster.now - dataset.changed_at < kInventoryLagSeconds ||
-        has_listed(worker, id) || !dataset.nodes.contains(worker.name()) ||
-        !lose_copies(cluster, dataset, worker.name()))
-      continue;
-    count_damage(cluster, worker, id, "its files have disappeared");
+    const bool is_overdue = cluster.now - dataset.changed_at >= kInventoryLagSeconds &&
+                            dataset.nodes.contains(worker.name());
+    if (!dataset.deleted && (is_first || is_overdue) && !has_listed(worker, id) &&
+        lose_copies(cluster, dataset, worker.name()))
+      count_damage(cluster, worker, id, "its files have disappeared");
   }
 }
 
-void on_disk_replaced(Cluster& cluster, Worker& worker) {
-  worker.record.wiped = cluster.date;
+void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk) {
+  worker.record.restarted = cluster.date;
   worker.inventory.clear();
   worker.unlisted.clear();
-  worker.note = "it came back with an empty disk";
+  worker.checked_at = kLongAgo;
+  if (has_new_disk) worker.note = "it came back with an empty disk";
   for (auto& [id, dataset] : cluster.datasets) {
     if (dataset.deleted) continue;
-    cancel_repairs(cluster, dataset);  // one may have written to the old disk
-    lose_copies(cluster, dataset, worker.name());
+    // A repair may have written to it before the restart.
+    for (auto repair = dataset.repairs.begin(); repair != dataset.repairs.end();) {
+      const auto [rank, where] = *repair++;
+      const ProtectTask& task = cluster.workers.at(where.first).repairs.at(where.second).task;
+      if (has_copy(task.record.placement, worker.name())) cancel_repair(cluster, dataset, rank);
+    }
     dataset.inspect_at = cluster.now;
+    if (has_new_disk) lose_copies(cluster, dataset, worker.name());
+    for (const ShardRecord& shard : dataset.next.manifest.shards)
+      if (has_copy(shard.placement, worker.name())) dataset.unverified.insert(shard.rank);
   }
 }
 

@@ -34,7 +34,8 @@ bool has_copy(const Placement& placement, const NodeName& node);
 void mark_copies_bad(DatasetRecord& record, const NodeName& node);
 void take_damage(Cluster& cluster, std::span<const Damage> damage);
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory);
-void on_disk_replaced(Cluster& cluster, Worker& worker);
+// Even a disk that has kept its id may have gone back in time, so its copies are checked at once.
+void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
 

@@ -116,8 +116,9 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   if (heartbeat.term > cluster.term || info.name.empty()) return;
 
   if (Worker* const known = find(cluster.workers, info.name)) {
-    if (!known->info().disk_id.empty() && known->info().disk_id != info.disk_id)
-      on_disk_replaced(cluster, *known);
+    const WorkerInfo& before = known->info();
+    const bool has_new_disk = !before.disk_id.empty() && before.disk_id != info.disk_id;
+    if (has_new_disk || before.boot_id != info.boot_id) on_restart(cluster, *known, has_new_disk);
     if (known->record.down || known->info().boot_id != info.boot_id) retry_soon(cluster);
   }
   Worker& worker = greet(cluster, info);

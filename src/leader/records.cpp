@@ -23,7 +23,7 @@ MILLRACE_JSON(Progress, state, reason, cause, active, blown_up, attempt, live, s
               abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step, started,
               ended)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad)
-MILLRACE_JSON(WorkerRecord, info, down, drained, wiped, slow, slow_until, times_slow, damaged)
+MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_until, times_slow, damaged)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Ledger, next_job, usage)
 

@@ -123,7 +123,7 @@ struct WorkerRecord {
   WorkerInfo info;
   bool down = false;
   bool drained = false;
-  double wiped = 0;       // the date when it was last found with a new disk
+  double restarted = 0;   // the date when it was last found with a new process or disk
   std::string slow;       // the resource by which it last held a job back
   double slow_until = 0;  // the date when it is to be tried again
   Index times_slow = 0;

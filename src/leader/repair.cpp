@@ -140,10 +140,11 @@ void Repairer::inspect(Dataset& dataset) {
       if (all_nodes(worker.repairs.at(repair->second).task.record.placement, is_up)) continue;
       cancel_repair(cluster_, dataset, shard.rank);
     }
-    if (!could_be_stronger && is_intact(sound[rank])) continue;
+    const bool unverified = dataset.unverified.contains(shard.rank);
+    if (!unverified && !could_be_stronger && is_intact(sound[rank])) continue;
     if (!is_readable(shard.placement, is_up)) continue;
     const Placement best = best_placement(shard);
-    if (best != sound[rank] && all_nodes(best, is_up)) begin(dataset, shard, best);
+    if ((unverified || best != sound[rank]) && all_nodes(best, is_up)) begin(dataset, shard, best);
     if ((work_left_ -= 2 * std::ssize(keepers_)) > 0) continue;
     dataset.inspected = rank + 1;
     dataset.inspect_at = cluster_.now;
@@ -210,6 +211,7 @@ void Repairer::take_report(Worker& worker, const RepairReport& report) {
     dataset.inspect_at = cluster_.now + kRetrySeconds;
     return;
   }
+  dataset.unverified.erase(rebuilt.rank);
   ShardRecord& shard = dataset.next.manifest.shards[rebuilt.rank.value];
   const auto mended =
       std::erase_if(dataset.next.bad, [&](const Copy& copy) { return copy.first == rebuilt.rank; });

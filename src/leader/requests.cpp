@@ -96,12 +96,16 @@ Answer submit(Cluster& cluster, const Request& request) {
         return entry.second.progress().active && entry.second.spec().user == spec.user;
       }) >= kMostActiveJobs)
     fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
-  spec.start = start_of(cluster, request, spec.settings);
+  // A dry run tells a client whether its start field is worth uploading.
+  const bool dry_run = field<bool>(request.body, "dry_run").value_or(false);
+  if (!dry_run || spec.settings.initial.kind != StartKind::file)
+    spec.start = start_of(cluster, request, spec.settings);
   spec.wanted = wanted_workers(spec.settings, std::ssize(healthy_workers(cluster)));
   spec.fewest = fewest_workers(spec.settings, spec.wanted);
   const JobId id = std::to_string(cluster.ledger.next_job);
   Job job{.id = id, .next = {.spec = std::make_shared<const JobSpec>(std::move(spec))}};
   require_room(cluster, job);
+  if (dry_run) return answer(Json::object());
   job.progress().reason = "waiting to be placed";
   job.progress().cause = "it was submitted";
 

@@ -58,7 +58,7 @@ void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind
     record.manifest.shards.push_back(shard);
   // A fragment that was durable when it was reported may have gone with its disk since.
   for (const auto& [name, worker] : cluster.workers)
-    if (worker.record.wiped > save.begun_after) mark_copies_bad(record, name);
+    if (worker.record.restarted > save.begun_after) mark_copies_bad(record, name);
   job.new_datasets.push_back(record.manifest.id);
   add_dataset(cluster, std::move(record));
 }

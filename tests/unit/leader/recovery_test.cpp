@@ -261,6 +261,22 @@ TEST(Saves, AFinishedJobOutlivesLossesThreeAtATime) {
   }
 }
 
+TEST(Saves, AWorkerThatRestartsWithAnOldDiskIsNotTrusted) {
+  for (const bool keeps_some : {false, true}) {
+    for (const bool new_leader : {false, true}) {
+      World world(6, 1);
+      world.run_until(world.submit(small_case(3, 5)), "finished", 30);
+      std::set<CopyId>& disk = world.machine(4).disk;
+      disk.erase(std::next(disk.begin(), keeps_some ? 1 : 0), disk.end());
+      if (new_leader) world.replace_leader(0);
+      world.machines.start(world.machine(4));
+      world.run_for(5);
+      EXPECT_TRUE(world.machines.is_whole(world.store.manifests.begin()->second));
+      EXPECT_TRUE(keeps_some || world.leader().workers()[4]["damaged"] > 0);
+    }
+  }
+}
+
 TEST(Saves, ScrubbingMendsHiddenDamageAndNamesItsMachine) {
   World world(6, 1);
   const JobId job = world.submit(small_case(2, 5));

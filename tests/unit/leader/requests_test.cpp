@@ -179,6 +179,8 @@ TEST(Datasets, AJobStartsFromAnUploadAndAnUnfinishedOneIsRemoved) {
     }
     return Json{{"settings", settings}, {"upload", opened["upload"]}};
   };
+  EXPECT_EQ(world.ask("submit", "", {{"settings", settings}, {"dry_run", true}}).status, 200);
+  EXPECT_TRUE(world.leader().queue().empty());
   EXPECT_EQ(world.ask("submit", "", upload(1)).status, 404);
   const Json whole = upload(2);
   EXPECT_EQ(world.ask("submit", "", whole, "bo").status, 404);

@@ -106,7 +106,7 @@ class Schedule {
   void machine_fault(Machine& machine) {
     if (!machine.up) return world_.machines.start(machine);
     const double until = world_.now + world_.uniform(1, 25);
-    switch (world_.pick(13)) {
+    switch (world_.pick(14)) {
       case 0:
         return world_.crash(machine);
       case 1:
@@ -137,6 +137,9 @@ class Schedule {
       case 10:
         if (machine.solver) machine.solver->report.status.phase = SolverPhase::crashed;
         return;
+      case 12:  // it comes back with its disk as it was at an earlier fault
+        machine.disk = std::exchange(old_disks_[machine.info.name], machine.disk);
+        return world_.machines.start(machine);
       case 11:  // a power cut of everything
         for (auto& [name, each] : world_.machines.all) world_.machines.start(each);
         return world_.replace_leader(world_.uniform(0, 4));
@@ -224,6 +227,7 @@ class Schedule {
 
   World world_;
   std::map<JobId, Case> jobs_;
+  std::map<NodeName, std::set<CopyId>> old_disks_;
   std::size_t deleted_ = 0;
 };
 

@@ -160,7 +160,7 @@ void World::take_output(Seat& seat) {
     if (seat.term != term_) continue;
     const auto sent = requests_.extract(id);
     require(!sent.empty(), "request {} was answered twice", id);
-    if (sent.mapped().request.action == "submit" && reply.status == 200) {
+    if (sent.mapped().request.action == "submit" && reply.body.contains("job")) {
       seen.try_emplace(reply.body["job"]);
       polled_batches_ = -1;
     }
