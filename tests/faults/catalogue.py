@@ -186,7 +186,7 @@ def saves_are_damaged(cluster: Injector) -> None:
     victims = cluster.busy(cluster.chance.randint(1, 3))
     with cluster.logged("other", victims):
         with cluster.frozen(victims):
-            files = [path for victim in victims for path in victim.data.glob("storage/*-*-*/*")]
+            files = [path for victim in victims for path in victim.find("storage/*-*-*/*")]
             cluster.spoil(files, truncate=cluster.chance.random() < 0.4)
             victims[0].kill_children()
         cluster.sleep(3, 5)
@@ -199,7 +199,7 @@ def coordinator_is_damaged(cluster: Injector) -> None:
     (victim,) = cluster.some(cluster.hosts.coordinators)
     pattern = cluster.chance.choice(["files/*", "etcd/member/wal/*.wal", "disk.json", "**/*"])
     with cluster.crashed([victim]):
-        cluster.spoil(sorted(victim.data.glob(pattern)), truncate=cluster.chance.random() < 0.5)
+        cluster.spoil(victim.find(pattern), truncate=cluster.chance.random() < 0.5)
 
 
 @fault(1)

@@ -16,9 +16,7 @@ def broken_promises(history: History, reference: History, timed: bool) -> dict[s
     """Gives the findings of each check that failed, by its name."""
     checks = promises.CHECKS + (TIMED_CHECKS if timed else ())
     findings = {check.__name__: list(check(history)) for check in checks}
-    findings["the_reference_is_sound"] = list(promises.the_reference_is_sound(history, reference))
-    if not findings["the_reference_is_sound"]:
-        findings |= {c.__name__: list(c(history, reference)) for c in promises.COMPARISONS}
+    findings |= {c.__name__: list(c(history, reference)) for c in promises.COMPARISONS}
     return {name: list(dict.fromkeys(found)) for name, found in findings.items() if found}
 
 
@@ -72,8 +70,7 @@ def main() -> int:
     history = History(read_record(options.record), faults, options.slack)
     reference = History(read_record(options.reference), [])
     broken = broken_promises(history, reference, options.timed)
-    if "the_reference_is_sound" not in broken:
-        print(describe_coverage([history], reference), end="")
+    print(describe_coverage([history], reference), end="")
     print(describe_findings(broken) or "Every promise was kept")
     return 1 if broken else 0
 

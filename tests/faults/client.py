@@ -168,3 +168,9 @@ class Coordinator:
             body = repr(error)
         self._recorder.write("unanswered", begin, via=self.name, job=job, code=code, error=body)
         return None
+
+    def page(self, job: str, first: int, wait: int = 0) -> Event | None:
+        begin = time.time()
+        if page := self.get(f"/v1/jobs/{job}/rows?from={first}&limit=2&wait={wait}", job):
+            return self._recorder.write("page", begin, via=self.name, job=job, first=first, **page)
+        return None

@@ -5,6 +5,7 @@ cut off and filled up, and nothing outlives the run. Otherwise the nodes have lo
 """
 
 import contextlib
+import glob
 import os
 import random
 import shutil
@@ -73,6 +74,11 @@ class Node:
             if self.process and member != self.process.pid:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(member, signal.SIGKILL)
+
+    def find(self, pattern: str) -> list[Path]:
+        """Unlike Path.glob, this allows the node to remove folders meanwhile."""
+        names = glob.glob(pattern, root_dir=self.data, recursive=True)
+        return [self.data / name for name in sorted(names)]
 
     def wipe(self) -> None:
         for path in self.data.iterdir():

@@ -150,7 +150,7 @@ class Injector:
         """Gives a worker that has just begun a save, or any busy one if none comes soon."""
         def saves() -> dict[str, Node]:
             workers = self.hosts.workers
-            return {path.name: node for node in workers for path in node.data.glob("*/save-*")}
+            return {path.name: node for node in workers for path in node.find("*/save-*")}
 
         known, deadline = saves(), time.monotonic() + 12
         while time.monotonic() < deadline:
@@ -186,10 +186,10 @@ class Injector:
         """No disk holds a save but each job's latest, and its snapshots."""
         statuses = [self.ask("status", job["job"]) for job in self.ask("queue")]
         kept = {
-            (status["job"], str(step))
-            for status in statuses if status for step in (status["saved_step"], *status["snapshots"])
+            (status["job"], str(step)) for status in statuses if status
+            for step in (status["saved_step"], *status["snapshots"])
         }
-        saves = {path.name for node in self.hosts.workers for path in node.data.glob("*/save-*")}
+        saves = {path.name for node in self.hosts.workers for path in node.find("*/save-*")}
         return sorted(tuple(name.split("-")[1::2]) for name in saves) == sorted(kept)
 
     def tells_of_a_full_disk(self) -> bool:
@@ -201,8 +201,8 @@ class Injector:
         def admitted() -> bool:
             workers = [node for node in self.ask("nodes") if node["role"] == "worker"]
             return sum(node["state"] != "down" for node in workers) == left and all(
-                job["state"] not in ("running", "recovering") or job["min_workers"] <= left
-                for job in self.ask("queue")
+                job["state"] not in ("running", "recovering")
+                for job in self.ask("queue") if self.load.min_workers.get(job["job"], 0) > left
             )
 
         self.until(admitted, "jobs did not pause", NOTICE_SECONDS + 5)
@@ -216,5 +216,5 @@ class Injector:
 
 
 def is_protected(status: dict[str, Any]) -> bool:
-    protection = status["protection"]
+    protection = status["protection"] or {"workers": 0}
     return not status["saved_step"] or (protection["workers"] == 3 and protection["rack"])

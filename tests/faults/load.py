@@ -42,6 +42,11 @@ class Load:
     ) -> None:
         self.recorder = Recorder(record)
         self.statuses: dict[str, dict[str, Any]] = {}
+        self.min_workers: dict[str, int] = {}
+        self._addresses = {
+            coordinator["name"]: coordinator["api"]
+            for coordinator in json.loads((cluster / "cluster.json").read_text())["coordinators"]
+        }
         self._binary, self._cluster = binary.resolve(), cluster
         self._seed, self._meddle, self._export_options = seed, meddle, export_options
         self._temporary = tempfile.TemporaryDirectory(dir=record.parent)
@@ -53,9 +58,8 @@ class Load:
         self.administrator = Commands(self._binary, cluster, self._scratch, self.recorder)
 
     def start(self, users: int) -> None:
-        coordinators = json.loads((self._cluster / "cluster.json").read_text())["coordinators"]
-        self.recorder.write("start", time.time(), coordinators=[c["name"] for c in coordinators])
-        self._observers = [self._thread(self._observe, c["name"], c["api"]) for c in coordinators]
+        self.recorder.write("start", time.time(), coordinators=list(self._addresses))
+        self._observers = [self._thread(self._observe, name) for name in self._addresses]
         self._observers.append(self._thread(self._measure_lag))
         self._users = [self._thread(self._use, number) for number in range(users)]
 
@@ -117,12 +121,13 @@ class Load:
         while not (job := user.submit(recipe, request)["job"]):
             if self._give_up.wait(1):
                 return None
-        self.statuses[job] = {}
+        self.statuses[job], self.min_workers[job] = {}, recipe.min_workers
         user.submit(recipe, request)  # as if the answer had been lost
         return str(job)
 
     def _follow(self, user: Commands, job: str, recipe: Recipe, chance: random.Random) -> None:
         watches = [self._thread(user.watch, job, 1, "whole", self._give_up)]
+        waiter = self._thread(self._await_changes, job)
         while not self._give_up.wait(1):
             if not (status := user.status(job)):
                 continue
@@ -142,14 +147,26 @@ class Load:
                 least = recipe.min_workers
                 workers = chance.randint(least, recipe.workers)
                 user.command("resize", job, "--workers", workers, "--min-workers", least)
-        for watch in watches:
-            watch.join()
+        for thread in (*watches, waiter):
+            thread.join()
 
     def _has_ended(self, job: str) -> bool:
         return self.statuses[job].get("state") in ENDED
 
-    def _observe(self, name: str, address: str) -> None:
-        coordinator = Coordinator(self._cluster, name, address, self.recorder)
+    def _connect(self, name: str) -> Coordinator:
+        return Coordinator(self._cluster, name, self._addresses[name], self.recorder)
+
+    def _await_changes(self, job: str) -> None:
+        """Sees the states that pass too quickly for polling, by waiting for a row far ahead."""
+        for coordinator in itertools.cycle(list(map(self._connect, self._addresses))):
+            while page := coordinator.page(job, 10**12, wait=2):
+                if page["state"] in ENDED or self._give_up.is_set():
+                    return
+            if self._give_up.wait(POLL_SECONDS):
+                return
+
+    def _observe(self, name: str) -> None:
+        coordinator = self._connect(name)
         chance = random.Random(f"{self._seed} {name}")
         previous: dict[str, dict[str, Any]] = {}
         for turn in itertools.count():
@@ -164,10 +181,8 @@ class Load:
                 latest.update(status)
                 fields = status_fields(status, previous.setdefault(job, {}))
                 self.recorder.write("status", begin, via=name, job=job, **fields)
-                first = max(1, chance.choice([status["step"], chance.randint(0, status["step"])]))
-                begin = time.time()
-                if page := coordinator.get(f"/v1/jobs/{job}/rows?from={first}&limit=2", job):
-                    self.recorder.write("page", begin, via=name, job=job, first=first, **page)
+                first = chance.choice([status["step"], chance.randint(0, status["step"])])
+                coordinator.page(job, max(1, first))
             begin = time.time()
             if turn % 5 == 0 and (nodes := coordinator.get("/v1/nodes")):
                 workers = {n["name"]: n["state"] for n in nodes if n["role"] == "worker"}

@@ -66,8 +66,16 @@ def exports_hold_the_latest_save(history: History) -> Findings:
             yield f"{job.name}: its results changed after it had finished"
 
 
+def undisturbed_runs(reference: History) -> dict[str, Job]:
+    return {
+        job.submission["case"]: job for job in reference.jobs.values()
+        if job.final_exports and len(job.rows()) == job.last_step
+        and len({attempt["layout_id"] for attempt in job.attempts()}) == 1
+    }
+
+
 def with_references(history: History, reference: History) -> Iterator[tuple[Job, Job]]:
-    undisturbed = {job.submission["case"]: job for job in reference.jobs.values()}
+    undisturbed = undisturbed_runs(reference)
     for job in history.jobs.values():
         if job.submission["case"] in undisturbed:
             yield job, undisturbed[job.submission["case"]]
@@ -80,11 +88,7 @@ def parting_step(job: Job, undisturbed: Job) -> int | None:
 
 
 def the_reference_is_sound(history: History, reference: History) -> Findings:
-    sound = {
-        job.submission["case"] for job in reference.jobs.values()
-        if job.final_exports and len(job.rows()) == job.last_step
-        and len({attempt["layout_id"] for attempt in job.attempts()}) == 1
-    }
+    sound = undisturbed_runs(reference)
     for job in history.jobs.values():
         if job.submission["case"] not in sound:
             yield f"{job.name} has no undisturbed run that finished in one layout"
@@ -93,9 +97,13 @@ def the_reference_is_sound(history: History, reference: History) -> Findings:
 def same_layout_gives_the_same_bits(history: History, reference: History) -> Findings:
     for job, undisturbed in with_references(history, reference):
         parting = parting_step(job, undisturbed)
-        for row, expected in zip(job.rows()[:parting], undisturbed.rows()):
+        layout = undisturbed.attempts()[0]["layout_id"]
+        lineages = (lineage for status in job.statuses for lineage in status.get("lineages", []))
+        same = next((e["first_step"] - 1 for e in lineages if e["layout_id"] != layout), parting)
+        for row, expected in zip(job.rows()[:same], undisturbed.rows()):
             if row_bits(row) != row_bits(expected):
-                yield f"{job.name} differs from the undisturbed run: {row}, not {expected}"
+                wrong = ", ".join(name for name in row if row[name] != expected[name])
+                yield f"{job.name} leaves the undisturbed run at step {row['step']}, in {wrong}"
                 break
         if parting is None and job.last_step not in (None, undisturbed.last_step):
             yield f"{job.name} ended at step {job.last_step}, not {undisturbed.last_step}"
@@ -285,7 +293,7 @@ def every_job_finishes(history: History) -> Findings:
             yield f"{job.name} finished, but its results cannot be had: {errors[-1:]}"
 
 
-COMPARISONS = (same_layout_gives_the_same_bits, other_layouts_agree)
+COMPARISONS = (the_reference_is_sound, same_layout_gives_the_same_bits, other_layouts_agree)
 CHECKS: tuple[Callable[[History], Findings], ...] = (
     resumes_from_the_latest_save,
     exports_hold_the_latest_save,

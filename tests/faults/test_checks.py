@@ -76,7 +76,7 @@ class Story:
             export.setdefault("rows_digest", rows_digest(self.rows[: export["step"]]))
         events = [
             event("start", 0, coordinators=["c1", "c2", "c3"]),
-            event("nodes", 2, via="c1", workers={"w1": "busy", "w2": "busy", "w3": "idle"}),
+            event("nodes", 19, via="c1", workers={"w1": "busy", "w2": "busy", "w3": "idle"}),
             event("watch", 400, job="1", stream="whole", first=1, rows=self.rows),
             event("finish", 500),
             self.submission, self.page, self.watch_end, self.queue,
@@ -84,8 +84,8 @@ class Story:
         return History(events + self.statuses + self.exports + self.more, self.faults)
 
 
-def findings(story, reference=None):
-    return broken_promises(story.history(), (reference or Story(False)).history(), timed=True)
+def findings(story):
+    return broken_promises(story.history(), Story(False).history(), timed=True)
 
 
 def shortage_seen(story):
@@ -112,7 +112,13 @@ DOCTORINGS = {
         lambda s: s.exports[0].update(probe_steps=[1, 2, 2, 3]),
         lambda s: s.exports[2].update(files={}),
     ],
+    "the_reference_is_sound": [lambda s: s.submission.update(case="another")],
     "same_layout_gives_the_same_bits": [
+        lambda s: (
+            s.second.update(layout_id="b"),
+            s.statuses[2].update(lineages=[{"layout_id": "b", "first_step": 16}]),
+            s.rows[14].update(re_tau=math.nextafter(180, 181)),
+        ),
         lambda s: s.rows[20].update(re_tau=math.nextafter(180, 181)),
         lambda s: [export["files"].update({"statistics.h5": "t"}) for export in s.exports],
         lambda s: [export["files"].pop("final.h5") for export in s.exports],
@@ -198,12 +204,6 @@ def test_a_doctored_record_is_caught(check, doctor):
 def test_every_check_has_a_doctored_record():
     checks = promises.CHECKS + promises.COMPARISONS + TIMED_CHECKS
     assert {check.__name__ for check in checks} == set(DOCTORINGS)
-
-
-def test_a_job_without_an_undisturbed_run_does_not_pass():
-    reference = Story(False)
-    reference.submission["case"] = "another"
-    assert "the_reference_is_sound" in findings(Story(), reference)
 
 
 def test_faults_can_be_listed_by_hand(tmp_path):

@@ -41,10 +41,10 @@ def recoveries(history: History) -> Iterator[Recovery]:
         stepped = next((s for s in after if s["step"] > after[0]["step"]), running)
         span = (fault.start - 3, running["end"])
         alone = not any(other.overlaps(*span) for other in history.faults if other is not fault)
-        listings = within(history.events["nodes"], -math.inf, fault.start)[-1:]
-        spares = sum(state == "idle" for e in listings for state in e["workers"].values())
-        arrivals = within(history.events["submit"] + history.events["command"], *span)
-        enough = spares >= len(fault.nodes & history.workers) and not arrivals
+        listings = within(history.events["nodes"], fault.start - 3, after[0]["begin"])
+        idle = [{n for n, state in e["workers"].items() if state == "idle"} for e in listings]
+        spares = len(idle[-1] - fault.nodes) if idle else 0
+        enough = spares >= len(fault.nodes & history.workers)
         quorum = len(fault.nodes & history.coordinators) <= 1
         yield Recovery(
             job, fault, running["end"] - fault.start, stepped["end"] - fault.start,

@@ -1,0 +1,45 @@
+"""A short, fixed campaign. Time limits are left to campaign.py, as CI may be overloaded."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from campaign import RECIPES, Round
+from catalogue import CATALOGUE
+from check import broken_promises, describe_findings
+from hosts import why_not_isolated
+from load import DEFAULT_BINARY
+
+CRASHES = [
+    "worker_crashes leader_crashes crash_during_a_save solver_crashes too_few_workers",
+    "three_workers_and_the_leader_lose_their_disks everything_crashes coordinator_has_an_old_disk"
+    " crash_during_recovery",
+    "saves_are_damaged old_leader_wakes rack_loses_its_disks short_pause etcd_crashes",
+    "old_worker_wakes quorum_is_lost machine_flaps no_spare_is_left",
+]
+PARTITIONS = [
+    "leader_is_cut_off workers_cannot_reach_each_other every_disk_fills_up",
+    "one_way_partition leader_and_a_job_are_cut_off disks_fill_up",
+]
+
+
+@pytest.mark.timeout(3600)
+@pytest.mark.parametrize("plans", [CRASHES, PARTITIONS], ids=["crashes", "partitions"])
+def test_the_promises_hold(tmp_path, plans):
+    plans = [plan.split() for plan in plans]
+    if any(CATALOGUE[name].needs_isolation for plan in plans for name in plan):
+        if reason := why_not_isolated():
+            pytest.skip(reason)
+    rounds = [
+        Round(DEFAULT_BINARY.resolve(), tmp_path / f"seed-{seed}", seed, faults, list(RECIPES))
+        for seed, faults in enumerate([[], *plans])
+    ]
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 3)) as pool:
+        reference, *histories = pool.map(Round.run, rounds)
+    report = ""
+    for played, history in zip(rounds[1:], histories):
+        assert any(len(job.attempts()) > 1 for job in history.jobs.values()), "no job was struck"
+        if broken := broken_promises(history, reference, timed=False):
+            report += f"{played.folder}:\n{describe_findings(broken)}"
+    assert not report, report
