@@ -211,6 +211,19 @@ def too_few_workers(cluster: Injector) -> None:
 
 
 @fault(1)
+def workers_dwindle(cluster: Injector) -> None:
+    """Slowly enough for the saves to move, so that jobs lack only machines to compute on."""
+    workers = cluster.some(cluster.hosts.workers, len(cluster.hosts.workers))
+    with contextlib.ExitStack() as stack:
+        while len(workers) > 2:
+            left = max(2, len(workers) - 3)
+            stack.enter_context(cluster.crashed(workers[left:]))
+            del workers[left:]
+            cluster.until(lambda: cluster.has_rebuilt(left), "redundancy was not rebuilt")
+        cluster.await_shortage(left=2)
+
+
+@fault(1)
 def no_spare_is_left(cluster: Injector) -> None:
     with cluster.crashed(cluster.some(cluster.hosts.workers, len(cluster.hosts.workers) - 3)):
         cluster.sleep(12, 18)

@@ -92,7 +92,7 @@ class Hosts:
     ) -> None:
         self.binary, self.folder, self.cluster = binary, folder, folder / "cluster"
         loopback = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}"
-        network = "10.77.0" if isolated else loopback
+        network = "10.99.0" if isolated else loopback
         names = [("coordinator", n) for n in range(3)] + [("worker", n) for n in range(workers)]
         self.nodes = [
             Node(f"{role}-{n + 1}", f"rack-{n % racks + 1}", f"{network}.{place}",

@@ -175,8 +175,22 @@ class Injector:
         well = {node["pid"] for node in self.ask("nodes") if node["state"] in WELL}
         if any(not node.process or node.process.pid not in well for node in self.hosts.nodes):
             return False
-        statuses = (self.ask("status", job) for job in list(self.load.statuses))
-        return all(status and is_protected(status) for status in statuses)
+        return self._claims(workers=3, rack=True)
+
+    def has_rebuilt(self, left: int) -> bool:
+        return self._workers_left() == left and self._claims(min(3, left - 1), rack=False)
+
+    def _claims(self, workers: int, rack: bool) -> bool:
+        for job in list(self.load.statuses):
+            if not (status := self.ask("status", job)):
+                return False
+            claim = status["protection"] or {"workers": 0, "rack": False}
+            if status["saved_step"] and (claim["workers"] < workers or claim["rack"] < rack):
+                return False
+        return True
+
+    def _workers_left(self) -> int:
+        return sum(n["role"] == "worker" and n["state"] != "down" for n in self.ask("nodes"))
 
     def is_stepping(self) -> bool:
         states = [status.get("state") for status in list(self.load.statuses.values())]
@@ -199,8 +213,7 @@ class Injector:
     def await_shortage(self, left: int) -> None:
         """Waits until the cluster admits that so few workers are left, and asks for more."""
         def admitted() -> bool:
-            workers = [node for node in self.ask("nodes") if node["role"] == "worker"]
-            return sum(node["state"] != "down" for node in workers) == left and all(
+            return self._workers_left() == left and all(
                 job["state"] not in ("running", "recovering")
                 for job in self.ask("queue") if self.load.min_workers.get(job["job"], 0) > left
             )
@@ -213,8 +226,3 @@ class Injector:
         grid = SMALL_CASE["grid"] | {"cells": [16, 32, 32]}
         recipe = make_recipes(SMALL_CASE | {"grid": grid}, workers)["pinned"]
         self.load.administrator.submit(recipe, f"too-many-{time.time_ns()}")
-
-
-def is_protected(status: dict[str, Any]) -> bool:
-    protection = status["protection"] or {"workers": 0}
-    return not status["saved_step"] or (protection["workers"] == 3 and protection["rack"])

@@ -16,6 +16,7 @@ CRASHES = [
     "three_workers_and_the_leader_lose_their_disks everything_crashes coordinator_has_an_old_disk"
     " crash_during_recovery",
     "saves_are_damaged old_leader_wakes rack_loses_its_disks short_pause etcd_crashes",
+    "workers_dwindle",
     "old_worker_wakes quorum_is_lost machine_flaps no_spare_is_left",
 ]
 PARTITIONS = [

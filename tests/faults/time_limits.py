@@ -40,6 +40,9 @@ def recoveries(history: History) -> Iterator[Recovery]:
             continue  # the attempt outlived this fault
         stepped = next((s for s in after if s["step"] > after[0]["step"]), running)
         span = (fault.start - 3, running["end"])
+        pauses = [e for e in history.events["command"] if e["words"] == ["pause", job.number]]
+        if any(e["begin"] < running["end"] and before[-1]["begin"] < e["end"] for e in pauses):
+            continue  # its user stopped it
         alone = not any(other.overlaps(*span) for other in history.faults if other is not fault)
         listings = within(history.events["nodes"], fault.start - 3, after[0]["begin"])
         idle = [{n for n, state in e["workers"].items() if state == "idle"} for e in listings]
