@@ -3,13 +3,14 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 SANITIZE ?=
+STRICT ?= OFF
 
 .PHONY: all demo test lint package clean
 .NOTPARALLEL:
 
 # $(call configure,TESTS_ON_OR_OFF)
 configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DMILLRACE_TESTS=$(1) \
-	-DMILLRACE_SANITIZE=$(SANITIZE)
+	-DMILLRACE_SANITIZE=$(SANITIZE) -DCMAKE_COMPILE_WARNING_AS_ERROR=$(STRICT)
 
 all:
 	@scripts/install_dependencies.sh build
@@ -24,13 +25,12 @@ test:
 	@scripts/install_dependencies.sh build test
 	@$(call configure,ON)
 	cmake --build $(BUILD) -j $(JOBS) --target millrace tests
-	ctest --test-dir $(BUILD) -j $$(( ($(JOBS) + 1) / 2 )) --output-on-failure --no-tests=error
-	MILLRACE=$(abspath $(BUILD))/millrace $(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 3) / 4 ))
+	ctest --test-dir $(BUILD) -j $$(( $(JOBS) / 2 + 1 )) --output-on-failure --no-tests=error
+	MILLRACE=$(abspath $(BUILD))/millrace $(PYTHON) -m pytest -q -n $$(( $(JOBS) / 5 + 2 ))
 
 lint:
 	@scripts/install_dependencies.sh build test lint
 	@$(call configure,ON)
-	cmake --build $(BUILD) -j $(JOBS) --target millrace
 	scripts/lint.sh $(BUILD) $(JOBS)
 
 package: all

@@ -21,6 +21,10 @@ if(MILLRACE_SANITIZE)
   add_compile_options(-fsanitize=${MILLRACE_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer -O1)
   add_link_options(-fsanitize=${MILLRACE_SANITIZE})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+    # As shared libraries the two runtimes do not share log_path, by which tests find reports.
+    add_link_options(-static-libasan -static-libubsan)
+  endif()
 endif()
 
 find_program(CCACHE ccache)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # package.sh BINARY FOLDER: writes FOLDER/millrace-VERSION-linux-x86_64.tar.gz, which holds
-# millrace, etcd and every library that they need apart from the C library.
+# millrace, etcd and every library that they need apart from the C library, with their licences.
 set -euo pipefail
 
 binary=$1
@@ -9,15 +9,32 @@ name=millrace-$("$binary" --version | grep -oE '[0-9]+\.[0-9]+\.[0-9]+' | head -
 root=$2/$name
 
 rm -rf "$root"
-mkdir -p "$root"/{bin,lib,libexec}
+mkdir -p "$root"/{bin,lib,libexec,licences}
 cp "$binary" "$root/bin/millrace"
-cp "$(command -v etcd)" "$root/libexec/etcd"
-ldd "$binary" | awk '$2 == "=>" {print $3}' |
-  grep -vE '/lib(c|m|dl|rt|pthread|resolv)\.so' | xargs cp -L -t "$root/lib"
+etcd=$(command -v etcd)
+cp "$etcd" "$root/libexec/etcd"
+mapfile -t libraries < <(ldd "$binary" | awk '$2 == "=>" {print $3}' |
+  grep -vE '/lib(c|m|dl|rt|pthread|resolv)\.so')
+cp -L -t "$root/lib" "${libraries[@]}"
 # shellcheck disable=SC2016  # the loader expands $ORIGIN
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root/bin/millrace"
 ln -s bin/millrace "$root/millrace"
-cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs,cases} "$root"
+cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs,cases,tools} "$root"
 
-tar -C "$2" -czf "$root.tar.gz" "$name"
+# The terms of everything bundled or compiled in, and the Debian source package of each.
+packages=(libasio-dev libcli11-dev libeigen3-dev nlohmann-json3-dev)
+for file in "$etcd" "${libraries[@]}"; do
+  # dpkg knows some files of /usr/lib only as /lib.
+  file=$(realpath "$file")
+  owner=$(dpkg-query -S "$file" 2> /dev/null || dpkg-query -S "${file#/usr}")
+  packages+=("${owner%%: *}")
+done
+for package in "${packages[@]}"; do
+  cp "/usr/share/doc/${package%:*}/copyright" "$root/licences/${package%:*}"
+done
+cp -rL /usr/share/common-licenses "$root/licences"
+dpkg-query -W -f '${Package}: Debian source package ${source:Package} ${source:Version}\n' \
+  "${packages[@]}" | sort -u > "$root/licences/SOURCES"
+
+tar -C "$2" --owner=0 --group=0 -czf "$root.tar.gz" "$name"
 echo "$root.tar.gz"

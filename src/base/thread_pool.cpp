@@ -1,14 +1,6 @@
 #include "base/thread_pool.hpp"
 
 #include <immintrin.h>
-#include <sched.h>
-
-#include <algorithm>
-#include <cmath>
-#include <filesystem>
-#include <fstream>
-#include <limits>
-#include <string>
 
 namespace millrace {
 namespace {
@@ -18,33 +10,6 @@ void await_change(const std::atomic<int>& value, int old) {
   constexpr int kSpins = 2000;
   for (int spin = 0; spin < kSpins && value.load() == old; ++spin) _mm_pause();
   value.wait(old);
-}
-
-// The least processor quota of this process's control group and those above it, as a container or
-// a systemd unit sets it. Threads beyond it would only be stopped in the middle of their tasks.
-double quota_in_cores() {
-  double least = std::numeric_limits<double>::infinity();
-  const auto apply = [&](std::istream& quota, std::istream& period) {
-    double allowed = 0;
-    double length = 0;
-    if (quota >> allowed && period >> length && allowed > 0)
-      least = std::min(least, allowed / length);
-  };
-  const std::filesystem::path root = "/sys/fs/cgroup";
-  std::ifstream version_1_quota(root / "cpu/cpu.cfs_quota_us");
-  std::ifstream version_1_period(root / "cpu/cpu.cfs_period_us");
-  apply(version_1_quota, version_1_period);
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::")) continue;
-    std::filesystem::path group = root;
-    for (const auto& part : std::filesystem::path(line.substr(3))) {
-      group /= part.relative_path();
-      std::ifstream limit(group / "cpu.max");
-      apply(limit, limit);
-    }
-  }
-  return least;
 }
 
 }  // namespace
@@ -91,14 +56,6 @@ void ThreadPool::serve(int thread) {
     if ((gate_++ & kClosed) == 0) take_tasks(thread);
     if (--gate_ == kClosed) gate_.notify_one();
   }
-}
-
-int available_cores() {
-  cpu_set_t allowed;
-  const int cores = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0
-                        ? CPU_COUNT(&allowed)
-                        : static_cast<int>(std::thread::hardware_concurrency());
-  return static_cast<int>(std::max(std::min<double>(cores, std::ceil(quota_in_cores())), 1.0));
 }
 
 }  // namespace millrace

@@ -51,7 +51,4 @@ class ThreadPool {
   std::vector<std::thread> threads_;
 };
 
-// The processors that this process may run on, or fewer if it has a quota.
-int available_cores();
-
 }  // namespace millrace

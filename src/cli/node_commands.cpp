@@ -5,7 +5,7 @@
 #include <array>
 
 #include "base/error.hpp"
-#include "base/thread_pool.hpp"
+#include "base/machine.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "coordinator/coordinator.hpp"

@@ -2,7 +2,7 @@
 #include <sys/file.h>
 #include <sys/prctl.h>
 
-#include "base/thread_pool.hpp"
+#include "base/machine.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/interrupts.hpp"

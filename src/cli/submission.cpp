@@ -6,8 +6,18 @@
 #include "results/start_field.hpp"
 
 namespace millrace {
+namespace {
 
 constexpr int kMostUploads = 4;
+
+// An upload may take hours. This throws if the job would be refused after it, and is false if the
+// request has already made its job.
+bool needs_upload(Client& client, Json request) {
+  request["dry_run"] = true;
+  return !client.post("/v1/jobs", request).contains("job");
+}
+
+}  // namespace
 
 std::string new_request_id() { return to_hex(random_bytes(12)); }
 
@@ -29,7 +39,8 @@ std::string submit_case(Client& client, const CaseInput& input, const std::strin
     try {
       if (input.settings.initial.kind == StartKind::file) {
         const StartField field = open_start_field(input.initial_file(), input.settings);
-        request["upload"] = upload_velocity(client, field.grid, *field.arrays);
+        if (needs_upload(client, request))
+          request["upload"] = upload_velocity(client, field.grid, *field.arrays);
       }
       const Json answer = client.post("/v1/jobs", request);
       remark_warnings(answer.at("warnings"));

@@ -17,7 +17,8 @@ constexpr Index kMostSteps = 1'000'000'000'000;
 // Each dot of a dotted key costs the TOML reader a level of recursion.
 constexpr Index kMostDots = 20'000;
 constexpr double kFrameShareOfBulk = 0.8;
-constexpr double kThinnestCell = 1e-12;
+// In thinner cells, the pressure's rounding errors leave a divergence that is far from negligible.
+constexpr double kThinnestCell = 1e-6;
 
 constexpr Interval kPositive{1e-30, 1e30, "a positive number"};
 constexpr Interval kNotNegative{0, 1e30, "a number that is 0 or more"};
@@ -50,6 +51,13 @@ std::vector<double> numbers(const Entry& list, std::size_t longest, const Interv
   return values;
 }
 
+void require_usable_cells(const Entry& entry, const std::vector<double>& faces) {
+  for (std::size_t j = 0; j + 1 < faces.size(); ++j)
+    if (const double height = faces[j + 1] - faces[j]; height < kThinnestCell)
+      entry.reject(fmt::format("makes a cell only {:.2g} high, and the least is {}; stretch less",
+                               height, kThinnestCell));
+}
+
 std::vector<double> listed_faces(const Entry& list, Index ny) {
   constexpr double kRounding = 1e-12;
   std::vector<double> faces = numbers(list, kMostCellsAcross + 1, kFinite);
@@ -61,8 +69,9 @@ std::vector<double> listed_faces(const Entry& list, Index ny) {
   faces.front() = -1;
   faces.back() = 1;
   for (Index j = 0; j < ny; ++j)
-    if (faces[j + 1] - faces[j] < kThinnestCell)
+    if (faces[j + 1] <= faces[j])
       list.reject(fmt::format("must rise, but {} is followed by {}", faces[j], faces[j + 1]));
+  require_usable_cells(list, faces);
   return faces;
 }
 
@@ -72,7 +81,9 @@ std::vector<double> read_faces(const Section& grid, Index ny) {
   const auto stretch = grid.find("stretch");
   if (!stretch) return tanh_faces(ny, 0);
   if (stretch->is("natural")) return natural_faces(ny);
-  return tanh_faces(ny, stretch->number({0, 10, "\"natural\" or a number from 0 to 10"}));
+  auto faces = tanh_faces(ny, stretch->number({0, 10, "\"natural\" or a number from 0 to 10"}));
+  require_usable_cells(*stretch, faces);
+  return faces;
 }
 
 Grid read_grid(const Section& grid) {

@@ -11,8 +11,8 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "base/machine.hpp"
 #include "base/process.hpp"
-#include "base/thread_pool.hpp"
 #include "client/client.hpp"
 #include "coordinator/credentials.hpp"
 #include "local/ports.hpp"

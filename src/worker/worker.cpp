@@ -10,6 +10,7 @@
 
 #include "base/build.hpp"
 #include "base/error.hpp"
+#include "base/machine.hpp"
 #include "worker/attempt_run.hpp"
 #include "worker/leader_line.hpp"
 
@@ -59,7 +60,7 @@ class Worker {
               .build = build_id(),
               .fingerprint = options.fingerprint,
               .threads = options.threads,
-              .memory_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)},
+              .memory_bytes = available_memory()},
         keeper_(options.name, storage_, std::move(storage_listener), key_),
         network_(key_),
         line_(options.cluster.settings(), network_, inbox_,

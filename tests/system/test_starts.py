@@ -133,3 +133,15 @@ def test_a_job_or_its_file_starts_another_grid_and_forcing(start_cluster, case, 
         assert first["turbulent_energy"] / 15.6**2 == pytest.approx(energy, rel=0.1)
         assert first["max_divergence"] < 1e-9
     assert firsts[0]["turbulent_energy"] == pytest.approx(firsts[1]["turbulent_energy"], rel=1e-12)
+
+
+def test_a_job_without_room_is_refused_before_its_file_is_read(start_cluster, case, tmp_path):
+    """The file is sparse, and would take hours to send."""
+    cells = nx, ny, nz = [65536, 64, 65536]
+    with h5py.File(tmp_path / "huge.h5", "w") as file:
+        for name, heights in ("u", ny), ("v", ny + 1), ("w", ny):
+            file.create_dataset(name, (heights, nz, nx), "f8", chunks=(1, 1, nx))
+    huge = case(grid={"size": SIZE, "cells": cells}, initial={"kind": "file", "path": "huge.h5"})
+    cluster = start_cluster(workers=1)
+    assert "cannot be placed" in cluster.command("submit", huge, status=3).stderr
+    assert cluster.json("queue") == []

@@ -138,6 +138,8 @@ TEST(CaseFile, EachBadValueNamesItsKeyAndLine) {
       {with("16, ", ""), "line 3: grid.cells"},
       {with("[flow]", "y_faces = [-1, 0, 0, 0.5, 1]\n[flow]"), "line 4: grid.y_faces must rise"},
       {with("[flow]", "stretch = -1\n[flow]"), "line 4: grid.stretch"},
+      {with("[flow]", "y_faces = [-1, -0.9999999, 0, 0.5, 1]\n[flow]"), "only 1e-07 high"},
+      {"[grid]\nsize = [6, 2, 3]\ncells = [8, 64, 8]\nstretch = 8", "line 4: grid.stretch makes"},
       {with("2800", "nan"), "line 5: flow.re_bulk"},
       {with("2800", "\"2800\""), "without quotes"},
       {with("2800", "2800\nviscosity = 1"), "line 6: flow.viscosity cannot"},

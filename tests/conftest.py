@@ -1,0 +1,25 @@
+import os
+
+import pytest
+
+
+@pytest.fixture(scope="session", autouse=True)
+def sanitizer_reports(tmp_path_factory):
+    """A cluster outlives a node that a sanitizer stops, so every process reports to this folder."""
+    folder = tmp_path_factory.mktemp("sanitizers")
+    for name in "ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS":
+        os.environ[name] = f"{os.environ.get(name, '')}:log_path='{folder}/report'"
+    yield folder
+    require_no_reports(folder)
+
+
+@pytest.fixture(autouse=True)
+def fail_on_a_sanitizer_report(sanitizer_reports):
+    yield
+    require_no_reports(sanitizer_reports)
+
+
+def require_no_reports(folder):
+    seen = [path.rename(folder / f"seen-{path.name}") for path in folder.glob("report.*")]
+    reports = "\n".join(path.read_text(errors="replace") for path in seen)
+    assert not reports.strip(), reports

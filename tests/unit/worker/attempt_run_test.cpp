@@ -1,0 +1,139 @@
+#include "worker/attempt_run.hpp"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "worker/stand_ins.hpp"
+
+namespace millrace {
+namespace {
+
+constexpr Index kManyRows = 4500;
+
+// What this program does when a worker starts it as its solver. The job's id names the part.
+void play_solver(const SolverLaunch& launch, Link& worker) {
+  const AttemptId& id = launch.assignment.id;
+  if (id.job == "dies") std::raise(SIGKILL);
+  SolverUpdate update{.status = {.phase = SolverPhase::stepping}};
+  if (id.job == "blows-up") {
+    update.status.phase = SolverPhase::blown_up;
+    for (Index step = 1; step <= kManyRows; ++step) update.rows.push_back({.step = Step(step)});
+  }
+  if (id.job == "saves") {
+    const DatasetId save{id.job, id.attempt, Step(10)};
+    const std::vector<double> values(8, 1.0);
+    const NamedArray array{"u", ConstView::packed(values.data(), {{0, 2}, {0, 2}, {0, 2}})};
+    update.shards = {{save, write_shard(launch.storage_folder, {save, Rank(0)}, {&array, 1})}};
+    update.notice = SaveNotice{.step = save.step};
+  }
+  worker.send(encode(update));
+}
+
+[[noreturn]] void stand_in_for_the_solver() {
+  Network network(kKey);
+  const std::shared_ptr<Link> worker = network.adopt(Descriptor(3));
+  bool launched = false;
+  worker->start({.on_frame =
+                     [&](const Bytes& frame) {
+                       if (!std::exchange(launched, true))
+                         play_solver(decode<SolverLaunch>(frame), *worker);
+                     },
+                 .on_close = [](const std::string& /*why*/) {}});
+  for (;;) ::pause();
+}
+
+class AttemptRunTest : public testing::Test {
+ protected:
+  void start(const JobId& job) {
+    duty.id = {job, Attempt(1)};
+    run.emplace(SolverLaunch{{.id = duty.id}, "own", folder.path() / "own", kKey.secret},
+                WorkerParts{inbox, network, keeper, mesh_listener, has_news});
+    run->obey(duty);
+  }
+
+  bool await(const std::function<bool()>& condition) {
+    return eventually(
+        [this] {
+          inbox.run(Seconds(0.01));
+          run->retry_failures();
+          report = run->report();
+        },
+        condition);
+  }
+
+  void obey() {
+    run->obey(duty);
+    report = run->report();
+  }
+
+  TemporaryFolder folder;
+  Inbox inbox;
+  Keeper keeper{"own", folder.path() / "own", listen_on({"127.0.0.1", 0}), kKey};
+  Network network{kKey};
+  Descriptor mesh_listener = listen_on({"127.0.0.1", 0});
+  bool has_news = false;
+  Duty duty{.placement = {.owner = "own"}};
+  std::optional<AttemptRun> run;
+  AttemptReport report;
+};
+
+TEST_F(AttemptRunTest, ReportsASolverThatIsKilledAsACrash) {
+  start("dies");
+  ASSERT_TRUE(await([&] { return report.status.phase == SolverPhase::crashed; }));
+  EXPECT_THAT(report.status.reason, testing::HasSubstr("killed"));
+}
+
+TEST_F(AttemptRunTest, RepeatsRowsUntilTheyAreLoggedAndTellsOfABlowUpOnlyWithTheLast) {
+  start("blows-up");
+  ASSERT_TRUE(await([&] { return !report.rows.empty(); }));
+  while (!report.rows.empty()) {
+    ASSERT_EQ(report.rows.front().step.value, duty.directive.logged.value + 1);
+    EXPECT_EQ(report.status.phase == SolverPhase::blown_up,
+              report.rows.back().step.value == kManyRows);
+    duty.directive.logged = report.rows[report.rows.size() / 2].step;
+    obey();
+  }
+  EXPECT_EQ(duty.directive.logged.value, kManyRows);
+}
+
+TEST_F(AttemptRunTest, RetriesAShardUntilItsHolderIsFoundAndForgetsItOnceSaved) {
+  duty.placement = {.owner = "own", .data_fragments = 1, .holders = {"other"}};
+  start("saves");
+  ASSERT_TRUE(await([&] { return !report.shards.empty(); }));
+  EXPECT_EQ(report.shards[0].culprit, "other");
+
+  Descriptor listener = listen_on({"127.0.0.1", 0});
+  duty.directory["other"] = {"127.0.0.1", port_of(listener)};
+  const Keeper other("other", folder.path() / "other", std::move(listener), kKey);
+  obey();
+  ASSERT_TRUE(await([&] { return report.shards.at(0).error.empty(); }));
+  EXPECT_EQ(other.inventory().size(), 1);
+  EXPECT_EQ(report.notices.size(), 1);
+
+  duty.directive.saved = Step(10);
+  obey();
+  EXPECT_TRUE(report.shards.empty() && report.notices.empty());
+}
+
+TEST_F(AttemptRunTest, WithdrawsAShardsResultWhenItsPlacementChanges) {
+  duty.placement = {.owner = "own", .data_fragments = 1, .holders = {"gone"}};
+  start("saves");
+  ASSERT_TRUE(await([&] { return !report.shards.empty(); }));
+  duty.placement = {.owner = "own"};
+  obey();
+  EXPECT_TRUE(report.shards.empty());
+  ASSERT_TRUE(await([&] { return !report.shards.empty(); }));
+  EXPECT_EQ(report.shards[0].error, "");
+  EXPECT_EQ(report.shards[0].record.placement, duty.placement);
+}
+
+}  // namespace
+}  // namespace millrace
+
+int main(int count, char** arguments) {
+  if (count == 2 && std::string_view(arguments[1]) == "solver") millrace::stand_in_for_the_solver();
+  testing::InitGoogleTest(&count, arguments);
+  return RUN_ALL_TESTS();
+}

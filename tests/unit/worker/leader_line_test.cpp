@@ -1,0 +1,54 @@
+#include "worker/leader_line.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "worker/stand_ins.hpp"
+
+namespace millrace {
+namespace {
+
+class LeaderLineTest : public testing::Test {
+ protected:
+  bool beat_until(const std::function<bool()>& condition) {
+    return eventually(
+        [this] {
+          inbox.run(Seconds(0.01));
+          if (line.delay(false) <= 0) line.send({});
+        },
+        condition);
+  }
+
+  std::array<StandInCoordinator, 2> coordinators;
+  std::vector<Index> terms;  // of all orders obeyed
+  Inbox inbox;
+  Network network{kKey};
+  LeaderLine line{{{{.nodes = coordinators[0].address}, {.nodes = coordinators[1].address}}},
+                  network,
+                  inbox,
+                  [this](const Orders& orders, bool /*fresh*/) { terms.push_back(orders.term); }};
+};
+
+TEST_F(LeaderLineTest, LeavesASilentLeaderForItsSuccessorWithoutClosingTheLink) {
+  coordinators[0].lead(1);
+  ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));
+  coordinators[0].answer(std::nullopt);
+  coordinators[1].lead(2);
+  ASSERT_TRUE(beat_until([&] { return line.term() == 2; }));
+  EXPECT_EQ(coordinators[0].closed_links, 0);
+}
+
+TEST_F(LeaderLineTest, NeverObeysALeaderOfAnEarlierTerm) {
+  coordinators[1].lead(5);
+  ASSERT_TRUE(beat_until([&] { return line.term() == 5; }));
+  coordinators[0].lead(4);
+  coordinators[1].answer(CoordinatorReply{});
+  const int before = coordinators[0].heartbeats;
+  ASSERT_TRUE(beat_until([&] { return coordinators[0].heartbeats > before + 3; }));
+  EXPECT_FALSE(line.has_leader());
+  EXPECT_EQ(std::count(terms.begin(), terms.end(), 4), 0);
+}
+
+}  // namespace
+}  // namespace millrace

@@ -1,0 +1,59 @@
+// What a worker talks to, in a form that a test can steer.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/inbox.hpp"
+#include "base/json.hpp"
+#include "messages/link.hpp"
+#include "protocol/heartbeat.hpp"
+
+namespace millrace {
+
+inline const ClusterKey kKey{"a key for tests"};
+
+// Calls `work` until `condition` holds.
+inline bool eventually(const std::function<void()>& work, const std::function<bool()>& condition) {
+  const double deadline = monotonic_seconds() + 60;
+  while (!condition()) {
+    if (monotonic_seconds() > deadline) return false;
+    work();
+  }
+  return true;
+}
+
+// Answers each heartbeat with the reply that it was last given, or stays silent.
+class StandInCoordinator {
+ public:
+  StandInCoordinator() {
+    Descriptor listener = listen_on(address);
+    address.port = port_of(listener);
+    network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
+      link->start({.on_frame =
+                       [this, link](const Bytes& /*heartbeat*/) {
+                         const std::lock_guard lock(mutex_);
+                         if (reply_) link->send(encode(*reply_));
+                         ++heartbeats;
+                       },
+                   .on_close = [this](const std::string& /*why*/) { ++closed_links; }});
+    });
+  }
+
+  void answer(std::optional<CoordinatorReply> reply) {
+    const std::lock_guard lock(mutex_);
+    reply_ = std::move(reply);
+  }
+  void lead(Index term) { answer(CoordinatorReply{.orders = Orders{.term = term}}); }
+
+  Address address{"127.0.0.1", 0};
+  std::atomic<int> closed_links = 0;
+  std::atomic<int> heartbeats = 0;
+
+ private:
+  std::mutex mutex_;
+  std::optional<CoordinatorReply> reply_ = CoordinatorReply{};
+  Network network_{kKey};
+};
+
+}  // namespace millrace
