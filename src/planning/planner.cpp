@@ -10,6 +10,7 @@ namespace {
 
 // Below this many points a machine, halos cost more than another machine's arithmetic saves.
 constexpr Index kPointsPerWorker = 4'000'000;
+constexpr std::size_t kShapesTried = 5;
 
 std::vector<std::array<Index, 2>> shapes_of(const Case& settings, Index workers) {
   std::vector<std::array<Index, 2>> shapes;
@@ -19,6 +20,12 @@ std::vector<std::array<Index, 2>> shapes_of(const Case& settings, Index workers)
         shape == settings.resources.layout.value_or(shape))
       shapes.push_back(shape);
   }
+  // Flat pencils lose on their halos, so the shapes that cut the fewest lines are enough to try.
+  const auto lines_cut = [&](const std::array<Index, 2>& shape) {
+    return (shape[0] - 1) * settings.grid.nz + (shape[1] > 1 ? shape[1] : 0) * settings.grid.ny();
+  };
+  std::ranges::stable_sort(shapes, {}, lines_cut);
+  if (shapes.size() > kShapesTried) shapes.resize(kShapesTried);
   // One pencil needs no cut, however few cells there are.
   if (shapes.empty() && workers == 1 && !settings.resources.layout) shapes.push_back({1, 1});
   return shapes;

@@ -14,7 +14,7 @@ namespace millrace {
 // One machine of the cluster, as the cost model sees it. These are cluster settings.
 struct MachineFigures {
   double arithmetic_speed = 1;  // relative to one core of the reference machine
-  double network_bytes_per_second = 90e6;
+  double network_bytes_per_second = 80e6;
   double message_seconds = 0.22e-3;  // a message's cost to its sender, however small
   double exchange_seconds = 1.6e-3;  // from sending until a neighbour has it
   double disk_bytes_per_second = 200e6;

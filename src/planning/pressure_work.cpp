@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numbers>
 
 #include "grid/routing.hpp"
@@ -24,6 +23,9 @@ double awkwardness(Index length) {
   }
   return std::min(sum, 8.0);
 }
+
+// The surface method pads a block whose width is worse than this.
+double width_awkwardness(Index width) { return std::min(awkwardness(width), 3.0); }
 
 bool uses_surface(const Layout& layout) {
   return layout.pressure == PressureMethod::surface && layout.columns() > 1;
@@ -58,7 +60,7 @@ class SolveModel {
     work.exchanges += relays ? 2 : 1;
     const double ny = grid_.ny();
     work.memory_bytes = 5 * line_bytes_ * (n + m) + 8 * ny * ny;
-    return 8.3 + 0.09 * ny / m * imbalance(rows) + awkwardness(m);
+    return 8.3 + 0.09 * ny / m * imbalance(rows) + width_awkwardness(m);
   }
 
   double transposes(double n, double m, double ends, Work& work) {
@@ -127,30 +129,31 @@ Layout with_fast_widths(Layout layout) {
   constexpr double kStepNanoseconds = 50;  // a point, between one machine and a slow network
   if (!uses_surface(layout)) return layout;
 
-  struct Path {
-    double cost;
-    std::vector<Index> cuts;
+  struct Place {
+    Index cut;
+    double cost = INFINITY;
+    std::size_t from = 0;  // the place of the cut before
   };
-  std::map<Index, Path> paths{{0, {0, {0}}}};  // by their last cut
+  std::vector<std::vector<Place>> places{{{0, 0}}};  // for each cut
   for (Index column = 0; column < layout.columns(); ++column) {
     const Range first = layout.z_range(column);
     const Index move = column + 1 < layout.columns() ? kFarthestMove : 0;
-    std::map<Index, Path> longer;
+    std::vector<Place> next;
     for (Index cut = first.end - move; cut <= first.end + move; ++cut) {
-      for (const auto& [begin, path] : paths) {
-        const Index width = cut - begin;
+      Place& best = next.emplace_back(Place{cut});
+      for (std::size_t from = 0; from < places.back().size(); ++from) {
+        const Index width = cut - places.back()[from].cut;
         if (width < kThinnestBlock) continue;
-        double cost = (1 + awkwardness(width) / kStepNanoseconds) * width / first.size();
+        double cost = (1 + width_awkwardness(width) / kStepNanoseconds) * width / first.size();
         for (int squaring = 0; squaring < 5; ++squaring) cost *= cost;
-        cost += path.cost;
-        if (longer.contains(cut) && longer[cut].cost <= cost) continue;
-        longer[cut] = {cost, path.cuts};
-        longer[cut].cuts.push_back(cut);
+        cost += places.back()[from].cost;
+        if (cost < best.cost) best = {cut, cost, from};
       }
     }
-    paths = std::move(longer);
+    places.push_back(std::move(next));
   }
-  layout.z_cuts = paths.begin()->second.cuts;
+  for (std::size_t cut = places.size() - 1, place = 0; cut > 0; place = places[cut--][place].from)
+    layout.z_cuts[cut] = places[cut][place].cut;
   return layout;
 }
 

@@ -9,8 +9,8 @@ constexpr double kFieldBytes = 8 * 8;       // a cell, in eight arrays
 constexpr double kLinePadding = 16;         // cells
 constexpr double kHaloValueBytes = 6.15;    // after lossless coding
 constexpr double kHaloValueSeconds = 2e-9;  // to code and decode
-constexpr double kStageSeconds = 4e-9;      // a point
-constexpr double kProjectionSeconds = 2e-9;
+constexpr double kStageSeconds = 6.5e-9;    // a point
+constexpr double kProjectionSeconds = 6e-9;
 
 struct SchemeCounts {
   double solves;
