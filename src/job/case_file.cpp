@@ -145,7 +145,8 @@ InitialSettings read_initial(const Section& section) {
     path->reject("is read only with kind = \"file\"; set that, or remove it");
 
   if (initial.kind == StartKind::job) {
-    initial.job = section.require("job", "\"ID\", with the id that submit printed").text(100);
+    const Entry job = section.require("job", "12, or whichever id submit printed");
+    initial.job = job.is_text() ? job.text(100) : std::to_string(job.whole(1, kMostSteps));
     if (const auto step = section.find("step")) initial.step = Step(step->whole(0, kMostSteps));
   } else {
     for (const std::string_view key : {"job", "step"})

@@ -36,6 +36,7 @@ class Entry {
   Index whole(Index low, Index high) const;
   bool boolean() const;
   std::string text(std::size_t longest) const;
+  bool is_text() const { return node_->is_string(); }
   bool is(std::string_view word) const { return node_->value_or(std::string_view()) == word; }
   // The position of the value among `words`.
   std::size_t choice(const std::vector<std::string_view>& words) const;
@@ -48,7 +49,6 @@ class Entry {
 
  private:
   friend class Section;
-  bool is_text() const { return node_->is_string(); }
   [[noreturn]] void expected(std::string_view what) const;
 
   const toml::node* node_;

@@ -157,6 +157,12 @@ TEST(CaseFile, EachBadValueNamesItsKeyAndLine) {
   for (const auto& [text, expected] : cases) EXPECT_THAT(complaint(text), HasSubstr(expected));
 }
 
+TEST(CaseFile, AJobsIdMayBeWrittenWithOrWithoutQuotes) {
+  for (const char* id : {"12", "'12'"})
+    EXPECT_EQ(parse_case(kSmallest + "[initial]\nkind = 'job'\njob = " + id, "a").initial.job,
+              "12");
+}
+
 TEST(CaseFile, AByteOrderMarkAndWindowsLineEndsChangeNothing) {
   std::string text = "\xEF\xBB\xBF";
   for (const char c : kSmallest) text += c == '\n' ? "\r\n" : std::string(1, c);
