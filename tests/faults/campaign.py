@@ -21,11 +21,15 @@ from history import History
 from hosts import ISOLATION, Hosts, why_not_isolated
 from injector import PATIENCE_SECONDS, Injector, Stuck
 from load import DEFAULT_BINARY, Load
-from recipes import SMALL_CASE, make_recipes
+from recipes import SMALL_CASE, Recipe, make_recipes, pin
 from record import read_faults, read_record
 
 WORKERS, RACKS, USERS, JOB_WORKERS = 13, 3, 3, 4
-RECIPES = make_recipes(SMALL_CASE, JOB_WORKERS)
+# One worker needs no network, so it is quick enough to give the coordinators a long log to store.
+LONG_CASE = SMALL_CASE | {"time": {"steps": 20000}, "checkpoint": {"every_seconds": 1}}
+RECIPES = make_recipes(SMALL_CASE, JOB_WORKERS) | {
+    "long": Recipe("long", LONG_CASE | {"resources": pin(1)})
+}
 
 
 def draw_faults(seed: int, count: int, isolated: bool) -> list[str]:

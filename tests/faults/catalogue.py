@@ -96,6 +96,19 @@ def coordinator_has_an_old_disk(cluster: Injector) -> None:
     return_with_an_old_disk(cluster, cluster.some(cluster.hosts.coordinators)[0])
 
 
+@fault(3, loses_data=True)
+def crash_while_a_coordinator_catches_up(cluster: Injector) -> None:
+    (first,) = cluster.some(coordinators := cluster.hosts.coordinators)
+    if cluster.chance.random() < 0.3:
+        return_with_an_old_disk(cluster, first)
+    else:
+        with cluster.crashed([first], wipe=True):
+            cluster.sleep(0, 2)
+    cluster.sleep(0, 3)
+    with cluster.crashed_or_frozen(cluster.some(coordinators, cluster.chance.randint(1, 3))):
+        cluster.sleep(0, 6)
+
+
 @fault(1, loses_data=True)
 def worker_has_an_old_disk(cluster: Injector) -> None:
     return_with_an_old_disk(cluster, cluster.busy()[0])
@@ -287,3 +300,22 @@ def workers_cannot_reach_the_leader(cluster: Injector) -> None:
     workers = cluster.chance.choice([cluster.busy(2), cluster.hosts.workers])
     with cluster.deaf(cluster.leader(), workers, both_ways=True):
         cluster.sleep(5, 18)
+
+
+@fault(2, isolated=True)
+def two_coordinators_cannot_reach_each_other(cluster: Injector) -> None:
+    first, second = cluster.some(cluster.hosts.coordinators, 2)
+    with cluster.deaf([first], [second], both_ways=cluster.chance.random() < 0.5):
+        cluster.sleep(5, 15)
+
+
+@fault(3, isolated=True)
+def workers_fail_while_coordinators_are_in_trouble(cluster: Injector) -> None:
+    victims = cluster.busy(cluster.chance.randint(1, 4))
+    coordinators = cluster.chance.choice([cluster.leader(), cluster.hosts.coordinators[1:]])
+    cut = len(coordinators) == 1 and cluster.chance.random() < 0.5
+    with cluster.cut_off(coordinators) if cut else cluster.crashed_or_frozen(coordinators):
+        cluster.sleep(0, 3)
+        with cluster.crashed_or_frozen(victims):
+            cluster.sleep(0, 8)
+        cluster.sleep(0, 3)

@@ -214,7 +214,7 @@ class Injector:
         """Waits until the cluster admits that so few workers are left, and asks for more."""
         def admitted() -> bool:
             return self._workers_left() == left and all(
-                job["state"] not in ("running", "recovering")
+                job["state"] == "finished" or job["waits"] or not job["attempt"]
                 for job in self.ask("queue") if self.load.min_workers.get(job["job"], 0) > left
             )
 

@@ -88,6 +88,7 @@ def parting_step(job: Job, undisturbed: Job) -> int | None:
 
 
 def the_reference_is_sound(history: History, reference: History) -> Findings:
+    yield from (trouble["error"] for trouble in reference.events["trouble"])
     sound = undisturbed_runs(reference)
     for job in history.jobs.values():
         if job.submission["case"] not in sound:

@@ -76,7 +76,7 @@ class Story:
             export.setdefault("rows_digest", rows_digest(self.rows[: export["step"]]))
         events = [
             event("start", 0, coordinators=["c1", "c2", "c3"]),
-            event("nodes", 19, via="c1", workers={"w1": "busy", "w2": "busy", "w3": "idle"}),
+            event("nodes", 2, via="c1", workers={"w1": "busy", "w2": "busy", "w3": "idle"}),
             event("watch", 400, job="1", stream="whole", first=1, rows=self.rows),
             event("finish", 500),
             self.submission, self.page, self.watch_end, self.queue,

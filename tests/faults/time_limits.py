@@ -26,6 +26,11 @@ class Recovery:
     promised: bool  # it had its spares, and no other fault came in between
 
 
+def idle_workers(history: History, moment: float) -> set[str]:
+    latest = within(history.events["nodes"], -math.inf, moment)[-1:]
+    return {name for e in latest for name, state in e["workers"].items() if state == "idle"}
+
+
 def recoveries(history: History) -> Iterator[Recovery]:
     for fault, job in itertools.product(history.faults, history.jobs.values()):
         before = within(job.statuses, -math.inf, fault.start - history.slack)
@@ -44,10 +49,10 @@ def recoveries(history: History) -> Iterator[Recovery]:
         if any(e["begin"] < running["end"] and before[-1]["begin"] < e["end"] for e in pauses):
             continue  # its user stopped it
         alone = not any(other.overlaps(*span) for other in history.faults if other is not fault)
-        listings = within(history.events["nodes"], fault.start - 3, after[0]["begin"])
-        idle = [{n for n, state in e["workers"].items() if state == "idle"} for e in listings]
-        spares = len(idle[-1] - fault.nodes) if idle else 0
-        enough = spares >= len(fault.nodes & history.workers)
+        unaware = [s for s in job.statuses if s["attempt"] == before[-1]["attempt"]]
+        noticed = max(status["begin"] for status in unaware if status["state"] == "running")
+        spares = idle_workers(history, fault.start) & idle_workers(history, noticed)
+        enough = len(spares - fault.nodes) >= len(fault.nodes & history.workers)
         quorum = len(fault.nodes & history.coordinators) <= 1
         yield Recovery(
             job, fault, running["end"] - fault.start, stepped["end"] - fault.start,
