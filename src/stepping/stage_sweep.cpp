@@ -112,6 +112,7 @@ void StageSweep::advance(Tile tile, int thread) {
     find_pressure(strip, scratch, fields);
     if (j == 0) fields.to_plane_below = 0;
     if (task_.divergent && task_.stage.share != 0) fields.drift = drift_.at(strip);
+    form.continues = j + 1 < tile.y.end;
     form.joined_below = form.in_band && j > tile.y.begin;
     form.joined_above = band_.joins(j + 1);
     advance_momentum(fields, weights_[j - block_.box.y.begin], form, strip);

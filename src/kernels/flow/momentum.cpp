@@ -49,7 +49,14 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
   const Index behind = kOf == kV ? fields.to_plane_below : -now.step[kOf];
   const double* q = fields.q + offset;
   const double* divergence = kDivergent ? fields.divergence + offset : nullptr;
-  const double* upcoming = fields.upcoming[kOf == kW ? 1 : 0] + offset;
+  // The strip's first and last lines also fetch those beside them, and v does so for the pressure.
+  const Index ahead = form.continues ? up : 0;
+  const Index beside = k == strip.z.begin ? -now.step[kW] : k == strip.z.end - 1 ? now.step[kW] : 0;
+  const double* coming = now.at[kOf] + up + ahead;
+  const double* coming_beside = now.at[kOf] + (kOf == kV ? up + ahead : ahead) + beside;
+  const double* coming_pressure =
+      kOf == kV ? fields.upcoming[k == strip.z.begin ? 0 : 1] - now.step[kW]
+                : fields.upcoming[kOf == kU ? 0 : 1] + offset;
   double* next = fields.next[kOf].line(strip.j, k);
   // Where a link has no weight, another thread may be writing its far end.
   const double* next_below = form.joined_below ? next - up : now.at[kOf];
@@ -61,9 +68,10 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
   LineSum drift;
   for (Index i = 0; i < nx; i += kLanes) {
     // The next plane comes from memory while this one is computed.
-    fetch(now.at[kOf] + i + 2 * up);
-    fetch(next + i + (kInBand ? 2 : 1) * up);
-    if constexpr (kOf != kV) fetch(upcoming + i);
+    fetch(coming + i);
+    fetch(coming_beside + i);
+    fetch(next + i + ahead + (kInBand ? ahead : 0));
+    fetch(coming_pressure + i);
 
     const Vector c = load(now.at[kOf] + i);
     Vector sum = all(w.own) * c - all(w.gradient) * (load(q + i) - load(q + i + behind));

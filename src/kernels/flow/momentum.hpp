@@ -41,6 +41,7 @@ struct MomentumForm {
   bool has_older = false;  // `next` holds the velocity of the stage before `now`
   bool divergent = false;  // adds c div / 2, for the advective form, and mean_u div / 2 to u
   bool in_band = false;
+  bool continues = false;     // the next call is for the strip above
   bool joined_below = false;  // in the band, and continuing an elimination
   bool joined_above = false;  // in the band, and so is the link to the plane above
 };
