@@ -9,8 +9,7 @@
 namespace millrace {
 
 struct Block {
-  Block(const Grid& whole, Team& members)
-      : grid(whole), team(members), box(team.layout.block(team.rank(), grid.nx)) {}
+  Block(const Grid& whole, Team& members);
 
   bool on_lower_wall() const { return box.y.begin == 0; }
   bool on_upper_wall() const { return box.y.end == grid.ny(); }
@@ -24,6 +23,8 @@ struct Block {
   const Grid& grid;
   Team& team;
   Box box;
+  // How the stages cut a line to stay in cache. Sums follow them, so they depend on nx alone.
+  std::vector<Range> segments;
 };
 
 // Into as few even parts as are no longer than `largest`.
