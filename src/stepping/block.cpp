@@ -3,19 +3,11 @@
 namespace millrace {
 namespace {
 
-constexpr Index kLongestSegment = 256;
 constexpr Index kSkewStep = 7 * kVectorDoubles;
 
 Range widened(Range range) { return {range.begin - 1, range.end + 1}; }
 
 }  // namespace
-
-Block::Block(const Grid& whole, Team& members)
-    : grid(whole), team(members), box(team.layout.block(team.rank(), grid.nx)) {
-  const Range vectors{0, ceil_div(grid.nx, kVectorDoubles)};
-  for (const Range part : split(vectors, kLongestSegment / kVectorDoubles))
-    segments.push_back(box.x.intersect({part.begin * kVectorDoubles, part.end * kVectorDoubles}));
-}
 
 std::vector<Range> split(Range range, Index largest) {
   std::vector<Range> parts;

@@ -9,7 +9,8 @@
 namespace millrace {
 
 struct Block {
-  Block(const Grid& whole, Team& members);
+  Block(const Grid& whole, Team& members)
+      : grid(whole), team(members), box(team.layout.block(team.rank(), grid.nx)) {}
 
   bool on_lower_wall() const { return box.y.begin == 0; }
   bool on_upper_wall() const { return box.y.end == grid.ny(); }
@@ -23,8 +24,6 @@ struct Block {
   const Grid& grid;
   Team& team;
   Box box;
-  // How the stages cut a line to stay in cache. Sums follow them, so they depend on nx alone.
-  std::vector<Range> segments;
 };
 
 // Into as few even parts as are no longer than `largest`.

@@ -28,13 +28,13 @@ Diagnostics::Diagnostics(const Block& block, const FlowSettings& flow, const Pla
       lines_(block.box),
       reduction_(block.team, Reduction::Over::job, Reduction::To::all, kSums, kMaxima) {}
 
-void Diagnostics::measure(const Velocity& velocity, Piece piece) {
-  const Spacing spacing = block_.spacing(piece.j);
-  LineMeasures* lines = lines_.at({piece.j, piece.z});
-  measure_lines(velocity, means_.at(piece.j), spacing, piece, lines);
-  if (piece.j != block_.grid.ny() - 1 || piece.x.end != block_.grid.nx) return;
-  for (Index k = piece.z.begin; k < piece.z.end; ++k, ++lines)
-    lines->squared_gradient += squared_shear_at_top(velocity, piece.j, k, spacing.per_dy);
+void Diagnostics::measure(const Velocity& velocity, Strip strip) {
+  const Spacing spacing = block_.spacing(strip.j);
+  LineMeasures* lines = lines_.at(strip);
+  measure_lines(velocity, means_.at(strip.j), spacing, strip, lines);
+  if (strip.j != block_.grid.ny() - 1) return;
+  for (Index k = strip.z.begin; k < strip.z.end; ++k, ++lines)
+    lines->squared_gradient += squared_shear_at_top(velocity, strip.j, k, spacing.per_dy);
 }
 
 void Diagnostics::start(int signal) {

@@ -21,13 +21,13 @@ struct Measures {
   int signal = 0;    // rank 0's, which travels with them
 };
 
-// Call `measure` for every piece, then `start`, then `finish`.
+// Call `measure` for every strip, then `start`, then `finish`.
 class Diagnostics {
  public:
   Diagnostics(const Block& block, const FlowSettings& flow, const PlaneMeans& means);
 
   // From any thread.
-  void measure(const Velocity& velocity, Piece piece);
+  void measure(const Velocity& velocity, Strip strip);
   // Returns at once. The sums travel while the step goes on.
   void start(int signal);
   Measures finish();

@@ -160,8 +160,7 @@ void Simulation::State::take_measures() {
 void Simulation::State::measure_now() {
   const Profile::Phase phase(block.team.profile, "diagnostics");
   tiles.sweep([&](Tile tile, int) {
-    for (Index j = tile.y.begin; j < tile.y.end; ++j)
- for (const Range x : block.segments) diagnostics.measure(now, {j, tile.z, x});
+    for (Index j = tile.y.begin; j < tile.y.end; ++j) diagnostics.measure(now, {j, tile.z});
   });
   diagnostics.start(0);
   take_measures();

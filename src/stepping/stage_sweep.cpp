@@ -72,11 +72,11 @@ void StageSweep::prepare(const StageTask& task, const PlaneMeans& means) {
   }
 }
 
-void StageSweep::find_pressure(Piece piece, const View& scratch, MomentumFields& fields) const {
-  const Index j = piece.j;
-  const double* p_above = task_.p.line(j + 1, piece.z.begin);
+void StageSweep::find_pressure(Strip strip, const View& scratch, MomentumFields& fields) const {
+  const Index j = strip.j;
+  const double* p_above = task_.p.line(j + 1, strip.z.begin);
   if (!task_.guess) {
-    fields.q = task_.p.line(j, piece.z.begin);
+    fields.q = task_.p.line(j, strip.z.begin);
     fields.to_plane_below = -task_.p.stride_y;
     fields.upcoming = {p_above, p_above};
     return;
@@ -84,7 +84,7 @@ void StageSweep::find_pressure(Piece piece, const View& scratch, MomentumFields&
   fields.q = scratch.line(kPressure + j % 2, 0);
   fields.divergence = scratch.line(kDivergence + j % 2, 0);
   fields.to_plane_below = j % 2 == 0 ? scratch.stride_y : -scratch.stride_y;
-  fields.upcoming = {p_above, task_.p_before.line(j + 1, piece.z.begin)};
+  fields.upcoming = {p_above, task_.p_before.line(j + 1, strip.z.begin)};
 
   const Spacing s = block_.spacing(j);
   const double scale = task_.stage.rate * task_.dt / 4;
@@ -93,14 +93,11 @@ void StageSweep::find_pressure(Piece piece, const View& scratch, MomentumFields&
   const Index behind = block_.box.y.contains(j) ? 1 : 0;
   guess_pressure({task_.p, task_.p_before, task_.now, scratch.line(kPressure + j % 2, -behind),
                   task_.divergent ? scratch.line(kDivergence + j % 2, -behind) : nullptr},
-                 guess, s.times(scale), {j, {piece.z.begin - behind, piece.z.end}, piece.x});
+                 guess, s.times(scale), {j, {strip.z.begin - behind, strip.z.end}});
 }
 
 void StageSweep::advance(Tile tile, int thread) {
-  for (const Range x : block_.segments) advance(tile, x, scratch_[thread].view());
-}
-
-void StageSweep::advance(Tile tile, Range x, const View& scratch) {
+  const View& scratch = scratch_[thread].view();
   MomentumForm form{task_.stage.has_older(), task_.divergent, band_.contains(tile.y.begin)};
   MomentumFields fields{task_.now, task_.next};
   for (int c = 0; c < kComponents; ++c) {
@@ -108,24 +105,33 @@ void StageSweep::advance(Tile tile, Range x, const View& scratch) {
     fields.older_below[c] = below[c].line(tile.y.begin - 1, tile.z.begin);
     fields.older_kept[c] = scratch.line(kOlder + c, 0);
   }
-  if (tile.y.begin > 0) find_pressure({tile.y.begin - 1, tile.z, x}, scratch, fields);
+  if (tile.y.begin > 0) find_pressure({tile.y.begin - 1, tile.z}, scratch, fields);
 
   for (Index j = tile.y.begin; j < tile.y.end; ++j) {
-    const Piece piece{j, tile.z, x};
-    find_pressure(piece, scratch, fields);
+    const Strip strip{j, tile.z};
+    find_pressure(strip, scratch, fields);
     if (j == 0) fields.to_plane_below = 0;
-    if (task_.divergent && task_.stage.share != 0) fields.drift = drift_.at({j, tile.z});
+    if (task_.divergent && task_.stage.share != 0) fields.drift = drift_.at(strip);
     form.continues = j + 1 < tile.y.end;
     form.joined_below = form.in_band && j > tile.y.begin;
     form.joined_above = band_.joins(j + 1);
-    advance_momentum(fields, weights_[j - block_.box.y.begin], form, piece);
+    advance_momentum(fields, weights_[j - block_.box.y.begin], form, strip);
     std::copy(fields.older_kept.begin(), fields.older_kept.end(), fields.older_below.begin());
-    if (task_.diagnostics != nullptr) task_.diagnostics->measure(task_.now, piece);
+    if (task_.diagnostics != nullptr) task_.diagnostics->measure(task_.now, strip);
   }
-  if (!form.in_band) return;
-  for (Index j = tile.y.end - 2; j >= tile.y.begin; --j)
-    for (int c = 0; c < kComponents; ++c)
-      substitute(task_.next[c], rows_[c][j].back(), {j, tile.z, x});
+  if (form.in_band) substitute_back(tile);
+}
+
+void StageSweep::substitute_back(Tile tile) const {
+  for (Index j = tile.y.end - 2; j >= tile.y.begin; --j) {
+    for (int c = 0; c < kComponents; ++c) {
+      const View& x = task_.next[c];
+      for (Index k = tile.z.begin; k < tile.z.end; ++k) {
+        const std::array terms{Term{1, x.line(j, k)}, Term{rows_[c][j].back(), x.line(j + 1, k)}};
+        combine_lines(x.line(j, k), x.box.x.size(), terms);
+      }
+    }
+  }
 }
 
 }  // namespace millrace

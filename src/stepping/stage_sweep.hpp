@@ -35,8 +35,8 @@ class StageSweep {
 
  private:
   ComponentWeights weigh(int component, Index j) const;
-  void find_pressure(Piece piece, const View& scratch, MomentumFields& fields) const;
-  void advance(Tile tile, Range x, const View& scratch);
+  void find_pressure(Strip strip, const View& scratch, MomentumFields& fields) const;
+  void substitute_back(Tile tile) const;
 
   const Block& block_;
   const Band& band_;

@@ -33,7 +33,7 @@ Tiles::Tiles(const Block& block, const Band& band) : threads_(block.team.threads
   const Range core{box.y.begin + (block.on_lower_wall() ? 0 : kEndPlanes),
                    box.y.end - (block.on_upper_wall() ? 0 : kEndPlanes)};
 
-  widest_ = std::min(kCellsInStrip / block.segments.front().size(), box.z.size() / (has_sides ? 8 : 1));
+  widest_ = std::min(kCellsInStrip / box.x.size(), box.z.size() / (has_sides ? 8 : 1));
   widest_ = std::max(std::min(widest_, box.z.size() * 4 / wanted), kNarrowest);
   const std::vector<Range> strips = split(box.z, widest_);
   const Index layer_count = ceil_div(wanted, std::ssize(strips));

@@ -14,7 +14,7 @@ using namespace flow;
 HWY_INLINE Vector squared(Vector value) { return value * value; }
 
 void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacing& spacing,
-                   Piece piece, LineMeasures* measures) {
+                   Strip strip, LineMeasures* measures) {
   const Index nx = velocity[kU].box.x.size();
   const Spacing s = spacing;
   const double dy = 1 / spacing.per_dy;
@@ -23,12 +23,12 @@ void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacin
   const Vector per_dz = all(spacing.per_dz);
   // Every term is relative to the cell's height, by which the totals are multiplied.
   const Vector v_height = all(spacing.per_dy / spacing.per_gap);
-  const Vector shear = all((piece.j == 0 ? 0.5 : 1) * spacing.per_gap * spacing.per_dy);
+  const Vector shear = all((strip.j == 0 ? 0.5 : 1) * spacing.per_gap * spacing.per_dy);
   const Vector per_dx2 = per_dx * per_dx;
   const Vector per_dz2 = per_dz * per_dz;
 
-  for (Index k = piece.z.begin; k < piece.z.end; ++k) {
-    const VelocityLine line(velocity, piece.j, k);
+  for (Index k = strip.z.begin; k < strip.z.end; ++k) {
+    const VelocityLine line(velocity, strip.j, k);
     const Index up = line.step[kV];
     const Index side = line.step[kW];
     LineSum departure;
@@ -36,7 +36,7 @@ void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacin
     LineSum squared_gradient;
     Vector speed = all(0);
     Vector divergence = all(0);
-    for (Index i = piece.x.begin; i < piece.x.end; i += kLanes) {
+    for (Index i = 0; i < nx; i += kLanes) {
       const double* at_u = line.at[kU] + i;
       const double* at_v = line.at[kV] + i;
       const double* at_w = line.at[kW] + i;
@@ -62,13 +62,9 @@ void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacin
       divergence = hn::Max(divergence, within(hn::Abs(du_dx + dv_dy + dw_dz), i, nx));
       speed = hn::Max(speed, within(line.twice_speed(i, s), i, nx));
     }
-    LineMeasures& total = measures[k - piece.z.begin];
-    if (piece.x.begin == 0) total = {};
-    total.departure += dy * departure.total();
-    total.squared_departure += dy * squared_departure.total();
-    total.squared_gradient += dy * squared_gradient.total();
-    total.largest_speed = std::max(total.largest_speed, largest_lane(speed) / 2);
-    total.largest_divergence = std::max(total.largest_divergence, largest_lane(divergence));
+    measures[k - strip.z.begin] = {dy * departure.total(), dy * squared_departure.total(),
+                                   dy * squared_gradient.total(), largest_lane(speed) / 2,
+                                   largest_lane(divergence)};
   }
 }
 
@@ -81,8 +77,8 @@ namespace millrace {
 HWY_EXPORT(measure_lines);
 
 void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacing& spacing,
-                   Piece piece, LineMeasures* measures) {
-  HWY_DYNAMIC_DISPATCH(measure_lines)(velocity, plane_mean, spacing, piece, measures);
+                   Strip strip, LineMeasures* measures) {
+  HWY_DYNAMIC_DISPATCH(measure_lines)(velocity, plane_mean, spacing, strip, measures);
 }
 
 }  // namespace millrace

@@ -16,6 +16,6 @@ struct LineMeasures {
 
 // Reads one cell each way. The lower wall's shear counts for the half gap that is in the fluid.
 void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacing& spacing,
-                   Piece piece, LineMeasures* measures);
+                   Strip strip, LineMeasures* measures);
 
 }  // namespace millrace

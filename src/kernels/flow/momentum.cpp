@@ -37,27 +37,27 @@ HWY_INLINE void fetch(const double* address) { __builtin_prefetch(address, 0, 2)
 // Advances one component of one line, and returns its drift.
 template <int kOf, bool kHasOlder, bool kDivergent, bool kInBand>
 HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeights& weights,
-                               MomentumForm form, Piece piece, Index k) {
-  const VelocityLine now(fields.now, piece.j, k);
+                               MomentumForm form, Strip strip, Index k) {
+  const VelocityLine now(fields.now, strip.j, k);
   const ComponentWeights w = weights.of[kOf];
   const Vector share_below = all(weights.share_below);
   const Vector share_above = all(weights.share_above);
   const Vector mean_u = all(weights.mean_u);
   const Index nx = fields.now[kU].box.x.size();
   const Index up = now.step[kV];
-  const Index offset = (k - piece.z.begin) * now.step[kW];
+  const Index offset = (k - strip.z.begin) * now.step[kW];
   const Index behind = kOf == kV ? fields.to_plane_below : -now.step[kOf];
   const double* q = fields.q + offset;
   const double* divergence = kDivergent ? fields.divergence + offset : nullptr;
-  // The piece's first and last lines also fetch those beside them, and v does so for the pressure.
+  // The strip's first and last lines also fetch those beside them, and v does so for the pressure.
   const Index ahead = form.continues ? up : 0;
-  const Index beside = k == piece.z.begin ? -now.step[kW] : k == piece.z.end - 1 ? now.step[kW] : 0;
+  const Index beside = k == strip.z.begin ? -now.step[kW] : k == strip.z.end - 1 ? now.step[kW] : 0;
   const double* coming = now.at[kOf] + up + ahead;
   const double* coming_beside = now.at[kOf] + (kOf == kV ? up + ahead : ahead) + beside;
   const double* coming_pressure =
-      kOf == kV ? fields.upcoming[k == piece.z.begin ? 0 : 1] - now.step[kW]
+      kOf == kV ? fields.upcoming[k == strip.z.begin ? 0 : 1] - now.step[kW]
                 : fields.upcoming[kOf == kU ? 0 : 1] + offset;
-  double* next = fields.next[kOf].line(piece.j, k);
+  double* next = fields.next[kOf].line(strip.j, k);
   // Where a link has no weight, another thread may be writing its far end.
   const double* next_below = form.joined_below ? next - up : now.at[kOf];
   const double* older_above = form.joined_above ? next + up : now.at[kOf];
@@ -66,7 +66,7 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
 
   const bool drifts = kDivergent && kOf != kV && fields.drift != nullptr;
   LineSum drift;
-  for (Index i = piece.x.begin; i < piece.x.end; i += kLanes) {
+  for (Index i = 0; i < nx; i += kLanes) {
     // The next plane comes from memory while this one is computed.
     fetch(coming + i);
     fetch(coming_beside + i);
@@ -100,29 +100,28 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
     if constexpr (kInBand) sum = (sum + all(w.eliminate) * load(next_below + i)) * all(w.pivot);
     store(sum, next + i);
   }
-  if (piece.x.end == nx) wrap_line(next, nx);
+  wrap_line(next, nx);
   return drifts ? drift.total() : 0;
 }
 
 template <bool kHasOlder, bool kDivergent, bool kInBand>
 void advance_lines(const MomentumFields& fields, const MomentumWeights& weights, MomentumForm form,
-                   Piece piece) {
-  for (Index k = piece.z.begin; k < piece.z.end; ++k) {
-    const bool adds = fields.drift != nullptr && piece.x.begin > 0;
-    Drift drift = adds ? fields.drift[k - piece.z.begin] : Drift();
-    drift.u += advance_line<kU, kHasOlder, kDivergent, kInBand>(fields, weights, form, piece, k);
-    advance_line<kV, kHasOlder, kDivergent, kInBand>(fields, weights, form, piece, k);
-    drift.w += advance_line<kW, kHasOlder, kDivergent, kInBand>(fields, weights, form, piece, k);
-    if (fields.drift != nullptr) fields.drift[k - piece.z.begin] = drift;
+                   Strip strip) {
+  for (Index k = strip.z.begin; k < strip.z.end; ++k) {
+    Drift drift;
+    drift.u = advance_line<kU, kHasOlder, kDivergent, kInBand>(fields, weights, form, strip, k);
+    advance_line<kV, kHasOlder, kDivergent, kInBand>(fields, weights, form, strip, k);
+    drift.w = advance_line<kW, kHasOlder, kDivergent, kInBand>(fields, weights, form, strip, k);
+    if (fields.drift != nullptr) fields.drift[k - strip.z.begin] = drift;
   }
 }
 
 template <bool kInBand>
 void advance_in_form(const MomentumFields& fields, const MomentumWeights& weights,
-                     MomentumForm form, Piece piece) {
-  if (!form.has_older) return advance_lines<false, false, kInBand>(fields, weights, form, piece);
-  if (!form.divergent) return advance_lines<true, false, kInBand>(fields, weights, form, piece);
-  advance_lines<true, true, kInBand>(fields, weights, form, piece);
+                     MomentumForm form, Strip strip) {
+  if (!form.has_older) return advance_lines<false, false, kInBand>(fields, weights, form, strip);
+  if (!form.divergent) return advance_lines<true, false, kInBand>(fields, weights, form, strip);
+  advance_lines<true, true, kInBand>(fields, weights, form, strip);
 }
 
 }  // namespace millrace::HWY_NAMESPACE::flow
@@ -130,49 +129,37 @@ void advance_in_form(const MomentumFields& fields, const MomentumWeights& weight
 namespace millrace::HWY_NAMESPACE {
 
 void advance_momentum(const MomentumFields& fields, const MomentumWeights& weights,
-                      MomentumForm form, Piece piece) {
-  if (form.in_band) return flow::advance_in_form<true>(fields, weights, form, piece);
-  flow::advance_in_form<false>(fields, weights, form, piece);
-}
-
-void substitute(const View& field, double weight, Piece piece) {
-  using namespace flow;
-  for (Index k = piece.z.begin; k < piece.z.end; ++k) {
-    double* line = field.line(piece.j, k);
-    const double* above = line + field.stride_y;
-    const double* coming = line - field.stride_y;
-    for (Index i = piece.x.begin; i < piece.x.end; i += kLanes) {
-      fetch(coming + i);
-      store(load(line + i) + all(weight) * load(above + i), line + i);
-    }
-    if (piece.x.end == field.box.x.size()) wrap_line(line, piece.x.end);
-  }
+                      MomentumForm form, Strip strip) {
+  if (form.in_band) return flow::advance_in_form<true>(fields, weights, form, strip);
+  flow::advance_in_form<false>(fields, weights, form, strip);
 }
 
 void guess_pressure(const GuessFields& fields, PressureGuess guess, const Spacing& spacing,
-                    Piece piece) {
+                    Strip strip) {
   using namespace flow;
-  const Index first = piece.x.begin - kLanes;
-  for (Index k = piece.z.begin; k < piece.z.end; ++k) {
-    const Index offset = (k - piece.z.begin) * fields.p.stride_z;
-    const double* newer = fields.p.line(piece.j, k);
-    const double* older = fields.p_before.line(piece.j, k);
+  const Index nx = fields.p.box.x.size();
+  for (Index k = strip.z.begin; k < strip.z.end; ++k) {
+    const Index offset = (k - strip.z.begin) * fields.p.stride_z;
+    const double* newer = fields.p.line(strip.j, k);
+    const double* older = fields.p_before.line(strip.j, k);
     const auto extrapolated = [&](Index i) HWY_ATTR {
       return all(guess.newer) * load(newer + i) + all(guess.older) * load(older + i);
     };
     double* q = fields.q + offset;
     if (fields.divergence == nullptr) {
-      for (Index i = first; i < piece.x.end; i += kLanes) store(extrapolated(i), q + i);
+      for (Index i = 0; i < nx; i += kLanes) store(extrapolated(i), q + i);
     } else {
-      const VelocityLine line(fields.velocity, piece.j, k);
+      const VelocityLine line(fields.velocity, strip.j, k);
       const Spacing scaled = spacing;
       double* kept = fields.divergence + offset;
-      for (Index i = first; i < piece.x.end; i += kLanes) {
+      for (Index i = 0; i < nx; i += kLanes) {
         const Vector divergence = line.divergence(i, scaled);
         store(extrapolated(i) + all(guess.relax) * divergence, q + i);
         store(divergence, kept + i);
       }
+      wrap_line(kept, nx);
     }
+    wrap_line(q, nx);
   }
 }
 
@@ -183,21 +170,16 @@ HWY_AFTER_NAMESPACE();
 namespace millrace {
 
 HWY_EXPORT(advance_momentum);
-HWY_EXPORT(substitute);
 HWY_EXPORT(guess_pressure);
 
 void advance_momentum(const MomentumFields& fields, const MomentumWeights& weights,
-                      MomentumForm form, Piece piece) {
-  HWY_DYNAMIC_DISPATCH(advance_momentum)(fields, weights, form, piece);
-}
-
-void substitute(const View& field, double weight, Piece piece) {
-  HWY_DYNAMIC_DISPATCH(substitute)(field, weight, piece);
+                      MomentumForm form, Strip strip) {
+  HWY_DYNAMIC_DISPATCH(advance_momentum)(fields, weights, form, strip);
 }
 
 void guess_pressure(const GuessFields& fields, PressureGuess guess, const Spacing& spacing,
-                    Piece piece) {
-  HWY_DYNAMIC_DISPATCH(guess_pressure)(fields, guess, spacing, piece);
+                    Strip strip) {
+  HWY_DYNAMIC_DISPATCH(guess_pressure)(fields, guess, spacing, strip);
 }
 
 }  // namespace millrace

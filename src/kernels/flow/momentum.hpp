@@ -41,7 +41,7 @@ struct MomentumForm {
   bool has_older = false;  // `next` holds the velocity of the stage before `now`
   bool divergent = false;  // adds c div / 2, for the advective form, and mean_u div / 2 to u
   bool in_band = false;
-  bool continues = false;     // the next call is for the piece above
+  bool continues = false;     // the next call is for the strip above
   bool joined_below = false;  // in the band, and continuing an elimination
   bool joined_above = false;  // in the band, and so is the link to the plane above
 };
@@ -60,19 +60,16 @@ struct MomentumFields {
   const double* q = nullptr;
   const double* divergence = nullptr;
   Index to_plane_below = 0;
-  std::array<const double*, 2> upcoming{};  // pieces to bring into the cache
+  std::array<const double*, 2> upcoming{};  // strips to bring into the cache
   // In the band: `older` of the plane below, and where to keep this plane's for the next call.
   std::array<const double*, kComponents> older_below{};
   std::array<double*, kComponents> older_kept{};
   Drift* drift = nullptr;  // one for each line, if it is wanted
 };
 
-// Plain pointers address i = 0 of the piece's first line, and have the fields' stride in z.
+// Plain pointers address the strip's first line, and have the fields' stride in z.
 void advance_momentum(const MomentumFields& fields, const MomentumWeights& weights,
-                      MomentumForm form, Piece piece);
-
-// A step of Thomas's back substitution: field(j) += weight field(j + 1).
-void substitute(const View& field, double weight, Piece piece);
+                      MomentumForm form, Strip strip);
 
 // q = newer p + older p_before + relax divergence.
 struct PressureGuess {
@@ -88,8 +85,7 @@ struct GuessFields {
   double* divergence = nullptr;  // of the velocity, with the given spacing; if null, taken as 0
 };
 
-// Also fills the cell before the piece in x.
 void guess_pressure(const GuessFields& fields, PressureGuess guess, const Spacing& spacing,
-                    Piece piece);
+                    Strip strip);
 
 }  // namespace millrace

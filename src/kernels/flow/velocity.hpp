@@ -26,13 +26,6 @@ struct Strip {
   Range z;
 };
 
-// A strip's cells in a range of x that starts on a vector boundary. A line's pieces are taken in
-// order: each adds to the sums of those before it, and the last renews the ghost cells.
-struct Piece {
-  Index j = 0;
-  Range z, x;
-};
-
 // Reciprocal lengths around plane j.
 struct Spacing {
   double per_dx = 0;

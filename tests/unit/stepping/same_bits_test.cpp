@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <numbers>
 #include <random>
 
 #include "base/vector_width.hpp"
@@ -95,21 +94,6 @@ TEST_P(EachScheme, AnySizesBlocksAndBandsAgreeWithOneBlock) {
               1e-12)
         << "trial " << trial;
   }
-}
-
-// Long lines are swept in pieces, whose ends fall elsewhere in a flow that repeats.
-TEST_P(EachScheme, ALongBoxRepeatsAShortOne) {
-  const auto run = [&](Index copies) {
-    const Case settings = channel({2.0 * copies, 2, 19 * copies, 6, tanh_faces(20, 2.5)}, 2e-3);
-    Arrays start = sample(settings.grid, [](int component, double x, double y, double z) {
-      return (1 - y * y) * (1 + 0.3 * std::sin(std::numbers::pi * (x + z) + component + 3 * y));
-    });
-    return simulate(settings, {.scheme = GetParam(), .steps = 5, .rows = 2, .velocity = &start});
-  };
-  const Row one = run(1).rows.back();
-  const Row many = run(61).rows.back();
-  for (const auto& column : kRowColumns)
-    EXPECT_NEAR(one.*column.second, many.*column.second, 1e-10) << column.first;
 }
 
 TEST_P(EachScheme, EveryRankHearsTheFirstRanksSignalAtOneStep) {
