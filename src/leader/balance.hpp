@@ -5,8 +5,8 @@
 
 namespace millrace::leader {
 
-// Sets Job::rebalance if the job's machines have been out of balance for a while, and other cuts,
-// another order or leaving the slowest out would pay. Never for a pinned layout.
+// Sets Job::rebalance if other cuts, another order or leaving the slowest out would surely pay, or
+// if the last such change made the job slower. Never for a pinned layout.
 bool plan_rebalance(Cluster& cluster, Job& job);
 
 // Wall-clock seconds from `row` to the job's end, if its speed is known.

@@ -52,6 +52,11 @@ struct Worker {
   bool has(const Arithmetic& kind) const {
     return record.info.build == kind.build && record.info.fingerprint == kind.fingerprint;
   }
+  // Workers on one host share its memory and its disk, and each reports the whole.
+  std::string_view host() const {
+    const std::string& host = record.info.storage.host;
+    return host.starts_with("127.") ? "localhost" : std::string_view(host);
+  }
   bool up() const { return heard && !record.down; }
 };
 
@@ -71,6 +76,13 @@ struct Straggler {
   std::string resource;
   double slowdown = 1;
   double since = 0;
+  std::optional<double> severe_since;  // so slow that no noise could explain it
+};
+
+// Mean seconds a step over some period.
+struct Pace {
+  std::vector<double> busy;  // by rank
+  double step = 0;
 };
 
 // What has been heard of a live attempt.
@@ -94,9 +106,12 @@ struct Run {
   std::vector<double> busy;  // each rank's seconds a step, smoothed
   std::vector<double> sending;
   double measured_since = 0;
-  double even_at = 0;
-  double futile_until = 0;  // to look for a better balance, unless more machines become slow
-  std::size_t stragglers_planned_for = 0;
+  Pace sums;  // of the samples since `periods` last grew
+  Index samples = 0;
+  double period_began = 0;
+  std::deque<Pace> periods;  // the last two whole ones
+  double futile_until = 0;   // to look for a better balance, unless more machines become slow
+  Index severe_planned_for = 0;
   std::map<NodeName, Straggler> stragglers;
   std::map<NodeName, Straggler> slow_disks;
 };
@@ -104,6 +119,13 @@ struct Run {
 struct Rebalance {
   Layout layout;
   std::vector<NodeName> members;  // by rank
+};
+
+// A rebalance whose gain has yet to be measured.
+struct Trial {
+  Attempt attempt;
+  Rebalance before;
+  double step_before = 0;
 };
 
 struct Job {
@@ -127,8 +149,11 @@ struct Job {
   std::optional<Rebalance> rebalance;              // for the next attempt
   double rebalanced_at = kLongAgo;
   double rebalance_gap = 0;
-  Index place = 0;            // in the queue, from 1
-  Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
+  std::optional<Trial> trial;
+  bool mispredicted =
+      false;           // a rebalance gained nothing, so only a severe straggler earns another
+  Index place = 0;     // in the queue, from 1
+  Index capacity = 0;  // the workers that it would get on an otherwise empty cluster
   Index capacity_as_of = -1;  // Cluster::health_changes
 
   const JobSpec& spec() const { return *next.spec; }

@@ -210,6 +210,13 @@ Json Leader::queue() const { return queue_view(state_->cluster); }
 Json Leader::workers() const { return workers_view(state_->cluster); }
 Json Leader::usage() const { return usage_view(state_->cluster); }
 
+Directory Leader::unheard() const {
+  Directory directory;
+  for (const auto& [name, worker] : state_->cluster.workers)
+    if (!worker.heard && !worker.record.down) directory[name] = worker.info().storage;
+  return directory;
+}
+
 std::optional<DatasetAccess> Leader::dataset(const DatasetId& id) const {
   const Dataset* const dataset = find_committed(state_->cluster, id);
   if (dataset == nullptr) return std::nullopt;

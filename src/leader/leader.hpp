@@ -89,6 +89,8 @@ class Leader {
   Json queue() const;
   Json workers() const;
   Json usage() const;
+  // Workers that were up under the last leader, and have yet to find this one. Worth a probe.
+  Directory unheard() const;
   std::optional<DatasetAccess> dataset(const DatasetId& id) const;
 
  private:

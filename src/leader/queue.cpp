@@ -22,7 +22,6 @@ constexpr double kHeldSeconds = 3600;
 constexpr double kAgeingRate = 0.25;
 constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped for better machines
 constexpr double kNearlyDoneSeconds = 10;
-constexpr double kReplaceAfterSeconds = 30;  // of being slow
 constexpr Index kMostEachRound = 50;
 constexpr double kReserveSeconds = 60;
 
@@ -80,7 +79,9 @@ class Round {
       const Job* const holder = worker->reserved_until > cluster_.now
                                     ? find(cluster_.jobs, worker->reserved_for)
                                     : nullptr;
-      if (holder == nullptr || holder == &job || !is_restarting(*holder)) open.push_back(worker);
+      const bool is_held = holder != nullptr && holder != &job && is_restarting(*holder) &&
+                           (!holder->run || holder->progress().stop != Stop::none);
+      if (!is_held) open.push_back(worker);
     }
     return open;
   }
@@ -303,8 +304,9 @@ class Round {
       return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
 
     std::set<NodeName> slow;
-    for (const Straggler& straggler : stragglers_of(cluster_, job, kReplaceAfterSeconds))
-      if (slow.size() < spares.size() && is_member(straggler.node, job))
+    for (const Straggler& straggler : stragglers_of(cluster_, job))
+      if (slow.size() < spares.size() && is_worth_replacing(cluster_, straggler) &&
+          is_member(straggler.node, job))
         slow.insert(straggler.node);
     if (!slow.empty() && crew_without(slow, ranks))
       return stop_at_save(cluster_, job, Stop::restart,

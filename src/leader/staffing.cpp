@@ -13,12 +13,6 @@ constexpr double kWorthFewerWorkers = 0.8;  // of the step time
 constexpr double kWorthNewLayout = 1.1;     // times as many workers
 constexpr double kGibibyte = 1 << 30;
 
-// Workers on one host share its memory and its disk, and each reports the whole.
-std::string_view host_of(const Worker& worker) {
-  const std::string& host = worker.info().storage.host;
-  return host.starts_with("127.") ? "localhost" : std::string_view(host);
-}
-
 // Keeps the candidates with the job's own arithmetic, or if the cluster has too few of those to run
 // it, with the commonest.
 void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
@@ -62,7 +56,7 @@ std::map<std::string_view, Room> room_taken(const Cluster& cluster, const Job& j
   for (const auto& [name, worker] : cluster.workers)
     if (worker.claim && worker.claim->id.job != job.id)
       if (const std::optional<Run>& run = cluster.jobs.at(worker.claim->id.job).run)
-        taken[host_of(worker)].memory += run->estimate.memory_bytes;
+        taken[worker.host()].memory += run->estimate.memory_bytes;
   return taken;
 }
 
@@ -73,7 +67,7 @@ std::vector<Worker*> take_with_room(const Job& job, std::span<Worker* const> can
   std::vector<Worker*> chosen;
   for (Worker* const worker : candidates) {
     if (std::ssize(chosen) == count) break;
-    Room& used = taken[host_of(*worker)];
+    Room& used = taken[worker->host()];
     // A job that has saved already has much of its share on the disks.
     const bool counts_free = !as_if_alone && !job.progress().save;
     const Index disk = counts_free ? worker->free_disk_bytes : worker->info().disk_bytes;
@@ -209,10 +203,10 @@ std::string shortfall(Cluster& cluster, Job& job) {
     if (layout == nullptr) continue;
     const Estimate need = estimate(spec.settings, *layout, cluster.machine);
     std::map<std::string_view, Index> sharing;
-    for (const Worker* worker : workers) ++sharing[host_of(*worker)];
+    for (const Worker* worker : workers) ++sharing[worker->host()];
     std::vector<Index> memory, disk;
     for (const Worker* worker : workers) {
-      const Index share = std::min(sharing[host_of(*worker)], count);
+      const Index share = std::min(sharing[worker->host()], count);
       memory.push_back(worker->info().memory_bytes / share);
       disk.push_back(worker->info().disk_bytes / share);
     }

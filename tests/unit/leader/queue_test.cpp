@@ -34,6 +34,14 @@ TEST(Queue, SmallJobsFillTheGapButGiveItBackWithoutLosingSteps) {
   EXPECT_EQ(world.status(small)["lineage"], 1);
 }
 
+TEST(Queue, AJobThatHasStartedAgainKeepsNoOtherWorkersReserved) {
+  World world(4, 1);
+  const JobId first = world.submit(small_case(2, 1000));
+  world.run_for(5);
+  world.ask("resize", first, {{"workers", 1}});
+  EXPECT_LT(world.run_until(world.submit(small_case(3, 1000)), "running", 30), 4);
+}
+
 TEST(Queue, AHeavyUsersLargeJobOutwaitsAnEndlessStreamOfNewcomers) {
   World world(4, 1);
   world.run_until(world.submit(small_case(4, 400), "heavy"), "finished", 200);
