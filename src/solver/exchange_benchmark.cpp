@@ -70,7 +70,8 @@ ExchangeCost time_neighbours(Team& team, Index message_bytes, Index rounds) {
   return time_rounds(team, rounds, [&] {
     for (const Rank to : neighbours)
       team.mesh.send(to, tag, filled(team.mesh, message_bytes, team.rank().value));
-    for (const Rank from : neighbours) check(team.mesh.receive(from, tag), message_bytes, from.value);
+    for (const Rank from : neighbours)
+      check(team.mesh.receive(from, tag), message_bytes, from.value);
   });
 }
 

@@ -111,6 +111,7 @@ def test_a_prime_group_exchanges_in_two_levels():
     assert json.loads(millrace("bench-exchange", *arguments).stdout)["messages_sent"] < 9
 
 
+@pytest.mark.measures_resources
 def test_calibration_changes_only_the_machine_figures(start_cluster):
     cluster = start_cluster(workers=1)
     settings = cluster.folder / "cluster.json"
