@@ -1,0 +1,82 @@
+# Checking the promises from outside
+
+The checks were written from the promises and the manual, before reading any of `src/`. All runs
+were on one shared 32-core machine, with a load average of 100 to 270.
+
+## Design
+
+**The recorder is apart from the injector.** The checks read only a record and a list of faults with
+times, so the same ones judge a real cluster, whose faults are listed by hand.
+
+**Order is by real time.** An answer must not be lower than any that had *arrived* before its request
+*began*. That holds across clients and coordinators without trusting any clock but the recorder's.
+
+**The network sets the pace.** On loopback a 16 x 24 x 16 job of 500 steps takes 1 to 2 s, so most
+faults would strike between jobs, and a save is over in 50 ms. With `tc tbf` at 40 Mbit/s on each
+worker a job takes 7 to 15 s, and a cluster of 16 nodes needs about 1.5 cores.
+
+**Each round lives in its own network, mount and process namespaces.** Nothing outlives it, nothing
+touches the host's network, and each node gets a small tmpfs that can really be filled. The price
+is that `fsync` is free, and no unsynced write is ever dropped.
+
+**Disks are destroyed only when `status` claims full protection.** Waiting a fixed time would test
+the wait. This tests the claim, and found the first bug below.
+
+**Comparing layouts.** They are promised to agree for 100 steps, but with saves far apart those are
+all recomputed silently, and nothing shown could be compared. So two recipes use CFL 0.25, which keeps
+all 500 steps, and the final statistics, within the same simulated time as 100 ordinary ones.
+
+## What it found
+
+| Seed | Fault | Finding |
+| --- | --- | --- |
+| 4 | A worker returns with an old disk; 11 s later three others lose theirs | A finished job's save was lost for good. The old disk had the same id, so it was trusted, and `status` claimed three losses again after 2 s |
+| 103 | One bit of a coordinator's `disk.json` flips | The file had no checksum. The coordinator took the folder for another cluster's, and exited 281 times |
+| 101 | None: a request for rows raced with `delete` | The answer was 200 with `step` 500 and no row 500 |
+| 105 | Three workers die with the leader | The new leader waited for silent workers even when their ports refused connections, so the job stayed `running` for 9 s |
+
+## Planted bugs
+
+Each was a patch of a line or two in a scratch copy of commit 50b842b, switched on by an environment
+variable, and run through one round of one to four faults.
+
+| Patch | Caught by |
+| --- | --- |
+| `position_view` shows the newest pending save as `saved_step` | `resumes_from_the_latest_save`: "attempt 2 began at 70, after save 100" |
+| `publish` truncates fragment 9 after syncing it | `every_job_finishes`, once three disks were destroyed |
+| `HeldJob::for_each_row` reads to `step`, not `saved_step` | `exports_hold_the_latest_save`: "370 rows for 360 steps" |
+| `on_durable` never lets go of the save before | `every_job_finishes`: "abandoned saves were not removed" |
+| `Run::begin` does not restore the statistics | `same_layout_gives_the_same_bits`, in `statistics.h5` and the spectra |
+| `Simulation::restore` scales one w in each line by 1 + 1e-15, and the leader compares no rows | `same_layout_gives_the_same_bits`, at the first new row |
+| The same, rounding it to single precision | `other_layouts_agree`: 1.1e-8 |
+| `position_view` shows `saved_step` as `step` while recovering | `steps_never_go_backwards`, at the second try |
+| `RowStream` steps back one row when a job starts recovering | `each_step_is_reported_once`: "step 146 where 147 was due" |
+| `Api` answers without `confirm()` | `nothing_is_shown_without_a_quorum` and `steps_never_go_backwards` |
+| `submit` ignores a known `request_id` | `submissions_run_exactly_once` |
+| `fewest_workers` gives 1 | `pauses_when_too_few_remain`, at the second try |
+| A job short of machines shows `recovering` | `pauses_when_too_few_remain`, at the third try |
+| `submit` skips `require_room` | `refuses_what_cannot_be_placed` |
+| `fail_attempt` waits 11 s | `recovers_in_time`: 11.4 and 11.8 s |
+| A worker is lost after 2.5 s of silence | `only_lost_workers_cost_a_rollback` |
+
+Three were missed at first, each through a weakness of the load and not of a check:
+
+- With a spare, `recovering` lasted 0.2 s, and fell between two polls. A client now also waits on a
+  row far ahead, which returns at every change of state.
+- The injector waited for jobs to pause by the `min_workers` that the cluster itself reported, so it
+  believed the bug. It now uses the case's.
+- Killing 11 of 13 workers at once also makes the save unreadable, which pauses the job by another
+  path. `workers_dwindle` kills three at a time. Then a user's own `pause` happened to hide the bug,
+  so the injector now waits for `waits`.
+
+Two others crashed the suite instead of failing a check, through a null `protection` and a
+reference with no attempts. The suite now copes with both, and catches them.
+
+## Checks that were wrong
+
+`recovers_in_time` twice blamed the cluster wrongly. Its limits did not change.
+
+- It counted 13.3 s for a job whose user had paused it 0.1 s before the crash. It now leaves out a
+  recovery that overlaps the job's own `pause`.
+- It counted 10.9 s for a job that had no spare, because the survivors of a failed attempt are listed
+  as idle. A spare must now be idle both before the fault and before it was noticed.
