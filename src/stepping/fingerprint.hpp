@@ -5,7 +5,7 @@
 
 namespace millrace {
 
-// A hash of a tiny run through every method. It takes a few milliseconds.
+// A hash of a tiny run through every method. It takes some tens of milliseconds.
 std::string arithmetic_fingerprint();
 
 }  // namespace millrace

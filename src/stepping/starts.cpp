@@ -83,13 +83,14 @@ void add_rolls(const Grid& grid, const Box& box, double a, double b, Index seed,
   for (Index m = 0; m <= 2; ++m) {
     for (Index n = 1; n <= 3; ++n) {
       const double root = static_cast<double>(3 * m + n) + static_cast<double>(seed);
-      const double q = root * root;
+      const Complex even = turn(root * root);
+      const Complex odd = turn(2 * root * root);
       const double wavenumber = 2 * std::numbers::pi * static_cast<double>(n * in_z) / grid.lz;
       Wave wave{harmonic(m * in_x, grid.nx, box.x),
                 harmonic(n * in_z, grid.nz, {box.z.begin, box.z.end + 1})};
       for (Index j = box.y.begin; j <= box.y.end; ++j) {
         const double y = grid.y_faces[j];
-        wave.across.push_back(envelope(y) / wavenumber * (turn(q) + Complex(0, y) * turn(2 * q)));
+        wave.across.push_back(envelope(y) / wavenumber * (even + Complex(0, y) * odd));
       }
       waves.push_back(std::move(wave));
     }
