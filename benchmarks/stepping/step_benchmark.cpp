@@ -34,5 +34,6 @@ void time_steps(const Case& settings, const Options& options, Team& team) {
 }  // namespace millrace
 
 int main(int count, char** arguments) {
-  millrace::run_with_options(std::span(arguments, count), {{"warm_up", 3}, {"steps", 10}, {"rank", 0}}, millrace::time_steps);
+  millrace::run_with_options(std::span(arguments, count),
+                             {{"warm_up", 3}, {"steps", 10}, {"rank", 0}}, millrace::time_steps);
 }

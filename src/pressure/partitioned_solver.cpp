@@ -1,7 +1,8 @@
-// Blocks eliminate their interiors, find the values at their ports together, and solve between them.
+// Blocks eliminate their interiors, find the values at their ports together, and solve between
+// them.
 //
-// Bundles are numbered by rising shift. At each cut the first few are *shared*: their ports go to an
-// owner, who solves the whole column's. For the rest the cut is isolated, and its two sides swap
+// Bundles are numbered by rising shift. At each cut the first few are *shared*: their ports go to
+// an owner, who solves the whole column's. For the rest the cut is isolated, and its two sides swap
 // ports once. That is the parallel diagonal dominant method, used only where it is exact.
 #include <algorithm>
 
@@ -34,8 +35,11 @@ std::vector<Index> shared_at_each_cut(const PortSystem& system,
                                       const std::vector<SpectralBundle>& bundles) {
   std::vector<Index> counts;
   for (Index cut = 0; 2 * cut < system.ports(); ++cut) {
-    const auto shared = [&](const auto& bundle) { return !system.is_isolated(cut, bundle.shift()); };
-    counts.push_back(std::partition_point(bundles.begin(), bundles.end(), shared) - bundles.begin());
+    const auto shared = [&](const auto& bundle) {
+      return !system.is_isolated(cut, bundle.shift());
+    };
+    counts.push_back(std::partition_point(bundles.begin(), bundles.end(), shared) -
+                     bundles.begin());
   }
   return counts;
 }
@@ -184,7 +188,8 @@ class PartitionedSolver final : public WallNormalSolver {
     if (paired.empty()) return;
     Message message = team_.mesh.allocate_doubles(paired.size() * kBundle);
     for (Index n = 0; n < paired.size(); ++n)
-      std::copy_n(value(spectrum, port, paired.begin + n), kBundle, &message.doubles()[n * kBundle]);
+      std::copy_n(value(spectrum, port, paired.begin + n), kBundle,
+                  &message.doubles()[n * kBundle]);
     team_.mesh.send(across(port), pair_tag_, std::move(message));
   }
 

@@ -37,8 +37,8 @@ PortSystem::PairWeights PortSystem::pair_weights(Index port, double shift) const
 void PortSystem::factorise(double shift, Bundles factors, Index lane) const {
   double leak = block(0, shift).leak_above;
   for (Index port = 0; port < ports(); ++port) {
-    const Condensed next = port % 2 == 0 ? Condensed{y_.link(cell_of(port) + 1), 0, 0}
-                                         : block(port / 2 + 1, shift);
+    const Condensed next =
+        port % 2 == 0 ? Condensed{y_.link(cell_of(port) + 1), 0, 0} : block(port / 2 + 1, shift);
     leak += next.leak_below;
     // Only the last pivot of the mean mode is zero. This pins that port's value.
     const double pivot = leak + next.link, inverse = pivot == 0 ? 0 : 1 / pivot;

@@ -18,16 +18,19 @@ class PortSystem {
   PortSystem(const WallNormalOperator& y, const Layout& layout) : y_(y), layout_(layout) {}
 
   Index ports() const { return 2 * layout_.rows() - 2; }
-  Range ports_of(Index row) const { return Range{2 * row - 1, 2 * row + 1}.intersect({0, ports()}); }
+  Range ports_of(Index row) const {
+    return Range{2 * row - 1, 2 * row + 1}.intersect({0, ports()});
+  }
   Index cell_of(Index port) const { return layout_.y_cuts[port / 2 + 1] - 1 + port % 2; }
   // The cells of a block that are not ports.
   Range interior_of(Index row) const;
 
-  // Whether the blocks on both sides of a cut pass on nothing above round-off, so that its two ports
-  // can be solved alone. If it holds for one shift, it holds for all larger ones.
+  // Whether the blocks on both sides of a cut pass on nothing above round-off, so that its two
+  // ports can be solved alone. If it holds for one shift, it holds for all larger ones.
   bool is_isolated(Index cut, double shift) const;
 
-  // A port of an isolated cut has p = both * (the sum of the two right-hand sides) + own * (its own).
+  // A port of an isolated cut has p = both * (the sum of the two right-hand sides) + own * (its
+  // own).
   struct PairWeights {
     double both, own;
   };

@@ -34,9 +34,10 @@ std::uint64_t hash_of_run(const Case& settings, const Layout& layout, std::uint6
 std::string arithmetic_fingerprint() {
   const Case settings = tiny_case();
   std::uint64_t hash = 0;
-  for (const auto& [pressure, scheme] : {std::pair(PressureMethod::transpose4, Scheme::rk3),
-                                         std::pair(PressureMethod::transpose2, Scheme::rk3_one_solve),
-std::pair(PressureMethod::surface, Scheme::rk3_one_solve)})
+  for (const auto& [pressure, scheme] :
+       {std::pair(PressureMethod::transpose4, Scheme::rk3),
+        std::pair(PressureMethod::transpose2, Scheme::rk3_one_solve),
+        std::pair(PressureMethod::surface, Scheme::rk3_one_solve)})
     hash = hash_of_run(settings, Layout::even(settings.grid, 3, 2, pressure, scheme), hash);
   return fmt::format("{:016x}", hash);
 }

@@ -35,8 +35,8 @@ LineRun Transfer::lines_of(const Patch& run, Cargo cargo) const {
     return run.y.size() > 1 ? view.stride_y : view.stride_z;
   };
   const View& field = cargo.fields[run.field];
-  LineRun lines{field.line(run.y.begin, run.z.begin), stride(field), zeros_.data(), 0,
-                run.y.size() * run.z.size(), block_->grid.nx};
+  LineRun lines{field.line(run.y.begin, run.z.begin), stride(field),  zeros_.data(), 0,
+                run.y.size() * run.z.size(),          block_->grid.nx};
   if (!cargo.references.empty() && cargo.references[run.field].first != nullptr) {
     lines.reference = cargo.references[run.field].line(run.y.begin, run.z.begin);
     lines.reference_stride = stride(cargo.references[run.field]);

@@ -54,9 +54,9 @@ HWY_INLINE double advance_line(const MomentumFields& fields, const MomentumWeigh
   const Index beside = k == strip.z.begin ? -now.step[kW] : k == strip.z.end - 1 ? now.step[kW] : 0;
   const double* coming = now.at[kOf] + up + ahead;
   const double* coming_beside = now.at[kOf] + (kOf == kV ? up + ahead : ahead) + beside;
-  const double* coming_pressure =
-      kOf == kV ? fields.upcoming[k == strip.z.begin ? 0 : 1] - now.step[kW]
-                : fields.upcoming[kOf == kU ? 0 : 1] + offset;
+  const double* coming_pressure = kOf == kV
+                                      ? fields.upcoming[k == strip.z.begin ? 0 : 1] - now.step[kW]
+                                      : fields.upcoming[kOf == kU ? 0 : 1] + offset;
   double* next = fields.next[kOf].line(strip.j, k);
   // Where a link has no weight, another thread may be writing its far end.
   const double* next_below = form.joined_below ? next - up : now.at[kOf];

@@ -160,7 +160,8 @@ void run_direction(const Fft::Pass& pass, Index size, Bundles from, Bundles to, 
 
 namespace millrace::HWY_NAMESPACE {
 
-void fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to, Prefetch prefetch) {
+void fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to,
+              Prefetch prefetch) {
   if (inverse) return lanes::run_direction<true>(pass, size, from, to, prefetch);
   lanes::run_direction<false>(pass, size, from, to, prefetch);
 }
@@ -184,7 +185,8 @@ namespace millrace {
 HWY_EXPORT(fft_pass);
 HWY_EXPORT(multiply);
 
-void run_fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to, Prefetch prefetch) {
+void run_fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to,
+                  Prefetch prefetch) {
   HWY_DYNAMIC_DISPATCH(fft_pass)(pass, inverse, size, from, to, prefetch);
 }
 

@@ -12,7 +12,8 @@ struct Prefetch {
 };
 
 // One pass over `size` elements, or its conjugate transpose if `inverse`. `from` may be `to`.
-void run_fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to, Prefetch prefetch);
+void run_fft_pass(const Fft::Pass& pass, bool inverse, Index size, Bundles from, Bundles to,
+                  Prefetch prefetch);
 
 // to[n] = from[n] * factor n of `factors`, or its conjugate, for each pair in `factors`.
 void multiply_bundles(const std::vector<double>& factors, bool conjugated, Bundles from,

@@ -1,5 +1,6 @@
 // Eigenvalues by QR and eigenvectors by inverse iteration. On a stretched grid the eigenvalues span
-// nine orders of magnitude, so both work in extended precision, whose operations are exactly rounded.
+// nine orders of magnitude, so both work in extended precision, whose operations are exactly
+// rounded.
 #include "kernels/transform/ladder_modes.hpp"
 
 #include <Eigen/Eigenvalues>

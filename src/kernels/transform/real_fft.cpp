@@ -167,11 +167,13 @@ RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size), tables_{si
 }
 
 void RealFft::forward(const Lines& lines, double* scratch, double* upcoming) const {
-  HWY_DYNAMIC_DISPATCH(real_forward)(tables_, fft_, lines, {scratch}, scratch + tile_size(), upcoming_of(tables_, upcoming));
+  HWY_DYNAMIC_DISPATCH(real_forward)
+  (tables_, fft_, lines, {scratch}, scratch + tile_size(), upcoming_of(tables_, upcoming));
 }
 
 void RealFft::inverse(const Lines& lines, double* scratch, double* upcoming) const {
-  HWY_DYNAMIC_DISPATCH(real_inverse)(tables_, fft_, lines, {scratch}, scratch + tile_size(), upcoming_of(tables_, upcoming));
+  HWY_DYNAMIC_DISPATCH(real_inverse)
+  (tables_, fft_, lines, {scratch}, scratch + tile_size(), upcoming_of(tables_, upcoming));
 }
 
 void RealFft::forward(std::span<const double> lines, std::span<std::complex<double>> spectra,

@@ -23,7 +23,8 @@ class RealFft {
   Index scratch_size() const { return tile_size() + fft_.scratch_size(); }
 
   // Replaces each line f by F(k) = sum over n of f(n) exp(-2 pi i k n / size), for k <= size / 2.
-  // Lanes beyond those become zero. Meanwhile it brings as much of `upcoming`, if given, into cache.
+  // Lanes beyond those become zero. Meanwhile it brings as much of `upcoming`, if given, into
+  // cache.
   void forward(const Lines& lines, double* scratch, double* upcoming = nullptr) const;
   // Undoes `forward`, but for a factor of the size.
   void inverse(const Lines& lines, double* scratch, double* upcoming = nullptr) const;

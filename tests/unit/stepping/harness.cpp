@@ -5,9 +5,10 @@
 
 namespace millrace {
 
-INSTANTIATE_TEST_SUITE_P(Stepping, EachScheme, testing::Values(Scheme::rk3, Scheme::rk3_one_solve), [](const auto& test) {
-  return test.param == Scheme::rk3 ? "rk3" : "one_solve";
-});
+INSTANTIATE_TEST_SUITE_P(Stepping, EachScheme, testing::Values(Scheme::rk3, Scheme::rk3_one_solve),
+                         [](const auto& test) {
+                           return test.param == Scheme::rk3 ? "rk3" : "one_solve";
+                         });
 
 void Arrays::read(std::string_view name, const View& into) {
   copy_overlap(ConstView::packed(values_.at(std::string(name)).data(), cells_), into);
