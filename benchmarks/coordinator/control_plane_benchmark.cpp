@@ -1,5 +1,5 @@
-// Loads three coordinators that run on this machine, without workers: simulated ones run a job of 25 million points each
-// and save it every 10 s, while clients poll. Then it kills the leader.
+// Loads three coordinators that run on this machine, without workers: simulated ones run a job of
+// 25 million points each and save it every 10 s, while clients poll. Then it kills the leader.
 //
 //   control_plane_benchmark CLUSTER_FOLDER [WORKERS] [CLIENTS] [SECONDS]
 #include <httplib.h>
@@ -67,8 +67,9 @@ class Latencies {
 CoordinatorSettings find_leader(const ClusterFolder& folder) {
   for (int round = 0; round < 600; ++round, std::this_thread::sleep_for(Seconds(0.05)))
     for (const auto& coordinator : folder.settings().coordinators)
-      if (const auto health = User(folder, coordinator.api).Get("/v1/health"); health && User::json_of(health).at("leader") == true)
-      return coordinator;
+      if (const auto health = User(folder, coordinator.api).Get("/v1/health");
+          health && User::json_of(health).at("leader") == true)
+        return coordinator;
   fail("no coordinator leads");
 }
 
@@ -88,11 +89,13 @@ void keep_beating(std::list<SimulatedWorker>& workers, const std::stop_token& st
 
 void print_status(User& user, const std::string& job) {
   const Json status = User::json_of(user.Get("/v1/jobs/" + job));
-  fmt::print("{} on {} workers in attempt {}, at step {}; last save {}\n", status.at("state").dump(), status.at("workers").dump(),
-             status.at("attempt").dump(), status.at("step").dump(), status.at("last_save").dump());
+  fmt::print("{} on {} workers in attempt {}, at step {}; last save {}\n",
+             status.at("state").dump(), status.at("workers").dump(), status.at("attempt").dump(),
+             status.at("step").dump(), status.at("last_save").dump());
 }
 
-void kill_leader(const ClusterFolder& folder, User& user, const std::string& job, Network& network, std::list<SimulatedWorker>& workers) {
+void kill_leader(const ClusterFolder& folder, User& user, const std::string& job, Network& network,
+                 std::list<SimulatedWorker>& workers) {
   for (const Json& node : User::json_of(user.Get("/v1/nodes")))
     if (node.value("leader", false)) ::kill(node.at("pid").get<pid_t>(), SIGKILL);
   const double killed = monotonic_seconds();
@@ -158,7 +161,7 @@ void run(const ClusterFolder& folder, Index worker_count, Index client_count, do
 
 int main(int count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
-rlimit descriptors{};
+  rlimit descriptors{};
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &descriptors);

@@ -41,7 +41,7 @@ class Election {
   double head_moved_ = 0;
   std::optional<double> quorum_since_;
   double rescue_at_ = 0;
-bool has_claimed_ = false;
+  bool has_claimed_ = false;
   std::vector<std::shared_ptr<Leadership>> past_;  // until their last users have left
 
   mutable std::mutex mutex_;

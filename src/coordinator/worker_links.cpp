@@ -7,6 +7,8 @@ namespace {
 
 constexpr Index kLargestBacklog = kLargestFrame;
 constexpr double kProbeSeconds = 0.5;
+constexpr double kRollCallSeconds = 2;  // into a term
+constexpr std::size_t kMostProbes = 256;
 constexpr double kCountingSeconds = 1.25 * kHeartbeatSeconds;
 
 Index term_of(const std::shared_ptr<Leadership>& leadership) {
@@ -77,8 +79,20 @@ void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
   const auto found = lines_.find(line->worker);
   if (found == lines_.end() || found->second != line) return;
   lines_.erase(found);
-  if (line->term != term_of(election_.leadership())) return;
+  if (line->term == term_of(election_.leadership())) probe(line);
+}
 
+// A worker that died together with the last leader has no link to close.
+void WorkerLinks::probe_unheard(const Leadership& leadership) {
+  const Directory unheard = leadership.view(std::mem_fn(&Leader::unheard));
+  const std::lock_guard lock(mutex_);
+  for (const auto& [worker, storage] : unheard)
+    if (probes_.size() < kMostProbes)
+      probe(std::make_shared<Line>(
+          Line{.term = leadership.term(), .worker = worker, .storage = storage}));
+}
+
+void WorkerLinks::probe(const std::shared_ptr<Line>& line) {
   const double deadline = monotonic_seconds() + kProbeSeconds;
   const auto link = network_.connect(line->storage, Seconds(10 * kProbeSeconds));
   link->start({[](const Bytes& /*frame*/) {},
@@ -120,13 +134,19 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
 void WorkerLinks::poll() {
   const auto period = static_cast<Index>(monotonic_seconds() / kCountingSeconds);
   if (period_.exchange(period) != period) heard_before_ = heard_now_.exchange(0);
+  const auto leadership = election_.leadership();
+  const Index term = term_of(leadership);
+  if (leadership && term == term_ && roll_call_at_ && monotonic_seconds() >= *roll_call_at_) {
+    roll_call_at_.reset();
+    probe_unheard(*leadership);
+  }
   const std::lock_guard lock(mutex_);
   for (; !probes_.empty() && probes_.front().deadline < monotonic_seconds(); probes_.pop_front())
     probes_.front().link->close();
-  const Index term = term_of(election_.leadership());
   if (std::exchange(term_, term) == term) return;
+  roll_call_at_ = monotonic_seconds() + kRollCallSeconds;
   for (const auto& [worker, line] : lines_)
-    if (line->term != term) line->link->close();
+    if (line->term != term_of(election_.leadership())) line->link->close();
 }
 
 }  // namespace millrace::coordinator

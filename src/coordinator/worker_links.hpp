@@ -27,6 +27,9 @@ class WorkerLinks {
 
   void on_frame(const std::shared_ptr<Line>& line, const Bytes& frame);
   void on_close(const std::shared_ptr<Line>& line);
+  void probe_unheard(const Leadership& leadership);
+  // With the mutex held.
+  void probe(const std::shared_ptr<Line>& line);
   void on_probe_closed(const Line& line, double deadline);
 
   const Election& election_;
@@ -34,6 +37,7 @@ class WorkerLinks {
   std::map<NodeName, std::shared_ptr<Line>> lines_;  // each worker's newest
   std::deque<Probe> probes_;
   Index term_ = 0;
+  std::optional<double> roll_call_at_;
   bool closing_ = false;
   std::atomic<Index> period_ = 0;
   std::atomic<Index> heard_now_ = 0;

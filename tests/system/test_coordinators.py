@@ -144,3 +144,12 @@ def test_a_leader_that_no_worker_can_reach_is_replaced(start_cluster, tmp_path):
     shutil.copy(cluster.folder / "node.key", folder)
     with background("worker", "--cluster", folder, "--data", folder / "data", "--name", "cut-off"):
         wait_until(lambda: cluster.nodes(name="cut-off", state="idle"))
+
+
+def test_a_worker_that_dies_with_the_leader_is_known_to_have_crashed(start_cluster):
+    cluster = start_cluster(workers=2, coordinators=3)
+    (leader,), (worker,) = cluster.nodes(leader=True), cluster.nodes(name="worker-1")
+    cluster.kill(leader)
+    cluster.kill(worker)
+    (lost,) = wait_until(lambda: cluster.nodes(role="worker", state="down"))
+    assert (lost["name"], lost["note"]) == ("worker-1", "its process ended")

@@ -73,6 +73,7 @@ def saves_of(api, job):
         last = position
 
 
+@pytest.mark.measures_resources
 @pytest.mark.timeout(900 + SAVES)
 def test_memory_descriptors_and_disk_stay_bounded_over_many_saves(start_cluster, case):
     cluster = start_cluster(workers=3, coordinators=3)

@@ -21,7 +21,6 @@ struct Route {
   std::string_view path;  // a * stands for one part
   HttpResponse (*answer)(const Call&);
   Sharing sharing = Sharing::own;
-  
 };
 
 constexpr Route kRoutes[] = {
@@ -92,7 +91,8 @@ std::string Api::user_of(const IncomingRequest& request, Leadership& leadership)
 std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t length) const {
   const auto require_at_most = [&](std::uint64_t limit) {
     if (length > limit)
-      throw HttpError(413, fmt::format("the body has {} bytes, and the limit is {}", length, limit));
+      throw HttpError(413,
+                      fmt::format("the body has {} bytes, and the limit is {}", length, limit));
   };
   if (request.path.starts_with(kPeerPrefix)) {
     require_peer(request);

@@ -22,7 +22,7 @@ Json describe(const Call& call, const CoordinatorSettings& coordinator,
           {"pid", greeting ? Json(greeting->pid) : Json()},
           {"data_dir", greeting ? Json(greeting->data_dir) : Json()},
           {"address", coordinator.api},
-{"slow", greeting && greeting->has_slow_disk() ? Json("disk") : Json()},
+          {"slow", greeting && greeting->has_slow_disk() ? Json("disk") : Json()},
           {"leader", coordinator.name == call.site.own.name}};
 }
 

@@ -52,6 +52,13 @@ Json await_row(const Call& call, Step first, double deadline) {
   return status;
 }
 
+// Durable rows leave the log only with their job, once the commit that deletes it is under way.
+[[noreturn]] void await_deletion(const Call& call) {
+  for (int look = 0; look < 20; ++look, std::this_thread::sleep_for(kStateInterval))
+    job_view(call, &Leader::position);  // throws 404 once it has gone
+  fail<Unavailable>("job {} is being deleted", call.arguments.at(0));
+}
+
 }  // namespace
 
 HttpResponse submit_job(const Call& call) {
@@ -94,6 +101,7 @@ HttpResponse show_rows(const Call& call) {
   const Step last = std::min(answer.at("step").get<Step>(), first + (limit - 1));
   const std::vector<Row> rows = call.leadership.rows().read(call.arguments[0], first, last);
 
+  if (std::ssize(rows) < last - first + 1) await_deletion(call);
   if (!binary) {
     answer["rows"] = rows;
     return json_response(answer);

@@ -121,7 +121,7 @@ class Conversation : public httplib::Server {
         request.ranges.clear();
       });
       admission_.reset();
-if (!answered) return;
+      if (!answered) return;
       if (!body_read_) return drain(stream_.socket());
     }
   }
@@ -134,7 +134,7 @@ if (!answered) return;
         throw HttpError(411, "send the body uncompressed, with a Content-Length");
       const auto length = parsed.get_header_value<std::uint64_t>("Content-Length");
       body_read_ = length == 0;
-admission_ = handlers_.admit(request, length);
+      admission_ = handlers_.admit(request, length);
       request.body = read_body(static_cast<Index>(length));
       return handlers_.answer(request);
     } catch (...) {
@@ -154,7 +154,19 @@ admission_ = handlers_.admit(request, length);
   TlsStream& stream_;
   const HttpHandlers& handlers_;
   bool body_read_ = false;
-std::shared_ptr<void> admission_;
+  std::shared_ptr<void> admission_;
+};
+
+// Makes the library's static variables before there are threads. The thread sanitizer cannot see
+// their guards, and would report races.
+struct Rehearsal : httplib::Server {
+  Rehearsal() {
+    httplib::detail::BufferStream buffer;
+    httplib::Stream& stream = buffer;
+    stream.write("GET / HTTP/1.1\r\n\r\n");
+    bool closed = false;
+    process_request(stream, true, closed, nullptr);
+  }
 };
 
 struct Connection {
@@ -216,6 +228,7 @@ HttpsServer::HttpsServer(Descriptor listener, const ClusterFolder& cluster, Http
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  const Rehearsal rehearsal;
   state_->listener = std::move(listener);
   state_->handlers = std::move(handlers);
   state_->acceptor.emplace("accepting a client", [this] { return state_->accept_one(); });

@@ -56,7 +56,8 @@ void Term::commit(const Changes& changes) {
     require_lasting();
     try {
       // A proposal sent while etcd changes its own leader is lost without a word, so ask again
-      // early; a slow disk needs longer. If the first one did commit, the head already reads `next`.
+      // early; a slow disk needs longer. If the first one did commit, the head already reads
+      // `next`.
       if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, wait) != next) end();
     } catch (const Unavailable&) {
       if (stalled_seconds() < patience_.count()) {
@@ -68,7 +69,7 @@ void Term::commit(const Changes& changes) {
     }
     require_lasting();
     ++head_.sequence;
-commit_began_ = 0;
+    commit_began_ = 0;
     return;
   }
 }

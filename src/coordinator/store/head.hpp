@@ -39,8 +39,8 @@ class Term {
   Index number() const { return number_; }
   bool is_over() const { return over_; }
   void end() { over_ = true; }
-// For how long the commit in flight, if any, has been waiting.
-double stalled_seconds() const;
+  // For how long the commit in flight, if any, has been waiting.
+  double stalled_seconds() const;
 
   // For one thread. `commit` returns once the changes are durable, or ends the term and throws
   // Unavailable.
@@ -59,7 +59,7 @@ double stalled_seconds() const;
   Index number_;
   Head head_;
   std::atomic<bool> over_ = false;
-std::atomic<double> commit_began_ = 0;  // 0 between commits
+  std::atomic<double> commit_began_ = 0;  // 0 between commits
   SharedResult<void> check_;
 };
 

@@ -1,5 +1,6 @@
 #include "coordinator/store/peers.hpp"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/json.hpp"
@@ -15,6 +16,24 @@ constexpr double kMuchFaster = 5;
 
 Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
 
+std::string checksum_of(Json record) {
+  record.erase("checksum");
+  return fmt::format("{:016x}", checksum(bytes_of(record.dump())));
+}
+
+// Nothing if it is missing or damaged.
+std::optional<Json> read_record(const Path& file) {
+  if (!std::filesystem::exists(file)) return std::nullopt;
+  Json stored = Json::parse(read_file(file), nullptr, false);
+  if (!stored.is_object() || stored["checksum"] != checksum_of(stored)) {
+    spdlog::warn("{} is damaged", file.string());
+    return std::nullopt;
+  }
+  if (stored.at("format") > kDiskFormat)
+    fail<BadInput>("{} was written by a newer millrace", file.string());
+  return stored;
+}
+
 }  // namespace
 
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, joining)
@@ -27,16 +46,11 @@ std::string peer_token(const ClusterFolder& cluster) {
 Peers::Peers(const Site& site) : site_(site) {
   const std::string owner = fmt::format("{} of cluster {:.12}", site.own.name,
                                         digest_of(read_file(site.cluster.authority_file())));
-  // A damaged record counts as none, which can only make the disk seem older than it is.
-  const Path file = record_file(site);
-  const Json stored =
-      std::filesystem::exists(file) ? Json::parse(read_file(file), nullptr, false) : Json();
-  if (!stored.is_object())
-    store({.owner = owner});
-  else if (stored.value("format", kDiskFormat) > kDiskFormat)
-    fail<BadInput>("{} was written by a newer millrace", file.string());
+  // A damaged record counts as none, so that the disk is taken for an old one.
+  if (const auto stored = read_record(record_file(site)))
+    stored->get_to(disk_);
   else
-    stored.get_to(disk_);
+    store({.owner = owner});
   if (disk_.owner != owner)
     fail<BadInput>("{} belongs to {}, and this is {}; give it a folder of its own",
                    site.data_folder.string(), disk_.owner, owner);
@@ -128,6 +142,7 @@ void Peers::begin_joining() {
 void Peers::store(DiskRecord record) {
   Json stored = record;
   stored["format"] = kDiskFormat;
+  stored["checksum"] = checksum_of(stored);
   const double began = monotonic_seconds();
   write_file_durably(record_file(site_), bytes_of(stored.dump() + "\n"));
   const std::lock_guard lock(mutex_);

@@ -103,6 +103,23 @@ TEST(Store, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {
   EXPECT_TRUE(next.loaded.files.empty());
 }
 
+TEST(Store, ADamagedDiskRecordIsNotBelieved) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  const Site site = cluster[0].site;
+  cluster.stop(0);
+  Peers(site).grow_older();
+  const Path file = site.data_folder / "disk.json";
+  const std::string sound = read_file(file);
+  ASSERT_EQ(Peers(site).own().disk.age, 1);
+  for (std::size_t index = 0; index + 1 < sound.size(); ++index) {
+    std::string damaged = sound;
+    damaged[index] ^= 2;
+    write_file_durably(file, bytes_of(damaged));
+    ASSERT_EQ(Peers(site).own().disk.age, 0) << damaged;
+  }
+}
+
 TEST(Store, EtcdIsClosedToAClientWithoutTheCoordinatorsKey) {
   TestCluster cluster(1);
   cluster.start_all();
