@@ -34,8 +34,20 @@ The cost model's machine figures are fixed settings, and may be far from the tru
 predicted from what was measured: each machine's busy time for a cell, times its new block, plus the
 rest of the measured step scaled by the ratio that the model gives for the two layouts' messages.
 
-A new layout changes the bits, so it must gain 8%, after 40 s of imbalance. Each change doubles the
-wait before the next. With a slowness that moves to another machine every 90 s, an hour has at most 8 changes.
+A new layout changes the bits. The first rule was a predicted gain of 8% after 40 s of imbalance, by
+5 s averages, with each change doubling the wait before the next. It passed every simulation, whose
+machines had steady speeds, and failed on 16 healthy one-core virtual machines. There it changed the
+layout three times in 200 s (4 x 4, 2 x 8, 4 x 4, 4 x 4), gained nothing, and lost 15% to the restarts.
+Two guesses were wrong. Such machines wander in speed by 1.3 to 1.6 times over tens of seconds. And
+only about 60% of busy time goes with a block's volume; the rest is traffic, and goes with its faces.
+
+So there are now two kinds of evidence. A machine that needs twice the median's time is acted on in
+40 s, and the others are then taken as equal, since their last few seconds are mostly noise. Anything
+milder needs two averages of 150 s that each predict 15%. Every change is then measured, and undone if it
+lost. With simulated speeds that wander by up to 1.6 times, three hours pass without a change. The
+price is that a steady twofold spread waits 5 minutes rather than 40 s, and that the tables' last rows
+become 0.80, 0.86, 0.92 and 0.91, and 0.74, 0.72 and 0.72, because the model's solvers do not have the
+traffic that the prediction now allows for.
 
 ## What real processes showed
 

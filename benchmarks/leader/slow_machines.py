@@ -58,7 +58,8 @@ class Trial:
         while time.monotonic() - began < seconds:
             speed = self.steps_a_second(10) / clean
             status = self.status()
-            slow = [f"{each['node']} ({each['resource']})" for each in status["stragglers"]]
+            slow = [f"{each['node']} ({each['resource']}, {each['slowdown']:.1f}x)"
+                    for each in status["stragglers"]]
             print(f"{time.monotonic() - began:4.0f} s  speed {speed:.2f}  attempt "
                   f"{status['attempt']}  {status['layout_id']}  {' '.join(slow)}", flush=True)
 
@@ -90,11 +91,14 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--spares", type=int, default=0)
     parser.add_argument("--spread", action="store_true",
-                        help="spread speeds from 0.5 to 1, rather than slow one to a third")
+                        help="spread speeds from 0.5 to 1, rather than slow one")
+    parser.add_argument("--speed", type=float, default=1 / 3, help="of the one slow worker")
     parser.add_argument("--seconds", type=float, default=180)
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that it cleans up
     count = options.workers
-    speeds = [0.5 + 0.5 * i / (count - 1) for i in range(count)] if options.spread else [1 / 3]
+    spread = [0.5 + 0.5 * i / (count - 1) for i in range(count)]
+    speeds = spread if options.spread else [options.speed]
     with tempfile.TemporaryDirectory() as scratch:
         trial = Trial(options.millrace.resolve(), Path(scratch) / "cluster")
         trial.command("cluster", "up", "--dir", trial.folder, "--threads", 1,

@@ -64,7 +64,9 @@ class Round {
   bool still_searching() const {
     return cluster_.now < kSearchSeconds &&
            std::any_of(cluster_.workers.begin(), cluster_.workers.end(), [](const auto& entry) {
-             return !entry.second.heard && !entry.second.record.down;
+             // After a power cut, one whose port is closed may only be slower to start.
+             const Worker& worker = entry.second;
+             return !worker.heard && (!worker.record.down || worker.down_at != kLongAgo);
            });
   }
 
