@@ -7,10 +7,12 @@
 #include <fcntl.h>
 
 #include <array>
+#include <numeric>
 #include <sstream>
 
 #include "base/error.hpp"
 #include "results/start_formats.hpp"
+#include "statistics/cubic.hpp"
 
 namespace millrace {
 namespace {
@@ -20,6 +22,8 @@ constexpr Index kTrailingValues = 2;
 constexpr Index kJoinedFields = 4;
 constexpr Index kGridArrays = 4;
 constexpr Index kLargestGeometryBytes = 4096;
+// Of the centreline's speed past the wall. Less is put down to the extrapolation.
+constexpr double kSlowestFrame = 0.1;
 
 File open_part(const Path& path) {
   if (!std::filesystem::is_regular_file(path))
@@ -85,7 +89,9 @@ class CansRestart : public ArraySource {
         u_(open_component(folder, grid_, 0)),
         v_(open_component(folder, grid_, 2)),
         w_(open_component(folder, grid_, 1)),
-        line_(grid_.nx) {}
+        line_(grid_.nx) {
+    wall_velocity_ = find_wall_velocity();
+  }
 
   // A cell's lower face is the upper face of the cell before it. The wall before the first cell has
   // the same zeros as the wall after the last.
@@ -99,15 +105,40 @@ class CansRestart : public ArraySource {
         const Index line = before("v", j, grid_.ny()) * grid_.nz + before("w", k, grid_.nz);
         from.file.read_at((from.first_value + line * grid_.nx) * kValueBytes,
                           writable_bytes_of(std::span(line_)));
-        if (name == "u") std::rotate(line_.rbegin(), line_.rbegin() + 1, line_.rend());
+        if (name == "u") {
+          std::rotate(line_.rbegin(), line_.rbegin() + 1, line_.rend());
+          for (double& u : line_) u -= wall_velocity_;
+        }
         std::copy_n(line_.begin() + into.box.x.begin, into.box.x.size(), into.line(j, k));
       }
   }
 
  private:
+  double mean_u(Index j) {
+    std::vector<double> line(grid_.nx);
+    double sum = 0;
+    for (Index k = 0; k < grid_.nz; ++k) {
+      read("u", View::packed(line.data(), {{j, j + 1}, {k, k + 1}, {0, grid_.nx}}));
+      sum = std::accumulate(line.begin(), line.end(), sum);
+    }
+    return sum / static_cast<double>(grid_.nx * grid_.nz);
+  }
+
+  // A CaNS channel is often computed in a moving frame, which its files do not record. The mean
+  // profile, continued to the lower wall, shows it.
+  double find_wall_velocity() {
+    const Index count = std::min<Index>(grid_.ny(), 3);
+    const Cubic to_wall = Cubic::through(0, count, -1, [&](Index j) { return grid_.y(j); });
+    double wall = 0;
+    for (Index j = 0; j < count; ++j) wall += to_wall.weights[j] * mean_u(j);
+    const double across = mean_u(grid_.ny() / 2) - wall;
+    return std::abs(wall) > kSlowestFrame * std::abs(across) ? wall : 0;
+  }
+
   Grid grid_;
   Component u_, v_, w_;
   std::vector<double> line_;
+  double wall_velocity_ = 0;
 };
 
 }  // namespace

@@ -83,7 +83,8 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
     const Powers<Column>& of = moments[index_of(variable)];
     Column variance = of.second;
     variance[variance <= kLeastRelativeVariance * of.first * of.first] = std::nan("");
-    add(fmt::format("skewness/{}", name_of(variable)), {}, of.third / (variance * std::sqrt(variance)));
+    add(fmt::format("skewness/{}", name_of(variable)), {},
+        of.third / (variance * std::sqrt(variance)));
     add(fmt::format("flatness/{}", name_of(variable)), {}, of.fourth / (variance * variance));
   }
   if (!averages.budgets.empty()) add_budget_quantities(averages.budgets, settings, quantities);

@@ -68,12 +68,13 @@ def test_a_file_on_its_own_grid_is_interpolated(start, tmp_path):
     assert start() < 2e-3
 
 
-@pytest.mark.parametrize("with_geometry, joined", [(False, False), (True, False), (False, True)])
-def test_cans_restart_files_are_imported(start, tmp_path, with_geometry, joined):
+@pytest.mark.parametrize("with_geometry, joined, frame", [
+    (False, False, 0), (True, False, 0), (False, True, 0), (False, False, 1), (True, True, 0.6)])
+def test_cans_restart_files_are_imported(start, tmp_path, with_geometry, joined, frame):
     cells = [25, 37, 19] if with_geometry else GRID["cells"]
     field, folder = field_on(cells, 1.2), tmp_path / "start"
     folder.mkdir()
-    upper_faces = {"u": np.roll(field["u"], -1, 2), "v": np.roll(field["w"], -1, 1),
+    upper_faces = {"u": np.roll(field["u"], -1, 2) - frame, "v": np.roll(field["w"], -1, 1),
                    "w": field["v"][1:]}
     files = {f"fld_{name}.bin": values for name, values in upper_faces.items()}
     if joined:
