@@ -53,3 +53,20 @@ An earlier single run at 32,000 bytes had the file ahead, 14.5 to 18.4, so that 
 `tests/system/test_soak.py` saves a tiny job as often as it can. The first long run ended after 20,000
 saves, on a timeout that was too short (see `coordinator-election.md`). It also showed that etcd logs a
 warning for every request through its JSON gateway, so it now logs only errors.
+
+The full run, on the code of commit cc6099c, had three coordinators and three workers with their folders
+on tmpfs, and took 53 minutes. It counts only the saves that a client saw. Each figure is for the largest
+node, without the rows (96 bytes each):
+
+| | At 10,000 saves | At 100,000 | Most at any sample |
+| --- | --- | --- | --- |
+| Coordinator's memory, MB | 33 | 37 | 37 |
+| etcd's memory, MB | 125 | 122 | 139 |
+| Worker's or solver's memory, MB | 23 | 24 | 24 |
+| Descriptors | 32 | 32 | 33 |
+| etcd's database, MB | 16 | 17 | 17 |
+| Coordinator's disk, MB | 207 | 209 | 274 |
+| Worker's disk, MB | 2 | 2 | 4 |
+
+The pace fell from about 45 saves a second to 22. A second soak, at a different count, slowed at the same
+time of day, so we put that down to the machine's load.
