@@ -23,7 +23,7 @@ stages' kernels sum to 15.5 ns on Zen 4 and 9.3 on Zen 5. From memory both take 
 arithmetic and memory time add up instead of overlapping, and I did not find out why.
 
 With all cores busy, memory is the limit. On 512 x 256 x 256 with 32 threads a step took 6.2 to 7.4
-ns: about 100 GB/s in the divergence and correction, and 80 in the stages.
+ns (5.7 to 6.2 with later tiles and threads): about 100 GB/s in the divergence and correction, and 80 in the stages.
 
 ## What was tried
 
@@ -60,5 +60,6 @@ phase. So only large differences count.
 | Halos at 64 bits a value | 6.1 | 179, 175, 188 | 48 to 51 |
 | Halos sent after the whole sweep | 4.9 | 203, 215, 225 | 69 to 72 |
 
-Computing the edges first removes about 22 ns of waiting. The band's 26 to 40% here is an upper bound,
-since phases that it does not touch slowed by 15 to 45% in the same runs.
+Computing the edges first removes about 22 ns of waiting. The band's 26 to 40% is partly the
+order of the runs. Run again with the band first, six alternating pairs gave 0, 0, 5, 14, 15 and 28%
+more than no band (145 to 185 ns), and the odd sizes 7 to 15% more.
