@@ -35,6 +35,14 @@ ones to the end, where they fit together badly. It also undoes fair share, since
 job waits behind any number of a heavy user's small ones, and it fails the test in which a large job
 faces an endless stream of newcomers.
 
+## On real processes
+
+With 12 workers the same kind of load kept them 83% busy, and with jobs 2.5 times shorter 80%, short of
+the 85% that was wanted. Only 2.3% of the workers' time (in the second run) was idle while a waiting job
+would have fitted. Backfill uses up the small jobs early, and what is left is the tenth or so of
+jobs that are capped at 9 workers and leave 3 idle. Starting a job on fewer workers than it asked for
+would fill the gap, and was not done, because its bits would then depend on the queue.
+
 ## Details that mattered
 
 - The head must stay the head through a change of leader, or its overtakers would become ordinary
