@@ -121,7 +121,7 @@ class TaskQueue {
 
 struct Keeper::State {
   State(NodeName name, const Path& folder, Descriptor listener, ClusterKey key)
-      : store(folder),
+      : store(folder, key),
         queue({std::move(name), folder, key}, store),
         server(store, std::move(listener), std::move(key),
                std::bind_front(&TaskQueue::add, &queue)) {}

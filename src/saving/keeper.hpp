@@ -45,6 +45,7 @@ struct ProtectResult {
 // Thread-safe. No method waits for the disk or the network.
 class Keeper {
  public:
+  // Throws BadInput if `folder` holds another cluster's datasets.
   Keeper(NodeName name, const Path& folder, Descriptor listener, ClusterKey key);
   ~Keeper();
 

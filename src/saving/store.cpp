@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <sstream>
+
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
@@ -14,22 +16,47 @@ constexpr Seconds kMeasureInterval{1};
 constexpr Seconds kSurveyInterval{10};
 constexpr Seconds kSpareLife{3600};  // longer than the longest default interval between saves
 
-std::string disk_id_of(const Path& folder) {
-  const Path path = folder / "disk-id";
-  if (!std::filesystem::exists(path)) write_file_durably(path, bytes_of(to_hex(random_bytes(8))));
-  return read_file(path);
+// The line that names a cluster. It checks itself, so that damage is not taken for another cluster.
+std::string cluster_line(std::uint64_t cluster) {
+  return fmt::format("cluster {:016x} {:016x}\n", cluster, checksum({}, cluster));
+}
+
+std::optional<std::uint64_t> cluster_in(const std::string& line) {
+  std::istringstream words(line);
+  std::string label;
+  std::uint64_t cluster = 0;
+  words >> label >> std::hex >> cluster;
+  return line == cluster_line(cluster) ? std::optional(cluster) : std::nullopt;
 }
 
 }  // namespace
 
-Store::Store(Path folder) : folder_(std::move(folder)) {
+Store::Store(Path folder, const ClusterKey& key) : folder_(std::move(folder)) {
   create_folders(folder_);
   std::filesystem::remove_all(incoming_folder(folder_));
   std::filesystem::remove(spare_path(folder_));
-  disk_id_ = disk_id_of(folder_);
   survey();
+  claim_disk(key);
   measure();
   housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
+}
+
+// Job numbers repeat between clusters, so a leader would take another's saves for its own dead
+// ones.
+void Store::claim_disk(const ClusterKey& key) {
+  const Path path = folder_ / "disk-id";
+  const std::string stored = std::filesystem::exists(path) ? read_file(path) : "";
+  disk_id_ = stored.substr(0, stored.find('\n'));
+  const std::optional<std::uint64_t> owner = cluster_in(stored.substr(stored.find('\n') + 1));
+  const std::uint64_t ours = checksum(bytes_of(key.secret));
+  if (owner == ours) return;
+  if (owner && !held_.empty())
+    fail<BadInput>(
+        "{} holds the saves of a cluster with another node.key; give this worker a folder of its "
+        "own, or remove that one. If only the key has changed, delete the second line of {}",
+        folder_.string(), path.string());
+  if (disk_id_.empty()) disk_id_ = to_hex(random_bytes(8));
+  write_file_durably(path, bytes_of(disk_id_ + '\n' + cluster_line(ours)));
 }
 
 Store::Use::Use(Store& store, const DatasetId& dataset, std::stop_source work) : store_(store) {

@@ -18,7 +18,8 @@ namespace millrace::storage {
 // Thread-safe. Only its constructor and its own thread touch the disk.
 class Store {
  public:
-  explicit Store(Path folder);
+  // Throws BadInput if the folder holds datasets that were stored under another key.
+  Store(Path folder, const ClusterKey& key);
 
   // While this lives, the dataset's removal stops `work`. Throws if it has been removed.
   class Use {
@@ -46,6 +47,7 @@ class Store {
   void remove(const DatasetId& dataset);
 
  private:
+  void claim_disk(const ClusterKey& key);
   void keep_house(const std::stop_token& stop);
   void recycle(const DatasetId& dead);
   void survey();

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/error.hpp"
 #include "saving/storage_cluster.hpp"
 #include "saving/storage_link.hpp"
 
@@ -268,6 +269,38 @@ TEST(Keeper, ARestartKeepsItsDiskIdAndDatasetsAndAnEmptyDiskHasNeither) {
   cluster.start({"node01"});
   EXPECT_NE(cluster.keeper("node01").disk_id(), id);
   EXPECT_THAT(cluster.keeper("node01").inventory(), IsEmpty());
+}
+
+TEST(Keeper, RefusesAFolderThatHoldsAnotherClustersSaves) {
+  StorageCluster cluster(2);
+  const Manifest manifest = cluster.save(kSave, {kBlock});
+  const auto start_in_another_cluster = [&] {
+    const Keeper keeper("node00", cluster.folder("node00"), listen_on({"127.0.0.1", 0}),
+                        {"another key"});
+  };
+  cluster.stop("node00");
+  EXPECT_THROW(start_in_another_cluster(), BadInput);
+
+  cluster.start({"node00"});
+  DatasetReader reader = cluster.reader(manifest, {"node01"});
+  EXPECT_TRUE(reads_known_values(reader, "u", kBlock));
+  cluster.keeper("node00").remove(kSave);
+  cluster.stop("node00");
+  EXPECT_NO_THROW(start_in_another_cluster());
+}
+
+TEST(Keeper, NoDamageToItsDiskIdKeepsItFromStarting) {
+  StorageCluster cluster(1);
+  cluster.save(kSave, {kBlock});
+  const Path path = cluster.folder("node00") / "disk-id";
+  const std::string sound = read_file(path);
+  for (Index offset = 0; offset < std::ssize(sound); ++offset) {
+    cluster.stop("node00");
+    write_file_durably(path, bytes_of(sound));
+    flip_byte(path, offset);
+    cluster.start({"node00"});
+    EXPECT_THAT(cluster.keeper("node00").inventory(), ElementsAre(kSave));
+  }
 }
 
 TEST(Keeper, AnUploadSurvivesTheLossOfItsOwnerAndCanBeRepeated) {
