@@ -65,3 +65,9 @@ left alone.
 
 Through the cluster, from the first solver starting to the last one finishing, the stall is 0.07 to 0.22 s over 48 saves.
 One further save took 2.8 s, while the machine was so overloaded that quiet steps took 5.3 s.
+
+## Niceness was taken out again
+
+On 48 real one-core machines, a save of 4 million points each took 12.5 s, and one on 16 machines took 15.3 s, where 3 to
+4 s is usual. The slowest machine is busy stepping all the time, so the likely cause is that its niced threads starved.
+The step waits for that machine's share of the save either way, so saves now run at the solver's priority.

@@ -11,8 +11,7 @@ namespace {
 
 using namespace storage;
 
-// Runs a few tasks at once, and never two for one shard. Each has a new thread, because a thread's
-// priority cannot be raised again.
+// Runs a few tasks at once, and never two for one shard. Each has a thread of its own.
 class TaskQueue {
  public:
   TaskQueue(Home home, Store& store) : home_(std::move(home)), store_(store) {}

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "saving/background.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/erasure.hpp"
@@ -240,7 +239,6 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task,
   ProtectResult result{task.dataset, task.record};
   try {
     check_task(home, task);
-    if (Copy::whole(task.dataset, task.record).is_bulk()) lower_thread_priority();
     ProtectionRun(home, task, stop, result).run();
   } catch (const Unreadable& error) {
     result.error = error.what();

@@ -14,7 +14,7 @@ struct Home {
   ClusterKey key;
 };
 
-// It may lower the thread's priority for good. It reports every failure in the result. One holder's
+// It reports every failure in the result. One holder's
 // failure does not keep the others from their fragments, so a second try has less to do.
 ProtectResult run_protection(const Home& home, const ProtectTask& task,
                              const std::stop_token& stop);

@@ -1,5 +1,7 @@
 #include "saving/storage_link.hpp"
 
+#include <netinet/in.h>
+#include <netinet/ip.h>
 #include <sys/socket.h>
 
 #include "base/json.hpp"
@@ -25,6 +27,11 @@ BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
   const linger reset{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(link.descriptor(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
   return link;
+}
+
+void lower_link_priority(const BlockingLink& link) {
+  const int service = IPTOS_THROUGHPUT;
+  ::setsockopt(link.descriptor(), IPPROTO_IP, IP_TOS, &service, sizeof service);
 }
 
 void send(BlockingLink& link, const StorageRequest& request) { link.send(encode(request)); }

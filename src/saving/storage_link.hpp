@@ -53,6 +53,9 @@ BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
                                const ClusterKey& key, Seconds patience,
                                const std::stop_token& stop);
 
+// Marks its packets as bulk traffic, for networks that put such traffic last.
+void lower_link_priority(const BlockingLink& link);
+
 void send(BlockingLink& link, const StorageRequest& request);
 void send(BlockingLink& link, const StorageReply& reply);
 

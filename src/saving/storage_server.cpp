@@ -7,7 +7,6 @@
 #include <future>
 
 #include "base/error.hpp"
-#include "saving/background.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/storage_link.hpp"
 
@@ -75,7 +74,6 @@ class Conversation {
   }
 
   void store(const Copy& copy) {
-    if (copy.is_bulk()) lower_thread_priority();
     store_.note(copy.shard.dataset);
     StorageReply reply{StorageOutcome::ready};
     reply.missing = !std::filesystem::exists(final_path(store_.folder(), copy));
