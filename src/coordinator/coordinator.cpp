@@ -73,6 +73,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   allow_many_connections();
   const Site site = site_of(options);
   find_etcd();
+  forget_etcd_variables();
   const File lock = lock_data_folder(site.data_folder);
   Descriptor api_listener = listen_on(listening_address(site.own.api));
   Descriptor node_listener = listen_on(listening_address(site.own.nodes));

@@ -153,3 +153,10 @@ def test_a_worker_that_dies_with_the_leader_is_known_to_have_crashed(start_clust
     cluster.kill(worker)
     (lost,) = wait_until(lambda: cluster.nodes(role="worker", state="down"))
     assert (lost["name"], lost["note"]) == ("worker-1", "its process ended")
+
+
+def test_variables_meant_for_another_etcd_are_ignored(start_cluster, monkeypatch, tmp_path):
+    monkeypatch.setenv("ETCD_NAME", "other")
+    monkeypatch.setenv("ETCD_WAL_DIR", str(tmp_path / "other"))
+    assert start_cluster(workers=1).nodes(leader=True)
+    assert not (tmp_path / "other").exists()

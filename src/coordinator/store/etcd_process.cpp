@@ -44,6 +44,9 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
       {"snapshot-count", "2000"},
       {"max-snapshots", "2"},
       {"max-wals", "2"},
+      // At a quota etcd refuses the head too, so nobody could lead, or delete the jobs that fill
+      // it.
+      {"quota-backend-bytes", "-1"},
       {"max-txn-ops", "4096"},
       {"max-request-bytes", "10000000"},
       // The certificate is the proof. A machine with several interfaces may call from any of them.
@@ -83,6 +86,14 @@ Path find_etcd() {
       return program;
   fail("cannot find etcd beside {} or on PATH; install the package etcd-server",
        own_program().string());
+}
+
+void forget_etcd_variables() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry)
+    if (const std::string_view setting = *entry; setting.starts_with("ETCD_"))
+      names.emplace_back(setting.substr(0, setting.find('=')));
+  for (const std::string& name : names) ::unsetenv(name.c_str());
 }
 
 Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }

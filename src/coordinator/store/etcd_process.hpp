@@ -11,6 +11,10 @@ std::string url_of(const Address& address);
 // The one beside the millrace binary or in ../libexec, else the first on PATH. Throws if none.
 Path find_etcd();
 
+// etcd takes options from ETCD_* variables, which are meant for some other etcd. Call this before
+// starting any thread.
+void forget_etcd_variables();
+
 Path etcd_folder(const Site& site);
 Path etcd_log(const Site& site);
 
