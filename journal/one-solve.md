@@ -1,0 +1,56 @@
+# Making one solve a step the default
+
+`rk3-one-solve` sends a third of the pressure solve's bytes, 20 planes of halo rather than 24, and
+costs 32 ns a point on one core against 45. The condition for making it the default was that, at the
+default CFL number, it passes every physics test, survives transition and 1,000 time units on
+fine-walled grids at Re_tau 180 and 550, and matches `rk3` within sampling error.
+
+It failed at first, in ways that the long runs did not show: see [the step's size](step-size.md) and
+[the stages](time-step.md). Everything below ran after those fixes.
+
+## Long runs
+
+`long_run` from the turbulent start, with errors from the means of windows of 50 time units.
+Velocities are in units of the bulk velocity, at the heights given in wall units.
+
+Re_b 2800: `nx=96 ny=96 nz=64 stretch=2.6 dx_plus=11 dz_plus=7`, times 200 to 1,200.
+
+| | `rk3` | One solve | One solve at CFL 1.2 |
+| --- | --- | --- | --- |
+| Re_tau | 176.7 ± 0.5 | 177.1 ± 0.5 | 176.6 ± 0.4 |
+| Centre-line u | 1.1641 ± 0.0010 | 1.1665 ± 0.0014 | 1.1615 ± 0.0019 |
+| rms u at 15 | 0.1714 ± 0.0009 | 0.1742 ± 0.0010 | 0.1740 ± 0.0009 |
+| rms v at 60 | 0.0519 ± 0.0005 | 0.0523 ± 0.0004 | 0.0518 ± 0.0004 |
+| rms w at 40 | 0.0665 ± 0.0005 | 0.0658 ± 0.0006 | 0.0648 ± 0.0007 |
+| Flatness of v at 15 | 6.02 ± 0.07 | 6.13 ± 0.08 | 6.18 ± 0.09 |
+| Energy residual over dissipation | -0.17% | -0.09% | -0.015% |
+
+The worst difference between the schemes is 2.1 standard errors, in rms u. An earlier pair of runs
+had it 0.7 the other way. The flatness is there because hidden grid noise would show first in the
+extremes; it is the same at half the step.
+
+Re_b 10,000: `nx=48 ny=128 nz=48 stretch=2.7 re_bulk=10000 dx_plus=17 dz_plus=8.5`. One solve ran
+from time 50 to 1,050, and `rk3` twice from 50 to 550.
+
+| | `rk3`, seed 1 | `rk3`, seed 2 | One solve |
+| --- | --- | --- | --- |
+| Re_tau | 527.4 ± 2.4 | 528.0 ± 1.8 | 527.5 ± 1.7 |
+| Centre-line u | 1.186 ± 0.005 | 1.190 ± 0.005 | 1.187 ± 0.003 |
+| rms u at 15 | 0.1515 ± 0.0015 | 0.1491 ± 0.0006 | 0.1505 ± 0.0008 |
+| rms v at 60 | 0.0519 ± 0.0005 | 0.0524 ± 0.0004 | 0.0526 ± 0.0003 |
+| rms w at 40 | 0.0651 ± 0.0007 | 0.0660 ± 0.0006 | 0.0655 ± 0.0004 |
+| Flatness of v at 15 | 6.46 ± 0.16 | 6.26 ± 0.05 | 6.45 ± 0.06 |
+| Energy residual over dissipation | -0.21% | -0.21% | -0.10% |
+
+I had expected one solve to be the less accurate. Its net energy residual is half of `rk3`'s.
+
+## Many grids
+
+Since one lucky box had misled me, 150 seeded random cases were run to time 16, through the start's
+breakdown: Re_b from 1,500 to 125,000, 20,000 to 400,000 cells in any proportions, stretch from 0 to
+3, frames 0, 0.8 and 1. None blew up. Five with very small cells were stopped unfinished after a
+minute.
+
+## Verdict
+
+It is the default.
