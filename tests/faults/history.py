@@ -17,12 +17,8 @@ class Job:
     events: dict[str, list[Event]] = field(default_factory=lambda: defaultdict(list))
 
     @property
-    def number(self) -> str:
-        return str(self.submission["job"])
-
-    @property
     def name(self) -> str:
-        return f"job {self.number} ({self.submission['recipe']})"
+        return f"job {self.submission['job']} ({self.submission['recipe']})"
 
     @property
     def statuses(self) -> list[Event]:

@@ -55,7 +55,7 @@ class Story:
     def status(at, state, step, saved, history):
         return event(
             "status", at, job="1", via="c1", state=state, reason="", step=step, saved_step=saved,
-            attempt=len(history), history=history, nodes=["w1", "w2"],
+            waits=False, attempt=len(history), history=history, nodes=["w1", "w2"],
         )
 
     @staticmethod
@@ -173,7 +173,13 @@ DOCTORINGS = {
         lambda s: s.exports[-1].update(exit=1),
         lambda s: s.more.append(event("trouble", 50, error="a worker crashed")),
     ],
-    "recovers_in_time": [lambda s: (set_times(s.statuses[2], 31), s.page.update(begin=18))],
+    "recovers_in_time": [
+        lambda s: set_times(s.statuses[2], 31),
+        lambda s: (
+            set_times(s.statuses[2], 33),
+            s.statuses.append(s.statuses[1] | event("status", 31, state="paused", reason="asked")),
+        ),
+    ],
     "only_lost_workers_cost_a_rollback": [
         lambda s: s.faults.clear(),
         lambda s: (s.faults.clear(), s.befall(17, 21.9, "pause", "w1")),

@@ -21,7 +21,7 @@ PAUSE_SECONDS = 50.0
 class Recovery:
     job: Job
     fault: Fault
-    running: float  # seconds from the fault until a later attempt was seen running
+    running: float  # seconds until a later attempt ran, or a pause that its user wanted took hold
     new_step: float  # and until a step was shown that had not been computed before
     promised: bool  # it had its spares, and no other fault came in between
 
@@ -44,10 +44,9 @@ def recoveries(history: History) -> Iterator[Recovery]:
         if fault.kind != "solver" and after[0]["end"] > fault.end + AFTERMATH_SECONDS:
             continue  # the attempt outlived this fault
         stepped = next((s for s in after if s["step"] > after[0]["step"]), running)
+        meanwhile = within(job.statuses, fault.start, running["end"])
+        running = next((s for s in meanwhile if s["state"] == "paused" and not s["waits"]), running)
         span = (fault.start - 3, running["end"])
-        pauses = [e for e in history.events["command"] if e["words"] == ["pause", job.number]]
-        if any(e["begin"] < running["end"] and before[-1]["begin"] < e["end"] for e in pauses):
-            continue  # its user stopped it
         alone = not any(other.overlaps(*span) for other in history.faults if other is not fault)
         unaware = [s for s in job.statuses if s["attempt"] == before[-1]["attempt"]]
         noticed = max(status["begin"] for status in unaware if status["state"] == "running")
