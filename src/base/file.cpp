@@ -64,14 +64,19 @@ std::string read_file(const Path& path) {
 }
 
 void sync_folder(const Path& folder) {
-  File(folder.empty() ? "." : folder, O_RDONLY | O_DIRECTORY).sync();
+  const File opened(folder.empty() ? "." : folder, O_RDONLY | O_DIRECTORY);
+  // Some network file systems have no such thing as syncing a folder.
+  if (::fsync(opened.descriptor()) != 0 && errno != EINVAL)
+    fail_errno("cannot sync {}", opened.path().string());
 }
 
 void create_folders(const Path& folder) {
   if (folder.empty() || std::filesystem::is_directory(folder)) return;
   create_folders(folder.parent_path());
   std::filesystem::create_directory(folder);
-  sync_folder(folder.parent_path());
+  // A shared parent may let users write but not read. Then the new folder's own sync must do.
+  const Path parent = folder.has_parent_path() ? folder.parent_path() : ".";
+  sync_folder(::faccessat(AT_FDCWD, parent.c_str(), R_OK, AT_EACCESS) == 0 ? parent : folder);
 }
 
 void write_file_durably(const Path& path, ByteView contents, mode_t mode) {

@@ -11,7 +11,11 @@ namespace millrace {
 
 void create_output_folder(const Path& folder) {
   std::error_code error;
-  std::filesystem::create_directories(folder, error);
+  try {
+    create_folders(folder);
+  } catch (const std::system_error& failure) {
+    error = failure.code();
+  }
   if (error || ::access(folder.c_str(), W_OK | X_OK) != 0)
     fail<BadInput>("cannot write into the folder {}: {}; name another with --out", folder.string(),
                    error ? error.message() : std::strerror(errno));

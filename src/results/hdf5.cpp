@@ -86,7 +86,10 @@ hid_t open_file(const Path& path) {
 
 hid_t create_file(const Path& path) {
   prepare_library();
-  return H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
+  // Small writes would wait in this buffer until their dataset closes, where a failure is lost.
+  const Object access(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_sieve_buf_size(access.id(), 0));
+  return checked(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access.id()));
 }
 
 }  // namespace

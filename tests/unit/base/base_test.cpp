@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
 
 #include <cmath>
 #include <csignal>
@@ -24,6 +26,19 @@ TEST(Files, DurableWriteReplacesTheFileAndLeavesNothingElse) {
   EXPECT_EQ(read_file(path), "second");
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path.parent_path()), {}), 1);
 }
+
+TEST(Files, AFolderCanBeMadeInOneThatCannotBeRead) {
+  const TemporaryFolder folder;
+  ASSERT_EQ(::chmod(folder.path().c_str(), 0333), 0);
+  std::jthread([&] {
+    ::setfsuid(65534);  // root could read it anyway; for others this does nothing
+    EXPECT_NO_THROW(create_folders(folder.path() / "new"));
+  }).join();
+  ::chmod(folder.path().c_str(), 0700);
+  EXPECT_TRUE(std::filesystem::is_directory(folder.path() / "new"));
+}
+
+TEST(Files, AFolderThatCannotBeSyncedIsNoError) { EXPECT_NO_THROW(sync_folder("/proc")); }
 
 TEST(Files, ReadingPastTheEndIsAnError) {
   const TemporaryFolder folder;

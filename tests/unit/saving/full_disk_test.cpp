@@ -1,29 +1,12 @@
 #include <gmock/gmock.h>
-#include <sched.h>
-#include <sys/mount.h>
 
 #include "saving/storage_cluster.hpp"
+#include "small_disk.hpp"
 
 namespace millrace::storage {
 namespace {
 
 using testing::HasSubstr;
-
-// A small disk that only this thread, and the threads that it starts, can see.
-class SmallDisk {
- public:
-  explicit SmallDisk(Path folder)
-      : folder_(std::move(folder)),
-        is_mounted_(::unshare(CLONE_NEWNS) == 0 &&
-                    ::mount("none", "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
-                    ::mount("tmpfs", folder_.c_str(), "tmpfs", 0, "size=1m") == 0) {}
-  ~SmallDisk() { ::umount2(folder_.c_str(), MNT_DETACH); }
-  bool is_mounted() const { return is_mounted_; }
-
- private:
-  Path folder_;
-  bool is_mounted_;
-};
 
 TEST(FullDisk, NamesItsMachineHarmsNoEarlierSaveAndClearsWhenRoomIsMade) {
   StorageCluster cluster(0);
