@@ -45,10 +45,16 @@ def millrace(*arguments, status=0, timeout=300, **options):
     return done
 
 
+def heed_ctrl_c():
+    """A script's background commands, and so their children, begin with SIGINT ignored."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
 @contextlib.contextmanager
 def background(*arguments, **options):
     """Gives a running command's Popen, and kills it afterwards if it has not ended."""
-    with subprocess.Popen([BINARY, *map(str, arguments)], text=True, **options) as process:
+    command = [BINARY, *map(str, arguments)]
+    with subprocess.Popen(command, text=True, preexec_fn=heed_ctrl_c, **options) as process:
         try:
             yield process
         finally:
