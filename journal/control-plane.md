@@ -68,5 +68,6 @@ node, without the rows (96 bytes each):
 | Coordinator's disk, MB | 207 | 209 | 274 |
 | Worker's disk, MB | 2 | 2 | 4 |
 
-The pace fell from about 45 saves a second to 22. A second soak, at a different count, slowed at the same
-time of day, so we put that down to the machine's load.
+The pace fell from about 45 saves a second to 22. A second soak, run beside it on a real disk, slowed at
+the same time of day and at a different count, so we put that down to the machine's load. It too reached
+100,000 saves, in 67 minutes, with at most 40 MB for a coordinator, 143 MB for etcd and 19 MB in its database.
