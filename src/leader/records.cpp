@@ -32,12 +32,29 @@ std::string dataset_key(const DatasetId& id) {
                      static_cast<int>(id.kind));
 }
 
+namespace {
+
+// etcd does not notice damage to its own database. So a record's last member, `sum`, is the
+// checksum of all the bytes before its own.
+constexpr std::size_t kSumBytes = sizeof(std::uint64_t);
+
+Bytes sum_for(ByteView packed) {
+  const std::uint64_t sum = checksum(packed.first(packed.size() - kSumBytes));
+  const ByteView bytes = bytes_of(std::span(&sum, 1));
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace
+
 template <class T>
 Bytes pack(const T& record) {
   Json stored;
   stored["format"] = kFormat;
   stored["record"] = record;
-  return Json::to_cbor(stored);
+  stored["sum"] = Json::binary(Bytes(kSumBytes));
+  Bytes packed = Json::to_cbor(stored);
+  std::ranges::copy(sum_for(packed), packed.end() - kSumBytes);
+  return packed;
 }
 
 template <class T>
@@ -46,6 +63,8 @@ T unpack(ByteView bytes) {
   if (const Index format = stored.at("format"); format > kFormat)
     fail("the cluster's records have format {}, and this millrace reads only {}: use a newer one",
          format, kFormat);
+  if (stored.contains("sum") && !std::ranges::equal(bytes.last(kSumBytes), sum_for(bytes)))
+    fail("one of the cluster's records is damaged on this coordinator's disk");
   return stored.at("record").get<T>();
 }
 

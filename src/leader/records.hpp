@@ -152,7 +152,7 @@ std::string dataset_key(const DatasetId& id);
 // For Progress, JobSpec, AttemptRecord, DatasetRecord, Ledger and a vector of WorkerRecords.
 template <class T>
 Bytes pack(const T& record);
-// Throws if a newer millrace wrote it.
+// Throws if it is damaged, or a newer millrace wrote it.
 template <class T>
 T unpack(ByteView bytes);
 

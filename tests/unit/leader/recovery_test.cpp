@@ -302,6 +302,20 @@ TEST(Saves, RecordsStayBoundedThroughAHundredThousand) {
   EXPECT_LE(world.machine(1).disk.size(), 4);
 }
 
+TEST(Records, NoFlippedBitChangesWhatIsRead) {
+  const Bytes sound = leader::pack(leader::Ledger{.next_job = 1234});
+  EXPECT_EQ(leader::unpack<leader::Ledger>(sound).next_job, 1234);
+  for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    Bytes damaged = sound;
+    damaged[bit / 8] ^= 1U << bit % 8;
+    try {
+      EXPECT_EQ(leader::pack(leader::unpack<leader::Ledger>(damaged)), sound) << bit;
+    } catch (const std::exception&) {
+      // Refusing it is as good.
+    }
+  }
+}
+
 TEST(Records, ANewerFormatIsRefused) {
   StoredState stored;
   stored.records["ledger"] = Json::to_cbor({{"format", 2}, {"record", Json::object()}});
