@@ -11,4 +11,5 @@ $python -m flake8
 find scripts tools benchmarks tests/faults -name '*.py' ! -name 'test_*' ! -name conftest.py \
   -print0 | xargs -0 $python -m mypy
 find src tests benchmarks -name '*.cpp' -print0 |
-  xargs -0 -n 1 -P "$2" clang-tidy -p "$1" --quiet 2> >(grep -v 'warnings\? generated' >&2)
+  xargs -0 -n 1 -P "$2" clang-tidy -p "$1" --quiet --extra-arg=-Wno-error \
+    --extra-arg=-Wno-unknown-warning-option 2> >(grep -v 'warnings\? generated' >&2)

@@ -1,4 +1,5 @@
 import os
+import shutil
 
 import pytest
 
@@ -14,9 +15,13 @@ def sanitizer_reports(tmp_path_factory):
 
 
 @pytest.fixture(autouse=True)
-def fail_on_a_sanitizer_report(sanitizer_reports):
+def check_and_tidy_up(request, tmp_path, sanitizer_reports):
+    """Keeps only the folders of tests that fail, since each etcd member takes 128 MB."""
+    failed_before = request.session.testsfailed
     yield
     require_no_reports(sanitizer_reports)
+    if request.session.testsfailed == failed_before and "MILLRACE_KEEP_FILES" not in os.environ:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 def require_no_reports(folder):
