@@ -1,0 +1,43 @@
+# What the checks cost, and what they found
+
+## Sanitizers in a cluster
+
+A sanitizer stops one process, and a cluster is built to outlive that: a test could pass while a
+worker died of a report. So every process writes its reports to a folder, and a file there fails
+the running test. GCC's address and undefined-behaviour runtimes are linked statically, so that both
+heed `log_path`.
+
+- **Address.** The first run failed almost every test with more than one rank. Asio chooses between
+  `operator new` and `aligned_alloc` by a macro of the standard library, which is not yet defined if
+  Asio is a file's first include. Two files disagreed, and blocks from one were freed by the other.
+  glibc forgives that, so nothing else had shown it. One compile definition settles the choice.
+- **Thread.** No report from any node. Five unit tests reported a race on spdlog's first use from two
+  threads; its guard is in the uninstrumented library, so the tests now use it once beforehand.
+- Two tests measure memory or speed, and are left out of sanitized runs.
+
+## A machine with nothing on it
+
+`make demo` passed at the first try in a minimal Debian 12, as root and as a user. `make test` did
+not: the list of packages lacked `openssl` and `chromium-sandbox`. A third failure looked like a
+lost Ctrl-C in `run`. The test had sent SIGINT 7 ms after starting it, from a shell's background
+job, whose children begin with that signal ignored; the tests now restore it.
+
+A whole test run left about 15 GB, most of it etcd's preallocated logs, and several runs side by side
+filled a disk. A test that passes now removes its folder.
+
+## The thinnest cell
+
+Strong stretching had once blown up in the first steps. With the later control of dt it no longer
+did, up to `stretch` 10, but the answers were poor without a word of warning. The largest divergence
+after 200 steps, on 16 x ny x 16 cells and two workers:
+
+| ny | `stretch` | First cell | Divergence |
+| --- | --- | --- | --- |
+| 64 | 4 | 2e-4 | 1e-12 |
+| 256 | 6 | 1e-6 | 4e-9 |
+| 64 | 8 | 1e-7 | 6e-7 |
+| 64 | 9 | 2e-8 | 5e-4 |
+| 256 | 10 | 7e-10 | 3e-2 |
+
+It follows the first cell rather than `stretch`, so the limit is on the cell: 1e-6, for lists of faces
+too. That is 0.05 wall units at Re_tau 50,000.
