@@ -42,6 +42,18 @@ from time 50 to 1,050, and `rk3` twice from 50 to 550.
 | Flatness of v at 15 | 6.46 ± 0.16 | 6.26 ± 0.05 | 6.45 ± 0.06 |
 | Energy residual over dissipation | -0.21% | -0.21% | -0.10% |
 
+The same in a larger, finer box: `nx=80 ny=144 nz=80 dx_plus=15 dz_plus=7.5`, times 100 to 1,100.
+
+| | `rk3` | One solve |
+| --- | --- | --- |
+| Re_tau | 539.0 ± 1.5 | 540.5 ± 1.3 |
+| Centre-line u | 1.158 ± 0.003 | 1.152 ± 0.002 |
+| rms u at 15 | 0.1527 ± 0.0009 | 0.1530 ± 0.0007 |
+| rms v at 60 | 0.0539 ± 0.0002 | 0.0538 ± 0.0002 |
+| rms w at 40 | 0.0695 ± 0.0003 | 0.0697 ± 0.0004 |
+| Flatness of v at 15 | 6.49 ± 0.04 | 6.43 ± 0.04 |
+| Energy residual over dissipation | -0.09% | -0.04% |
+
 I had expected one solve to be the less accurate. Its net energy residual is half of `rk3`'s.
 
 ## Many grids
