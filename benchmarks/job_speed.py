@@ -51,6 +51,7 @@ def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str
               warm_up: int) -> dict[str, Any]:
     timed = arrivals[warm_up:]
     (began, first), (ended, last) = timed[0], timed[-1]
+    hours = (ended - began) / 3600
     gaps = sorted(later[0] - earlier[0] for earlier, later in zip(timed, timed[1:]))
     saves = {status["saved_step"]: status["last_save"] for status in statuses}
     return {
@@ -62,7 +63,7 @@ def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str
         "median_seconds_between_rows": round(statistics.median(gaps), 4),
         "p99_seconds_between_rows": round(gaps[int(0.99 * (len(gaps) - 1))], 4),
         "longest_seconds_between_rows": [round(gap, 2) for gap in gaps[-3:]],
-        "simulated_time_per_hour": round(3600 * (last["time"] - first["time"]) / (ended - began), 2),
+        "simulated_time_per_hour": round((last["time"] - first["time"]) / hours, 2),
         "dt": last["dt"],
         "max_divergence": max(row["max_divergence"] for _, row in arrivals),
         "saves": [{"step": save["step"], "seconds": round(save["seconds"], 2),
