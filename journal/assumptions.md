@@ -15,9 +15,12 @@ is from reading, with the dependencies' behaviour taken from notes on their manu
 | etcd is set only by its options | It also reads `ETCD_*` variables, and stops if one repeats an option | Shown: with `ETCD_NAME` set, a cluster never came up | They are hidden from it |
 | An output folder exists once it has been made | Its name needs a sync, and `archive` drops the cluster's copy afterwards | Read | It is synced |
 | Any folder can be synced | Some file systems answer `EINVAL`, and a parent may be writable but not readable | Read | Neither is an error (`base_test.cpp`) |
+| `flock` fails only if another has the lock | Some network file systems have no locks | Read | Workers and `run` give the real cause |
 
 My first test of HDF5 kept the disk full, and every size was refused, which looked like a clean result. Only a disk that
-cleared before the commit showed the fault.
+cleared before the commit showed the fault. The fault suite then met it by accident on an older build, when the test
+machine's disk filled. So `export` was run 60 times with each build, on a disk that filled for up to 2 ms about every 15 ms.
+Commit 9f6bb6b left wrong files 18 times, 7 of them with exit status 0. Commit 80123ca left none, and refused 58 times.
 
 ## What held
 
@@ -44,6 +47,7 @@ cleared before the commit showed the fault.
   checked file within about a minute.
 - A coordinator with a damaged record cannot lead, and does not mend itself: it must be started with an empty folder. A
   lone one has no remedy.
+- Only one `export` or `archive` writes into a folder at a time. Two would share their temporary files.
 - A disk honours `fsync`. The tests here drop no real writes.
 
 ## Repeated code

@@ -1,6 +1,7 @@
 #include "base/file.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -49,6 +50,12 @@ Index File::size() const {
 
 void File::sync() {
   if (::fsync(descriptor()) != 0) fail_errno("cannot sync {}", path_.string());
+}
+
+bool File::try_lock() {
+  if (::flock(descriptor(), LOCK_EX | LOCK_NB) == 0) return true;
+  if (errno != EWOULDBLOCK) fail_errno("cannot lock {}", path_.string());
+  return false;
 }
 
 std::string read_file(const Path& path) {

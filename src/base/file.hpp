@@ -45,6 +45,8 @@ class File {
   Index size() const;
   // After a failure the file's contents are unknown: write it again, never just sync again.
   void sync();
+  // Takes the file for this object's life, unless another has it.
+  bool try_lock();
 
   int descriptor() const { return descriptor_.get(); }
   const Path& path() const { return path_; }

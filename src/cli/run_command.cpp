@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 
 #include "base/machine.hpp"
@@ -125,7 +124,7 @@ class Run {
   File lock_folder() const {
     cluster_.create_folder();
     File lock(cluster_.folder().path / "run.lock", O_RDWR | O_CREAT);
-    if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0)
+    if (!lock.try_lock())
       fail<BadInput>("another run is using {}; wait for it, or name another --out",
                      options_.out.string());
     return lock;

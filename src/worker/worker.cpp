@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -25,7 +24,7 @@ std::atomic<bool> stop_asked{false};
 File lock_folder(const Path& folder) {
   create_folders(folder);
   File lock(folder / "worker.lock", O_RDWR | O_CREAT);
-  if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0)
+  if (!lock.try_lock())
     fail<BadInput>("another worker is using {}; give each its own folder", folder.string());
   return lock;
 }

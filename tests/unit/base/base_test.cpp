@@ -40,6 +40,17 @@ TEST(Files, AFolderCanBeMadeInOneThatCannotBeRead) {
 
 TEST(Files, AFolderThatCannotBeSyncedIsNoError) { EXPECT_NO_THROW(sync_folder("/proc")); }
 
+TEST(Files, ALockIsHeldUntilItsFileCloses) {
+  const TemporaryFolder folder;
+  File other(folder.path() / "lock", O_RDWR | O_CREAT);
+  {
+    File first(other.path(), O_RDWR);
+    EXPECT_TRUE(first.try_lock());
+    EXPECT_FALSE(other.try_lock());
+  }
+  EXPECT_TRUE(other.try_lock());
+}
+
 TEST(Files, ReadingPastTheEndIsAnError) {
   const TemporaryFolder folder;
   File file(folder.path() / "file", O_RDWR | O_CREAT);
