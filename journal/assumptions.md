@@ -48,6 +48,7 @@ Commit 9f6bb6b left wrong files 18 times, 7 of them with exit status 0. Commit 8
 - A coordinator with a damaged record cannot lead, and does not mend itself: it must be started with an empty folder. A
   lone one has no remedy.
 - Only one `export` or `archive` writes into a folder at a time. Two would share their temporary files.
+- The etcd on `PATH` is 3.4.22 or later, or 3.5.6 or later. An earlier lone member can lose an acknowledged write. Nothing checks it.
 - A disk honours `fsync`. The tests here drop no real writes.
 
 ## Repeated code
