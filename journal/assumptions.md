@@ -13,9 +13,10 @@ is from reading, with the dependencies' behaviour taken from notes on their manu
 | etcd's contents stay small | Each save with probes or planes leaves a manifest there until its job is deleted. At the 2 GiB quota etcd refuses every put, even the head | Shown with a 3 MB quota: after 207 saves there was no leader, so no `cancel` or `delete`, and a restart did not help | No quota |
 | etcd notices damage to its disk | Its log has checksums, and its database's values have none | Shown: one flipped bit turned a stored case's `re_bulk=2800` into 3800, and `status` gave it out | Each of the leader's records ends in a checksum. With two of three coordinators damaged, one trial ended a term at once and the sound one led |
 | etcd is set only by its options | It also reads `ETCD_*` variables, and stops if one repeats an option | Shown: with `ETCD_NAME` set, a cluster never came up | They are hidden from it |
+| Any etcd will do | Before 3.4.22, and from 3.5.0 to 3.5.5, it can lose an acknowledged write | Read | Those are refused (`etcd_process_test.cpp`) |
 | An output folder exists once it has been made | Its name needs a sync, and `archive` drops the cluster's copy afterwards | Read | It is synced |
 | Any folder can be synced | Some file systems answer `EINVAL`, and a parent may be writable but not readable | Read | Neither is an error (`base_test.cpp`) |
-| `flock` fails only if another has the lock | Some network file systems have no locks | Read | Workers and `run` give the real cause |
+| `flock` fails only if another has the lock | Some network file systems have no locks | Read | Nodes and `run` give the real cause |
 
 My first test of HDF5 kept the disk full, and every size was refused, which looked like a clean result. Only a disk that
 cleared before the commit showed the fault. The fault suite then met it by accident on an older build, when the test
@@ -48,7 +49,6 @@ Commit 9f6bb6b left wrong files 18 times, 7 of them with exit status 0. Commit 8
 - A coordinator with a damaged record cannot lead, and does not mend itself: it must be started with an empty folder. A
   lone one has no remedy.
 - Only one `export` or `archive` writes into a folder at a time. Two would share their temporary files.
-- The etcd on `PATH` is 3.4.22 or later, or 3.5.6 or later. An earlier lone member can lose an acknowledged write. Nothing checks it.
 - A disk honours `fsync`. The tests here drop no real writes.
 
 ## Repeated code

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -32,8 +31,7 @@ File lock_data_folder(const Path& folder) {
   create_folders(folder);
   std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
   File file(folder / "coordinator.lock", O_RDWR | O_CREAT);
-  if (::flock(file.descriptor(), LOCK_EX | LOCK_NB) != 0)
-    fail<BadInput>("another coordinator is using {}", folder.string());
+  if (!file.try_lock()) fail<BadInput>("another coordinator is using {}", folder.string());
   return file;
 }
 
@@ -72,8 +70,8 @@ void run_coordinator(const CoordinatorOptions& options) {
   const StopSignals stop_signals;
   allow_many_connections();
   const Site site = site_of(options);
-  find_etcd();
   forget_etcd_variables();
+  require_safe_etcd(find_etcd());
   const File lock = lock_data_folder(site.data_folder);
   Descriptor api_listener = listen_on(listening_address(site.own.api));
   Descriptor node_listener = listen_on(listening_address(site.own.nodes));

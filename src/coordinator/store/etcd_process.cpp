@@ -1,7 +1,11 @@
 #include "coordinator/store/etcd_process.hpp"
 
+#include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
+#include <regex>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -86,6 +90,24 @@ Path find_etcd() {
       return program;
   fail("cannot find etcd beside {} or on PATH; install the package etcd-server",
        own_program().string());
+}
+
+void require_safe_etcd(const Path& program) {
+  const Descriptor memory(::memfd_create("etcd-version", MFD_CLOEXEC));
+  if (!memory) fail_errno("cannot ask {} for its version", program.string());
+  const Path output = fmt::format("/proc/self/fd/{}", memory.get());
+  const pid_t child = launch({.program = program, .arguments = {"--version"}, .log = output});
+  TEMP_FAILURE_RETRY(::waitpid(child, nullptr, 0));
+
+  const std::string text = read_file(output);
+  std::smatch parts;
+  if (!std::regex_search(text, parts, std::regex(R"(etcd Version: (\d+)\.(\d+)\.(\d+))")))
+    fail("{} does not give etcd's version: {}", program.string(), text);
+  using Version = std::array<int, 3>;
+  const Version version{std::stoi(parts[1]), std::stoi(parts[2]), std::stoi(parts[3])};
+  if (version < Version{3, 4, 22} || (version >= Version{3, 5, 0} && version < Version{3, 5, 6}))
+    fail("{} is etcd {}, which can lose data in a crash; use 3.4.22, 3.5.6 or a later one",
+         program.string(), fmt::join(version, "."));
 }
 
 void forget_etcd_variables() {

@@ -11,6 +11,9 @@ std::string url_of(const Address& address);
 // The one beside the millrace binary or in ../libexec, else the first on PATH. Throws if none.
 Path find_etcd();
 
+// Throws if `program` is a version of etcd that can lose a write that it has acknowledged.
+void require_safe_etcd(const Path& program);
+
 // etcd takes options from ETCD_* variables, which are meant for some other etcd. Call this before
 // starting any thread.
 void forget_etcd_variables();
