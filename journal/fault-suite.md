@@ -33,7 +33,22 @@ all 500 steps, and the final statistics, within the same simulated time as 100 o
 | 4 | A worker returns with an old disk; 11 s later three others lose theirs | A finished job's save was lost for good. The old disk had the same id, so it was trusted, and `status` claimed three losses again after 2 s |
 | 103 | One bit of a coordinator's `disk.json` flips | The file had no checksum. The coordinator took the folder for another cluster's, and exited 281 times |
 | 101 | None: a request for rows raced with `delete` | The answer was 200 with `step` 500 and no row 500 |
-| 105 | Three workers die with the leader | The new leader waited for silent workers even when their ports refused connections, so the job stayed `running` for 9 s |
+| 105 | Three workers die with the leader | The new leader waited for silent workers even when their ports refused connections, so the job stayed `running` for 9 s. In the long run, seeds 105 and 117 took 15.0 and 15.2 s to step again |
+| 110, 112 | By accident, the recorder's own disk was full for a moment | `export` exited with 0 and a corrupt `final.h5`. With one write failing by injection, commit 9f6bb6b did so in 27 of 29 exports, and 80123ca in none |
+| 105 | Three disks go, ten workers are down for 17 s, then three more disks go | **Not fixed at 80123ca.** A snapshot was lost for good. `status` claimed full protection, which was true of the latest save only |
+
+All but the last were fixed. A seed names the same faults only with the same catalogue: seed 4 is of
+commit 50b842b's, 110 and 112 of 9f6bb6b's, and the last row of de0b659's.
+
+| Long run | Faults | Rounds that broke a promise |
+| --- | --- | --- |
+| de0b659 | 522 | 6 of 27: `disk.json` twice, the race with `delete` twice, and two slow recoveries that only the corrected check saw |
+| 9f6bb6b | | Void, as the machine's disk filled |
+| 80123ca | 520 | None of 26; one was flagged wrongly, as told below |
+| 80123ca, seeds 105 and 117 of the older catalogue | 40 | 1 of 2: the lost snapshot |
+
+The last data loss came in an extra round, beside 26 that passed: 500 faults are not many. The short
+campaign takes 2 minutes on 32 shared cores, and 11 on two of them.
 
 ## Planted bugs
 
@@ -74,9 +89,11 @@ reference with no attempts. The suite now copes with both, and catches them.
 
 ## Checks that were wrong
 
-`recovers_in_time` twice blamed the cluster wrongly. Its limits did not change.
+`recovers_in_time` three times blamed the cluster wrongly. Its limits did not change.
 
-- It counted 13.3 s for a job whose user had paused it 0.1 s before the crash. It now leaves out a
-  recovery that overlaps the job's own `pause`.
+- It counted 13.3 s for a job whose user had paused it 0.1 s before the crash. Leaving such
+  recoveries out would have excused a hang, so the clock now stops when the pause takes hold.
 - It counted 10.9 s for a job that had no spare, because the survivors of a failed attempt are listed
   as idle. A spare must now be idle both before the fault and before it was noticed.
+- It counted 30.2 s when four workers of several racks were cut off for 26 s. The save was out of reach,
+  and the job had rightly paused after 15.5 s. For such a loss only, the clock stops at the pause.

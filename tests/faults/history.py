@@ -63,6 +63,7 @@ class History:
         self.start = self.events["start"][0]["begin"]
         self.coordinators = frozenset(self.events["start"][0]["coordinators"])
         self.workers = frozenset(name for e in self.events["nodes"] for name in e["workers"])
+        self.racks = {n: r for e in self.events["nodes"] for n, r in e.get("racks", {}).items()}
 
     def when(self, moment: float) -> str:
         return f"at {moment:.1f} (+{moment - self.start:.1f} s)"

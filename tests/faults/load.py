@@ -186,7 +186,8 @@ class Load:
             begin = time.time()
             if turn % 5 == 0 and (nodes := coordinator.get("/v1/nodes")):
                 workers = {n["name"]: n["state"] for n in nodes if n["role"] == "worker"}
-                self.recorder.write("nodes", begin, via=name, workers=workers)
+                racks = {node["name"]: node["rack"] for node in nodes if node["rack"]}
+                self.recorder.write("nodes", begin, via=name, workers=workers, racks=racks)
 
     def _measure_lag(self) -> None:
         """Leaves evidence of when this machine itself was too busy to keep time."""

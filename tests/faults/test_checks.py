@@ -207,6 +207,20 @@ def test_a_doctored_record_is_caught(check, doctor):
     assert check in findings(story)
 
 
+@pytest.mark.parametrize(
+    "racks, paused_at, excused", [("abab", 35, True), ("abab", 46, False), ("aaaa", 35, False)]
+)
+def test_only_a_loss_beyond_the_protection_may_pause_a_job(racks, paused_at, excused):
+    story, lost = Story(), ["w1", "w2", "w4", "w5"]
+    workers = dict.fromkeys(lost, "busy") | dict.fromkeys(["w3", "w6", "w7", "w8"], "idle")
+    story.more.append(event("nodes", 3, workers=workers, racks=dict(zip(lost, racks))))
+    story.faults = [Fault(20, 49, "silence", frozenset(lost))]
+    set_times(story.statuses[2], 50)
+    paused = event("status", paused_at, state="paused", waits=True, reason="its save is away")
+    story.statuses.append(story.statuses[1] | paused)
+    assert ("recovers_in_time" not in findings(story)) == excused
+
+
 def test_every_check_has_a_doctored_record():
     checks = promises.CHECKS + promises.COMPARISONS + TIMED_CHECKS
     assert {check.__name__ for check in checks} == set(DOCTORINGS)

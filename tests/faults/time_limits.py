@@ -21,7 +21,7 @@ PAUSE_SECONDS = 50.0
 class Recovery:
     job: Job
     fault: Fault
-    running: float  # seconds until a later attempt ran, or a pause that its user wanted took hold
+    running: float  # seconds until a later attempt ran, or a pause that was due took hold
     new_step: float  # and until a step was shown that had not been computed before
     promised: bool  # it had its spares, and no other fault came in between
 
@@ -29,6 +29,12 @@ class Recovery:
 def idle_workers(history: History, moment: float) -> set[str]:
     latest = within(history.events["nodes"], -math.inf, moment)[-1:]
     return {name for e in latest for name, state in e["workers"].items() if state == "idle"}
+
+
+def exceeds_protection(history: History, fault: Fault) -> bool:
+    """Then the save may be out of reach, and what is promised in that time is a pause."""
+    lost = fault.nodes & history.workers
+    return len(lost) > 3 and len({history.racks.get(name, name) for name in lost}) > 1
 
 
 def recoveries(history: History) -> Iterator[Recovery]:
@@ -45,7 +51,10 @@ def recoveries(history: History) -> Iterator[Recovery]:
             continue  # the attempt outlived this fault
         stepped = next((s for s in after if s["step"] > after[0]["step"]), running)
         meanwhile = within(job.statuses, fault.start, running["end"])
-        running = next((s for s in meanwhile if s["state"] == "paused" and not s["waits"]), running)
+        pauses = [status for status in meanwhile if status["state"] == "paused"]
+        if not exceeds_protection(history, fault):
+            pauses = [status for status in pauses if not status["waits"]]
+        running = pauses[0] if pauses else running
         span = (fault.start - 3, running["end"])
         alone = not any(other.overlaps(*span) for other in history.faults if other is not fault)
         unaware = [s for s in job.statuses if s["attempt"] == before[-1]["attempt"]]
