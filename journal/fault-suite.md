@@ -35,9 +35,9 @@ all 500 steps, and the final statistics, within the same simulated time as 100 o
 | 101 | None: a request for rows raced with `delete` | The answer was 200 with `step` 500 and no row 500 |
 | 105 | Three workers die with the leader | The new leader waited for silent workers even when their ports refused connections, so the job stayed `running` for 9 s. In the long run, seeds 105 and 117 took 15.0 and 15.2 s to step again |
 | 110, 112 | By accident, the recorder's own disk was full for a moment | `export` exited with 0 and a corrupt `final.h5`. With one write failing by injection, commit 9f6bb6b did so in 27 of 29 exports, and 80123ca in none |
-| 105 | Three disks go, ten workers are down for 17 s, then three more disks go | **Not fixed at 80123ca.** A snapshot was lost for good. `status` claimed full protection, which was true of the latest save only |
+| 105 | Three disks go, ten workers are down for 17 s, then three more disks go | A snapshot was lost for good. `status` claimed full protection, which was true of the latest save only |
 
-All but the last were fixed. A seed names the same faults only with the same catalogue: seed 4 is of
+All were fixed; the last by reporting the weakest of everything that a job keeps. A seed names the same faults only with the same catalogue: seed 4 is of
 commit 50b842b's, 110 and 112 of 9f6bb6b's, and the last row of de0b659's.
 
 | Long run | Faults | Rounds that broke a promise |

@@ -100,8 +100,26 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
   return warnings;
 }
 
+// The least over all that the job keeps, since older datasets can be rebuilt later than its save.
+std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
+  const std::optional<DatasetId>& latest = beginning(*job.durable);
+  if (!latest) return std::nullopt;
+  std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
+    ids.push_back(id);
+  ids.push_back(*latest);
+  Protection weakest{std::numeric_limits<Index>::max(), true};
+  for (const DatasetId& id : ids) {
+    const Dataset* const dataset = find(cluster.datasets, id);
+    if (dataset == nullptr || !dataset->protection) return std::nullopt;
+    weakest = {std::min(weakest.workers, dataset->protection->workers),
+               weakest.rack && dataset->protection->rack};
+  }
+  return weakest;
+}
+
 void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
-  view["last_save"] = view["protection"] = nullptr;
+  view["last_save"] = nullptr;
   const Dataset* const save = progress.save ? find(cluster.datasets, *progress.save) : nullptr;
   if (save == nullptr) return;
   Index bytes = 0;
@@ -111,7 +129,6 @@ void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
                        {"date", progress.saved_date},
                        {"seconds", progress.save_seconds},
                        {"bytes", bytes}};
-  if (save->protection) view["protection"] = protection_view(*save->protection);
 }
 
 // Null unless a durable attempt has it.
@@ -144,6 +161,8 @@ Json status_view(const Cluster& cluster, const Job& job) {
   const auto& [spec, attempt, progress] = *job.durable;
   Json view = summary_view(job);
   add_save(cluster, progress, view);
+  const std::optional<Protection> protection = weakest_protection(cluster, job);
+  view["protection"] = protection ? protection_view(*protection) : Json();
   view["case"] = spec->case_text;
   view["warnings"] = warnings_of(cluster, job);
   view["history"] = attempt ? Json(attempt->history) : Json::array();

@@ -261,6 +261,23 @@ TEST(Saves, AFinishedJobOutlivesLossesThreeAtATime) {
   }
 }
 
+TEST(Saves, ProtectionIsNotClaimedWhileASnapshotLacksIt) {
+  World world(8, 1);
+  Case settings = small_case(1, kEndless, 4);
+  settings.output.snapshot_times = {8};
+  const JobId job = world.submit(settings);
+  world.run_until([&] { return world.seen[job].saved_step > 20; }, 30);
+  const DatasetId id{job, Attempt(1), world.status(job)["snapshots"].at(0)};
+  const auto snapshot = world.leader().dataset(id).value().manifest;
+  world.crash(world.machines.all.at(snapshot->shards[0].placement.holders[0]));
+  world.run_for(3);
+  // Later saves avoid the lost worker at once, while the snapshot waits to be rebuilt.
+  const Index saved = world.seen[job].saved_step;
+  world.run_until([&] { return world.seen[job].saved_step > saved + 4; }, 6);
+  EXPECT_EQ(world.status(job)["protection"]["workers"], 2);
+  world.run_until([&] { return world.status(job)["protection"]["workers"] == 3; }, 30);
+}
+
 TEST(Saves, AWorkerThatRestartsWithAnOldDiskIsNotTrusted) {
   for (const bool keeps_some : {false, true}) {
     for (const bool new_leader : {false, true}) {
