@@ -86,8 +86,12 @@ void create_folders(const Path& folder) {
   sync_folder(::faccessat(AT_FDCWD, parent.c_str(), R_OK, AT_EACCESS) == 0 ? parent : folder);
 }
 
+Path partial_path(const Path& path) {
+  return fmt::format("{}.{}.partial", path.string(), to_hex(random_bytes(4)));
+}
+
 void write_file_durably(const Path& path, ByteView contents, mode_t mode) {
-  const Path partial = fmt::format("{}.{}.partial", path.string(), to_hex(random_bytes(4)));
+  const Path partial = partial_path(path);
   try {
     File file(partial, O_WRONLY | O_CREAT | O_EXCL, mode);
     file.write_at(0, contents);

@@ -64,6 +64,9 @@ void sync_folder(const Path& folder);
 // Creates `folder` and its missing parents, durably.
 void create_folders(const Path& folder);
 
+// A name beside `path` to write under before renaming, which no other writer shares.
+Path partial_path(const Path& path);
+
 // Replaces `path` atomically and durably: a power cut leaves the old contents or the new.
 void write_file_durably(const Path& path, ByteView contents, mode_t mode = 0666);
 

@@ -5,7 +5,7 @@
 
 namespace millrace {
 
-PendingFile::PendingFile(const Path& path) : path_(path), temporary_(path.string() + ".partial") {
+PendingFile::PendingFile(const Path& path) : path_(path), temporary_(partial_path(path)) {
   create_folders(std::filesystem::absolute(path).parent_path());
 }
 
