@@ -13,7 +13,7 @@ namespace millrace {
 namespace {
 
 // The cost model has been checked against runs on up to this many machines.
-constexpr Index kMostMeasuredWorkers = 1000;
+constexpr Index kMostMeasuredWorkers = 200;
 constexpr double kSecondsInADay = 86'400;
 
 struct PlanOptions {
@@ -26,7 +26,8 @@ struct PlanOptions {
 Json plan_for(const Case& settings, const MachineFigures& machine) {
   const Index workers = wanted_workers(settings, kMostWorkers);
   const Layout layout = require_layout(settings, workers, machine);
-  const Estimate cost = estimate(settings, layout, machine);
+  Estimate cost = estimate(settings, layout, machine);
+  cost.seconds_per_step *= slowest_machine_factor(workers);
   const double steps = settings.time.steps
                            ? static_cast<double>(settings.time.steps->value)
                            : std::ceil(*settings.time.end_time / expected_dt(settings));

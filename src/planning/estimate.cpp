@@ -1,5 +1,6 @@
 // The cost model: prices the busiest rank's work with the machine's figures.
 #include <algorithm>
+#include <cmath>
 
 #include "planning/planner.hpp"
 #include "planning/step_work.hpp"
@@ -18,6 +19,12 @@ double seconds_of(const Work& work, const MachineFigures& machine) {
 }
 
 }  // namespace
+
+double slowest_machine_factor(Index workers) {
+  constexpr double kPerDoubling = 0.14;  // fitted to jobs on 16 and on 48 shared machines
+  constexpr double kMostUnaffected = 8;
+  return 1 + kPerDoubling * std::max(std::log2(workers / kMostUnaffected), 0.0);
+}
 
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine,
                   std::span<const double> speeds) {

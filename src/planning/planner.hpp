@@ -51,6 +51,10 @@ Layout cut_by_speed(const Case& settings, const Layout& layout, std::span<const 
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine,
                   std::span<const double> speeds = {});
 
+// A step goes at the pace of its slowest machine, and the more there are, the slower that one is.
+// `estimate` leaves this out, since it does not favour one layout over another.
+double slowest_machine_factor(Index workers);
+
 // A sentence if slightly fewer workers than the case asks for would be clearly faster.
 std::optional<std::string> worker_count_warning(const Case& settings);
 
