@@ -81,3 +81,17 @@ I had expected PowerLLEL to run at a CFL number of 1 in its moving frame. As pub
 frame's convection back, so its limit is about 1 in the walls' frame. Deleting those six lines doubles
 its step. Most of millrace's gain on one machine, and a factor of two on a cluster, is therefore a
 frame that works, which the peer could have too. The comparison gives both figures.
+
+## Faults
+
+Each job was recorded and checked with `tests/faults`, against an undisturbed run. All kept every promise.
+
+| Commit | Workers, and the job's | Faults | Compared |
+| --- | --- | --- | --- |
+| 07a6a67 | 52, 16 | Power cuts of a worker, the leader and everything; a 4 s pause; a machine destroyed; a rack cut off; a one-way partition | Rows and statistics |
+| 152da4f | 224, 200 | A machine destroyed; power cuts of the leader and of a rack of 20 | Rows and statistics |
+| 5cf39c6 | 52, 32 | A power cut and a destroyed machine while stepping; a power cut of the leader as it ended; a partition and a power cut of every worker and two coordinators during its export | Every file, the field included |
+
+In the last, I first ran the checks while that export was still going, and they rightly said that the
+record had no end. The export took 167 s, against 26 s undisturbed, although its last fault ended 37 s
+in. I did not find out where the rest went.
