@@ -97,3 +97,20 @@ reference with no attempts. The suite now copes with both, and catches them.
   as idle. A spare must now be idle both before the fault and before it was noticed.
 - It counted 30.2 s when four workers of several racks were cut off for 26 s. The save was out of reach,
   and the job had rightly paused after 15.5 s. For such a loss only, the clock stops at the pause.
+
+## The repeat at 5cf39c6
+
+504 faults in 26 rounds lost no data and changed no bit, but three rounds failed.
+
+| Seed | What happened | Outcome |
+| --- | --- | --- |
+| 101 | `watch` printed every row of a finished job, then exited with 1 because the quorum had gone | It no longer asks again once it has seen the job finish |
+| 108, 116 | `delete` removed the job, was sent again, and exited with 2 | A job that was there before and is gone after is a success |
+| 105, older catalogue | Two jobs took 11.3 and 11.5 s to run again. A new leader gave the only four spares to a new job 1.5 s before it noticed the loss | Left. The check counted spares from a listing 2.2 s old; the manual now says that a spare must still be free |
+
+The round that had lost a snapshot lost nothing. Its three critical faults alone passed with 8 of 8
+seeds, where the build before the fix failed with 3.
+
+Stopping the clock at a due pause had made `recovers_in_time` weaker: a job could resume 240 s after
+its machines came back, and pass. It now holds that time to the same limit. It still accepts a pause
+for an unrelated reason during a loss beyond the protection.

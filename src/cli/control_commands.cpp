@@ -31,12 +31,33 @@ void print_state(const std::string& job, const Json& status) {
 Command change(const std::string& action, std::string summary) {
   const auto job = std::make_shared<std::string>();
   return client_command(action, std::move(summary), {job_option(*job)}, [=](Client& client) {
-    const Json status = client.post(job_path(*job) + "/" + action);
-    if (action == "delete")
-      fmt::print("Job {} is deleted\n", *job);
-    else
-      print_state(*job, status);
+    print_state(*job, client.post(job_path(*job) + "/" + action));
   });
+}
+
+bool exists(Client& client, const std::string& path) {
+  try {
+    client.get(path);
+    return true;
+  } catch (const BadInput&) {
+    return false;
+  }
+}
+
+// A request that is sent again after its answer was lost finds the job gone, which is a success.
+Command delete_job() {
+  const auto job = std::make_shared<std::string>();
+  return client_command("delete", "Remove a job and all its data", {job_option(*job)},
+                        [job](Client& client) {
+                          const std::string path = job_path(*job);
+                          client.get(path);  // refuses a job that never was
+                          try {
+                            client.post(path + "/delete");
+                          } catch (const BadInput&) {
+                            if (exists(client, path)) throw;
+                          }
+                          fmt::print("Job {} is deleted\n", *job);
+                        });
 }
 
 // It waits, so that an export or a `cluster down` that follows finds the save.
@@ -134,7 +155,7 @@ std::vector<Command> control_commands() {
           extend(options),
           resize(options),
           change("cancel", "Stop a job for good, keeping its results"),
-          change("delete", "Remove a job and all its data"),
+          delete_job(),
           drain(options),
           {"user", "Manage users"},
           add_user(options)};

@@ -16,6 +16,7 @@ class JobFollower {
 
   // Whether every row has been given, and the job is in that state.
   bool has_ended() const { return rows_.caught_up() && millrace::has_ended(rows_.state()); }
+  bool has_finished() const { return rows_.caught_up() && rows_.state() == "finished"; }
   bool is_paused() const { return rows_.caught_up() && rows_.state() == "paused"; }
   bool caught_up() const { return rows_.caught_up(); }
 

@@ -44,7 +44,8 @@ void watch(Client& client, const WatchOptions& options) {
     if (std::fflush(stdout) != 0) fail_errno("cannot write the output");
     follower.progress().redraw();
   }
-  require_success(client.get(job_path(options.job)));
+  // Only a failure needs another request, for its reason; the quorum may have gone by now.
+  if (!follower.has_finished()) require_success(client.get(job_path(options.job)));
 }
 
 }  // namespace

@@ -54,6 +54,9 @@ def recoveries(history: History) -> Iterator[Recovery]:
         pauses = [status for status in meanwhile if status["state"] == "paused"]
         if not exceeds_protection(history, fault):
             pauses = [status for status in pauses if not status["waits"]]
+        # A job that paused for its machines must also run again in time once they are back.
+        awaited = bool(pauses) and all(status["waits"] for status in pauses)
+        after_return = running["end"] - fault.end if awaited else 0.0
         running = pauses[0] if pauses else running
         span = (fault.start - 3, running["end"])
         alone = not any(other.overlaps(*span) for other in history.faults if other is not fault)
@@ -63,7 +66,8 @@ def recoveries(history: History) -> Iterator[Recovery]:
         enough = len(spares - fault.nodes) >= len(fault.nodes & history.workers)
         quorum = len(fault.nodes & history.coordinators) <= 1
         yield Recovery(
-            job, fault, running["end"] - fault.start, stepped["end"] - fault.start,
+            job, fault, max(running["end"] - fault.start, after_return),
+            stepped["end"] - fault.start,
             alone and quorum and (enough or fault.kind == "solver"),
         )
 
