@@ -114,3 +114,8 @@ seeds, where the build before the fix failed with 3.
 Stopping the clock at a due pause had made `recovers_in_time` weaker: a job could resume 240 s after
 its machines came back, and pass. It now holds that time to the same limit. It still accepts a pause
 for an unrelated reason during a loss beyond the protection.
+
+At 73d06a2, seeds 101 to 115 passed. Seed 116 was stopped before its verdict, so its `delete` is not
+confirmed. The new limit has two faults left, both shown on doctored records: it is applied only when
+there were enough spares, although returned machines need none, and a second fault between the pause
+and the resumption sets it off falsely.
