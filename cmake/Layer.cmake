@@ -1,8 +1,9 @@
-# layer(NAME DEPENDENCY...) makes the library NAME from src/NAME, the test program NAME_tests from
-# tests/unit/NAME, and one program for each file in benchmarks/NAME. The layer's own
-# src/NAME/layer.cmake, if there is one, adds whatever else it needs.
-function(layer name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+# layer(FOLDER DEPENDENCY...), where FOLDER ends in NAME, makes the library NAME from src/FOLDER, the
+# test program NAME_tests from tests/unit/NAME, and one program for each file in benchmarks/NAME.
+# The layer's own src/FOLDER/layer.cmake, if there is one, adds whatever else it needs.
+function(layer folder)
+  get_filename_component(name ${folder} NAME)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${folder}/*.cpp)
   if(NOT sources)
     add_library(${name} INTERFACE)
     target_link_libraries(${name} INTERFACE ${ARGN})
@@ -32,7 +33,7 @@ function(layer name)
     endforeach()
   endif()
 
-  file(GLOB extra CONFIGURE_DEPENDS src/${name}/layer.cmake)
+  file(GLOB extra CONFIGURE_DEPENDS src/${folder}/layer.cmake)
   if(extra)
     include(${extra})
   endif()

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <list>
 
-#include "protocol/cluster_settings.hpp"
+#include "cluster/protocol/cluster_settings.hpp"
 #include "simulated_worker.hpp"
 
 namespace millrace {

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "base/json.hpp"
+#include "cluster/protocol/heartbeat.hpp"
 #include "messages/link.hpp"
-#include "protocol/heartbeat.hpp"
 
 namespace millrace {
 

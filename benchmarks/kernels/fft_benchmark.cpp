@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/vector_width.hpp"
-#include "kernels/transform/real_fft.hpp"
+#include "kernels/fft/real_fft.hpp"
 
 namespace millrace {
 namespace {

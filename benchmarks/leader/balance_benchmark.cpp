@@ -10,8 +10,8 @@
 
 #include "base/clock.hpp"
 #include "base/quantile.hpp"
-#include "job/case_file.hpp"
-#include "leader/leader.hpp"
+#include "case/case_file.hpp"
+#include "cluster/leader/leader.hpp"
 #include "planning/uneven_cuts.hpp"
 
 namespace millrace {

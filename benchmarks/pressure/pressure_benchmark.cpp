@@ -10,7 +10,7 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "base/vector_width.hpp"
-#include "kernels/transform/bundle.hpp"
+#include "kernels/fft/bundle.hpp"
 #include "messages/packing.hpp"
 #include "pressure/pressure_solver.hpp"
 

@@ -4,7 +4,7 @@
 
 #include "saving/storage_cluster.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 const Box kBlock{{0, 64}, {0, 64}, {0, 976}};
@@ -109,6 +109,6 @@ BENCHMARK(tiny_save)->Apply(timed);
 BENCHMARK(place_four_thousand)->Apply(timed);
 
 }  // namespace
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage
 
 BENCHMARK_MAIN();

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/json.hpp"
-#include "job/case_file.hpp"
+#include "case/case_file.hpp"
 #include "step_replay.hpp"
 
 namespace millrace {

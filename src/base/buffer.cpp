@@ -6,7 +6,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 namespace {
 
 constexpr Index kSmallestMapped = (Index{2} << 20) / sizeof(double);  // one huge page
@@ -33,4 +33,4 @@ void Buffer::Release::operator()(double* data) const {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

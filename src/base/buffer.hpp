@@ -6,7 +6,7 @@
 
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 // Doubles in the widest vector, and in a cache line.
 inline constexpr Index kVectorDoubles = 8;
@@ -34,4 +34,4 @@ class Buffer {
   std::unique_ptr<double[], Release> data_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline base

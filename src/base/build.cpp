@@ -5,7 +5,7 @@
 #include "base/bytes.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 namespace {
 
 constexpr std::size_t kHashBytes = 6;
@@ -40,4 +40,4 @@ const std::string& build_id() {
   return id;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

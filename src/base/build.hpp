@@ -3,11 +3,11 @@
 
 #include <string>
 
-namespace millrace {
+namespace millrace::inline base {
 
 std::string version();
 
 // The version and a hash of the binary. Results are repeatable to the bit within one build.
 const std::string& build_id();
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -9,7 +9,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -27,4 +27,4 @@ Bytes random_bytes(std::size_t count) {
   return bytes;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

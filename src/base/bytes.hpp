@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-namespace millrace {
+namespace millrace::inline base {
 
 using Bytes = std::vector<std::uint8_t>;
 using ByteView = std::span<const std::uint8_t>;
@@ -35,4 +35,4 @@ std::string to_hex(ByteView bytes);
 // `count` bytes from the kernel's random source.
 Bytes random_bytes(std::size_t count);
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -3,7 +3,7 @@
 
 #include <chrono>
 
-namespace millrace {
+namespace millrace::inline base {
 
 using Seconds = std::chrono::duration<double>;
 
@@ -17,4 +17,4 @@ inline double unix_seconds() {
   return Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -8,7 +8,7 @@
 #include <system_error>
 #include <utility>
 
-namespace millrace {
+namespace millrace::inline base {
 
 // The user's input is wrong: exit status 2. The message gives the cause and the remedy.
 struct BadInput : std::runtime_error {
@@ -33,4 +33,4 @@ template <class... Args>
                           fmt::format(format, std::forward<Args>(args)...));
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -10,7 +10,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 Descriptor::~Descriptor() {
   if (number_ >= 0) ::close(number_);
@@ -121,4 +121,4 @@ TemporaryFolder::~TemporaryFolder() {
   std::filesystem::remove_all(path_, ignored);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

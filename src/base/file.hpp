@@ -10,7 +10,7 @@
 #include "base/bytes.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 using Path = std::filesystem::path;
 
@@ -84,4 +84,4 @@ class TemporaryFolder {
   Path path_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -8,7 +8,7 @@
 
 #include "base/clock.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 class Inbox {
  public:
@@ -35,4 +35,4 @@ class Inbox {
   std::vector<std::function<void()>> waiting_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -1,6 +1,6 @@
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 namespace {
 
 constexpr int kDeepestNesting = 64;
@@ -36,4 +36,4 @@ Json parse_cbor(ByteView bytes) {
   return Json::from_cbor(bytes.begin(), bytes.end());
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

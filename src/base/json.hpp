@@ -11,7 +11,7 @@
 #include "base/json_fwd.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 template <class Kind>
 void to_json(Json& json, const Number<Kind>& number) {
@@ -40,7 +40,7 @@ void read_member(const Json& json, const char* name, T& member) {
   if (const auto found = members.find(name); found != members.end()) found->second.get_to(member);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base
 
 template <class T>
 struct nlohmann::adl_serializer<std::optional<T>> {

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-namespace millrace {
+namespace millrace::inline base {
 using Json = nlohmann::json;
 }
 

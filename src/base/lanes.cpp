@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-namespace millrace {
+namespace millrace::inline base {
 
 void for_each_in_lanes(Index first_task, Index end_task, Index lanes,
                        const std::function<void(Index task)>& body) {
@@ -28,4 +28,4 @@ void for_each_in_lanes(Index first_task, Index end_task, Index lanes,
   if (error) std::rethrow_exception(error);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

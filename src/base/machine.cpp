@@ -9,7 +9,7 @@
 #include <string>
 #include <thread>
 
-namespace millrace {
+namespace millrace::inline base {
 namespace {
 
 // Both versions of control groups. A file that is absent, or says "max" or -1, sets no limit.
@@ -60,4 +60,4 @@ Index available_memory() {
                          read_quota().memory_bytes);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -6,7 +6,7 @@
 #include "base/file.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 // The least limits of a process's control group and those above it, as a container, a systemd unit
 // or a batch system sets them.
@@ -25,4 +25,4 @@ int available_cores();
 // The machine's memory in bytes, or less if this process has a quota.
 Index available_memory();
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -6,7 +6,7 @@
 #include <compare>
 #include <cstdint>
 
-namespace millrace {
+namespace millrace::inline base {
 
 // Every count, size and offset. Signed and 64-bit, so products of grid sizes cannot overflow.
 using Index = std::int64_t;
@@ -38,7 +38,7 @@ constexpr Index round_up(Index a, Index multiple) { return ceil_div(a, multiple)
 // The periodic image of `index` in [0, period).
 constexpr Index wrap(Index index, Index period) { return (index % period + period) % period; }
 
-}  // namespace millrace
+}  // namespace millrace::inline base
 
 template <class Kind>
 struct fmt::formatter<millrace::Number<Kind>> : fmt::formatter<millrace::Index> {

@@ -11,7 +11,7 @@ __float128 logq(__float128);
 __float128 powq(__float128, __float128);
 }
 
-namespace millrace::portable {
+namespace millrace::inline base::portable {
 
 double sin(double x) { return static_cast<double>(sinq(x)); }
 double cos(double x) { return static_cast<double>(cosq(x)); }
@@ -30,4 +30,4 @@ double cos_pi(Index numerator, Index denominator) {
   return sin_pi(2 * numerator + denominator, 2 * denominator);
 }
 
-}  // namespace millrace::portable
+}  // namespace millrace::inline base::portable

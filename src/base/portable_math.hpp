@@ -7,7 +7,7 @@
 
 #include "base/numbers.hpp"
 
-namespace millrace::portable {
+namespace millrace::inline base::portable {
 
 double sin(double x);
 double cos(double x);
@@ -20,4 +20,4 @@ double pow(double x, double y);
 double sin_pi(Index numerator, Index denominator);
 double cos_pi(Index numerator, Index denominator);
 
-}  // namespace millrace::portable
+}  // namespace millrace::inline base::portable

@@ -11,7 +11,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 namespace {
 
 constexpr int kFirstPassed = 3;
@@ -118,4 +118,4 @@ Path own_program() {
   return path;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -9,7 +9,7 @@
 
 #include "base/file.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 struct Launch {
   Path program;
@@ -51,4 +51,4 @@ class Child {
 // The running millrace binary.
 Path own_program();
 
-}  // namespace millrace
+}  // namespace millrace::inline base

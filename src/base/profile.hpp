@@ -7,7 +7,7 @@
 
 #include "base/clock.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 class Profile {
  public:
@@ -64,4 +64,4 @@ class Profile {
   double since_ = 0;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline base

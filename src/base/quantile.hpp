@@ -7,7 +7,7 @@
 
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 // The least of the values that `share` of them do not exceed. There must be at least one.
 inline double quantile(std::vector<double> values, double share) {
@@ -20,4 +20,4 @@ inline double quantile(std::vector<double> values, double share) {
 // Of an even count, the lower of the middle two.
 inline double median(std::vector<double> values) { return quantile(std::move(values), 0.5); }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -2,7 +2,7 @@
 
 #include <immintrin.h>
 
-namespace millrace {
+namespace millrace::inline base {
 namespace {
 
 // Loops follow each other within microseconds, so a short spin saves most wake-ups.
@@ -58,4 +58,4 @@ void ThreadPool::serve(int thread) {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

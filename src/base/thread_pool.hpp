@@ -7,7 +7,7 @@
 
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline base {
 
 class ThreadPool {
  public:
@@ -51,4 +51,4 @@ class ThreadPool {
   std::vector<std::thread> threads_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-namespace millrace {
+namespace millrace::inline base {
 
 void limit_vector_width(int bits) {
   std::int64_t disabled = 0;
@@ -14,4 +14,4 @@ void limit_vector_width(int bits) {
   hwy::DisableTargets(disabled);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline base

@@ -5,7 +5,7 @@
 #include "base/error.hpp"
 #include "cli/text.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 
 ClusterFolder cluster_folder(const Path& given) {
   if (!given.empty()) return {given};
@@ -38,4 +38,4 @@ Command client_command(std::string name, std::string summary, std::vector<Option
           }};
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

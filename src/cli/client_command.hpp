@@ -2,9 +2,9 @@
 #pragma once
 
 #include "cli/command.hpp"
-#include "client/client.hpp"
+#include "cluster/client/client.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 
 // `given`, or else $MILLRACE_CLUSTER. Throws BadInput if there is neither.
 ClusterFolder cluster_folder(const Path& given);
@@ -17,4 +17,4 @@ Option workers_option(std::optional<Index>& target);
 Command client_command(std::string name, std::string summary, std::vector<Option> options,
                        std::function<void(Client&)> run);
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

@@ -6,7 +6,7 @@
 #include "base/build.hpp"
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 namespace {
 
 template <class T>
@@ -75,4 +75,4 @@ void require_range(std::string_view option, Index value, Index low, Index high) 
     fail<BadInput>("{} must be from {} to {}, but is {}", option, low, high, value);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

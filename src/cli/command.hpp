@@ -10,7 +10,7 @@
 
 #include "base/file.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 
 struct Option {
   // "--name" is an option, or a flag if its target is a bool. Any other name is positional.
@@ -41,4 +41,4 @@ void run_command_line(const std::vector<Command>& commands, int count,
 // Throws BadInput unless low <= value <= high.
 void require_range(std::string_view option, Index value, Index low, Index high);
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

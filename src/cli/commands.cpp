@@ -1,6 +1,6 @@
 #include "cli/commands.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 
 std::vector<Command> all_commands() {
   const std::vector<std::vector<Command>> groups{
@@ -17,4 +17,4 @@ std::vector<Command> all_commands() {
   return commands;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

@@ -5,7 +5,7 @@
 
 #include "cli/command.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 
 // In the order of the help. A command without `run` only groups those that follow it.
 std::vector<Command> all_commands();
@@ -25,4 +25,4 @@ std::vector<Command> control_commands();  // pause, resume, ..., drain, user add
 std::vector<Command> cluster_commands();  // cluster up, down and init
 std::vector<Command> node_commands();     // coordinator, worker
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

@@ -5,7 +5,7 @@
 
 #include "base/clock.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 namespace {
 
 // One key press can arrive twice: from the terminal, and passed on by a parent such as timeout.
@@ -31,4 +31,4 @@ void count_interrupts() {
 
 int interrupts() { return count; }
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

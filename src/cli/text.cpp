@@ -7,7 +7,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 namespace {
 
 // In UTF-8 characters.
@@ -69,4 +69,4 @@ void remark_warnings(const Json& warnings) {
   for (const Json& warning : warnings) remark("Warning: " + plain_text(warning));
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

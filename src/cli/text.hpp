@@ -7,7 +7,7 @@
 #include "base/json_fwd.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline cli {
 
 std::string duration_text(double seconds);  // "3.1 ms", "42 s", "5 min 03 s", "2.5 days"
 std::string bytes_text(double bytes);       // "1.2 GB"
@@ -23,4 +23,4 @@ void print_json(const Json& value);
 void remark(std::string_view line);
 void remark_warnings(const Json& warnings);
 
-}  // namespace millrace
+}  // namespace millrace::inline cli

@@ -6,7 +6,7 @@
 #include "base/json_fwd.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 
 struct Range {
   Index begin = 0;
@@ -39,4 +39,4 @@ struct Box {
 MILLRACE_HAS_JSON(Range);
 MILLRACE_HAS_JSON(Box);
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

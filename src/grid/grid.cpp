@@ -3,7 +3,7 @@
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 
 std::vector<double> tanh_faces(Index ny, double stretch) {
   std::vector<double> faces(ny + 1);
@@ -24,4 +24,4 @@ MILLRACE_JSON(Box, y, z, x)
 MILLRACE_JSON(Grid, lx, lz, nx, nz, y_faces)
 MILLRACE_JSON(FieldInfo, grid, step, time, frame_velocity, bulk_velocity)
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

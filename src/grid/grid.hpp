@@ -9,7 +9,7 @@
 
 #include "grid/box.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 
 struct Grid {
   double lx = 0;
@@ -50,4 +50,4 @@ struct FieldInfo {
 MILLRACE_HAS_JSON(Grid);
 MILLRACE_HAS_JSON(FieldInfo);
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

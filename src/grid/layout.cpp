@@ -4,7 +4,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 namespace {
 
 std::vector<Index> even_cuts(Index cells, Index parts) {
@@ -61,4 +61,4 @@ MILLRACE_JSON_ENUM(Routing, {Routing::automatic, "auto"}, {Routing::direct, "dir
                    {Routing::two_level, "two-level"})
 MILLRACE_JSON(Layout, y_cuts, z_cuts, pressure, scheme)
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

@@ -7,7 +7,7 @@
 
 #include "grid/grid.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 
 enum class PressureMethod { transpose4, transpose2, surface };
 enum class Scheme { rk3, rk3_one_solve };
@@ -71,4 +71,4 @@ MILLRACE_HAS_JSON(Scheme);
 MILLRACE_HAS_JSON(Routing);
 MILLRACE_HAS_JSON(Layout);
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

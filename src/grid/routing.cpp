@@ -1,6 +1,6 @@
 #include "grid/routing.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 namespace {
 
 // Sending a message at all costs as much as sending this many bytes.
@@ -44,4 +44,4 @@ bool goes_in_two_levels(const Layout& layout, Index members, Index message_bytes
   return saved * (kBytesPerMessage - message_bytes) > kMessagesPerHop * kBytesPerMessage;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

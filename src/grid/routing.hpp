@@ -5,7 +5,7 @@
 
 #include "grid/layout.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 
 // No rank needs more peers than this, up to groups of about 500 a side.
 inline constexpr Index kMostPeers = 100;
@@ -36,4 +36,4 @@ class RelayTable {
 // For a row or column of `layout` with this many members, whose messages have about this size.
 bool goes_in_two_levels(const Layout& layout, Index members, Index message_bytes, Routing routing);
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

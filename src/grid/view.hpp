@@ -7,7 +7,7 @@
 
 #include "grid/box.hpp"
 
-namespace millrace {
+namespace millrace::inline grid {
 
 // The cells of `box`, addressed by global index. Lines along x are contiguous. Where the owner
 // says that it has ghost cells, indices just outside `box` are valid too.
@@ -62,4 +62,4 @@ class ArraySource {
   virtual void read(std::string_view name, const View& into) = 0;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline grid

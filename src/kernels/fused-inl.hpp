@@ -14,7 +14,7 @@
 #include <cmath>
 
 HWY_BEFORE_NAMESPACE();
-namespace millrace::HWY_NAMESPACE {
+namespace millrace::inline kernels::HWY_NAMESPACE {
 
 // a b + c, on vectors of doubles.
 template <class V>
@@ -43,7 +43,7 @@ HWY_INLINE V negated_multiply_add(V a, V b, V c) {
   return multiply_add(hwy::HWY_NAMESPACE::Neg(a), b, c);
 #endif
 }
-}  // namespace millrace::HWY_NAMESPACE
+}  // namespace millrace::inline kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #endif

@@ -8,7 +8,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // An option that a kernel lacks only costs speed, so failures are ignored.
@@ -79,4 +79,4 @@ void tune_connection(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

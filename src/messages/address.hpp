@@ -10,7 +10,7 @@
 #include "base/file.hpp"
 #include "base/json_fwd.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 struct Address {
   std::string host;  // a name or an IPv4 address
@@ -39,4 +39,4 @@ Descriptor new_tcp_socket();
 // Small writes leave at once, and an idle connection to a vanished machine closes within a minute.
 void tune_connection(int socket);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

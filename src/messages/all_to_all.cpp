@@ -6,7 +6,7 @@
 #include "messages/packing.hpp"
 #include "messages/two_level.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 struct AllToAll::State {
   State(Mesh& carrier, std::vector<Rank> members)
@@ -51,4 +51,4 @@ AllToAll::Arrival AllToAll::receive() {
   return arrival;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

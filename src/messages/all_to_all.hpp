@@ -7,12 +7,12 @@
 #include "messages/round_receiver.hpp"
 #include "messages/team.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // Rounds may overlap: a member may send for later rounds before it receives for this one.
 class AllToAll {
  public:
-  using Arrival = millrace::Arrival;
+  using Arrival = messages::Arrival;
 
   // Takes tags, so every rank constructs it at the same point. `typical_bytes`, the size of one
   // message and the same on every member, decides between direct and two-level routing.
@@ -33,4 +33,4 @@ class AllToAll {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -5,7 +5,7 @@
 #include "messages/frame.hpp"
 #include "messages/link.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // Waiting in slices means that a pause of this process uses up only one of them.
@@ -117,4 +117,4 @@ void BlockingLink::await(short events) {
   fail<LinkError>("the peer made no progress for {:g} s", patience_.count());
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

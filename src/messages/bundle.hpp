@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "messages/pool.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 inline Index bundled_size(ByteView part) { return Index{sizeof(Index)} + std::ssize(part); }
 
@@ -29,4 +29,4 @@ inline ByteView take_part(ByteView& bundle) {
   return part;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

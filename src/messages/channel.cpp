@@ -1,6 +1,6 @@
 #include "messages/channel.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // Up to this much of a message is copied once more, which saves a small one a second system call.
@@ -103,4 +103,4 @@ void Channel::end_frame(Index tag) {
   if (!sealed_ && Tag(tag) != kKeepAlive) mesh_.deliver(peer_, Tag(tag), std::move(incoming_));
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

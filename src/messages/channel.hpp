@@ -9,7 +9,7 @@
 #include "messages/switchboard.hpp"
 #include "messages/tcp_tuning.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // A sender writes to the socket itself, while the message is still in its cache. The switchboard's
 // thread writes only what the kernel had no room for, and does all the reading.
@@ -59,4 +59,4 @@ class Channel final : private FrameReader::Receiver {
   bool blocked_ = false;     // until the kernel has room again
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

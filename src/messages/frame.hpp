@@ -11,7 +11,7 @@
 #include "base/error.hpp"
 #include "messages/handshake.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
@@ -101,4 +101,4 @@ class FrameReader {
   std::span<std::uint8_t> unfilled_;  // the rest of its contents
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

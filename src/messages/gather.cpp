@@ -1,6 +1,6 @@
 #include "messages/gather.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // Along each row, and then along the first column.
 std::vector<Bytes> gather(Team& team, ByteView part) {
@@ -24,4 +24,4 @@ std::vector<Bytes> gather(Team& team, ByteView part) {
   return parts;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -5,10 +5,10 @@
 
 #include "messages/team.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // On rank 0, every rank's `part` in order; elsewhere, nothing. It takes a tag, so it is not for
 // steps.
 std::vector<Bytes> gather(Team& team, ByteView part);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

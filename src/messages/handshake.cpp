@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // The last character is the version of the handshake and the frames.
@@ -90,4 +90,4 @@ void Handshake::verify(const Proof& proof, std::string_view role) const {
     throw LinkError("the peer does not hold this cluster's key");
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -12,7 +12,7 @@
 
 #include "messages/address.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 struct LinkError : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -60,4 +60,4 @@ class Handshake {
   Proof callers_proof_{};
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

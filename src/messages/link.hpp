@@ -10,7 +10,7 @@
 #include "messages/address.hpp"
 #include "messages/handshake.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 inline constexpr Index kLargestFrame = Index{64} << 20;
 
@@ -87,4 +87,4 @@ class BlockingLink {
   Seconds patience_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

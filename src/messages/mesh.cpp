@@ -5,7 +5,7 @@
 #include "base/clock.hpp"
 #include "messages/seal.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 constexpr Index kRanksPerTag = Index{1} << 32;
@@ -120,4 +120,4 @@ void Mesh::run(const Handler& handler, Rank from, Tag tag, Message message) {
   note({MeshEvent::Kind::handler_ended, from, tag});
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -17,7 +17,7 @@
 #include "base/numbers.hpp"
 #include "messages/pool.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // Names a stream of messages between two ranks. Get one from Mesh::new_tag.
 using Tag = Number<struct TagKind>;
@@ -158,4 +158,4 @@ class Mesh {
   std::optional<MeshBroken> broken_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -5,7 +5,7 @@
 #include "messages/link.hpp"
 #include "messages/switchboard.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 constexpr Index kStagingBytes = 2048;
@@ -240,4 +240,4 @@ std::shared_ptr<Link> Network::adopt(Descriptor socket) {
   });
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

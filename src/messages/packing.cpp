@@ -15,7 +15,7 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace millrace::HWY_NAMESPACE::blocks {
+namespace millrace::inline messages::HWY_NAMESPACE::blocks {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -106,9 +106,9 @@ HWY_INLINE void unpack_block(std::uint32_t top, const std::uint32_t* code, std::
   }
 }
 
-}  // namespace millrace::HWY_NAMESPACE::blocks
+}  // namespace millrace::inline messages::HWY_NAMESPACE::blocks
 
-namespace millrace::HWY_NAMESPACE {
+namespace millrace::inline messages::HWY_NAMESPACE {
 
 // Returns the code's length in words.
 Index pack_blocks(const std::uint32_t* halves, Index count, std::uint32_t* code) {
@@ -141,11 +141,11 @@ std::optional<Index> unpack_blocks(std::span<const std::uint32_t> code, Index co
   return at;
 }
 
-}  // namespace millrace::HWY_NAMESPACE
+}  // namespace millrace::inline messages::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 HWY_EXPORT(pack_blocks);
@@ -195,5 +195,5 @@ Message unpacked(Mesh& mesh, Message message) {
   return original;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages
 #endif

@@ -4,11 +4,11 @@
 
 #include "messages/mesh.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 Message packed(Mesh& mesh, Message message);
 
 // Throws if `packed` cannot have made it.
 Message unpacked(Mesh& mesh, Message message);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

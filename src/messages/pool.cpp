@@ -8,7 +8,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // Capacities rise by a factor of two in this many even steps, from kSmallest.
@@ -102,4 +102,4 @@ void MessagePool::destroy(MessageBlock* block) {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

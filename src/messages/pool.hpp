@@ -10,7 +10,7 @@
 #include "base/bytes.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 class MessagePool;
 
@@ -135,4 +135,4 @@ inline void Message::reset() noexcept {
   if (block_ != nullptr) block_->pool->take_back(std::exchange(block_, nullptr));
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -6,7 +6,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // A message costs a node a sixth of a hop's latency, so a broad, shallow tree is the quickest.
@@ -134,4 +134,4 @@ void part_company(Team& team) {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

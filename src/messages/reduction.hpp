@@ -6,7 +6,7 @@
 
 #include "messages/team.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // Values are combined along a tree that depends only on the layout, so the bits are fixed. The
 // tree makes progress without the stepping thread. Rounds may overlap, and finish in order.
@@ -37,4 +37,4 @@ void barrier(Team& team);
 // Returns once every rank has called it, after which this rank may close its mesh and harm nobody.
 void part_company(Team& team);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -6,7 +6,7 @@
 
 #include "messages/mesh.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 struct Arrival {
   Index from;  // a place in the group
@@ -38,4 +38,4 @@ class RoundReceiver {
   std::vector<Expected> missing_;  // in the oldest unfinished round
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -4,7 +4,7 @@
 
 #include "messages/frame.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // Travels as a frame of its own, just before its message. So a damaged size is found at once, and
 // no reader waits for bytes that were never sent.
@@ -28,4 +28,4 @@ struct SealedHeader {
   FrameHeader of_message;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

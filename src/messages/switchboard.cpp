@@ -5,7 +5,7 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 using asio::ip::tcp;
@@ -202,4 +202,4 @@ void Switchboard::stop(const std::function<void()>& cancel_io) {
   thread_.join();
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

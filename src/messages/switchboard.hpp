@@ -15,7 +15,7 @@
 #include "base/clock.hpp"
 #include "messages/frame.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 using Socket = asio::ip::tcp::socket;
 
@@ -70,4 +70,4 @@ inline std::array<asio::mutable_buffer, 2> buffers_of(FrameReader& reader) {
 
 std::string describe(const std::error_code& error);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

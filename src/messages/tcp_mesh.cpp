@@ -7,7 +7,7 @@
 
 #include "messages/channel.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 constexpr Seconds kFirstRedial{0.01};
@@ -227,4 +227,4 @@ std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, Descriptor
   return std::make_unique<TcpMesh>(membership, std::move(listener));
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

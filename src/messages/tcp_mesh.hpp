@@ -8,7 +8,7 @@
 #include "messages/address.hpp"
 #include "messages/mesh.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // Measured in ticks of a timer that stands still while this process is paused.
 struct MeshTimes {
@@ -38,4 +38,4 @@ struct MeshMembership {
 // port still belongs to another attempt. `listener` may have been used by earlier attempts.
 std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, Descriptor listener);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -8,7 +8,7 @@
 
 #include "base/file.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // The argument of sched_setattr(2), whose header clashes with the C library's.
@@ -71,4 +71,4 @@ TcpProgress progress_of(int socket) {
           static_cast<Index>(info.tcpi_bytes_retrans)};
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -4,7 +4,7 @@
 
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // For a connection that sends bursts of megabytes between idle spells.
 void tune_for_bursts(int socket);
@@ -26,4 +26,4 @@ struct TcpProgress {
 };
 TcpProgress progress_of(int socket);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

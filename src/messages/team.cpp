@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 // Hands each message straight to the receiver's mailbox.
@@ -63,4 +63,4 @@ void run_in_process(const Layout& layout, int threads_per_rank,
   if (first_failure) std::rethrow_exception(first_failure);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -8,7 +8,7 @@
 #include "grid/layout.hpp"
 #include "messages/mesh.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 struct Team {
   const Layout& layout;
@@ -27,4 +27,4 @@ struct Team {
 void run_in_process(const Layout& layout, int threads_per_rank,
                     const std::function<void(Team&)>& body, Routing routing = Routing::automatic);
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

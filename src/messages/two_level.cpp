@@ -6,7 +6,7 @@
 #include "grid/routing.hpp"
 #include "messages/bundle.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 namespace {
 
 bool all_have_mail(const std::vector<MessageQueue>& queues, std::span<const Index> places) {
@@ -132,4 +132,4 @@ Arrival TwoLevelExchange::receive() {
   return arrival;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

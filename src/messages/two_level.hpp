@@ -6,7 +6,7 @@
 
 #include "messages/round_receiver.hpp"
 
-namespace millrace {
+namespace millrace::inline messages {
 
 // Relaying happens on arrival, so a member that is busy computing holds nobody up.
 class TwoLevelExchange {
@@ -29,4 +29,4 @@ class TwoLevelExchange {
   std::span<const Index> unread_senders_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline messages

@@ -6,7 +6,7 @@
 #include "planning/save_spread.hpp"
 #include "planning/step_work.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 namespace {
 
 constexpr double kProcessBytes = 60e6;   // worker and solver, without their arrays
@@ -53,4 +53,4 @@ Estimate estimate(const Case& settings, const Layout& layout, const MachineFigur
   return most;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

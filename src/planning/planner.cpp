@@ -5,7 +5,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 namespace {
 
 // Below this many points a machine, halos cost more than another machine's arithmetic saves.
@@ -132,4 +132,4 @@ MILLRACE_JSON(MachineFigures, arithmetic_speed, network_bytes_per_second, messag
 MILLRACE_JSON(Estimate, memory_bytes, state_bytes, disk_bytes, bytes_per_step, messages_per_step,
               seconds_per_step, seconds_per_save)
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 
 // One machine of the cluster, as the cost model sees it. These are cluster settings.
 struct MachineFigures {
@@ -64,4 +64,4 @@ std::vector<std::string> resolution_warnings(const Case& settings);
 MILLRACE_HAS_JSON(MachineFigures);
 MILLRACE_HAS_JSON(Estimate);
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

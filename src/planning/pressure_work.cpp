@@ -7,7 +7,7 @@
 
 #include "grid/routing.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 namespace {
 
 constexpr double kNanosecond = 1e-9;
@@ -110,4 +110,4 @@ double SolveModel::count_far_share() const {
   return share;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

@@ -4,7 +4,7 @@
 #include "grid/layout.hpp"
 #include "planning/work.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 
 // For any cuts with the shape and method of one layout. It refers to the grid.
 class SolveModel {
@@ -32,4 +32,4 @@ class SolveModel {
   double far_share_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

@@ -5,7 +5,7 @@
 #include "base/json.hpp"
 #include "planning/planner.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 
 Resolution resolution_of(const Case& settings) {
   if (settings.flow.viscosity == 0) return {};
@@ -49,4 +49,4 @@ std::vector<std::string> resolution_warnings(const Case& settings) {
 
 MILLRACE_JSON(Resolution, re_tau, dx, dz, dy_wall, dy_largest, lx, lz)
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

@@ -1,9 +1,9 @@
 // A case's grid in wall units, at the friction velocity that the case expects.
 #pragma once
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 
 struct Resolution {
   double re_tau = 0;
@@ -20,4 +20,4 @@ Resolution resolution_of(const Case& settings);
 
 MILLRACE_HAS_JSON(Resolution);
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

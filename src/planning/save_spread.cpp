@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace millrace {
+namespace millrace::inline planning {
 namespace {
 
 // Where the network takes the solver's core, a save costs about five steps of it.
@@ -23,4 +23,4 @@ double save_spread_seconds(double shard_bytes, double moved_bytes, double step_s
   return std::min({kStepsToSpreadOver * step_seconds, longest, moved_bytes / kLeastBytesPerSecond});
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

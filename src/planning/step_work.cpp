@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "job/expected_dt.hpp"
+#include "case/expected_dt.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 namespace {
 
 constexpr double kFieldBytes = 9 * 8;       // a cell: eight arrays, and the peak at the start
@@ -85,4 +85,4 @@ std::vector<Work> StepModel::of(const Layout& layout) const {
   return all;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

@@ -3,10 +3,10 @@
 
 #include <vector>
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 #include "planning/pressure_work.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 
 // For any cuts with the shape and methods of one layout. It refers to the case's grid.
 class StepModel {
@@ -26,4 +26,4 @@ class StepModel {
   Index band_cells_;  // at each wall
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <queue>
 
-namespace millrace {
+namespace millrace::inline planning {
 namespace {
 
 // Of the time that traffic takes on a link: measured on one-core machines, and on one host.
@@ -79,4 +79,4 @@ Layout cut_by_cost(Layout layout, const BusyModel& model, std::span<const double
   return layout;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

@@ -4,7 +4,7 @@
 #include "planning/planner.hpp"
 #include "planning/step_work.hpp"
 
-namespace millrace {
+namespace millrace::inline planning {
 
 // The seconds in a step for which a block keeps a machine of speed 1 busy: its arithmetic, and the
 // core's part in moving its messages. For any cuts with the shape and methods of one layout.
@@ -30,4 +30,4 @@ class BusyModel {
 Layout cut_by_cost(Layout layout, const BusyModel& model, std::span<const double> costs,
                    bool heights_first);
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

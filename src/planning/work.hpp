@@ -1,7 +1,7 @@
 // What one rank does in a step, or in part of one.
 #pragma once
 
-namespace millrace {
+namespace millrace::inline planning {
 
 struct Work {
   double arithmetic_seconds = 0;  // on the reference core
@@ -11,4 +11,4 @@ struct Work {
   double memory_bytes = 0;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline planning

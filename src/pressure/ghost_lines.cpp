@@ -3,7 +3,7 @@
 #include "messages/packing.hpp"
 #include "pressure/received.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 GhostLines::GhostLines(Team& team, Side side)
     : team_(team), side_(side), tag_(team.mesh.new_tag()) {
@@ -57,4 +57,4 @@ void GhostLines::receive(const Spectrum& lines) {
   for_each_bundle(lines, true, [&](double* ghost, Index at) { copy_bundle(values + at, ghost); });
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

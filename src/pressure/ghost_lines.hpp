@@ -4,7 +4,7 @@
 #include "messages/team.hpp"
 #include "pressure/spectrum.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 class GhostLines {
  public:
@@ -30,4 +30,4 @@ class GhostLines {
   std::optional<Rank> to_, from_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

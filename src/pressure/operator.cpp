@@ -1,9 +1,9 @@
 #include "pressure/operator.hpp"
 
 #include "base/portable_math.hpp"
-#include "kernels/transform/real_fft.hpp"
+#include "kernels/fft/real_fft.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 WallNormalOperator::WallNormalOperator(const Grid& grid) : link_(grid.ny() + 1) {
   for (Index j = 0; j < grid.ny(); ++j) dy_.push_back(grid.dy(j));
@@ -22,4 +22,4 @@ Buffer streamwise_shifts(const Grid& grid) {
   return shifts;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "grid/grid.hpp"
-#include "kernels/transform/tridiagonal.hpp"
+#include "kernels/tridiagonal/tridiagonal.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 // A coupling that has decayed by this factor is below the rounding of what it would be added to.
 inline constexpr double kNegligible = 0x1p-54;
@@ -32,4 +32,4 @@ double shift_of_wave(Index numerator, Index denominator, double spacing);
 // The shift of each lane of a line's spectrum. Spare lanes repeat the last.
 Buffer streamwise_shifts(const Grid& grid);
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

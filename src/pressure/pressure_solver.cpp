@@ -1,10 +1,10 @@
 #include "pressure/pressure_solver.hpp"
 
-#include "kernels/transform/real_fft.hpp"
-#include "pressure/surface_solver.hpp"
-#include "pressure/transpose_solver.hpp"
+#include "kernels/fft/real_fft.hpp"
+#include "pressure/surface/surface_solver.hpp"
+#include "pressure/transposing/transpose_solver.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 static_assert(line_capacity(14) == spectrum_bundles(14) * kBundle);
 
@@ -15,4 +15,4 @@ std::unique_ptr<PressureSolver> make_pressure_solver(const Grid& grid, Team& tea
   return make_transpose_solver(grid, team);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

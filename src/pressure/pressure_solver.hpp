@@ -6,7 +6,7 @@
 #include "grid/view.hpp"
 #include "messages/team.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 class PressureSolver {
  public:
@@ -27,4 +27,4 @@ constexpr Index line_capacity(Index nx) { return round_up(nx / 2 + 1, 8) * 2; }
 // The solver that team.layout names. Every rank calls it at the same point.
 std::unique_ptr<PressureSolver> make_pressure_solver(const Grid& grid, Team& team);
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

@@ -4,7 +4,7 @@
 #include "base/error.hpp"
 #include "messages/pool.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 // The first `count` doubles of a message, which must have that many.
 inline Message first_doubles(Message message, Index count) {
@@ -14,4 +14,4 @@ inline Message first_doubles(Message message, Index count) {
   return message;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

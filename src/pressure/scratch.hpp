@@ -6,7 +6,7 @@
 #include "base/buffer.hpp"
 #include "base/thread_pool.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 // Runs loops whose tasks each need up to `size` doubles of their own.
 class ScratchLoops {
@@ -26,4 +26,4 @@ class ScratchLoops {
   std::vector<Buffer> scratch_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

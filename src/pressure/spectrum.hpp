@@ -2,9 +2,9 @@
 #pragma once
 
 #include "grid/view.hpp"
-#include "kernels/transform/real_fft.hpp"
+#include "kernels/fft/real_fft.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 // It has ghost lines below and behind the block. A ghost with its owner's bits here has them after
 // the inverse transform too.
@@ -25,4 +25,4 @@ struct Spectrum {
   }
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

@@ -1,6 +1,6 @@
 #include "pressure/streamwise_transform.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 namespace {
 
 Index lines_in(const Box& box) { return box.y.size() * box.z.size(); }
@@ -47,4 +47,4 @@ void StreamwiseTransform::apply(Direction direction, const View& field, const Sp
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

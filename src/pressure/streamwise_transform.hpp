@@ -4,7 +4,7 @@
 #include "pressure/scratch.hpp"
 #include "pressure/spectrum.hpp"
 
-namespace millrace {
+namespace millrace::inline pressure {
 
 enum class Direction { forward, inverse };
 
@@ -28,4 +28,4 @@ class StreamwiseTransform {
   ScratchLoops loops_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline pressure

@@ -5,7 +5,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 namespace {
 
 static_assert(std::endian::native == std::endian::little, "stored numbers are little-endian");
@@ -102,4 +102,4 @@ std::uint64_t add_to_shard_checksum(std::uint64_t so_far, ByteView chunks) {
   return so_far;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

@@ -10,7 +10,7 @@
 
 #include "saving/dataset.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 
 inline constexpr Index kChunkBytes = 16 << 10;
 inline constexpr Index kPayloadBytes = kChunkBytes - sizeof(std::uint64_t);
@@ -78,4 +78,4 @@ class Seal {
 // ShardRecord::checksum, from 0 and with the shard's sealed chunks added in order.
 std::uint64_t add_to_shard_checksum(std::uint64_t so_far, ByteView chunks);
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

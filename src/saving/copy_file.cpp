@@ -8,7 +8,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 namespace {
 
 constexpr Index kDiskBatchBytes = 1 << 20;
@@ -207,4 +207,4 @@ void CopyWriter::finish() {
   publish(file_, folder_, copy_);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

@@ -9,7 +9,7 @@
 
 #include "saving/copy.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 
 // A copy is missing, or is not what it should be.
 struct BadCopy : std::runtime_error {
@@ -92,4 +92,4 @@ class CopyWriter {
   Index written_ = 0;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 constexpr std::size_t kMostPeers = kMostFragments + 1;
@@ -128,4 +128,4 @@ void CopySource::fetch(std::span<Fetch> fetches, Seconds patience) {
   }
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

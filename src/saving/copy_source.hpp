@@ -8,7 +8,7 @@
 
 #include "saving/storage_link.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // Chunks that are wanted from one copy on one node, and what came of asking.
 struct Fetch {
@@ -59,4 +59,4 @@ class CopySource {
   Bytes frame_;
 };
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

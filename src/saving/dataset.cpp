@@ -5,7 +5,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 
 MILLRACE_JSON_ENUM(DatasetKind, {DatasetKind::save, "save"}, {DatasetKind::records, "records"},
                    {DatasetKind::upload, "upload"})
@@ -106,4 +106,4 @@ void from_json(const Json& json, Manifest& value) {
   json.at("shards").get_to(value.shards);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

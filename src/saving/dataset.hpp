@@ -13,7 +13,7 @@
 #include "grid/grid.hpp"
 #include "messages/address.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 
 using NodeName = std::string;
 using JobId = std::string;
@@ -100,4 +100,4 @@ MILLRACE_HAS_JSON(DatasetHeader);
 MILLRACE_HAS_JSON(Manifest);  // versioned: a newer one is refused
 MILLRACE_HAS_JSON(Damage);
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

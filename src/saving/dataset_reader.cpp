@@ -5,7 +5,7 @@
 #include "base/error.hpp"
 #include "saving/shard_fetcher.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 namespace {
 
 using namespace storage;
@@ -108,4 +108,4 @@ void DatasetReader::read(std::string_view name, const View& into) {
 
 const std::vector<Damage>& DatasetReader::damage() const { return state_->fetcher.damage(); }
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

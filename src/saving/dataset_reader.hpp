@@ -8,7 +8,7 @@
 #include "grid/view.hpp"
 #include "saving/dataset.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 
 // Too few sound copies of a shard could be reached. The message names the machines.
 struct Unreadable : std::runtime_error {
@@ -35,4 +35,4 @@ class DatasetReader : public ArraySource {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 constexpr int kTableBytes = 32;  // ISA-L's, for each coefficient
@@ -55,4 +55,4 @@ void FragmentRecipe::apply(std::span<const std::uint8_t* const> chunks, Chunks i
                  const_cast<std::uint8_t**>(chunks.data()), &output);
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

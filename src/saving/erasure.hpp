@@ -6,7 +6,7 @@
 
 #include "saving/copy.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // Computes one fragment's chunk of a stripe from k others.
 class FragmentRecipe {
@@ -24,4 +24,4 @@ class FragmentRecipe {
   Bytes tables_;
 };
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -6,7 +6,7 @@
 #include "saving/protection_run.hpp"
 #include "saving/storage_server.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 namespace {
 
 using namespace storage;
@@ -158,4 +158,4 @@ Index Keeper::total_bytes() const { return state_->store.total_bytes(); }
 MILLRACE_JSON(ProtectTask, dataset, record, source, directory)
 MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage)
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

@@ -10,7 +10,7 @@
 #include "grid/view.hpp"
 #include "saving/dataset.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 
 // For the solver process: copies `arrays` into a shard under the worker's storage `folder`,
 // without waiting for the disk. The record has no placement yet.
@@ -86,4 +86,4 @@ class Keeper {
 MILLRACE_HAS_JSON(ProtectTask);
 MILLRACE_HAS_JSON(ProtectResult);
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

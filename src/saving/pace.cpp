@@ -4,7 +4,7 @@
 
 #include "planning/save_spread.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 // After a delay, such as a link's waking, a burst would hold up the step as much as no pace at all.
@@ -32,4 +32,4 @@ double Pace::pause_after(Index bytes, double step_seconds, double now) {
   return std::max(std::max(due_, earliest_) - now, 0.0);
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -4,7 +4,7 @@
 
 #include "base/numbers.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // One task's timetable. It has no clock of its own.
 class Pace {
@@ -22,4 +22,4 @@ class Pace {
   double earliest_;  // while catching up with it
 };
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -8,7 +8,7 @@
 #include <numeric>
 #include <unordered_map>
 
-namespace millrace {
+namespace millrace::inline saving {
 namespace {
 
 constexpr Index kDataFragments = 8;
@@ -230,4 +230,4 @@ Protection protection_of(std::span<const Placement> placements,
   return least;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

@@ -8,7 +8,7 @@
 
 #include "saving/dataset.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 
 struct StorageNode {
   NodeName name;
@@ -38,4 +38,4 @@ struct Protection {
 };
 Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

@@ -12,7 +12,7 @@
 #include "saving/pace.hpp"
 #include "saving/shard_fetcher.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 // For all of one repair. Its holders would wait for twice this.
@@ -330,4 +330,4 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task,
   return result;
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

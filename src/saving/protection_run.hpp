@@ -6,7 +6,7 @@
 
 #include "saving/keeper.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // The latest Foreground, which tasks read as they go.
 struct SharedForeground {
@@ -27,4 +27,4 @@ struct Home {
 ProtectResult run_protection(const Home& home, const ProtectTask& task,
                              const std::stop_token& stop);
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -6,7 +6,7 @@
 #include "saving/dataset_reader.hpp"
 #include "saving/erasure.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 // A silent node is soon passed over for the other copies, and waited for only if they fail.
@@ -176,4 +176,4 @@ void ShardFetcher::give_up(const Batch& batch, const Placement& placement) const
                    fmt::join(reasons, "; "));
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -6,7 +6,7 @@
 
 #include "saving/copy_source.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // It repairs chunk by chunk, so damage in many copies is harmless unless it meets in one stripe.
 // For one thread.
@@ -40,4 +40,4 @@ class ShardFetcher {
   std::vector<Damage> damage_;
 };
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

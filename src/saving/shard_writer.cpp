@@ -9,7 +9,7 @@
 #include "saving/keeper.hpp"
 #include "saving/storage_link.hpp"
 
-namespace millrace {
+namespace millrace::inline saving {
 namespace {
 
 using namespace storage;
@@ -132,4 +132,4 @@ ShardRecord upload_shard(const ShardId& id, std::span<const NamedArray> arrays,
   return record;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline saving

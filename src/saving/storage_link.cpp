@@ -6,7 +6,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 MILLRACE_JSON_ENUM(StorageVerb, {StorageVerb::read, "read"}, {StorageVerb::store, "store"},
                    {StorageVerb::protect, "protect"})
@@ -65,4 +65,4 @@ void receive_chunks(BlockingLink& link, Index most, Bytes& frame) {
     fail<LinkError>("it sent {} bytes in place of up to {} chunks", frame.size(), most);
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

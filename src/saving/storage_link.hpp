@@ -16,7 +16,7 @@
 #include "saving/copy.hpp"
 #include "saving/keeper.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // For progress from a peer. Well above the pauses that a healthy machine can have.
 inline constexpr Seconds kStoragePatience{20};
@@ -68,4 +68,4 @@ StorageReply await_reply(BlockingLink& link);
 // The next data frame, which must hold 1 to `most` chunks.
 void receive_chunks(BlockingLink& link, Index most, Bytes& frame);
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -10,7 +10,7 @@
 #include "saving/copy_file.hpp"
 #include "saving/storage_link.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 // Further callers wait in the listener's queue.
@@ -212,4 +212,4 @@ void StorageServer::accept_links(const std::stop_token& stop) {
   }
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

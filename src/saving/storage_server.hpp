@@ -6,7 +6,7 @@
 #include "saving/keeper.hpp"
 #include "saving/store.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 class StorageServer {
  public:
@@ -29,4 +29,4 @@ class StorageServer {
   std::jthread acceptor_;
 };
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 constexpr std::size_t kRememberedDead = 1024;
@@ -206,4 +206,4 @@ void Store::measure() {
   total_bytes_ = static_cast<Index>(space.capacity);
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -14,7 +14,7 @@
 
 #include "saving/copy.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // Thread-safe. Only its constructor and its own thread touch the disk.
 class Store {
@@ -83,4 +83,4 @@ class Store {
   std::jthread housekeeper_;
 };
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 
 #include "base/quantile.hpp"
-#include "job/case_file.hpp"
+#include "case/case_file.hpp"
 #include "messages/reduction.hpp"
 #include "solver/exchange_benchmark.hpp"
 #include "solver/step_benchmark.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 // Too large for any cache, like a worker's share of a real job.
@@ -78,4 +78,4 @@ MachineFigures calibrate(Team& team, const Path& disk_folder) {
   return figures;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -5,7 +5,7 @@
 #include "messages/reduction.hpp"
 #include "solver/usage.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 constexpr Index kWarmUpRounds = 2;
@@ -78,4 +78,4 @@ ExchangeCost time_neighbours(Team& team, Index message_bytes, Index rounds) {
   });
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

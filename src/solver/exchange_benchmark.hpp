@@ -3,7 +3,7 @@
 
 #include "messages/team.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 // A round's means, over the rounds and then over the ranks.
 struct ExchangeCost {
@@ -21,4 +21,4 @@ ExchangeCost time_all_to_all(Team& team, Index message_bytes, Index rounds);
 // A message to each of the two neighbours in the row.
 ExchangeCost time_neighbours(Team& team, Index message_bytes, Index rounds);
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

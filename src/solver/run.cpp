@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "analysis/regrid.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
-#include "statistics/regrid.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 // The worker keeps each row until the leader has it: about 10 MB at this limit.
@@ -200,4 +200,4 @@ void Run::write(DatasetKind kind, std::span<const NamedArray> arrays, bool requi
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

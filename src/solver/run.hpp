@@ -1,13 +1,13 @@
 // One rank's way from an attempt's beginning to its last save.
 #pragma once
 
+#include "analysis/observers.hpp"
 #include "messages/reduction.hpp"
 #include "solver/save_schedule.hpp"
 #include "solver/step_meter.hpp"
 #include "solver/worker_line.hpp"
-#include "statistics/observers.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 class Run {
  public:
@@ -52,4 +52,4 @@ class Run {
   std::optional<StepMeter> meter_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

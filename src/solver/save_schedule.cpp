@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 constexpr double kShareOfTime = 0.03;
@@ -57,4 +57,4 @@ std::optional<double> SaveSchedule::interval() const {
   return std::clamp(cost / kShareOfTime, kShortestInterval, kLongestInterval);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

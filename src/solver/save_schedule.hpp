@@ -4,9 +4,9 @@
 #include <deque>
 #include <optional>
 
-#include "protocol/attempt.hpp"
+#include "cluster/protocol/attempt.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 class SaveSchedule {
  public:
@@ -34,4 +34,4 @@ class SaveSchedule {
   bool requested_ = false;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

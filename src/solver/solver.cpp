@@ -4,7 +4,7 @@
 #include "saving/dataset_reader.hpp"
 #include "solver/run.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 void run_and_report(const SolverLaunch& launch, Mesh& mesh, WorkerLine& worker) {
@@ -54,4 +54,4 @@ void run_solver(Descriptor worker_socket, Descriptor mesh_listener) {
   worker.await_hang_up();
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -3,10 +3,10 @@
 
 #include "base/file.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 // Runs the attempt that the worker sends, reports how it ends, and returns once the worker hangs
 // up.
 void run_solver(Descriptor worker, Descriptor mesh_listener);
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -1,11 +1,11 @@
 #include "solver/step_benchmark.hpp"
 
+#include "analysis/observers.hpp"
 #include "base/json.hpp"
 #include "messages/gather.hpp"
 #include "messages/reduction.hpp"
-#include "statistics/observers.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 // Turns what a rank has used since its construction into means.
@@ -106,4 +106,4 @@ MILLRACE_JSON(RankCost, phases, waits, seconds_waiting, seconds_sending, process
               bytes_sent, messages_sent, packets_sent, bare_acknowledgements, bytes_resent,
               set_up_seconds, points, peers, peak_memory_bytes, peak_buffer_bytes)
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -5,13 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "case/case.hpp"
+#include "case/row.hpp"
 #include "grid/view.hpp"
-#include "job/case.hpp"
-#include "job/row.hpp"
 #include "messages/team.hpp"
 #include "solver/usage.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 struct BenchmarkLength {
   Index warm_up_steps = 3;
@@ -56,4 +56,4 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
 
 MILLRACE_HAS_JSON(RankCost);
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -6,7 +6,7 @@
 #include "base/quantile.hpp"
 #include "solver/usage.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 constexpr double kWindowSeconds = 3;
@@ -52,4 +52,4 @@ void StepMeter::report(SolverStatus& status) {
   durations_.clear();
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

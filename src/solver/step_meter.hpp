@@ -3,10 +3,10 @@
 
 #include <vector>
 
+#include "cluster/protocol/attempt.hpp"
 #include "messages/mesh.hpp"
-#include "protocol/attempt.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 class StepMeter {
  public:
@@ -35,4 +35,4 @@ class StepMeter {
   bool had_full_window_ = false;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -8,7 +8,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 // A line of /proc/stat.
@@ -78,4 +78,4 @@ std::optional<double> idle_seconds_of_sole_core() {
 MILLRACE_JSON(Usage, user_seconds, kernel_seconds, page_faults, context_switches,
               machine_busy_seconds, machine_stolen_seconds)
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -6,7 +6,7 @@
 #include "base/json_fwd.hpp"
 #include "base/numbers.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 struct Usage {
   // Of all this process's threads.
@@ -31,4 +31,4 @@ std::optional<double> idle_seconds_of_sole_core();
 
 MILLRACE_HAS_JSON(Usage);
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

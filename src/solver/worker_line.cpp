@@ -2,7 +2,7 @@
 
 #include "base/json.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 namespace {
 
 // Quick steps share an update, so that reporting costs them little.
@@ -72,4 +72,4 @@ void WorkerLine::require_worker() const {
   if (hung_up_.stop_requested()) throw LinkError("the worker has gone");
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

@@ -6,10 +6,10 @@
 #include <mutex>
 #include <stop_token>
 
+#include "cluster/protocol/attempt.hpp"
 #include "messages/link.hpp"
-#include "protocol/attempt.hpp"
 
-namespace millrace {
+namespace millrace::inline solver {
 
 // For the stepping thread. Its waits throw LinkError if the worker hangs up.
 class WorkerLine {
@@ -48,4 +48,4 @@ class WorkerLine {
   std::shared_ptr<Link> link_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline solver

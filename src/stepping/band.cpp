@@ -2,7 +2,7 @@
 
 #include "stepping/scheme.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 Band::Band(const Grid& grid, double viscosity, double longest_step)
     : grid_(grid), viscosity_(viscosity) {
@@ -57,4 +57,4 @@ void solve_rows(std::span<const Elimination> rows, Range y, std::span<double> x)
   for (Index j = y.end - 2; j >= y.begin; --j) x[j] += rows[j].back() * x[j + 1];
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -6,7 +6,7 @@
 #include "grid/grid.hpp"
 #include "kernels/flow/velocity.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // nu d2c/dy2 = below (c(j - 1) - c(j)) + above (c(j + 1) - c(j)).
 struct Links {
@@ -58,4 +58,4 @@ class Band {
 // Solves in place for one value a plane. x[j] is plane j's.
 void solve_rows(std::span<const Elimination> rows, Range y, std::span<double> x);
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -2,7 +2,7 @@
 
 #include "stepping/scheme.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 Index row_holding(const Layout& layout, Index j) {
@@ -193,4 +193,4 @@ void BandJoints::join(const Velocity& velocity, double factor) {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -12,7 +12,7 @@
 #include "stepping/band.hpp"
 #include "stepping/halo.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 class BandJoints {
  public:
@@ -72,4 +72,4 @@ class BandJoints {
   std::vector<std::vector<Term>> terms_;     // for each thread
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

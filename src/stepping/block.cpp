@@ -1,6 +1,6 @@
 #include "stepping/block.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 constexpr Index kSkewStep = 7 * kVectorDoubles;
@@ -24,4 +24,4 @@ Lines::Lines(const Box& box, Index skew) {
 Field::Field(const Box& box, Index skew)
     : lines_({widened(box.y), widened(box.z), box.x}, skew), view_(lines_.view().sub(box)) {}
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -8,7 +8,7 @@
 #include "messages/team.hpp"
 #include "stepping/line_histories.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 struct Block {
   Block(const Grid& whole, Team& members)
@@ -84,4 +84,4 @@ class PerLine {
   std::vector<T> values_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -1,6 +1,6 @@
 #include "stepping/diagnostics.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 enum Sum { kBulk, kWallShear, kFluctuation, kMeanFlow, kGradient, kSignal, kSums };
@@ -75,4 +75,4 @@ Measures Diagnostics::finish() {
           static_cast<int>(values[kSignal])};
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

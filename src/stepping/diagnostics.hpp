@@ -1,13 +1,13 @@
 // Measures of the whole flow after a step.
 #pragma once
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 #include "kernels/flow/measure.hpp"
 #include "messages/reduction.hpp"
 #include "stepping/block.hpp"
 #include "stepping/plane_means.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // Volume means, in the walls' frame.
 struct Measures {
@@ -40,4 +40,4 @@ class Diagnostics {
   Reduction reduction_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -9,7 +9,7 @@
 #include "base/bytes.hpp"
 #include "base/portable_math.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 using Triple = std::array<double, kComponents>;
@@ -228,4 +228,4 @@ void add_eddies(const Case& settings, const Velocity& velocity) {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

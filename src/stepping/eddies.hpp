@@ -1,13 +1,13 @@
 // Synthetic turbulence: random eddies of every size from the wall's to the channel's.
 #pragma once
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 #include "kernels/flow/velocity.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // Adds fluctuations that are divergence-free on the grid, have no plane mean and vanish at the
 // walls. The case must have a viscosity and an expected friction velocity.
 void add_eddies(const Case& settings, const Velocity& velocity);
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -2,7 +2,7 @@
 
 #include "stepping/simulation.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 // Lengths with several prime factors, and a band that crosses the blocks.
@@ -42,4 +42,4 @@ std::string arithmetic_fingerprint() {
   return fmt::format("{:016x}", hash);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -3,9 +3,9 @@
 
 #include <string>
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // A hash of a tiny run through every method. It takes some tens of milliseconds.
 std::string arithmetic_fingerprint();
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -2,7 +2,7 @@
 
 #include "kernels/flow/projection.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 Range only(Index index) { return {index, index + 1}; }
@@ -211,4 +211,4 @@ void mirror_at_walls(const Block& block, const Velocity& velocity, double wall_u
   if (block.on_upper_wall()) mirror(box.y.end - 1, box.y.end);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -3,7 +3,7 @@
 
 #include "stepping/transfer.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // The ghost layers of one field that are wanted.
 struct Ghosts {
@@ -75,4 +75,4 @@ void mirror_at_walls(const Block& block, const Velocity& velocity, double wall_u
 // The images of `cells` alone, on the calling thread, and without ghost cells in x.
 void mirror_cells(const Block& block, const Velocity& velocity, double wall_u, const Box& cells);
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

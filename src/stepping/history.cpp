@@ -5,7 +5,7 @@
 #include "base/error.hpp"
 #include "stepping/simulation.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 constexpr Index kFormat = 1;
@@ -96,4 +96,4 @@ SavedHistory decode_history(ByteView bytes) {
   return {stored.history, stored.has_p_before != 0};
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

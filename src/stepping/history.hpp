@@ -2,12 +2,12 @@
 #pragma once
 
 #include "base/bytes.hpp"
-#include "job/row.hpp"
+#include "case/row.hpp"
 #include "kernels/flow/momentum.hpp"
 #include "stepping/diagnostics.hpp"
 #include "stepping/step_size.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 struct History {
   Step step;
@@ -42,4 +42,4 @@ struct SavedHistory {
 Bytes encode(const SavedHistory& saved);
 SavedHistory decode_history(ByteView bytes);
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

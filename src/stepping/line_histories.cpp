@@ -1,6 +1,6 @@
 #include "stepping/line_histories.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 std::vector<LineHistory*> LineHistories::of(const std::vector<TravellingLine>& lines, Index nx) {
   std::vector<LineHistory*> wanted;
@@ -19,4 +19,4 @@ std::vector<LineHistory*> LineHistories::of(const std::vector<TravellingLine>& l
   return wanted;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "kernels/flow/line_coding.hpp"
+#include "kernels/coding/line_coding.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // It has one history, whichever array holds it and whichever exchange carries it.
 struct TravellingLine {
@@ -29,4 +29,4 @@ class LineHistories {
   std::vector<Buffer> buffers_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -5,7 +5,7 @@
 
 #include "kernels/flow/projection.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 class PlaneMeans {
  public:
@@ -28,4 +28,4 @@ class PlaneMeans {
   std::vector<double> values_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -1,6 +1,6 @@
 #include "stepping/projector.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 static_assert(line_stride(256) >= line_capacity(256) && line_stride(255) >= line_capacity(255));
@@ -141,4 +141,4 @@ void Projector::correct(const Correction& correction, Tile tile) const {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -1,14 +1,14 @@
 // Makes a velocity divergence-free, and gives it its flow rate.
 #pragma once
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 #include "messages/reduction.hpp"
 #include "pressure/pressure_solver.hpp"
 #include "stepping/halo.hpp"
 #include "stepping/plane_means.hpp"
 #include "stepping/schedule.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 struct Projection {
   // Its velocity has kFluxGhosts on entry, and kProjectedGhosts after. Its phi is overwritten, and
@@ -61,4 +61,4 @@ class Projector {
   double pressure_shift_ = 0;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

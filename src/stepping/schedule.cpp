@@ -1,6 +1,6 @@
 #include "stepping/schedule.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 constexpr Index kLongestSegment = 1280;  // shorter runs of memory are slower
@@ -203,4 +203,4 @@ Segments::Segments(Index nx) : turns_(ceil_div(nx, kLongestSegment)) {
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -12,7 +12,7 @@
 #include "stepping/band.hpp"
 #include "stepping/block.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 inline constexpr int kMostLevels = 4;
 
@@ -108,4 +108,4 @@ class Segments {
   std::vector<std::array<std::vector<Segment>, kMostLevels>> turns_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -11,7 +11,7 @@
 
 #include <array>
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 struct Stage {
   double node = 0;  // the time of `now`, as a part of the step
@@ -42,4 +42,4 @@ inline constexpr double kLargestBandNext = kStages[2].band_next;
 inline constexpr double kExplicitInY = 1.5;
 inline constexpr double kExplicitInPlane = 0.9;
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -6,7 +6,7 @@
 #include "stepping/stage_sweep.hpp"
 #include "stepping/starts.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 constexpr std::array<const char*, kComponents> kComponentNames{"u", "v", "w"};
@@ -290,4 +290,4 @@ SimulationState Simulation::state() const {
   return state;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

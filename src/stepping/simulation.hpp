@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "case/case.hpp"
+#include "case/row.hpp"
 #include "grid/view.hpp"
-#include "job/case.hpp"
-#include "job/row.hpp"
 #include "messages/team.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // The flow is no longer finite. The message gives the step and the likely cause.
 struct BlowUp : std::runtime_error {
@@ -77,4 +77,4 @@ class Simulation {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -1,6 +1,6 @@
 #include "stepping/stage_sweep.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 // So many threads keep memory busy by themselves, and fetching ahead only crowds their cache.
@@ -191,4 +191,4 @@ void StageSweep::begin_elimination(const Sweep& sweep, int level, Strip strip,
   }
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

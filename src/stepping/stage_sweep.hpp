@@ -6,7 +6,7 @@
 #include "stepping/projector.hpp"
 #include "stepping/stage_weights.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 struct Sweep {
   std::span<const StageTask> stages;  // one, or all
@@ -61,4 +61,4 @@ class StageSweep {
   std::vector<Workspace> workspaces_;  // for each thread
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -1,6 +1,6 @@
 #include "stepping/stage_weights.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 // The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
@@ -110,4 +110,4 @@ void StageWeights::weigh_divergence(Index j, double mean_u, MomentumWeights& w) 
   w.relax[kV] = s.per_gap * here + w.offset[kV] * w.share_above;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -3,14 +3,14 @@
 
 #include <optional>
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 #include "kernels/flow/momentum.hpp"
 #include "stepping/band.hpp"
 #include "stepping/block.hpp"
 #include "stepping/plane_means.hpp"
 #include "stepping/scheme.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 struct StageTask {
   Stage stage;
@@ -56,4 +56,4 @@ class StageWeights {
   std::vector<Plane> planes_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

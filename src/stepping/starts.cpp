@@ -9,7 +9,7 @@
 #include "base/portable_math.hpp"
 #include "stepping/eddies.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 using Complex = std::complex<double>;
@@ -171,4 +171,4 @@ void fill_start(const Case& settings, const Velocity& velocity) {
   if (kind == StartKind::synthetic) add_eddies(settings, velocity);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -1,12 +1,12 @@
 // The built-in start fields.
 #pragma once
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 #include "kernels/flow/velocity.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // Fills a block in the walls' frame. A cell's value depends on the case and its global index alone.
 void fill_start(const Case& settings, const Velocity& velocity);
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -4,7 +4,7 @@
 
 #include "stepping/scheme.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 // Advection is stable up to a CFL number of sqrt(3), or 1.49 with one solve a step. Turbulence can
@@ -78,4 +78,4 @@ bool StepSize::is_runaway(double speed) const {
   return speed * std::min(longest_, kLongestOfAll) > 1e6 * cfl_;
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

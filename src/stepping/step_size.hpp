@@ -1,10 +1,10 @@
 // How long a step may be.
 #pragma once
 
-#include "job/case.hpp"
+#include "case/case.hpp"
 #include "kernels/flow/projection.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 inline constexpr double kDefaultCfl = 2.3;
 
@@ -30,4 +30,4 @@ class StepSize {
   double longest_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 namespace {
 
 constexpr Index kLongestRun = 32;
@@ -84,4 +84,4 @@ void Transfer::receive(Cargo cargo) const {
   if (!sound) fail("rank {} sent a halo that does not fit this block", peer_);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

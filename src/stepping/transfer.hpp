@@ -5,7 +5,7 @@
 
 #include "stepping/block.hpp"
 
-namespace millrace {
+namespace millrace::inline stepping {
 
 // The fields whose lines travel.
 using Cargo = std::span<const View>;
@@ -40,4 +40,4 @@ class Transfer {
   std::vector<Index> first_lines_;  // of each run, in `histories_`
 };
 
-}  // namespace millrace
+}  // namespace millrace::inline stepping

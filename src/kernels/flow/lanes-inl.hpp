@@ -12,7 +12,7 @@
 #include "kernels/fused-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
-namespace millrace::HWY_NAMESPACE::flow {
+namespace millrace::inline kernels::HWY_NAMESPACE::flow {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -104,7 +104,7 @@ HWY_INLINE void for_each_vector(Cells& cells, Range x, const Body& body) {
   body([inside](Vector value) HWY_ATTR { return hn::IfThenElseZero(inside, value); });
 }
 
-}  // namespace millrace::HWY_NAMESPACE::flow
+}  // namespace millrace::inline kernels::HWY_NAMESPACE::flow
 HWY_AFTER_NAMESPACE();
 
 #endif

@@ -7,7 +7,7 @@
 #include "kernels/flow/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
-namespace millrace::HWY_NAMESPACE {
+namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
@@ -60,11 +60,11 @@ HWY_FLATTEN void measure_lines(const Velocity& velocity, LineTotals plane_mean,
   }
 }
 
-}  // namespace millrace::HWY_NAMESPACE
+}  // namespace millrace::inline kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace millrace {
+namespace millrace::inline kernels {
 
 HWY_EXPORT(measure_lines);
 
@@ -73,5 +73,5 @@ void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacin
   HWY_DYNAMIC_DISPATCH(measure_lines)(velocity, plane_mean, spacing, strip, measures);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline kernels
 #endif

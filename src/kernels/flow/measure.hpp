@@ -3,7 +3,7 @@
 
 #include "kernels/flow/projection.hpp"
 
-namespace millrace {
+namespace millrace::inline kernels {
 
 // Sums are of a line's cells, each times the height of its control volume.
 struct LineMeasures {
@@ -27,4 +27,4 @@ struct LineMeasures {
 void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacing& spacing,
                    Strip strip, LineMeasures* measures);
 
-}  // namespace millrace
+}  // namespace millrace::inline kernels

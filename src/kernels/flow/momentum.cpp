@@ -7,7 +7,7 @@
 #include "kernels/flow/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
-namespace millrace::HWY_NAMESPACE::flow {
+namespace millrace::inline kernels::HWY_NAMESPACE::flow {
 
 // The equations of one vector of cells. All three share one loop, and so most of their loads.
 template <MomentumForm kForm>
@@ -164,9 +164,9 @@ void advance_in_form(const MomentumFields& fields, const MomentumWeights& weight
   advance_lines<kForm, false>(fields, weights, strip);
 }
 
-}  // namespace millrace::HWY_NAMESPACE::flow
+}  // namespace millrace::inline kernels::HWY_NAMESPACE::flow
 
-namespace millrace::HWY_NAMESPACE {
+namespace millrace::inline kernels::HWY_NAMESPACE {
 
 void advance_momentum(const MomentumFields& fields, const MomentumWeights& weights,
                       MomentumForm form, Strip strip) {
@@ -182,11 +182,11 @@ void advance_momentum(const MomentumFields& fields, const MomentumWeights& weigh
   }
 }
 
-}  // namespace millrace::HWY_NAMESPACE
+}  // namespace millrace::inline kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace millrace {
+namespace millrace::inline kernels {
 
 HWY_EXPORT(advance_momentum);
 
@@ -195,5 +195,5 @@ void advance_momentum(const MomentumFields& fields, const MomentumWeights& weigh
   HWY_DYNAMIC_DISPATCH(advance_momentum)(fields, weights, form, strip);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline kernels
 #endif

@@ -3,7 +3,7 @@
 
 #include "kernels/flow/projection.hpp"
 
-namespace millrace {
+namespace millrace::inline kernels {
 
 // Each component c has six neighbours n, each across a side of its volume, and
 //
@@ -74,4 +74,4 @@ struct MomentumFields {
 void advance_momentum(const MomentumFields& fields, const MomentumWeights& weights,
                       MomentumForm form, Strip strip);
 
-}  // namespace millrace
+}  // namespace millrace::inline kernels

@@ -7,7 +7,7 @@
 #include "kernels/flow/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
-namespace millrace::HWY_NAMESPACE {
+namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
@@ -155,11 +155,11 @@ void combine_lines(double* out, Index nx, std::span<const Term> terms, double co
   wrap_line(out, nx);
 }
 
-}  // namespace millrace::HWY_NAMESPACE
+}  // namespace millrace::inline kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace millrace {
+namespace millrace::inline kernels {
 
 HWY_EXPORT(take_divergence);
 HWY_EXPORT(correct_lines);
@@ -189,5 +189,5 @@ void combine_lines(double* out, Index nx, std::span<const Term> terms, double co
   HWY_DYNAMIC_DISPATCH(combine_lines)(out, nx, terms, constant);
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline kernels
 #endif

@@ -3,7 +3,7 @@
 
 #include "kernels/flow/velocity.hpp"
 
-namespace millrace {
+namespace millrace::inline kernels {
 
 struct LineTotals {
   double u = 0;
@@ -89,4 +89,4 @@ struct Term {
 // out = constant + the terms, added in order. `out` may be one of them.
 void combine_lines(double* out, Index nx, std::span<const Term> terms, double constant = 0);
 
-}  // namespace millrace
+}  // namespace millrace::inline kernels

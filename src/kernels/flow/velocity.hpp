@@ -10,7 +10,7 @@
 #include "base/buffer.hpp"
 #include "grid/view.hpp"
 
-namespace millrace {
+namespace millrace::inline kernels {
 
 // Components, and the axes along which they point.
 inline constexpr int kU = 0;
@@ -53,4 +53,4 @@ inline void wrap_line(double* line, Index nx) {
   line[nx] = line[0];
 }
 
-}  // namespace millrace
+}  // namespace millrace::inline kernels

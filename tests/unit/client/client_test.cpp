@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "client/client.hpp"
-#include "client/diagnostics_file.hpp"
+#include "cluster/client/client.hpp"
+#include "cluster/client/diagnostics_file.hpp"
+#include "files/slabs.hpp"
 #include "grid/view.hpp"
-#include "results/slabs.hpp"
 
 namespace millrace {
 namespace {

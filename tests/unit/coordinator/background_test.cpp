@@ -1,4 +1,4 @@
-#include "coordinator/background.hpp"
+#include "cluster/coordinator/background.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/credentials.hpp"
+#include "cluster/coordinator/credentials.hpp"
 
 #include <gtest/gtest.h>
 

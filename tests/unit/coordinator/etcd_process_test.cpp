@@ -1,4 +1,4 @@
-#include "coordinator/store/etcd_process.hpp"
+#include "cluster/coordinator/store/etcd_process.hpp"
 
 #include <gmock/gmock.h>
 

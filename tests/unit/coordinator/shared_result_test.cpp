@@ -1,4 +1,4 @@
-#include "coordinator/shared_result.hpp"
+#include "cluster/coordinator/shared_result.hpp"
 
 #include <gtest/gtest.h>
 

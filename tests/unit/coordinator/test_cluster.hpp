@@ -7,10 +7,10 @@
 
 #include <csignal>
 
-#include "coordinator/credentials.hpp"
-#include "coordinator/http/https_server.hpp"
-#include "coordinator/store/member.hpp"
-#include "coordinator/store/store.hpp"
+#include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/http/https_server.hpp"
+#include "cluster/coordinator/store/member.hpp"
+#include "cluster/coordinator/store/store.hpp"
 
 namespace millrace::coordinator {
 

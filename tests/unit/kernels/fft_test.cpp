@@ -4,7 +4,7 @@
 #include <numeric>
 #include <random>
 
-#include "kernels/transform/real_fft.hpp"
+#include "kernels/fft/real_fft.hpp"
 
 namespace millrace {
 namespace {

@@ -1,4 +1,4 @@
-#include "kernels/flow/line_coding.hpp"
+#include "kernels/coding/line_coding.hpp"
 
 #include <gtest/gtest.h>
 

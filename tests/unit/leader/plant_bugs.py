@@ -61,7 +61,8 @@ BUGS = [
 def try_bug(build, link, name, file, old, new):
     """Gives whether the bug was caught, and a line to print."""
     commands = json.loads((build / "compile_commands.json").read_text())
-    entry = next(each for each in commands if each["file"].endswith(f"src/leader/{file}"))
+    entry = next(each for each in commands if "/src/cluster/leader/" in each["file"]
+                 and each["file"].endswith(f"/{file}"))
     pattern = r"\s+".join(map(re.escape, old.split()))
     source, count = re.subn(pattern, lambda _: new, Path(entry["file"]).read_text(), count=1)
     assert count == 1, f"{file} no longer has: {old}"

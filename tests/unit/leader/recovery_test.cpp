@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "leader/records.hpp"
+#include "cluster/leader/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {

@@ -1,7 +1,7 @@
 #include "leader/store_model.hpp"
 
-#include "leader/log.hpp"
-#include "leader/records.hpp"
+#include "cluster/leader/jobs/log.hpp"
+#include "cluster/leader/records.hpp"
 
 namespace millrace::model {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "leader/leader.hpp"
+#include "cluster/leader/leader.hpp"
 
 namespace millrace::model {
 

@@ -4,7 +4,7 @@
 
 #include "saving/fuzz_targets.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 using testing::HasSubstr;
@@ -103,4 +103,4 @@ TEST(Formats, TheStoredBytesAreThoseOfVersionOne) {
 }
 
 }  // namespace
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

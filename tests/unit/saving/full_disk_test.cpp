@@ -3,7 +3,7 @@
 #include "saving/storage_cluster.hpp"
 #include "small_disk.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 using testing::HasSubstr;
@@ -34,4 +34,4 @@ TEST(FullDisk, NamesItsMachineHarmsNoEarlierSaveAndClearsWhenRoomIsMade) {
 }
 
 }  // namespace
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -8,7 +8,7 @@
 #include "saving/storage_cluster.hpp"
 #include "saving/storage_link.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 class SavingFuzzTargets {
  public:
@@ -85,4 +85,4 @@ class SavingFuzzTargets {
   std::string shard_;
 };
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

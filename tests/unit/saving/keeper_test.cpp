@@ -7,7 +7,7 @@
 #include "saving/storage_cluster.hpp"
 #include "saving/storage_link.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -392,4 +392,4 @@ TEST(Keeper, ManySavesLeaveNoThreadsDescriptorsOrFilesBehind) {
 }
 
 }  // namespace
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

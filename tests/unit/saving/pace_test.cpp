@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 constexpr Index kFrameBytes = 128 << 10;
@@ -55,4 +55,4 @@ TEST(Pace, NeverWaitsWhileNothingStepsAndOwesNothingForThatAfterwards) {
 }
 
 }  // namespace
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

@@ -8,7 +8,7 @@
 
 #include "saving/storage_cluster.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 using testing::AllOf;
@@ -208,4 +208,4 @@ TEST(Reading, ABoxPastFourGibibytesIsReadAlone) {
 }
 
 }  // namespace
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

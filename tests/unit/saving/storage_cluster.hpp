@@ -15,7 +15,7 @@
 #include "saving/keeper.hpp"
 #include "saving/placement.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 
 // Different for each array and cell, and with all of its bytes in use.
 inline double known_value(std::string_view array, Index j, Index k, Index i) {
@@ -167,4 +167,4 @@ inline std::vector<std::pair<NodeName, Copy>> copies_of(const DatasetId& id,
   return copies;
 }
 
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage

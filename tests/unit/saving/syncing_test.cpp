@@ -8,7 +8,7 @@
 
 #include "saving/storage_cluster.hpp"
 
-namespace millrace::storage {
+namespace millrace::inline saving::storage {
 namespace {
 
 // What a power cut would leave: a file's contents once it has been synced, and a name once its
@@ -85,7 +85,7 @@ TEST(Syncing, AFailedSyncNamesItsMachineAndTheNextTryWritesTheCopyAgain) {
 }
 
 }  // namespace
-}  // namespace millrace::storage
+}  // namespace millrace::inline saving::storage
 
 // Takes the place of the C library's in this program.
 extern "C" int fsync(int descriptor) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/json.hpp"
-#include "protocol/heartbeat.hpp"
+#include "cluster/protocol/heartbeat.hpp"
 
 namespace millrace::fuzz {
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "analysis/observers.hpp"
+#include "case/case_file.hpp"
 #include "grid/routing.hpp"
-#include "job/case_file.hpp"
-#include "statistics/observers.hpp"
 
 namespace millrace {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "job/case_file.hpp"
+#include "case/case_file.hpp"
 #include "solver/save_schedule.hpp"
 #include "solver/stand_in_worker.hpp"
 

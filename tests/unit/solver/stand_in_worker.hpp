@@ -8,8 +8,8 @@
 
 #include "base/inbox.hpp"
 #include "base/json.hpp"
+#include "cluster/protocol/attempt.hpp"
 #include "messages/link.hpp"
-#include "protocol/attempt.hpp"
 #include "saving/copy_file.hpp"
 #include "solver/solver.hpp"
 

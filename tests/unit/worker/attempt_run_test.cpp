@@ -1,4 +1,4 @@
-#include "worker/attempt_run.hpp"
+#include "cluster/worker/attempt_run.hpp"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "worker/holder_paths.hpp"
+#include "cluster/worker/holder_paths.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "worker/leader_line.hpp"
+#include "cluster/worker/leader_line.hpp"
 
 #include <gtest/gtest.h>
 

@@ -6,8 +6,8 @@
 
 #include "base/inbox.hpp"
 #include "base/json.hpp"
+#include "cluster/protocol/heartbeat.hpp"
 #include "messages/link.hpp"
-#include "protocol/heartbeat.hpp"
 
 namespace millrace {
 

@@ -1,0 +1,44 @@
+// Everything that watches the flow without changing it: statistics, planes and probes.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "stepping/simulation.hpp"
+
+namespace millrace::inline analysis {
+
+struct ObservedState {
+  Bytes scalars;  // the same on every rank, and small
+  // Part of the save. Each array has the block's y range and is given by the row's first rank.
+  std::vector<NamedArray> arrays;
+  // Planes and probes since the last committed save, which are kept for good once it commits.
+  Bytes records_scalars;  // empty, on every rank, if there are none
+  std::vector<NamedArray> records;
+};
+
+// Every rank calls each method at the same point.
+class Observers {
+ public:
+  Observers(const Case& settings, Team& team);
+  ~Observers();
+
+  // From a state saved on any layout.
+  void restore(ByteView scalars, ArraySource& arrays);
+
+  // Call after every step.
+  void observe(const Flow& flow);
+
+  // True, on every rank alike, once the records fill their buffer: this step must be saved.
+  bool needs_save() const;
+
+  // Finishes the sums in flight, which changes no later bit. Valid until the next `observe`, which
+  // begins new records: a save that holds records must commit before any later one.
+  ObservedState state(const Flow& flow);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,22 @@
+// Carrying a velocity field to another grid, box, Reynolds number or forcing.
+#pragma once
+
+#include <memory>
+
+#include "case/case.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline analysis {
+
+// The factor that brings a flow whose expected bulk velocity was `bulk_velocity` to that of
+// `flow`. It is 1 if either is 0, which also stands for unknown.
+double velocity_factor(double bulk_velocity, const FlowSettings& flow);
+
+// "u", "v" and "w" on the case's grid and in the walls' frame, from `arrays`, which must outlive
+// the result. Interpolation is cubic, and exact along an axis that the grids share. A smaller box
+// is repeated, and then stretched, to fill the case's. A read holds a few tens of megabytes, and
+// its bits do not depend on how reads are cut. The result is not divergence-free.
+std::unique_ptr<ArraySource> regridded(const FieldInfo& from, ArraySource& arrays,
+                                       const Case& settings);
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,339 @@
+#include "analysis/statistics/plane_sums.hpp"
+
+#include <array>
+#include <bit>
+
+#include "base/buffer.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "analysis/statistics/plane_sums.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline analysis::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Reads a field around one vector of cells, as in u(dj, dk, di).
+template <class Tag>
+struct Around {
+  const double* centre;
+  Index stride_y, stride_z;
+
+  HWY_INLINE auto operator()(Index dj = 0, Index dk = 0, Index di = 0) const {
+    return hn::LoadU(Tag(), centre + dj * stride_y + dk * stride_z + di);
+  }
+};
+
+template <class Tag>
+struct Cells {
+  using Vector = hn::Vec<Tag>;
+  Index j, k, i;
+
+  HWY_INLINE Around<Tag> of(const ConstView& field) const {
+    return {field.line(j, k) + i, field.stride_y, field.stride_z};
+  }
+  static HWY_INLINE Vector all(double value) { return hn::Set(Tag(), value); }
+};
+
+// Adds up what `Terms::add` gives over the lines of a plane.
+template <class Terms>
+class Total {
+ public:
+  template <class T>
+  using Sums = typename Terms::template Sums<T>;
+
+  Total(const Terms& terms, Index nx) : terms_(terms), nx_(nx) {}
+
+  void add_line(Index j, Index k) {
+    using Wide = hn::CappedTag<double, kVectorDoubles>;
+    const Index whole = nx_ - nx_ % kVectorDoubles;
+    for (Index lane = 0; lane < kVectorDoubles; lane += hn::MaxLanes(Wide()))
+      add_cells<Wide, kVectorDoubles>(j, k, {lane, whole}, lane);
+    if (whole < nx_) add_cells<hn::CappedTag<double, 1>, 1>(j, k, {whole, nx_}, kVectorDoubles);
+  }
+
+  Sums<double> result() const {
+    std::array<double, kCount> totals{};
+    for (Index sum = 0; sum < kCount; ++sum)
+      for (const double part : parts_[sum]) totals[sum] += part;
+    return std::bit_cast<Sums<double>>(totals);
+  }
+
+ private:
+  static constexpr Index kCount = kValuesIn<Sums<double>>;
+
+  template <class Tag, Index kStride>
+  HWY_INLINE void add_cells(Index j, Index k, Range x, Index lane) {
+    using Vector = hn::Vec<Tag>;
+    const Terms terms = terms_;
+    Sums<Vector> sums{};
+    for (Index i = x.begin; i < x.end; i += kStride) terms.add(Cells<Tag>{j, k, i}, sums);
+    const auto each = std::bit_cast<std::array<Vector, kCount>>(sums);
+    for (Index sum = 0; sum < kCount; ++sum) {
+      double* part = &parts_[sum][lane];
+      hn::StoreU(hn::LoadU(Tag(), part) + each[sum], Tag(), part);
+    }
+  }
+
+  Terms terms_;
+  Index nx_;
+  // Eight parts, and a ninth for the cells that do not fill a vector.
+  alignas(64) std::array<std::array<double, 2 * kVectorDoubles>, kCount> parts_{};
+};
+
+template <class Vector>
+HWY_INLINE void add_powers(Vector value, Powers<Vector>& sums) {
+  const Vector square = value * value;
+  sums.first += value;
+  sums.second += square;
+  sums.third += square * value;
+  sums.fourth += square * square;
+}
+
+template <class Vector>
+HWY_INLINE Vector squared(Vector value) {
+  return value * value;
+}
+
+struct MomentTerms {
+  template <class T>
+  using Sums = MomentSums<T>;
+  const Flow& flow;
+  double frame_velocity;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    const auto u = at.of(flow.u), v = at.of(flow.v);
+    add_powers(u() + At::all(frame_velocity), sums.u);
+    add_powers(v(), sums.v);
+    add_powers(at.of(flow.w)(), sums.w);
+    add_powers(at.of(flow.p)(), sums.p);
+    sums.uv += At::all(0.25) * (v() + v(0, 0, -1)) * (u() + u(-1));
+  }
+};
+
+// Of u if `kSpanwise` is 0, and of w if it is 1.
+template <Index kSpanwise>
+struct TangentialTerms {
+  template <class T>
+  using Sums = TangentialSums<T>;
+  const Flow& flow;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    const auto a = at.of(kSpanwise ? flow.w : flow.u), v = at.of(flow.v);
+    const auto lower = At::all(0.5) * (v() + v(0, -kSpanwise, kSpanwise - 1));
+    const auto upper = At::all(0.5) * (v(1) + v(1, -kSpanwise, kSpanwise - 1));
+    sums.mean += a();
+    sums.mean_below += a(-1);
+    sums.mean_above += a(1);
+    sums.square += squared(a());
+    sums.along_x += squared(a() - a(0, 0, -1));
+    sums.along_y += squared(a() - a(-1));
+    sums.along_z += squared(a() - a(0, -1));
+    sums.lower_flux += lower * a();
+    sums.lower_flux_below += lower * a(-1);
+    sums.lower_flux_of_square += lower * a() * a(-1);
+    sums.upper_flux += upper * a();
+  }
+};
+
+struct NormalTerms {
+  template <class T>
+  using Sums = NormalSums<T>;
+  const Flow& flow;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    const auto u = at.of(flow.u), v = at.of(flow.v), w = at.of(flow.w);
+    const auto dv_x = v() - v(0, 0, -1), dv_z = v() - v(0, -1);
+    sums.square += squared(v());
+    sums.along_x += squared(dv_x);
+    sums.along_y += squared(v(1) - v());
+    sums.along_z += squared(dv_z);
+    sums.flux_of_square += At::all(0.5) * (v() + v(1)) * v() * v(1);
+    sums.cross_x += (w() - w(-1)) * dv_z;
+    sums.cross_y += (u() - u(0, -1)) * (w() - w(0, 0, -1));
+    sums.cross_z += dv_x * (u() - u(-1));
+    sums.uw += At::all(0.25) * (u() + u(0, -1)) * (w() + w(0, 0, -1));
+    sums.vw += At::all(0.25) * (v() + v(0, -1)) * (w() + w(-1));
+  }
+};
+
+struct PressureTerms {
+  template <class T>
+  using Sums = PressureSums<T>;
+  const Flow& flow;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    const auto u = at.of(flow.u), v = at.of(flow.v), w = at.of(flow.w);
+    // At the velocity's time, or the pressure terms would be only first order in the step.
+    const auto stored = at.of(flow.p)();
+    const auto p = stored + At::all(flow.p_weight) * (stored - at.of(flow.p_before)());
+    const auto half_p = At::all(0.5) * p;
+    sums.mean += p;
+    sums.u_below += half_p * (u(-1) + u(-1, 0, 1));
+    sums.u += half_p * (u() + u(0, 0, 1));
+    sums.u_above += half_p * (u(1) + u(1, 0, 1));
+    sums.v_lower += p * v();
+    sums.v_upper += p * v(1);
+    sums.w += half_p * (w() + w(0, 1));
+    sums.du_along_x += p * (u(0, 0, 1) - u());
+    sums.dw_along_z += p * (w(0, 1) - w());
+    sums.dv_lower_along_x += half_p * (v(0, 0, 1) - v(0, 0, -1));
+    sums.dv_upper_along_x += half_p * (v(1, 0, 1) - v(1, 0, -1));
+  }
+};
+
+// Advection along each axis is -(c+ (a+ - a) + c- (a - a-)) / (2 d), where c is the carrier on
+// either side of the control volume.
+struct ShearTerms {
+  template <class T>
+  using Sums = ShearSums<T>;
+
+  ShearTerms(const Flow& field, const Grid& grid, Index j)
+      : flow(field),
+        per_dx(1 / grid.dx()),
+        per_dz(1 / grid.dz()),
+        per_dy(1 / grid.dy(j)),
+        per_dy_below(1 / grid.dy(std::max<Index>(j - 1, 0))),
+        per_gap(1 / grid.gap(j)),
+        per_gap_above(1 / grid.gap(j + 1)),
+        share(grid.dy(j) * per_gap / 2) {}
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    add_rates_of_u(at, sums);
+    add_rates_of_v(at, sums);
+  }
+
+  template <class At>
+  HWY_INLINE void add_rates_of_u(At at, Sums<typename At::Vector>& sums) const {
+    const auto u = at.of(flow.u), v = at.of(flow.v), w = at.of(flow.w);
+    const auto lower = At::all(0.5) * (v() + v(0, 0, -1));
+    const auto upper = At::all(0.5) * (v(1) + v(1, 0, -1));
+    const auto rise = u(1) - u(), fall = u() - u(-1);
+    const auto advection =
+        At::all(-per_dx / 4) * (u(0, 0, 1) + u(0, 0, -1)) * (u(0, 0, 1) - u(0, 0, -1)) +
+        At::all(-per_dy / 2) * (upper * rise + lower * fall) +
+        At::all(-per_dz / 4) *
+            ((w(0, 1) + w(0, 1, -1)) * (u(0, 1) - u()) + (w() + w(0, 0, -1)) * (u() - u(0, -1)));
+    const auto diffusion =
+        At::all(per_dy * per_gap_above) * rise - At::all(per_dy * per_gap) * fall;
+    sums.lower_u_advection += lower * advection;
+    sums.upper_u_advection += upper * advection;
+    sums.lower_u_diffusion += lower * diffusion;
+    sums.upper_u_diffusion += upper * diffusion;
+    sums.lower_lower += lower * lower;
+    sums.lower_upper += lower * upper;
+    sums.upper_upper += upper * upper;
+  }
+
+  template <class At>
+  HWY_INLINE void add_rates_of_v(At at, Sums<typename At::Vector>& sums) const {
+    const auto u = at.of(flow.u), v = at.of(flow.v), w = at.of(flow.w);
+    const auto own = At::all(share), below = At::all(1 - share);
+    const auto ahead = v(0, 0, 1) - v(), behind = v() - v(0, 0, -1);
+    const auto right = v(0, 1) - v(), left = v() - v(0, -1);
+    const auto advection =
+        At::all(-per_dx / 2) * ((own * u(0, 0, 1) + below * u(-1, 0, 1)) * ahead +
+                                (own * u() + below * u(-1)) * behind) +
+        At::all(-per_gap / 4) * (v(1) + v(-1)) * (v(1) - v(-1)) +
+        At::all(-per_dz / 2) *
+            ((own * w(0, 1) + below * w(-1, 1)) * right + (own * w() + below * w(-1)) * left);
+    const auto diffusion = At::all(2 * per_dx * per_dx) * (ahead - behind) +
+                           At::all(2 * per_dz * per_dz) * (right - left) +
+                           At::all(per_gap * per_dy) * (v(1) - v()) -
+                           At::all(per_gap * per_dy_below) * (v() - v(-1));
+    const auto u_here = At::all(0.25) * (u() + u(0, 0, 1) + u(-1) + u(-1, 0, 1));
+    sums.v_advection += advection;
+    sums.u_v_advection += u_here * advection;
+    sums.u_v_diffusion += u_here * diffusion;
+  }
+
+  const Flow& flow;
+  double per_dx, per_dz, per_dy, per_dy_below, per_gap, per_gap_above;
+  double share;  // of this cell in the control volume of v
+};
+
+struct PlainTerms {
+  template <class T>
+  using Sums = T;
+  const ConstView& field;
+
+  template <class At>
+  HWY_INLINE void add(At at, typename At::Vector& sum) const {
+    sum += at.of(field)();
+  }
+};
+
+template <class Terms>
+auto total_of(const Terms& terms, const Box& block, Index j) {
+  Total total(terms, block.x.size());
+  for (Index k = block.z.begin; k < block.z.end; ++k) total.add_line(j, k);
+  return total.result();
+}
+
+}  // namespace
+
+void moments(const Flow& flow, Index j, double frame_velocity, MomentSums<>& sums) {
+  sums = total_of(MomentTerms{flow, frame_velocity}, flow.u.box, j);
+}
+
+// A line is read five times while it is in cache, so that each pass fits the registers.
+void budgets(const Flow& flow, const Grid& grid, Index j, BudgetSums& sums) {
+  Total u(TangentialTerms<0>{flow}, grid.nx);
+  Total w(TangentialTerms<1>{flow}, grid.nx);
+  Total v(NormalTerms{flow}, grid.nx);
+  Total p(PressureTerms{flow}, grid.nx);
+  Total shear(ShearTerms(flow, grid, j), grid.nx);
+  for (Index k = flow.u.box.z.begin; k < flow.u.box.z.end; ++k) {
+    shear.add_line(j, k);
+    u.add_line(j, k);
+    w.add_line(j, k);
+    v.add_line(j, k);
+    p.add_line(j, k);
+  }
+  sums = {u.result(), w.result(), v.result(), p.result(), shear.result()};
+}
+
+void plain(const ConstView& field, Index j, double& sum) {
+  sum = total_of(PlainTerms{field}, field.box, j);
+}
+
+}  // namespace millrace::inline analysis::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace millrace::inline analysis {
+
+HWY_EXPORT(moments);
+HWY_EXPORT(budgets);
+HWY_EXPORT(plain);
+
+MomentSums<> sum_moments(const Flow& flow, Index j, double frame_velocity) {
+  MomentSums<> sums{};
+  HWY_DYNAMIC_DISPATCH(moments)(flow, j, frame_velocity, sums);
+  return sums;
+}
+
+BudgetSums sum_budgets(const Flow& flow, const Grid& grid, Index j) {
+  BudgetSums sums{};
+  HWY_DYNAMIC_DISPATCH(budgets)(flow, grid, j, sums);
+  // The lower wall's v obeys no equation, and has nothing below it.
+  if (j == 0) sums.shear.v_advection = sums.shear.u_v_advection = sums.shear.u_v_diffusion = 0;
+  return sums;
+}
+
+double sum_plane(const ConstView& field, Index j) {
+  double sum = 0;
+  HWY_DYNAMIC_DISPATCH(plain)(field, j, sum);
+  return sum;
+}
+
+}  // namespace millrace::inline analysis
+#endif

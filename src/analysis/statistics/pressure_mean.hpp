@@ -1,0 +1,32 @@
+// The volume mean of p, which outputs subtract.
+#pragma once
+
+#include <numeric>
+#include <vector>
+
+#include "analysis/statistics/plane_sums.hpp"
+
+namespace millrace::inline analysis {
+
+class PressureMean {
+ public:
+  PressureMean(const Grid& grid, Team& team)
+      : grid_(grid), threads_(team.threads), planes_(team.layout.y_range(team.row()).size()) {}
+
+  // The parts of all ranks sum to the mean.
+  double own_part(const ConstView& p) {
+    threads_.for_each(std::ssize(planes_), [&](Index plane, int) {
+      const Index j = p.box.y.begin + plane;
+      planes_[plane] = grid_.dy(j) * sum_plane(p, j);
+    });
+    return std::accumulate(planes_.begin(), planes_.end(), 0.0) /
+           static_cast<double>(2 * grid_.nx * grid_.nz);
+  }
+
+ private:
+  const Grid& grid_;
+  ThreadPool& threads_;
+  std::vector<double> planes_;
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,57 @@
+#include "analysis/statistics/sample.hpp"
+
+namespace millrace::inline analysis {
+namespace {
+
+template <class Sums>
+void divide_by_cells(Sums& sums, const Grid& grid) {
+  for (double& sum : values_of_one(sums)) sum /= static_cast<double>(grid.nx * grid.nz);
+}
+
+double rise(const TangentialSums<>& a) { return a.mean_above - a.mean; }
+double fall(const TangentialSums<>& a) { return a.mean - a.mean_below; }
+
+// v and every difference along x or z have no mean, so their products need no correction.
+void centre(TangentialSums<>& a) {
+  a.square -= a.mean * a.mean;
+  a.along_y -= fall(a) * fall(a);
+  a.lower_flux_of_square -= a.mean * a.lower_flux_below + a.mean_below * a.lower_flux;
+}
+
+double production(const TangentialSums<>& a, double dy) {
+  return -(a.upper_flux * rise(a) + a.lower_flux * fall(a)) / dy;
+}
+
+}  // namespace
+
+Powers<> central(const Powers<>& raw) {
+  const double mean = raw.first;
+  const double square = mean * mean;
+  return {mean, raw.second - square, raw.third - 3 * mean * raw.second + 2 * mean * square,
+          raw.fourth - 4 * mean * raw.third + 6 * square * raw.second - 3 * square * square};
+}
+
+MomentSample moment_sample(MomentSums<> sums, const Grid& grid) {
+  divide_by_cells(sums, grid);
+  sums.p = central(sums.p);
+  return sums;
+}
+
+BudgetSample budget_sample(BudgetSums sums, const Grid& grid, Index j) {
+  divide_by_cells(sums, grid);
+  auto& [u, w, v, p, shear] = sums;
+  centre(u);
+  centre(w);
+  v.uw -= u.mean * w.mean;
+  p.u_below -= p.mean * u.mean_below;
+  p.u -= p.mean * u.mean;
+  p.u_above -= p.mean * u.mean_above;
+  p.w -= p.mean * w.mean;
+  shear.u_v_advection -= (u.mean + u.mean_below) / 2 * shear.v_advection;
+  const double dy = grid.dy(j);
+  return {sums, production(u, dy), production(w, dy),
+          -(shear.lower_upper * rise(u) + shear.lower_lower * fall(u)) / (2 * dy),
+          -(shear.upper_upper * rise(u) + shear.lower_upper * fall(u)) / (2 * dy)};
+}
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,28 @@
+// What one instant contributes to the time averages at one height.
+#pragma once
+
+#include "analysis/statistics/plane_sums.hpp"
+
+namespace millrace::inline analysis {
+
+// Means over the plane. The higher powers of p are about its mean over the plane, since its
+// constant changes from step to step.
+using MomentSample = MomentSums<>;
+
+// Covariances about the plane's means at that instant, so that the budgets close at every instant,
+// and averaging them is linear.
+struct BudgetSample {
+  BudgetSums plane;
+  double uu_production, ww_production;
+  // V on each face times the rate at which v advects the mean of u in this plane.
+  double lower_uv_production, upper_uv_production;
+};
+
+// Both take sums over the whole plane j.
+MomentSample moment_sample(MomentSums<> sums, const Grid& grid);
+BudgetSample budget_sample(BudgetSums sums, const Grid& grid, Index j);
+
+// The same moments about the mean, which `first` still holds.
+Powers<> central(const Powers<>& raw);
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,18 @@
+// The small part of what the observers save.
+#pragma once
+
+#include "analysis/statistics/windows.hpp"
+#include "base/bytes.hpp"
+
+namespace millrace::inline analysis {
+
+struct ObservedSummary {
+  Windows windows;
+  double mean_pressure = 0;  // over the volume, of the saved p
+
+  Bytes encoded() const;
+  // Refuses a newer format.
+  static ObservedSummary decoded(ByteView bytes);
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,109 @@
+// A case file's meaning, with every default and alternative spelling resolved.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "grid/layout.hpp"
+
+namespace millrace::inline cases {
+
+struct FlowSettings {
+  double viscosity = 0;
+  // Exactly one of these two drives the flow.
+  std::optional<double> bulk_velocity;
+  std::optional<double> pressure_gradient;  // -dp/dx
+  // The bulk velocity if it is imposed, else what a friction correlation predicts.
+  double expected_bulk_velocity = 0;
+  // The friction velocity if the pressure gradient is imposed, else the correlation's.
+  double expected_friction_velocity = 0;
+  double frame_velocity = 0;
+  bool operator==(const FlowSettings&) const = default;
+};
+
+enum class StartKind { turbulent, synthetic, laminar, rest, file, job };
+
+struct InitialSettings {
+  StartKind kind = StartKind::turbulent;
+  Index seed = 1;
+  std::string path;          // file: read by the client, which uploads it
+  std::string job;           // job: the parent
+  std::optional<Step> step;  // job: one of its snapshots; by default its latest save
+  bool operator==(const InitialSettings&) const = default;
+};
+
+struct TimeSettings {
+  std::optional<double> end_time;
+  std::optional<Step> steps;
+  std::optional<double> dt;   // fixes the step
+  std::optional<double> cfl;  // overrides the scheme's default
+
+  bool reached(Step step, double time) const {
+    return (steps && step >= *steps) || (end_time && time >= *end_time);
+  }
+  bool operator==(const TimeSettings&) const = default;
+};
+
+struct StatisticsSettings {
+  double start_time = 0;
+  Index every_steps = 10;
+  std::optional<double> window;   // simulated time in each averaging window
+  std::vector<double> spectra_y;  // heights of the spectra
+  bool operator==(const StatisticsSettings&) const = default;
+};
+
+struct CheckpointSettings {
+  std::optional<double> every_seconds;  // with neither: from the measured cost of a save
+  std::optional<Index> every_steps;
+  bool operator==(const CheckpointSettings&) const = default;
+};
+
+struct PlaneSettings {
+  std::string normal;  // "x", "y" or "z"
+  double position = 0;
+  Index every_steps = 100;
+  bool operator==(const PlaneSettings&) const = default;
+};
+
+struct OutputSettings {
+  bool final_field = true;
+  std::vector<double> snapshot_times;
+  std::vector<PlaneSettings> planes;
+  std::vector<std::array<double, 3>> probes;  // x, y, z in the walls' frame
+  Index probe_every_steps = 1;
+  bool operator==(const OutputSettings&) const = default;
+};
+
+struct ResourceSettings {
+  std::optional<Index> workers;
+  std::optional<Index> min_workers;
+  std::optional<std::array<Index, 2>> layout;  // pencils in y and in z
+  bool operator==(const ResourceSettings&) const = default;
+};
+
+struct SolverSettings {
+  std::optional<PressureMethod> pressure;  // nothing means "auto"
+  std::optional<Scheme> scheme;
+  Routing exchange = Routing::automatic;
+  bool operator==(const SolverSettings&) const = default;
+};
+
+struct Case {
+  std::string name;
+  Grid grid;
+  FlowSettings flow;
+  InitialSettings initial;
+  TimeSettings time;
+  StatisticsSettings statistics;
+  CheckpointSettings checkpoint;
+  OutputSettings output;
+  ResourceSettings resources;
+  SolverSettings solver;
+  bool operator==(const Case&) const = default;
+};
+
+MILLRACE_HAS_JSON(Case);
+
+}  // namespace millrace::inline cases

@@ -1,0 +1,14 @@
+// The time step that a case is likely to take once turbulent. For plans only, never for stepping.
+#pragma once
+
+#include "case/case.hpp"
+
+namespace millrace::inline cases {
+
+// Between bursts, as in a small box.
+double expected_calm_dt(const Case& settings);
+
+// On average, in the case's own box.
+double expected_dt(const Case& settings);
+
+}  // namespace millrace::inline cases

@@ -1,0 +1,202 @@
+#include "case/section.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+#include <numeric>
+#include <sstream>
+
+#include "base/error.hpp"
+
+namespace millrace::inline cases {
+namespace {
+
+constexpr std::size_t kLongestQuote = 60;
+
+// Levenshtein distance, ignoring the case of `typed`.
+std::size_t edit_distance(std::string_view typed, std::string_view known) {
+  std::vector<std::size_t> row(known.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const unsigned char letter : typed.substr(0, kLongestQuote)) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t i = 1; i < row.size(); ++i) {
+      const std::size_t replaced = diagonal + (std::tolower(letter) == known[i - 1] ? 0 : 1);
+      diagonal = row[i];
+      row[i] = std::min({replaced, row[i] + 1, row[i - 1] + 1});
+    }
+  }
+  return row.back();
+}
+
+// An abbreviation such as "visc" is nearer to its word than its missing letters suggest.
+std::string_view nearest(std::string_view typed, const std::vector<std::string_view>& words) {
+  const auto distance = [typed](std::string_view word) {
+    const bool abbreviates = typed.size() >= 3 && word.find(typed) != std::string_view::npos;
+    return abbreviates ? 1 : edit_distance(typed, word);
+  };
+  return *std::min_element(words.begin(), words.end(),
+                           [&](auto a, auto b) { return distance(a) < distance(b); });
+}
+
+const std::vector<std::string_view>& keys_of(const Schema& schema, std::string_view table) {
+  return std::find_if(schema.begin(), schema.end(),
+                      [table](const TableKeys& known) { return known.table == table; })
+      ->keys;
+}
+
+bool holds(const std::vector<std::string_view>& keys, std::string_view key) {
+  return std::find(keys.begin(), keys.end(), key) != keys.end();
+}
+
+std::string as_written(const toml::node& node) {
+  if (node.is_table()) return "a table";
+  if (const auto* array = node.as_array()) return fmt::format("a list of {}", array->size());
+  if (const auto* real = node.as_floating_point()) return fmt::format("{}", real->get());
+  if (const auto* text = node.as_string())
+    return text->get().size() > kLongestQuote ? "a long text"
+                                              : fmt::format("the text \"{}\"", text->get());
+  std::ostringstream out;
+  out << toml::toml_formatter(node);
+  return out.str();
+}
+
+std::optional<double> numeric(const toml::node& node) {
+  if (const auto* integer = node.as_integer()) return static_cast<double>(integer->get());
+  return node.value_exact<double>();
+}
+
+std::string line_of(std::string_view text, std::size_t number) {
+  std::istringstream lines{std::string(text)};
+  std::string line;
+  while (number > 0 && std::getline(lines, line)) --number;
+  // The line may be what made the file invalid, and the message must be printable.
+  std::erase(line, '\r');
+  std::replace_if(
+      line.begin(), line.end(), [](unsigned char c) { return !std::isprint(c); }, '?');
+  return line.substr(0, 2 * kLongestQuote);
+}
+
+}  // namespace
+
+toml::table parse_toml(std::string_view text, std::string_view file) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    const auto line = error.source().begin.line;
+    fail<BadInput>(
+        "{} line {}: {}\n    {}\nA case file is TOML, saved as UTF-8: key = value on each line, "
+        "text in straight quotes, numbers like 0.5 or 3.5e-4, and comments after #",
+        file, line, error.description(), line_of(text, line));
+  }
+}
+
+void Entry::reject(std::string_view complaint) const {
+  fail<BadInput>("{} line {}: {} {}", file_, node_->source().begin.line,
+                 key_.empty() ? "the case" : key_, complaint);
+}
+
+void Entry::expected(std::string_view what) const {
+  reject(fmt::format("must be {}, but is {}", what, as_written(*node_)));
+}
+
+double Entry::number(const Interval& interval) const {
+  const auto value = numeric(*node_);
+  if (!value || !(*value >= interval.low && *value <= interval.high))
+    expected(fmt::format("{}{}", interval.description, is_text() ? ", without quotes" : ""));
+  return *value;
+}
+
+Index Entry::whole(Index low, Index high) const {
+  const auto value = numeric(*node_);
+  if (!value || std::floor(*value) != *value || *value < static_cast<double>(low) ||
+      *value > static_cast<double>(high))
+    expected(fmt::format("a whole number from {} to {}{}", low, high,
+                         is_text() ? ", without quotes" : ""));
+  return static_cast<Index>(*value);
+}
+
+bool Entry::boolean() const {
+  if (!node_->is_boolean()) expected("true or false, without quotes");
+  return node_->as_boolean()->get();
+}
+
+std::string Entry::text(std::size_t longest) const {
+  if (!is_text()) expected("text in quotes");
+  const std::string& value = node_->as_string()->get();
+  if (value.empty() || value.size() > longest)
+    reject(fmt::format("must have from 1 to {} bytes, but has {}", longest, value.size()));
+  if (std::any_of(value.begin(), value.end(), [](unsigned char c) { return std::iscntrl(c); }))
+    reject("holds a control character; remove it, or write each backslash twice");
+  return value;
+}
+
+std::size_t Entry::choice(const std::vector<std::string_view>& words) const {
+  const auto found = std::find(words.begin(), words.end(), node_->value_or(std::string_view()));
+  if (found == words.end()) expected(fmt::format("one of \"{}\"", fmt::join(words, "\", \"")));
+  return found - words.begin();
+}
+
+std::vector<Entry> Entry::list(std::size_t longest) const {
+  const toml::array* array = node_->as_array();
+  if (array == nullptr || array->size() > longest)
+    expected(fmt::format("a list in square brackets, of at most {}", longest));
+  std::vector<Entry> entries;
+  for (const toml::node& element : *array) entries.emplace_back(element, key_, file_);
+  return entries;
+}
+
+std::vector<Entry> Entry::tuple(std::size_t size, std::string_view example) const {
+  if (!node_->is_array() || node_->as_array()->size() != size)
+    expected(fmt::format("a list of {} numbers, as in {}", size, example));
+  return list(size);
+}
+
+Section::Section(Entry entry, const Schema& schema)
+    : entry_(std::move(entry)), table_(entry_.node_->as_table()) {
+  if (table_ == nullptr) entry_.expected(fmt::format("a table, begun with [{}]", entry_.key_));
+  for (const auto& [key, node] : *table_)
+    if (!holds(keys_of(schema, entry_.key_), key.str()))
+      Entry(node, qualified(key.str().substr(0, kLongestQuote)), entry_.file_)
+          .reject("is an unknown key; " + suggestion(key.str(), schema));
+}
+
+std::string Section::qualified(std::string_view key) const {
+  return entry_.key_.empty() ? std::string(key) : fmt::format("{}.{}", entry_.key_, key);
+}
+
+std::string Section::suggestion(std::string_view unknown, const Schema& schema) const {
+  const std::string_view here = nearest(unknown, keys_of(schema, entry_.key_));
+  for (const TableKeys& other : schema)
+    if (holds(other.keys, unknown))
+      return fmt::format("it belongs {} (the nearest key here is {})",
+                         other.table.empty() ? "at the top, before any table"
+                                             : fmt::format("under [{}]", other.table),
+                         here);
+  return fmt::format("did you mean {}?", here);
+}
+
+std::optional<Entry> Section::find(std::string_view key) const {
+  const toml::node* node = table_->get(key);
+  if (node == nullptr) return std::nullopt;
+  return Entry(*node, qualified(key), entry_.file_);
+}
+
+Entry Section::require(std::string_view key, std::string_view example) const {
+  if (auto entry = find(key)) return *entry;
+  reject(fmt::format("lacks {}; add a line such as {} = {}", key, key, example));
+}
+
+void Section::exclusive(std::initializer_list<std::string_view> keys) const {
+  std::optional<Entry> first;
+  for (const std::string_view key : keys) {
+    const auto entry = find(key);
+    if (entry && first)
+      entry->reject(fmt::format("cannot be given together with {} (line {}); remove one of them",
+                                first->key_, first->node_->source().begin.line));
+    if (entry) first = entry;
+  }
+}
+
+}  // namespace millrace::inline cases

@@ -1,0 +1,155 @@
+#include "base/error.hpp"
+#include "cli/commands.hpp"
+#include "cluster/coordinator/credentials.hpp"
+#include "cluster/local/local_cluster.hpp"
+#include "cluster/local/ports.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+constexpr Index kUsualCoordinators = 3;
+constexpr Index kMostCoordinators = 7;
+constexpr Index kUsualPort = 7400;
+
+struct ClusterOptions {
+  Path folder;
+  std::optional<Index> workers;
+  std::optional<Index> coordinators;
+  std::optional<Index> racks;
+  std::optional<Index> threads;
+  std::vector<std::string> hosts;
+  std::vector<std::string> rack_names;
+  std::string name;
+  std::string host;
+  std::string rack;
+};
+
+void up(const ClusterOptions& options) {
+  const LocalCluster cluster(options.folder);
+  LocalShape shape = cluster.shape().value_or(LocalShape{.coordinators = kUsualCoordinators});
+  const auto take = [](std::string_view option, std::optional<Index> given, Index most,
+                       Index& into) {
+    if (given) require_range(option, into = *given, 1, most);
+  };
+  take("--workers", options.workers, kMostLocalWorkers, shape.workers);
+  take("--coordinators", options.coordinators, kMostCoordinators, shape.coordinators);
+  take("--racks", options.racks, kMostLocalWorkers, shape.racks);
+  take("--threads", options.threads, kMostThreads, shape.threads);
+  if (shape.workers == 0) throw BadInput("a new cluster needs --workers N");
+
+  cluster.set_shape(shape);
+  const bool was_running = cluster.is_running();
+  try {
+    cluster.start_coordinators();
+    cluster.start_workers();
+  } catch (const std::exception&) {
+    if (!was_running) cluster.stop();
+    throw;
+  }
+  fmt::print("The cluster is up. Workers: {}. Coordinators: {}. Use it with --cluster {}\n",
+             cluster.shape()->workers, shape.coordinators, options.folder.string());
+  fmt::print("Its live page is https://{}/ and the token is in {}\n",
+             cluster.folder().settings().coordinators.front().api.text(),
+             (options.folder / "token").string());
+}
+
+void down(const ClusterOptions& options) {
+  const LocalCluster cluster(options.folder);
+  const Index stopped = cluster.stop();
+  if (stopped == 0 && !cluster.shape())
+    fail<BadInput>("there is no local cluster in {}", options.folder.string());
+  fmt::print("The cluster is down\n");
+}
+
+Address first_address(const std::string& host) {
+  Address first = Address::parse(
+      host.find(':') == std::string::npos ? fmt::format("{}:{}", host, kUsualPort) : host);
+  require_range("a coordinator's port", first.port, 1, UINT16_MAX + 1 - kCoordinatorPorts);
+  return first;
+}
+
+void init(const ClusterOptions& options) {
+  require_range("the number of --coordinators", std::ssize(options.hosts), 1, kMostCoordinators);
+  if (!options.rack_names.empty() && options.rack_names.size() != options.hosts.size())
+    throw BadInput("--racks needs one name for each of the --coordinators");
+  ClusterSettings settings;
+  for (std::size_t index = 0; index < options.hosts.size(); ++index) {
+    const Address first = first_address(options.hosts[index]);
+    const std::string name = fmt::format("coordinator-{}", index + 1);
+    settings.coordinators.push_back(
+        coordinator_at(name, options.rack_names.empty() ? name : options.rack_names[index], first));
+  }
+  init_cluster({options.folder}, settings);
+  fmt::print("Made the cluster folder {}. Copy it to each machine, and start:\n",
+             options.folder.string());
+  for (const CoordinatorSettings& coordinator : settings.coordinators)
+    fmt::print("  on {}: millrace coordinator --cluster DIR --data DATA --name {}\n",
+               coordinator.api.host, coordinator.name);
+  fmt::print("  on each worker: millrace worker --cluster DIR --data DATA\n");
+}
+
+void renew(const ClusterOptions& options, const ClusterSettings& settings) {
+  if (LocalCluster(options.folder).is_running())
+    fail<BadInput>("the cluster is running; stop it first with `millrace cluster down --dir {}`",
+                   options.folder.string());
+  renew_cluster({options.folder}, settings);
+  fmt::print(
+      "{} has new certificates. Stop the coordinators, copy it to each, and start them.\n"
+      "Give every user the new ca.pem and cluster.json.\n",
+      options.folder.string());
+}
+
+void replace(const ClusterOptions& options) {
+  ClusterSettings settings = ClusterFolder{options.folder}.settings();
+  const auto found =
+      std::ranges::find(settings.coordinators, options.name, &CoordinatorSettings::name);
+  if (found == settings.coordinators.end())
+    fail<BadInput>("{} has no coordinator named {}", options.folder.string(), options.name);
+  if (settings.coordinators.size() == 2)
+    throw BadInput("of two coordinators neither can move, as the other has no quorum without it");
+  *found = coordinator_at(options.name, options.rack.empty() ? found->rack : options.rack,
+                          first_address(options.host));
+  renew(options, settings);
+  fmt::print("Start {} on {} with {}, and each worker again with the new cluster.json.\n",
+             options.name, found->api.host,
+             settings.coordinators.size() == 1 ? "its old data folder" : "an empty data folder");
+}
+
+}  // namespace
+
+std::vector<Command> cluster_commands() {
+  const auto options = std::make_shared<ClusterOptions>();
+  const Option folder{"--dir", &options->folder, "The cluster's folder", kRequired};
+  return {
+      {"cluster", "Start or stop a local cluster, or make a real one's keys"},
+      {"cluster up",
+       "Start a local cluster, or whichever of its nodes are down",
+       {folder,
+        {"--workers", &options->workers, "How many workers"},
+        {"--coordinators", &options->coordinators, "How many coordinators; by default 3"},
+        {"--racks", &options->racks, "Deal the nodes among this many racks"},
+        {"--threads", &options->threads, "For each worker; by default its share of the cores"}},
+       [options] { up(*options); }},
+      {"cluster down", "Stop a local cluster", {folder}, [options] { down(*options); }},
+      {"cluster init",
+       "Make the keys and settings of a cluster of several machines",
+       {folder,
+        {"--coordinators", &options->hosts,
+         "HOST[:PORT],... Each takes 4 ports from PORT, by default 7400", kRequired},
+        {"--racks", &options->rack_names, "RACK,... The rack of each coordinator"}},
+       [options] { init(*options); }},
+      {"cluster renew",
+       "Replace a cluster's certificates, keeping its data and its tokens",
+       {folder},
+       [options] { renew(*options, ClusterFolder{options->folder}.settings()); }},
+      {"cluster replace",
+       "Give a coordinator another machine, and the cluster new certificates",
+       {{"NAME", &options->name, "The coordinator, as cluster init named it", kRequired},
+        folder,
+        {"--host", &options->host, "HOST[:PORT] of the new machine", kRequired},
+        {"--rack", &options->rack, "Its rack; by default the old one's"}},
+       [options] { replace(*options); }},
+  };
+}
+
+}  // namespace millrace::inline cli

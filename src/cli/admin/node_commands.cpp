@@ -1,0 +1,105 @@
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/error.hpp"
+#include "base/machine.hpp"
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cluster/coordinator/coordinator.hpp"
+#include "cluster/local/local_cluster.hpp"
+#include "cluster/worker/worker.hpp"
+#include "stepping/fingerprint.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+struct NodeOptions {
+  Path cluster;
+  Path data;
+  std::string name;
+  std::string rack;
+  std::string host;
+  Index port = 0;
+  Index threads = available_cores();
+};
+
+std::string host_name() {
+  std::array<char, 256> name{};
+  if (::gethostname(name.data(), name.size() - 1) != 0) fail_errno("cannot get the host's name");
+  return name.data();
+}
+
+// This machine's address on the route to `peer`. Connecting a datagram socket sends nothing.
+std::optional<std::string> address_towards(const Address& peer) {
+  const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(peer.host.c_str(), std::to_string(peer.port).c_str(), &wanted, &found) != 0)
+    return std::nullopt;
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
+  const Descriptor probe(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in own{};
+  socklen_t size = sizeof own;
+  if (::connect(probe.get(), found->ai_addr, found->ai_addrlen) != 0 ||
+      ::getsockname(probe.get(), reinterpret_cast<sockaddr*>(&own), &size) != 0)
+    return std::nullopt;
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return ::inet_ntop(AF_INET, &own.sin_addr, text.data(), text.size());
+}
+
+// A coordinator's own machine often knows its name as a loopback address, which is no use to the
+// others, so any other route is preferred.
+std::string own_address(const ClusterSettings& settings) {
+  std::optional<std::string> best;
+  for (const CoordinatorSettings& coordinator : settings.coordinators)
+    if (const auto address = address_towards(coordinator.nodes);
+        address && (!best || best->starts_with("127.")))
+      best = address;
+  if (!best)
+    throw BadInput("there is no route to any coordinator; check the network, or give --host");
+  return *best;
+}
+
+void worker(const NodeOptions& options) {
+  require_range("--port", options.port, 0, UINT16_MAX - 1);
+  require_range("--threads", options.threads, 1, kMostThreads);
+  const ClusterFolder cluster = cluster_folder(options.cluster);
+  run_worker({.cluster = cluster,
+              .name = options.name.empty() ? host_name() : options.name,
+              .rack = options.rack,
+              .data = options.data,
+              .host = options.host.empty() ? own_address(cluster.settings()) : options.host,
+              .port = static_cast<std::uint16_t>(options.port),
+              .threads = static_cast<int>(options.threads),
+              .fingerprint = arithmetic_fingerprint()});
+}
+
+}  // namespace
+
+std::vector<Command> node_commands() {
+  const auto options = std::make_shared<NodeOptions>();
+  const Option cluster = cluster_option(options->cluster);
+  const Option data{"--data", &options->data, "This node's own folder, on a local disk", kRequired};
+  return {
+      {"coordinator",
+       "Run one coordinator of a cluster",
+       {cluster, data, {"--name", &options->name, "As cluster init printed it", kRequired}},
+       [options] {
+         run_coordinator({cluster_folder(options->cluster), options->name, options->data});
+       }},
+      {"worker",
+       "Run one worker of a cluster",
+       {cluster,
+        data,
+        {"--name", &options->name, "Unique in the cluster; by default the host's name"},
+        {"--rack", &options->rack, "Shared by machines that can fail together"},
+        {"--host", &options->host, "The address to listen on; by default towards the coordinators"},
+        {"--port", &options->port, "Listen on this port and the next; by default on free ones"},
+        {"--threads", &options->threads, "Threads to compute with; by default one for each core"}},
+       [options] { worker(*options); }},
+  };
+}
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,30 @@
+// The case that a command was given.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/file.hpp"
+#include "grid/layout.hpp"
+#include "planning/planner.hpp"
+
+namespace millrace::inline cli {
+
+struct CaseInput {
+  Path path;
+  std::string text;
+  std::optional<Index> workers;  // from --workers; already applied to `settings`
+  Case settings;
+
+  // A relative initial.path is taken from the case file's folder or, if it is not there, from the
+  // working folder.
+  Path initial_file() const;
+};
+
+// Throws BadInput.
+CaseInput read_case(const Path& path, std::optional<Index> workers);
+
+// As choose_layout, but throws BadInput if the grid cannot be cut into that many pencils.
+Layout require_layout(const Case& settings, Index workers, const MachineFigures& machine);
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,192 @@
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/json.hpp"
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/jobs/status_text.hpp"
+#include "cli/jobs/submission.hpp"
+#include "cli/text.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+constexpr double kLongestPauseSeconds = 60;
+
+struct ControlOptions {
+  std::string target;
+  std::optional<double> end_time;
+  std::optional<Index> steps;
+  std::optional<Index> workers;
+  std::optional<Index> min_workers;
+  bool undo = false;
+  bool no_wait = false;
+  bool json = false;
+  Path out;
+};
+
+using Options = std::shared_ptr<ControlOptions>;
+
+void print_state(const std::string& job, const Json& status) {
+  fmt::print("Job {} is {}\n", job, state_text(status));
+}
+
+Command change(const std::string& action, std::string summary) {
+  const auto job = std::make_shared<std::string>();
+  return client_command(action, std::move(summary), {job_option(*job)}, [=](Client& client) {
+    print_state(*job, client.post(job_path(*job) + "/" + action));
+  });
+}
+
+Command delete_job() {
+  const auto job = std::make_shared<std::string>();
+  return client_command(
+      "delete", "Remove a job and all its data", {job_option(*job)}, [job](Client& client) {
+        client.post(job_path(*job) + "/delete", {{"request_id", new_request_id()}});
+        fmt::print("Job {} is deleted\n", *job);
+      });
+}
+
+// It waits, so that an export or a `cluster down` that follows finds the save.
+Command pause(const Options& options) {
+  return client_command(
+      "pause", "Save a job and free its workers",
+      {job_option(options->target), {"--no-wait", &options->no_wait, "Do not wait for the save"}},
+      [options](Client& client) {
+        const std::string path = job_path(options->target);
+        const double deadline = monotonic_seconds() + (options->no_wait ? 0 : kLongestPauseSeconds);
+        Json status = client.post(path + "/pause");
+        while (status.at("state") == "running" || status.at("state") == "recovering") {
+          if (monotonic_seconds() >= deadline)
+            return fmt::print("Job {} will pause once it has saved\n", options->target);
+          std::this_thread::sleep_for(Seconds(0.05));
+          status = client.get(path);
+        }
+        print_state(options->target, status);
+      });
+}
+
+Command extend(const Options& options) {
+  return client_command("extend", "Give a job a later end, even after it has finished",
+                        {job_option(options->target),
+                         {"--end-time", &options->end_time, "The new end, in simulated time"},
+                         {"--steps", &options->steps, "The new end, as a total of steps"}},
+                        [options](Client& client) {
+                          if (options->end_time.has_value() == options->steps.has_value())
+                            throw BadInput("give the new end with either --end-time or --steps");
+                          const Json end = options->steps ? Json{{"steps", *options->steps}}
+                                                          : Json{{"end_time", *options->end_time}};
+                          print_state(options->target,
+                                      client.post(job_path(options->target) + "/extend", end));
+                        });
+}
+
+Command resize(const Options& options) {
+  return client_command(
+      "resize", "Move a job to another number of workers, by way of a save",
+      {job_option(options->target),
+       {"--workers", &options->workers, "How many workers to compute on", kRequired},
+       {"--min-workers", &options->min_workers, "Pause rather than run on fewer than this"}},
+      [options](Client& client) {
+        Json size{{"workers", options->workers}};
+        if (options->min_workers) size["min_workers"] = *options->min_workers;
+        print_state(options->target, client.post(job_path(options->target) + "/resize", size));
+      });
+}
+
+Command drain(const Options& options) {
+  return client_command(
+      "drain", "Move jobs and data off a worker, so that it can be turned off",
+      {{"NODE", &options->target, "The worker's name", kRequired},
+       {"--undo", &options->undo, "Put it back into service"}},
+      [options](Client& client) {
+        client.post(node_path(options->target) + "/drain", {{"undo", options->undo}});
+        fmt::print("{} is {}\n", options->target,
+                   options->undo ? "back in service"
+                                 : "draining; `millrace nodes` says when it is drained");
+      });
+}
+
+void write_user_folder(const ClusterFolder& own, const ClusterFolder& user,
+                       const std::string& token) {
+  write_file_durably(user.token_file(), bytes_of(token + "\n"), 0600);
+  write_file_durably(user.authority_file(), bytes_of(read_file(own.authority_file())));
+  user.write_settings(own.settings());
+}
+
+Command add_user(const Options& options) {
+  return client_command(
+      "user add", "Make a user's token, and print it or put it in a cluster folder for them",
+      {{"NAME", &options->target, "The user's name", kRequired},
+       {"--out", &options->out, "A new folder, for the user to give as --cluster"}},
+      [options](Client& client) {
+        const ClusterFolder folder{options->out};
+        if (!folder.path.empty()) {
+          if (std::filesystem::exists(folder.token_file()))
+            fail<BadInput>("{} already holds a token; name a new folder", folder.path.string());
+          create_folders(folder.path);
+        }
+        const std::string token = client.post("/v1/users", {{"name", options->target}}).at("token");
+        if (folder.path.empty()) return fmt::print("{}\n", token);
+        write_user_folder(client.folder(), folder, token);
+        fmt::print("Give {} the folder {}\n", options->target, folder.path.string());
+      });
+}
+
+Command list_users(const Options& options) {
+  return client_command("user list", "List the users who have a token",
+                        {{"--json", &options->json, "Print a JSON list"}},
+                        [options](Client& client) {
+                          const Json names = client.get("/v1/users");
+                          if (options->json) return print_json(names);
+                          for (const Json& name : names) fmt::print("{}\n", plain_text(name));
+                        });
+}
+
+// A request that is sent again after its answer was lost finds the thing gone, which is a success.
+void remove(Client& client, const std::string& path) {
+  try {
+    client.post(path + "/remove");
+  } catch (const NotFound&) {
+    if (!client.may_have_repeated()) throw;
+  }
+}
+
+Command remove_user(const Options& options) {
+  return client_command("user remove", "Revoke a user's token; their jobs stay",
+                        {{"NAME", &options->target, "The user's name", kRequired}},
+                        [options](Client& client) {
+                          remove(client, user_path(options->target));
+                          fmt::print("{} is removed\n", options->target);
+                        });
+}
+
+Command remove_node(const Options& options) {
+  return client_command("node remove", "Forget a worker that is gone for good",
+                        {{"NODE", &options->target, "The worker's name", kRequired}},
+                        [options](Client& client) {
+                          remove(client, node_path(options->target));
+                          fmt::print("{} is removed\n", options->target);
+                        });
+}
+
+}  // namespace
+
+std::vector<Command> control_commands() {
+  const auto options = std::make_shared<ControlOptions>();
+  return {pause(options),
+          change("resume", "Continue a paused job"),
+          extend(options),
+          resize(options),
+          change("cancel", "Stop a job for good, keeping its results"),
+          delete_job(),
+          drain(options),
+          {"node", "Manage workers"},
+          remove_node(options),
+          {"user", "Manage users"},
+          add_user(options),
+          list_users(options),
+          remove_user(options)};
+}
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,96 @@
+#include <charconv>
+
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/jobs/output_folder.hpp"
+#include "cluster/client/diagnostics_file.hpp"
+#include "cluster/client/held_job.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+struct ExportRequest {
+  std::string job;
+  Path out;
+  std::vector<std::string> box;
+  std::vector<Index> stride;
+  std::optional<double> from_time;
+  std::optional<double> to_time;
+  bool no_fields = false;
+};
+
+// "BEGIN:END" as in Python, where either may be left out.
+Range parse_range(std::string_view text, char axis, Index cells) {
+  Range range{0, cells};
+  const auto read = [](std::string_view digits, Index& into) {
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), into);
+    return digits.empty() || (error == std::errc() && end == digits.end());
+  };
+  const auto colon = text.find(':');
+  if (colon == std::string_view::npos || !read(text.substr(0, colon), range.begin) ||
+      !read(text.substr(colon + 1), range.end) || range.begin < 0 || range.end > cells ||
+      range.empty())
+    fail<BadInput>("--box has \"{}\" for {}; write BEGIN:END within 0:{}", text, axis, cells);
+  return range;
+}
+
+ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
+  ExportOptions options{.statistics_from = request.from_time,
+                        .statistics_to = request.to_time,
+                        .fields = !request.no_fields};
+  if (request.from_time && request.to_time && *request.from_time >= *request.to_time)
+    throw BadInput("--from-time must be before --to-time");
+  if (const auto& box = request.box; !box.empty()) {
+    if (box.size() != 3) throw BadInput("--box needs ranges in x, y and z, as in 0:64,:,32:");
+    options.box = {.y = parse_range(box[1], 'y', grid.ny()),
+                   .z = parse_range(box[2], 'z', grid.nz),
+                   .x = parse_range(box[0], 'x', grid.nx)};
+  }
+  if (const auto& stride = request.stride; !stride.empty()) {
+    if (stride.size() != 1 && stride.size() != 3)
+      throw BadInput("--stride needs one number, or one each for x, y and z, as in 4,1,2");
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      options.stride[axis] = stride[axis % stride.size()];
+      require_range("--stride", options.stride[axis], 1, std::max({grid.nx, grid.ny(), grid.nz}));
+    }
+  }
+  return options;
+}
+
+void write_diagnostics(JobResults& job, const Path& folder) {
+  const Path partial = folder / ".diagnostics.csv.part";
+  DiagnosticsFile file(partial);
+  job.for_each_row([&](const Row& row) { file.add(row); });
+  file.trim();
+  file.sync();
+  std::filesystem::rename(partial, folder / "diagnostics.csv");
+}
+
+void export_job(Client& client, const ExportRequest& request) {
+  HeldJob job(client, request.job);
+  const ExportOptions options = options_for(request, job.settings().grid);
+  create_output_folder(request.out);
+  write_diagnostics(job, request.out);
+  export_results(job, request.out, options);
+  fmt::print("Exported job {} as of step {}\n", request.job,
+             job.status().at("saved_step").get<Index>());
+  point_to_results(request.out);
+}
+
+}  // namespace
+
+Command export_command() {
+  const auto request = std::make_shared<ExportRequest>();
+  return client_command(
+      "export", "Write a job's results as of its latest saved step",
+      {job_option(request->job),
+       {"--out", &request->out, "The folder to write into", kRequired},
+       {"--box", &request->box, "Only these cells of each field: x, y, z ranges, as in 0:64,:,32:"},
+       {"--stride", &request->stride, "Every Nth cell of each field: N, or NX,NY,NZ"},
+       {"--no-fields", &request->no_fields, "Leave out fields, planes and probes"},
+       {"--from-time", &request->from_time, "Average only the statistics windows after this time"},
+       {"--to-time", &request->to_time, "Average only the statistics windows before this time"}},
+      [request](Client& client) { export_job(client, *request); });
+}
+
+}  // namespace millrace::inline cli

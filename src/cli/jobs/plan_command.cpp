@@ -1,0 +1,113 @@
+#include <cmath>
+
+#include "base/json.hpp"
+#include "case/case_file.hpp"
+#include "case/expected_dt.hpp"
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/jobs/case_input.hpp"
+#include "cli/text.hpp"
+#include "planning/resolution.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+// The cost model has been checked against runs on up to this many machines.
+constexpr Index kMostMeasuredWorkers = 960;
+constexpr double kSecondsInADay = 86'400;
+
+struct PlanOptions {
+  Path case_file;
+  Path cluster;
+  std::optional<Index> workers;
+  bool json = false;
+};
+
+Json plan_for(const Case& settings, const MachineFigures& machine) {
+  const Index workers = wanted_workers(settings, kMostWorkers);
+  const Layout layout =
+      require_layout(settings, stepping_workers(settings, workers, machine), machine);
+  Estimate cost = estimate(settings, layout, machine);
+  cost.seconds_per_step *= slowest_machine_factor(workers);
+  const double steps = settings.time.steps
+                           ? static_cast<double>(settings.time.steps->value)
+                           : std::ceil(*settings.time.end_time / expected_dt(settings));
+  std::vector<std::string> warnings = resolution_warnings(settings);
+  if (const auto warning = worker_count_warning(settings, machine)) warnings.push_back(*warning);
+  Json plan = cost;
+  plan.update({{"name", settings.name},
+               {"cells", {settings.grid.nx, settings.grid.ny(), settings.grid.nz}},
+               {"points", settings.grid.points()},
+               {"workers", workers},
+               {"spares", workers - layout.ranks()},
+               {"min_workers", fewest_workers(settings, workers)},
+               {"layout", {layout.rows(), layout.columns()}},
+               {"layout_id", layout.id()},
+               {"pressure", layout.pressure},
+               {"scheme", layout.scheme},
+               {"resolution", resolution_of(settings)},
+               {"dt", expected_dt(settings)},
+               {"steps", steps},
+               {"seconds_to_finish", steps * cost.seconds_per_step},
+               {"days_to_finish", steps * cost.seconds_per_step / kSecondsInADay},
+               {"extrapolated", workers > kMostMeasuredWorkers},
+               {"warnings", warnings}});
+  return plan;
+}
+
+Table plan_table(const Json& plan) {
+  const auto number = [&](const char* name) { return plan.at(name).get<double>(); };
+  const auto text = [&](const char* name) { return plain_text(plan.at(name)); };
+  const auto wall = plan.at("resolution").get<Resolution>();
+  const std::vector<Index> cells = plan.at("cells");
+  const std::vector<Index> pencils = plan.at("layout");
+  const std::string mark = plan.at("extrapolated") ? " (extrapolated)" : "";
+  return {
+      {"case", text("name")},
+      {"grid", fmt::format("{} x {} x {} = {} points", cells[0], cells[1], cells[2],
+                           fmt::group_digits(plan.at("points").get<Index>()))},
+      {"wall units",
+       fmt::format(
+           "Re_tau {:.0f}: dx+ {:.1f}, dz+ {:.1f}, dy+ {:.2f} to {:.1f}, box {:.0f} x {:.0f}",
+           wall.re_tau, wall.dx, wall.dz, wall.dy_wall, wall.dy_largest, wall.lx, wall.lz)},
+      {"workers", fmt::format("{} (pauses below {})", text("workers"), text("min_workers"))},
+      {"layout", fmt::format("{} x {} pencils in y and z, {}, {} ({})", pencils[0], pencils[1],
+                             text("pressure"), text("scheme"), text("layout_id"))},
+      {"memory", bytes_text(number("memory_bytes")) + " a worker"},
+      {"disk", bytes_text(number("disk_bytes")) + " a worker"},
+      {"sent a step", fmt::format("{} in {} messages, by each worker",
+                                  bytes_text(number("bytes_per_step")), text("messages_per_step"))},
+      {"a step takes", duration_text(number("seconds_per_step")) + mark},
+      {"a save takes", duration_text(number("seconds_per_save")) + ", in the background" + mark},
+      {"expected time", fmt::format("{}, for {:.0f} steps of dt {:.3g}{}",
+                                    duration_text(number("seconds_to_finish")), number("steps"),
+                                    number("dt"), mark)},
+  };
+}
+
+void plan(const PlanOptions& options) {
+  const CaseInput input = read_case(options.case_file, options.workers);
+  const MachineFigures machine = options.cluster.empty()
+                                     ? MachineFigures{}
+                                     : ClusterFolder{options.cluster}.settings().machine;
+  const Json figures = plan_for(input.settings, machine);
+  if (options.json) return print_json(figures);
+  print_table(plan_table(figures));
+  std::fflush(stdout);
+  remark_warnings(figures.at("warnings"));
+}
+
+}  // namespace
+
+Command plan_command() {
+  const auto options = std::make_shared<PlanOptions>();
+  return {"plan",
+          "Show a case's layout, resolution and expected cost, without a cluster",
+          {{"CASE", &options->case_file, "The case file", kRequired},
+           workers_option(options->workers),
+           {"--json", &options->json, "Print JSON in place of a table"},
+           {"--cluster", &options->cluster, "Use the machine figures in this cluster's folder"}},
+          [options] { plan(*options); }};
+}
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,250 @@
+#include <fcntl.h>
+#include <sys/prctl.h>
+
+#include "base/machine.hpp"
+#include "case/case_file.hpp"
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/interrupts.hpp"
+#include "cli/jobs/job_follower.hpp"
+#include "cli/jobs/output_folder.hpp"
+#include "cli/jobs/run_record.hpp"
+#include "cli/jobs/submission.hpp"
+#include "cli/text.hpp"
+#include "cluster/client/diagnostics_file.hpp"
+#include "cluster/client/held_job.hpp"
+#include "cluster/client/pause.hpp"
+#include "cluster/client/snapshot_drain.hpp"
+#include "cluster/local/local_cluster.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+// With fewer points than this, a thread costs more in waking and waiting than it computes.
+constexpr Index kPointsPerThread = 16'384;
+
+constexpr Seconds kSnapshotPollInterval{2};
+
+struct RunOptions {
+  Path case_file;
+  Path out;
+  std::optional<Index> workers;
+  Index spares = 0;
+  std::optional<Index> threads;
+};
+
+// An output folder holds one job, so a snapshot that is there already is the right one.
+const ExportOptions kExportOptions{.keep_snapshots = true};
+
+// Stops the cluster however the run ends.
+class ClusterStopper {
+ public:
+  explicit ClusterStopper(const LocalCluster& cluster) : cluster_(cluster) {}
+  ClusterStopper(const ClusterStopper&) = delete;
+  ClusterStopper& operator=(const ClusterStopper&) = delete;
+  ~ClusterStopper() {
+    try {
+      cluster_.stop();
+    } catch (const std::exception& error) {
+      remark(fmt::format("Warning: {}", error.what()));
+    }
+  }
+
+ private:
+  const LocalCluster& cluster_;
+};
+
+class Run {
+ public:
+  // Checks all that can be checked before anything is made or started.
+  explicit Run(const RunOptions& options)
+      : options_(options),
+        input_(read_case(options.case_file, options.workers)),
+        cluster_(options.out / "cluster", give_up_if_interrupted),
+        record_file_(cluster_.folder().path / "run.json") {
+    load_record();
+    require_range("--workers and --spares together", record_.workers + options.spares,
+                  record_.workers, kMostLocalWorkers);
+    if (options.threads) require_range("--threads", *options.threads, 1, kMostThreads);
+    require_layout(input_.settings, record_.workers, {});
+    if (record_.job.empty()) check_start();
+  }
+
+  void carry_out() {
+    create_output_folder(options_.out);
+    const File lock = lock_folder();
+    load_record();
+    count_interrupts();
+    // Solvers and etcd that lose their parents then come to this process, which reaps them.
+    ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+    const ClusterStopper stopper(cluster_);
+    start();
+    Client client(cluster_.folder(), give_up_if_interrupted_twice);
+    client.set_announcer(remark);
+    follow(client);
+    write_results(client);
+  }
+
+ private:
+  static void give_up_if_interrupted() {
+    if (interrupts() > 0) fail("interrupted before the first step");
+  }
+
+  static void give_up_if_interrupted_twice() {
+    if (interrupts() > 1) fail("stopped at once; run again to resume from the latest save");
+  }
+
+  void load_record() {
+    if (const auto earlier = RunRecord::read(record_file_)) {
+      record_ = *earlier;
+      require_continuation(parse_case(record_.case_text, record_file_.string()), input_.settings);
+      // Keeping the count keeps the layout, and so the bits.
+      if (!input_.settings.resources.workers && !input_.settings.resources.min_workers) {
+        input_.workers = record_.workers;
+        override_workers(input_.settings, record_.workers);
+      }
+    } else if (holds_results(options_.out)) {
+      fail<BadInput>("{} holds results that cannot be resumed; remove them, or name another --out",
+                     options_.out.string());
+    } else {
+      record_ = {.request_id = new_request_id(), .case_text = input_.text};
+    }
+    // On one machine threads share memory, where workers would send messages.
+    record_.workers = wanted_workers(input_.settings, 1);
+    if (!input_.settings.resources.workers) input_.workers = record_.workers;
+  }
+
+  void check_start() const {
+    if (input_.settings.initial.kind == StartKind::job)
+      throw BadInput(
+          "initial.kind = \"job\" needs the cluster that holds that job, so use submit; or use "
+          "kind = \"file\" with the path of its final.h5");
+    check_initial_file(input_);
+  }
+
+  File lock_folder() const {
+    cluster_.create_folder();
+    File lock(cluster_.folder().path / "run.lock", O_RDWR | O_CREAT);
+    if (!lock.try_lock())
+      fail<BadInput>("another run is using {}; wait for it, or name another --out",
+                     options_.out.string());
+    return lock;
+  }
+
+  LocalShape shape() const {
+    const Index useful = input_.settings.grid.points() / kPointsPerThread;
+    const Index threads = std::min<Index>(available_cores(), useful) / record_.workers;
+    LocalShape shape = cluster_.shape().value_or(LocalShape{});
+    shape.workers = record_.workers + options_.spares;
+    shape.threads = options_.threads.value_or(std::max<Index>(threads, 1));
+    return shape;
+  }
+
+  void start() {
+    // A run that was killed leaves its nodes behind, perhaps of another build or thread count.
+    cluster_.stop();
+    cluster_.set_shape(shape());
+    cluster_.start_coordinators();
+    Client client(cluster_.folder(), give_up_if_interrupted);
+    // The job must not take a step before it knows its new end and size.
+    if (!record_.job.empty()) client.post(job() + "/pause");
+    cluster_.start_workers();
+    const bool is_new = !std::filesystem::exists(record_file_);
+    record_.write(record_file_);
+    if (record_.job.empty()) submit(client);
+    if (!is_new) resume(client);
+  }
+
+  void submit(Client& client) {
+    try {
+      record_.job = submit_case(client, input_, record_.request_id);
+    } catch (const BadInput&) {
+      forget_and_rethrow();
+    } catch (const Refused&) {
+      forget_and_rethrow();
+    }
+    record_.write(record_file_);
+  }
+
+  // There is no job, so the next run in this folder may bring any case.
+  [[noreturn]] void forget_and_rethrow() const {
+    std::filesystem::remove(record_file_);
+    throw;
+  }
+
+  void resume(Client& client) {
+    const Json before = client.get(job());
+    if (before.at("state") == "failed" || before.at("state") == "cancelled") return;
+    client.post(job() + "/amend", case_request(input_));
+    if (client.post(job() + "/resume").at("state") != "finished")
+      remark(fmt::format("Resuming from step {}", before.at("saved_step").get<Index>()));
+  }
+
+  // Until the job ends, or has saved and paused after an interrupt.
+  void follow(Client& client) {
+    DiagnosticsFile diagnostics(options_.out / "diagnostics.csv");
+    JobFollower follower(client, record_.job, Step(1));
+    std::jthread snapshots([&](const std::stop_token& stop) { write_snapshots(client, stop); });
+    bool pausing = false;
+    while (!follower.has_ended() && !(pausing && follower.is_paused())) {
+      if (interrupts() > 0 && !std::exchange(pausing, true)) {
+        follower.progress().announce("Saving, then stopping. Ctrl-C again stops without saving.");
+        client.post(job() + "/pause");
+      }
+      for (const Row& row : follower.poll()) diagnostics.add(row);
+      follower.caught_up() ? diagnostics.trim() : diagnostics.flush();
+      reap_children();
+    }
+    diagnostics.sync();
+  }
+
+  void write_snapshots(const Client& model, const std::stop_token& stop) const {
+    if (input_.settings.output.snapshot_times.empty()) return;
+    Client client = model.another(0);
+    SnapshotDrain drain(client, record_.job, options_.out, kExportOptions);
+    while (pause_unless_stopped(stop, kSnapshotPollInterval)) {
+      try {
+        drain.catch_up(client.get(job()), [](Step) {});
+      } catch (const std::exception&) {
+        // The cluster keeps the snapshot, and the export at the end reports an error that lasts.
+      }
+    }
+  }
+
+  void write_results(const Client& client) const {
+    HeldJob results(client, record_.job);
+    const Json& status = results.status();
+    if (!input_.settings.output.final_field) set_final_field_aside(options_.out);
+    export_results(results, options_.out, kExportOptions);
+    require_success(status);
+    fmt::print("{} at step {}, time {:.6g}{}\n",
+               status.at("state") == "finished" ? "Finished" : "Saved",
+               status.at("saved_step").get<Index>(), status.at("saved_time").get<double>(),
+               status.at("state") == "finished" ? "" : ". Run the same command again to resume");
+    point_to_results(options_.out);
+  }
+
+  std::string job() const { return job_path(record_.job); }
+
+  RunOptions options_;
+  CaseInput input_;
+  LocalCluster cluster_;
+  Path record_file_;
+  RunRecord record_;
+};
+
+}  // namespace
+
+Command run_command() {
+  const auto options = std::make_shared<RunOptions>();
+  return {"run",
+          "Run a case on this machine and write its results; run again to resume",
+          {{"CASE", &options->case_file, "The case file", kRequired},
+           {"--out", &options->out, "The folder for the results and the saves", kRequired},
+           workers_option(options->workers),
+           {"--spares", &options->spares, "Idle workers that take over from any that fail"},
+           {"--threads", &options->threads, "For each worker; by default its share of the cores"}},
+          [options] { Run(*options).carry_out(); }};
+}
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,130 @@
+#include "cli/jobs/status_text.hpp"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+
+#include "base/clock.hpp"
+#include "base/json.hpp"
+#include "cluster/client/row_stream.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+std::string member(const Json& object, const char* name) {
+  return plain_text(object.value(name, Json()));
+}
+
+std::string member(const Json& object, const char* name, std::string (*format)(double)) {
+  const Json value = object.value(name, Json());
+  return value.is_number() ? format(value.get<double>()) : "-";
+}
+
+std::string time_text(double time) { return fmt::format("{:.6g}", time); }
+
+std::string hours_text(double hours) { return fmt::format("{:.2f}", hours); }
+
+std::string left_text(const Json& status) {
+  return has_ended(member(status, "state")) ? "-" : member(status, "seconds_left", duration_text);
+}
+
+std::string end_text(const Json& end) {
+  return end.at("steps").is_null() ? "time " + member(end, "end_time", time_text)
+                                   : "step " + member(end, "steps");
+}
+
+std::string save_text(const Json& save) {
+  if (save.is_null()) return "none yet";
+  const double age = std::max(unix_seconds() - save.at("date").get<double>(), 1.0);
+  return fmt::format("step {}, time {}, {} ago ({} in {})", member(save, "step"),
+                     member(save, "time", time_text), duration_text(age),
+                     member(save, "bytes", bytes_text), member(save, "seconds", duration_text));
+}
+
+std::string node_note(const Json& node) {
+  std::vector<std::string> notes;
+  if (node.value("leader", Json()) == true) notes.emplace_back("leader");
+  if (node.value("slow", Json()).is_string()) notes.push_back("slow " + member(node, "slow"));
+  if (node.value("damaged", Json()) > 0)
+    notes.push_back(member(node, "damaged") + " damaged files");
+  if (const std::string note = member(node, "note"); !note.empty() && note != "-")
+    notes.push_back(note);
+  return fmt::format("{}", fmt::join(notes, "; "));
+}
+
+}  // namespace
+
+std::string state_text(const Json& status) {
+  const std::string reason = status.at("reason");
+  return member(status, "state") + (reason.empty() ? "" : ": " + reason);
+}
+
+std::string percent_text(const Json& status) {
+  return fmt::format("{:.0f}%", std::floor(100 * status.at("progress").get<double>()));
+}
+
+std::string straggler_text(const Json& straggler) {
+  return fmt::format("{} holds the job back: its {} is {:.1f} times slower than the others'",
+                     member(straggler, "node"), member(straggler, "resource"),
+                     straggler.at("slowdown").get<double>());
+}
+
+Table status_table(const Json& status) {
+  Table table{
+      {"job", fmt::format("{} ({}), of {}", member(status, "job"), member(status, "name"),
+                          member(status, "user"))},
+      {"state", state_text(status)},
+      {"progress", fmt::format("step {}, time {}: {} of the way to {}", member(status, "step"),
+                               member(status, "time", time_text), percent_text(status),
+                               end_text(status.at("end")))},
+      {"a step takes", member(status, "seconds_per_step", duration_text)},
+      {"time left", left_text(status)},
+      {"last save", save_text(status.at("last_save"))},
+      {"workers", fmt::format("{} (wants {}, needs {})", member(status, "workers"),
+                              member(status, "wanted_workers"), member(status, "min_workers"))},
+      {"layout", member(status, "layout_id")},
+      {"attempt", member(status, "attempt")},
+      {"submitted", member(status, "submitted", date_text)},
+  };
+  if (const Json& protection = status.at("protection"); protection.is_object())
+    table.push_back({"protection", member(protection, "text")});
+  if (const Json& parent = status.at("parent"); parent.is_object())
+    table.push_back(
+        {"parent", fmt::format("job {}, step {}", member(parent, "job"), member(parent, "step"))});
+  if (const std::vector<Index> steps = status.at("snapshots"); !steps.empty())
+    table.push_back({"snapshots", fmt::format("at steps {}", fmt::join(steps, ", "))});
+  for (const Json& straggler : status.at("stragglers"))
+    table.push_back({"slow machine", straggler_text(straggler)});
+  for (const Json& warning : status.at("warnings")) table.push_back({"warning", warning});
+  return table;
+}
+
+Table queue_table(const Json& jobs) {
+  Table table{{"JOB", "NAME", "USER", "STATE", "WORKERS", "STEP", "DONE", "LEFT", "REASON"}};
+  for (const Json& job : jobs)
+    table.push_back(
+        {member(job, "job"), member(job, "name"), member(job, "user"), member(job, "state"),
+         member(job, "workers") + "/" + member(job, "wanted_workers"), member(job, "step"),
+         percent_text(job), left_text(job), member(job, "reason")});
+  return table;
+}
+
+Table nodes_table(const Json& nodes) {
+  Table table{{"NAME", "ROLE", "STATE", "RACK", "JOB", "PID", "FREE DISK", "NOTE"}};
+  for (const Json& node : nodes)
+    table.push_back({member(node, "name"), member(node, "role"), member(node, "state"),
+                     member(node, "rack"), member(node, "job"), member(node, "pid"),
+                     member(node, "free_disk_bytes", bytes_text), node_note(node)});
+  return table;
+}
+
+Table usage_table(const Json& users) {
+  Table table{{"USER", "MACHINE-HOURS", "RECENT", "WORKERS", "RUNNING", "QUEUED", "JOBS"}};
+  for (const Json& user : users)
+    table.push_back({member(user, "user"), member(user, "machine_hours", hours_text),
+                     member(user, "recent_machine_hours", hours_text), member(user, "workers"),
+                     member(user, "running"), member(user, "queued"), member(user, "jobs")});
+  return table;
+}
+
+}  // namespace millrace::inline cli

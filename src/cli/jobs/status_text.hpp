@@ -1,0 +1,17 @@
+// The API's views of jobs, nodes and users, as tables and phrases.
+#pragma once
+
+#include "cli/text.hpp"
+
+namespace millrace::inline cli {
+
+std::string state_text(const Json& status);  // with the reason, if there is one
+std::string percent_text(const Json& status);
+std::string straggler_text(const Json& straggler);
+
+Table status_table(const Json& status);
+Table queue_table(const Json& jobs);
+Table nodes_table(const Json& nodes);
+Table usage_table(const Json& users);
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,36 @@
+// A job's results read through the API. The cluster keeps its datasets while this object lives,
+// however many saves follow.
+#pragma once
+
+#include <thread>
+
+#include "base/json.hpp"
+#include "cluster/client/transfer.hpp"
+#include "files/export/export.hpp"
+
+namespace millrace::inline client {
+
+class HeldJob : public JobResults {
+ public:
+  HeldJob(const Client& client, std::string job);
+
+  const Case& settings() const override { return settings_; }
+  const Json& status() const override { return held_.at("status"); }
+  void for_each_row(const std::function<void(const Row&)>& visit) override;
+  std::optional<DatasetId> save() const override;
+  std::vector<DatasetId> snapshots() const override;
+  std::vector<DatasetId> records() const override;
+  StoredDataset open(const DatasetId& id) override;
+
+ private:
+  void keep_holding(const std::stop_token& stop);
+
+  std::string job_;
+  std::shared_ptr<Transfer> transfer_;
+  Client renewer_;
+  Json held_;
+  Case settings_;
+  std::jthread holder_;
+};
+
+}  // namespace millrace::inline client

@@ -1,0 +1,37 @@
+#include "cluster/client/row_stream.hpp"
+
+#include "base/json.hpp"
+
+namespace millrace::inline client {
+namespace {
+
+constexpr Index kRowsInAnAnswer = 50'000;
+
+}  // namespace
+
+bool has_ended(std::string_view state) {
+  return state == "finished" || state == "failed" || state == "cancelled";
+}
+
+RowStream::RowStream(Client& client, const std::string& job, Step first)
+    : client_(client), path_(job_path(job)), wanted_(std::max(first, Step(1))) {}
+
+std::span<const Row> RowStream::next(double wait_seconds) {
+  const std::string path = fmt::format("{}/rows?format=binary&from={}&limit={}&wait={}", path_,
+                                       wanted_, kRowsInAnAnswer, wait_seconds);
+  const Json answer = parse_cbor(
+      bytes_of(client_.send({.method = "GET", .path = path, .work_seconds = wait_seconds})));
+  const Bytes& packed = answer.at("rows").get_binary();
+  rows_.resize(packed.size() / sizeof(Row));
+  const auto into = writable_bytes_of(std::span(rows_));
+  std::copy_n(packed.begin(), into.size(), into.begin());
+  for (const Row& row : rows_) {
+    if (row.step != wanted_) fail("the cluster sent step {} in place of {}", row.step, wanted_);
+    ++wanted_;
+  }
+  logged_ = std::max(logged_, answer.at("step").get<Step>());
+  state_ = answer.at("state");
+  return rows_;
+}
+
+}  // namespace millrace::inline client

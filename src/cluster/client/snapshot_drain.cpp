@@ -1,0 +1,24 @@
+#include "cluster/client/snapshot_drain.hpp"
+
+#include "cluster/client/held_job.hpp"
+
+namespace millrace::inline client {
+
+SnapshotDrain::SnapshotDrain(const Client& client, std::string job, Path folder,
+                             ExportOptions options)
+    : client_(client), job_(std::move(job)), folder_(std::move(folder)), options_(options) {}
+
+void SnapshotDrain::catch_up(const Json& status, const std::function<void(Step)>& written) {
+  const std::vector<Step> listed = status.at("snapshots");
+  if (std::all_of(listed.begin(), listed.end(), [&](Step step) { return written_.contains(step); }))
+    return;
+  HeldJob job(client_, job_);
+  for (const DatasetId& snapshot : job.snapshots()) {
+    if (written_.contains(snapshot.step)) continue;
+    export_snapshot(job, snapshot, folder_, options_);
+    written(snapshot.step);
+    written_.insert(snapshot.step);
+  }
+}
+
+}  // namespace millrace::inline client

@@ -1,0 +1,167 @@
+#include "cluster/coordinator/api/api.hpp"
+
+#include "cluster/coordinator/api/metrics.hpp"
+#include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/page/page.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr Index kLargestBody = Index{1} << 20;
+constexpr Index kLargestUnknownBody = Index{64} << 10;
+constexpr std::string_view kReadPath = "/v1/datasets/read";
+constexpr std::chrono::seconds kTransferPatience(30);
+constexpr Index kLargestPeerFile = Index{1} << 30;
+
+// A shared answer depends on the path alone.
+enum class Sharing { own, shared };
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // a * stands for one part
+  HttpResponse (*answer)(const Call&);
+  Sharing sharing = Sharing::own;
+};
+
+constexpr Route kRoutes[] = {
+    {"POST", "/v1/jobs", submit_job},
+    {"GET", "/v1/jobs", show_queue, Sharing::shared},
+    {"GET", "/v1/jobs/*", show_job, Sharing::shared},
+    {"GET", "/v1/jobs/*/rows", show_rows},
+    {"GET", "/v1/jobs/*/plots", show_plots, Sharing::shared},
+    {"POST", "/v1/jobs/*/*", change_job},
+    {"POST", "/v1/datasets/header", show_header},
+    {"POST", kReadPath, read_box},
+    {"POST", "/v1/uploads", begin_upload},
+    {"PUT", "/v1/uploads/*/*", upload_slab},
+    {"GET", "/v1/nodes", show_nodes, Sharing::shared},
+    {"POST", "/v1/nodes/*/drain", drain_node},
+    {"POST", "/v1/nodes/*/remove", remove_node},
+    {"GET", "/v1/usage", show_usage, Sharing::shared},
+    {"POST", "/v1/users", add_user},
+    {"GET", "/v1/users", show_users},
+    {"POST", "/v1/users/*/remove", remove_user},
+    {"GET", "/metrics", show_metrics, Sharing::shared},
+};
+
+// The parts of `path` that stand where `pattern` has stars, if the rest is the same.
+std::optional<std::vector<std::string>> match(std::string_view pattern, std::string_view path) {
+  std::vector<std::string> parts;
+  for (const char expected : pattern) {
+    if (path.empty() || (expected != '*' && expected != path.front())) return std::nullopt;
+    const std::string_view taken = path.substr(0, expected == '*' ? path.find('/') : 1);
+    if (expected == '*') parts.emplace_back(taken);
+    path.remove_prefix(taken.size());
+  }
+  return path.empty() ? std::optional(parts) : std::nullopt;
+}
+
+std::pair<Route, std::vector<std::string>> route_of(const IncomingRequest& request) {
+  for (const Route& route : kRoutes)
+    if (auto parts = match(route.path, request.path); parts && route.method == request.method)
+      return {route, std::move(*parts)};
+  throw HttpError(404, fmt::format("the API has no {} {}", request.method, request.path));
+}
+
+}  // namespace
+
+Api::Api(const Site& site, const Election& election, const Peers& peers, FileStore& files)
+    : site_(site),
+      election_(election),
+      peers_(peers),
+      files_(files),
+      key_(site.cluster.key()),
+      administrator_digest_(site.cluster.administrator_digest()),
+      peer_digest_(digest_of(peer_token(site.cluster))) {}
+
+// Digests are compared rather than tokens, so the time that it takes tells nothing of use.
+void Api::require_peer(const IncomingRequest& request) const {
+  if (digest_of(request.token) != peer_digest_)
+    throw HttpError(401, "only this cluster's coordinators may ask that");
+}
+
+std::string Api::user_of(const IncomingRequest& request, Leadership& leadership) const {
+  const std::string digest = digest_of(request.token);
+  if (digest == administrator_digest_) return kAdministrator;
+  if (auto user = leadership.store().user_with(digest)) return std::move(*user);
+  leadership.confirm();
+  throw HttpError(401, "the token is missing or not valid; `millrace user add` makes one");
+}
+
+// Only a known user may make a coordinator hold more than a small body.
+std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t length) const {
+  const auto require_at_most = [&](std::uint64_t limit) {
+    if (length > limit)
+      throw HttpError(413,
+                      fmt::format("the body has {} bytes, and the limit is {}", length, limit));
+  };
+  if (request.path.starts_with(kPeerPrefix)) {
+    require_peer(request);
+    require_at_most(kLargestPeerFile);
+    return nullptr;
+  }
+  const bool is_upload = request.method == "PUT";
+  const bool is_transfer = is_upload || request.path == kReadPath;
+  require_at_most(is_upload ? kLargestTransfer : kLargestBody);
+  if (!is_transfer && length <= kLargestUnknownBody) return nullptr;
+
+  const auto leadership = election_.leadership();
+  if (!leadership) throw Unavailable(election_.excuse());
+  user_of(request, *leadership);
+  if (!is_transfer) return nullptr;
+  if (!transfers_.try_acquire_for(kTransferPatience))
+    throw Unavailable("too many fields are being sent at once; try again");
+  return {&transfers_, [](auto* transfers) { transfers->release(); }};
+}
+
+HttpResponse Api::answer(const IncomingRequest& request) const {
+  if (request.path.starts_with(kPeerPrefix))
+    return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);
+  if (request.path == "/v1/health") return health();
+  if (auto file = page_file(request.path)) return std::move(*file);
+
+  const auto leadership = election_.leadership();
+  if (!leadership && request.path == "/metrics") return follower_metrics(peers_.own().ready);
+  if (!leadership || !peers_.own().ready) return unavailable(election_.excuse(), false);
+  try {
+    HttpResponse response = answer_user(request, *leadership);
+    // Whatever it says, even "no such job", is shown only if no later term had begun.
+    leadership->confirm();
+    return response;
+  } catch (const Unavailable& error) {
+    return unavailable(error.what(), true);
+  }
+}
+
+HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leadership) const {
+  const std::string user = user_of(request, leadership);
+  try {
+    const auto [route, arguments] = route_of(request);
+    const Call call{request,    arguments, user,   user == kAdministrator,
+                    leadership, site_,     peers_, key_};
+    if (route.sharing == Sharing::own) return route.answer(call);
+    return shared_.get(fmt::format("{} {}", leadership.term(), request.path),
+                       std::bind_front(route.answer, call));
+  } catch (const Unavailable&) {
+    throw;
+  } catch (...) {
+    return error_response();
+  }
+}
+
+HttpResponse Api::health() const {
+  const bool has_quorum = peers_.own().ready;
+  const bool leads = has_quorum && election_.leadership() != nullptr;
+  return json_response({{"name", site_.own.name},
+                        {"leader", leads},
+                        {"ready", leads || (has_quorum && election_.other_leader().has_value())}});
+}
+
+HttpResponse Api::unavailable(const std::string& why, bool in_doubt) const {
+  const auto leader = election_.other_leader();
+  return json_response(
+      {{"error", why}, {"leader", leader ? Json(leader->api) : Json()}, {"in_doubt", in_doubt}},
+      503);
+}
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,40 @@
+// The HTTP API of docs/http-api.md: routes, tokens and limits.
+#pragma once
+
+#include <semaphore>
+
+#include "cluster/coordinator/api/shared_answers.hpp"
+#include "cluster/coordinator/election.hpp"
+
+namespace millrace::coordinator {
+
+// Thread-safe.
+class Api {
+ public:
+  Api(const Site& site, const Election& election, const Peers& peers, FileStore& files);
+
+  // As HttpHandlers.
+  std::shared_ptr<void> admit(const IncomingRequest& request, std::uint64_t length) const;
+  HttpResponse answer(const IncomingRequest& request) const;
+
+ private:
+  void require_peer(const IncomingRequest& request) const;
+  std::string user_of(const IncomingRequest& request, Leadership& leadership) const;
+  HttpResponse health() const;
+  HttpResponse answer_user(const IncomingRequest& request, Leadership& leadership) const;
+  // `in_doubt`: the request may have taken effect.
+  HttpResponse unavailable(const std::string& why, bool in_doubt) const;
+
+  const Site& site_;
+  const Election& election_;
+  const Peers& peers_;
+  FileStore& files_;
+  ClusterKey key_;
+  std::string administrator_digest_;
+  std::string peer_digest_;
+  mutable SharedAnswers shared_;
+  // Of field data, at once. Each can take 64 MiB of memory.
+  mutable std::counting_semaphore<> transfers_{16};
+};
+
+}  // namespace millrace::coordinator

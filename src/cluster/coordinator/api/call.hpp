@@ -1,0 +1,74 @@
+// One authenticated request of the HTTP API, and the functions that answer them.
+#pragma once
+
+#include <charconv>
+
+#include "cluster/coordinator/leadership.hpp"
+#include "cluster/coordinator/store/peers.hpp"
+
+namespace millrace::coordinator {
+
+inline constexpr const char* kAdministrator = "admin";
+
+// Of a dataset's box, or of an uploaded slab.
+inline constexpr Index kLargestTransfer = Index{64} << 20;
+
+struct Call {
+  const IncomingRequest& request;
+  std::vector<std::string> arguments;  // the path's variable parts
+  std::string user;
+  bool administrator = false;
+  Leadership& leadership;
+  const Site& site;
+  const Peers& peers;
+  const ClusterKey& key;
+
+  // Hands a change to the leader, and returns once it is durable or refused.
+  Reply ask(const std::string& action, const std::string& target, Json body) const {
+    return leadership.submit({user, administrator, action, target, std::move(body)});
+  }
+};
+
+inline HttpResponse response_for(const Reply& reply) {
+  return json_response(reply.body, reply.status);
+}
+
+// Throws BadInput, naming `what`, unless `text` is a number from `least` to `most`.
+template <class T>
+T parse_number(std::string_view what, std::string_view text, T least, T most) {
+  T value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size() ||
+      !(least <= value && value <= most))
+    fail<BadInput>("{} must be a number from {} to {}", what, least, most);
+  return value;
+}
+
+// job_calls.cpp
+HttpResponse submit_job(const Call& call);
+HttpResponse change_job(const Call& call);
+HttpResponse show_queue(const Call& call);
+HttpResponse show_job(const Call& call);
+HttpResponse show_rows(const Call& call);
+
+// plot_call.cpp
+HttpResponse show_plots(const Call& call);
+
+// data_calls.cpp
+DatasetAccess access_to(const Call& call, const DatasetId& id);
+HttpResponse show_header(const Call& call);
+HttpResponse read_box(const Call& call);
+HttpResponse begin_upload(const Call& call);
+HttpResponse upload_slab(const Call& call);
+
+// cluster_calls.cpp
+Json nodes_of(const Call& call);
+HttpResponse show_nodes(const Call& call);
+HttpResponse drain_node(const Call& call);
+HttpResponse remove_node(const Call& call);
+HttpResponse show_usage(const Call& call);
+HttpResponse show_users(const Call& call);
+HttpResponse add_user(const Call& call);
+HttpResponse remove_user(const Call& call);
+
+}  // namespace millrace::coordinator

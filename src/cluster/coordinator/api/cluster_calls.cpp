@@ -1,0 +1,80 @@
+#include "cluster/coordinator/api/call.hpp"
+#include "cluster/coordinator/credentials.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr std::size_t kLongestUserName = 64;
+
+void require_administrator(const Call& call) {
+  if (!call.administrator) throw HttpError(403, "only the administrator may add or remove users");
+}
+
+Json describe(const Call& call, const CoordinatorSettings& coordinator,
+              const std::optional<Greeting>& greeting) {
+  return {{"name", coordinator.name},
+          {"role", "coordinator"},
+          {"state", !greeting         ? "down"
+                    : greeting->ready ? "up"
+                                      : "joining"},
+          {"rack", coordinator.rack.empty() ? coordinator.name : coordinator.rack},
+          {"job", nullptr},
+          {"pid", greeting ? Json(greeting->pid) : Json()},
+          {"data_dir", greeting ? Json(greeting->data_dir) : Json()},
+          {"address", coordinator.api},
+          {"slow", greeting && greeting->has_slow_disk() ? Json("disk") : Json()},
+          {"leader", coordinator.name == call.site.own.name}};
+}
+
+}  // namespace
+
+Json nodes_of(const Call& call) {
+  Json nodes = call.leadership.view(std::mem_fn(&Leader::workers));
+  auto greetings = call.peers.answering();
+  greetings[call.site.own.name] = call.peers.own();
+  for (const auto& coordinator : call.site.settings.coordinators) {
+    const auto found = greetings.find(coordinator.name);
+    nodes.push_back(describe(
+        call, coordinator, found == greetings.end() ? std::nullopt : std::optional(found->second)));
+  }
+  return nodes;
+}
+
+HttpResponse show_nodes(const Call& call) { return json_response(nodes_of(call)); }
+
+HttpResponse drain_node(const Call& call) {
+  return response_for(call.ask("drain", call.arguments.at(0), json_body(call.request)));
+}
+
+HttpResponse remove_node(const Call& call) {
+  return response_for(call.ask("remove", call.arguments.at(0), Json::object()));
+}
+
+HttpResponse show_usage(const Call& call) {
+  return json_response(call.leadership.view(std::mem_fn(&Leader::usage)));
+}
+
+HttpResponse show_users(const Call& call) { return json_response(call.leadership.store().users()); }
+
+HttpResponse remove_user(const Call& call) {
+  require_administrator(call);
+  const std::string& name = call.arguments.at(0);
+  if (std::ranges::count(call.leadership.store().users(), name) == 0)
+    throw HttpError(404, fmt::format("there is no user {}", name));
+  call.leadership.set_user(name, std::nullopt);
+  return json_response({{"name", name}});
+}
+
+HttpResponse add_user(const Call& call) {
+  require_administrator(call);
+  const std::string name = json_body(call.request).at("name");
+  if (!is_plain_name(name) || name.size() > kLongestUserName)
+    fail<BadInput>("a user's name has from 1 to {} ASCII letters, digits, '-', '_' and '.'",
+                   kLongestUserName);
+  if (name == kAdministrator) fail<BadInput>("{} is the administrator; choose another name", name);
+  const std::string token = new_secret();
+  call.leadership.set_user(name, digest_of(token));
+  return json_response({{"name", name}, {"token", token}});
+}
+
+}  // namespace millrace::coordinator

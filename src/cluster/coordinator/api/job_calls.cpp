@@ -1,0 +1,115 @@
+#include "case/case_file.hpp"
+#include "cluster/coordinator/api/call.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr Index kMostRows = 10'000;
+constexpr Index kMostBinaryRows = 100'000;
+constexpr double kLongestWaitSeconds = 30;
+constexpr Seconds kStateInterval(0.1);
+
+// The request's body, with the meaning of its `case` added as `settings`.
+Json with_settings(Json body) {
+  if (!body["case"].is_string()) fail<BadInput>("the body needs `case`, the text of a case file");
+  Case settings = parse_case(body["case"].get<std::string>(), body.value("file_name", "case"));
+  if (const Json workers = body.value("workers", Json()); !workers.is_null()) {
+    if (!workers.is_number_integer()) fail<BadInput>("`workers` must be a whole number");
+    override_workers(settings, workers.get<Index>());
+  }
+  body["settings"] = settings;
+  return body;
+}
+
+Json job_view(const Call& call, std::optional<Json> (Leader::*view)(const JobId&) const) {
+  const JobId& job = call.arguments.at(0);
+  auto status = call.leadership.view([&](const Leader& leader) { return (leader.*view)(job); });
+  if (!status) throw HttpError(404, fmt::format("there is no job {}", job));
+  return std::move(*status);
+}
+
+template <class T>
+T parameter(const Call& call, const std::string& name, T otherwise, T least, T most) {
+  const auto found = call.request.query.find(name);
+  return found == call.request.query.end() ? otherwise
+                                           : parse_number(name, found->second, least, most);
+}
+
+// The job's position once it has row `first`, has ended or has changed state, or at the deadline.
+Json await_row(const Call& call, Step first, double deadline) {
+  Leadership& leadership = call.leadership;
+  Json status = job_view(call, &Leader::position);
+  const Json state = status.at("state");
+  if (state == "finished" || state == "failed" || state == "cancelled") return status;
+  while (status.at("step").get<Step>() < first && status.at("state") == state &&
+         monotonic_seconds() < deadline && !leadership.is_over()) {
+    // The log runs ahead of the status by the commit in flight, so it counts only once that ends.
+    leadership.await_commit(kStateInterval, [&, commits = leadership.commits()] {
+      return leadership.commits() > commits && leadership.rows().last(call.arguments[0]) >= first;
+    });
+    status = job_view(call, &Leader::position);
+  }
+  return status;
+}
+
+// Durable rows leave the log only with their job, once the commit that deletes it is under way.
+[[noreturn]] void await_deletion(const Call& call) {
+  for (int look = 0; look < 20; ++look, std::this_thread::sleep_for(kStateInterval))
+    job_view(call, &Leader::position);  // throws 404 once it has gone
+  fail<Unavailable>("job {} is being deleted", call.arguments.at(0));
+}
+
+}  // namespace
+
+HttpResponse submit_job(const Call& call) {
+  const Json body = with_settings(json_body(call.request));
+  Reply reply = call.ask("submit", "", body);
+  if (reply.status != 200) return response_for(reply);
+  // Here rather than in the leader, which would hear no heartbeats while layouts are compared.
+  const Case settings = body.at("settings");
+  Json& warnings = reply.body["warnings"] = resolution_warnings(settings);
+  if (const auto warning = worker_count_warning(settings, call.site.settings.machine))
+    warnings.push_back(*warning);
+  return response_for(reply);
+}
+
+HttpResponse change_job(const Call& call) {
+  const std::string& action = call.arguments.at(1);
+  const auto known = {"pause",  "resume", "cancel", "delete", "extend",
+                      "resize", "amend",  "hold",   "forget"};
+  if (std::ranges::find(known, action) == known.end())
+    throw HttpError(404, fmt::format("a job has no action {}", action));
+  Json body = json_body(call.request);
+  if (action == "amend") body = with_settings(std::move(body));
+  return response_for(call.ask(action, call.arguments[0], std::move(body)));
+}
+
+HttpResponse show_queue(const Call& call) {
+  return json_response(call.leadership.view(std::mem_fn(&Leader::queue)));
+}
+
+HttpResponse show_job(const Call& call) { return json_response(job_view(call, &Leader::status)); }
+
+HttpResponse show_rows(const Call& call) {
+  const auto format = call.request.query.find("format");
+  const bool binary = format != call.request.query.end() && format->second == "binary";
+  const Step first(std::max<Index>(parameter<Index>(call, "from", 1, 0, Index{1} << 60), 1));
+  const Index limit = std::min(parameter<Index>(call, "limit", kMostRows, 0, Index{1} << 60),
+                               binary ? kMostBinaryRows : kMostRows);
+  const double wait = parameter<double>(call, "wait", 0, 0, kLongestWaitSeconds);
+
+  Json answer = await_row(call, first, monotonic_seconds() + wait);
+  const Step last = std::min(answer.at("step").get<Step>(), first + (limit - 1));
+  const std::vector<Row> rows = call.leadership.rows().read(call.arguments[0], first, last);
+
+  if (std::ssize(rows) < last - first + 1) await_deletion(call);
+  if (!binary) {
+    answer["rows"] = rows;
+    return json_response(answer);
+  }
+  const ByteView packed = bytes_of(std::span(rows));
+  answer["rows"] = Json::binary(Bytes(packed.begin(), packed.end()));
+  return cbor_response(answer);
+}
+
+}  // namespace millrace::coordinator

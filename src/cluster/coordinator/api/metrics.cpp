@@ -1,0 +1,115 @@
+#include "cluster/coordinator/api/metrics.hpp"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+namespace millrace::coordinator {
+namespace {
+
+// The values of one scrape.
+class Scrape {
+ public:
+  Scrape(bool leads, bool has_quorum) {
+    gauge("leader", "1 if this coordinator leads", {}, leads ? 1 : 0);
+    gauge("quorum", "1 if this coordinator is part of a quorum", {}, has_quorum ? 1 : 0);
+  }
+
+  // Leaves out a value that is null.
+  void gauge(const std::string& name, const std::string& help, const prometheus::Labels& labels,
+             const Json& value) {
+    if (!value.is_number()) return;
+    auto& family = prometheus::BuildGauge().Name(kPrefix + name).Help(help).Register(registry_);
+    family.Add(labels).Set(value.get<double>());
+  }
+  void counter(const std::string& name, const std::string& help, const prometheus::Labels& labels,
+               double value) {
+    auto& family = prometheus::BuildCounter().Name(kPrefix + name).Help(help).Register(registry_);
+    family.Add(labels).Increment(value);
+  }
+
+  HttpResponse response() const {
+    return {200, prometheus::TextSerializer().Serialize(registry_.Collect()),
+            "text/plain; version=0.0.4; charset=utf-8"};
+  }
+
+ private:
+  static constexpr const char* kPrefix = "millrace_";
+  prometheus::Registry registry_;
+};
+
+void add_job(Scrape& scrape, Json status) {
+  const prometheus::Labels job{{"id", status.at("job")}, {"user", status.at("user")}};
+  scrape.gauge("job_step", "The last durable row", job, status["step"]);
+  scrape.gauge("job_saved_step", "The latest saved step", job, status["saved_step"]);
+  scrape.gauge("job_time", "Simulated time", job, status["time"]);
+  scrape.gauge("job_saved_time", "Simulated time that is saved", job, status["saved_time"]);
+  scrape.gauge("job_step_seconds", "Wall time of a step", job, status["seconds_per_step"]);
+  scrape.gauge("job_workers", "Workers that it has", job, status["workers"]);
+  scrape.gauge("job_attempts", "Starts and restarts", job, status["attempt"]);
+  scrape.gauge("job_stragglers", "Machines that hold it back", job, status["stragglers"].size());
+  Json& save = status["last_save"];
+  scrape.gauge("job_save_seconds", "Wall time of its latest save", job, save["seconds"]);
+  scrape.gauge("job_save_bytes", "Size of its latest save", job, save["bytes"]);
+  scrape.gauge("job_save_timestamp_seconds", "When its latest save committed", job, save["date"]);
+  scrape.gauge("job_save_tolerated_losses", "Workers whose loss its latest save survives", job,
+               status["protection"]["workers"]);
+}
+
+// Finished jobs are only counted, so that the series do not grow without end.
+void add_jobs(Scrape& scrape, const Leadership& leadership) {
+  std::map<std::string, Index> counts{{"queued", 0},   {"running", 0},  {"recovering", 0},
+                                      {"paused", 0},   {"finished", 0}, {"failed", 0},
+                                      {"cancelled", 0}};
+  for (const Json& job : leadership.view(std::mem_fn(&Leader::queue))) {
+    ++counts[job.at("state")];
+    if (!job.at("ended").is_null()) continue;
+    auto status =
+        leadership.view([&](const Leader& leader) { return leader.status(job.at("job")); });
+    if (status) add_job(scrape, std::move(*status));
+  }
+  for (const auto& [state, count] : counts)
+    scrape.gauge("jobs", "Jobs by state", {{"state", state}}, count);
+}
+
+void add_nodes(Scrape& scrape, const Json& nodes) {
+  std::map<std::pair<std::string, std::string>, Index> counts{{{"worker", "idle"}, 0},
+                                                              {{"worker", "busy"}, 0},
+                                                              {{"worker", "down"}, 0},
+                                                              {{"coordinator", "down"}, 0}};
+  for (const Json& node : nodes) {
+    ++counts[{node.at("role"), node.at("state")}];
+    const std::string name = node.at("name");
+    scrape.gauge("worker_free_disk_bytes", "Room for saves", {{"node", name}},
+                 node.value("free_disk_bytes", Json()));
+    if (const Json slow = node.value("slow", Json()); slow.is_string())
+      scrape.gauge("node_slow", "1 for a machine that is found to be slow",
+                   {{"node", name}, {"resource", slow}}, 1);
+  }
+  for (const auto& [kind, count] : counts)
+    scrape.gauge("nodes", "Nodes by role and state", {{"role", kind.first}, {"state", kind.second}},
+                 count);
+}
+
+}  // namespace
+
+HttpResponse follower_metrics(bool has_quorum) { return Scrape(false, has_quorum).response(); }
+
+HttpResponse show_metrics(const Call& call) {
+  const Leadership& leadership = call.leadership;
+  Scrape scrape(true, true);
+  scrape.gauge("term", "Rises with each change of leader", {}, leadership.term());
+  scrape.counter("commits_total", "Batches committed in this term", {},
+                 static_cast<double>(leadership.commits()));
+  scrape.counter("commit_seconds_total", "Wall time of those commits", {},
+                 leadership.commit_seconds());
+  add_jobs(scrape, leadership);
+  add_nodes(scrape, nodes_of(call));
+  for (const Json& usage : leadership.view(std::mem_fn(&Leader::usage)))
+    scrape.counter("user_machine_seconds_total", "Machine time used", {{"user", usage.at("user")}},
+                   3600 * usage.at("machine_hours").get<double>());
+  return scrape.response();
+}
+
+}  // namespace millrace::coordinator

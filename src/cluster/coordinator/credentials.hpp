@@ -1,0 +1,32 @@
+// A cluster's keys, certificates and tokens.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "cluster/protocol/cluster_settings.hpp"
+
+namespace millrace {
+
+// Writes every file of a cluster folder, the settings last, with the secrets readable by their
+// owner only. Throws BadInput if the folder already has settings, or if these are inconsistent.
+void init_cluster(const ClusterFolder& folder, const ClusterSettings& settings);
+
+// Replaces the authority, the coordinators' certificate, which names their hosts, and the settings.
+// The tokens, the node key and the cluster's identity stay.
+void renew_cluster(const ClusterFolder& folder, const ClusterSettings& settings);
+
+// What ties the coordinators' disks to this cluster: the digest of its first authority.
+std::string cluster_identity(const ClusterFolder& folder);
+
+std::string new_secret();
+
+// SHA-256 in hexadecimal. A token is stored only in this form.
+std::string digest_of(std::string_view secret);
+
+// Of ASCII letters, digits, '-', '_' and '.', and not empty.
+bool is_plain_name(std::string_view text);
+
+bool is_numeric_host(const std::string& host);
+
+}  // namespace millrace

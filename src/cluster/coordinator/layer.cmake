@@ -1,0 +1,11 @@
+foreach(name index.html page.css page.js)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/cluster/coordinator/page/${name})
+  file(READ src/cluster/coordinator/page/${name} text)
+  file(CONFIGURE OUTPUT generated/page/${name}.inc CONTENT "R\"file(@text@)file\"" @ONLY)
+endforeach()
+target_include_directories(coordinator PRIVATE ${CMAKE_BINARY_DIR}/generated)
+
+if(MILLRACE_TESTS)
+  target_include_directories(row_log_benchmark PRIVATE tests/unit)
+  target_link_libraries(row_log_benchmark PRIVATE GTest::gtest)
+endif()

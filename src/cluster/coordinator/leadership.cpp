@@ -1,0 +1,162 @@
+#include "cluster/coordinator/leadership.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr double kTickSeconds = 0.1;
+// An idle leader advances the head this often, to show the others that it lives.
+constexpr double kPulseSeconds = 0.3;
+constexpr double kDoubtSeconds = 1.5;
+// Long enough for etcd to elect a leader of its own, on slow disks.
+constexpr Seconds kCommitPatience(7);
+// Nobody else could do better.
+constexpr Seconds kLoneCommitPatience(40);
+
+}  // namespace
+
+Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Head& claimed,
+                       SendOrders send_orders)
+    : site_(site),
+      send_orders_(std::move(send_orders)),
+      term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience),
+      store_(etcd, files, term_),
+      decider_("deciding", [this] { return guarded(&Leadership::decide); }),
+      committer_("committing", [this] { return guarded(&Leadership::commit); }) {
+  started_ = true;
+  decider_.wake();
+}
+
+// Each thread wakes the other, so both end before either object goes.
+Leadership::~Leadership() { stop(); }
+
+void Leadership::stop() {
+  end();
+  decider_.join();
+  committer_.join();
+}
+
+bool Leadership::is_in_doubt() const {
+  return !site_.alone() && term_.stalled_seconds() > kDoubtSeconds;
+}
+
+void Leadership::end() {
+  term_.end();
+  const std::lock_guard lock(mutex_);
+  waiting_.clear();
+}
+
+Seconds Leadership::guarded(Seconds (Leadership::*task)()) {
+  try {
+    if (started_ && !is_over()) return (this->*task)();
+  } catch (const std::exception& error) {
+    spdlog::warn("term {} ends: {}", term(), error.what());
+    end();
+  }
+  return Seconds(kTickSeconds);
+}
+
+void Leadership::load() {
+  const StoredState stored = store_.load();
+  const std::lock_guard lock(mutex_);
+  const double now = monotonic_seconds();
+  leader_.emplace(term(), stored, site_.settings.machine, now, unix_seconds() - now);
+  loaded_ = true;
+  spdlog::info("leading in term {}", term());
+}
+
+Seconds Leadership::decide() {
+  if (!loaded_) load();
+  std::unique_lock lock(mutex_);
+  const double now = monotonic_seconds();
+  if (now - ticked_ >= kTickSeconds) {
+    leader_->on_tick(now);
+    ticked_ = now;
+  }
+  Leader::Output output = leader_->take_output(now);
+  for (auto& [id, reply] : output.replies)
+    if (auto waiter = waiting_.extract(id)) waiter.mapped().set_value(std::move(reply));
+  lock.unlock();
+  const double held = monotonic_seconds() - now;
+
+  for (const std::string& note : output.notes) spdlog::info("{}", note);
+  if (output.batch) {
+    const std::lock_guard batch_lock(batch_mutex_);
+    batch_ = std::move(output.batch);
+    committer_.wake();
+  }
+  for (auto& [worker, orders] : output.orders) send_orders_(worker, std::move(orders));
+  // However busy the workers keep it, heartbeats and views get the lock half of the time.
+  std::this_thread::sleep_for(Seconds(std::min(held, kTickSeconds)));
+  return Seconds(ticked_ + kTickSeconds - monotonic_seconds());
+}
+
+Seconds Leadership::commit() {
+  std::unique_lock batch_lock(batch_mutex_);
+  const std::optional<Batch> batch = std::exchange(batch_, std::nullopt);
+  batch_lock.unlock();
+
+  const std::lock_guard store_lock(store_mutex_);
+  const double began = monotonic_seconds();
+  if (batch) {
+    store_.commit(*batch);
+    pulsed_ = began;
+    ++commits_;
+    commit_seconds_ += monotonic_seconds() - began;
+    {
+      const std::lock_guard lock(mutex_);
+      leader_->on_committed(monotonic_seconds());
+    }
+    decider_.wake();
+    batch_lock.lock();
+    committed_.notify_all();
+    batch_lock.unlock();
+  } else if (!site_.alone() && began - pulsed_ >= kPulseSeconds) {
+    term_.commit({});
+    pulsed_ = began;
+  }
+  if (loaded_) store_.tidy();
+  return Seconds(kTickSeconds);
+}
+
+void Leadership::on_heartbeat(Heartbeat heartbeat) {
+  const std::lock_guard lock(mutex_);
+  leader_->on_heartbeat(monotonic_seconds(), std::move(heartbeat));
+  decider_.wake();
+}
+
+void Leadership::on_crash(const NodeName& worker) {
+  const std::lock_guard lock(mutex_);
+  leader_->on_link_closed(monotonic_seconds(), worker);
+  decider_.wake();
+}
+
+Reply Leadership::submit(const Request& request) {
+  std::unique_lock lock(mutex_);
+  if (is_over()) fail<Unavailable>("this coordinator no longer leads");
+  leader_->on_request(monotonic_seconds(), ++last_request_, request);
+  std::future<Reply> reply = waiting_[last_request_].get_future();
+  lock.unlock();
+  decider_.wake();
+  // A commit is retried for longer than a client should wait to hear that there is no quorum.
+  while (reply.wait_for(Seconds(0.5)) == std::future_status::timeout) confirm();
+  try {
+    return reply.get();
+  } catch (const std::future_error&) {
+    fail<Unavailable>(
+        "this coordinator lost its quorum or its leadership; the request may have taken effect");
+  }
+}
+
+void Leadership::set_user(const std::string& name, const std::optional<std::string>& token_digest) {
+  const std::lock_guard lock(store_mutex_);
+  store_.set_user(name, token_digest);
+}
+
+void Leadership::await_commit(Seconds patience, const std::function<bool()>& ready) {
+  std::unique_lock lock(batch_mutex_);
+  committed_.wait_for(lock, patience, ready);
+}
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,88 @@
+// One term of the leader's state machine, with the threads that give it time and commit its
+// batches.
+#pragma once
+
+#include <functional>
+#include <future>
+
+#include "cluster/coordinator/store/store.hpp"
+
+namespace millrace::coordinator {
+
+// Thread-safe. After any failure it is over, and a new term starts again from the store.
+class Leadership {
+ public:
+  using SendOrders = std::function<void(const NodeName&, Orders)>;
+
+  // Returns at once, and loads the stored state in the background.
+  Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Head& claimed,
+             SendOrders send_orders);
+  ~Leadership();
+
+  Index term() const { return term_.number(); }
+  bool is_over() const { return term_.is_over(); }
+  // The methods below need this to have been true.
+  bool is_serving() const { return loaded_ && !is_over(); }
+  // Whether it may have been cut off from the other coordinators.
+  bool is_in_doubt() const;
+  void end();
+  // Ends the term and waits for its threads.
+  void stop();
+
+  void on_heartbeat(Heartbeat heartbeat);
+  void on_crash(const NodeName& worker);
+
+  // Throws Unavailable if the term ends first; the request may then have taken effect.
+  Reply submit(const Request& request);
+
+  // Returns `look(leader)`. Another leader may have moved on: `confirm` before showing it.
+  template <class Look>
+  auto view(const Look& look) const {
+    const std::lock_guard lock(mutex_);
+    return look(std::as_const(*leader_));
+  }
+  void confirm() { term_.confirm(); }
+
+  void set_user(const std::string& name, const std::optional<std::string>& token_digest);
+
+  const Store& store() const { return store_; }
+  const RowLog& rows() const { return store_.rows(); }
+  // Returns once `ready`, which is tried after each commit, or after `patience`.
+  void await_commit(Seconds patience, const std::function<bool()>& ready);
+
+  Index commits() const { return commits_; }
+  double commit_seconds() const { return commit_seconds_; }
+
+ private:
+  // Runs `task`, and ends the term if it throws.
+  Seconds guarded(Seconds (Leadership::*task)());
+  Seconds decide();
+  Seconds commit();
+  void load();
+
+  const Site& site_;
+  SendOrders send_orders_;
+  Term term_;
+  Store store_;
+  std::mutex store_mutex_;             // for changes
+  std::atomic<bool> started_ = false;  // both threads exist
+  std::atomic<bool> loaded_ = false;
+  std::atomic<Index> commits_ = 0;
+  std::atomic<double> commit_seconds_ = 0;
+  double ticked_ = 0;
+  double pulsed_ = 0;
+
+  mutable std::mutex mutex_;
+  std::optional<Leader> leader_;
+  Index last_request_ = 0;
+  std::map<Index, std::promise<Reply>> waiting_;
+
+  std::mutex batch_mutex_;
+  std::optional<Batch> batch_;
+  std::condition_variable committed_;
+
+  Background decider_;
+  Background committer_;
+};
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,140 @@
+#include "cluster/coordinator/store/etcd_client.hpp"
+
+#include <openssl/evp.h>
+
+#include "base/json.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr Index kPageKeys = 1000;
+constexpr Seconds kPagePatience(5);
+constexpr Seconds kMemberPatience(3);
+constexpr Seconds kProbePatience(1.5);
+
+std::string to_base64(std::string_view plain) {
+  std::string coded(4 * ceil_div(std::ssize(plain), 3), '\0');
+  EVP_EncodeBlock(writable_bytes_of(std::span(coded)).data(), bytes_of(plain).data(),
+                  static_cast<int>(plain.size()));
+  return coded;
+}
+
+std::string from_base64(std::string_view coded) {
+  std::string plain(coded.size(), '\0');
+  const int size = EVP_DecodeBlock(writable_bytes_of(std::span(plain)).data(),
+                                   bytes_of(coded).data(), static_cast<int>(coded.size()));
+  if (size < 0) fail("etcd sent malformed base64");
+  plain.resize(size - (coded.ends_with("==") ? 2 : coded.ends_with('=') ? 1 : 0));
+  return plain;
+}
+
+// The keys from `first` on that begin with `prefix`, whose last byte is ASCII.
+Json key_range(const std::string& prefix, const std::string& first) {
+  std::string end = prefix;
+  ++end.back();
+  return {{"key", to_base64(first)}, {"range_end", to_base64(end)}};
+}
+
+// The gateway leaves out whatever is empty, zero or false.
+std::string value_of(const Json& pair) { return from_base64(pair.value("value", "")); }
+
+std::optional<std::string> only_value(const Json& range) {
+  if (!range.contains("kvs")) return std::nullopt;
+  return value_of(range.at("kvs").at(0));
+}
+
+Json put(const std::string& key, const std::string& value) {
+  return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
+}
+
+}  // namespace
+
+Json EtcdClient::call(const std::string& method, const Json& request, Seconds patience) {
+  const HttpResponse response = https_.post("/v3/" + method, request.dump(), patience);
+  Json answer = Json::parse(response.body, nullptr, false);
+  if (response.status == 200 && answer.is_object()) return answer;
+  fail<Unavailable>("etcd answered {} with {}", method,
+                    answer.is_object() ? answer.value("message", response.body) : response.body);
+}
+
+std::optional<std::string> EtcdClient::get(const std::string& key, Seconds patience) {
+  return only_value(call("kv/range", {{"key", to_base64(key)}}, patience));
+}
+
+std::map<std::string, std::string> EtcdClient::list(const std::string& prefix) {
+  std::map<std::string, std::string> found;
+  for (std::string first = prefix;;) {
+    Json request = key_range(prefix, first);
+    request["limit"] = kPageKeys;
+    Json page = call("kv/range", request, kPagePatience);
+    for (const Json& pair : page["kvs"]) {
+      first = from_base64(pair.at("key").get<std::string>());
+      found.emplace(first.substr(prefix.size()), value_of(pair));
+    }
+    if (!page.value("more", false)) return found;
+    first.push_back('\0');
+  }
+}
+
+std::optional<std::string> EtcdClient::swap(const std::string& key,
+                                            const std::optional<std::string>& expected,
+                                            const std::string& next, const Changes& changes,
+                                            Seconds patience) {
+  const Json named{{"key", to_base64(key)}};
+  Json condition = expected ? Json{{"target", "VALUE"}, {"value", to_base64(*expected)}}
+                            : Json{{"target", "VERSION"}, {"version", 0}};
+  condition.update(named);
+  Json request;
+  request["compare"].push_back(condition);
+  request["failure"].push_back(Json{{"request_range", named}});
+  Json& operations = request["success"];
+  operations.push_back(put(key, next));
+  for (const auto& prefix : changes.removed_prefixes)
+    operations.push_back(Json{{"request_delete_range", key_range(prefix, prefix)}});
+  for (const auto& [changed, value] : changes.values)
+    operations.push_back(value ? put(changed, *value)
+                               : Json{{"request_delete_range", {{"key", to_base64(changed)}}}});
+
+  const Json answer = call("kv/txn", request, patience);
+  if (answer.value("succeeded", false)) return next;
+  return only_value(answer.at("responses").at(0).at("response_range"));
+}
+
+void EtcdClient::require_serving() {
+  call("kv/range", {{"key", to_base64("any")}, {"serializable", true}}, kProbePatience);
+}
+
+void EtcdClient::require_quorum() { get("any", kProbePatience); }
+
+std::vector<EtcdMemberInfo> EtcdClient::members() {
+  const Json answer = call("cluster/member/list", Json::object(), kMemberPatience);
+  std::vector<EtcdMemberInfo> found;
+  for (const Json& member : answer.at("members"))
+    found.push_back(
+        {member.at("ID"), member.at("peerURLs").at(0), member.value("isLearner", false)});
+  return found;
+}
+
+void EtcdClient::remove_member(const std::string& id) {
+  call("cluster/member/remove", {{"ID", id}}, kMemberPatience);
+}
+
+void EtcdClient::add_learner(const std::string& peer_url) {
+  call("cluster/member/add", {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}},
+       kMemberPatience);
+}
+
+bool EtcdClient::leads() {
+  const Json status = call("maintenance/status", Json::object(), kMemberPatience);
+  return status.value("leader", "") == status.at("header").value("member_id", "unknown");
+}
+
+void EtcdClient::hand_over(const std::string& id) {
+  call("maintenance/transfer-leadership", {{"targetID", id}}, kMemberPatience);
+}
+
+void EtcdClient::promote(const std::string& id) {
+  call("cluster/member/promote", {{"ID", id}}, kMemberPatience);
+}
+
+}  // namespace millrace::coordinator

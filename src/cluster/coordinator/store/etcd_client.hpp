@@ -1,0 +1,61 @@
+// The few etcd calls that a coordinator needs, through etcd's JSON gateway.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/http/https_client.hpp"
+
+namespace millrace::coordinator {
+
+// No key may be both put and removed.
+struct Changes {
+  std::map<std::string, std::optional<std::string>> values;  // nothing removes the key
+  std::vector<std::string> removed_prefixes;
+};
+
+struct EtcdMemberInfo {
+  std::string id;
+  std::string peer_url;
+  bool learner = false;
+};
+
+// Thread-safe. Every read is linearizable. Every call throws Unavailable if it gets no answer, and
+// a change may then have been made or not.
+class EtcdClient {
+ public:
+  EtcdClient(const Address& address, const ClusterFolder& cluster) : https_(address, cluster) {}
+
+  std::optional<std::string> get(const std::string& key, Seconds patience);
+  // The keys without `prefix`. Read in pages, each no older than the one before.
+  std::map<std::string, std::string> list(const std::string& prefix);
+  // If `key` holds `expected` (nothing: is absent), sets it to `next` and makes `changes`, all at
+  // once. Returns what `key` then holds.
+  std::optional<std::string> swap(const std::string& key,
+                                  const std::optional<std::string>& expected,
+                                  const std::string& next, const Changes& changes,
+                                  Seconds patience);
+
+  // A member serves once it has applied its own arrival in the cluster. A learner has no quorum.
+  void require_serving();
+  void require_quorum();
+
+  // As this member last heard.
+  std::vector<EtcdMemberInfo> members();
+  void remove_member(const std::string& id);
+  void add_learner(const std::string& peer_url);
+  // Refused until the learner has caught up.
+  void promote(const std::string& id);
+  // Whether this member is etcd's own leader, and making another that.
+  bool leads();
+  void hand_over(const std::string& id);
+
+ private:
+  Json call(const std::string& method, const Json& request, Seconds patience);
+
+  HttpsClient https_;
+};
+
+}  // namespace millrace::coordinator

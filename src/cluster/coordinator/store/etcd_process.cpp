@@ -1,0 +1,136 @@
+#include "cluster/coordinator/store/etcd_process.hpp"
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <regex>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "cluster/coordinator/credentials.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr std::uintmax_t kLargestLog = 4 << 20;
+
+Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start) {
+  // etcd would make these folders without syncing their parents.
+  create_folders(etcd_folder(site) / "member");
+  std::vector<std::string> member_urls;
+  member_urls.reserve(members.size());
+  for (const auto& member : members)
+    member_urls.push_back(member.name + "=" + url_of(member.etcd_peer));
+
+  std::vector<std::pair<std::string, std::string>> options{
+      {"name", site.own.name},
+      {"data-dir", etcd_folder(site)},
+      {"listen-client-urls", url_of(listening_address(site.own.etcd_client))},
+      {"advertise-client-urls", url_of(site.own.etcd_client)},
+      {"listen-peer-urls", url_of(listening_address(site.own.etcd_peer))},
+      {"initial-advertise-peer-urls", url_of(site.own.etcd_peer)},
+      {"initial-cluster", fmt::format("{}", fmt::join(member_urls, ","))},
+      {"initial-cluster-state", start == EtcdStart::join ? "existing" : "new"},
+      {"initial-cluster-token", cluster_identity(site.cluster)},
+      // A member that returns from a partition must not depose a working leader.
+      {"pre-vote", "true"},
+      // A lone member has nobody to wait for, and starts sooner with a short timeout.
+      {"heartbeat-interval", site.alone() ? "20" : "100"},
+      {"election-timeout", site.alone() ? "100" : "1000"},
+      // Only a member that is down is ever removed, and only learners are added. The check would
+      // refuse both for five seconds after any connection is made.
+      {"strict-reconfig-check", "false"},
+      // Nothing reads history, so disk and memory need hold only the last moments of it.
+      {"auto-compaction-mode", "periodic"},
+      {"auto-compaction-retention", "10s"},
+      {"snapshot-count", "2000"},
+      {"max-snapshots", "2"},
+      {"max-wals", "2"},
+      // At a quota etcd refuses the head too, so nobody could lead, or delete the jobs that fill
+      // it.
+      {"quota-backend-bytes", "-1"},
+      {"max-txn-ops", "4096"},
+      {"max-request-bytes", "10000000"},
+      // The certificate is the proof. A machine with several interfaces may call from any of them.
+      {"experimental-peer-skip-client-san-verification", "true"},
+      {"logger", "zap"},
+      // It warns about every request that reaches it through its JSON gateway.
+      {"log-level", "error"},
+      {"log-outputs", "stderr"}};
+  for (const std::string side : {"", "peer-"}) {
+    options.emplace_back(side + "cert-file", site.cluster.certificate_file());
+    options.emplace_back(side + "key-file", site.cluster.private_key_file());
+    options.emplace_back(side + "trusted-ca-file", site.cluster.authority_file());
+    options.emplace_back(side + "client-cert-auth", "true");
+  }
+
+  Launch launch{.program = find_etcd(),
+                .environment = {"GOMAXPROCS=4", "NO_PROXY=*", "no_proxy=*"},
+                .log = etcd_log(site)};
+  for (const auto& [name, value] : options)
+    launch.arguments.push_back(fmt::format("--{}={}", name, value));
+  return launch;
+}
+
+}  // namespace
+
+std::string url_of(const Address& address) { return "https://" + address.text(); }
+
+Path find_etcd() {
+  const Path beside = own_program().parent_path();
+  std::vector<Path> folders{beside, beside.parent_path() / "libexec"};
+  const char* search_path = std::getenv("PATH");
+  std::istringstream entries(search_path != nullptr ? search_path : "/usr/bin");
+  for (std::string entry; std::getline(entries, entry, ':');) folders.emplace_back(entry);
+  for (const Path& folder : folders)
+    if (Path program = folder / "etcd";
+        ::access(program.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(program))
+      return program;
+  fail("cannot find etcd beside {} or on PATH; install the package etcd-server",
+       own_program().string());
+}
+
+void require_safe_etcd(const Path& program) {
+  const Descriptor memory(::memfd_create("etcd-version", MFD_CLOEXEC));
+  if (!memory) fail_errno("cannot ask {} for its version", program.string());
+  const Path output = fmt::format("/proc/self/fd/{}", memory.get());
+  const pid_t child = launch({.program = program, .arguments = {"--version"}, .log = output});
+  TEMP_FAILURE_RETRY(::waitpid(child, nullptr, 0));
+
+  const std::string text = read_file(output);
+  std::smatch parts;
+  if (!std::regex_search(text, parts, std::regex(R"(etcd Version: (\d+)\.(\d+)\.(\d+))")))
+    fail("{} does not give etcd's version: {}", program.string(), text);
+  using Version = std::array<int, 3>;
+  const Version version{std::stoi(parts[1]), std::stoi(parts[2]), std::stoi(parts[3])};
+  if (version < Version{3, 4, 22} || (version >= Version{3, 5, 0} && version < Version{3, 5, 6}))
+    fail("{} is etcd {}, which can lose data in a crash; use 3.4.22, 3.5.6 or a later one",
+         program.string(), fmt::join(version, "."));
+}
+
+void forget_etcd_variables() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry)
+    if (const std::string_view setting = *entry; setting.starts_with("ETCD_"))
+      names.emplace_back(setting.substr(0, setting.find('=')));
+  for (const std::string& name : names) ::unsetenv(name.c_str());
+}
+
+Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }
+Path etcd_log(const Site& site) { return site.data_folder / "etcd.log"; }
+
+EtcdProcess::EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members,
+                         EtcdStart start)
+    : log_(etcd_log(site)), child_(prepare(site, members, start)) {}
+
+void EtcdProcess::trim_log() const {
+  std::error_code failed;
+  if (std::filesystem::file_size(log_, failed) < kLargestLog || failed) return;
+  std::filesystem::copy_file(log_, log_.string() + ".old",
+                             std::filesystem::copy_options::overwrite_existing, failed);
+  std::filesystem::resize_file(log_, 0, failed);
+}
+
+}  // namespace millrace::coordinator

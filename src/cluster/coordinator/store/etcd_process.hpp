@@ -1,0 +1,47 @@
+// A coordinator's etcd member as a child process.
+#pragma once
+
+#include "base/process.hpp"
+#include "cluster/coordinator/site.hpp"
+
+namespace millrace::coordinator {
+
+std::string url_of(const Address& address);
+
+// The one beside the millrace binary or in ../libexec, else the first on PATH. Throws if none.
+Path find_etcd();
+
+// Throws if `program` is a version of etcd that can lose a write that it has acknowledged.
+void require_safe_etcd(const Path& program);
+
+// etcd takes options from ETCD_* variables, which are meant for some other etcd. Call this before
+// starting any thread.
+void forget_etcd_variables();
+
+Path etcd_folder(const Site& site);
+Path etcd_log(const Site& site);
+
+enum class EtcdStart {
+  resume_or_found,  // from its data; with none, as a founder of the cluster
+  join,             // without data, having been added to the cluster
+};
+
+// It is killed if the thread that started it ends.
+class EtcdProcess {
+ public:
+  // `members` matter only if it has no data.
+  EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start);
+
+  // Nothing while it runs.
+  std::optional<int> exit_status() { return child_.status(); }
+  // Keeps the log short. etcd can repeat a complaint without end.
+  void trim_log() const;
+
+ private:
+  Path log_;
+  // Always ended with SIGKILL: all that etcd has acknowledged is on disk, and its own shutdown
+  // waits for members that may be stopping too.
+  Child child_;
+};
+
+}  // namespace millrace::coordinator

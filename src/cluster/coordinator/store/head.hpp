@@ -1,0 +1,66 @@
+// The one etcd key that says who leads and fences every change.
+//
+// Each transaction requires the head to be as its author last left it, and advances it. So a
+// deposed leader can commit nothing, a transaction can be sent twice and happen once, and a head
+// that stands still shows that its leader has gone.
+#pragma once
+
+#include <atomic>
+
+#include "cluster/coordinator/shared_result.hpp"
+#include "cluster/coordinator/store/etcd_client.hpp"
+
+namespace millrace::coordinator {
+
+inline constexpr std::string_view kNoQuorum =
+    "there is no quorum: a majority of the coordinators must be up and reach each other";
+
+struct Head {
+  std::string leader;
+  Index term = 0;
+  Index sequence = 0;  // of transactions, over all terms
+  bool operator==(const Head&) const = default;
+};
+
+// Nothing in a new cluster. Throws BadInput if the store has a newer format.
+std::optional<Head> read_head(EtcdClient& etcd, Seconds patience);
+
+// Begins the next term, unless the head is no longer `seen`.
+std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
+                               const std::string& name);
+
+// One leader's right to change the store.
+class Term {
+ public:
+  // A commit whose outcome stays unknown for `patience` ends the term.
+  Term(EtcdClient& etcd, Head claimed, Seconds patience)
+      : etcd_(etcd), patience_(patience), number_(claimed.term), head_(std::move(claimed)) {}
+
+  Index number() const { return number_; }
+  bool is_over() const { return over_; }
+  void end() { over_ = true; }
+  // For how long the commit in flight, if any, has been waiting.
+  double stalled_seconds() const;
+
+  // For one thread. `commit` returns once the changes are durable, or ends the term and throws
+  // Unavailable.
+  Head next_head() const { return {head_.leader, number_, head_.sequence + 1}; }
+  void commit(const Changes& changes);
+
+  // Returns once a quorum has shown that the term still lasted at some moment after this call
+  // began, or throws Unavailable. No clock is trusted. Threads that call together share one read.
+  void confirm();
+
+ private:
+  void require_lasting() const;
+
+  EtcdClient& etcd_;
+  Seconds patience_;
+  Index number_;
+  Head head_;
+  std::atomic<bool> over_ = false;
+  std::atomic<double> commit_began_ = 0;  // 0 between commits
+  SharedResult<bool> check_;
+};
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,89 @@
+// What the coordinators know of each other without etcd.
+//
+// Each disk has an *age*: a count that its coordinator raises, durably, about once a second while
+// its etcd member takes part. The others remember the highest age that they have seen. A disk that
+// is younger than a witness remembers has been replaced by an earlier copy, or emptied.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "cluster/coordinator/background.hpp"
+#include "cluster/coordinator/http/https_client.hpp"
+#include "cluster/coordinator/site.hpp"
+
+namespace millrace::coordinator {
+
+// Stored in the data folder.
+struct DiskRecord {
+  std::string owner;  // the coordinator and its cluster
+  Index age = 0;
+  std::map<std::string, Index> witnessed;
+  bool joining = false;  // its etcd data, if any, is of a learner that has not caught up
+};
+
+struct Greeting {
+  Index pid = 0;
+  std::string data_dir;
+  bool ready = false;          // its etcd member has caught up and has a quorum
+  bool leading = false;        // or about to
+  bool sole_survivor = false;  // the administrator says that the other disks are gone
+  Index workers = 0;           // that have sent it heartbeats lately
+  double write_seconds = 0;    // the least that its last few durable writes took
+  DiskRecord disk;
+
+  bool has_slow_disk() const { return write_seconds >= 0.3; }
+};
+
+MILLRACE_HAS_JSON(Greeting);
+
+inline constexpr std::string_view kPeerPrefix = "/peer/";
+
+// What coordinators show each other in place of a user's token.
+std::string peer_token(const ClusterFolder& cluster);
+
+// Thread-safe.
+class Peers {
+ public:
+  // Throws BadInput if the data folder is another coordinator's.
+  explicit Peers(const Site& site);
+  ~Peers();
+
+  Greeting own() const;
+  void set_ready(bool ready) { ready_ = ready; }
+  void set_leading(bool leading) { leading_ = leading; }
+  void set_sole_survivor(bool sole) { sole_survivor_ = sole; }
+  void set_workers(Index count) { workers_ = count; }
+
+  // Of the others that answered when last asked.
+  std::map<std::string, Greeting> answering() const;
+  bool has_asked_all() const;
+  // If this coordinator's disk is slow, another whose disk is much faster.
+  std::optional<std::string> faster_peer() const;
+
+  // The greatest age of this coordinator's disk that any of those remembers.
+  Index age_witnessed() const;
+  // Raises the age beyond that, ends `joining`, and stores the others' ages.
+  void grow_older();
+  void begin_joining();
+
+ private:
+  Seconds greet(const std::string& name, HttpsClient& client);
+  void store(DiskRecord record);
+
+  const Site& site_;
+  std::atomic<bool> ready_ = false;
+  std::atomic<bool> leading_ = false;
+  std::atomic<bool> sole_survivor_ = false;
+  std::atomic<Index> workers_ = 0;
+  mutable std::mutex mutex_;
+  std::array<double, 3> write_seconds_{};
+  DiskRecord disk_;
+  std::map<std::string, std::optional<Greeting>> heard_;
+  std::list<HttpsClient> clients_;
+  std::list<Background> greeters_;
+};
+
+}  // namespace millrace::coordinator

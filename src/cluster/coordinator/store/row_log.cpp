@@ -1,0 +1,181 @@
+#include "cluster/coordinator/store/row_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <cstring>
+
+namespace millrace::coordinator {
+namespace {
+
+// A shorter segment is written again together with the next tail.
+constexpr Index kSegmentRows = 8192;
+constexpr Index kMostTailKeys = 256;
+constexpr double kIdleSeconds = 60;
+constexpr double kRetrySeconds = 5;
+
+const std::string kSegments = std::string(kReferencePrefix) + "rows/";
+const std::string kTails = "tail/";
+const std::string kSaved = "saved/";
+
+// Rows are stored as they lie in memory, so another column means another store format.
+static_assert(sizeof(Row) == 96 && std::endian::native == std::endian::little);
+
+std::string pack(const std::vector<Row>& rows) {
+  return std::string(text_of(bytes_of(std::span(rows))));
+}
+
+void append_unpacked(std::vector<Row>& rows, std::string_view packed) {
+  const std::size_t count = packed.size() / sizeof(Row);
+  rows.resize(rows.size() + count);
+  std::memcpy(std::span(rows).last(count).data(), packed.data(), count * sizeof(Row));
+}
+
+std::string key_for(const std::string& prefix, const JobId& job, Step step) {
+  return fmt::format("{}{}/{:018}", prefix, job, step.value);
+}
+
+std::pair<JobId, Step> split_key(const std::string& key) {
+  const auto slash = key.rfind('/');
+  return {key.substr(0, slash), Step(std::stoll(key.substr(slash + 1)))};
+}
+
+}  // namespace
+
+std::map<JobId, std::vector<Row>> RowLog::load(EtcdClient& etcd) {
+  for (const auto& [key, name] : etcd.list(kSegments)) {
+    const auto [job, last] = split_key(key);
+    logs_[job].segments.emplace(last, name);
+  }
+  for (const auto& [key, packed] : etcd.list(kTails)) {
+    const JobId job = split_key(key).first;
+    Log& log = logs_[job];
+    append_unpacked(log.tail, packed);
+    ++log.tail_keys;
+    log.appended = monotonic_seconds();
+    with_tails_.insert(job);
+  }
+  const auto saved_steps = etcd.list(kSaved);
+  std::map<JobId, std::vector<Row>> unsaved;
+  for (const auto& [job, log] : logs_) {
+    const auto found = saved_steps.find(job);
+    const Step saved(found == saved_steps.end() ? 0 : std::stoll(found->second));
+    try {
+      if (log.last() > saved) unsaved[job] = read(job, saved + 1, log.last());
+    } catch (const FileLost& error) {
+      spdlog::error("job {} has lost rows: {}", job, error.what());
+    }
+  }
+  return unsaved;
+}
+
+void RowLog::apply(const std::vector<LogChange>& logs, Changes& into) {
+  const std::lock_guard lock(mutex_);
+  for (const LogChange& change : logs) {
+    const JobId& job = change.job;
+    if (change.erase) {
+      into.removed_prefixes.push_back(kSegments + job + "/");
+      into.removed_prefixes.push_back(kTails + job + "/");
+      into.values[kSaved + job] = std::nullopt;
+      logs_.erase(job);
+      with_tails_.erase(job);
+    }
+    const auto erases = [&](const LogChange& other) { return other.erase && other.job == job; };
+    if (std::ranges::any_of(logs, erases)) continue;
+
+    if (change.saved) into.values[kSaved + job] = std::to_string(change.saved->value);
+    if (change.append.empty()) continue;
+    Log& log = logs_[job];
+    into.values[key_for(kTails, job, log.last() + 1)] = pack(change.append);
+    for (const Row& row : change.append) {
+      if (row.step != log.last() + 1)
+        fail("row {} cannot follow row {} of job {}", row.step, log.last(), job);
+      log.tail.push_back(row);
+    }
+    ++log.tail_keys;
+    log.appended = monotonic_seconds();
+    with_tails_.insert(job);
+  }
+}
+
+std::optional<Changes> RowLog::seal(const Head& transaction) {
+  const double now = monotonic_seconds();
+  const auto due = std::ranges::find_if(with_tails_, [&](const JobId& job) {
+    const Log& log = logs_.at(job);
+    return std::ssize(log.tail) >= kSegmentRows || log.tail_keys >= kMostTailKeys ||
+           now - log.appended >= kIdleSeconds;
+  });
+  if (due == with_tails_.end() || now - sealing_failed_ < kRetrySeconds) return std::nullopt;
+  const JobId& job = *due;
+  Log& log = logs_.at(job);
+  const Step sealed = log.sealed();
+  const Step before = log.segments.size() > 1 ? std::next(log.segments.rbegin())->first : Step(0);
+
+  std::string packed;
+  std::string name;
+  try {
+    try {
+      if (sealed > before && sealed - before < kSegmentRows)
+        packed = files_.read(log.segments.at(sealed));
+    } catch (const FileLost& error) {
+      spdlog::error("job {} has lost rows: {}", job, error.what());
+    }
+    name = files_.write(transaction, packed + pack(log.tail));
+  } catch (const Unavailable& error) {
+    spdlog::warn("job {}'s rows stay in etcd for now: {}", job, error.what());
+    sealing_failed_ = monotonic_seconds();
+    return std::nullopt;
+  }
+
+  Changes changes{{{key_for(kSegments, job, log.last()), name}}, {kTails + job + "/"}};
+  const std::lock_guard lock(mutex_);
+  log.segments.emplace(log.last(), name);
+  if (!packed.empty()) {
+    changes.values[key_for(kSegments, job, sealed)] = std::nullopt;
+    log.segments.erase(sealed);
+  }
+  log.tail = std::vector<Row>();
+  log.tail_keys = 0;
+  with_tails_.erase(due);
+  return changes;
+}
+
+Step RowLog::last(const JobId& job) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = logs_.find(job);
+  return found == logs_.end() ? Step(0) : found->second.last();
+}
+
+std::vector<Row> RowLog::run_around(const JobId& job, Step step) const {
+  for (std::string missing;;) {
+    std::unique_lock lock(mutex_);
+    const auto found = logs_.find(job);
+    if (found == logs_.end() || step > found->second.last()) return {};
+    const Log& log = found->second;
+    if (step > log.sealed()) return {log.tail.begin() + (step - log.sealed() - 1), log.tail.end()};
+    const std::string name = log.segments.lower_bound(step)->second;
+    lock.unlock();
+    try {
+      std::vector<Row> rows;
+      append_unpacked(rows, files_.read(name));
+      return rows;
+    } catch (const FileLost&) {
+      // A longer segment may have replaced it meanwhile.
+      if (std::exchange(missing, name) == name) throw;
+    }
+  }
+}
+
+std::vector<Row> RowLog::read(const JobId& job, Step first, Step last) const {
+  std::vector<Row> rows;
+  for (Step next = first; next <= last; next = first + std::ssize(rows)) {
+    const std::vector<Row> run = run_around(job, next);
+    if (run.empty()) break;
+    const Step base = run.front().step;
+    rows.insert(rows.end(), run.begin() + (next - base),
+                run.begin() + (std::min(last, run.back().step) - base + 1));
+  }
+  return rows;
+}
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,48 @@
+// Every job's diagnostics. New rows go into etcd, a key for each commit. From time to time this
+// *tail* is sealed into a file, so etcd holds one short key for some 8,000 rows.
+#pragma once
+
+#include "cluster/coordinator/store/file_store.hpp"
+#include "cluster/leader/leader.hpp"
+
+namespace millrace::coordinator {
+
+// One leader's view. It runs ahead of etcd by the transaction in flight, so read only the rows
+// that the leader has been told are durable. One thread changes it; any may read.
+class RowLog {
+ public:
+  explicit RowLog(FileStore& files) : files_(files) {}
+
+  // Returns each job's rows after its last `LogChange::saved`.
+  std::map<JobId, std::vector<Row>> load(EtcdClient& etcd);
+
+  void apply(const std::vector<LogChange>& logs, Changes& into);
+  // The changes that seal one tail, if any is due. It writes a file for `transaction`.
+  std::optional<Changes> seal(const Head& transaction);
+
+  Step last(const JobId& job) const;
+  // The rows from `first` to `last` that the log has.
+  std::vector<Row> read(const JobId& job, Step first, Step last) const;
+
+ private:
+  struct Log {
+    std::map<Step, std::string> segments;  // file names, by their last step
+    std::vector<Row> tail;
+    Index tail_keys = 0;
+    double appended = 0;
+
+    Step sealed() const { return segments.empty() ? Step(0) : segments.rbegin()->first; }
+    Step last() const { return sealed() + std::ssize(tail); }
+  };
+
+  // Some rows that include `step`, or none if it is not in the log.
+  std::vector<Row> run_around(const JobId& job, Step step) const;
+
+  FileStore& files_;
+  mutable std::mutex mutex_;
+  std::map<JobId, Log> logs_;
+  std::set<JobId> with_tails_;
+  double sealing_failed_ = 0;
+};
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,40 @@
+// The leader's durable state during one term: where its records, files, rows and users lie in etcd.
+#pragma once
+
+#include "cluster/coordinator/store/row_log.hpp"
+
+namespace millrace::coordinator {
+
+class Store {
+ public:
+  Store(EtcdClient& etcd, FileStore& files, Term& term)
+      : etcd_(etcd), files_(files), term_(term), rows_(files) {}
+
+  // Call once, before any change.
+  StoredState load();
+  // One transaction. If it throws, the batch may have committed or not, and the term must end.
+  void commit(const Batch& batch);
+  // Moves one job's rows from etcd to a file, if that is due. Throws as `commit` does.
+  void tidy();
+
+  // Replaces the user's token, or with none removes the user. Throws as `commit` does.
+  void set_user(const std::string& name, const std::optional<std::string>& token_digest);
+
+  // Any thread may call these.
+  const RowLog& rows() const { return rows_; }
+  std::optional<std::string> user_with(const std::string& token_digest) const;
+  std::vector<std::string> users() const;
+
+ private:
+  std::map<std::string, Bytes> load_records(const std::string& prefix);
+  void put_record(const std::string& key, const std::optional<Bytes>& record, Changes& into) const;
+
+  EtcdClient& etcd_;
+  FileStore& files_;
+  Term& term_;
+  RowLog rows_;
+  mutable std::mutex users_mutex_;
+  std::map<std::string, std::string> users_;  // digests by name
+};
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,150 @@
+#include "cluster/coordinator/worker_links.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr Index kLargestBacklog = kLargestFrame;
+constexpr double kProbeSeconds = 0.5;
+constexpr double kRollCallSeconds = 2;  // into a term
+constexpr std::size_t kMostProbes = 256;
+constexpr double kCountingSeconds = 1.25 * kHeartbeatSeconds;
+
+Index term_of(const std::shared_ptr<Leadership>& leadership) {
+  return leadership ? leadership->term() : 0;
+}
+
+}  // namespace
+
+// A worker states everything afresh on a new link, so a link serves one term only.
+struct WorkerLinks::Line {
+  std::shared_ptr<Link> link;
+  // From its first heartbeat.
+  std::optional<Index> term;
+  NodeName worker;
+  Address storage;
+  bool replaced = false;  // by a newer link from the same worker
+  std::optional<AttemptId> assigned;
+  Index counted_in = -1;
+};
+
+WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election)
+    : election_(election), network_(std::move(key)) {
+  network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
+    const auto line = std::make_shared<Line>(Line{link});
+    link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
+                 [this, line](const std::string& /*why*/) { on_close(line); }});
+  });
+}
+
+// No link may outlive the network.
+WorkerLinks::~WorkerLinks() {
+  const std::lock_guard lock(mutex_);
+  closing_ = true;
+  lines_.clear();
+  probes_.clear();
+}
+
+void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame) {
+  if (const Index period = period_; std::exchange(line->counted_in, period) != period) ++heard_now_;
+  const auto leadership = election_.leadership();
+  if (line->term && *line->term != term_of(leadership)) return line->link->close();
+  if (!leadership) {
+    line->term = 0;
+    return line->link->send(encode(CoordinatorReply{}));
+  }
+
+  auto heartbeat = decode<Heartbeat>(frame);
+  if (!line->term) {
+    line->term = leadership->term();
+    line->worker = heartbeat.info.name;
+    line->storage = heartbeat.info.storage;
+    const std::lock_guard lock(mutex_);
+    if (closing_) return;
+    if (const auto older = std::exchange(lines_[line->worker], line)) {
+      older->replaced = true;
+      older->link->close();
+    }
+  }
+  if (!line->replaced) leadership->on_heartbeat(std::move(heartbeat));
+}
+
+// A worker also closes its link when it has heard nothing for a while, so a closed link alone does
+// not show a crash. A storage port that refuses or drops a connection straight away does.
+void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
+  const std::lock_guard lock(mutex_);
+  const auto found = lines_.find(line->worker);
+  if (found == lines_.end() || found->second != line) return;
+  lines_.erase(found);
+  if (line->term == term_of(election_.leadership())) probe(line);
+}
+
+// A worker that died together with the last leader has no link to close.
+void WorkerLinks::probe_unheard(const Leadership& leadership) {
+  const Directory unheard = leadership.view(std::mem_fn(&Leader::unheard));
+  const std::lock_guard lock(mutex_);
+  for (const auto& [worker, storage] : unheard)
+    if (probes_.size() < kMostProbes)
+      probe(std::make_shared<Line>(
+          Line{.term = leadership.term(), .worker = worker, .storage = storage}));
+}
+
+void WorkerLinks::probe(const std::shared_ptr<Line>& line) {
+  const double deadline = monotonic_seconds() + kProbeSeconds;
+  const auto link = network_.connect(line->storage, Seconds(10 * kProbeSeconds));
+  link->start({[](const Bytes& /*frame*/) {},
+               [this, line, deadline](const std::string&) { on_probe_closed(*line, deadline); }});
+  probes_.push_back({link, deadline});
+}
+
+void WorkerLinks::on_probe_closed(const Line& line, double deadline) {
+  const auto leadership = election_.leadership();
+  if (monotonic_seconds() >= deadline || line.term != term_of(leadership)) return;
+  if (const std::lock_guard lock(mutex_); lines_.contains(line.worker)) return;
+  spdlog::info("worker {} has stopped", line.worker);
+  leadership->on_crash(line.worker);
+}
+
+void WorkerLinks::send(const NodeName& worker, Orders orders) {
+  const auto leadership = election_.leadership();
+  std::unique_lock lock(mutex_);
+  const auto found = lines_.find(worker);
+  if (found == lines_.end() || found->second->term != orders.term) return;
+  // Without orders a worker tries every coordinator, this one included, and so finds any successor.
+  if (!leadership || leadership->is_in_doubt())
+    return found->second->link->send(encode(CoordinatorReply{}));
+  // The leader repeats an assignment until the worker reports it. It is large and a link loses
+  // nothing, so repeats would only slow the start of a large job, and thereby cause more.
+  Line& line = *found->second;
+  if (!orders.duty)
+    line.assigned.reset();
+  else if (line.assigned == orders.duty->id)
+    orders.duty->assignment.reset();
+  else if (orders.duty->assignment)
+    line.assigned = orders.duty->id;
+  const std::shared_ptr<Link> link = line.link;
+  lock.unlock();
+  if (link->backlog() > kLargestBacklog) return link->close();
+  link->send(encode(CoordinatorReply{.orders = std::move(orders)}));
+}
+
+void WorkerLinks::poll() {
+  const auto period = static_cast<Index>(monotonic_seconds() / kCountingSeconds);
+  if (period_.exchange(period) != period) heard_before_ = heard_now_.exchange(0);
+  const auto leadership = election_.leadership();
+  const Index term = term_of(leadership);
+  if (leadership && term == term_ && roll_call_at_ && monotonic_seconds() >= *roll_call_at_) {
+    roll_call_at_.reset();
+    probe_unheard(*leadership);
+  }
+  const std::lock_guard lock(mutex_);
+  for (; !probes_.empty() && probes_.front().deadline < monotonic_seconds(); probes_.pop_front())
+    probes_.front().link->close();
+  if (std::exchange(term_, term) == term) return;
+  roll_call_at_ = monotonic_seconds() + kRollCallSeconds;
+  for (const auto& [worker, line] : lines_)
+    if (line->term != term_of(election_.leadership())) line->link->close();
+}
+
+}  // namespace millrace::coordinator

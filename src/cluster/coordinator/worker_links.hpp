@@ -1,0 +1,48 @@
+// The workers' connections: heartbeats in, orders out.
+#pragma once
+
+#include "cluster/coordinator/election.hpp"
+#include "messages/link.hpp"
+
+namespace millrace::coordinator {
+
+// Thread-safe.
+class WorkerLinks {
+ public:
+  WorkerLinks(Descriptor listener, ClusterKey key, const Election& election);
+  ~WorkerLinks();
+
+  void send(const NodeName& worker, Orders orders);
+  // Several times a second. Closes the links of a term that has ended, and finished probes.
+  void poll();
+  // How many links brought a heartbeat lately.
+  Index heard() const { return heard_before_; }
+
+ private:
+  struct Line;
+  struct Probe {
+    std::shared_ptr<Link> link;
+    double deadline = 0;
+  };
+
+  void on_frame(const std::shared_ptr<Line>& line, const Bytes& frame);
+  void on_close(const std::shared_ptr<Line>& line);
+  void probe_unheard(const Leadership& leadership);
+  // With the mutex held.
+  void probe(const std::shared_ptr<Line>& line);
+  void on_probe_closed(const Line& line, double deadline);
+
+  const Election& election_;
+  std::mutex mutex_;
+  std::map<NodeName, std::shared_ptr<Line>> lines_;  // each worker's newest
+  std::deque<Probe> probes_;
+  Index term_ = 0;
+  std::optional<double> roll_call_at_;
+  bool closing_ = false;
+  std::atomic<Index> period_ = 0;
+  std::atomic<Index> heard_now_ = 0;
+  Index heard_before_ = 0;
+  Network network_;
+};
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,269 @@
+// All that the leader knows. Decisions change the `next` copy of a record and call `touch`; orders
+// and views read only the `durable` copy.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <variant>
+
+#include "cluster/leader/jobs/log.hpp"
+#include "cluster/leader/records.hpp"
+#include "planning/planner.hpp"
+#include "saving/placement.hpp"
+
+namespace millrace::leader {
+
+inline constexpr double kLongAgo = -std::numeric_limits<double>::infinity();
+
+// A worker's part in an attempt, from the decision until that attempt's end is durable.
+struct Claim {
+  AttemptId id;
+  Rank rank;
+};
+
+struct Worker {
+  WorkerRecord record;
+  bool heard = false;   // by this leader; until then it is presumed to be as the record says
+  double heard_at = 0;  // or when this leader began
+  double down_at = kLongAgo;
+  Index free_disk_bytes = 0;
+
+  std::optional<Claim> claim;
+  std::optional<AttemptId> running;  // as it last reported
+  bool idle = false;                 // has reported no solver since it was last claimed
+  JobId reserved_for;
+  double reserved_until = kLongAgo;
+
+  double strikes = 0;  // failures laid at its door, fading with age
+  double struck_at = kLongAgo;
+  double unfit_until = kLongAgo;  // to be given fragments
+  std::string note;               // the last thing that went wrong with it
+
+  Index speed_samples = 4;  // that WorkerRecord::speed rests on; a few, if it was stored
+
+  std::vector<DatasetId> inventory;  // sorted
+  std::vector<DatasetId> unlisted;   // the part of it that has no manifest
+  double checked_at = kLongAgo;      // for copies missing from it
+  std::map<Index, Repair> repairs;
+
+  const WorkerInfo& info() const { return record.info; }
+  const NodeName& name() const { return record.info.name; }
+  Arithmetic arithmetic() const { return {record.info.build, record.info.fingerprint}; }
+  bool has(const Arithmetic& kind) const {
+    return record.info.build == kind.build && record.info.fingerprint == kind.fingerprint;
+  }
+  // Workers on one host share its memory and its disk, and each reports the whole.
+  std::string_view host() const {
+    const std::string& host = record.info.storage.host;
+    return host.starts_with("127.") ? "localhost" : std::string_view(host);
+  }
+  bool up() const { return heard && !record.down; }
+};
+
+struct PendingSave {
+  double since = 0;
+  double begun_after = 0;  // a date
+  std::optional<SaveNotice> notice;
+  std::map<Rank, ShardRecord> shards;  // those whose every copy is durable
+  std::map<Rank, ShardRecord> records;
+  double first_safe_at = std::numeric_limits<double>::infinity();
+  double last_safe_at = 0;
+  Rank last_safe;
+  std::map<Rank, std::string> errors;
+  std::optional<Rank> unwritten;                  // its solver could not write the shard
+  std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
+};
+
+struct Straggler {
+  NodeName node;
+  std::string resource;
+  double slowdown = 1;
+  double since = 0;
+};
+
+// Mean seconds a step, over a few seconds.
+struct Sample {
+  double at = 0;
+  double seconds = 0;  // that it covers
+  double step = 0;
+  std::vector<double> busy;  // by rank, with the time for which a slow link held it up
+};
+
+// In shorter steps, the scheduler's noise and fixed costs outweigh a machine's speed.
+inline constexpr double kShortestTellingStep = 2e-3;
+
+// What has been heard of a live attempt.
+struct Run {
+  Estimate estimate;
+  std::vector<Worker*> members;  // by rank
+  bool one_host = false;
+  std::vector<double> work;  // by rank, as BusyModel gives it
+  double began = 0;
+  double advanced_at = 0;
+  double heeded_at = 0;  // when rank 0 last showed that it hears the leader
+  bool all_started = false;
+  std::vector<SolverStatus> statuses;  // by rank
+  std::optional<double> trouble_since;
+
+  Index placed_as_of = -1;  // Cluster::storage_changes
+  bool patched = false;     // the placements are not those that a fresh choice would give
+  std::map<Step, PendingSave> saves;
+  // The dates of its last two commits. A save that is first heard of began after the older.
+  std::array<double, 2> committed{};
+  std::string save_trouble;        // since the last commit
+  std::optional<Rank> unwritable;  // has failed to write more than one save since then
+
+  std::vector<double> busy;  // each rank's seconds a step, smoothed
+  std::vector<double> sending;
+  double measured_since = 0;
+  std::deque<Sample> samples;  // the latest
+  Index samples_taken = 0;     // of steps long enough to tell anything
+  Index samples_weighed = 0;
+  double disturbed_at = kLongAgo;  // by a save
+  std::map<NodeName, Straggler> stragglers;
+  std::map<NodeName, Straggler> slow_disks;
+};
+
+// A crew that is yet to be claimed.
+struct CrewPlan {
+  Layout layout;
+  std::vector<NodeName> members;  // by rank
+};
+
+// A move whose gain has yet to be measured.
+struct Trial {
+  Attempt attempt;
+  CrewPlan before;
+  double step_before = 0;
+  double expected_gain = 0;
+  bool for_links = false;
+};
+
+struct Job {
+  JobId id;
+  JobRecord next;
+  std::optional<JobRecord> durable;
+  std::vector<DatasetId> new_datasets;  // to commit together with `next`
+  bool deleted = false;
+  Log log;
+  std::optional<Run> run;             // while next.progress.live
+  std::vector<Placement> placements;  // of each rank's new shards
+
+  double stopped_at = kLongAgo;
+  double retry_at = kLongAgo;
+  Index setbacks = 0;   // failed attempts since the last save
+  Index fruitless = 0;  // and since the last new row, lost machines aside
+  double seconds_per_step = 0;
+  std::set<NodeName> damaged_on;
+
+  std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
+  std::optional<CrewPlan> move;                    // for the next attempt
+  double moved_at = kLongAgo;
+  double move_gap = 0;
+  double rescue_gap = 0;  // for a move that gains much; never the longer of the two
+  std::optional<Trial> trial;
+  double links_misled_at = kLongAgo;  // when leaving out a slow link last gained little
+  double least_gain = 0;              // that a move must promise, since one has gained nothing
+  Index place = 0;                    // in the queue, from 1
+  Index capacity = 0;                 // the workers that it would get on an otherwise empty cluster
+  Index capacity_as_of = -1;          // Cluster::health_changes
+
+  const JobSpec& spec() const { return *next.spec; }
+  Progress& progress() { return next.progress; }
+  const Progress& progress() const { return next.progress; }
+  const std::vector<Member>& members() const { return next.attempt->members; }
+  // No attempt runs, and none has a claim on any worker.
+  bool has_let_go() const {
+    return !next.progress.live && durable && !durable->progress.live &&
+           durable->progress.attempt == next.progress.attempt;
+  }
+  bool waiting() const { return next.progress.active && has_let_go(); }
+};
+
+struct Dataset {
+  DatasetRecord next;
+  std::shared_ptr<const DatasetRecord> durable;
+  bool deleted = false;
+  std::map<std::string, double> holds;  // until when
+  double changed_at = kLongAgo;
+
+  std::set<NodeName> nodes;  // that should have a copy
+  std::optional<Protection> protection;
+  std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
+  std::map<Rank, std::set<NodeName>> unverified;       // copies on workers that have restarted
+  bool mended = false;  // `next` has repairs that are waiting to be written together
+  double inspect_at = 0;
+  Index inspected = 0;  // shards, if the last inspection was cut short
+  double known_since = 0;
+  double scrubbed_at = kLongAgo;
+  Index scrubbed = 0;
+};
+
+// A start field whose slabs are arriving. It lasts only as long as this leader.
+struct Upload {
+  std::string user;
+  Grid grid;
+  std::vector<Box> slabs;
+  std::map<Rank, ShardRecord> shards;
+  double touched_at = 0;
+  double recorded_at = 0;  // when its dataset last took the slabs that had arrived
+  DatasetId id;
+};
+
+enum class Singleton { ledger, roster };
+using RecordId = std::variant<Singleton, JobId, DatasetId>;
+
+// Job ids are decimal numbers.
+struct NumericOrder {
+  bool operator()(const JobId& a, const JobId& b) const {
+    return a.size() != b.size() ? a.size() < b.size() : a < b;
+  }
+};
+
+struct Cluster {
+  Index term = 0;
+  MachineFigures machine;
+  double now = 0;   // seconds for which this leader has been awake
+  double date = 0;  // seconds since 1970
+
+  std::map<NodeName, Worker> workers;
+  std::map<JobId, Job, NumericOrder> jobs;
+  std::map<std::pair<std::string, std::string>, JobId> submissions;  // by user and request id
+  std::map<DatasetId, Dataset> datasets;
+  std::set<DatasetId> loose;          // datasets that may no longer be needed
+  std::vector<DatasetId> unmeasured;  // just written, so that their protection is not yet known
+  std::map<JobId, Upload> uploads;
+  Ledger ledger;
+  bool usage_unwritten = false;
+  Index durable_next_job = 1;
+  Index serial = 0;  // for the ids of uploads, holds and repairs
+
+  std::vector<StorageNode> storage;  // where new copies may go
+  Index storage_changes = 0;
+  Index health_changes = 0;
+  double arrived_at = kLongAgo;  // when a worker last joined or returned
+  bool reschedule = true;
+  double roster_due = std::numeric_limits<double>::infinity();
+  std::vector<std::string> notes;  // for the log
+
+  // Records that differ from their durable copies, in the order of their first change.
+  std::deque<std::pair<RecordId, Index>> touched;
+  std::set<RecordId> is_touched;
+  Index touches = 0;
+  std::set<NodeName> to_order;
+
+  // For changes that are frequent on a large cluster, and of little harm if they are lost.
+  void touch_roster_within(double seconds) { roster_due = std::min(roster_due, now + seconds); }
+  void touch(const RecordId& id) {
+    if (is_touched.insert(id).second) touched.emplace_back(id, ++touches);
+  }
+};
+
+// Null if there is none.
+template <class Map, class Key>
+auto* find(Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,224 @@
+#include "cluster/leader/data/datasets.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+namespace millrace::leader {
+namespace {
+
+// An inventory can be this much older than the heartbeat's arrival.
+constexpr double kInventoryLagSeconds = 15;
+
+bool has_listed(const Worker& worker, const DatasetId& id) {
+  return std::binary_search(worker.inventory.begin(), worker.inventory.end(), id);
+}
+
+bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& dataset) {
+  if (dataset.next.kept && cluster.jobs.contains(id.job)) return true;
+  return std::any_of(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
+    const Job& job = entry.second;
+    return beginning(job.next) == id || (job.durable && beginning(*job.durable) == id);
+  });
+}
+
+bool is_dead(const Cluster& cluster, const DatasetId& id) {
+  if (cluster.datasets.contains(id)) return false;
+  // An upload's `attempt` is the term of the only leader that can make its dataset.
+  if (id.kind == DatasetKind::upload)
+    return id.attempt.value <= cluster.term && !cluster.uploads.contains(id.job);
+
+  const Job* const job = find(cluster.jobs, id.job);
+  if (job == nullptr) {
+    Index number = 0;
+    std::from_chars(id.job.data(), id.job.data() + id.job.size(), number);
+    return number > 0 && number < cluster.durable_next_job;
+  }
+  if (!job->durable) return false;
+  const Progress& progress = job->durable->progress;
+  if (progress.save == id) return false;  // its manifest is lost, but its data may be wanted
+  if (id.attempt != progress.attempt) return id.attempt < progress.attempt;
+  return !progress.live || id.step <= std::max(progress.saved(), progress.abandoned);
+}
+
+// Makes the marks that have just been added to `dataset` durable, and has them repaired.
+void on_marked(Cluster& cluster, Dataset& dataset) {
+  // A new dataset may be written only with the record of the job that commits it.
+  const DatasetId& id = dataset.next.manifest.id;
+  const Job* const job = find(cluster.jobs, id.job);
+  if (job == nullptr || std::count(job->new_datasets.begin(), job->new_datasets.end(), id) == 0)
+    cluster.touch(id);
+}
+
+// Returns whether that is news.
+bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
+  const std::size_t before = dataset.next.bad.size();
+  mark_copies_bad(dataset.next, node);
+  if (dataset.next.bad.size() == before) return false;
+  on_marked(cluster, dataset);
+  return true;
+}
+
+void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const std::string& what) {
+  ++worker.record.damaged;
+  worker.note = fmt::format("damage in {}: {}", id.text(), what);
+  cluster.touch(Singleton::roster);
+  if (Job* const job = find(cluster.jobs, id.job)) job->damaged_on.insert(worker.name());
+}
+
+void cancel_repairs(Cluster& cluster, Dataset& dataset) {
+  while (!dataset.repairs.empty()) cancel_repair(cluster, dataset, dataset.repairs.begin()->first);
+}
+
+}  // namespace
+
+Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
+  Dataset& dataset = cluster.datasets[record.manifest.id];
+  dataset.next = std::move(record);
+  dataset.known_since = cluster.now;
+  return dataset;
+}
+
+void adopt(Cluster& cluster, DatasetRecord record) {
+  Dataset& dataset = add_dataset(cluster, std::move(record));
+  on_durable(cluster, dataset, std::make_shared<const DatasetRecord>(dataset.next));
+  // A client may hold it through the last leader, and needs time to renew that here.
+  dataset.holds["earlier"] = cluster.now + kHoldSeconds;
+  cluster.loose.insert(dataset.next.manifest.id);
+}
+
+void on_durable(Cluster& cluster, Dataset& dataset, std::shared_ptr<const DatasetRecord> record) {
+  dataset.durable = std::move(record);
+  dataset.changed_at = cluster.now;
+  dataset.inspect_at = cluster.now;
+  dataset.nodes.clear();
+  for (const ShardRecord& shard : dataset.durable->manifest.shards) {
+    dataset.nodes.insert(shard.placement.owner);
+    dataset.nodes.insert(shard.placement.holders.begin(), shard.placement.holders.end());
+  }
+}
+
+void forget(Cluster& cluster, const DatasetId& id) {
+  for (auto& [name, worker] : cluster.workers) {
+    if (!has_listed(worker, id)) continue;
+    worker.unlisted.push_back(id);
+    cluster.to_order.insert(name);
+  }
+  cluster.datasets.erase(id);
+  cluster.loose.erase(id);
+}
+
+Dataset* find_committed(Cluster& cluster, const DatasetId& id) {
+  Dataset* const dataset = find(cluster.datasets, id);
+  return dataset != nullptr && dataset->durable && !dataset->deleted ? dataset : nullptr;
+}
+
+std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, DatasetKind kind) {
+  // Later attempts commit only later steps, so the map's order is that of the steps.
+  std::vector<DatasetId> kept;
+  for (auto entry = cluster.datasets.lower_bound(DatasetId{job});
+       entry != cluster.datasets.end() && entry->first.job == job; ++entry)
+    if (entry->first.kind == kind && entry->second.durable && !entry->second.deleted &&
+        entry->second.durable->kept)
+      kept.push_back(entry->first);
+  return kept;
+}
+
+const std::optional<DatasetId>& beginning(const JobRecord& record) {
+  return record.progress.save ? record.progress.save : record.spec->start;
+}
+
+void collect_garbage(Cluster& cluster) {
+  std::erase_if(cluster.loose, [&](const DatasetId& id) {
+    Dataset* const dataset = find(cluster.datasets, id);
+    if (dataset == nullptr || dataset->deleted) return true;
+    std::erase_if(dataset->holds, [&](const auto& hold) { return hold.second < cluster.now; });
+    if (!dataset->holds.empty() || !dataset->durable) return false;
+    if (is_needed(cluster, id, *dataset)) return true;
+    dataset->deleted = true;
+    cancel_repairs(cluster, *dataset);
+    cluster.touch(id);
+    return true;
+  });
+}
+
+std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker) {
+  std::vector<DatasetId> dead;
+  for (const DatasetId& id : worker.unlisted)
+    if (is_dead(cluster, id)) dead.push_back(id);
+  return dead;
+}
+
+bool has_copy(const Placement& placement, const NodeName& node) {
+  return placement.owner == node || std::find(placement.holders.begin(), placement.holders.end(),
+                                              node) != placement.holders.end();
+}
+
+void mark_copies_bad(DatasetRecord& record, const NodeName& node) {
+  for (const ShardRecord& shard : record.manifest.shards)
+    if (has_copy(shard.placement, node)) record.bad.emplace(shard.rank, node);
+}
+
+void take_damage(Cluster& cluster, std::span<const Damage> damage) {
+  for (const auto& [shard, node, what] : damage) {
+    Dataset* const dataset = find_committed(cluster, shard.dataset);
+    if (dataset == nullptr) continue;
+    const std::vector<ShardRecord>& shards = dataset->next.manifest.shards;
+    if (!Range{0, std::ssize(shards)}.contains(shard.rank.value) ||
+        !has_copy(shards[shard.rank.value].placement, node) ||
+        !dataset->next.bad.emplace(shard.rank, node).second)
+      continue;
+    on_marked(cluster, *dataset);
+    if (Worker* const worker = find(cluster.workers, node))
+      count_damage(cluster, *worker, shard.dataset, what);
+  }
+}
+
+void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory) {
+  std::sort(inventory.begin(), inventory.end());
+  worker.inventory = std::move(inventory);
+  worker.unlisted.clear();
+  for (const DatasetId& id : worker.inventory)
+    if (!cluster.datasets.contains(id)) worker.unlisted.push_back(id);
+
+  // A process's first inventory is newer than any commit that its predecessor took part in.
+  const bool is_first = worker.checked_at == kLongAgo;
+  if (cluster.now - worker.checked_at < kInventoryLagSeconds) return;
+  worker.checked_at = cluster.now;
+  for (auto& [id, dataset] : cluster.datasets) {
+    const bool is_overdue = cluster.now - dataset.changed_at >= kInventoryLagSeconds &&
+                            dataset.nodes.contains(worker.name());
+    if (!dataset.deleted && (is_first || is_overdue) && !has_listed(worker, id) &&
+        lose_copies(cluster, dataset, worker.name()))
+      count_damage(cluster, worker, id, "its files have disappeared");
+  }
+}
+
+void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk) {
+  worker.record.restarted = cluster.date;
+  worker.inventory.clear();
+  worker.unlisted.clear();
+  worker.checked_at = kLongAgo;
+  if (has_new_disk) worker.note = "it came back with an empty disk";
+  for (auto& [id, dataset] : cluster.datasets) {
+    if (dataset.deleted) continue;
+    // A repair may have written to it before the restart.
+    for (auto repair = dataset.repairs.begin(); repair != dataset.repairs.end();) {
+      const auto [rank, where] = *repair++;
+      const ProtectTask& task = cluster.workers.at(where.first).repairs.at(where.second).task;
+      if (has_copy(task.record.placement, worker.name())) cancel_repair(cluster, dataset, rank);
+    }
+    dataset.inspect_at = cluster.now;
+    if (has_new_disk) lose_copies(cluster, dataset, worker.name());
+    for (const ShardRecord& shard : dataset.next.manifest.shards)
+      if (has_copy(shard.placement, worker.name()))
+        dataset.unverified[shard.rank].insert(worker.name());
+  }
+}
+
+void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank) {
+  const auto& [node, id] = dataset.repairs.at(rank);
+  cluster.workers.at(node).repairs.erase(id);
+  dataset.repairs.erase(rank);
+}
+
+}  // namespace millrace::leader

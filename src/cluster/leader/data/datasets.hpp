@@ -1,0 +1,42 @@
+// Which datasets are kept, which of their copies are sound, and which are dead.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+inline constexpr double kHoldSeconds = 60;
+
+// The caller sees that it is written.
+Dataset& add_dataset(Cluster& cluster, DatasetRecord record);
+// One that an earlier leader committed.
+void adopt(Cluster& cluster, DatasetRecord record);
+void on_durable(Cluster& cluster, Dataset& dataset, std::shared_ptr<const DatasetRecord> record);
+// Once its deletion is durable.
+void forget(Cluster& cluster, const DatasetId& id);
+
+// Committed and not being deleted, or null.
+Dataset* find_committed(Cluster& cluster, const DatasetId& id);
+// A job's committed snapshots or records, by step.
+std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, DatasetKind kind);
+
+// What an attempt of `record` would begin at, if not the case's built-in start.
+const std::optional<DatasetId>& beginning(const JobRecord& record);
+
+// Deletes the manifests of datasets that no job or hold needs.
+void collect_garbage(Cluster& cluster);
+
+// Those in the worker's inventory that no leader, of this term or a later one, can ever commit or
+// read. That rests only on durable records, so even a deposed leader is right.
+std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker);
+
+bool has_copy(const Placement& placement, const NodeName& node);
+void mark_copies_bad(DatasetRecord& record, const NodeName& node);
+void take_damage(Cluster& cluster, std::span<const Damage> damage);
+void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory);
+// Even a disk that has kept its id may have gone back in time, so its copies are checked at once.
+void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
+
+void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
+
+}  // namespace millrace::leader

@@ -1,0 +1,23 @@
+// Deciding where a running job's shards go, and when a save counts.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// Brings the placements of a live job's new shards up to date with Cluster::storage.
+void place_saves(Cluster& cluster, Job& job);
+
+// Takes in what one rank says of its saves.
+void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report);
+
+// Commits a save whose every shard and fragment is durable, and whose rows are all in the log.
+void commit_ready_save(Cluster& cluster, Job& job);
+
+// Gives up on a save that cannot commit, and on the attempt if it cannot do without it.
+void watch_saves(Cluster& cluster, Job& job);
+
+// A sentence, or nothing if saves are keeping up.
+std::optional<std::string> save_delay(const Cluster& cluster, const Job& job);
+
+}  // namespace millrace::leader

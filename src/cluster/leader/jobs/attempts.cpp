@@ -1,0 +1,258 @@
+#include "cluster/leader/jobs/attempts.hpp"
+
+#include <cmath>
+
+#include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/machines/speeds.hpp"
+#include "planning/uneven_cuts.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr std::size_t kLongestHistory = 100;
+constexpr std::size_t kMostLineages = 1000;
+constexpr std::size_t kLongestReason = 1000;
+constexpr double kLongestBackoffSeconds = 30;
+constexpr Index kFailuresShownAsPause = 3;
+
+template <class T>
+void append_bounded(std::vector<T>& list, T entry, std::size_t most) {
+  list.push_back(std::move(entry));
+  if (list.size() > most) list.erase(list.begin());
+}
+
+void open_run(Cluster& cluster, Job& job) {
+  const AttemptRecord& attempt = *job.next.attempt;
+  Run& run = job.run.emplace();
+  run.estimate = estimate(job.spec().settings, attempt.layout, cluster.machine);
+  run.began = run.advanced_at = run.heeded_at = cluster.now;
+  run.committed.fill(attempt.history.back().date);
+  run.statuses.resize(attempt.members.size());
+  for (Rank rank; rank.value < attempt.layout.ranks(); ++rank) {
+    const NodeName& name = attempt.members[rank.value].name;
+    Worker& worker = cluster.workers[name];
+    // The stored roster can be older than the attempt.
+    worker.record.info.name = name;
+    worker.record.down = false;
+    worker.claim = Claim{{job.id, job.progress().attempt}, rank};
+    worker.idle = false;
+    worker.reserved_until = kLongAgo;
+    run.members.push_back(&worker);
+  }
+  run.one_host = is_on_one_host(run.members);
+  run.work = BusyModel(job.spec().settings, attempt.layout, cluster.machine, run.one_host)
+                 .of(attempt.layout);
+  job.placements.clear();
+  place_saves(cluster, job);
+}
+
+// Keeps other jobs off the workers of one that is about to start again.
+void reserve_members(Cluster& cluster, const Job& job) {
+  const JobState state = job.progress().state;
+  if (!job.next.attempt || (state != JobState::running && state != JobState::recovering)) return;
+  for (const Member& member : job.members()) {
+    if (Worker* const worker = find(cluster.workers, member.name)) {
+      worker->reserved_for = job.id;
+      worker->reserved_until = job.stopped_at + kBriefWaitSeconds + kHeartbeatSeconds;
+    }
+  }
+}
+
+void release_members(Cluster& cluster, const Job& job, const JobRecord& ended) {
+  for (const Member& member : ended.attempt->members) {
+    Worker& worker = cluster.workers.at(member.name);
+    if (!worker.claim || worker.claim->id != AttemptId{job.id, ended.progress.attempt}) continue;
+    worker.claim.reset();
+    cluster.to_order.insert(member.name);
+  }
+}
+
+}  // namespace
+
+void show(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
+  Progress& progress = job.progress();
+  const std::string_view text = std::string_view(reason).substr(0, kLongestReason);
+  if (progress.state == state && progress.reason == text) return;
+  progress.state = state;
+  progress.reason = text;
+  const bool over =
+      state == JobState::finished || state == JobState::failed || state == JobState::cancelled;
+  progress.ended = over ? std::optional(cluster.date) : std::nullopt;
+  cluster.touch(job.id);
+  cluster.reschedule = true;
+}
+
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& overtook) {
+  Progress& progress = job.progress();
+  AttemptRecord attempt = job.next.attempt ? *job.next.attempt : AttemptRecord{};
+  const Arithmetic arithmetic = crew.workers.front()->arithmetic();
+  if (attempt.layout != crew.layout || attempt.arithmetic != arithmetic) {
+    const Index number = attempt.lineages.empty() ? 1 : attempt.lineages.back().lineage + 1;
+    append_bounded(attempt.lineages,
+                   {number, job.log.end() + 1, crew.layout.id(), arithmetic.build}, kMostLineages);
+    job.seconds_per_step = 0;
+  }
+  if (attempt.layout != crew.layout) {
+    attempt.balanced_for = crew.by_speed ? job.spec().wanted : 0;
+    job.capacity_as_of = -1;
+  }
+  attempt.layout = crew.layout;
+  attempt.arithmetic = arithmetic;
+  attempt.members.clear();
+  for (const Worker* worker : crew.workers)
+    attempt.members.push_back({worker->name(), worker->info().boot_id, worker->info().mesh});
+  attempt.revision = job.spec().revision;
+  attempt.from = progress.saved();
+  attempt.replay_to = job.log.end();
+  attempt.overtook = overtook;
+
+  ++progress.attempt;
+  progress.live = true;
+  progress.verified = progress.saved();
+  progress.abandoned = Step{};
+  progress.started = progress.started.value_or(cluster.date);
+  append_bounded(attempt.history,
+                 {progress.attempt, cluster.date, attempt.from, crew.layout.ranks(),
+                  crew.layout.id(), attempt.lineages.back().lineage, progress.cause},
+                 kLongestHistory);
+  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
+  job.move.reset();
+  if (progress.attempt == Attempt(1)) job.layouts.clear();  // its scheme is now fixed
+  cluster.touch(job.id);
+
+  // After a failure it counts as running only once it computes again.
+  if (job.setbacks == 0)
+    show(cluster, job, JobState::running, "");
+  else if (job.fruitless < kFailuresShownAsPause)
+    show(cluster, job, JobState::recovering, progress.cause);
+  open_run(cluster, job);
+}
+
+void adopt(Cluster& cluster, Job& job) {
+  if (job.progress().live) return open_run(cluster, job);
+  job.stopped_at = cluster.now;
+  reserve_members(cluster, job);
+}
+
+void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& cause) {
+  Progress& progress = job.progress();
+  progress.stop = std::max(progress.stop, stop);
+  progress.cause = cause;
+  cluster.touch(job.id);
+  if (computed(job.next, job.log.end()) == job.next.attempt->from)
+    return end_attempt(cluster, job, cause);
+  show(cluster, job, progress.state, fmt::format("stopping at the next save: {}", cause));
+}
+
+void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
+  Progress& progress = job.progress();
+  const Stop stop = std::exchange(progress.stop, Stop::none);
+  progress.live = false;
+  progress.cause = cause.substr(0, kLongestReason);
+  if (job.run && job.run->samples_taken >= kFewestSamples)
+    cluster.touch(Singleton::roster);  // speeds
+  job.run.reset();
+  job.stopped_at = cluster.now;
+  cluster.touch(job.id);
+  cluster.reschedule = true;
+
+  if (is_complete(job)) {
+    progress.active = false;
+    show(cluster, job, JobState::finished, "");
+  } else if (!progress.active) {
+    show(cluster, job, JobState::paused, "paused on request");
+  } else if (stop == Stop::yield) {
+    show(cluster, job, JobState::queued, cause);
+  } else {
+    show(cluster, job, job.setbacks > 0 ? JobState::recovering : JobState::running, cause);
+  }
+}
+
+void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
+  ++job.setbacks;
+  job.move.reset();
+  end_attempt(cluster, job, cause);
+  if (!job.progress().active || ++job.fruitless == 1) return;
+  job.retry_at = cluster.now + std::min(std::exp2(static_cast<double>(job.fruitless - 2)),
+                                        kLongestBackoffSeconds);
+  if (job.fruitless >= kFailuresShownAsPause)
+    show(cluster, job, JobState::paused, fmt::format("{}; it will be tried again", cause));
+}
+
+void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
+  job.progress().active = false;
+  if (job.progress().live) end_attempt(cluster, job, reason);
+  cluster.touch(job.id);
+  show(cluster, job, state, reason);
+}
+
+bool is_complete(const Job& job) {
+  const Progress& progress = job.progress();
+  return progress.save && progress.saved() == job.log.end() &&
+         job.spec().settings.time.reached(progress.saved(), progress.saved_row.time);
+}
+
+Step computed(const JobRecord& record, Step end) {
+  return end > record.attempt->replay_to ? end : record.progress.verified;
+}
+
+Job* job_of(Cluster& cluster, const Worker& worker) {
+  Job* const job = worker.claim ? find(cluster.jobs, worker.claim->id.job) : nullptr;
+  return job != nullptr && job->run && job->progress().attempt == worker.claim->id.attempt
+             ? job
+             : nullptr;
+}
+
+void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
+  const Step comparable = job.next.attempt->lineages.back().first_step;
+  const Step before = computed(job.next, job.log.end());
+  Step reached = before;
+  for (const Row& row : rows) {
+    if (row.step != reached + 1) continue;
+    if (!is_finite(row)) {
+      job.progress().blown_up = true;
+      return halt(cluster, job, JobState::failed,
+                  fmt::format("the flow blew up at step {}: its diagnostics are not finite; try a "
+                              "smaller dt or cfl, or a finer grid",
+                              row.step));
+    }
+    if (row.step > job.log.end()) {
+      job.log.append(row);
+      job.fruitless = 0;
+    } else if (row.step >= comparable && row.hash() != job.log.at(row.step).hash()) {
+      return halt(
+          cluster, job, JobState::paused,
+          fmt::format("step {} came out differently when it was computed again with the "
+                      "same layout and build, so a machine's memory or processor may be "
+                      "faulty; resume to try again from step {}, or resize to go on regardless",
+                      row.step, job.progress().saved()));
+    } else {
+      job.progress().verified = row.step;
+    }
+    reached = row.step;
+  }
+  if (reached == before) return;
+  job.run->advanced_at = cluster.now;
+  cluster.touch(job.id);
+  if (job.progress().state != JobState::running) show(cluster, job, JobState::running, "");
+}
+
+void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
+  const JobRecord& after = *job.durable;
+  const bool same_attempt = after.progress.attempt == before.progress.attempt;
+  if (after.progress.live) {
+    for (const Member& member : after.attempt->members) {
+      cluster.to_order.insert(member.name);
+      if (same_attempt) break;  // only rank 0 acts on directives
+    }
+  } else if (before.progress.live || !same_attempt) {
+    release_members(cluster, job, after);
+    reserve_members(cluster, job);
+  }
+  if (!after.progress.live) cluster.reschedule = true;
+  if (after.progress.save != before.progress.save)
+    if (const auto& old = before.progress.save ? before.progress.save : after.spec->start)
+      cluster.loose.insert(*old);
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,51 @@
+// The life of an attempt: its start, its rows, and each way in which it ends.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// How long a job that has lost a machine keeps the others, hoping to keep its layout too.
+inline constexpr double kBriefWaitSeconds = 10;
+
+struct Crew {
+  Layout layout;
+  std::vector<Worker*> workers;  // by rank
+  bool by_speed = false;         // the layout was chosen for these machines
+};
+
+void show(Cluster& cluster, Job& job, JobState state, const std::string& reason);
+
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& overtook);
+
+// Takes over whatever an earlier leader left `job` doing.
+void adopt(Cluster& cluster, Job& job);
+
+// Ends the attempt at its next save, or at once if it has nothing to save.
+void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& cause);
+
+// Fences the attempt: nothing more that it reports will count.
+void end_attempt(Cluster& cluster, Job& job, const std::string& cause);
+
+// Ends the attempt, to start again from the last save. Failures in a row are retried ever slower.
+void fail_attempt(Cluster& cluster, Job& job, const std::string& cause);
+
+// Ends the attempt, if any, and the job until a user resumes it.
+void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason);
+
+// Whether the last save is the end of the job.
+bool is_complete(const Job& job);
+
+// How far `record`'s attempt has logged or recomputed a log that ends at `end`.
+Step computed(const JobRecord& record, Step end);
+
+// The live job that `worker` has a rank in, or null.
+Job* job_of(Cluster& cluster, const Worker& worker);
+
+// Takes in the next rows of rank 0. It may end the attempt.
+void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows);
+
+// Tells workers of a record that has replaced `before`, and frees those of an ended attempt.
+void on_durable(Cluster& cluster, Job& job, const JobRecord& before);
+
+}  // namespace millrace::leader

@@ -1,0 +1,197 @@
+#include "cluster/leader/jobs/failures.hpp"
+
+#include <algorithm>
+
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// For the other ranks' accounts of a failure to arrive.
+constexpr double kHearingSeconds = 1;
+// For rank 0 to hand in the rows before a blow-up.
+constexpr double kLastRowsSeconds = 5;
+constexpr double kDeafSeconds = kSearchSeconds + 5;
+constexpr Index kCrashesToFail = 8;
+constexpr double kUnreadableRetrySeconds = 30;
+
+Worker& worker_at(Cluster& cluster, const Job& job, Rank rank) {
+  return cluster.workers.at(job.members()[rank.value].name);
+}
+
+std::optional<Rank> first_in(const Run& run, SolverPhase phase) {
+  for (Rank rank; rank.value < std::ssize(run.statuses); ++rank)
+    if (run.statuses[rank.value].phase == phase) return rank;
+  return std::nullopt;
+}
+
+void end_in_blow_up(Cluster& cluster, Job& job, Rank witness) {
+  const std::string reason = job.run->statuses[witness.value].reason;
+  job.progress().blown_up = true;
+  halt(cluster, job, JobState::failed, reason);
+}
+
+void end_in_crash(Cluster& cluster, Job& job, Rank rank) {
+  Worker& worker = worker_at(cluster, job, rank);
+  const std::string& what = job.run->statuses[rank.value].reason;
+  const std::string cause = fmt::format("the solver crashed on {}: {}", worker.name(), what);
+  blame(cluster, worker, what);
+  fail_attempt(cluster, job, cause);
+  if (job.fruitless >= kCrashesToFail)
+    halt(cluster, job, JobState::failed,
+         fmt::format("{} attempts in a row made no progress; in the last, {}", job.fruitless,
+                     cause));
+}
+
+void end_unreadable(Cluster& cluster, Job& job, Rank rank) {
+  const std::string what = job.progress().save
+                               ? fmt::format("the save of step {}", job.progress().saved())
+                               : std::string("its start field");
+  const std::string cause =
+      fmt::format("{} cannot be made whole: {}", what, job.run->statuses[rank.value].reason);
+  // The fault may be in the reader's own links, so prefer another next time.
+  blame(cluster, worker_at(cluster, job, rank), "it could not read a save");
+  fail_attempt(cluster, job, cause);
+  if (!job.progress().active) return;
+  if (job.fruitless > 2) job.retry_at = cluster.now + kUnreadableRetrySeconds;
+  show(cluster, job, JobState::paused, cause);
+}
+
+// Each report of a lost peer is an edge between two machines, one of which is at fault. This blames
+// a small set that touches every edge, taking first whoever is in most.
+std::set<NodeName> blame_for_links(Cluster& cluster, const Job& job) {
+  std::vector<std::pair<Rank, Rank>> edges;  // accuser and accused
+  for (Rank rank; rank.value < std::ssize(job.members()); ++rank) {
+    const SolverStatus& status = job.run->statuses[rank.value];
+    if (status.phase == SolverPhase::broken && status.suspect &&
+        Range{0, std::ssize(job.members())}.contains(status.suspect->value))
+      edges.emplace_back(rank, *status.suspect);
+  }
+  std::set<NodeName> blamed;
+  while (!edges.empty()) {
+    std::map<Rank, double> weights;
+    for (const auto& [accuser, accused] : edges) {
+      weights[accuser] += 1;
+      weights[accused] += 1.01;
+    }
+    for (auto& [rank, weight] : weights) {
+      const Worker& worker = worker_at(cluster, job, rank);
+      if (!is_responsive(cluster, worker)) weight += static_cast<double>(edges.size());
+      if (is_doubted(cluster, worker)) weight += 0.5;
+    }
+    const Rank worst = std::max_element(weights.begin(), weights.end(), [](auto a, auto b) {
+                         return a.second < b.second;
+                       })->first;
+    Worker& worker = worker_at(cluster, job, worst);
+    blame(cluster, worker, "other workers lost their links to it");
+    blamed.insert(worker.name());
+    std::erase_if(edges, [&](auto edge) { return edge.first == worst || edge.second == worst; });
+  }
+  return blamed;
+}
+
+void end_broken(Cluster& cluster, Job& job, Rank witness) {
+  const std::set<NodeName> blamed = blame_for_links(cluster, job);
+  fail_attempt(cluster, job,
+               blamed.empty() ? std::string(job.run->statuses[witness.value].reason)
+                              : fmt::format("its workers lost touch with {}", list_of(blamed)));
+}
+
+void judge(Cluster& cluster, Job& job) {
+  const Run& run = *job.run;
+  const double waited = cluster.now - *run.trouble_since;
+  if (const auto rank = first_in(run, SolverPhase::blown_up)) {
+    if (waited > kLastRowsSeconds) end_in_blow_up(cluster, job, *rank);
+  } else if (const auto rank = first_in(run, SolverPhase::unreadable)) {
+    end_unreadable(cluster, job, *rank);
+  } else if (const auto rank = first_in(run, SolverPhase::crashed)) {
+    end_in_crash(cluster, job, *rank);
+  } else if (const auto rank = first_in(run, SolverPhase::broken)) {
+    if (waited > kHearingSeconds) end_broken(cluster, job, *rank);
+  }
+}
+
+// One whose heartbeats arrive, but show that it has not had its orders for a long time.
+Worker* find_deaf_member(Cluster& cluster, Job& job) {
+  Run& run = *job.run;
+  Worker& first = worker_at(cluster, job, Rank(0));
+  if (first.heard_at - run.heeded_at > kDeafSeconds) return &first;
+  if (run.all_started || cluster.now - run.began < kDeafSeconds) return nullptr;
+  bool all_started = true;
+  for (const Member& member : job.members()) {
+    Worker& worker = cluster.workers.at(member.name);
+    if (worker.running == worker.claim->id) continue;
+    if (worker.heard_at - run.began > kDeafSeconds) return &worker;
+    all_started = false;
+  }
+  run.all_started = all_started;
+  return nullptr;
+}
+
+void end_stalled(Cluster& cluster, Job& job) {
+  const std::vector<SolverStatus>& statuses = job.run->statuses;
+  const auto last = std::min_element(statuses.begin(), statuses.end(), [](auto& a, auto& b) {
+    return std::pair(a.step, a.phase) < std::pair(b.step, b.phase);
+  });
+  Worker& worker = worker_at(cluster, job, Rank(last - statuses.begin()));
+  blame(cluster, worker, "its solver stalled");
+  fail_attempt(cluster, job,
+               fmt::format("it made no progress for {:.0f} s, and {} was furthest behind",
+                           cluster.now - job.run->advanced_at, worker.name()));
+}
+
+}  // namespace
+
+void lose_member(Cluster& cluster, const Worker& worker, const std::string& how) {
+  Job* const job = job_of(cluster, worker);
+  if (job == nullptr) return;
+  job->fruitless = 0;
+  fail_attempt(cluster, *job, fmt::format("it lost {}: {}", worker.name(), how));
+}
+
+void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& status) {
+  Run& run = *job.run;
+  SolverStatus& known = run.statuses[rank.value];
+  if (status.phase != known.phase) run.advanced_at = cluster.now;
+  known = status;
+
+  switch (status.phase) {
+    case SolverPhase::starting:
+    case SolverPhase::stepping:
+      return;
+    case SolverPhase::done:
+      // It was asked to stop at a step that it had already saved.
+      if (rank == Rank(0) && job.progress().save && status.step == job.progress().saved() &&
+          job.progress().stop != Stop::none && run.saves.empty())
+        end_attempt(cluster, job, std::string(job.progress().cause));
+      return;
+    case SolverPhase::blown_up:
+      if (rank == Rank(0)) return end_in_blow_up(cluster, job, rank);
+      break;
+    default:
+      break;
+  }
+  if (!run.trouble_since) run.trouble_since = cluster.now;
+}
+
+void watch_attempt(Cluster& cluster, Job& job) {
+  const Run& run = *job.run;
+  if (run.trouble_since) return judge(cluster, job);
+  if (Worker* const deaf = find_deaf_member(cluster, job)) {
+    blame(cluster, *deaf, "it did not follow its orders");
+    return fail_attempt(cluster, job, fmt::format("{} does not hear the leader", deaf->name()));
+  }
+  const double limit = patience(job) * (run.saves.empty() ? 1 : 2 * kPatienceWithDisks);
+  if (cluster.now - run.advanced_at > limit) end_stalled(cluster, job);
+}
+
+double patience(const Job& job) {
+  const Estimate& expected = job.run->estimate;
+  const double seconds = 45 + 50 * std::max(job.seconds_per_step, expected.seconds_per_step) +
+                         20 * expected.seconds_per_save;
+  // The machines may simply be far slower than the cost model thinks.
+  return seconds * static_cast<double>(1 + job.fruitless);
+}
+
+}  // namespace millrace::leader

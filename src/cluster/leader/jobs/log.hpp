@@ -1,0 +1,39 @@
+// The tail of a job's diagnostics log: the rows after its last save, which a restart recomputes.
+#pragma once
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "case/row.hpp"
+
+namespace millrace::leader {
+
+class Log {
+ public:
+  Log() = default;
+  // `saved` is the row of the last save. All of `rows` are durable.
+  Log(const Row& saved, std::span<const Row> rows);
+
+  // From the last durable save's step to `end`.
+  const Row& at(Step step) const { return rows_.at(step - rows_.front().step); }
+  const Row& last() const { return rows_.back(); }
+  Step end() const { return last().step; }
+  Step durable() const { return durable_; }
+
+  void append(const Row& row) { rows_.push_back(row); }
+  // The first rows that are not durable.
+  std::vector<Row> unwritten(Index most) const;
+  void on_durable(Step logged, Step saved);
+
+  // The dt of each row in (after, last].
+  std::vector<double> time_steps(Step after, Step last) const;
+
+ private:
+  std::deque<Row> rows_{Row{}};
+  Step durable_;
+};
+
+bool is_finite(const Row& row);
+
+}  // namespace millrace::leader

@@ -1,0 +1,413 @@
+#include "cluster/leader/jobs/queue.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/repair.hpp"
+#include "cluster/leader/machines/balance.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/staffing.hpp"
+#include "cluster/leader/machines/stragglers.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// For the survivors of an attempt to say that they are ready, before spares take their ranks.
+constexpr double kRollCallSeconds = 2.5;
+constexpr double kUsageHalfLifeSeconds = 7 * 24 * 3600;
+// Holding a worker now weighs as much as having used it for this long.
+constexpr double kHeldSeconds = 3600;
+// A second in the queue makes up for this many of having used the whole cluster.
+constexpr double kAgeingRate = 0.25;
+constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped for better machines
+constexpr double kNearlyDoneSeconds = 10;
+constexpr Index kMostEachRound = 50;
+constexpr double kReserveSeconds = 60;
+constexpr double kSlowDiskSeconds = 300;  // before a spare takes its rank
+
+using Workers = std::vector<Worker*>;
+
+bool is_restarting(const Job& job) {
+  const JobState state = job.progress().state;
+  return state == JobState::running || state == JobState::recovering;
+}
+
+// One look at the whole cluster.
+class Round {
+ public:
+  explicit Round(Cluster& cluster) : cluster_(cluster) {
+    for (auto& [name, worker] : cluster.workers) {
+      if (worker.record.drained || !is_responsive(cluster, worker)) continue;
+      if (worker.idle)
+        free_.push_back(&worker);
+      else if (job_of(cluster, worker) == nullptr)
+        coming_.push_back(&worker);
+    }
+    for (auto& [id, job] : cluster.jobs) {
+      if (job.run) running_.push_back(&job);
+      if (job.waiting()) waiting_.push_back(&job);
+    }
+    for (const Job* job : running_) {
+      held_[job->spec().user] += std::ssize(job->members());
+      if (has_overtaken(*job)) overtaken_.insert(job->next.attempt->overtook);
+    }
+  }
+
+  void run() {
+    std::erase_if(waiting_, [&](Job* job) { return !can_begin(*job) || restart(*job); });
+    hold_back_spares();
+    serve_queue();
+    for (Job* job : running_)
+      if (job->run && job->progress().stop == Stop::none) improve(*job);
+  }
+
+ private:
+  bool still_searching() const {
+    return cluster_.now < kSearchSeconds &&
+           std::any_of(cluster_.workers.begin(), cluster_.workers.end(), [](const auto& entry) {
+             // After a power cut, one whose port is closed may only be slower to start.
+             const Worker& worker = entry.second;
+             return !worker.heard && (!worker.record.down || worker.down_at != kLongAgo);
+           });
+  }
+
+  bool has_overtaken(const Job& job) const {
+    const Job* const other = find(cluster_.jobs, job.next.attempt->overtook);
+    return other != nullptr && other->waiting();
+  }
+
+  // Whether it is reserved for a job other than `asker` that is about to start again.
+  bool is_held_from(const Job* asker, const Worker& worker) const {
+    const Job* const holder =
+        worker.reserved_until > cluster_.now ? find(cluster_.jobs, worker.reserved_for) : nullptr;
+    return holder != nullptr && holder != asker && is_restarting(*holder) &&
+           (!holder->run || holder->progress().stop != Stop::none);
+  }
+
+  Workers open_to(const Job& job, Workers workers) const {
+    std::erase_if(workers, [&](const Worker* worker) { return is_held_from(&job, *worker); });
+    return workers;
+  }
+
+  Workers members_of(const Job& job) const {
+    Workers members;
+    for (const Member& member : job.members())
+      if (Worker* worker = find(cluster_.workers, member.name); worker && !worker->record.drained)
+        members.push_back(worker);
+    return members;
+  }
+
+  void start(Job& job, const Crew& crew, const JobId& overtook) {
+    start_attempt(cluster_, job, crew, overtook);
+    ++starts_;
+    held_[job.spec().user] += crew.layout.ranks();
+    std::erase_if(free_, [](const Worker* worker) { return !worker->idle; });
+  }
+
+  // Whether there is anything to wait for but workers. It never falls back to an earlier save.
+  bool can_begin(Job& job) {
+    if (job.retry_at > cluster_.now) return false;
+    const std::optional<DatasetId>& id = beginning(job.next);
+    if (!id) return true;
+    const std::string what =
+        job.progress().save ? fmt::format("the save of step {}", id->step) : "its start field";
+    const Dataset* const dataset = find_committed(cluster_, *id);
+    if (dataset == nullptr) {
+      show(cluster_, job, JobState::paused, "every coordinator has lost the manifest of " + what);
+      return false;
+    }
+    const std::set<NodeName> missing = missing_nodes(cluster_, dataset->durable->manifest);
+    if (!missing.empty() && !still_searching())
+      show(cluster_, job, JobState::paused,
+           fmt::format("{} cannot be made whole until more of these machines return: {}", what,
+                       list_of(missing)));
+    return missing.empty();
+  }
+
+  Workers only_sound(Workers workers) const {
+    std::erase_if(workers, [&](const Worker* worker) {
+      return is_doubted(cluster_, *worker) || is_slow(cluster_, *worker);
+    });
+    return workers;
+  }
+
+  // Machines that keep failing are left out once they have cost the job two attempts in a row.
+  Workers without_offenders(const Job& job, Workers workers) const {
+    if (job.setbacks >= 2)
+      std::erase_if(workers, [&](Worker* worker) { return is_repeat_offender(cluster_, *worker); });
+    return workers;
+  }
+
+  // For a job that has just stopped: the same layout, else a brief wait and a smaller one. Returns
+  // false if it must queue.
+  bool restart(Job& job) {
+    if (!is_restarting(job) || !job.next.attempt) return false;
+    const double waited = cluster_.now - job.stopped_at;
+    const Workers members = members_of(job);
+    if (waited < kRollCallSeconds && std::any_of(members.begin(), members.end(), [&](Worker* w) {
+          return (w->heard ? is_responsive(cluster_, *w) : !w->record.down) && !w->idle &&
+                 !w->claim;
+        }))
+      return true;
+
+    const bool patient = waited < kBriefWaitSeconds || still_searching();
+    const JobSpec& spec = job.spec();
+    const Index as_before = std::clamp(std::ssize(job.members()), spec.fewest, full_count(job));
+    // Only a lost machine is worth waiting for; a drained one will not come back.
+    const bool may_return = patient && members.size() == job.members().size();
+    const Workers open = open_to(job, free_);
+    auto crew = job.move ? crew_as_planned(job, *job.move, open) : std::nullopt;
+    if (!crew) crew = choose_crew(cluster_, job, only_sound(open), as_before);
+    if (!crew)
+      crew = choose_crew(cluster_, job, without_offenders(job, open),
+                         may_return ? as_before : spec.fewest);
+    if (!crew && !patient) crew = choose_crew(cluster_, job, open, spec.fewest);
+    if (crew) start(job, *crew, job.next.attempt->overtook);
+    return crew || patient;
+  }
+
+  // A job that may have lost machines has first call on the spares, though it cannot yet say so: a
+  // new leader has not heard from all its members, or the attempt's end is not yet settled.
+  void hold_back_spares() {
+    for (auto& [id, job] : cluster_.jobs) {
+      if (!job.next.attempt || !job.progress().active || !is_restarting(job)) continue;
+      Index at_risk = std::ranges::count_if(job.members(), [&](const Member& member) {
+        const Worker* const worker = find(cluster_.workers, member.name);
+        return worker == nullptr || !is_responsive(cluster_, *worker);
+      });
+      if (job.run && job.run->trouble_since) at_risk = std::max<Index>(at_risk, 1);
+      for (auto spare = free_.begin(); spare != free_.end() && at_risk > 0;) {
+        if (is_held_from(nullptr, **spare)) {
+          ++spare;
+          continue;
+        }
+        --at_risk;
+        coming_.push_back(*spare);
+        spare = free_.erase(spare);
+      }
+    }
+  }
+
+  // Lower goes first: jobs that lost their machines, one that has been overtaken, then fair share.
+  std::tuple<bool, bool, double> priority(const Job& job) {
+    const Usage* const usage = find(cluster_.ledger.usage, job.spec().user);
+    const double used = (usage ? usage->recent_seconds : 0) +
+                        kHeldSeconds * static_cast<double>(held_[job.spec().user]);
+    return {!is_displaced(job), !overtaken_.contains(job.id),
+            used / static_cast<double>(cluster_.workers.size() + 1) -
+                kAgeingRate * (cluster_.date - job.spec().submitted)};
+  }
+
+  static bool is_displaced(const Job& job) {
+    const JobState state = job.progress().state;
+    return state == JobState::recovering || (state == JobState::paused && job.next.attempt);
+  }
+
+  void sort_queue() {
+    std::vector<std::pair<std::tuple<bool, bool, double>, Job*>> keyed;
+    for (Job* job : waiting_) keyed.emplace_back(priority(*job), job);
+    std::stable_sort(keyed.begin(), keyed.end(),
+                     [](auto& a, auto& b) { return a.first < b.first; });
+    for (std::size_t i = 0; i < keyed.size(); ++i) waiting_[i] = keyed[i].second;
+  }
+
+  // The first job that does not fit is the head. Later ones may overtake it, but give their workers
+  // back, at a save, as soon as that lets it start.
+  void serve_queue() {
+    sort_queue();
+    for (Index place = 0; Job * job : waiting_) job->place = ++place;
+    while (!waiting_.empty()) {
+      Job& job = *waiting_.front();
+      waiting_.erase(waiting_.begin());
+      // Both take time in proportion to the cluster, and the rest can wait for the next round.
+      if (starts_ >= kMostEachRound) return void(cluster_.reschedule = true);
+      const bool stale = job.capacity_as_of != cluster_.health_changes;
+      if (stale && ++measured_ > kMostEachRound) {
+        cluster_.reschedule = true;
+        continue;
+      }
+      const Index capacity = capacity_for(cluster_, job);
+      if (capacity == 0) {
+        if (!still_searching())
+          show(cluster_, job, job.next.attempt ? JobState::paused : JobState::queued,
+               "waiting for machines to return: " + shortfall(cluster_, job));
+        continue;
+      }
+      // Machines often return together, so those that are first should not fix a smaller layout.
+      if (capacity < full_count(job) && !has_settled()) continue;
+      const bool takes_fewer = is_displaced(job) && has_settled();
+      const Index least = takes_fewer ? job.spec().fewest : capacity;
+      if (const auto crew = choose_crew(cluster_, job, open_to(job, free_), least)) {
+        start(job, *crew, head_ ? head_->id : JobId());
+        sort_queue();
+        continue;
+      }
+      show(cluster_, job, is_displaced(job) ? JobState::paused : JobState::queued,
+           std::ssize(open_to(job, free_)) >= least
+               ? "waiting for other jobs to free memory or disk space"
+               : fmt::format("waiting for {} free worker{}", least, least == 1 ? "" : "s"));
+      if (head_ != nullptr) continue;
+      head_ = &job;
+      if (make_way(job, least)) free_.clear();
+    }
+  }
+
+  bool has_settled() const {
+    return !still_searching() && cluster_.now - cluster_.arrived_at > kRollCallSeconds;
+  }
+
+  // Returns whether `head` will soon have its workers.
+  bool make_way(Job& head, Index least) {
+    Workers expected = open_to(head, free_);
+    const auto expect = [&](const Workers& more) {
+      expected.insert(expected.end(), more.begin(), more.end());
+    };
+    const auto suffices = [&] { return choose_crew(cluster_, head, expected, least, true); };
+    const bool short_of_room = suffices().has_value();
+    expect(open_to(head, coming_));
+    std::vector<Job*> overtakers;
+    for (Job* job : running_) {
+      if (!job->run) continue;
+      if (job->progress().stop == Stop::yield)
+        expect(members_of(*job));
+      else if (has_overtaken(*job))
+        overtakers.push_back(job);
+    }
+    // Full disks may last, and should not idle the cluster; memory frees as running jobs end.
+    if (short_of_room) return !running_.empty() && !is_short_of_disk(head, least);
+
+    std::stable_sort(overtakers.begin(), overtakers.end(),
+                     [](Job* a, Job* b) { return a->run->began > b->run->began; });
+    std::size_t needed = 0;
+    for (; !suffices(); ++needed) {
+      if (needed == overtakers.size()) return false;
+      expect(members_of(*overtakers[needed]));
+    }
+    for (Job* job : std::span(overtakers).first(needed))
+      stop_at_save(cluster_, *job, Stop::yield, fmt::format("making way for job {}", head.id));
+    return true;
+  }
+
+  bool is_short_of_disk(Job& job, Index count) {
+    const Layout* const layout = layout_for(cluster_, job, count);
+    if (layout == nullptr) return true;
+    const Index need = estimate(job.spec().settings, *layout, cluster_.machine).disk_bytes;
+    return std::count_if(free_.begin(), free_.end(), [&](const Worker* worker) {
+             return worker->free_disk_bytes >= need;
+           }) < count;
+  }
+
+  // Moves a running job off drained, full or slow machines, or grows it back.
+  void improve(Job& job) {
+    const Workers members = members_of(job);
+    if (members.size() < job.members().size())
+      return stop_at_save(cluster_, job, Stop::restart, "a machine is being drained");
+    if (cluster_.now - job.run->began < kLeastRunSeconds) return;
+
+    const Index ranks = std::ssize(members);
+    const Workers spares = only_sound(open_to(job, free_));
+    const auto crew_without = [&](const std::set<NodeName>& left_out, Index least) {
+      Workers pool = spares;
+      for (Worker* member : members)
+        if (!left_out.contains(member->name())) pool.push_back(member);
+      auto crew = choose_crew(cluster_, job, pool, least);
+      if (crew) reserve(job, *crew);
+      return crew.has_value();
+    };
+
+    if (const auto rank = job.run->unwritable) {
+      Worker& worker = *members[rank->value];
+      const std::string cause = job.run->save_trouble;
+      if (!crew_without({worker.name()}, ranks)) return;
+      blame(cluster_, worker, cause);
+      return fail_attempt(cluster_, job, cause);
+    }
+    // A stop waits for its save, so it would turn a delay of saves into one of steps.
+    if (is_nearly_done(job) || !job.run->save_trouble.empty()) return;
+    if (ranks < full_count(job) && !spares.empty() && !would_delay_head(ranks) &&
+        crew_without({}, growth_worth_having(job, ranks)))
+      return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
+
+    std::set<NodeName> slow;
+    for (const Straggler& straggler : stragglers_of(cluster_, job))
+      if (slow.size() < spares.size() && straggler.resource == "disk" &&
+          cluster_.now - straggler.since >= kSlowDiskSeconds && is_member(straggler.node, job))
+        slow.insert(straggler.node);
+    if (!slow.empty() && crew_without(slow, ranks))
+      return stop_at_save(cluster_, job, Stop::restart,
+                          fmt::format("replacing {}, which held it back", list_of(slow)));
+    if (!job.run->saves.empty()) return;  // it would stand still through this save and the next
+    const Index most = would_delay_head(ranks) ? ranks : job.spec().wanted;
+    if (const std::optional<Move> move = plan_move(cluster_, job, spares, most)) {
+      cluster_.notes.push_back(fmt::format("job {}: {}", job.id, move->cause));
+      job.move = plan_of(move->crew);
+      reserve(job, move->crew);
+      stop_at_save(cluster_, job, Stop::restart, move->cause);
+    }
+  }
+
+  // It would not if the head must wait for the job's present workers anyway.
+  bool would_delay_head(Index ranks) {
+    return head_ != nullptr && std::ssize(healthy_workers(cluster_)) - ranks >= head_->capacity;
+  }
+
+  bool is_member(const NodeName& name, const Job& job) const {
+    return job_of(cluster_, cluster_.workers.at(name)) == &job;
+  }
+
+  // Too near its end for a restart to pay.
+  static bool is_nearly_done(const Job& job) {
+    const auto left = seconds_left(job, job.spec().settings.time, job.log.last());
+    return left && *left < kNearlyDoneSeconds + 2 * job.run->estimate.seconds_per_save;
+  }
+
+  static Index growth_worth_having(const Job& job, Index ranks) {
+    return std::min(full_count(job), ranks + ceil_div(ranks, 10));
+  }
+
+  void reserve(const Job& job, const Crew& crew) {
+    for (Worker* worker : crew.workers) {
+      worker->reserved_for = job.id;
+      worker->reserved_until = cluster_.now + kReserveSeconds;
+    }
+  }
+
+  Cluster& cluster_;
+  Workers free_;
+  Workers coming_;  // their attempts have ended, but they have not yet said that they are idle
+  std::vector<Job*> running_;
+  std::vector<Job*> waiting_;
+  std::map<std::string, Index> held_;  // workers, by user
+  std::set<JobId> overtaken_;
+  Job* head_ = nullptr;
+  Index starts_ = 0;
+  Index measured_ = 0;
+};
+
+}  // namespace
+
+void schedule(Cluster& cluster) {
+  cluster.reschedule = false;
+  Round(cluster).run();
+}
+
+void charge_usage(Cluster& cluster, double seconds) {
+  const double fading = std::exp2(-seconds / kUsageHalfLifeSeconds);
+  for (auto& [user, usage] : cluster.ledger.usage) usage.recent_seconds *= fading;
+  for (const auto& [id, job] : cluster.jobs) {
+    if (!job.run) continue;
+    Usage& usage = cluster.ledger.usage[job.spec().user];
+    const double used = seconds * static_cast<double>(job.members().size());
+    usage.seconds += used;
+    usage.recent_seconds += used;
+    cluster.usage_unwritten = true;
+  }
+}
+
+void retry_soon(Cluster& cluster) {
+  for (auto& [id, job] : cluster.jobs)
+    job.retry_at = std::min(job.retry_at, cluster.now + kHeartbeatSeconds);
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,389 @@
+#include "cluster/leader/jobs/requests.hpp"
+
+#include <cmath>
+
+#include "case/case_file.hpp"
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/uploads.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/staffing.hpp"
+#include "cluster/leader/views.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr Index kMostWorkers = 1'000'000;
+constexpr Index kMostActiveJobs = 1000;  // for one user
+constexpr std::size_t kLongestName = 256;
+constexpr std::size_t kDeletionsRemembered = 1000;
+
+Answer answer(Json body, int status = 200) {
+  return [reply = Reply{status, std::move(body)}] { return reply; };
+}
+
+Answer refusal(int status, const std::string& why) { return answer({{"error", why}}, status); }
+
+template <class T>
+std::optional<T> field(const Json& body, const char* name) {
+  if (!body.contains(name) || body[name].is_null()) return std::nullopt;
+  const Json& value = body[name];
+  if constexpr (std::is_same_v<T, Index>)
+    if (!value.is_number_integer()) fail<BadInput>("{} must be a whole number", name);
+  return value.get<T>();
+}
+
+Job& find_job(Cluster& cluster, const JobId& id) {
+  Job* const job = find(cluster.jobs, id);
+  if (job == nullptr || !job->durable || job->deleted)
+    throw Rejection(404, fmt::format("there is no job {}", id));
+  return *job;
+}
+
+void require_administrator(const Request& request) {
+  if (!request.administrator)
+    throw Rejection(403, fmt::format("only the administrator may {}", request.action));
+}
+
+Json deleted_view(const JobId& id) { return {{"job", id}, {"state", "deleted"}}; }
+
+Answer status_when_durable(Cluster& cluster, const Job& job) {
+  return [&cluster, id = job.id] {
+    const Job* const job = find(cluster.jobs, id);
+    return Reply{200, job ? status_view(cluster, *job) : deleted_view(id)};
+  };
+}
+
+// Throws Refused unless the healthy machines could hold `job` if it had them to itself.
+void require_room(Cluster& cluster, Job& job) {
+  if (capacity_for(cluster, job) == 0)
+    fail<Refused>("the job cannot be placed: {}", shortfall(cluster, job));
+}
+
+// Sets the counts that follow from JobSpec::wanted.
+void count_workers(const Cluster& cluster, JobSpec& spec) {
+  spec.fewest = fewest_workers(spec.settings, spec.wanted);
+  spec.left_over = spec.wanted - stepping_workers(spec.settings, spec.wanted, cluster.machine);
+}
+
+DatasetId parent_save(Cluster& cluster, const InitialSettings& initial) {
+  const Job* const parent = find(cluster.jobs, initial.job);
+  if (parent == nullptr || !parent->durable || parent->deleted)
+    fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
+  const std::optional<DatasetId>& latest = parent->durable->progress.save;
+  if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
+  if (initial.step.value_or(latest->step) == latest->step) return *latest;
+  std::string steps;
+  for (const DatasetId& snapshot : kept_datasets(cluster, initial.job, DatasetKind::save)) {
+    if (snapshot.step == *initial.step) return snapshot;
+    if (snapshot != *latest) steps += fmt::format("{}, ", snapshot.step);
+  }
+  fail<BadInput>("job {} has no snapshot at step {}; its fields are at steps {}{}", initial.job,
+                 *initial.step, steps, latest->step);
+}
+
+std::optional<DatasetId> start_of(Cluster& cluster, const Request& request, const Case& settings) {
+  if (settings.initial.kind == StartKind::job) return parent_save(cluster, settings.initial);
+  if (settings.initial.kind != StartKind::file) return std::nullopt;
+  const auto upload = field<std::string>(request.body, "upload");
+  if (!upload) fail<BadInput>("a case that starts from a file needs an upload of that file");
+  return committed_upload(cluster, *upload, request.user);
+}
+
+Answer submit(Cluster& cluster, const Request& request) {
+  JobSpec spec{.user = request.user,
+               .request_id = field<std::string>(request.body, "request_id").value_or(""),
+               .file_name = field<std::string>(request.body, "file_name").value_or(""),
+               .case_text = field<std::string>(request.body, "case").value_or(""),
+               .settings = request.body.at("settings"),
+               .submitted = cluster.date};
+  if (spec.request_id.size() > kLongestName)
+    fail<BadInput>("request_id may have at most {} bytes", kLongestName);
+  const auto accepted = [](const JobId& id) { return answer({{"job", id}}); };
+  if (const JobId* earlier = find(cluster.submissions, std::pair(spec.user, spec.request_id)))
+    return accepted(*earlier);
+
+  if (std::count_if(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
+        return entry.second.progress().active && entry.second.spec().user == spec.user;
+      }) >= kMostActiveJobs)
+    fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
+  // A dry run tells a client whether its start field is worth uploading.
+  const bool dry_run = field<bool>(request.body, "dry_run").value_or(false);
+  if (!dry_run || spec.settings.initial.kind != StartKind::file)
+    spec.start = start_of(cluster, request, spec.settings);
+  spec.wanted = wanted_workers(spec.settings, std::ssize(healthy_workers(cluster)));
+  count_workers(cluster, spec);
+  const JobId id = std::to_string(cluster.ledger.next_job);
+  Job job{.id = id, .next = {.spec = std::make_shared<const JobSpec>(std::move(spec))}};
+  require_room(cluster, job);
+  if (dry_run) return answer(Json::object());
+  job.progress().reason = "waiting to be placed";
+  job.progress().cause = "it was submitted";
+
+  if (!job.spec().request_id.empty())
+    cluster.submissions[{job.spec().user, job.spec().request_id}] = id;
+  cluster.jobs.emplace(id, std::move(job));
+  ++cluster.ledger.next_job;
+  cluster.touch(Singleton::ledger);
+  cluster.touch(id);
+  return accepted(id);
+}
+
+void require_resumable(const Job& job) {
+  if (job.progress().state == JobState::cancelled)
+    fail<BadInput>("job {} was cancelled; a new job can start from its last save", job.id);
+  if (job.progress().blown_up || job.spec().wanted == 0)
+    fail<BadInput>("job {} cannot go on: {}", job.id, job.progress().reason);
+}
+
+void enqueue(Cluster& cluster, Job& job, const std::string& cause) {
+  job.setbacks = job.fruitless = 0;
+  job.retry_at = kLongAgo;
+  job.progress().active = true;
+  job.progress().cause = cause;
+  cluster.touch(job.id);
+  if (job.run)
+    show(cluster, job, job.progress().state, "");
+  else
+    show(cluster, job, JobState::queued, "waiting to be placed");
+}
+
+void pause(Cluster& cluster, Job& job, const Request& /*request*/) {
+  if (!job.progress().active) return;
+  job.progress().active = false;
+  if (job.run)
+    stop_at_save(cluster, job, Stop::restart, "paused on request");
+  else
+    halt(cluster, job, JobState::paused, "paused on request");
+}
+
+void resume(Cluster& cluster, Job& job, const Request& /*request*/) {
+  require_resumable(job);
+  job.retry_at = kLongAgo;
+  if (!job.progress().active && job.progress().state != JobState::finished)
+    enqueue(cluster, job, "it was resumed");
+}
+
+void cancel(Cluster& cluster, Job& job, const Request& request) {
+  if (!job.progress().ended)
+    halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
+}
+
+std::optional<std::uint64_t> mark_of_deletion(const Request& request) {
+  const std::string id = field<std::string>(request.body, "request_id").value_or("");
+  if (id.empty()) return std::nullopt;
+  return checksum(encode(std::array{request.user, request.target, id}));
+}
+
+bool is_repeated_deletion(const Cluster& cluster, const Request& request) {
+  const Job* const job = find(cluster.jobs, request.target);
+  if (request.action != "delete" || (job != nullptr && !job->deleted)) return false;
+  const auto mark = mark_of_deletion(request);
+  return mark && std::ranges::count(cluster.ledger.deletions, *mark) > 0;
+}
+
+void erase(Cluster& cluster, Job& job, const Request& request) {
+  if (job.progress().active || !job.has_let_go())
+    fail<BadInput>("job {} has not stopped; cancel it first", job.id);
+  if (const auto mark = mark_of_deletion(request)) {
+    std::vector<std::uint64_t>& marks = cluster.ledger.deletions;
+    if (marks.size() == kDeletionsRemembered) marks.erase(marks.begin());
+    marks.push_back(*mark);
+  }
+  job.deleted = true;
+  cluster.touch(job.id);
+}
+
+// Lets a snapshot go, once it has been archived.
+void forget_snapshot(Cluster& cluster, Job& job, const Request& request) {
+  const auto step = field<Index>(request.body, "step");
+  if (!step) fail<BadInput>("give the step of the snapshot to forget");
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save)) {
+    if (id.step != Step(*step)) continue;
+    cluster.datasets.at(id).next.kept = false;
+    cluster.touch(id);
+    cluster.loose.insert(id);
+  }
+}
+
+// Gives `job` new settings, from its next save on if it is running.
+void change(Cluster& cluster, Job& job, JobSpec spec) {
+  require_resumable(job);
+  const Case& before = job.spec().settings;
+  const Case& after = spec.settings;
+  const Row& last = job.log.last();
+  if (after.time != before.time && last.step > Step(0) &&
+      after.time.reached(last.step - 1, last.time - last.dt))
+    fail<BadInput>("job {} is already past that end, at step {} and time {:.6g}", job.id, last.step,
+                   last.time);
+  if (after.resources != before.resources) {
+    if (after.resources.workers || after.resources.layout)
+      spec.wanted = wanted_workers(after, spec.wanted);
+    count_workers(cluster, spec);
+  }
+  const bool solver_must_know = after.time != before.time || after.output != before.output ||
+                                after.checkpoint != before.checkpoint ||
+                                after.resources.layout != before.resources.layout;
+  if (solver_must_know) ++spec.revision;
+
+  Job trial{.id = job.id, .next = job.next};
+  trial.next.spec = std::make_shared<const JobSpec>(std::move(spec));
+  if (trial.spec().settings.resources != before.resources) require_room(cluster, trial);
+  job.next.spec = trial.next.spec;
+  job.layouts.clear();
+  job.move.reset();
+  job.trial.reset();
+  job.capacity_as_of = -1;
+  cluster.touch(job.id);
+
+  if (job.run) {
+    const Index ranks = std::ssize(job.members());
+    if (solver_must_know || ranks > job.spec().wanted || ranks < job.spec().fewest)
+      stop_at_save(cluster, job, Stop::restart, "its settings were changed");
+  } else if (is_complete(job)) {
+    halt(cluster, job, JobState::finished, "");
+  } else if (job.progress().state == JobState::finished) {
+    enqueue(cluster, job, "it was extended");
+  }
+}
+
+void amend(Cluster& cluster, Job& job, const Request& request) {
+  JobSpec spec = job.spec();
+  spec.settings = request.body.at("settings");
+  spec.case_text = field<std::string>(request.body, "case").value_or(spec.case_text);
+  spec.file_name = field<std::string>(request.body, "file_name").value_or(spec.file_name);
+  require_continuation(job.spec().settings, spec.settings);
+  change(cluster, job, std::move(spec));
+}
+
+void extend(Cluster& cluster, Job& job, const Request& request) {
+  const auto end_time = field<double>(request.body, "end_time");
+  const auto steps = field<Index>(request.body, "steps");
+  if (end_time.has_value() == steps.has_value()) fail<BadInput>("give either end_time or steps");
+  if (end_time ? !std::isfinite(*end_time) || *end_time <= 0 : *steps < 1)
+    fail<BadInput>("the new end must be a positive number");
+  JobSpec spec = job.spec();
+  spec.settings.time.end_time = end_time;
+  spec.settings.time.steps = steps ? std::optional(Step(*steps)) : std::nullopt;
+  change(cluster, job, std::move(spec));
+}
+
+void resize(Cluster& cluster, Job& job, const Request& request) {
+  const Index workers = field<Index>(request.body, "workers").value_or(0);
+  const auto fewest = field<Index>(request.body, "min_workers");
+  if (workers < 1 || workers > kMostWorkers)
+    fail<BadInput>("workers must be from 1 to {}", kMostWorkers);
+  if (fewest && (*fewest < 1 || *fewest > workers))
+    fail<BadInput>("min_workers must be from 1 to workers, which is {}", workers);
+  JobSpec spec = job.spec();
+  override_workers(spec.settings, workers);
+  if (fewest) spec.settings.resources.min_workers = fewest;
+  change(cluster, job, std::move(spec));
+}
+
+// A hold's id names the save that it keeps, so any later leader can renew it.
+Answer hold(Cluster& cluster, const Request& request) {
+  const Job& job = find_job(cluster, request.target);
+  std::optional<DatasetId> save = job.durable->progress.save;
+  const std::optional<std::string> renewed = field<std::string>(request.body, "hold");
+  const auto prefix = [](const std::optional<DatasetId>& id) {
+    return id ? fmt::format("{}.{}.", id->attempt, id->step) : "0.0.";
+  };
+  if (renewed) {
+    if (renewed->size() > kLongestName) fail<BadInput>("that is not a hold's id");
+    save.reset();
+    for (const auto& [id, dataset] : cluster.datasets)
+      if (id.job == job.id && id.kind == DatasetKind::save && renewed->starts_with(prefix(id)) &&
+          find_committed(cluster, id) != nullptr)
+        save = id;
+  }
+  const bool release = field<bool>(request.body, "release").value_or(false);
+  if (renewed && !release && !renewed->starts_with(prefix(save)))
+    throw Rejection(404, "that hold has expired, and its save has been replaced by a later one");
+  const std::string name =
+      renewed.value_or(fmt::format("{}{}.{}", prefix(save), cluster.term, ++cluster.serial));
+
+  const auto keep = [&](std::vector<DatasetId> ids) {
+    std::erase_if(ids, [&](const DatasetId& id) { return !save || id.step > save->step; });
+    for (const DatasetId& id : ids) {
+      Dataset* const dataset = find_committed(cluster, id);
+      if (dataset == nullptr) continue;
+      std::erase_if(dataset->holds, [&](const auto& other) { return other.second < cluster.now; });
+      dataset->holds[name] = release ? kLongAgo : cluster.now + kHoldSeconds;
+    }
+    return ids;
+  };
+  if (save) keep({*save});
+  return answer({{"hold", name},
+                 {"status", status_view(cluster, job)},
+                 {"settings", job.durable->spec->settings},
+                 {"save", save},
+                 {"snapshots", keep(kept_datasets(cluster, job.id, DatasetKind::save))},
+                 {"records", keep(kept_datasets(cluster, job.id, DatasetKind::records))}});
+}
+
+Worker& find_worker(Cluster& cluster, const NodeName& name) {
+  Worker* const worker = find(cluster.workers, name);
+  if (worker == nullptr) throw Rejection(404, fmt::format("there is no worker {}", name));
+  return *worker;
+}
+
+Answer drain(Cluster& cluster, const Request& request) {
+  require_administrator(request);
+  Worker& worker = find_worker(cluster, request.target);
+  worker.record.drained = !field<bool>(request.body, "undo").value_or(false);
+  ++cluster.health_changes;
+  cluster.touch(Singleton::roster);
+  return answer({{"name", worker.name()}, {"drained", worker.record.drained}});
+}
+
+Answer remove(Cluster& cluster, const Request& request) {
+  require_administrator(request);
+  if (const auto why = reason_to_keep(cluster, find_worker(cluster, request.target)))
+    fail<BadInput>("worker {} cannot be removed: {}", request.target, *why);
+  forget_worker(cluster, request.target);
+  return answer({{"name", request.target}, {"state", "removed"}});
+}
+
+Answer dispatch(Cluster& cluster, const Request& request) {
+  static const std::map<std::string, void (*)(Cluster&, Job&, const Request&)> kJobActions{
+      {"pause", pause}, {"resume", resume}, {"cancel", cancel}, {"delete", erase},
+      {"amend", amend}, {"extend", extend}, {"resize", resize}, {"forget", forget_snapshot}};
+  const std::string& action = request.action;
+  if (is_repeated_deletion(cluster, request)) return answer(deleted_view(request.target));
+  if (const auto* const act = find(kJobActions, action)) {
+    Job& job = find_job(cluster, request.target);
+    if (job.spec().user != request.user && !request.administrator)
+      throw Rejection(403, fmt::format("job {} belongs to {}", job.id, job.spec().user));
+    (*act)(cluster, job, request);
+    return status_when_durable(cluster, job);
+  }
+  if (action == "submit") return submit(cluster, request);
+  if (action == "hold") return hold(cluster, request);
+  if (action == "drain") return drain(cluster, request);
+  if (action == "remove") return remove(cluster, request);
+  if (action == "upload") return answer(begin_upload(cluster, request));
+  if (action == "slab_place") return answer(place_slab(cluster, request));
+  if (action == "slab_done") return answer(take_slab(cluster, request));
+  if (action != "damage") throw Rejection(404, fmt::format("there is no action {}", action));
+  take_damage(cluster, request.body.at("damage").get<std::vector<Damage>>());
+  return answer(Json::object());
+}
+
+}  // namespace
+
+Answer handle(Cluster& cluster, const Request& request) {
+  cluster.reschedule = true;
+  try {
+    return dispatch(cluster, request);
+  } catch (const Rejection& error) {
+    return refusal(error.status, error.what());
+  } catch (const Refused& error) {
+    return refusal(409, error.what());
+  } catch (const BadInput& error) {
+    return refusal(400, error.what());
+  } catch (const Json::exception& error) {
+    return refusal(400, fmt::format("the request's body is malformed: {}", error.what()));
+  }
+}
+
+}  // namespace millrace::leader

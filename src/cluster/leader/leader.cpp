@@ -1,0 +1,236 @@
+#include "cluster/leader/leader.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/repair.hpp"
+#include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/data/uploads.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/failures.hpp"
+#include "cluster/leader/jobs/queue.hpp"
+#include "cluster/leader/jobs/requests.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/orders.hpp"
+#include "cluster/leader/store.hpp"
+#include "cluster/leader/views.hpp"
+
+namespace millrace {
+
+using namespace leader;
+
+namespace {
+
+// A longer gap between calls means that the leader itself was frozen, which is nobody's silence.
+constexpr double kLongestGapSeconds = 1;
+constexpr double kRoundSeconds = 1;
+constexpr double kScheduleGapSeconds = 50e-6;  // for each worker and job
+constexpr double kLedgerSeconds = 10;
+// In one output. Each takes time in proportion to its job, and nobody else is served meanwhile.
+constexpr Index kMostAssignments = 500;
+
+void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
+  Job* const job = job_of(cluster, worker);
+  if (job == nullptr || report.id != worker.claim->id || report.rank != worker.claim->rank) return;
+  if (report.status.damage.size() != job->run->statuses[report.rank.value].damage.size())
+    take_damage(cluster, report.status.damage);
+  if (report.rank == Rank(0) && report.status.seconds_per_step > 0)
+    job->seconds_per_step = report.status.seconds_per_step;
+  if (report.rank == Rank(0)) take_rows(cluster, *job, report.rows);
+  if (job->run) take_save_report(cluster, *job, report);
+  commit_ready_save(cluster, *job);
+  if (job->run) take_status(cluster, *job, report.rank, report.status);
+}
+
+}  // namespace
+
+struct Leader::State {
+  struct PendingReply {
+    Index request_id;
+    Index touches;  // that must be durable first
+    Answer answer;
+  };
+
+  Cluster cluster;
+  Writer writer{cluster};
+  Repairer repairer{cluster};
+  std::deque<PendingReply> replies;
+  double unix_offset = 0;
+  double called_at = 0;
+  double charged_at = 0;
+  double round_at = 0;
+  double schedule_at = 0;
+  double ledger_at = 0;
+
+  void advance(double now) {
+    if (now <= called_at) return;
+    cluster.now += std::min(now - called_at, kLongestGapSeconds);
+    cluster.date = unix_offset + now;
+    called_at = now;
+  }
+
+  // What need not happen at every tick.
+  void run_round() {
+    round_at = cluster.now + kRoundSeconds;
+    cluster.reschedule = true;
+    for (auto& [id, job] : cluster.jobs)
+      if (job.run) measure_speeds(cluster, job);
+    expire_uploads(cluster);
+    forget_dead_workers(cluster);
+    if (cluster.now >= cluster.roster_due) cluster.touch(Singleton::roster);
+    if (cluster.now >= ledger_at && std::exchange(cluster.usage_unwritten, false)) {
+      ledger_at = cluster.now + kLedgerSeconds;
+      cluster.touch(Singleton::ledger);
+    }
+  }
+
+  // At once on a small cluster, where waiting for a tick would be felt.
+  void schedule_if_due() {
+    if (!cluster.reschedule || cluster.now < schedule_at) return;
+    schedule_at = cluster.now + kScheduleGapSeconds * static_cast<double>(cluster.workers.size() +
+                                                                          cluster.jobs.size());
+    update_storage(cluster);
+    schedule(cluster);
+  }
+
+  const Job* shown(const JobId& id) const {
+    const Job* const job = find(cluster.jobs, id);
+    return job != nullptr && job->durable ? job : nullptr;
+  }
+};
+
+Leader::Leader(Index term, const StoredState& stored, const MachineFigures& machine, double now,
+               double unix_offset)
+    : state_(std::make_unique<State>()) {
+  Cluster& cluster = state_->cluster;
+  cluster.term = term;
+  cluster.machine = machine;
+  cluster.date = unix_offset + now;
+  state_->unix_offset = unix_offset;
+  state_->called_at = now;
+  load(cluster, stored);
+  state_->repairer.on_tick();
+}
+
+Leader::~Leader() = default;
+
+void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  const WorkerInfo& info = heartbeat.info;
+  if (heartbeat.term > cluster.term || info.name.empty()) return;
+
+  if (Worker* const known = find(cluster.workers, info.name)) {
+    const WorkerInfo& before = known->info();
+    const bool has_new_disk = !before.disk_id.empty() && before.disk_id != info.disk_id;
+    if (has_new_disk || before.boot_id != info.boot_id) on_restart(cluster, *known, has_new_disk);
+    if (known->record.down || known->info().boot_id != info.boot_id) retry_soon(cluster);
+  }
+  Worker& worker = greet(cluster, info);
+  if (const Job* job = job_of(cluster, worker);
+      job != nullptr && job->members()[worker.claim->rank.value].boot_id != info.boot_id)
+    lose_member(cluster, worker, "it restarted");
+
+  worker.free_disk_bytes = heartbeat.free_disk_bytes;
+  worker.running = heartbeat.attempt ? std::optional(heartbeat.attempt->id) : std::nullopt;
+  const bool idle = !worker.claim && !worker.running;
+  if (idle && !worker.idle) cluster.reschedule = true;
+  worker.idle = idle;
+
+  if (heartbeat.attempt) take_report(cluster, worker, *heartbeat.attempt);
+  if (heartbeat.term == cluster.term)
+    for (const RepairReport& report : heartbeat.repairs)
+      state_->repairer.take_report(worker, report);
+  if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));
+  cluster.to_order.insert(worker.name());
+}
+
+void Leader::on_link_closed(double now, const NodeName& name) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  Worker* const worker = find(cluster.workers, name);
+  if (worker == nullptr) return;
+  mark_down(cluster, *worker, "its process ended");
+  lose_member(cluster, *worker, worker->note);
+}
+
+void Leader::on_request(double now, Index request_id, const Request& request) {
+  state_->advance(now);
+  if (request.action == "upload" || request.action == "slab_place") update_storage(state_->cluster);
+  Answer answer = handle(state_->cluster, request);
+  state_->replies.push_back({request_id, state_->cluster.touches, std::move(answer)});
+}
+
+void Leader::on_committed(double now) {
+  state_->advance(now);
+  state_->writer.on_committed();
+  state_->repairer.on_committed();
+  collect_garbage(state_->cluster);
+}
+
+void Leader::on_tick(double now) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  charge_usage(cluster, cluster.now - std::exchange(state_->charged_at, cluster.now));
+  for (const Worker* worker : find_silent_workers(cluster))
+    lose_member(cluster, *worker, worker->note);
+  update_storage(cluster);
+  for (auto& [id, job] : cluster.jobs) {
+    if (job.run) watch_attempt(cluster, job);
+    if (job.run) watch_saves(cluster, job);
+    if (job.run) place_saves(cluster, job);
+  }
+  if (cluster.now >= state_->round_at) state_->run_round();
+  state_->schedule_if_due();
+  collect_garbage(cluster);
+  state_->repairer.on_tick();
+}
+
+Leader::Output Leader::take_output(double now) {
+  state_->advance(now);
+  Cluster& cluster = state_->cluster;
+  state_->schedule_if_due();
+  Output output{.batch = state_->writer.next_batch(), .notes = std::exchange(cluster.notes, {})};
+  for (Index assignments = 0; !cluster.to_order.empty() && assignments < kMostAssignments;) {
+    const Worker* const worker =
+        find(cluster.workers, cluster.to_order.extract(cluster.to_order.begin()).value());
+    if (worker == nullptr || !worker->up()) continue;
+    const Orders& orders =
+        output.orders.emplace_back(worker->name(), orders_for(cluster, *worker)).second;
+    if (orders.duty && orders.duty->assignment) ++assignments;
+  }
+  auto& replies = state_->replies;
+  for (; !replies.empty() && replies.front().touches <= state_->writer.durable_through();
+       replies.pop_front())
+    output.replies.emplace_back(replies.front().request_id, replies.front().answer());
+  return output;
+}
+
+std::optional<Json> Leader::status(const JobId& id) const {
+  const Job* const job = state_->shown(id);
+  return job ? std::optional(status_view(state_->cluster, *job)) : std::nullopt;
+}
+
+std::optional<Json> Leader::position(const JobId& id) const {
+  const Job* const job = state_->shown(id);
+  return job ? std::optional(position_view(*job)) : std::nullopt;
+}
+
+Json Leader::queue() const { return queue_view(state_->cluster); }
+Json Leader::workers() const { return workers_view(state_->cluster); }
+Json Leader::usage() const { return usage_view(state_->cluster); }
+
+Directory Leader::unheard() const {
+  Directory directory;
+  for (const auto& [name, worker] : state_->cluster.workers)
+    if (!worker.heard && !worker.record.down) directory[name] = worker.info().storage;
+  return directory;
+}
+
+std::optional<DatasetAccess> Leader::dataset(const DatasetId& id) const {
+  const Dataset* const dataset = find_committed(state_->cluster, id);
+  if (dataset == nullptr) return std::nullopt;
+  const Manifest& manifest = dataset->durable->manifest;
+  return DatasetAccess{{dataset->durable, &manifest}, addresses_of(state_->cluster, manifest)};
+}
+
+}  // namespace millrace

@@ -1,0 +1,102 @@
+// The leader's logic, as a state machine without I/O, threads or a clock of its own.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/json.hpp"
+#include "cluster/protocol/heartbeat.hpp"
+#include "planning/planner.hpp"
+
+namespace millrace {
+
+// What a new leader starts from: the effect of every batch that was ever committed.
+struct StoredState {
+  std::map<std::string, Bytes> records;
+  std::map<std::string, Bytes> files;
+  std::map<JobId, std::vector<Row>> unsaved_rows;  // those after the job's last `LogChange::saved`
+};
+
+struct LogChange {
+  JobId job;
+  std::vector<Row> append;    // continuing the job's log
+  std::optional<Step> saved;  // a new leader no longer needs the rows up to here
+  bool erase = false;
+};
+
+// Commits as a whole or not at all, and only while this leader's term lasts.
+struct Batch {
+  // Small, and kept in etcd; nothing deletes the key. With `logs`, at most 40 entries and 1 MB.
+  std::map<std::string, std::optional<Bytes>> records;
+  // Of any size, such as manifests, and kept on a majority of coordinators. Each counts as one of
+  // those entries.
+  std::map<std::string, std::optional<Bytes>> files;
+  std::vector<LogChange> logs;
+};
+
+// A client's change, already authenticated. docs/http-api.md gives the actions and their bodies.
+struct Request {
+  std::string user;
+  bool administrator = false;
+  std::string action;  // "submit", "pause", "drain", ...
+  std::string target;  // the job or node
+  Json body;
+};
+
+struct Reply {
+  int status = 200;  // as in HTTP
+  Json body;
+};
+
+// A committed dataset and how to reach it.
+struct DatasetAccess {
+  std::shared_ptr<const Manifest> manifest;
+  Directory directory;
+};
+
+// Times are seconds on a monotonic clock. Nothing leaves it, as an order, a reply or a view,
+// before the state that it rests on is durable.
+class Leader {
+ public:
+  struct Output {
+    std::optional<Batch> batch;  // never while an earlier one awaits `on_committed`
+    std::vector<std::pair<NodeName, Orders>> orders;
+    std::vector<std::pair<Index, Reply>> replies;
+    std::vector<std::string> notes;  // for the log: decisions, with their evidence
+  };
+
+  // `term` exceeds every earlier leader's. `unix_offset` plus a time gives the date.
+  Leader(Index term, const StoredState& stored, const MachineFigures& machine, double now,
+         double unix_offset);
+  ~Leader();
+
+  void on_heartbeat(double now, Heartbeat heartbeat);
+  // The worker's process is gone: its link and its port are closed, which a pause does not cause.
+  void on_link_closed(double now, const NodeName& worker);
+  void on_request(double now, Index request_id, const Request& request);
+  // There is no "failed": when a batch cannot be committed, this object is discarded.
+  void on_committed(double now);
+  // About ten times a second.
+  void on_tick(double now);
+  // Call after any run of the above.
+  Output take_output(double now);
+
+  // Views of durable state, as the HTTP API gives them.
+  std::optional<Json> status(const JobId& job) const;
+  std::optional<Json> position(const JobId& job) const;  // only state, step and saved_step
+  Json queue() const;
+  Json workers() const;
+  Json usage() const;
+  // Workers that were up under the last leader, and have yet to find this one. Worth a probe.
+  Directory unheard() const;
+  std::optional<DatasetAccess> dataset(const DatasetId& id) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millrace

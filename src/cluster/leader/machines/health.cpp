@@ -1,0 +1,203 @@
+#include "cluster/leader/machines/health.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kLateSeconds = 3 * kHeartbeatSeconds;
+constexpr double kStrikeHalfLifeSeconds = 600;
+constexpr double kLossStrikes = 1;
+constexpr double kBlameStrikes = 1.5;
+constexpr double kRepeatStrikes = 2.5;  // three losses, or two blames
+constexpr double kDoubtSeconds = 4;     // doubled by each strike
+constexpr double kLongestDoubtSeconds = 600;
+constexpr double kForgetAfterSeconds = 7 * 24 * 3600;
+constexpr double kUnfitSeconds = 60;
+constexpr double kPresumedStorageSeconds = 5;
+
+void add_strikes(const Cluster& cluster, Worker& worker, double strikes) {
+  worker.strikes =
+      worker.strikes * std::exp2((worker.struck_at - cluster.now) / kStrikeHalfLifeSeconds) +
+      strikes;
+  worker.struck_at = cluster.now;
+}
+
+void note_change(Cluster& cluster) {
+  ++cluster.health_changes;
+  cluster.reschedule = true;
+}
+
+}  // namespace
+
+Worker& greet(Cluster& cluster, const WorkerInfo& info) {
+  Worker& worker = cluster.workers[info.name];
+  if (!worker.heard) note_change(cluster);
+  if (worker.record.down || worker.info() != info) {
+    // The doubt runs from its return, or a machine that flaps slowly would never be doubted.
+    if (worker.heard) add_strikes(cluster, worker, kLossStrikes);
+    worker.record.info = info;
+    worker.record.down = false;
+    cluster.arrived_at = cluster.now;
+    worker.unfit_until = kLongAgo;
+    cluster.touch(Singleton::roster);
+    note_change(cluster);
+  }
+  worker.heard = true;
+  worker.heard_at = cluster.now;
+  return worker;
+}
+
+void mark_down(Cluster& cluster, Worker& worker, const std::string& why) {
+  if (worker.record.down) return;
+  worker.record.down = true;
+  worker.record.down_since = cluster.date;
+  worker.down_at = cluster.now;
+  worker.idle = false;
+  worker.note = why;
+  cluster.touch(Singleton::roster);
+  note_change(cluster);
+}
+
+std::vector<Worker*> find_silent_workers(Cluster& cluster) {
+  std::vector<Worker*> silent;
+  for (auto& [name, worker] : cluster.workers) {
+    const double allowed = worker.heard ? kSilenceSeconds : kSearchSeconds;
+    if (worker.record.down || cluster.now - worker.heard_at <= allowed) continue;
+    mark_down(cluster, worker, "it fell silent");
+    silent.push_back(&worker);
+  }
+  return silent;
+}
+
+std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& worker) {
+  if (!worker.record.down) return "it is not down; drain it, then stop it";
+  if (worker.claim || !worker.repairs.empty()) return "its work is still being handed over";
+  for (const auto& [id, dataset] : cluster.datasets)
+    if (dataset.nodes.contains(worker.name()))
+      return fmt::format("data of job {} that it held has not been rebuilt elsewhere", id.job);
+  return std::nullopt;
+}
+
+void forget_worker(Cluster& cluster, const NodeName& name) {
+  cluster.notes.push_back(fmt::format("worker {} is no longer listed", name));
+  cluster.workers.erase(name);
+  cluster.touch(Singleton::roster);
+  note_change(cluster);
+}
+
+void forget_dead_workers(Cluster& cluster) {
+  std::vector<NodeName> dead;
+  for (auto& [name, worker] : cluster.workers) {
+    WorkerRecord& record = worker.record;
+    if (!record.down || record.drained) continue;
+    if (record.down_since == 0) record.down_since = cluster.date;  // an older build stored none
+    if (cluster.date - record.down_since > kForgetAfterSeconds && !reason_to_keep(cluster, worker))
+      dead.push_back(name);
+  }
+  for (const NodeName& name : dead) forget_worker(cluster, name);
+}
+
+bool is_responsive(const Cluster& cluster, const Worker& worker) {
+  return worker.up() && cluster.now - worker.heard_at < kLateSeconds;
+}
+
+void blame(Cluster& cluster, Worker& worker, const std::string& why) {
+  add_strikes(cluster, worker, kBlameStrikes);
+  worker.note = why;
+}
+
+bool is_doubted(const Cluster& cluster, const Worker& worker) {
+  return worker.strikes > 0 &&
+         cluster.now - worker.struck_at <
+             std::min(kDoubtSeconds * std::exp2(worker.strikes), kLongestDoubtSeconds);
+}
+
+bool is_repeat_offender(const Cluster& cluster, const Worker& worker) {
+  return worker.strikes >= kRepeatStrikes && is_doubted(cluster, worker);
+}
+
+std::vector<std::pair<Arithmetic, Index>> count_arithmetics(const Cluster& cluster) {
+  std::vector<std::pair<Arithmetic, Index>> kinds;
+  for (const auto& entry : cluster.workers) {
+    const Worker& worker = entry.second;
+    if (worker.record.down || worker.record.drained) continue;
+    const auto known = std::find_if(kinds.begin(), kinds.end(),
+                                    [&](const auto& kind) { return worker.has(kind.first); });
+    if (known == kinds.end())
+      kinds.emplace_back(worker.arithmetic(), 1);
+    else
+      ++known->second;
+  }
+  std::stable_sort(kinds.begin(), kinds.end(),
+                   [](auto& a, auto& b) { return a.second > b.second; });
+  return kinds;
+}
+
+void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why) {
+  Worker* const worker = find(cluster.workers, node);
+  if (worker == nullptr || worker->unfit_until > cluster.now) return;
+  worker->unfit_until = cluster.now + kUnfitSeconds;
+  worker->note = why;
+}
+
+void update_storage(Cluster& cluster) {
+  std::vector<const Worker*> nodes, unfit, drained;
+  for (const auto& [name, worker] : cluster.workers) {
+    // No save commits without the members of its attempt, so waiting for them costs nothing.
+    if (worker.record.down ||
+        (!worker.heard && !worker.claim && cluster.now > kPresumedStorageSeconds))
+      continue;
+    if (worker.record.drained)
+      drained.push_back(&worker);
+    else
+      (worker.unfit_until > cluster.now ? unfit : nodes).push_back(&worker);
+  }
+  if (nodes.empty() && unfit.empty()) nodes = drained;
+  // A machine that is cut off accuses all the others. Believing it would leave saves unprotected.
+  if (unfit.size() >= nodes.size()) {
+    nodes.insert(nodes.end(), unfit.begin(), unfit.end());
+    std::sort(nodes.begin(), nodes.end(),
+              [](const Worker* a, const Worker* b) { return a->name() < b->name(); });
+  }
+  if (std::equal(nodes.begin(), nodes.end(), cluster.storage.begin(), cluster.storage.end(),
+                 [](const Worker* worker, const StorageNode& node) {
+                   return worker->name() == node.name && worker->info().rack == node.rack;
+                 }))
+    return;
+  cluster.storage.clear();
+  for (const Worker* worker : nodes)
+    cluster.storage.push_back({worker->name(), worker->info().rack});
+  ++cluster.storage_changes;
+}
+
+void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory) {
+  const auto add = [&](const NodeName& name) {
+    const Worker* worker = find(cluster.workers, name);
+    if (worker != nullptr && !worker->record.down) directory.emplace(name, worker->info().storage);
+  };
+  add(placement.owner);
+  for (const NodeName& holder : placement.holders) add(holder);
+}
+
+Directory addresses_of(const Cluster& cluster, const Manifest& manifest) {
+  Directory directory;
+  for (const ShardRecord& shard : manifest.shards)
+    add_addresses(cluster, shard.placement, directory);
+  return directory;
+}
+
+std::string list_of(const std::set<NodeName>& names) {
+  constexpr std::size_t kMostNamed = 4;
+  std::string text;
+  std::size_t count = 0;
+  for (const NodeName& name : names) {
+    if (count == kMostNamed) return fmt::format("{} and {} more", text, names.size() - count);
+    if (++count > 1) text += count == names.size() ? " and " : ", ";
+    text += name;
+  }
+  return text;
+}
+
+}  // namespace millrace::leader

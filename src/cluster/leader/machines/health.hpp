@@ -1,0 +1,49 @@
+// Which workers are up, and how far each is trusted.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// Silence for this long is a loss. A 5 s pause, and the heartbeats around it, fit well inside.
+inline constexpr double kSilenceSeconds = 12;
+// A new leader gives workers this long to find it.
+inline constexpr double kSearchSeconds = 15;
+
+// Notes a heartbeat's sender, which may be new, restarted or back from the dead.
+Worker& greet(Cluster& cluster, const WorkerInfo& info);
+
+void mark_down(Cluster& cluster, Worker& worker, const std::string& why);
+// Marks them down, and returns them.
+std::vector<Worker*> find_silent_workers(Cluster& cluster);
+
+// Why a worker must stay on the roster, if it must.
+std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& worker);
+// If it does return, it is a new worker.
+void forget_worker(Cluster& cluster, const NodeName& name);
+// Forgets those that have been down for a week, unless they were drained for repair.
+void forget_dead_workers(Cluster& cluster);
+
+// Up, and has not missed a couple of heartbeats.
+bool is_responsive(const Cluster& cluster, const Worker& worker);
+
+// Blames `worker` for an attempt's end. It is then doubted, for longer each time.
+void blame(Cluster& cluster, Worker& worker, const std::string& why);
+bool is_doubted(const Cluster& cluster, const Worker& worker);
+bool is_repeat_offender(const Cluster& cluster, const Worker& worker);
+
+// How many healthy workers have each, the commonest first.
+std::vector<std::pair<Arithmetic, Index>> count_arithmetics(const Cluster& cluster);
+
+// Keeps new fragments away from a node for a while.
+void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why);
+void update_storage(Cluster& cluster);
+
+// The storage addresses of those of `placement`'s nodes that may be up.
+void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory);
+Directory addresses_of(const Cluster& cluster, const Manifest& manifest);
+
+// "a", "a and b", or "a, b, c, d and 7 more".
+std::string list_of(const std::set<NodeName>& names);
+
+}  // namespace millrace::leader

@@ -1,0 +1,267 @@
+#include "cluster/leader/machines/staffing.hpp"
+
+#include <algorithm>
+
+#include "cluster/leader/machines/arrangements.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/speeds.hpp"
+#include "cluster/leader/machines/stragglers.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr Index kCountsCompared = 4;
+constexpr double kWorthFewerWorkers = 0.8;  // of the step time
+constexpr double kWorthNewLayout = 1.1;     // times as many workers
+constexpr double kGibibyte = 1 << 30;
+
+// Keeps the candidates with the job's own arithmetic, or if the cluster has too few of those to run
+// it, with the commonest.
+void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
+  const std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
+  if (kinds.size() < 2) return;
+  const Arithmetic* chosen = &kinds.front().first;
+  for (const auto& [kind, count] : kinds)
+    if (job.next.attempt && kind == job.next.attempt->arithmetic && count >= job.spec().fewest)
+      chosen = &kind;
+  std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(*chosen); });
+}
+
+std::map<std::string_view, Rank> former_ranks(const Job& job) {
+  std::map<std::string_view, Rank> ranks;
+  if (job.next.attempt)
+    for (const Member& member : job.members()) ranks.emplace(member.name, Rank(std::ssize(ranks)));
+  return ranks;
+}
+
+void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
+  const auto former = former_ranks(job);
+  using Key = std::tuple<bool, bool, bool, bool, double>;
+  std::vector<std::pair<Key, Worker*>> keyed;
+  keyed.reserve(candidates.size());
+  for (Worker* const worker : candidates)
+    keyed.emplace_back(Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
+                           is_slow(cluster, *worker), !former.contains(worker->name()),
+                           -known_speed(cluster, *worker).value_or(1)),
+                       worker);
+  std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
+  for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
+}
+
+struct Room {
+  Index memory = 0;
+  Index disk = 0;
+};
+
+std::map<std::string_view, Room> room_taken(const Cluster& cluster, const Job& job) {
+  std::map<std::string_view, Room> taken;
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.claim && worker.claim->id.job != job.id)
+      if (const std::optional<Run>& run = cluster.jobs.at(worker.claim->id.job).run)
+        taken[worker.host()].memory += run->estimate.memory_bytes;
+  return taken;
+}
+
+// The first `count` candidates that have room, or fewer.
+std::vector<Worker*> take_with_room(const Job& job, std::span<Worker* const> candidates,
+                                    Index count, const Estimate& need,
+                                    std::map<std::string_view, Room> taken, bool as_if_alone) {
+  std::vector<Worker*> chosen;
+  for (Worker* const worker : candidates) {
+    if (std::ssize(chosen) == count) break;
+    Room& used = taken[worker->host()];
+    // A job that has saved already has much of its share on the disks.
+    const bool counts_free = !as_if_alone && !job.progress().save;
+    const Index disk = counts_free ? worker->free_disk_bytes : worker->info().disk_bytes;
+    if (used.memory + need.memory_bytes > worker->info().memory_bytes ||
+        used.disk + need.disk_bytes > disk)
+      continue;
+    used.memory += need.memory_bytes;
+    used.disk += need.disk_bytes;
+    chosen.push_back(worker);
+  }
+  return chosen;
+}
+
+// Survivors keep their ranks, and so find their shards on their own disks. Of the others, the
+// best take the costliest blocks.
+std::vector<Worker*> assign_ranks(const Cluster& cluster, const Job& job, const Layout& layout,
+                                  const std::vector<Worker*>& chosen) {
+  const auto former = former_ranks(job);
+  std::vector<Worker*> ranked(chosen.size()), newcomers;
+  for (Worker* const worker : chosen) {
+    const Rank* const rank = find(former, worker->name());
+    if (rank != nullptr && rank->value < std::ssize(ranked))
+      ranked[rank->value] = worker;
+    else
+      newcomers.push_back(worker);
+  }
+  std::vector<double> lightness(ranked.size());
+  if (std::ranges::any_of(newcomers,
+                          [](const Worker* worker) { return worker->record.speed > 0; })) {
+    lightness =
+        BusyModel(job.spec().settings, layout, cluster.machine, is_on_one_host(chosen)).of(layout);
+    for (double& work : lightness) work = -work;
+  }
+  auto newcomer = newcomers.begin();
+  for (const Index rank : rising_order(lightness))
+    if (ranked[rank] == nullptr) ranked[rank] = *newcomer++;
+  return ranked;
+}
+
+}  // namespace
+
+const Layout* layout_for(const Cluster& cluster, Job& job, Index count) {
+  if (job.next.attempt) {
+    const Layout& last = job.next.attempt->layout;
+    const std::array shape{last.rows(), last.columns()};
+    if (last.ranks() == count && job.spec().settings.resources.layout.value_or(shape) == shape)
+      return &last;
+  }
+  const auto [entry, is_new] = job.layouts.try_emplace(count);
+  if (is_new) {
+    Case settings = job.spec().settings;
+    if (job.next.attempt) settings.solver.scheme = job.next.attempt->layout.scheme;
+    entry->second = choose_layout(settings, count, cluster.machine);
+  }
+  return entry->second ? &*entry->second : nullptr;
+}
+
+std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
+                                Index least, bool as_if_alone) {
+  if (std::ssize(candidates) < least) return std::nullopt;
+  keep_one_arithmetic(cluster, job, candidates);
+  sort_best_first(cluster, job, candidates);
+  const auto taken = as_if_alone ? std::map<std::string_view, Room>() : room_taken(cluster, job);
+
+  double seconds = 0;
+  const auto crew_of = [&](Index count) -> std::optional<Crew> {
+    const Layout* const layout = layout_for(cluster, job, count);
+    if (layout == nullptr) return std::nullopt;
+    const Estimate need = estimate(job.spec().settings, *layout, cluster.machine);
+    const auto chosen = take_with_room(job, candidates, count, need, taken, as_if_alone);
+    if (std::ssize(chosen) < count) return std::nullopt;
+    seconds = need.seconds_per_step;
+    return Crew{*layout, assign_ranks(cluster, job, *layout, chosen)};
+  };
+
+  const Index wanted = full_count(job);
+  const Index most = std::min(wanted, std::ssize(candidates));
+  const Index before = job.next.attempt ? job.next.attempt->layout.ranks() : 0;
+  if (most < wanted && least <= before && before <= most &&
+      static_cast<double>(most) < kWorthNewLayout * static_cast<double>(before))
+    if (auto same = crew_of(before)) return same;
+
+  // A count such as a large prime can be much slower than one a little smaller.
+  std::optional<Crew> best;
+  double best_seconds = 0;
+  for (Index count = most, compared = 0; count >= least && compared < kCountsCompared; --count) {
+    if (best) ++compared;
+    std::optional<Crew> crew = crew_of(count);
+    if (!crew || (best && seconds > kWorthFewerWorkers * best_seconds)) continue;
+    if (count == wanted) return crew;
+    best = std::move(crew);
+    best_seconds = seconds;
+  }
+  return best;
+}
+
+Index full_count(const Job& job) {
+  const JobSpec& spec = job.spec();
+  const AttemptRecord* const attempt = job.next.attempt.get();
+  const bool is_balanced = attempt != nullptr && attempt->balanced_for == spec.wanted &&
+                           !spec.settings.resources.layout &&
+                           attempt->layout.ranks() >= spec.fewest;
+  return is_balanced ? attempt->layout.ranks() : spec.wanted - spec.left_over;
+}
+
+bool has_room(const Cluster& cluster, const Job& job, const Crew& crew) {
+  const Case& settings = job.spec().settings;
+  const Layout& layout = crew.layout;
+  // On one host only the total matters, and the cuts do not change that.
+  const Estimate need = estimate(settings,
+                                 is_on_one_host(crew.workers)
+                                     ? Layout::even(settings.grid, layout.rows(), layout.columns(),
+                                                    layout.pressure, layout.scheme)
+                                     : layout,
+                                 cluster.machine);
+  return std::ssize(take_with_room(job, crew.workers, crew.layout.ranks(), need,
+                                   room_taken(cluster, job), false)) == crew.layout.ranks();
+}
+
+CrewPlan plan_of(const Crew& crew) {
+  CrewPlan plan{crew.layout};
+  for (const Worker* worker : crew.workers) plan.members.push_back(worker->name());
+  return plan;
+}
+
+std::optional<Crew> crew_as_planned(const Job& job, const CrewPlan& plan,
+                                    std::span<Worker* const> candidates) {
+  std::map<std::string_view, Worker*> by_name;
+  for (Worker* const worker : candidates) by_name[worker->name()] = worker;
+  Crew crew{.layout = plan.layout, .by_speed = true};
+  for (const NodeName& name : plan.members) {
+    Worker* const* const worker = find(by_name, name);
+    if (worker == nullptr || !(*worker)->has(job.next.attempt->arithmetic)) return std::nullopt;
+    crew.workers.push_back(*worker);
+  }
+  return crew;
+}
+
+std::vector<Worker*> healthy_workers(Cluster& cluster) {
+  std::vector<Worker*> healthy;
+  for (auto& [name, worker] : cluster.workers)
+    if (!worker.record.down && !worker.record.drained) healthy.push_back(&worker);
+  return healthy;
+}
+
+Index capacity_for(Cluster& cluster, Job& job) {
+  if (job.capacity_as_of != cluster.health_changes) {
+    const auto crew = choose_crew(cluster, job, healthy_workers(cluster), job.spec().fewest, true);
+    job.capacity = crew ? crew->layout.ranks() : 0;
+    job.capacity_as_of = cluster.health_changes;
+  }
+  return job.capacity;
+}
+
+std::string shortfall(Cluster& cluster, Job& job) {
+  const JobSpec& spec = job.spec();
+  std::vector<Worker*> workers = healthy_workers(cluster);
+  const Index healthy = std::ssize(workers);
+  if (healthy < spec.fewest)
+    return fmt::format("it needs at least {} worker{}, and {} {} healthy", spec.fewest,
+                       spec.fewest == 1 ? "" : "s", healthy, healthy == 1 ? "is" : "are");
+  keep_one_arithmetic(cluster, job, workers);
+  if (std::ssize(workers) < spec.fewest)
+    return fmt::format(
+        "it needs at least {} workers with the same build and arithmetic, and only {} of the {} "
+        "healthy ones agree",
+        spec.fewest, workers.size(), healthy);
+
+  for (Index count = std::min(spec.wanted, std::ssize(workers)); count >= spec.fewest; --count) {
+    const Layout* const layout = layout_for(cluster, job, count);
+    if (layout == nullptr) continue;
+    const Estimate need = estimate(spec.settings, *layout, cluster.machine);
+    std::map<std::string_view, Index> sharing;
+    for (const Worker* worker : workers) ++sharing[worker->host()];
+    std::vector<Index> memory, disk;
+    for (const Worker* worker : workers) {
+      const Index share = std::min(sharing[worker->host()], count);
+      memory.push_back(worker->info().memory_bytes / share);
+      disk.push_back(worker->info().disk_bytes / share);
+    }
+    const auto offered = [&](std::vector<Index>& sizes) {
+      std::sort(sizes.rbegin(), sizes.rend());
+      return static_cast<double>(sizes[count - 1]) / kGibibyte;
+    };
+    return fmt::format(
+        "on each of {} worker{} it needs {:.2f} GiB of memory and {:.2f} GiB of disk, and the "
+        "healthy ones have {:.2f} GiB and {:.2f} GiB each",
+        count, count == 1 ? "" : "s", static_cast<double>(need.memory_bytes) / kGibibyte,
+        static_cast<double>(need.disk_bytes) / kGibibyte, offered(memory), offered(disk));
+  }
+  return fmt::format("its grid cannot be cut for any count of workers from {} to {}", spec.fewest,
+                     std::min(spec.wanted, std::ssize(workers)));
+}
+
+}  // namespace millrace::leader

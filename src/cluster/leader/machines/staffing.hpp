@@ -1,0 +1,38 @@
+// Choosing a layout for a job, and a worker for each of its ranks.
+#pragma once
+
+#include "cluster/leader/jobs/attempts.hpp"
+
+namespace millrace::leader {
+
+// The planner's layout for `count` workers, or the job's last one if that has as many.
+const Layout* layout_for(const Cluster& cluster, Job& job, Index count);
+
+// The best crew of `least` to `full_count` workers from `candidates`, which share one arithmetic
+// and have the memory. Former members keep their ranks. With `as_if_alone`, other jobs' memory and
+// stored data do not count.
+std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
+                                Index least, bool as_if_alone = false);
+
+// The workers that `job` has when it lacks none: those that it wants, less any that it is faster
+// without.
+Index full_count(const Job& job);
+
+CrewPlan plan_of(const Crew& crew);
+// Nothing unless all its machines are among `candidates`.
+std::optional<Crew> crew_as_planned(const Job& job, const CrewPlan& plan,
+                                    std::span<Worker* const> candidates);
+
+// Whether its workers have the memory and disk for their blocks.
+bool has_room(const Cluster& cluster, const Job& job, const Crew& crew);
+
+// Not known to be down, and not drained; busy or not.
+std::vector<Worker*> healthy_workers(Cluster& cluster);
+
+// How many workers `job` would get if it had the cluster to itself; 0 if it could not run.
+Index capacity_for(Cluster& cluster, Job& job);
+
+// What a job with no capacity needs, and what there is.
+std::string shortfall(Cluster& cluster, Job& job);
+
+}  // namespace millrace::leader

@@ -1,0 +1,91 @@
+#include "cluster/leader/orders.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// The cells of `from` that interpolating onto `block` of `to` can read: those about its heights.
+Box cells_around(const Grid& from, const Grid& to, const Box& block) {
+  constexpr Index kStencilCells = 5;
+  const auto face_above = [&](Index j) {
+    return std::lower_bound(from.y_faces.begin(), from.y_faces.end(), to.y_faces[j]) -
+           from.y_faces.begin();
+  };
+  Box cells = from.cells();
+  cells.y = cells.y.intersect(
+      {face_above(block.y.begin) - kStencilCells, face_above(block.y.end) + kStencilCells});
+  return cells;
+}
+
+// Nothing once the records have moved on, for every rank must be given the same beginning.
+std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
+                                         const Claim& claim) {
+  const JobRecord& record = *job.durable;
+  const AttemptRecord& attempt = *record.attempt;
+  if (record.progress.saved() != attempt.from || record.spec->revision != attempt.revision)
+    return std::nullopt;
+  Assignment assignment{.id = claim.id,
+                        .rank = claim.rank,
+                        .settings = record.spec->settings,
+                        .layout = attempt.layout,
+                        .logged_dt = job.log.time_steps(attempt.from, attempt.replay_to)};
+  for (const Rank peer : attempt.layout.reachable(claim.rank))
+    assignment.peers[peer] = attempt.members[peer.value].mesh;
+
+  // The end may have been moved to before the last row shown, which still needs its save.
+  TimeSettings& time = assignment.settings.time;
+  if (attempt.replay_to > attempt.from &&
+      time.reached(attempt.replay_to, job.log.at(attempt.replay_to).time)) {
+    time.steps = attempt.replay_to;
+    time.end_time.reset();
+  }
+
+  if (const std::optional<DatasetId>& id = beginning(record)) {
+    const Dataset* const dataset = find(cluster.datasets, *id);
+    if (dataset == nullptr) return std::nullopt;
+    const Manifest& whole = dataset->durable->manifest;
+    const Grid& grid = assignment.settings.grid;
+    const Box block = attempt.layout.block(claim.rank, grid.nx);
+    if (record.progress.save)
+      assignment.save = whole.part_for(block);
+    else
+      assignment.start = whole.part_for(cells_around(whole.header.field.grid, grid, block));
+    assignment.directory =
+        addresses_of(cluster, assignment.save ? *assignment.save : *assignment.start);
+  }
+  return assignment;
+}
+
+std::optional<Duty> duty_for(const Cluster& cluster, const Worker& worker) {
+  if (!worker.claim) return std::nullopt;
+  const Claim& claim = *worker.claim;
+  const Job& job = cluster.jobs.at(claim.id.job);
+  const JobRecord& record = *job.durable;
+  const Progress& progress = record.progress;
+  if (!progress.live || progress.attempt != claim.id.attempt ||
+      record.attempt->members[claim.rank.value].boot_id != worker.info().boot_id)
+    return std::nullopt;
+
+  Duty duty{.id = claim.id,
+            .directive = {.logged = computed(record, job.log.durable()),
+                          .saved = progress.saved(),
+                          .abandoned = progress.abandoned,
+                          .save_and_stop = progress.stop != Stop::none}};
+  if (worker.running != claim.id) duty.assignment = assignment_for(cluster, job, claim);
+  duty.placement = job.placements[claim.rank.value];
+  add_addresses(cluster, duty.placement, duty.directory);
+  return duty;
+}
+
+}  // namespace
+
+Orders orders_for(const Cluster& cluster, const Worker& worker) {
+  Orders orders{cluster.term, duty_for(cluster, worker), {}, dead_on(cluster, worker)};
+  for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
+  return orders;
+}
+
+}  // namespace millrace::leader

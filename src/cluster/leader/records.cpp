@@ -1,0 +1,87 @@
+#include "cluster/leader/records.hpp"
+
+#include "base/json.hpp"
+
+namespace millrace::leader {
+
+constexpr Index kFormat = 1;
+
+MILLRACE_JSON(JobSpec, user, request_id, file_name, case_text, settings, wanted, fewest, start,
+              submitted, revision, left_over)
+MILLRACE_JSON(Arithmetic, build, fingerprint)
+MILLRACE_JSON(Member, name, boot_id, mesh)
+MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
+MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
+MILLRACE_JSON(AttemptRecord, layout, members, arithmetic, revision, from, replay_to, overtook,
+              lineages, history, balanced_for)
+MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
+                   {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
+                   {JobState::finished, "finished"}, {JobState::failed, "failed"},
+                   {JobState::cancelled, "cancelled"})
+MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
+MILLRACE_JSON(Progress, state, reason, cause, active, blown_up, attempt, live, stop, verified,
+              abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step, started,
+              ended)
+MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad)
+MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_until, times_slow, damaged,
+              speed, down_since)
+MILLRACE_JSON(Usage, seconds, recent_seconds)
+MILLRACE_JSON(Ledger, next_job, usage, deletions)
+
+std::string dataset_key(const DatasetId& id) {
+  return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,
+                     static_cast<int>(id.kind));
+}
+
+namespace {
+
+// etcd does not notice damage to its own database. So a record's last member, `sum`, is the
+// checksum of all the bytes before its own.
+constexpr std::size_t kSumBytes = sizeof(std::uint64_t);
+
+Bytes sum_for(ByteView packed) {
+  const std::uint64_t sum = checksum(packed.first(packed.size() - kSumBytes));
+  const ByteView bytes = bytes_of(std::span(&sum, 1));
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace
+
+bool is_sound(ByteView bytes) {
+  return bytes.size() >= kSumBytes && std::ranges::equal(bytes.last(kSumBytes), sum_for(bytes));
+}
+
+template <class T>
+Bytes pack(const T& record) {
+  Json stored;
+  stored["format"] = kFormat;
+  stored["record"] = record;
+  stored["sum"] = Json::binary(Bytes(kSumBytes));
+  Bytes packed = Json::to_cbor(stored);
+  std::ranges::copy(sum_for(packed), packed.end() - kSumBytes);
+  return packed;
+}
+
+template <class T>
+T unpack(ByteView bytes) {
+  const Json stored = parse_cbor(bytes);
+  if (const Index format = stored.at("format"); format > kFormat)
+    fail("the cluster's records have format {}, and this millrace reads only {}: use a newer one",
+         format, kFormat);
+  if (stored.contains("sum") && !is_sound(bytes))
+    fail("one of the cluster's records is damaged on this coordinator's disk");
+  return stored.at("record").get<T>();
+}
+
+#define MILLRACE_STORED(Type)       \
+  template Bytes pack(const Type&); \
+  template Type unpack<Type>(ByteView)
+
+MILLRACE_STORED(Progress);
+MILLRACE_STORED(JobSpec);
+MILLRACE_STORED(AttemptRecord);
+MILLRACE_STORED(DatasetRecord);
+MILLRACE_STORED(Ledger);
+MILLRACE_STORED(std::vector<WorkerRecord>);
+
+}  // namespace millrace::leader

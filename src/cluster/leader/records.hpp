@@ -1,0 +1,170 @@
+// What the leader stores, and under which keys. Everything else it can learn again from heartbeats.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/protocol/heartbeat.hpp"
+
+namespace millrace::leader {
+
+// What the user asked for.
+struct JobSpec {
+  std::string user;
+  std::string request_id;
+  std::string file_name;
+  std::string case_text;
+  Case settings;
+  Index wanted = 0;  // workers
+  Index fewest = 0;
+  Index left_over = 0;             // of those wanted, because the job is faster without them
+  std::optional<DatasetId> start;  // an upload, or a parent's save
+  double submitted = 0;
+  Index revision = 0;  // rises with each change that a running solver would have to know
+};
+
+// Machines with the same arithmetic give the same bits.
+struct Arithmetic {
+  std::string build;
+  std::string fingerprint;
+  auto operator<=>(const Arithmetic&) const = default;
+};
+
+struct Member {
+  NodeName name;
+  std::string boot_id;
+  Address mesh;
+};
+
+// A stretch of the log that one layout and one build computed.
+struct Lineage {
+  Index lineage = 0;
+  Step first_step;
+  std::string layout_id;
+  std::string build;
+};
+
+struct AttemptSummary {
+  Attempt attempt;
+  double date = 0;
+  Step from_step;
+  Index workers = 0;
+  std::string layout_id;
+  Index lineage = 0;
+  std::string cause;
+};
+
+// A job's latest attempt, running or not, with a bounded account of those before it.
+struct AttemptRecord {
+  Layout layout;
+  std::vector<Member> members;  // by rank
+  Arithmetic arithmetic;
+  Index revision = 0;      // of the spec that it was started with
+  Step from;               // the save that it began at
+  Step replay_to;          // the end of the log when it began
+  JobId overtook;          // the waiting job that it was backfilled past
+  Index balanced_for = 0;  // JobSpec::wanted, if the layout was cut to suit measured speeds
+  std::vector<Lineage> lineages;
+  std::vector<AttemptSummary> history;
+};
+
+enum class JobState { queued, running, recovering, paused, finished, failed, cancelled };
+
+// Why an attempt has been asked to save and stop.
+enum class Stop { none, restart, yield };
+
+// The part of a job that changes with every save.
+struct Progress {
+  JobState state = JobState::queued;
+  std::string reason;
+  std::string cause;   // why the last attempt ended
+  bool active = true;  // the job is to run whenever it can
+  bool blown_up = false;
+
+  Attempt attempt;    // only this attempt can log rows or commit saves,
+  bool live = false;  // and only while this is set
+  Stop stop = Stop::none;
+  Step verified;   // how far it has recomputed the log, up to AttemptRecord::replay_to
+  Step abandoned;  // its saves up to here have committed or never will
+
+  std::optional<DatasetId> save;
+  Row saved_row;
+  double saved_date = 0;
+  double save_seconds = 0;
+  double seconds_per_step = 0;  // at that save
+
+  std::optional<double> started;
+  std::optional<double> ended;
+
+  Step saved() const { return saved_row.step; }
+  bool operator==(const Progress&) const = default;
+};
+
+// The large parts are shared between copies, and stored again only when they are replaced.
+struct JobRecord {
+  std::shared_ptr<const JobSpec> spec;
+  std::shared_ptr<const AttemptRecord> attempt;  // null before the first
+  Progress progress;
+};
+
+using Copy = std::pair<Rank, NodeName>;
+
+struct DatasetRecord {
+  Manifest manifest;
+  bool kept = false;   // for as long as its job exists: a snapshot, or records
+  std::string user;    // of an upload
+  std::set<Copy> bad;  // missing or damaged, and not yet rebuilt
+};
+
+struct WorkerRecord {
+  WorkerInfo info;
+  bool down = false;
+  double down_since = 0;  // a date
+  bool drained = false;
+  double restarted = 0;   // the date when it was last found with a new process or disk
+  std::string slow;       // the resource by which it last held a job back
+  double slow_until = 0;  // the date when it is to be tried again
+  Index times_slow = 0;
+  double speed = 0;   // relative to a typical machine; 0 until it has been measured
+  Index damaged = 0;  // copies found missing or wrong on it
+};
+
+struct Usage {
+  double seconds = 0;         // of one worker
+  double recent_seconds = 0;  // the same, fading with age
+};
+
+struct Ledger {
+  Index next_job = 1;
+  std::map<std::string, Usage> usage;
+  std::vector<std::uint64_t> deletions;  // checksums of the latest requests that deleted a job
+};
+
+inline constexpr std::string_view kLedgerKey = "ledger";
+inline constexpr std::string_view kRosterKey = "roster";
+inline constexpr std::string_view kProgressPrefix = "job/";
+inline constexpr std::string_view kSpecPrefix = "spec/";
+inline constexpr std::string_view kAttemptPrefix = "attempt/";
+inline constexpr std::string_view kDatasetPrefix = "dataset/";
+
+std::string dataset_key(const DatasetId& id);
+
+// For Progress, JobSpec, AttemptRecord, DatasetRecord, Ledger and a vector of WorkerRecords.
+template <class T>
+Bytes pack(const T& record);
+// Throws if it is damaged, or a newer millrace wrote it.
+template <class T>
+T unpack(ByteView bytes);
+// Whether a packed record passes its checksum.
+bool is_sound(ByteView bytes);
+
+MILLRACE_HAS_JSON(JobState);
+MILLRACE_HAS_JSON(Lineage);
+MILLRACE_HAS_JSON(AttemptSummary);
+
+}  // namespace millrace::leader

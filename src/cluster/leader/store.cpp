@@ -1,0 +1,167 @@
+#include "cluster/leader/store.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr std::size_t kMostEntries = 40;
+constexpr std::size_t kMostEntriesOfOneJob = 6;  // progress, spec, attempt, two manifests, rows
+constexpr Index kMostRows = 5000;
+
+std::string key(std::string_view prefix, const JobId& job) { return std::string(prefix) + job; }
+
+template <class T>
+std::shared_ptr<const T> load_file(const StoredState& stored, const std::string& name) {
+  const Bytes* bytes = find(stored.files, name);
+  return bytes ? std::make_shared<const T>(unpack<T>(*bytes)) : nullptr;
+}
+
+void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, ByteView progress) {
+  Job& job = cluster.jobs[id];
+  job.id = id;
+  job.next = {load_file<JobSpec>(stored, key(kSpecPrefix, id)),
+              load_file<AttemptRecord>(stored, key(kAttemptPrefix, id)),
+              unpack<Progress>(progress)};
+  const std::vector<Row>* rows = find(stored.unsaved_rows, id);
+  job.log = Log(job.progress().saved_row, rows ? std::span(*rows) : std::span<const Row>());
+
+  if (!job.next.attempt && job.progress().live) {
+    job.progress().live = false;
+    show(cluster, job, JobState::recovering, "every coordinator has lost its attempt's record");
+  }
+  if (!job.next.spec) {
+    job.next.spec = std::make_shared<const JobSpec>();
+    job.progress().live = job.progress().active = false;
+    show(cluster, job, JobState::failed, "every coordinator has lost its case");
+  }
+  job.seconds_per_step = job.progress().seconds_per_step;
+  job.durable = job.next;
+  if (!job.spec().request_id.empty())
+    cluster.submissions[{job.spec().user, job.spec().request_id}] = id;
+  adopt(cluster, job);
+}
+
+}  // namespace
+
+void load(Cluster& cluster, const StoredState& stored) {
+  if (const Bytes* ledger = find(stored.records, std::string(kLedgerKey)))
+    cluster.ledger = unpack<Ledger>(*ledger);
+  cluster.durable_next_job = cluster.ledger.next_job;
+  if (const Bytes* roster = find(stored.files, std::string(kRosterKey)))
+    for (const WorkerRecord& record : unpack<std::vector<WorkerRecord>>(*roster))
+      cluster.workers[record.info.name].record = record;
+  update_storage(cluster);
+  for (const auto& [name, bytes] : stored.files)
+    if (name.starts_with(kDatasetPrefix)) adopt(cluster, unpack<DatasetRecord>(bytes));
+  for (const auto& [name, bytes] : stored.records)
+    if (name.starts_with(kProgressPrefix))
+      load_job(cluster, stored, name.substr(kProgressPrefix.size()), bytes);
+}
+
+std::optional<Batch> Writer::next_batch() {
+  if (in_flight_ || cluster_.touched.empty()) return std::nullopt;
+  Batch batch;
+  rows_left_ = kMostRows;
+  const auto entries = [&] {
+    return batch.records.size() + batch.files.size() + batch.logs.size();
+  };
+  while (!cluster_.touched.empty() && entries() + kMostEntriesOfOneJob <= kMostEntries) {
+    const auto& [id, touch] = cluster_.touched.front();
+    if (!std::visit([&](const auto& which) { return write(which, batch); }, id)) break;
+    written_through_ = touch;
+    cluster_.is_touched.erase(id);
+    cluster_.touched.pop_front();
+  }
+  in_flight_ = entries() > 0;
+  if (in_flight_) return batch;
+  on_committed();
+  return next_batch();
+}
+
+void Writer::on_committed() {
+  in_flight_ = false;
+  durable_through_ = written_through_;
+  for (const auto& effect : std::exchange(effects_, {})) effect();
+}
+
+bool Writer::write(Singleton which, Batch& batch) {
+  if (which == Singleton::ledger) {
+    batch.records[std::string(kLedgerKey)] = pack(cluster_.ledger);
+    effects_.emplace_back(
+        [this, next_job = cluster_.ledger.next_job] { cluster_.durable_next_job = next_job; });
+  } else {
+    cluster_.roster_due = std::numeric_limits<double>::infinity();
+    std::vector<WorkerRecord> roster;
+    for (const auto& [name, worker] : cluster_.workers) roster.push_back(worker.record);
+    batch.files[std::string(kRosterKey)] = pack(roster);
+  }
+  return true;
+}
+
+bool Writer::write(const JobId& id, Batch& batch) {
+  Job* const job = find(cluster_.jobs, id);
+  if (job == nullptr) return true;
+  if (job->deleted) return erase(*job, batch), true;
+
+  LogChange change{.job = id, .append = job->log.unwritten(rows_left_)};
+  rows_left_ -= std::ssize(change.append);
+  const Step logged = job->log.durable() + std::ssize(change.append);
+  const JobRecord before = job->durable.value_or(JobRecord{});
+  // A save, or the job's end, must never be durable before the rows that lead up to it.
+  const bool whole = logged == job->log.end();
+  const JobRecord& after = whole ? job->next : before;
+
+  if (after.spec != before.spec) batch.files[key(kSpecPrefix, id)] = pack(*after.spec);
+  if (after.attempt != before.attempt) batch.files[key(kAttemptPrefix, id)] = pack(*after.attempt);
+  if (after.progress != before.progress)
+    batch.records[key(kProgressPrefix, id)] = pack(after.progress);
+  if (after.progress.save != before.progress.save) change.saved = after.progress.saved();
+  if (change.saved || !change.append.empty()) batch.logs.push_back(std::move(change));
+  if (whole)
+    for (const DatasetId& dataset : std::exchange(job->new_datasets, {})) write(dataset, batch);
+
+  effects_.emplace_back([this, job, before, after, logged] {
+    job->durable = after;
+    job->log.on_durable(logged, after.progress.saved());
+    on_durable(cluster_, *job, before);
+    commit_ready_save(cluster_, *job);
+  });
+  return whole;
+}
+
+void Writer::erase(Job& job, Batch& batch) {
+  write(Singleton::ledger, batch);  // it holds the request's id
+  batch.records[key(kProgressPrefix, job.id)] = std::nullopt;
+  batch.files[key(kSpecPrefix, job.id)] = std::nullopt;
+  batch.files[key(kAttemptPrefix, job.id)] = std::nullopt;
+  batch.logs.push_back({.job = job.id, .erase = true});
+  effects_.emplace_back([this, id = job.id] {
+    const JobSpec& spec = cluster_.jobs.at(id).spec();
+    cluster_.submissions.erase({spec.user, spec.request_id});
+    cluster_.jobs.erase(id);
+    for (const auto& [dataset, unused] : cluster_.datasets) cluster_.loose.insert(dataset);
+  });
+}
+
+bool Writer::write(const DatasetId& id, Batch& batch) {
+  Dataset* const dataset = find(cluster_.datasets, id);
+  if (dataset == nullptr) return true;
+  if (dataset->deleted) {
+    batch.files[dataset_key(id)] = std::nullopt;
+    effects_.emplace_back([this, id] { forget(cluster_, id); });
+    return true;
+  }
+  auto record = std::make_shared<const DatasetRecord>(dataset->next);
+  batch.files[dataset_key(id)] = pack(*record);
+  effects_.emplace_back([this, dataset, record] {
+    on_durable(cluster_, *dataset, record);
+    cluster_.unmeasured.push_back(record->manifest.id);
+  });
+  return true;
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,264 @@
+#include "cluster/leader/views.hpp"
+
+#include "base/json.hpp"
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/machines/balance.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/stragglers.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kHour = 3600;
+
+double fraction_done(const TimeSettings& end, const Row& row) {
+  double done = 0;
+  if (end.steps && end.steps->value > 0)
+    done = static_cast<double>(row.step.value) / static_cast<double>(end.steps->value);
+  if (end.end_time && *end.end_time > 0) done = std::max(done, row.time / *end.end_time);
+  return std::min(done, 1.0);
+}
+
+Json summary_view(const Job& job) {
+  const auto& [spec, attempt, progress] = *job.durable;
+  const Row& row = job.log.at(job.log.durable());
+  const TimeSettings& end = spec->settings.time;
+  Json view = position_view(job);
+  view["job"] = job.id;
+  view["name"] = spec->settings.name;
+  view["user"] = spec->user;
+  view["file_name"] = spec->file_name;
+  view["reason"] = progress.reason;
+  view["place"] = progress.state == JobState::queued && job.place > 0 ? Json(job.place) : Json();
+  view["waits"] = progress.state == JobState::paused && progress.active;
+  view["time"] = row.time;
+  view["saved_time"] = progress.saved_row.time;
+  view["end"] = {{"steps", end.steps}, {"end_time", end.end_time}};
+  view["progress"] = fraction_done(end, row);
+  view["seconds_per_step"] = job.seconds_per_step > 0 ? Json(job.seconds_per_step) : Json();
+  view["seconds_left"] = seconds_left(job, end, row);
+  view["workers"] = progress.live ? attempt->layout.ranks() : 0;
+  view["wanted_workers"] = spec->wanted;
+  view["min_workers"] = spec->fewest;
+  view["attempt"] = progress.attempt;
+  view["submitted"] = spec->submitted;
+  view["started"] = progress.started;
+  view["ended"] = progress.ended;
+  view["parent"] = spec->start && spec->start->kind == DatasetKind::save
+                       ? Json{{"job", spec->start->job}, {"step", spec->start->step}}
+                       : Json();
+  const Layout* const layout = attempt ? &attempt->layout : nullptr;
+  view["layout"] = layout ? Json{layout->rows(), layout->columns()} : Json();
+  view["layout_id"] = layout ? Json(attempt->lineages.back().layout_id) : Json();
+  view["pressure"] = layout ? Json(layout->pressure) : Json();
+  view["scheme"] = layout ? Json(layout->scheme) : Json();
+  view["lineage"] = attempt ? Json(attempt->lineages.back().lineage) : Json();
+  view["build"] = attempt ? Json(attempt->arithmetic.build) : Json();
+  return view;
+}
+
+Json protection_view(const Protection& protection) {
+  const Index count = protection.workers;
+  std::string text = count < 0    ? "cannot be made whole from the machines that are up"
+                     : count == 0 ? "does not survive the loss of a worker's disk"
+                     : count == 1 ? "survives the loss of any one worker"
+                                  : fmt::format("survives the loss of any {} workers", count);
+  if (count > 0 && protection.rack) text += ", or of any one rack";
+  return {{"workers", count}, {"rack", protection.rack}, {"text", text}};
+}
+
+// The built-in start is itself nearly laminar, so a flow is given time to break down.
+bool is_relaminarising(const Case& settings, const Row& row) {
+  constexpr double kTransitionTime = 100;  // in half-heights over the bulk velocity
+  constexpr double kQuietEnergy = 1e-4;    // of the squared bulk velocity; turbulence has 6e-3
+  constexpr double kNearLaminar = 1.3;
+  const double bulk = std::abs(row.bulk_velocity);
+  if (settings.initial.kind == StartKind::laminar || settings.initial.kind == StartKind::rest ||
+      row.time * bulk < kTransitionTime)
+    return false;
+  const double laminar_stress = 3 * settings.flow.viscosity * bulk;
+  return std::abs(row.wall_stress) < kNearLaminar * laminar_stress ||
+         row.turbulent_energy < kQuietEnergy * bulk * bulk;
+}
+
+std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
+  std::vector<std::string> warnings;
+  const JobRecord& record = *job.durable;
+  if (is_relaminarising(record.spec->settings, job.log.at(job.log.durable())))
+    warnings.emplace_back(
+        "the flow is relaminarising: its wall stress or turbulent energy is near the laminar "
+        "value; raise the Reynolds number or enlarge the box");
+  if (job.run)
+    if (const auto delay = save_delay(cluster, job)) warnings.push_back(*delay);
+  if (record.progress.live &&
+      record.attempt->layout.ranks() < record.spec->wanted - record.spec->left_over)
+    warnings.push_back(fmt::format("it has {} of the {} workers that it wants",
+                                   record.attempt->layout.ranks(), record.spec->wanted));
+  if (!job.damaged_on.empty())
+    warnings.push_back(
+        fmt::format("damaged pieces of its saves were found on {}", list_of(job.damaged_on)));
+  return warnings;
+}
+
+// The least over all that the job keeps, since older datasets can be rebuilt later than its save.
+std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
+  const std::optional<DatasetId>& latest = beginning(*job.durable);
+  if (!latest) return std::nullopt;
+  std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
+    ids.push_back(id);
+  ids.push_back(*latest);
+  Protection weakest{std::numeric_limits<Index>::max(), true};
+  for (const DatasetId& id : ids) {
+    const Dataset* const dataset = find(cluster.datasets, id);
+    if (dataset == nullptr || !dataset->protection) return std::nullopt;
+    weakest = {std::min(weakest.workers, dataset->protection->workers),
+               weakest.rack && dataset->protection->rack};
+  }
+  return weakest;
+}
+
+void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
+  view["last_save"] = nullptr;
+  const Dataset* const save = progress.save ? find(cluster.datasets, *progress.save) : nullptr;
+  if (save == nullptr) return;
+  Index bytes = 0;
+  for (const ShardRecord& shard : save->durable->manifest.shards) bytes += shard.bytes;
+  view["last_save"] = {{"step", progress.saved()},
+                       {"time", progress.saved_row.time},
+                       {"date", progress.saved_date},
+                       {"seconds", progress.save_seconds},
+                       {"bytes", bytes}};
+}
+
+// Null unless a durable attempt has it.
+const Claim* shown_claim(const Cluster& cluster, const Worker& worker) {
+  if (!worker.claim) return nullptr;
+  const Progress& progress = cluster.jobs.at(worker.claim->id.job).durable->progress;
+  return progress.live && progress.attempt == worker.claim->id.attempt ? &*worker.claim : nullptr;
+}
+
+void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, Json& entry) {
+  entry["speed"] = worker.record.speed > 0 ? Json(worker.record.speed) : Json();
+  entry["block"] = entry["busy_seconds_per_step"] = nullptr;
+  if (claim == nullptr) return;
+  const Job& job = cluster.jobs.at(claim->id.job);
+  const Box block = job.durable->attempt->layout.block(claim->rank, job.spec().settings.grid.nx);
+  entry["block"] = {block.x.size(), block.y.size(), block.z.size()};
+  if (!job.run || job.progress().attempt != claim->id.attempt) return;
+  if (const double busy = job.run->statuses[claim->rank.value].busy_seconds_per_step; busy > 0)
+    entry["busy_seconds_per_step"] = busy;
+}
+
+std::string_view state_of(const Cluster& cluster, const Worker& worker) {
+  if (worker.record.down) return "down";
+  if (worker.record.drained) {
+    const bool has_data =
+        std::any_of(cluster.datasets.begin(), cluster.datasets.end(),
+                    [&](const auto& entry) { return entry.second.nodes.contains(worker.name()); });
+    return worker.claim || has_data ? "draining" : "drained";
+  }
+  if (!is_responsive(cluster, worker)) return "suspect";
+  return shown_claim(cluster, worker) ? "busy" : "idle";
+}
+
+}  // namespace
+
+Json position_view(const Job& job) {
+  const Progress& progress = job.durable->progress;
+  return {{"state", progress.state}, {"step", job.log.durable()}, {"saved_step", progress.saved()}};
+}
+
+Json status_view(const Cluster& cluster, const Job& job) {
+  const auto& [spec, attempt, progress] = *job.durable;
+  Json view = summary_view(job);
+  add_save(cluster, progress, view);
+  const std::optional<Protection> protection = weakest_protection(cluster, job);
+  view["protection"] = protection ? protection_view(*protection) : Json();
+  view["case"] = spec->case_text;
+  view["warnings"] = warnings_of(cluster, job);
+  view["history"] = attempt ? Json(attempt->history) : Json::array();
+  view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
+  Json& nodes = view["nodes"] = Json::array();
+  if (progress.live)
+    for (const Member& member : attempt->members) nodes.push_back(member.name);
+  Json& snapshots = view["snapshots"] = Json::array();
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))
+    snapshots.push_back(id.step);
+  Json& stragglers = view["stragglers"] = Json::array();
+  if (job.run)
+    for (const Straggler& slow : stragglers_of(cluster, job))
+      stragglers.push_back(
+          {{"node", slow.node}, {"resource", slow.resource}, {"slowdown", slow.slowdown}});
+  return view;
+}
+
+Json queue_view(const Cluster& cluster) {
+  Json view = Json::array();
+  for (const auto& [id, job] : cluster.jobs)
+    if (job.durable) view.push_back(summary_view(job));
+  return view;
+}
+
+Json workers_view(const Cluster& cluster) {
+  const auto kinds = count_arithmetics(cluster);
+  Json view = Json::array();
+  for (const auto& [name, worker] : cluster.workers) {
+    const WorkerInfo& info = worker.info();
+    const Claim* const claim = shown_claim(cluster, worker);
+    Json& entry = view.emplace_back();
+    entry["name"] = name;
+    entry["role"] = "worker";
+    entry["state"] = state_of(cluster, worker);
+    entry["rack"] = info.rack;
+    entry["job"] = claim ? Json(claim->id.job) : Json();
+    entry["rank"] = claim ? Json(claim->rank) : Json();
+    add_load(cluster, worker, claim, entry);
+    entry["pid"] = info.pid;
+    entry["data_dir"] = info.data_dir;
+    entry["address"] = info.storage;
+    entry["build"] = info.build;
+    entry["threads"] = info.threads;
+    entry["memory_bytes"] = info.memory_bytes;
+    entry["disk_bytes"] = info.disk_bytes;
+    entry["free_disk_bytes"] = worker.free_disk_bytes;
+    entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
+    entry["damaged"] = worker.record.damaged;
+    const bool odd = !kinds.empty() && !worker.record.down && !worker.has(kinds.front().first);
+    entry["note"] = odd ? "its build or arithmetic differs from most, so it cannot share their jobs"
+                        : worker.note;
+  }
+  return view;
+}
+
+Json usage_view(const Cluster& cluster) {
+  struct Counts {
+    Index workers = 0, running = 0, queued = 0, jobs = 0;
+  };
+  std::map<std::string, Counts> users;
+  for (const auto& [user, usage] : cluster.ledger.usage) users[user];
+  for (const auto& [id, job] : cluster.jobs) {
+    if (!job.durable) continue;
+    const auto& [spec, attempt, progress] = *job.durable;
+    Counts& counts = users[spec->user];
+    ++counts.jobs;
+    if (progress.live) counts.workers += attempt->layout.ranks();
+    if (progress.live) ++counts.running;
+    if (progress.state == JobState::queued) ++counts.queued;
+  }
+  Json view = Json::array();
+  for (const auto& [user, counts] : users) {
+    const Usage* const usage = find(cluster.ledger.usage, user);
+    view.push_back({{"user", user},
+                    {"machine_hours", usage ? usage->seconds / kHour : 0},
+                    {"recent_machine_hours", usage ? usage->recent_seconds / kHour : 0},
+                    {"workers", counts.workers},
+                    {"running", counts.running},
+                    {"queued", counts.queued},
+                    {"jobs", counts.jobs}});
+  }
+  return view;
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,21 @@
+#include "cluster/protocol/attempt.hpp"
+
+#include "base/json.hpp"
+
+namespace millrace::inline protocol {
+
+MILLRACE_JSON(AttemptId, job, attempt)
+MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, logged_dt)
+MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop)
+MILLRACE_JSON(WrittenShard, dataset, record)
+MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished)
+MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
+                   {SolverPhase::stepping, "stepping"}, {SolverPhase::done, "done"},
+                   {SolverPhase::blown_up, "blown_up"}, {SolverPhase::unreadable, "unreadable"},
+                   {SolverPhase::broken, "broken"}, {SolverPhase::crashed, "crashed"})
+MILLRACE_JSON(SolverStatus, phase, reason, suspect, step, seconds_per_step, busy_seconds_per_step,
+              send_seconds_per_step, save_error, save_error_step, damage)
+MILLRACE_JSON(SolverUpdate, status, rows, shards, notice)
+MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads)
+
+}  // namespace millrace::inline protocol

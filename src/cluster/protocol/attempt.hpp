@@ -1,0 +1,113 @@
+// What passes between the leader and one solver process, by way of its worker.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "case/case.hpp"
+#include "case/row.hpp"
+#include "saving/dataset.hpp"
+
+namespace millrace::inline protocol {
+
+struct AttemptId {
+  JobId job;
+  Attempt attempt;
+  auto operator<=>(const AttemptId&) const = default;
+};
+
+// One rank's part in one attempt. It never changes.
+struct Assignment {
+  AttemptId id;
+  Rank rank;
+  Case settings;
+  Layout layout;
+  std::map<Rank, Address> peers;  // the mesh addresses of Layout::reachable
+  // Where to begin; with neither, at the case's built-in start.
+  std::optional<Manifest> save;   // resume from this
+  std::optional<Manifest> start;  // else take the velocity from this, on any grid
+  Directory directory;            // of the nodes that those name
+  std::vector<double> logged_dt;  // of the rows already shown that follow that beginning
+};
+
+// The leader's present wishes for an attempt. Only rank 0 acts on them.
+struct Directive {
+  Step logged;     // this attempt's rows up to here are durable, or verified, and need no resending
+  Step saved;      // the latest committed save
+  Step abandoned;  // the latest save of this attempt that will never commit
+  bool save_and_stop = false;
+};
+
+// A shard that the solver has written.
+struct WrittenShard {
+  DatasetId dataset;
+  ShardRecord record;
+};
+
+// Rank 0's account of a save.
+struct SaveNotice {
+  Step step;
+  DatasetHeader header;
+  std::optional<DatasetHeader> records;  // then every rank writes a records shard too
+  bool snapshot = false;                 // keep it for good
+  bool last = false;                     // the attempt ends with this save
+  bool finished = false;                 // the job has reached its end
+
+  // If it cannot commit, the attempt must end; any other save can be abandoned for a later one.
+  bool required() const { return snapshot || last || records.has_value(); }
+};
+
+enum class SolverPhase {
+  starting,
+  stepping,
+  done,        // has written its last save
+  blown_up,    // the job's own fault: never retried
+  unreadable,  // its beginning cannot be made whole
+  broken,      // lost a peer
+  crashed,     // anything else
+};
+
+struct SolverStatus {
+  SolverPhase phase = SolverPhase::starting;
+  std::string reason;
+  std::optional<Rank> suspect;  // when broken
+  Step step;
+  // Over the last few seconds, or 0 before the first steps.
+  double seconds_per_step = 0;       // the median
+  double busy_seconds_per_step = 0;  // without waiting for other ranks
+  double send_seconds_per_step = 0;  // for which its messages were held up leaving the machine
+  std::string save_error;            // why it could not write its latest shard
+  Step save_error_step;
+  std::vector<Damage> damage;  // met while restoring
+};
+
+// From a solver to its worker: a few times a second, and at once when there is news.
+struct SolverUpdate {
+  SolverStatus status;
+  std::vector<Row> rows;  // new since the last update, recomputed ones included; rank 0 only
+  std::vector<WrittenShard> shards;
+  std::optional<SaveNotice> notice;  // rank 0 only
+};
+
+// A worker runs `millrace solver` with its end of a socket pair as descriptor 3, and the listening
+// mesh socket as 4. It sends this as the first frame, then Directives, and gets SolverUpdates. The
+// solver stays until it is killed, so that its links outlive its peers' need of them.
+struct SolverLaunch {
+  Assignment assignment;
+  NodeName node;
+  std::string storage_folder;
+  std::string key;
+  int threads = 1;
+};
+
+MILLRACE_HAS_JSON(AttemptId);
+MILLRACE_HAS_JSON(Assignment);
+MILLRACE_HAS_JSON(Directive);
+MILLRACE_HAS_JSON(SaveNotice);
+MILLRACE_HAS_JSON(SolverStatus);
+MILLRACE_HAS_JSON(SolverUpdate);
+MILLRACE_HAS_JSON(SolverLaunch);
+
+}  // namespace millrace::inline protocol

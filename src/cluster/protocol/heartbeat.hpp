@@ -1,0 +1,93 @@
+// What passes between a worker and the leader. Each side states how things stand rather than what
+// has changed, so a lost message or a new leader needs no special handling.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/attempt.hpp"
+#include "saving/keeper.hpp"
+
+namespace millrace::inline protocol {
+
+inline constexpr double kHeartbeatSeconds = 1;
+
+struct WorkerInfo {
+  NodeName name;
+  std::string rack;
+  std::string boot_id;  // new for each start of the worker process
+  std::string disk_id;
+  Address storage;
+  Address mesh;
+  Index pid = 0;
+  std::string data_dir;
+  std::string build;
+  std::string fingerprint;  // of its arithmetic
+  Index threads = 1;
+  Index memory_bytes = 0;
+  Index disk_bytes = 0;
+  bool operator==(const WorkerInfo&) const = default;
+};
+
+struct AttemptReport {
+  AttemptId id;
+  Rank rank;
+  SolverStatus status;
+  // Consecutive. On a new link they start again after the last Directive::logged.
+  std::vector<Row> rows;
+  // These stand until Directive::saved or Directive::abandoned passes their step. A failed
+  // shard is reported with its error while the worker tries again.
+  std::vector<SaveNotice> notices;
+  std::vector<ProtectResult> shards;
+};
+
+struct Repair {
+  Index id = 0;  // unique within a term
+  ProtectTask task;
+};
+
+struct RepairReport {
+  Index id = 0;
+  ProtectResult result;
+};
+
+// Every kHeartbeatSeconds, and sooner when there is news.
+struct Heartbeat {
+  WorkerInfo info;
+  Index term = 0;  // of the newest leader that the worker has obeyed
+  Index free_disk_bytes = 0;
+  std::optional<AttemptReport> attempt;
+  std::vector<RepairReport> repairs;  // finished, and still in the last Orders
+  // On a new link, when it has changed, and every half minute.
+  std::optional<std::vector<DatasetId>> inventory;
+};
+
+struct Duty {
+  AttemptId id;
+  std::optional<Assignment> assignment;  // until the worker reports this attempt
+  Directive directive;
+  Placement placement;  // for this rank's new shards; a change applies to those in flight too
+  Directory directory;  // of its holders
+};
+
+// The answer to each heartbeat, and sent unasked when it changes. A worker ignores Orders from a
+// term lower than one that it has obeyed.
+struct Orders {
+  Index term = 0;
+  std::optional<Duty> duty;  // nothing: end any solver
+  std::vector<Repair> repairs;
+  std::vector<DatasetId> dead;  // from its inventory; durably marked as never to commit again
+};
+
+// A coordinator's frame to a worker.
+struct CoordinatorReply {
+  std::optional<Orders> orders;  // only from the leader
+};
+
+MILLRACE_HAS_JSON(WorkerInfo);
+MILLRACE_HAS_JSON(Heartbeat);
+MILLRACE_HAS_JSON(Orders);
+MILLRACE_HAS_JSON(CoordinatorReply);
+
+}  // namespace millrace::inline protocol

@@ -1,0 +1,179 @@
+#include "cluster/worker/attempt_run.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "saving/copy.hpp"
+
+namespace millrace::inline worker {
+namespace {
+
+constexpr Index kRowsPerHeartbeat = 2000;
+constexpr double kRetrySeconds = 1;
+// A solver that says nothing for this long is waiting, perhaps for the save itself.
+constexpr double kIdleAfterSteps = 4;
+constexpr double kIdleAfterSeconds = 1;
+
+Index guess_shard_bytes(const Assignment& assignment) {
+  constexpr Index kUsualArrays = 5;
+  return kUsualArrays * Index{sizeof(double)} *
+         assignment.layout.block(assignment.rank, assignment.settings.grid.nx).size();
+}
+
+bool is_running(SolverPhase phase) {
+  return phase == SolverPhase::starting || phase == SolverPhase::stepping ||
+         phase == SolverPhase::done;
+}
+
+}  // namespace
+
+AttemptRun::AttemptRun(const SolverLaunch& launch, const WorkerParts& parts)
+    : parts_(parts),
+      id_(launch.assignment.id),
+      rank_(launch.assignment.rank),
+      shard_bytes_(guess_shard_bytes(launch.assignment)),
+      paths_(parts.network) {
+  spdlog::info("starting rank {} of job {}, attempt {}", rank_, id_.job, id_.attempt);
+  parts_.has_news = true;
+  parts_.keeper.make_way_for(foreground());
+  try {
+    solver_.emplace(launch, parts.mesh_listener, parts.network, parts.inbox,
+                    [this](const SolverUpdate& update) { on_update(update); });
+  } catch (const std::exception& error) {
+    on_update({.status = {.phase = SolverPhase::crashed, .reason = error.what()}});
+  }
+}
+
+AttemptRun::~AttemptRun() {
+  parts_.keeper.make_way_for({});
+  parts_.keeper.expect_shard(0);
+}
+
+void AttemptRun::obey(const Duty& duty) {
+  if (duty.directive.saved > directive_.saved && status_.phase == SolverPhase::stepping)
+    parts_.keeper.expect_shard(shard_bytes_);
+  if (duty.directive.logged > directive_.logged && std::ssize(rows_) > kRowsPerHeartbeat)
+    parts_.has_news = true;
+  directive_ = duty.directive;
+  directory_ = duty.directory;
+  if (solver_) solver_->direct(directive_);
+  forget_acknowledged();
+  if (duty.placement == placement_) return;
+  placement_ = duty.placement;
+  for (auto& [dataset, shard] : shards_) {
+    shard.result.reset();
+    protect(dataset, shard);
+  }
+}
+
+void AttemptRun::tend() {
+  retry_failures();
+  parts_.keeper.make_way_for(foreground());
+  if (status_.phase == SolverPhase::stepping && shard_bytes_ > kLargestLightShard)
+    paths_.tend(placement_, directory_, monotonic_seconds());
+}
+
+Foreground AttemptRun::foreground() const {
+  const double step = status_.seconds_per_step;
+  const bool is_idle = monotonic_seconds() - heard_at_ > kIdleAfterSteps * step + kIdleAfterSeconds;
+  const bool is_stepping =
+      status_.phase == SolverPhase::stepping && !directive_.save_and_stop && !is_idle;
+  return {.step_seconds = is_stepping ? step : 0,
+          .is_moving_state = status_.phase == SolverPhase::starting || directive_.save_and_stop ||
+                             !shards_.empty()};
+}
+
+void AttemptRun::retry_failures() {
+  for (auto& [dataset, shard] : shards_) {
+    const std::optional<ProtectResult>& result = *shard.result;
+    if (!shard.in_flight && result && !result->error.empty() &&
+        monotonic_seconds() > shard.retry_at)
+      protect(dataset, shard);
+  }
+}
+
+AttemptReport AttemptRun::report() const {
+  AttemptReport report{.id = id_, .rank = rank_, .status = status_, .notices = notices_};
+  const Index rows = std::min(std::ssize(rows_), kRowsPerHeartbeat);
+  report.rows.assign(rows_.begin(), rows_.begin() + rows);
+  // News of a blow-up must not overtake the rows that lead up to it.
+  if (rows < std::ssize(rows_) && status_.phase == SolverPhase::blown_up)
+    report.status.phase = SolverPhase::stepping;
+  for (const auto& [dataset, shard] : shards_)
+    if (const std::optional<ProtectResult>& result = *shard.result)
+      report.shards.push_back(*result);
+  return report;
+}
+
+void AttemptRun::on_update(const SolverUpdate& update) {
+  const SolverStatus& next = update.status;
+  if (next.phase != status_.phase || next.save_error_step != status_.save_error_step ||
+      !update.rows.empty() || update.notice)
+    parts_.has_news = true;
+  time_steps(update);
+  if (status_.phase == SolverPhase::starting && next.phase == SolverPhase::stepping) {
+    spdlog::info("stepping from step {}, {:.2f} s after starting", next.step,
+                 monotonic_seconds() - started_at_);
+    parts_.keeper.expect_shard(shard_bytes_);
+  }
+  // The first cause of an attempt's end is the true one.
+  if (is_running(status_.phase)) {
+    status_ = next;
+    if (!is_running(next.phase)) spdlog::warn("job {} stopped: {}", id_.job, next.reason);
+  }
+  rows_.insert(rows_.end(), update.rows.begin(), update.rows.end());
+  if (update.notice) notices_.push_back(*update.notice);
+  parts_.keeper.make_way_for(foreground());
+  for (const auto& [dataset, record] : update.shards) {
+    if (dataset.kind == DatasetKind::save) shard_bytes_ = record.bytes;
+    protect(dataset,
+            shards_[dataset] = {
+                .record = record, .written_at = heard_at_, .step_before = next.seconds_per_step});
+  }
+  forget_acknowledged();
+}
+
+void AttemptRun::time_steps(const SolverUpdate& update) {
+  heard_at_ = monotonic_seconds();
+  const Index steps = update.status.step - status_.step;
+  if (steps <= 0) return;
+  const double seconds =
+      (heard_at_ - std::exchange(stepped_at_, heard_at_)) / static_cast<double>(steps);
+  for (auto& [dataset, shard] : shards_) shard.longest_step = std::max(shard.longest_step, seconds);
+}
+
+void AttemptRun::protect(const DatasetId& dataset, Shard& shard) {
+  if (!shard.result) shard.result = std::make_shared<std::optional<ProtectResult>>();
+  shard.record.placement = placement_;
+  shard.in_flight = true;
+  const auto record = [this, wanted = std::weak_ptr(shard.result)](const ProtectResult& result) {
+    if (wanted.expired()) return;
+    Shard& finished = shards_.at(result.dataset);
+    *finished.result = result;
+    finished.in_flight = false;
+    finished.retry_at = monotonic_seconds() + kRetrySeconds;
+    parts_.has_news = true;
+    if (!result.error.empty()) spdlog::warn("{}: {}", result.dataset.text(), result.error);
+  };
+  parts_.keeper.protect({.dataset = dataset, .record = shard.record, .directory = directory_},
+                        [&inbox = parts_.inbox, record](ProtectResult result) {
+                          inbox.post([record, result = std::move(result)] { record(result); });
+                        });
+}
+
+void AttemptRun::forget_acknowledged() {
+  while (!rows_.empty() && rows_.front().step <= directive_.logged) rows_.pop_front();
+  // 0 means that no save is settled, so a save of step 0 stands until the attempt ends.
+  const Step settled = std::max(directive_.saved, directive_.abandoned);
+  if (settled == Step{}) return;
+  std::erase_if(notices_, [&](const SaveNotice& notice) { return notice.step <= settled; });
+  for (const auto& [dataset, shard] : shards_)
+    if (dataset.step == directive_.saved && shard.record.bytes > kLargestLightShard)
+      spdlog::info(
+          "{} committed {:.2f} s after the copy; steps took {:.2f} s before, and up to "
+          "{:.2f} s meanwhile",
+          dataset.text(), monotonic_seconds() - shard.written_at, shard.step_before,
+          shard.longest_step);
+  std::erase_if(shards_, [&](const auto& shard) { return shard.first.step <= settled; });
+}
+
+}  // namespace millrace::inline worker

@@ -1,0 +1,76 @@
+// A worker's part in one attempt: its solver, and what the leader has yet to acknowledge.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/protocol/heartbeat.hpp"
+#include "cluster/worker/holder_paths.hpp"
+#include "cluster/worker/solver_child.hpp"
+#include "saving/keeper.hpp"
+
+namespace millrace::inline worker {
+
+// What the parts of a worker share. All but the first three belong to the inbox's thread.
+struct WorkerParts {
+  Inbox& inbox;
+  Network& network;
+  Keeper& keeper;
+  const Descriptor& mesh_listener;
+  bool& has_news;  // set to send the next heartbeat early
+};
+
+class AttemptRun {
+ public:
+  AttemptRun(const SolverLaunch& launch, const WorkerParts& parts);
+  AttemptRun(const AttemptRun&) = delete;
+  AttemptRun& operator=(const AttemptRun&) = delete;
+  ~AttemptRun();
+
+  const AttemptId& id() const { return id_; }
+
+  void obey(const Duty& duty);
+  // Does what the passing of time calls for. To be called a few times a second.
+  void tend();
+  AttemptReport report() const;
+
+ private:
+  struct Shard {
+    ShardRecord record;
+    std::shared_ptr<std::optional<ProtectResult>> result;  // replaced when the placement changes
+    bool in_flight = false;
+    double retry_at = 0;
+    // For the log.
+    double written_at = 0;
+    double step_before = 0;
+    double longest_step = 0;
+  };
+
+  void on_update(const SolverUpdate& update);
+  void time_steps(const SolverUpdate& update);
+  void retry_failures();
+  Foreground foreground() const;
+  void protect(const DatasetId& dataset, Shard& shard);
+  void forget_acknowledged();
+
+  WorkerParts parts_;
+  AttemptId id_;
+  Rank rank_;
+  Index shard_bytes_;  // a guess, until one is written
+  double started_at_ = monotonic_seconds();
+  Directive directive_;
+  Placement placement_;
+  Directory directory_;
+  SolverStatus status_;
+  double heard_at_ = 0;    // from the solver
+  double stepped_at_ = 0;  // when it last told of a new step
+  std::deque<Row> rows_;
+  std::vector<SaveNotice> notices_;
+  std::map<DatasetId, Shard> shards_;
+  HolderPaths paths_;
+  std::optional<SolverChild> solver_;
+};
+
+}  // namespace millrace::inline worker

@@ -1,0 +1,98 @@
+#include "cluster/worker/leader_line.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/json.hpp"
+
+namespace millrace::inline worker {
+namespace {
+
+constexpr double kSearchAfterSeconds = 1.5;
+constexpr double kReconnectAfterSeconds = 12;  // TCP's own retries have become slow by then
+constexpr Seconds kConnectTimeout{4};
+constexpr double kLeastGapSeconds = 0.002;
+constexpr double kSearchGapSeconds = 0.05;  // grows with each try, up to half a heartbeat
+
+}  // namespace
+
+LeaderLine::LeaderLine(const ClusterSettings& cluster, Network& network, Inbox& inbox,
+                       OrdersHandler on_orders)
+    : network_(network), inbox_(inbox), on_orders_(std::move(on_orders)) {
+  for (const auto& coordinator : cluster.coordinators) coordinators_.push_back({coordinator.nodes});
+}
+
+double LeaderLine::delay(bool has_news) const {
+  double gap = kHeartbeatSeconds;
+  if (leader_ == nullptr) {
+    gap = std::min(kSearchGapSeconds * searches_, kHeartbeatSeconds / 2);
+  } else if (has_news && !leader_->unanswered_since) {
+    gap = kLeastGapSeconds;
+  }
+  return sent_at_ + gap - monotonic_seconds();
+}
+
+void LeaderLine::send(const Heartbeat& heartbeat) {
+  const double now = monotonic_seconds();
+  const auto silence = [&](const Coordinator& other) {
+    return now - other.unanswered_since.value_or(now);
+  };
+  if (leader_ != nullptr && silence(*leader_) > kSearchAfterSeconds) leader_ = nullptr;
+  searches_ = leader_ == nullptr ? searches_ + 1 : 0;
+  sent_at_ = now;
+
+  const Bytes frame = encode(heartbeat);
+  for (Coordinator& coordinator : coordinators_) {
+    if (leader_ != nullptr && leader_ != &coordinator) continue;
+    if (silence(coordinator) > kReconnectAfterSeconds) disconnect(coordinator);
+    if (!coordinator.link) connect(coordinator);
+    if (!coordinator.unanswered_since) coordinator.unanswered_since = now;
+    coordinator.link->send(frame);
+  }
+}
+
+void LeaderLine::connect(Coordinator& coordinator) {
+  coordinator.link = network_.connect(coordinator.address, kConnectTimeout);
+  const auto if_current = [this, &coordinator,
+                           link = std::weak_ptr(coordinator.link)](std::function<void()> work) {
+    inbox_.post([&coordinator, link, work = std::move(work)] {
+      if (coordinator.link && coordinator.link == link.lock()) work();
+    });
+  };
+  coordinator.link->start({.on_frame =
+                               [=, this, &coordinator](const Bytes& frame) {
+                                 if_current(
+                                     [this, &coordinator, reply = decode<CoordinatorReply>(frame)] {
+                                       on_reply(coordinator, reply);
+                                     });
+                               },
+                           .on_close =
+                               [=, this, &coordinator](const std::string& why) {
+                                 if_current([this, &coordinator, why] {
+                                   if (leader_ == &coordinator)
+                                     spdlog::warn("lost the leader: {}", why);
+                                   disconnect(coordinator);
+                                 });
+                               }});
+}
+
+void LeaderLine::disconnect(Coordinator& coordinator) {
+  coordinator.link->close();
+  coordinator.link.reset();
+  coordinator.unanswered_since.reset();
+  if (leader_ == &coordinator) leader_ = nullptr;
+}
+
+void LeaderLine::on_reply(Coordinator& coordinator, const CoordinatorReply& reply) {
+  coordinator.unanswered_since.reset();
+  if (!reply.orders || reply.orders->term < term_) {
+    if (leader_ == &coordinator) leader_ = nullptr;
+    return;
+  }
+  const bool fresh = leader_ != &coordinator || reply.orders->term != term_;
+  leader_ = &coordinator;
+  term_ = reply.orders->term;
+  if (fresh) spdlog::info("following {} in term {}", coordinator.address.text(), term_);
+  on_orders_(*reply.orders, fresh);
+}
+
+}  // namespace millrace::inline worker

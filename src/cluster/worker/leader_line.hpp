@@ -1,0 +1,55 @@
+// A worker's line to whichever coordinator leads.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/inbox.hpp"
+#include "cluster/protocol/cluster_settings.hpp"
+#include "cluster/protocol/heartbeat.hpp"
+#include "messages/link.hpp"
+
+namespace millrace::inline worker {
+
+// Heartbeats go to the leader while it answers, and otherwise to every coordinator. A silent link
+// stays open for a long while, because the leader takes a closed one for a crash.
+class LeaderLine {
+ public:
+  // `fresh`: these are the first orders over this link, or of this term.
+  using OrdersHandler = std::function<void(const Orders& orders, bool fresh)>;
+
+  // `on_orders` runs from `inbox`, and never for a term lower than an earlier one.
+  LeaderLine(const ClusterSettings& cluster, Network& network, Inbox& inbox,
+             OrdersHandler on_orders);
+
+  Index term() const { return term_; }
+  bool has_leader() const { return leader_ != nullptr; }
+
+  // Seconds until the next heartbeat should go.
+  double delay(bool has_news) const;
+  void send(const Heartbeat& heartbeat);
+
+ private:
+  struct Coordinator {
+    Address address;
+    std::shared_ptr<Link> link;
+    std::optional<double> unanswered_since;
+  };
+
+  void connect(Coordinator& coordinator);
+  void disconnect(Coordinator& coordinator);
+  void on_reply(Coordinator& coordinator, const CoordinatorReply& reply);
+
+  Network& network_;
+  Inbox& inbox_;
+  OrdersHandler on_orders_;
+  std::vector<Coordinator> coordinators_;
+  Coordinator* leader_ = nullptr;
+  Index term_ = 0;
+  double sent_at_ = 0;
+  int searches_ = 0;  // heartbeats since there was last a leader
+};
+
+}  // namespace millrace::inline worker

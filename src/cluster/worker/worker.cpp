@@ -1,0 +1,154 @@
+#include "cluster/worker/worker.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "base/build.hpp"
+#include "base/error.hpp"
+#include "base/machine.hpp"
+#include "cluster/worker/attempt_run.hpp"
+#include "cluster/worker/leader_line.hpp"
+
+namespace millrace::inline worker {
+namespace {
+
+constexpr double kInventorySeconds = 30;
+constexpr double kLongestWaitSeconds = 0.25;  // bounds the delay in seeing a signal
+
+std::atomic<bool> stop_asked{false};
+
+File lock_folder(const Path& folder) {
+  create_folders(folder);
+  File lock(folder / "worker.lock", O_RDWR | O_CREAT);
+  if (!lock.try_lock())
+    fail<BadInput>("another worker is using {}; give each its own folder", folder.string());
+  return lock;
+}
+
+class Worker {
+ public:
+  explicit Worker(const WorkerOptions& options)
+      : Worker(options, listen_on({options.host, options.port})) {}
+
+  void run() {
+    while (!stop_asked) {
+      inbox_.run(Seconds(std::min(line_.delay(has_news_), kLongestWaitSeconds)));
+      if (attempt_) attempt_->tend();
+      if (line_.delay(has_news_) <= 0) line_.send(heartbeat());
+    }
+  }
+
+ private:
+  Worker(const WorkerOptions& options, Descriptor storage_listener)
+      : lock_(lock_folder(options.data)),
+        key_(options.cluster.key()),
+        storage_(std::filesystem::absolute(options.data) / "storage"),
+        mesh_listener_(listen_on(
+            {options.host, static_cast<std::uint16_t>(options.port == 0 ? 0 : options.port + 1)})),
+        info_{.name = options.name,
+              .rack = options.rack.empty() ? options.name : options.rack,
+              .boot_id = to_hex(random_bytes(8)),
+              .storage = {options.host, port_of(storage_listener)},
+              .mesh = {options.host, port_of(mesh_listener_)},
+              .pid = ::getpid(),
+              .data_dir = std::filesystem::absolute(options.data),
+              .build = build_id(),
+              .fingerprint = options.fingerprint,
+              .threads = options.threads,
+              .memory_bytes = available_memory()},
+        keeper_(options.name, storage_, std::move(storage_listener), key_),
+        network_(key_),
+        line_(options.cluster.settings(), network_, inbox_,
+              [this](const Orders& orders, bool fresh) { obey(orders, fresh); }) {
+    info_.disk_id = keeper_.disk_id();
+    info_.disk_bytes = keeper_.total_bytes();
+    spdlog::info("worker {} of build {} is at {}", info_.name, info_.build, info_.storage.text());
+  }
+
+  void obey(const Orders& orders, bool fresh) {
+    if (fresh) {
+      has_news_ = true;
+      inventory_due_ = 0;
+    }
+    follow(orders.duty);
+    for (const DatasetId& dataset : orders.dead) keeper_.remove(dataset);
+    if (!orders.dead.empty()) has_news_ = true;
+    follow(orders.term, orders.repairs);
+  }
+
+  void follow(const std::optional<Duty>& duty) {
+    if (attempt_ && (!duty || duty->id != attempt_->id())) {
+      attempt_.reset();
+      has_news_ = true;
+    }
+    if (!duty) return;
+    if (!attempt_ && duty->assignment)
+      attempt_.emplace(SolverLaunch{*duty->assignment, info_.name, storage_, key_.secret,
+                                    static_cast<int>(info_.threads)},
+                       WorkerParts{inbox_, network_, keeper_, mesh_listener_, has_news_});
+    if (attempt_) attempt_->obey(*duty);
+  }
+
+  void follow(Index term, const std::vector<Repair>& repairs) {
+    Repairs wanted;
+    for (const Repair& repair : repairs) {
+      const std::pair key{term, repair.id};
+      if (wanted.insert(repairs_.extract(key)).inserted) continue;
+      wanted[key] = std::nullopt;
+      keeper_.protect(repair.task, [this, key](ProtectResult result) {
+        inbox_.post([this, key, result = std::move(result)] {
+          if (repairs_.contains(key)) repairs_[key] = result;
+          has_news_ = true;
+        });
+      });
+    }
+    repairs_ = std::move(wanted);
+  }
+
+  Heartbeat heartbeat() {
+    has_news_ = false;
+    Heartbeat beat{.info = info_, .term = line_.term(), .free_disk_bytes = keeper_.free_bytes()};
+    if (attempt_) beat.attempt = attempt_->report();
+    for (const auto& [key, result] : repairs_)
+      if (result) beat.repairs.push_back({key.second, *result});
+
+    std::vector<DatasetId> inventory = keeper_.inventory();
+    // Whoever hears a search may be a new leader, which knows nothing of earlier heartbeats.
+    if (!line_.has_leader() || inventory != inventory_ || monotonic_seconds() > inventory_due_) {
+      beat.inventory = inventory_ = std::move(inventory);
+      inventory_due_ = monotonic_seconds() + kInventorySeconds;
+    }
+    return beat;
+  }
+
+  using Repairs = std::map<std::pair<Index, Index>, std::optional<ProtectResult>>;  // by term, id
+
+  File lock_;
+  ClusterKey key_;
+  Path storage_;
+  Descriptor mesh_listener_;
+  WorkerInfo info_;
+  Inbox inbox_;  // outlives the threads that post to it
+  Keeper keeper_;
+  Network network_;
+  LeaderLine line_;
+  std::optional<AttemptRun> attempt_;
+  Repairs repairs_;
+  std::vector<DatasetId> inventory_;  // as last sent
+  double inventory_due_ = 0;
+  bool has_news_ = false;
+};
+
+}  // namespace
+
+void run_worker(const WorkerOptions& options) {
+  for (const int number : {SIGTERM, SIGINT}) std::signal(number, [](int) { stop_asked = true; });
+  Worker worker(options);
+  worker.run();
+}
+
+}  // namespace millrace::inline worker

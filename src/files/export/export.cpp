@@ -1,0 +1,131 @@
+#include "files/export/export.hpp"
+
+#include "base/json.hpp"
+#include "files/export/writers.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+void check(const ExportOptions& options, const Grid& grid) {
+  if (const auto& box = options.box; box && (box->empty() || box->intersect(grid.cells()) != *box))
+    fail<BadInput>("the box must hold at least one cell, and lie within the {} x {} x {} cells",
+                   grid.nx, grid.ny(), grid.nz);
+  for (const Index stride : options.stride)
+    if (stride < 1 || stride > Index{1} << 30)
+      fail<BadInput>("a stride must be from 1 to {}, but is {}", Index{1} << 30, stride);
+  if (options.statistics_from && options.statistics_to &&
+      *options.statistics_from > *options.statistics_to)
+    fail<BadInput>("the statistics cannot run from time {} to the earlier {}",
+                   *options.statistics_from, *options.statistics_to);
+}
+
+void require_samples(const Statistics& statistics, const Windows& stored) {
+  const Window all = stored.total();
+  if (statistics.total().samples == 0 && all.samples > 0)
+    fail<BadInput>("no statistics were taken in that time; they run from {:g} to {:g}",
+                   all.first_time, all.last_time);
+}
+
+Path snapshot_path(const Path& folder, const DatasetId& snapshot) {
+  return folder / "snapshots" / fmt::format("step_{:09}.h5", snapshot.step.value);
+}
+
+Json summary_of(const JobResults& job, const StoredDataset* save, const Statistics* statistics) {
+  Json summary{{"format", kFileFormat},
+               {"name", job.settings().name},
+               {"steps", save != nullptr ? save->header.field.step : Step()},
+               {"time", save != nullptr ? save->header.field.time : 0.0},
+               {"settings", job.settings()}};
+  for (const char* key :
+       {"job", "state", "reason", "layout", "layout_id", "pressure", "scheme", "seconds_per_step",
+        "case", "build", "history", "lineages", "parent", "snapshots", "warnings"})
+    summary[key] = job.status().value(key, Json());
+  if (statistics != nullptr) {
+    const Window& total = statistics->total();
+    summary["statistics"] = {{"samples", total.samples},
+                             {"first_time", total.first_time},
+                             {"last_time", total.last_time},
+                             {"re_tau", statistics->re_tau()},
+                             {"re_tau_error", statistics->re_tau_error()}};
+  }
+  return summary;
+}
+
+void write_overview(JobResults& job, const StoredDataset* save, const Statistics* statistics,
+                    const Path& folder) {
+  const Json summary = summary_of(job, save, statistics);
+  write_report(summary, plots_of(job, save, statistics), folder / "report.html");
+  write_file_durably(folder / "summary.json", bytes_of(summary.dump(2) + "\n"));
+}
+
+}  // namespace
+
+void describe(const hdf5::Writer& file, const JobResults& job) {
+  const Case& settings = job.settings();
+  file.set("millrace_format", kFileFormat);
+  for (const char* key : {"case", "build"}) file.set(key, job.status().value(key, std::string()));
+  file.set("lx", settings.grid.lx);
+  file.set("lz", settings.grid.lz);
+  file.set("viscosity", settings.flow.viscosity);
+  file.set("expected_bulk_velocity", settings.flow.expected_bulk_velocity);
+}
+
+ObservedSummary observed_in(const StoredDataset& save) {
+  return ObservedSummary::decoded(save.header.scalars.at("observers"));
+}
+
+std::vector<double> evenly_spaced(double origin, double spacing, Range cells, Index stride) {
+  std::vector<double> positions;
+  for (Index cell = cells.begin; cell < cells.end; cell += stride)
+    positions.push_back(origin + static_cast<double>(cell) * spacing);
+  return positions;
+}
+
+std::vector<double> centre_heights(const Grid& grid, Range cells, Index stride) {
+  std::vector<double> heights;
+  for (Index j = cells.begin; j < cells.end; j += stride) heights.push_back(grid.y(j));
+  return heights;
+}
+
+void export_snapshot(JobResults& job, const DatasetId& snapshot, const Path& folder,
+                     const ExportOptions& options) {
+  check(options, job.settings().grid);
+  const Path path = snapshot_path(folder, snapshot);
+  const UnfinishedFolder unfinished(path.parent_path());
+  write_field(job, job.open(snapshot), path, options, unfinished);
+  unfinished.finish();
+}
+
+void export_results(JobResults& job, const Path& folder, const ExportOptions& options) {
+  const Case& settings = job.settings();
+  check(options, settings.grid);
+  const UnfinishedFolder unfinished(folder);
+  // One of their own, as their folder may be a link to another file system.
+  std::optional<UnfinishedFolder> unfinished_snapshots;
+  const std::optional<DatasetId> id = job.save();
+  if (!id) return write_overview(job, nullptr, nullptr, folder);
+
+  const StoredDataset save = job.open(*id);
+  const Windows windows = observed_in(save).windows;
+  const Statistics statistics(settings, windows, *save.arrays, options.statistics_from,
+                              options.statistics_to);
+  require_samples(statistics, windows);
+  write_statistics(job, statistics, folder);
+  if (options.fields) {
+    if (settings.output.final_field)
+      write_field(job, save, folder / "final.h5", options, unfinished);
+    for (const DatasetId& snapshot : job.snapshots()) {
+      const Path path = snapshot_path(folder, snapshot);
+      if (!unfinished_snapshots) unfinished_snapshots.emplace(path.parent_path());
+      const Path last = Path(path).replace_extension(".xdmf");  // is written last
+      if (!options.keep_snapshots || !std::filesystem::exists(last))
+        write_field(job, job.open(snapshot), path, options, *unfinished_snapshots);
+    }
+    write_planes_and_probes(job, folder);
+  }
+  write_overview(job, &save, &statistics, folder);
+  if (unfinished_snapshots) unfinished_snapshots->finish();
+  unfinished.finish();
+}
+
+}  // namespace millrace::inline files

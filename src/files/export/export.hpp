@@ -1,0 +1,59 @@
+// Writing a job's results.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/file.hpp"
+#include "case/case.hpp"
+#include "case/row.hpp"
+#include "grid/view.hpp"
+#include "saving/dataset.hpp"
+
+namespace millrace::inline files {
+
+struct StoredDataset {
+  DatasetHeader header;
+  std::shared_ptr<ArraySource> arrays;
+  std::vector<Box> blocks;  // tile its fields, and each lies on one machine; may be unknown
+  Index readers = 1;        // threads that may read `arrays` at once
+};
+
+// A job as of its latest saved step, wherever it is read from.
+class JobResults {
+ public:
+  virtual ~JobResults() = default;
+
+  virtual const Case& settings() const = 0;
+  // The job's status, with its case's text, build and history.
+  virtual const Json& status() const = 0;
+  // Calls `visit` for each row from step 1 to the saved step.
+  virtual void for_each_row(const std::function<void(const Row&)>& visit) = 0;
+  virtual std::optional<DatasetId> save() const = 0;
+  virtual std::vector<DatasetId> snapshots() const = 0;
+  virtual std::vector<DatasetId> records() const = 0;
+  virtual StoredDataset open(const DatasetId& id) = 0;
+};
+
+struct ExportOptions {
+  std::optional<Box> box;                 // of the fields; by default all cells
+  std::array<Index, 3> stride{1, 1, 1};   // in x, y and z
+  std::optional<double> statistics_from;  // drops the windows that end before this time
+  std::optional<double> statistics_to;    // drops those that begin after this time
+  bool fields = true;                     // false: no final field, snapshots, planes or probes
+  bool keep_snapshots = false;            // leaves alone those that are already in the folder
+};
+
+// Writes summary.json, the fields, the statistics, planes, probes and the report. The caller writes
+// diagnostics.csv. Each file appears whole or not at all, and no whole field is held in memory.
+// It goes on with the fields that an interrupted export of the same data left in the folder.
+void export_results(JobResults& job, const Path& folder, const ExportOptions& options);
+
+// Writes one snapshot, as export_results would.
+void export_snapshot(JobResults& job, const DatasetId& snapshot, const Path& folder,
+                     const ExportOptions& options);
+
+}  // namespace millrace::inline files

@@ -1,0 +1,66 @@
+// Large files that an interrupted export goes on with, rather than starts again.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "base/file.hpp"
+
+namespace millrace::inline files {
+
+// The hidden folder that holds an export's unfinished files, and its notes of how far each has got.
+// It belongs to this object while that lives, and is removed once the export is whole.
+class UnfinishedFolder {
+ public:
+  // Throws BadInput if another export is writing into `results`. Removes the small files that
+  // an export left half written when it was killed.
+  explicit UnfinishedFolder(const Path& results);
+  UnfinishedFolder(const UnfinishedFolder&) = delete;
+  UnfinishedFolder& operator=(const UnfinishedFolder&) = delete;
+  // Leaves the folder only if it has something to go on with.
+  ~UnfinishedFolder();
+
+  const Path& path() const { return path_; }
+  // Forgets the notes of files that are whole.
+  void finish() const;
+
+ private:
+  Path path_;
+  std::optional<File> lock_;
+};
+
+// A file that is laid out once, and then filled in numbered parts. It appears whole or not at all.
+class ResumableFile {
+ public:
+  // `folder` lies beside `path`. `identity` must differ whenever the contents or the parts do.
+  // Unless an earlier try had the same, `lay_out` is called to make the file, durably, at the path
+  // that it is given.
+  ResumableFile(const UnfinishedFolder& folder, const Path& path, std::uint64_t identity,
+                const std::function<void(const Path&)>& lay_out);
+  ResumableFile(const ResumableFile&) = delete;
+  ResumableFile& operator=(const ResumableFile&) = delete;
+  ~ResumableFile();
+
+  // Where it lies until `fill` has returned.
+  const Path& current_path() const { return is_whole_ ? path_ : partial_; }
+  // Calls `write` for each part that is still missing, on `lanes` threads, and then renames it.
+  void fill(Index parts, Index lanes, const std::function<void(Index part, File&)>& write);
+
+ private:
+  void on_written(Index part, File& file);
+  void write_note(Index parts);
+
+  Path path_, partial_, note_;
+  std::uint64_t identity_;
+  bool is_whole_ = false;
+  Index noted_ = 0;  // parts before this are durable
+
+  std::mutex mutex_;
+  Index written_ = 0;      // parts before this are written
+  std::set<Index> ahead_;  // and so are these
+  double note_due_ = 0;
+};
+
+}  // namespace millrace::inline files

@@ -1,0 +1,36 @@
+// The parts of an export.
+#pragma once
+
+#include <vector>
+
+#include "analysis/statistics/statistics.hpp"
+#include "analysis/statistics/summary.hpp"
+#include "files/export/export.hpp"
+#include "files/export/resumable_file.hpp"
+#include "files/hdf5.hpp"
+
+namespace millrace::inline files {
+
+// Of every HDF5 file that millrace exports.
+inline constexpr Index kFileFormat = 1;
+
+// The attributes that say what made a file: the format, the case and the build.
+void describe(const hdf5::Writer& file, const JobResults& job);
+
+ObservedSummary observed_in(const StoredDataset& save);
+
+// Position n is at origin + (first + n stride) spacing.
+std::vector<double> evenly_spaced(double origin, double spacing, Range cells, Index stride = 1);
+std::vector<double> centre_heights(const Grid& grid, Range cells, Index stride = 1);
+
+// Writes `path`, and an XDMF file beside it.
+void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
+                 const ExportOptions& options, const UnfinishedFolder& unfinished);
+void write_statistics(const JobResults& job, const Statistics& statistics, const Path& folder);
+void write_planes_and_probes(JobResults& job, const Path& folder);
+
+// `save` and `statistics` are null before the first save.
+Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* statistics);
+void write_report(const Json& summary, const Json& plots, const Path& path);
+
+}  // namespace millrace::inline files

@@ -1,0 +1,209 @@
+#include "files/hdf5.hpp"
+
+#include <hdf5.h>
+#include <hdf5_hl.h>
+
+#include <functional>
+#include <numeric>
+
+#include "base/error.hpp"
+
+namespace millrace::inline files::hdf5 {
+namespace {
+
+static_assert(std::is_same_v<hid_t, std::int64_t>);
+
+// The innermost error is the one that names the cause.
+[[noreturn]] void throw_error() {
+  const int system_error = errno;
+  struct Cause {
+    std::string text = "unknown error";
+    hid_t kind = H5I_INVALID_HID;
+  } cause;
+  H5Ewalk2(
+      H5E_DEFAULT, H5E_WALK_UPWARD,
+      [](unsigned depth, const H5E_error2_t* error, void* found) {
+        if (depth == 0 && error->desc != nullptr)
+          *static_cast<Cause*>(found) = {error->desc, error->min_num};
+        return herr_t{0};
+      },
+      &cause);
+  if (cause.kind == H5E_WRITEERROR && system_error != 0)
+    throw std::system_error(system_error, std::generic_category(), "cannot write an HDF5 file");
+  fail("HDF5: {}", cause.text);
+}
+
+template <class Result>
+Result checked(Result result) {
+  if (result < 0) throw_error();
+  return result;
+}
+
+void prepare_library() {
+  // Its own clean-up at exit crashes on a file that could not be flushed.
+  H5dont_atexit();
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+}
+
+Object space_of(const Shape& shape) {
+  const std::vector<hsize_t> sizes(shape.begin(), shape.end());
+  return Object(H5Screate_simple(static_cast<int>(sizes.size()), sizes.data(), nullptr));
+}
+
+std::vector<Range> all_of(const Shape& shape) {
+  std::vector<Range> part;
+  for (const Index size : shape) part.push_back({0, size});
+  return part;
+}
+
+struct Selection {
+  Object in_memory, in_file;
+};
+
+Selection select(const Dataset& dataset, const std::vector<Range>& part) {
+  std::vector<hsize_t> starts, counts;
+  for (const Range range : part) {
+    starts.push_back(range.begin);
+    counts.push_back(range.size());
+  }
+  const Object in_file(H5Dget_space(dataset.id()));
+  checked(H5Sselect_hyperslab(in_file.id(), H5S_SELECT_SET, starts.data(), nullptr, counts.data(),
+                              nullptr));
+  return {space_of({counts.begin(), counts.end()}), in_file};
+}
+
+void set_attribute(const Object& owner, const std::string& name, hid_t type, const void* value) {
+  const Object space(H5Screate(H5S_SCALAR));
+  const Object attribute(
+      H5Acreate2(owner.id(), name.c_str(), type, space.id(), H5P_DEFAULT, H5P_DEFAULT));
+  checked(H5Awrite(attribute.id(), type, value));
+}
+
+hid_t open_file(const Path& path) {
+  prepare_library();
+  return H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+}
+
+hid_t create_file(const Path& path) {
+  prepare_library();
+  // Small writes would wait in this buffer until their dataset closes, where a failure is lost.
+  const Object access(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_sieve_buf_size(access.id(), 0));
+  return checked(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access.id()));
+}
+
+}  // namespace
+
+Object::Object(std::int64_t id)
+    : id_(new hid_t(checked(id)), [](const hid_t* owned) {
+        H5Idec_ref(*owned);
+        delete owned;
+      }) {}
+
+void Object::set(const std::string& attribute, double value) const {
+  set_attribute(*this, attribute, H5T_NATIVE_DOUBLE, &value);
+}
+
+void Object::set(const std::string& attribute, Index value) const {
+  set_attribute(*this, attribute, H5T_NATIVE_INT64, &value);
+}
+
+void Object::set(const std::string& attribute, const std::string& value) const {
+  const Object type(H5Tcopy(H5T_C_S1));
+  checked(H5Tset_size(type.id(), H5T_VARIABLE));
+  checked(H5Tset_cset(type.id(), H5T_CSET_UTF8));
+  const char* text = value.c_str();
+  set_attribute(*this, attribute, type.id(), &text);
+}
+
+std::optional<double> Object::number(const std::string& attribute) const {
+  if (checked(H5Aexists(id(), attribute.c_str())) == 0) return std::nullopt;
+  const Object opened(H5Aopen(id(), attribute.c_str(), H5P_DEFAULT));
+  double value = 0;
+  if (H5Sget_simple_extent_npoints(Object(H5Aget_space(opened.id())).id()) != 1 ||
+      H5Aread(opened.id(), H5T_NATIVE_DOUBLE, &value) < 0)
+    return std::nullopt;
+  return value;
+}
+
+Shape Dataset::shape() const {
+  const Object space(H5Dget_space(id()));
+  std::vector<hsize_t> sizes(checked(H5Sget_simple_extent_ndims(space.id())));
+  checked(H5Sget_simple_extent_dims(space.id(), sizes.data(), nullptr));
+  return {sizes.begin(), sizes.end()};
+}
+
+bool Dataset::holds_numbers() const {
+  const H5T_class_t kind = H5Tget_class(Object(H5Dget_type(id())).id());
+  return kind == H5T_FLOAT || kind == H5T_INTEGER;
+}
+
+void Dataset::write(const std::vector<Range>& part, const double* values) const {
+  const auto [in_memory, in_file] = select(*this, part);
+  checked(H5Dwrite(id(), H5T_NATIVE_DOUBLE, in_memory.id(), in_file.id(), H5P_DEFAULT, values));
+}
+
+void Dataset::read(const std::vector<Range>& part, double* values) const {
+  const auto [in_memory, in_file] = select(*this, part);
+  checked(H5Dread(id(), H5T_NATIVE_DOUBLE, in_memory.id(), in_file.id(), H5P_DEFAULT, values));
+}
+
+std::vector<double> Dataset::read_all() const {
+  const Shape sizes = shape();
+  std::vector<double> values(
+      std::accumulate(sizes.begin(), sizes.end(), Index{1}, std::multiplies()));
+  read(all_of(sizes), values.data());
+  return values;
+}
+
+Index Dataset::offset() const { return checked(static_cast<Index>(H5Dget_offset(id()))); }
+
+Reader::Reader(const Path& path) : Object(open_file(path)) {}
+
+std::optional<Dataset> Reader::find(const std::string& name) const {
+  const hid_t dataset = H5Dopen2(id(), name.c_str(), H5P_DEFAULT);
+  return dataset < 0 ? std::nullopt : std::optional<Dataset>(dataset);
+}
+
+Writer::Writer(const Path& path) : PendingFile(path), Object(create_file(temporary())) {}
+
+Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers) const {
+  const Object link(H5Pcreate(H5P_LINK_CREATE));
+  checked(H5Pset_create_intermediate_group(link.id(), 1));
+  const Object creation(H5Pcreate(H5P_DATASET_CREATE));
+  checked(H5Pset_obj_track_times(creation.id(), false));
+  const hid_t type = numbers == Numbers::whole ? H5T_STD_I64LE : H5T_IEEE_F64LE;
+  return Dataset(H5Dcreate2(id(), name.c_str(), type, space_of(shape).id(), link.id(),
+                            creation.id(), H5P_DEFAULT));
+}
+
+Dataset Writer::axis(const std::string& name, std::span<const double> values,
+                     Numbers numbers) const {
+  Dataset dataset = create_plain(name, {std::ssize(values)}, numbers);
+  dataset.write({{0, std::ssize(values)}}, values.data());
+  checked(H5DSset_scale(dataset.id(), Path(name).filename().c_str()));
+  return dataset;
+}
+
+Dataset Writer::create(const std::string& name, const std::vector<Dataset>& axes,
+                       Numbers numbers) const {
+  Shape shape;
+  for (const Dataset& axis : axes) shape.push_back(axis.shape().front());
+  Dataset dataset = create_plain(name, shape, numbers);
+  for (unsigned axis = 0; axis < axes.size(); ++axis)
+    checked(H5DSattach_scale(dataset.id(), axes[axis].id(), axis));
+  return dataset;
+}
+
+void Writer::add(const std::string& name, const std::vector<Dataset>& axes,
+                 std::span<const double> values, Numbers numbers) const {
+  const Dataset dataset = create(name, axes, numbers);
+  dataset.write(all_of(dataset.shape()), values.data());
+}
+
+void Writer::commit() {
+  checked(H5Fflush(id(), H5F_SCOPE_GLOBAL));
+  PendingFile::commit();
+}
+
+}  // namespace millrace::inline files::hdf5

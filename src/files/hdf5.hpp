@@ -1,0 +1,79 @@
+// The little of HDF5 that millrace uses, with handles that close themselves and errors thrown.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file.hpp"
+#include "files/pending_file.hpp"
+#include "grid/box.hpp"
+
+namespace millrace::inline files::hdf5 {
+
+using Shape = std::vector<Index>;
+
+// A file, group or dataset. Copies share it.
+class Object {
+ public:
+  explicit Object(std::int64_t id);
+
+  void set(const std::string& attribute, double value) const;
+  void set(const std::string& attribute, Index value) const;
+  void set(const std::string& attribute, const std::string& value) const;
+  // Nothing unless the attribute is a single number.
+  std::optional<double> number(const std::string& attribute) const;
+
+  std::int64_t id() const { return *id_; }
+
+ private:
+  std::shared_ptr<const std::int64_t> id_;
+};
+
+// Read and written as doubles, whatever numbers it stores.
+class Dataset : public Object {
+ public:
+  using Object::Object;
+
+  Shape shape() const;
+  bool holds_numbers() const;
+  // `part` has a range for each axis.
+  void write(const std::vector<Range>& part, const double* values) const;
+  void read(const std::vector<Range>& part, double* values) const;
+  std::vector<double> read_all() const;
+  // Where its values lie in the file, one after another. It has no place until one is written.
+  Index offset() const;
+};
+
+class Reader : public Object {
+ public:
+  explicit Reader(const Path& path);
+  std::optional<Dataset> find(const std::string& name) const;
+};
+
+// Writes no dates, so that the same values give the same bytes. Groups are made as names need them.
+class Writer : private PendingFile, public Object {
+ public:
+  enum class Numbers { real, whole };
+
+  explicit Writer(const Path& path);
+
+  // An axis's coordinates: a dimension scale, as netCDF and xarray expect.
+  Dataset axis(const std::string& name, std::span<const double> values,
+               Numbers numbers = Numbers::real) const;
+  Dataset create(const std::string& name, const std::vector<Dataset>& axes,
+                 Numbers numbers = Numbers::real) const;
+  void add(const std::string& name, const std::vector<Dataset>& axes,
+           std::span<const double> values, Numbers numbers = Numbers::real) const;
+
+  // The file appears under its name only now.
+  void commit();
+
+ private:
+  Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers) const;
+};
+
+}  // namespace millrace::inline files::hdf5

@@ -1,0 +1,23 @@
+// Reading a user's field to start a run from.
+#pragma once
+
+#include <memory>
+
+#include "base/file.hpp"
+#include "case/case.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline files {
+
+struct StartField {
+  Grid grid;  // the case's, unless the file has coordinates that differ from it
+  // "u", "v" (without the upper wall) and "w" over grid.cells(), in the walls' frame. A read throws
+  // BadInput if it meets a value that is not finite.
+  std::shared_ptr<ArraySource> arrays;
+};
+
+// `path` is an HDF5 field file, or a folder of CaNS restart files. A file that millrace exported
+// under another forcing is rescaled to the case's bulk velocity. Throws BadInput.
+StartField open_start_field(const Path& path, const Case& settings);
+
+}  // namespace millrace::inline files

@@ -1,0 +1,24 @@
+// The formats that a start field may have.
+#pragma once
+
+#include "files/import/start_field.hpp"
+
+namespace millrace::inline files {
+
+// A file that claims more is refused before anything is allocated for it.
+inline constexpr Index kMostCellsInStartField = Index{1} << 17;  // along an axis
+
+struct FoundField {
+  Grid grid;  // not yet checked
+  std::shared_ptr<ArraySource> arrays;
+  double factor = 1;  // for the velocities
+};
+
+// Each throws the cause, in words that follow the file's name.
+FoundField open_field_file(const Path& path, const Case& settings);
+FoundField open_cans_restart(const Path& folder, const Grid& wanted);
+
+// But for rounding to single precision.
+bool same_positions(const std::vector<double>& a, const std::vector<double>& b);
+
+}  // namespace millrace::inline files

@@ -1,0 +1,151 @@
+// Reading the restart files of CaNS, whose y is spanwise and whose z is wall-normal.
+//
+// Each of fld_u.bin, fld_v.bin and fld_w.bin holds float64 values in millrace's order, then the
+// time and the step; older versions join u, v, w and p in fld.bin. A velocity sits on its cell's
+// upper face. grid.bin holds four arrays along the wall-normal axis, of which the last is the upper
+// faces. geometry.out gives the cells and lengths.
+#include <fcntl.h>
+
+#include <array>
+#include <numeric>
+#include <sstream>
+
+#include "analysis/cubic.hpp"
+#include "base/error.hpp"
+#include "files/import/start_formats.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+constexpr Index kValueBytes = sizeof(double);
+constexpr Index kTrailingValues = 2;
+constexpr Index kJoinedFields = 4;
+constexpr Index kGridArrays = 4;
+constexpr Index kLargestGeometryBytes = 4096;
+// Of the centreline's speed past the wall. Less is put down to the extrapolation.
+constexpr double kSlowestFrame = 0.1;
+
+File open_part(const Path& path) {
+  if (!std::filesystem::is_regular_file(path))
+    fail(
+        "it has no {}; a folder is read as CaNS's restart files, and needs grid.bin, and either "
+        "fld.bin or fld_u.bin, fld_v.bin and fld_w.bin",
+        path.filename().string());
+  return {path, O_RDONLY};
+}
+
+// In half-heights.
+Grid grid_of(const Path& folder, const Grid& wanted) {
+  const File file = open_part(folder / "grid.bin");
+  const Index ny = file.size() / (kGridArrays * kValueBytes);
+  if (ny < 2 || ny > kMostCellsInStartField || file.size() != ny * kGridArrays * kValueBytes)
+    fail("grid.bin has {} bytes, which is not four float64 arrays along z", file.size());
+  Grid grid = wanted;
+  grid.y_faces.assign(ny + 1, 0);
+  file.read_at((kGridArrays - 1) * ny * kValueBytes,
+               writable_bytes_of(std::span(grid.y_faces).subspan(1)));
+  const double half_height = grid.y_faces.back() / 2;
+  for (double& face : grid.y_faces) face = face / half_height - 1;
+
+  const Path geometry = folder / "geometry.out";
+  if (!std::filesystem::exists(geometry)) return grid;
+  std::istringstream text(
+      std::filesystem::file_size(geometry) <= kLargestGeometryBytes ? read_file(geometry) : "");
+  Index heights = 0;
+  if (!(text >> grid.nx >> grid.nz >> heights >> grid.lx >> grid.lz) || heights != ny ||
+      std::min(grid.nx, grid.nz) < 2 || std::max(grid.nx, grid.nz) > kMostCellsInStartField)
+    fail("geometry.out must give three cell counts, the last {} as in grid.bin, and three lengths",
+         ny);
+  grid.lx /= half_height;
+  grid.lz /= half_height;
+  return grid;
+}
+
+// Where one component's values are.
+struct Component {
+  File file;
+  Index first_value;
+};
+
+// `place` counts CaNS's own u, v and w.
+Component open_component(const Path& folder, const Grid& grid, Index place) {
+  const bool joined =
+      std::filesystem::exists(folder / "fld.bin") && !std::filesystem::exists(folder / "fld_w.bin");
+  File file = open_part(folder / (joined ? "fld.bin" : fmt::format("fld_{}.bin", "uvw"[place])));
+  const Index bytes =
+      ((joined ? kJoinedFields : 1) * grid.points() + kTrailingValues) * kValueBytes;
+  if (file.size() != bytes)
+    fail(
+        "{} has {} bytes, but {} x {} x {} cells in double precision need {}. Without "
+        "geometry.out in the folder, the cells in x and across are the case's",
+        file.path().filename().string(), file.size(), grid.nx, grid.nz, grid.ny(), bytes);
+  return {std::move(file), joined ? place * grid.points() : 0};
+}
+
+class CansRestart : public ArraySource {
+ public:
+  CansRestart(const Path& folder, Grid grid)
+      : grid_(std::move(grid)),
+        u_(open_component(folder, grid_, 0)),
+        v_(open_component(folder, grid_, 2)),
+        w_(open_component(folder, grid_, 1)),
+        line_(grid_.nx) {
+    wall_velocity_ = find_wall_velocity();
+  }
+
+  // A cell's lower face is the upper face of the cell before it. The wall before the first cell has
+  // the same zeros as the wall after the last.
+  void read(std::string_view name, const View& into) override {
+    const Component& from = name == "u" ? u_ : name == "v" ? v_ : w_;
+    const auto before = [&](std::string_view own, Index cell, Index cells) {
+      return name != own ? cell : cell == 0 ? cells - 1 : cell - 1;
+    };
+    for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
+      for (Index k = into.box.z.begin; k < into.box.z.end; ++k) {
+        const Index line = before("v", j, grid_.ny()) * grid_.nz + before("w", k, grid_.nz);
+        from.file.read_at((from.first_value + line * grid_.nx) * kValueBytes,
+                          writable_bytes_of(std::span(line_)));
+        if (name == "u") {
+          std::rotate(line_.rbegin(), line_.rbegin() + 1, line_.rend());
+          for (double& u : line_) u -= wall_velocity_;
+        }
+        std::copy_n(line_.begin() + into.box.x.begin, into.box.x.size(), into.line(j, k));
+      }
+  }
+
+ private:
+  double mean_u(Index j) {
+    std::vector<double> line(grid_.nx);
+    double sum = 0;
+    for (Index k = 0; k < grid_.nz; ++k) {
+      read("u", View::packed(line.data(), {{j, j + 1}, {k, k + 1}, {0, grid_.nx}}));
+      sum = std::accumulate(line.begin(), line.end(), sum);
+    }
+    return sum / static_cast<double>(grid_.nx * grid_.nz);
+  }
+
+  // A CaNS channel is often computed in a moving frame, which its files do not record. The mean
+  // profile, continued to the lower wall, shows it.
+  double find_wall_velocity() {
+    const Index count = std::min<Index>(grid_.ny(), 3);
+    const Cubic to_wall = Cubic::through(0, count, -1, [&](Index j) { return grid_.y(j); });
+    double wall = 0;
+    for (Index j = 0; j < count; ++j) wall += to_wall.weights[j] * mean_u(j);
+    const double across = mean_u(grid_.ny() / 2) - wall;
+    return std::abs(wall) > kSlowestFrame * std::abs(across) ? wall : 0;
+  }
+
+  Grid grid_;
+  Component u_, v_, w_;
+  std::vector<double> line_;
+  double wall_velocity_ = 0;
+};
+
+}  // namespace
+
+FoundField open_cans_restart(const Path& folder, const Grid& wanted) {
+  const Grid grid = grid_of(folder, wanted);
+  return {grid, std::make_shared<CansRestart>(folder, grid)};
+}
+
+}  // namespace millrace::inline files

@@ -1,0 +1,47 @@
+// Files that appear whole or not at all.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/file.hpp"
+
+namespace millrace::inline files {
+
+// A file that is written under a temporary name, and removed unless it is committed.
+class PendingFile {
+ public:
+  explicit PendingFile(const Path& path);
+  PendingFile(const PendingFile&) = delete;
+  PendingFile& operator=(const PendingFile&) = delete;
+  ~PendingFile();
+
+  const Path& temporary() const { return temporary_; }
+  // Durably.
+  void commit();
+
+ private:
+  Path path_, temporary_;
+};
+
+// A table of numbers, with 17 significant digits.
+class CsvFile {
+ public:
+  explicit CsvFile(const Path& path);
+
+  // Text must be millrace's own, with no comma or quote in it.
+  void cell(std::string_view text);
+  void cell(double value);
+  void end_row();
+  void commit();
+
+ private:
+  void flush();
+
+  PendingFile pending_;
+  File file_;
+  Index written_ = 0;
+  std::string text_;
+};
+
+}  // namespace millrace::inline files

@@ -1,0 +1,81 @@
+#include "files/report/slices.hpp"
+
+#include <cmath>
+
+#include "analysis/variables.hpp"
+#include "base/json.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+constexpr Index kMostColumns = 640;
+constexpr Index kMostRows = 256;
+constexpr Index kSideRows = 128;
+constexpr Index kLongestLine = 4 * kMostColumns;  // that the side view reads
+constexpr int kLevels = 64;
+
+struct Picture {
+  Index columns;
+  double aspect;
+  std::vector<double> values;  // row by row, from the top
+};
+
+std::vector<double> read_u(const StoredDataset& save, const Box& box) {
+  std::vector<double> values(box.size());
+  save.arrays->read("u", View::packed(values.data(), box));
+  for (double& u : values) u += save.header.field.frame_velocity;
+  return values;
+}
+
+Json figure_of(const std::string& title, const Picture& picture) {
+  const auto [low, high] = std::minmax_element(picture.values.begin(), picture.values.end());
+  // A uniform flow would otherwise show its rounding errors.
+  const double range = std::max({*high - *low, 1e-9 * std::abs(*high), 1e-300});
+  std::string pixels;
+  for (const double value : picture.values)
+    pixels += static_cast<char>('0' + std::lround((value - *low) / range * (kLevels - 1)));
+  return {{"title", title},
+          {"slice",
+           {{"columns", picture.columns},
+            {"rows", std::ssize(pixels) / picture.columns},
+            {"aspect", picture.aspect},
+            {"levels", kLevels},
+            {"low", *low},
+            {"high", *high},
+            {"pixels", pixels}}}};
+}
+
+}  // namespace
+
+Json side_view(const StoredDataset& save) {
+  const Grid& grid = save.header.field.grid;
+  const Box box{{0, grid.ny()}, {0, 1}, {0, std::min(grid.nx, kLongestLine)}};
+  const std::vector<double> values = read_u(save, box);
+  const ConstView u = ConstView::packed(values.data(), box);
+  const Index stride = ceil_div(box.x.size(), kMostColumns);
+  const double length = grid.dx() * static_cast<double>(box.x.size());
+  Picture picture{ceil_div(box.x.size(), stride), length / 2};
+  for (Index row = 0; row < kSideRows; ++row) {
+    const double y = 1 - (2 * static_cast<double>(row) + 1) / kSideRows;
+    const Index cell = cell_at_height(grid, y);
+    const Index above = std::clamp<Index>(y < grid.y(cell) ? cell : cell + 1, 1, grid.ny() - 1);
+    const double share = (y - grid.y(above - 1)) / grid.gap(above);
+    for (Index i = 0; i < box.x.end; i += stride)
+      picture.values.push_back(share * u(above, 0, i) + (1 - share) * u(above - 1, 0, i));
+  }
+  return figure_of(fmt::format("Streamwise velocity from the side: {:.3g} × 2, at t = {:.5g}",
+                               length, save.header.field.time),
+                   picture);
+}
+
+Json top_view(const StoredDataset& save, Index j) {
+  const Grid& grid = save.header.field.grid;
+  const Box box = grid.cells().intersect({{j, j + 1}, {0, kMostRows}, {0, kMostColumns}});
+  const double length = grid.dx() * static_cast<double>(box.x.size());
+  const double width = grid.dz() * static_cast<double>(box.z.size());
+  return figure_of(fmt::format("Streamwise velocity from above: {:.3g} × {:.3g}, at y = {:.3g}",
+                               length, width, grid.y(j)),
+                   {box.x.size(), length / width, read_u(save, box)});
+}
+
+}  // namespace millrace::inline files

@@ -1,0 +1,269 @@
+#include "kernels/fft/real_fft.hpp"
+
+#include <hwy/cache_control.h>
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/fft/real_fft.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "kernels/fft/complex-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline kernels::HWY_NAMESPACE::lanes {
+namespace {
+
+// Transposes kWidth vectors, by exchanging ever larger off-diagonal blocks.
+HWY_INLINE void transpose([[maybe_unused]] Real* rows) {
+#if HWY_TARGET != HWY_SCALAR
+#pragma GCC unroll 4
+  for (Index i = 0; i < kWidth; i += 2) {
+    const Real a = rows[i], b = rows[i + 1];
+    rows[i] = hn::InterleaveLower(kTag, a, b);
+    rows[i + 1] = hn::InterleaveUpper(kTag, a, b);
+  }
+#if HWY_TARGET == HWY_AVX3
+#pragma GCC unroll 4
+  for (const Index i : {0, 1, 4, 5}) {
+    const Real a = rows[i], b = rows[i + 2];
+    rows[i] = hn::OddEvenBlocks(hn::SwapAdjacentBlocks(b), a);
+    rows[i + 2] = hn::OddEvenBlocks(b, hn::SwapAdjacentBlocks(a));
+  }
+#endif
+#if HWY_TARGET <= HWY_AVX2
+#pragma GCC unroll 4
+  for (Index i = 0; i < kWidth / 2; ++i) {
+    const Real a = rows[i], b = rows[i + kWidth / 2];
+    rows[i] = hn::ConcatLowerLower(kTag, b, a);
+    rows[i + kWidth / 2] = hn::ConcatUpperUpper(kTag, b, a);
+  }
+#endif
+#endif
+}
+
+template <bool kStreamed>
+HWY_INLINE void write(Real value, double* to) {
+  if (kStreamed) return hn::Stream(value, kTag, to);
+  store(value, to);
+}
+
+// to(i)[j] = from(j)[i] for i and j below kLaneCount.
+template <bool kStreamed = false, class From, class To>
+HWY_INLINE void transpose_square(const From& from, const To& to) {
+  for (Index i = 0; i < kLaneCount; i += kWidth)
+    for (Index j = 0; j < kLaneCount; j += kWidth) {
+      Real rows[kWidth];
+#pragma GCC unroll 8
+      for (Index n = 0; n < kWidth; ++n) rows[n] = load_real(from(j + n) + i);
+      transpose(rows);
+#pragma GCC unroll 8
+      for (Index n = 0; n < kWidth; ++n) write<kStreamed>(rows[n], to(i + n) + j);
+    }
+}
+
+// Eight lines, each in a lane of the complex transform's elements.
+struct Tile {
+  Tile(const RealFft::Tables& tables, double* first)
+      : elements{first}, size(tables.size), places(tables.places.data()) {}
+
+  bool even() const { return size % 2 == 0; }
+  double* value(Index i) const { return elements.first + i * (even() ? kLaneCount : kBundle); }
+  double* frequency(Index k) const { return elements[places[k]]; }
+
+  void take_values(const RealFft::Lines lines) const {
+    for (Index i = 0; i < size; i += kLaneCount)
+      transpose_square([&](Index line) { return lines[line] + i; },
+                       [&](Index n) { return value(i + n); });
+  }
+
+  template <bool kStreamed>
+  void give_values(const RealFft::Lines lines) const {
+    for (Index i = 0; i < size; i += kLaneCount)
+      transpose_square<kStreamed>([&](Index n) { return value(i + n); },
+                                  [&](Index line) { return lines[line] + i; });
+  }
+
+  HWY_INLINE void take_bundle(const BundleLines& spectra, Index bundle) const {
+    for (Index part = 0; part < kBundle; part += kLaneCount)
+      transpose_square(
+          [&](Index line) { return spectra.first[line] + bundle * spectra.stride + part; },
+          [&](Index n) { return frequency(bundle * kLaneCount + n) + part; });
+  }
+
+  template <bool kStreamed>
+  HWY_INLINE void give_bundle(const BundleLines& spectra, Index bundle) const {
+    for (Index part = 0; part < kBundle; part += kLaneCount)
+      transpose_square<kStreamed>(
+          [&](Index n) { return frequency(bundle * kLaneCount + n) + part; },
+          [&](Index line) { return spectra.first[line] + bundle * spectra.stride + part; });
+  }
+
+  // Between Z, the transform of f(2n) + i f(2n + 1), and F, for one bundle's frequencies k and
+  // their mirror images. With h = size / 2,
+  // 2 F(k) = Z(k) + conj Z(h - k) - i exp(-2 pi i k / size) (Z(k) - conj Z(h - k)).
+  template <bool kInverse>
+  HWY_INLINE void untangle(Index bundle, const double* twiddles) const {
+    const Index end = std::min((bundle + 1) * kLaneCount, size / 4 + 1);
+    const Real half = all(0.5);
+    for (Index k = bundle * kLaneCount; k < end; ++k)
+      for (Index lane = 0; lane < kLaneCount; lane += kWidth) {
+        double* const low = frequency(k) + lane;
+        double* const high = frequency(size / 2 - k) + lane;
+        const Complex a = load(low), b = load(high);
+        const Complex sum{a.re + b.re, a.im - b.im}, gap{a.re - b.re, a.im + b.im};
+        if (kInverse) {
+          const Complex turned = times_conjugate(gap, twiddles + 2 * k);
+          store(plus_i(sum, turned), low);
+          store(Complex{sum.re + turned.im, turned.re - sum.im}, high);
+        } else {
+          const Complex turned = times(gap, twiddles + 2 * k);
+          const Real re = half * sum.re, im = half * sum.im;
+          store(Complex{re + turned.im, im - turned.re}, low);
+          store(Complex{re - turned.im, hn::Neg(im + turned.re)}, high);
+        }
+      }
+  }
+
+  Bundles elements;
+  Index size;
+  const Index* places;
+};
+
+// Bundles leave from both ends of the spectrum, each as soon as it is untangled.
+template <bool kStreamed>
+void give_spectra(const RealFft::Tables& tables, const Tile tile, const BundleLines spectra) {
+  Index low = 0, high = spectrum_bundles(tile.size);
+  if (tile.even()) {
+    const Index half = tile.size / 2;
+    std::copy_n(tile.frequency(0), kBundle, tile.frequency(half));
+    for (; low * kLaneCount <= half / 2; ++low) {
+      tile.untangle<false>(low, tables.half_twiddles.data());
+      tile.give_bundle<kStreamed>(spectra, low);
+      if (high > low + 1 && (high - 1) * kLaneCount > half - (low + 1) * kLaneCount)
+        tile.give_bundle<kStreamed>(spectra, --high);
+    }
+  }
+  for (; low < high; ++low) tile.give_bundle<kStreamed>(spectra, low);
+}
+
+// The imaginary parts of the lowest frequency and an even size's highest are zero, but for
+// round-off from the transforms across lines.
+void take_even_spectra(const RealFft::Tables& tables, const Tile tile, const BundleLines spectra) {
+  const Index half = tile.size / 2;
+  Index high = spectrum_bundles(tile.size);
+  for (Index low = 0; low * kLaneCount <= half / 2; ++low) {
+    if (low < high) tile.take_bundle(spectra, low);
+    while (high > low + 1 && high * kLaneCount > half - (low + 1) * kLaneCount + 1)
+      tile.take_bundle(spectra, --high);
+    if (low == 0)
+      for (const Index k : {Index{0}, half})
+        std::fill_n(tile.frequency(k) + kLaneCount, kLaneCount, 0.0);
+    tile.untangle<true>(low, tables.twiddles.data());
+  }
+}
+
+void take_odd_spectra(const Fft& fft, const Tile tile, const BundleLines spectra) {
+  for (Index bundle = 0; bundle < spectrum_bundles(tile.size); ++bundle)
+    tile.take_bundle(spectra, bundle);
+  std::fill_n(tile.frequency(0) + kLaneCount, kLaneCount, 0.0);
+  for (Index k = 1; 2 * k < tile.size; ++k)
+    for (Index lane = 0; lane < kLaneCount; lane += kWidth)
+      store(conjugate(load(tile.frequency(k) + lane)),
+            tile.elements[fft.place(tile.size - k)] + lane);
+}
+
+}  // namespace
+}  // namespace millrace::inline kernels::HWY_NAMESPACE::lanes
+
+namespace millrace::inline kernels::HWY_NAMESPACE {
+
+void real_forward(const RealFft::Tables& tables, const Fft& fft, const RealFft::Lines& lines,
+                  const BundleLines& spectra, std::pair<double*, double*> scratch, bool streamed,
+                  const Prefetch& prefetch) {
+  using namespace lanes;
+  const Tile tile(tables, scratch.first);
+  tile.take_values(lines);
+  if (!tile.even())
+    for (Index n = 0; n < tile.size; ++n)
+      std::fill_n(tile.elements[n] + kLaneCount, kLaneCount, 0.0);
+  fft.forward(tile.elements, tile.elements, scratch.second, prefetch);
+  std::fill_n(tile.elements[fft.size() + 1], kBundle, 0.0);
+  if (!streamed) return give_spectra<false>(tables, tile, spectra);
+  give_spectra<true>(tables, tile, spectra);
+  hwy::FlushStream();
+}
+
+void real_inverse(const RealFft::Tables& tables, const Fft& fft, const BundleLines& spectra,
+                  const RealFft::Lines& lines, std::pair<double*, double*> scratch, bool streamed,
+                  const Prefetch& prefetch) {
+  using namespace lanes;
+  const Tile tile(tables, scratch.first);
+  if (tile.even()) {
+    take_even_spectra(tables, tile, spectra);
+  } else {
+    take_odd_spectra(fft, tile, spectra);
+  }
+  fft.inverse(tile.elements, tile.elements, scratch.second, prefetch);
+  if (!streamed) return tile.give_values<false>(lines);
+  tile.give_values<true>(lines);
+  hwy::FlushStream();
+}
+
+}  // namespace millrace::inline kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace millrace::inline kernels {
+
+HWY_EXPORT(real_forward);
+HWY_EXPORT(real_inverse);
+
+// Two elements follow the complex transform in the tile: an even line's highest frequency, and
+// the zero that fills the last bundle's spare lanes.
+RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size), tables_{size} {
+  tables_.places.assign(spectrum_bundles(size) * kLaneCount, fft_.size() + 1);
+  for (Index k = 0; k <= size / 2; ++k) tables_.places[k] = k < fft_.size() ? fft_.place(k) : k;
+  for (Index k = 0; k <= size / 4; ++k) append_phase(tables_.twiddles, 2 * k, size);
+  for (const double part : tables_.twiddles) tables_.half_twiddles.push_back(part / 2);
+}
+
+void RealFft::forward(const Lines& lines, const BundleLines& spectra, double* scratch,
+                      Stores stores, const Prefetch& prefetch) const {
+  const auto kernel = HWY_DYNAMIC_DISPATCH(real_forward);
+  kernel(tables_, fft_, lines, spectra, {scratch, scratch + tile_size()},
+         stores == Stores::streamed, prefetch);
+}
+
+void RealFft::inverse(const BundleLines& spectra, const Lines& lines, double* scratch,
+                      Stores stores, const Prefetch& prefetch) const {
+  const auto kernel = HWY_DYNAMIC_DISPATCH(real_inverse);
+  kernel(tables_, fft_, spectra, lines, {scratch, scratch + tile_size()},
+         stores == Stores::streamed, prefetch);
+}
+
+void RealFft::forward(std::span<const double> lines, std::span<std::complex<double>> spectra,
+                      Buffer& scratch) const {
+  const Index size = tables_.size, frequencies = size / 2 + 1;
+  const Index room = spectrum_bundles(size) * kBundle;
+  const Index needed = scratch_size() + kLaneCount * room;
+  if (scratch.size() < needed) scratch = Buffer(needed);
+  const Index count = static_cast<Index>(lines.size()) / size;
+  for (Index first = 0; first < count; first += kLaneCount) {
+    const Index used = std::min(kLaneCount, count - first);
+    Lines copies;
+    for (Index n = 0; n < kLaneCount; ++n)
+      copies[n] = &scratch[scratch_size() + std::min(n, used - 1) * room];
+    for (Index n = 0; n < used; ++n) std::copy_n(&lines[(first + n) * size], size, copies[n]);
+    forward(copies, {copies}, scratch.data());
+    for (Index n = 0; n < used; ++n)
+      for (Index k = 0; k < frequencies; ++k) {
+        const double* value = copies[n] + k / kLaneCount * kBundle + k % kLaneCount;
+        spectra[(first + n) * frequencies + k] = {value[0], value[kLaneCount]};
+      }
+  }
+}
+
+}  // namespace millrace::inline kernels
+#endif

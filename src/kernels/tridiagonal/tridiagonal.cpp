@@ -1,0 +1,126 @@
+#include "kernels/tridiagonal/tridiagonal.hpp"
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/tridiagonal/tridiagonal.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "kernels/fft/complex-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline kernels::HWY_NAMESPACE {
+namespace {
+
+using namespace lanes;
+
+// Cells are a plane apart in memory, which the processor's own prefetching does not follow.
+constexpr Index kCellsAhead = 2;
+
+// Where the lanes at `n` of a row of real values are in a row of bundles.
+HWY_INLINE Index in_bundles(Index n) { return n + (n & -kLaneCount); }
+
+}  // namespace
+
+void solve_ladders(const Ladder& ladder, const Columns& columns, double* gains) {
+  const Index width = columns.count * kLaneCount, cells = ladder.cells;
+  const Bundles p = columns.cells;
+  const double* const lane_shifts = columns.lane_shifts;
+  const Real common_shift = all(columns.common_shift);
+  HWY_ALIGN double leaks[Columns::kMost * kLaneCount];
+  std::fill_n(leaks, width, ladder.link[0]);
+  for (Index j = 0; j < cells; ++j) {
+    const Real dy = all(ladder.dy[j]), weight = all(-columns.scale * ladder.dy[j]);
+    const Real below = all(ladder.link[j]), above = all(ladder.link[j + 1]);
+    const bool at_wall = ladder.link[j] == 0;
+    for (Index n = 0; n < width; n += kWidth) {
+      const Index at = in_bundles(n);
+      prefetch_bundle(p[j + kCellsAhead] + at);
+      const Real leak =
+          multiply_add(dy, load_real(lane_shifts + n) + common_shift, load_real(leaks + n));
+      const Real pivot = leak + above;
+      const Real inverse = hn::IfThenZeroElse(pivot == all(0), all(1) / pivot);
+      const Real gain = above * inverse;
+      store(gain, gains + j * width + n);
+      store(gain * leak, leaks + n);
+      Complex source = weight * load(p[j] + at);
+      if (!at_wall) source = plus_times(source, below, load(p[j - 1] + at));
+      store(inverse * source, p[j] + at);
+    }
+  }
+  for (Index j = ladder.link[cells] == 0 ? cells - 2 : cells - 1; j >= 0; --j)
+    for (Index n = 0; n < width; n += kWidth) {
+      const Index at = in_bundles(n);
+      store(plus_times(load(p[j] + at), load_real(gains + j * width + n), load(p[j + 1] + at)),
+            p[j] + at);
+    }
+}
+
+void condense_ladders(const Ladder& ladder, const Columns& columns) {
+  // Keeps the link to the cell below the ladder from decaying into slow subnormal numbers.
+  const Real least_link = all(ladder.link[0] * 1e-100);
+  const Index width = columns.count * kLaneCount, cells = ladder.cells;
+  const Bundles r = columns.cells;
+  const double* const lane_shifts = columns.lane_shifts;
+  const Real common_shift = all(columns.common_shift);
+  HWY_ALIGN double leaks[Columns::kMost * kLaneCount] = {}, links[Columns::kMost * kLaneCount];
+  HWY_ALIGN double sent_down[Columns::kMost * kBundle] = {}, sent_up[Columns::kMost * kBundle] = {};
+  std::fill_n(links, width, ladder.link[0]);
+  for (Index j = 0; j < cells; ++j) {
+    const Real dy = all(ladder.dy[j]), weight = all(-columns.scale * ladder.dy[j]);
+    const Real above = all(ladder.link[j + 1]);
+    for (Index n = 0; n < width; n += kWidth) {
+      const Index at = in_bundles(n);
+      prefetch_bundle(r[j + kCellsAhead] + at);
+      const Real leak =
+          multiply_add(dy, load_real(lane_shifts + n) + common_shift, load_real(leaks + n));
+      const Real link = load_real(links + n);
+      const Real inverse = all(1) / (leak + link + above);
+      const Real gain = above * inverse;
+      const Complex source = weight * load(r[j] + at) + load(sent_up + at);
+      store(load(sent_down + at) + (link * inverse) * source, sent_down + at);
+      store(gain * source, sent_up + at);
+      store(gain * leak, leaks + n);
+      store(hn::Max(gain * link, least_link), links + n);
+    }
+  }
+  const auto add_to_end = [&](Index j, const double* sent) {
+    const double weight = -columns.scale * ladder.dy[j];
+    for (Index n = 0; n < 2 * width; n += kWidth)
+      store(all(weight) * load_real(r[j] + n) + load_real(sent + n), r[j] + n);
+  };
+  if (ladder.link[0] != 0) add_to_end(-1, sent_down);
+  if (ladder.link[cells] != 0) add_to_end(cells, sent_up);
+}
+
+}  // namespace millrace::inline kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace millrace::inline kernels {
+
+HWY_EXPORT(solve_ladders);
+HWY_EXPORT(condense_ladders);
+
+void solve_columns(const Ladder& ladder, const Columns& columns, double* scratch) {
+  HWY_DYNAMIC_DISPATCH(solve_ladders)(ladder, columns, scratch);
+}
+
+void condense_columns(const Ladder& ladder, const Columns& columns) {
+  HWY_DYNAMIC_DISPATCH(condense_ladders)(ladder, columns);
+}
+
+Condensed condense(const Ladder& ladder, double shift) {
+  Condensed left{ladder.link[0], 0, 0};
+  for (Index j = 0; j < ladder.cells; ++j) {
+    const double leak = left.leak_above + shift * ladder.dy[j];
+    const double inverse = 1 / (leak + left.link + ladder.link[j + 1]);
+    const double gain = ladder.link[j + 1] * inverse;
+    left = {gain * left.link, left.leak_below + left.link * inverse * leak, gain * leak};
+  }
+  return left;
+}
+
+}  // namespace millrace::inline kernels
+#endif

@@ -1,0 +1,52 @@
+// Wall-normal sweeps for many wavenumbers at once.
+//
+// Multiplied by -dy(j), the equation for a wavenumber with eigenvalue `shift` is that of a ladder
+// of resistors, with links between the cells and a leak from each:
+//
+//   link(j) (p(j) - p(j-1)) + link(j+1) (p(j) - p(j+1)) + shift dy(j) p(j) = -dy(j) r(j).
+//
+// Elimination carries the leak of all the cells below, rather than the diagonal. Pivots are then
+// sums of positive terms, and keep their accuracy however small the shift.
+#pragma once
+
+#include "kernels/fft/bundle.hpp"
+
+namespace millrace::inline kernels {
+
+// Consecutive cells in y.
+struct Ladder {
+  Index cells;
+  const double* dy;
+  const double* link;  // cells + 1 of them: 1 / distance across each face, and 0 at a wall
+};
+
+// `count` adjacent bundles in each cell of a ladder.
+struct Columns {
+  static constexpr Index kMost = 16;
+
+  Bundles cells;  // the first bundle in each cell
+  Index count;
+  // A lane's shift is its entry here, aligned like the bundles, plus `common_shift`.
+  const double* lane_shifts;
+  double common_shift;
+  double scale;  // r is this times the stored value
+};
+
+constexpr Index sweep_scratch_size(Index cells) { return cells * Columns::kMost * kLaneCount; }
+
+// Replaces r by p. Beyond an end that is not a wall, the next cell holds its p already. If both
+// ends are walls and the shift is zero, the last p is pinned to zero.
+void solve_columns(const Ladder& ladder, const Columns& columns, double* scratch);
+
+// Eliminates the ladder's cells, leaving them unchanged. Beyond an end that is not a wall, the next
+// cell's r becomes the right-hand side of its equation once they are gone.
+void condense_columns(const Ladder& ladder, const Columns& columns);
+
+// What is left of a ladder once its cells are eliminated.
+struct Condensed {
+  double link;  // between the cells beyond its two ends
+  double leak_below, leak_above;
+};
+Condensed condense(const Ladder& ladder, double shift);
+
+}  // namespace millrace::inline kernels

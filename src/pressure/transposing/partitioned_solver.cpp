@@ -1,0 +1,240 @@
+// Blocks eliminate their interiors, find the values at their ports together, and solve between
+// them.
+//
+// Bundles are numbered by rising shift. At each cut the first few are *shared*: their ports go to
+// an owner, who solves the whole column's. For the rest the cut is isolated, and its two sides swap
+// ports once. That is the parallel diagonal dominant method, used only where it is exact.
+#include <algorithm>
+
+#include "messages/all_to_all.hpp"
+#include "messages/packing.hpp"
+#include "pressure/transposing/port_system.hpp"
+#include "pressure/transposing/wall_normal_solver.hpp"
+
+namespace millrace::inline pressure {
+namespace {
+
+struct SpectralBundle {
+  Index k, offset;  // its line in a plane of the spectrum, and its first double in that line
+  const double* x_shifts;
+  double z_shift;
+
+  double shift(Index lane = 0) const { return x_shifts[lane] + z_shift; }
+};
+
+std::vector<SpectralBundle> bundles_by_shift(const SpectralSystems& systems, const Box& box) {
+  std::vector<SpectralBundle> bundles;
+  for (Index k = box.z.begin; k < box.z.end; ++k)
+    for (Index i = box.x.begin; i < box.x.end; i += kBundle)
+      bundles.push_back({k, i - box.x.begin, &systems.x_shifts[i / 2], systems.z_shifts[k]});
+  std::stable_sort(bundles.begin(), bundles.end(),
+                   [](const auto& a, const auto& b) { return a.shift() < b.shift(); });
+  return bundles;
+}
+
+std::vector<Index> shared_at_each_cut(const PortSystem& system,
+                                      const std::vector<SpectralBundle>& bundles) {
+  std::vector<Index> counts;
+  for (Index cut = 0; 2 * cut < system.ports(); ++cut) {
+    const auto shared = [&](const auto& bundle) {
+      return !system.is_isolated(cut, bundle.shift());
+    };
+    counts.push_back(std::partition_point(bundles.begin(), bundles.end(), shared) -
+                     bundles.begin());
+  }
+  return counts;
+}
+
+class PartitionedSolver final : public WallNormalSolver {
+ public:
+  PartitionedSolver(const SpectralSystems& systems, const Box& box, Team& team)
+      : systems_(systems),
+        team_(team),
+        system_(systems.y, team.layout),
+        rows_(team.layout.rows()),
+        own_ports_(system_.ports_of(team.row())),
+        bundles_(bundles_by_shift(systems, box)),
+        shared_(shared_at_each_cut(system_, bundles_)),
+        most_shared_(*std::max_element(shared_.begin(), shared_.end())),
+        owners_(team, team.layout.column_group(team.rank()),
+                2 * most_shared_ / rows_ * kBundle * Index{sizeof(double)}),
+        pair_tag_(team.mesh.new_tag()),
+        loops_(team.threads, std::max(sweep_scratch_size(box.y.size()), system_.ports() * kBundle)),
+        factors_(owned_among(most_shared_, team.row()) * system_.ports() * kBundle),
+        gathered_(rows_),
+        gathered_ports_(system_.ports()) {
+    team.threads.for_each(owned_among(most_shared_, team.row()), [&](Index n, int) {
+      for (Index lane = 0; lane < kLaneCount; ++lane)
+        system_.factorise(bundles_[team.row() + n * rows_].shift(lane), factors_of(n), lane);
+    });
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port) weigh_pairs(port);
+  }
+
+  void solve(const View& spectrum) override {
+    const Range interior = system_.interior_of(team_.row());
+    systems_.for_each_piece(spectrum, interior.begin, loops_, [&](const Columns& columns, double*) {
+      condense_columns(systems_.y.ladder(interior), columns);
+    });
+    join_blocks(spectrum);
+    systems_.solve(spectrum, interior, loops_);
+  }
+
+ private:
+  void join_blocks(const View& spectrum) {
+    const Profile::Phase phase(team_.profile, "pressure: join blocks");
+    if (most_shared_ > 0) send_to_owners(spectrum);
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port) send_pairs(spectrum, port);
+    if (most_shared_ > 0) solve_owned();
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port) solve_pairs(spectrum, port);
+    if (most_shared_ > 0) receive_from_owners(spectrum);
+  }
+
+  double* value(const View& spectrum, Index port, Index bundle) const {
+    return spectrum.line(system_.cell_of(port), bundles_[bundle].k) + bundles_[bundle].offset;
+  }
+
+  // Ownership goes round the rows.
+  Index owned_among(Index bundles, Index owner) const {
+    return ceil_div(Range{owner, bundles}.size(), rows_);
+  }
+  Index owned_at(Index port, Index owner) const { return owned_among(shared_[port / 2], owner); }
+  Bundles factors_of(Index n) { return {&factors_[n * system_.ports() * kBundle]}; }
+
+  // Calls visit(in_spectrum, in_message) for this block's ports in the bundles that `owner` has.
+  template <class Visit>
+  void for_each_shared(const View& spectrum, Index owner, const Message& message, Visit visit) {
+    double* next = message.doubles().data();
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port)
+      for (Index bundle = owner; bundle < shared_[port / 2]; bundle += rows_, next += kBundle)
+        visit(value(spectrum, port, bundle), next);
+  }
+
+  void send_to_owners(const View& spectrum) {
+    for (Index turn = 1; turn <= rows_; ++turn) {
+      const Index owner = (team_.row() + turn) % rows_;
+      Index count = 0;
+      for (Index port = own_ports_.begin; port < own_ports_.end; ++port)
+        count += owned_at(port, owner);
+      Message message = team_.mesh.allocate_doubles(count * kBundle);
+      for_each_shared(spectrum, owner, message,
+                      [](const double* held, double* sent) { std::copy_n(held, kBundle, sent); });
+      owners_.send(owner, std::move(message));
+    }
+  }
+
+  void solve_owned() {
+    for (Index turn = 0; turn < rows_; ++turn) {
+      AllToAll::Arrival arrival = owners_.receive();
+      const Range ports = system_.ports_of(arrival.from);
+      Bundles next{arrival.message.doubles().data()};
+      for (Index port = ports.begin; port < ports.end; ++port) {
+        gathered_ports_[port] = {next, owned_at(port, team_.row())};
+        next = next.from(gathered_ports_[port].count);
+      }
+      gathered_[arrival.from] = std::move(arrival.message);
+    }
+    constexpr Index kTasks = 64;
+    loops_.for_each(kTasks, [&](Index task, double* scratch) {
+      const Range part = Range{0, owned_among(most_shared_, team_.row())}.part(task, kTasks);
+      for (Index n = part.begin; n < part.end; ++n) solve_owned(n, {scratch});
+    });
+    for (Index turn = 1; turn <= rows_; ++turn) {
+      const Index row = (team_.row() + turn) % rows_;
+      owners_.send(row, std::move(gathered_[row]));
+    }
+  }
+
+  // The ports of an isolated cut are absent, and zero does as well: they affect no others.
+  void solve_owned(Index n, Bundles values) {
+    for (Index port = 0; port < std::ssize(gathered_ports_); ++port) {
+      if (n < gathered_ports_[port].count) {
+        std::copy_n(gathered_ports_[port].values[n], kBundle, values[port]);
+      } else {
+        std::fill_n(values[port], kBundle, 0.0);
+      }
+    }
+    system_.solve(factors_of(n), values);
+    for (Index port = 0; port < std::ssize(gathered_ports_); ++port)
+      if (n < gathered_ports_[port].count)
+        std::copy_n(values[port], kBundle, gathered_ports_[port].values[n]);
+  }
+
+  void receive_from_owners(const View& spectrum) {
+    for (Index turn = 0; turn < rows_; ++turn) {
+      const AllToAll::Arrival arrival = owners_.receive();
+      for_each_shared(spectrum, arrival.from, arrival.message,
+                      [](double* held, const double* got) { std::copy_n(got, kBundle, held); });
+    }
+  }
+
+  Range paired_at(Index port) const { return {shared_[port / 2], std::ssize(bundles_)}; }
+  Rank across(Index port) const {
+    return team_.layout.rank(team_.row() + (port % 2 == 0 ? 1 : -1), team_.column());
+  }
+
+  void weigh_pairs(Index port) {
+    const Range paired = paired_at(port);
+    Buffer& weights = pair_weights_[port % 2] = Buffer(paired.size() * kBundle);
+    team_.threads.for_each(paired.size(), [&](Index n, int) {
+      for (Index lane = 0; lane < kLaneCount; ++lane) {
+        const auto found = system_.pair_weights(port, bundles_[paired.begin + n].shift(lane));
+        weights[n * kBundle + lane] = found.both;
+        weights[n * kBundle + kLaneCount + lane] = found.own;
+      }
+    });
+  }
+
+  void send_pairs(const View& spectrum, Index port) {
+    const Range paired = paired_at(port);
+    if (paired.empty()) return;
+    Message message = team_.mesh.allocate_doubles(paired.size() * kBundle);
+    for (Index n = 0; n < paired.size(); ++n)
+      std::copy_n(value(spectrum, port, paired.begin + n), kBundle,
+                  &message.doubles()[n * kBundle]);
+    team_.mesh.send(across(port), pair_tag_, packed(team_.mesh, std::move(message)));
+  }
+
+  void solve_pairs(const View& spectrum, Index port) {
+    const Range paired = paired_at(port);
+    if (paired.empty()) return;
+    const Message message = unpacked(team_.mesh, team_.mesh.receive(across(port), pair_tag_));
+    for (Index n = 0; n < paired.size(); ++n) {
+      double* const own = value(spectrum, port, paired.begin + n);
+      const double* const other = &message.doubles()[n * kBundle];
+      const double* const weights = &pair_weights_[port % 2][n * kBundle];
+      for_each_double([&](Index at, Index lane) {
+        own[at] = weights[lane] * (own[at] + other[at]) + weights[kLaneCount + lane] * own[at];
+      });
+    }
+  }
+
+  struct GatheredPort {
+    Bundles values;  // within `gathered_`
+    Index count = 0;
+  };
+
+  const SpectralSystems& systems_;
+  Team& team_;
+  PortSystem system_;
+  Index rows_;
+  Range own_ports_;
+  std::vector<SpectralBundle> bundles_;
+  std::vector<Index> shared_;  // how many bundles, at each cut
+  Index most_shared_;
+  AllToAll owners_;
+  Tag pair_tag_;
+  ScratchLoops loops_;
+  Buffer factors_;
+  Buffer pair_weights_[2];
+  std::vector<Message> gathered_;  // from each row, and later back to it
+  std::vector<GatheredPort> gathered_ports_;
+};
+
+}  // namespace
+
+std::unique_ptr<WallNormalSolver> make_partitioned_solver(const SpectralSystems& systems,
+                                                          const Box& box, Team& team) {
+  return std::make_unique<PartitionedSolver>(systems, box, team);
+}
+
+}  // namespace millrace::inline pressure

@@ -1,0 +1,59 @@
+#include "pressure/transposing/transposition.hpp"
+
+namespace millrace::inline pressure {
+namespace {
+
+Index mean_message_bytes(const std::vector<Box>& boxes) {
+  Index values = 0;
+  for (const Box& box : boxes) values += box.size();
+  return values * Index{sizeof(double)} / static_cast<Index>(boxes.size() * boxes.size());
+}
+
+}  // namespace
+
+Transposition::Transposition(Team& team, std::vector<Rank> group, std::vector<Box> before,
+                             std::vector<Box> after)
+    : team_(team),
+      before_(std::move(before)),
+      after_(std::move(after)),
+      exchange_(team, std::move(group), mean_message_bytes(before_)),
+      storage_(after_[exchange_.place()].size()) {}
+
+View Transposition::forward(const View& from) {
+  move(from, before_, moved(), after_);
+  return moved();
+}
+
+void Transposition::back(const View& to) { move(moved(), after_, to, before_); }
+
+void Transposition::move(const View& from, const std::vector<Box>& senders, const View& to,
+                         const std::vector<Box>& receivers) {
+  const Profile::Phase phase(team_.profile, "pressure: transpose");
+  const Index place = exchange_.place(), members = exchange_.size();
+  for (Index turn = 1; turn < members; ++turn) {
+    const Index other = (place + turn) % members;
+    const Box part = from.box.intersect(receivers[other]);
+    Message message = team_.mesh.allocate_doubles(part.size());
+    copy(from, View::packed(message.doubles().data(), part));
+    exchange_.send(other, std::move(message));
+  }
+  exchange_.send(place, team_.mesh.allocate(0));
+  copy(from, to);
+  for (Index turn = 0; turn < members; ++turn) {
+    const AllToAll::Arrival arrival = exchange_.receive();
+    if (arrival.from == place) continue;
+    copy(View::packed(arrival.message.doubles().data(), to.box.intersect(senders[arrival.from])),
+         to);
+  }
+}
+
+void Transposition::copy(const View& from, const View& to) {
+  const Box shared = from.box.intersect(to.box);
+  if (shared.empty()) return;
+  team_.threads.for_each(shared.y.size(), [&](Index plane, int) {
+    const Index j = shared.y.begin + plane;
+    copy_overlap(from, to.sub({{j, j + 1}, shared.z, shared.x}));
+  });
+}
+
+}  // namespace millrace::inline pressure

@@ -1,0 +1,36 @@
+// Moves an array between two ways of sharing it among a row or column.
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "grid/view.hpp"
+#include "messages/all_to_all.hpp"
+
+namespace millrace::inline pressure {
+
+class Transposition {
+ public:
+  // The member at each place of `group` holds a box of `before`, and is to hold one of `after`.
+  // Boxes may be empty. Every rank constructs it at the same point.
+  Transposition(Team& team, std::vector<Rank> group, std::vector<Box> before,
+                std::vector<Box> after);
+
+  // Returns this rank's new box, which stays valid.
+  View forward(const View& from);
+  // Sends that box's values back to where they came from.
+  void back(const View& to);
+
+ private:
+  View moved() { return View::packed(storage_.data(), after_[exchange_.place()]); }
+  void move(const View& from, const std::vector<Box>& senders, const View& to,
+            const std::vector<Box>& receivers);
+  void copy(const View& from, const View& to);
+
+  Team& team_;
+  std::vector<Box> before_, after_;
+  AllToAll exchange_;
+  Buffer storage_;
+};
+
+}  // namespace millrace::inline pressure

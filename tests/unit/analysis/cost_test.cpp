@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include "allocations.hpp"
+#include "analysis/observed_run.hpp"
+#include "analysis/records/records.hpp"
+#include "messages/reduction.hpp"
+
+namespace millrace {
+namespace {
+
+// Calls `check` with what observing cost each rank, once the buffers are warm.
+template <class Check>
+void observe_steps(const Case& settings, Index rows, Index columns, const Check& check) {
+  constexpr Index kSteps = 80;
+  const Layout layout =
+      Layout::even(settings.grid, rows, columns, PressureMethod::transpose2, Scheme::rk3);
+  run_in_process(layout, 1, [&](Team& team) {
+    Simulation simulation(settings, team);
+    Observers observers(settings, team);
+    simulation.start();
+    simulation.settle();
+    // The same field serves for every step, so that nothing else is sent meanwhile.
+    Flow flow = simulation.flow();
+    flow.dt = 0.5;
+    const auto run = [&] {
+      for (Index step = 0; step < kSteps; ++step) {
+        ++flow.step;
+        flow.time += flow.dt;
+        observers.observe(flow);
+      }
+    };
+    run();
+    barrier(team);
+    const Index bytes = team.mesh.traffic().bytes_sent, allocations = allocations_on_this_thread;
+    run();
+    check(allocations_on_this_thread - allocations,
+          static_cast<double>(team.mesh.traffic().bytes_sent - bytes) /
+              static_cast<double>(kSteps * flow.u.box.size()));
+    observers.state(flow);
+  });
+}
+
+TEST(Observers, AllocateNothingDuringAStep) {
+  const Case settings = small_channel(
+      "[output]\nprobes = [[1, 0, 1]]\nplanes = [{normal = 'x', position = 1, every_steps = 3}]");
+  observe_steps(settings, 2, 2, [](Index allocations, double) { EXPECT_EQ(allocations, 0); });
+}
+
+TEST(Observers, SendAFractionOfAByteAPointAStep) {
+  Case settings = small_channel();
+  settings.grid = {5, 3, 64, 256, tanh_faces(128, 1.7)};
+  observe_steps(settings, 2, 4, [](Index, double bytes) { EXPECT_LT(bytes, 0.15); });
+}
+
+// Messages this large go directly, where a row's empty ones would go in two levels.
+TEST(Observers, SendNoSpectraInARowThatHasNoneBesideAWideRowThatHas) {
+  Case settings = small_channel("[statistics]\nspectra_y = [-1]");
+  settings.grid = {5, 3, 512, 512, tanh_faces(4, 0)};
+  std::atomic<Index> quiet_ranks = 0;
+  observe_steps(settings, 2, 20, [&](Index, double bytes) { quiet_ranks += bytes < 0.1 ? 1 : 0; });
+  EXPECT_EQ(quiet_ranks, 20);
+}
+
+TEST(Observers, AskForASaveBeforeTheRecordsOverflow) {
+  Case settings = small_channel();
+  settings.grid = {5, 3, 96, 97, tanh_faces(4, 0)};
+  settings.output.planes.assign(32, {"y", -0.9, 1});
+  const auto saves = run_observed(settings, {.last_step = 30, .rows = 2, .columns = 2});
+  EXPECT_GT(saves.size(), 2);
+  Index instants = 0;
+  for (const auto& [step, save] : saves) {
+    instants += RecordsIndex::decoded(save.records_index).instants;
+    EXPECT_EQ(instants, step);
+  }
+}
+
+}  // namespace
+}  // namespace millrace

@@ -1,0 +1,132 @@
+// Runs a simulation with its observers in this process, and keeps its saves in memory.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "analysis/observers.hpp"
+#include "analysis/statistics/statistics.hpp"
+#include "analysis/statistics/summary.hpp"
+#include "base/error.hpp"
+#include "case/case_file.hpp"
+
+namespace millrace {
+
+// Pieces of arrays, as a dataset's shards hold them.
+class Pieces : public ArraySource {
+ public:
+  void add(const NamedArray& array) {
+    auto& [box, values] = pieces_[array.name].emplace_back(array.view.box, array.view.box.size());
+    copy_overlap(array.view, View::packed(values.data(), box));
+  }
+
+  void read(std::string_view name, const View& into) override {
+    Index covered = 0;
+    for (const auto& [box, values] : pieces_.at(std::string(name))) {
+      copy_overlap(ConstView::packed(values.data(), box), into);
+      covered += box.intersect(into.box).size();
+    }
+    if (covered != into.box.size()) fail("{} is not stored exactly once over that box", name);
+  }
+
+ private:
+  std::map<std::string, std::vector<std::pair<Box, std::vector<double>>>> pieces_;
+};
+
+// A box of an array, by global index.
+struct Values {
+  Values(ArraySource& arrays, std::string_view name, const Box& part)
+      : box(part), all(part.size()) {
+    arrays.read(name, View::packed(all.data(), box));
+  }
+  double operator()(Index j, Index k, Index i) const {
+    return ConstView::packed(all.data(), box)(j, k, i);
+  }
+
+  Box box;
+  std::vector<double> all;
+};
+
+struct MemorySave {
+  FieldInfo field;
+  Bytes simulation, observers, records_index;
+  std::shared_ptr<Pieces> arrays = std::make_shared<Pieces>();
+  std::shared_ptr<Pieces> records = std::make_shared<Pieces>();
+
+  Statistics statistics(const Case& settings, std::optional<double> from = {},
+                        std::optional<double> to = {}) const {
+    return {settings, ObservedSummary::decoded(observers).windows, *arrays, from, to};
+  }
+};
+
+struct ObservedRun {
+  Index last_step = 1;
+  Index rows = 1;
+  Index columns = 1;
+  int threads = 1;
+  Index save_every = 0;  // and always at the last step
+  const MemorySave* resume = nullptr;
+  Scheme scheme = Scheme::rk3;
+};
+
+inline std::map<Index, MemorySave> run_observed(const Case& settings, const ObservedRun& run) {
+  std::map<Index, MemorySave> saves;
+  std::mutex mutex;
+  const auto save = [&](Simulation& simulation, Observers& observers) {
+    simulation.settle();
+    const Flow flow = simulation.flow();
+    const SimulationState state = simulation.state();
+    const ObservedState observed = observers.state(flow);
+    const std::lock_guard lock(mutex);
+    MemorySave& saved = saves[flow.step.value];
+    saved.field = {settings.grid, flow.step, flow.time, settings.flow.frame_velocity,
+                   settings.flow.expected_bulk_velocity};
+    saved.simulation = state.scalars;
+    saved.observers = observed.scalars;
+    saved.records_index = observed.records_scalars;
+    for (const NamedArray& array : state.arrays) saved.arrays->add(array);
+    for (const NamedArray& array : observed.arrays) saved.arrays->add(array);
+    for (const NamedArray& array : observed.records) saved.records->add(array);
+  };
+  const Layout layout =
+      Layout::even(settings.grid, run.rows, run.columns, PressureMethod::transpose2, run.scheme);
+  run_in_process(layout, run.threads, [&](Team& team) {
+    Simulation simulation(settings, team);
+    Observers observers(settings, team);
+    if (run.resume != nullptr) {
+      simulation.restore(run.resume->simulation, *run.resume->arrays);
+      observers.restore(run.resume->observers, *run.resume->arrays);
+    } else {
+      simulation.start();
+    }
+    for (Index step = simulation.flow().step.value + 1; step <= run.last_step; ++step) {
+      simulation.advance();
+      observers.observe(simulation.flow());
+      const bool due = run.save_every > 0 && step % run.save_every == 0;
+      if (due || step == run.last_step || observers.needs_save()) save(simulation, observers);
+    }
+  });
+  return saves;
+}
+
+inline MemorySave last_save(const Case& settings, const ObservedRun& run) {
+  return run_observed(settings, run).at(run.last_step);
+}
+
+// No size is a multiple of a vector or of a likely count of blocks.
+inline Case small_channel(std::string_view more = "") {
+  return parse_case(fmt::format(R"(
+      [grid]
+      size = [5.0, 2.0, 3.0]
+      cells = [21, 19, 14]
+      stretch = 1.7
+      [flow]
+      re_bulk = 2800
+      [time]
+      steps = 1000
+      {})",
+                                more),
+                    "small.toml");
+}
+
+}  // namespace millrace

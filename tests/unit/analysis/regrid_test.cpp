@@ -1,0 +1,115 @@
+#include "analysis/regrid.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "analysis/observed_run.hpp"
+
+namespace millrace {
+namespace {
+
+// A smooth field that is zero at the walls, sampled where each component lives.
+class Waves : public ArraySource {
+ public:
+  Waves(Grid grid, double frame_velocity) : grid_(std::move(grid)), frame_(frame_velocity) {}
+
+  void read(std::string_view name, const View& into) override {
+    ASSERT_EQ(into.box.intersect(grid_.cells()), into.box);
+    largest_read = std::max(largest_read, into.box.size());
+    const auto angle = [&](Index cell, Index cells, std::string_view own) {
+      return 2 * std::numbers::pi * (static_cast<double>(cell) + (name == own ? 0 : 0.5)) /
+             static_cast<double>(cells);
+    };
+    for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
+      for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
+        for (Index i = into.box.x.begin; i < into.box.x.end; ++i) {
+          const double y = name == "v" ? grid_.y_faces[j] : grid_.y(j);
+          into(j, k, i) =
+              (1 - y * y) * (1 + std::sin(angle(i, grid_.nx, "u") + angle(k, grid_.nz, "w") + y)) -
+              (name == "u" ? frame_ : 0);
+        }
+  }
+
+  Index largest_read = 0;
+
+ private:
+  Grid grid_;
+  double frame_;
+};
+
+Grid grid_of(Index nx, Index ny, Index nz, double stretch) {
+  return {5, 3, nx, nz, tanh_faces(ny, stretch)};
+}
+
+Case case_on(const Grid& grid) {
+  Case settings = small_channel();
+  settings.grid = grid;
+  return settings;
+}
+
+double error_of(const Grid& from, const Grid& to, double frame_velocity) {
+  Waves source(from, frame_velocity), exact(to, 0);
+  const auto moved =
+      regridded({.grid = from, .frame_velocity = frame_velocity}, source, case_on(to));
+  double error = 0;
+  for (const char* name : {"u", "v", "w"}) {
+    const Values got(*moved, name, to.cells()), expected(exact, name, to.cells());
+    for (std::size_t i = 0; i < got.all.size(); ++i)
+      error = std::max(error, std::abs(got.all[i] - expected.all[i]));
+  }
+  return error;
+}
+
+TEST(Regrid, IsExactOnTheSameGrid) {
+  EXPECT_EQ(error_of(grid_of(9, 70, 45, 1.5), grid_of(9, 70, 45, 1.5), 0), 0);
+}
+
+TEST(Regrid, IsFourthOrderInTheWallsFrame) {
+  const Grid to = grid_of(50, 47, 39, 2.5);
+  const double coarse = error_of(grid_of(16, 16, 16, 1), to, 0.8);
+  EXPECT_LT(coarse, 5e-3);
+  EXPECT_GT(coarse / error_of(grid_of(32, 32, 32, 1), to, 0.8), 12);
+}
+
+TEST(Regrid, CoarsensAndTakesTheSmallestGrids) {
+  EXPECT_LT(error_of(grid_of(64, 200, 150, 2), grid_of(3, 2, 2, 0), 0.8), 1e-5);
+  EXPECT_LT(error_of(grid_of(2, 2, 2, 0), grid_of(8, 8, 8, 1), 0.8), 1.5);
+}
+
+TEST(Regrid, ReadsLittleAtATimeAndGivesTheSameBitsForAnyBlock) {
+  const Grid from = grid_of(8, 200, 200, 1), to = grid_of(12, 90, 310, 2);
+  Waves source(from, 0);
+  const auto moved = regridded({from}, source, case_on(to));
+  const Values whole(*moved, "w", to.cells());
+  EXPECT_LE(source.largest_read, 32 * 32 * from.nx);
+  const Box block{{17, 60}, {250, 310}, {0, 12}};
+  const Values part(*moved, "w", block);
+  for (Index j = block.y.begin; j < block.y.end; ++j)
+    for (Index k = block.z.begin; k < block.z.end; ++k) ASSERT_EQ(part(j, k, 5), whole(j, k, 5));
+}
+
+TEST(Regrid, RepeatsASmallBoxWithoutLeavingItPeriodic) {
+  const Grid from = grid_of(32, 8, 8, 1);
+  Grid to = grid_of(64, 8, 8, 1);
+  to.lx = 2 * from.lx;
+  Waves source(from, 0);
+  const Values u(*regridded({from}, source, case_on(to)), "u", to.cells());
+  double difference = 0;
+  for (Index i = 0; i < 32; ++i)
+    difference = std::max(difference, std::abs(u(4, 0, i) - u(4, 0, i + 32)));
+  EXPECT_GT(difference, 0.01);
+  EXPECT_LT(difference, 0.4);
+}
+
+TEST(Regrid, RescalesToTheNewBulkVelocity) {
+  const Grid grid = grid_of(4, 4, 4, 0);
+  Waves source(grid, 0);
+  const auto moved = regridded({.grid = grid, .bulk_velocity = 16}, source, case_on(grid));
+  EXPECT_EQ(Values(*moved, "u", grid.cells())(1, 2, 3),
+            Values(source, "u", grid.cells())(1, 2, 3) / 16);
+}
+
+}  // namespace
+}  // namespace millrace

@@ -1,0 +1,255 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+#include "analysis/observed_run.hpp"
+#include "analysis/statistics/spectra.hpp"
+#include "base/json.hpp"
+#include "base/vector_width.hpp"
+
+namespace millrace {
+namespace {
+
+const std::vector<double>& values(const Statistics& statistics, std::string_view name) {
+  const Quantity* quantity = statistics.find(name);
+  if (quantity == nullptr) fail("there is no {}", name);
+  return quantity->values;
+}
+
+double largest(const std::vector<double>& values) {
+  double size = 0;
+  for (const double value : values) size = std::max(size, std::abs(value));
+  return size;
+}
+
+// A tolerance of 0 asks for the same bits.
+void expect_alike(const Statistics& a, const Statistics& b, double tolerance) {
+  ASSERT_EQ(a.total().samples, b.total().samples);
+  ASSERT_EQ(a.quantities().size(), b.quantities().size());
+  for (const Quantity& quantity : a.quantities())
+    for (std::size_t i = 0; i < quantity.values.size(); ++i)
+      ASSERT_NEAR(quantity.values[i], values(b, quantity.name)[i],
+                  tolerance * (1e-4 + largest(quantity.values)))
+          << quantity.name << " at " << i;
+}
+
+// The statistics of the field after 30 steps, beside that field.
+class OneSample : public testing::Test {
+ protected:
+  template <class Value>
+  double plane_mean(const Value& value) const {
+    double sum = 0;
+    for (Index k = 0; k < grid.nz; ++k)
+      for (Index i = 0; i < grid.nx; ++i) sum += value(k, i);
+    return sum / static_cast<double>(grid.nx * grid.nz);
+  }
+  template <class Value>
+  double moment(const Value& value, int power) const {
+    const double mean = plane_mean(value);
+    return plane_mean([&](Index k, Index i) { return std::pow(value(k, i) - mean, power); });
+  }
+  static auto plane(const Values& field, Index j) {
+    return [&field, j](Index k, Index i) { return j == field.box.y.end ? 0 : field(j, k, i); };
+  }
+  void expect(std::string_view name, Index j, double expected) const {
+    EXPECT_NEAR(values(statistics, name)[j], expected, 1e-9 * largest(values(statistics, name)))
+        << name << " at " << j;
+  }
+
+  Case settings = small_channel("[statistics]\nevery_steps = 30");
+  const Grid& grid = settings.grid;
+  MemorySave save = last_save(settings, {.last_step = 30, .rows = 2, .columns = 3});
+  Statistics statistics = save.statistics(settings);
+  Values u{*save.arrays, "u", grid.cells()}, v{*save.arrays, "v", grid.cells()};
+  Values w{*save.arrays, "w", grid.cells()}, p{*save.arrays, "p", grid.cells()};
+};
+
+TEST_F(OneSample, MomentsAreThoseOfTheField) {
+  const auto uv = [&](Index j) {
+    return plane_mean([&](Index k, Index i) {
+      if (j == 0 || j == grid.ny()) return 0.0;
+      return (v(j, k, i) + v(j, k, wrap(i - 1, grid.nx))) * (u(j, k, i) + u(j - 1, k, i)) / 4;
+    });
+  };
+  for (Index j = 0; j < grid.ny(); ++j) {
+    expect("u_mean", j, plane_mean(plane(u, j)) + settings.flow.frame_velocity);
+    expect("uu", j, moment(plane(u, j), 2));
+    expect("vv", j, (moment(plane(v, j), 2) + moment(plane(v, j + 1), 2)) / 2);
+    expect("ww", j, moment(plane(w, j), 2));
+    expect("uv", j, (uv(j) + uv(j + 1)) / 2);
+    expect("moments/pp", j, moment(plane(p, j), 2));
+    expect("moments/p_mean", j,
+           plane_mean(plane(p, j)) - ObservedSummary::decoded(save.observers).mean_pressure);
+    expect("skewness/u", j, moment(plane(u, j), 3) / std::pow(moment(plane(u, j), 2), 1.5));
+    expect("flatness/p", j, moment(plane(p, j), 4) / std::pow(moment(plane(p, j), 2), 2));
+  }
+}
+
+TEST_F(OneSample, VorticityVariancesAreThoseOfTheField) {
+  const auto back_x = [&](const Values& a, Index j, Index k, Index i) {
+    return (a(j, k, i) - a(j, k, wrap(i - 1, grid.nx))) / grid.dx();
+  };
+  const auto back_y = [&](const Values& a, Index j, Index k, Index i) {
+    return (a(j, k, i) - a(j - 1, k, i)) / grid.gap(j);
+  };
+  const auto back_z = [&](const Values& a, Index j, Index k, Index i) {
+    return (a(j, k, i) - a(j, wrap(k - 1, grid.nz), i)) / grid.dz();
+  };
+  const auto xx = [&](Index j) {
+    return moment([&](Index k, Index i) { return back_y(w, j, k, i) - back_z(v, j, k, i); }, 2);
+  };
+  const auto yy = [&](Index j) {
+    return moment([&](Index k, Index i) { return back_z(u, j, k, i) - back_x(w, j, k, i); }, 2);
+  };
+  const auto zz = [&](Index j) {
+    return moment([&](Index k, Index i) { return back_x(v, j, k, i) - back_y(u, j, k, i); }, 2);
+  };
+  for (Index j = 1; j + 1 < grid.ny(); ++j) {
+    expect("vorticity/xx", j, (xx(j) + xx(j + 1)) / 2);
+    expect("vorticity/yy", j, yy(j));
+    expect("vorticity/zz", j, (zz(j) + zz(j + 1)) / 2);
+  }
+}
+
+TEST_F(OneSample, SpanwiseSpectrumIsThatOfTheField) {
+  const Index j = spectra_planes(settings).front();
+  for (Index mode = 1; mode < grid.nz / 2; ++mode) {
+    double energy = 0;
+    for (Index i = 0; i < grid.nx; ++i) {
+      std::complex<double> sum;
+      for (Index k = 0; k < grid.nz; ++k)
+        sum += w(j, k, i) * std::polar(1.0, 2 * std::numbers::pi * mode * k / grid.nz);
+      energy += 2 * std::norm(sum) / static_cast<double>(grid.nz * grid.nz * grid.nx);
+    }
+    expect("spectra/z/ww", mode, energy);
+  }
+}
+
+TEST(Statistics, SpectraSumToTheVariances) {
+  const Case settings = small_channel("[statistics]\nevery_steps = 3\nspectra_y = [-1, 0.2, 1]");
+  const Statistics statistics =
+      last_save(settings, {.last_step = 40, .rows = 2, .columns = 4}).statistics(settings);
+  const std::vector<Index> planes = spectra_planes(settings);
+  ASSERT_EQ(planes.size(), 3);
+  for (const std::string name : {"uu", "vv", "ww", "pp"})
+    for (const char axis : {'x', 'z'}) {
+      const auto& energies = values(statistics, fmt::format("spectra/{}/{}", axis, name));
+      const Index modes = std::ssize(energies) / 3;
+      for (Index place = 0; place < 3; ++place) {
+        const auto first = energies.begin() + place * modes;
+        const double variance =
+            values(statistics, name == "pp" ? "moments/pp" : name)[planes[place]];
+        EXPECT_NEAR(std::accumulate(first, first + modes, 0.0), variance, 1e-10 * variance);
+      }
+    }
+}
+
+TEST(Statistics, EachBudgetSumsToItsStressesRateOfChange) {
+  Case settings = small_channel("[statistics]\nstart_time = 1e9");
+  const MemorySave developed = last_save(settings, {.last_step = 60});
+  // Each short step gets a window of its own. The ninth sample has budgets.
+  constexpr double kStep = 1e-5;
+  settings.time.dt = kStep;
+  const MemorySave slowed = last_save(settings, {.last_step = 70, .resume = &developed});
+  MemorySave fresh = slowed;
+  settings.statistics = {.start_time = slowed.field.time, .every_steps = 1, .window = kStep / 2};
+  fresh.observers = ObservedSummary{Windows::for_case(settings)}.encoded();
+  const MemorySave save =
+      last_save(settings, {.last_step = 80, .rows = 3, .columns = 2, .resume = &fresh});
+  const auto at = [&](double steps) {
+    const double time = slowed.field.time + steps * kStep;
+    return save.statistics(settings, time - kStep / 4, time + kStep / 4);
+  };
+  const Statistics before = at(8), now = at(9), after = at(10);
+  for (const std::string stress : {"uu", "vv", "ww", "uv"}) {
+    const double scale = largest(values(now, "budgets/" + stress + "/dissipation"));
+    for (Index j = 0; j < settings.grid.ny(); ++j)
+      EXPECT_NEAR(values(now, "budgets/" + stress + "/residual")[j],
+                  (values(after, stress)[j] - values(before, stress)[j]) / (2 * kStep),
+                  1e-4 * scale)
+          << stress << " at " << j;
+  }
+  EXPECT_LT(largest(values(now, "budgets/k/pressure_strain")),
+            1e-10 * largest(values(now, "budgets/uu/pressure_strain")));
+}
+
+class Repeatability : public testing::Test {
+ protected:
+  Statistics of(ObservedRun run) const {
+    run.last_step = 45;
+    return last_save(settings, run).statistics(settings);
+  }
+
+  Case settings = small_channel("[statistics]\nevery_steps = 2\nwindow = 0.01");
+  Statistics reference = of({.rows = 2, .columns = 2});
+};
+
+TEST_F(Repeatability, BitsDoNotDependOnThreadsOrVectorWidth) {
+  for (const int bits : {64, 128, 256, 512}) {
+    limit_vector_width(bits);
+    expect_alike(reference, of({.rows = 2, .columns = 2, .threads = 3}), 0);
+  }
+}
+
+TEST_F(Repeatability, BitsDoNotDependOnSavesOrResuming) {
+  const auto saves =
+      run_observed(settings, {.last_step = 45, .rows = 2, .columns = 2, .save_every = 1});
+  expect_alike(reference, saves.at(45).statistics(settings), 0);
+  for (const Index step : {1, 10, 27})
+    expect_alike(reference, of({.rows = 2, .columns = 2, .resume = &saves.at(step)}), 0);
+}
+
+TEST_F(Repeatability, AnyLayoutResumesThem) {
+  const MemorySave half = last_save(settings, {.last_step = 23, .rows = 3});
+  expect_alike(reference, of({.columns = 5, .resume = &half}), 1e-8);
+}
+
+TEST(Statistics, WindowsStayBoundedAndLoseNoSample) {
+  Case settings = small_channel("[statistics]\nevery_steps = 1\nwindow = 1e-3");
+  const Statistics joined = last_save(settings, {.last_step = 150}).statistics(settings);
+  EXPECT_LE(std::ssize(joined.windows()), kMostWindows);
+  EXPECT_GT(std::ssize(joined.windows()), kMostWindows / 2 - 1);
+  EXPECT_EQ(joined.total().samples, 150);
+  settings.statistics.window = 1e9;
+  expect_alike(joined, last_save(settings, {.last_step = 150}).statistics(settings), 1e-9);
+}
+
+TEST(Statistics, DroppingWindowsEqualsStartingLater) {
+  Case settings = small_channel("dt = 0.015625\n[statistics]\nevery_steps = 80\nwindow = 1.25");
+  const MemorySave all = last_save(settings, {.last_step = 320});
+  const Statistics dropped = all.statistics(settings, 2.4);
+  EXPECT_EQ(dropped.total().samples, 3);
+  settings.statistics.start_time = 2.4;
+  expect_alike(dropped, last_save(settings, {.last_step = 320}).statistics(settings), 1e-12);
+}
+
+TEST(Statistics, TheErrorOfAMeanIsTheStandardErrorOfItsBatches) {
+  const Case settings = small_channel("dt = 0.03125\n[statistics]\nevery_steps = 10");
+  const Statistics statistics = last_save(settings, {.last_step = 40}).statistics(settings);
+  ASSERT_EQ(statistics.batches(), 4);
+  const Quantity& mean = *statistics.find("u_mean");
+  for (Index j = 0; j < settings.grid.ny(); ++j) {
+    double squares = 0;
+    for (Index window = 0; window < 4; ++window)
+      squares += std::pow(statistics.quantities_of_window(window)[0].values[j] - mean.values[j], 2);
+    EXPECT_NEAR(mean.errors[j], std::sqrt(squares / (4 * 3)), 1e-12);
+  }
+}
+
+TEST(Statistics, ALaminarFlowHasNoSkewnessRatherThanNoise) {
+  const Case settings = small_channel("[initial]\nkind = 'laminar'");
+  const Statistics statistics = last_save(settings, {.last_step = 10}).statistics(settings);
+  for (const double skewness : values(statistics, "skewness/u")) EXPECT_TRUE(std::isnan(skewness));
+  for (const double variance : values(statistics, "uu")) EXPECT_GE(variance, 0);
+}
+
+TEST(Statistics, ANewerFormatIsRefused) {
+  Json stored = parse_cbor(ObservedSummary().encoded());
+  stored["format"] = 2;
+  EXPECT_THROW(ObservedSummary::decoded(encode(stored)), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace millrace

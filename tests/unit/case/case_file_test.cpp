@@ -1,0 +1,201 @@
+#include "case/case_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/json.hpp"
+#include "case/friction.hpp"
+#include "case/natural_faces.hpp"
+
+namespace millrace {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+const std::string kSmallest = R"([grid]
+size = [6.0, 2, 3.0]
+cells = [16, 4, 8]
+[flow]
+re_bulk = 2800
+[time]
+steps = 10
+)";
+
+Case parse(const std::string& text) { return parse_case(text, "case.toml"); }
+
+std::string with(std::string_view old, std::string_view replacement) {
+  std::string text = kSmallest;
+  return text.replace(text.find(old), old.size(), replacement);
+}
+
+template <class Action>
+std::string complaint_of(const Action& action) {
+  try {
+    action();
+  } catch (const BadInput& error) {
+    return error.what();
+  }
+  return "accepted";
+}
+
+std::string complaint(const std::string& text) {
+  return complaint_of([&] { parse(text); });
+}
+
+TEST(CaseFile, EveryKeyReachesItsSettingAndSurvivesEncoding) {
+  const Case read = parse(R"(name = "all"
+[grid]
+size = [6.0, 2.0, 3.0]
+cells = [16, 4, 8]
+y_faces = [-1, -0.7, 0, 0.5, 1]
+[flow]
+viscosity = 0.01
+pressure_gradient = 0.25
+frame_velocity = 0.5
+[initial]
+kind = "job"
+job = "j1"
+step = 40
+seed = 7
+[time]
+end_time = 5
+cfl = 1.5
+[statistics]
+start_time = 2
+every_steps = 3
+window = 0.5
+spectra_y = [-0.9, 0]
+[checkpoint]
+every_steps = 1e2
+[output]
+final_field = false
+snapshot_times = [3, 1, 3]
+probes = [[1, 0, 2]]
+probe_every_steps = 4
+planes = [{normal = "z", position = 1.5, every_steps = 5}]
+[resources]
+layout = [2, 3]
+min_workers = 5
+[solver]
+pressure = "surface"
+scheme = "rk3-one-solve"
+exchange = "two-level"
+)");
+  const Case expected{"all",
+                      {6, 3, 16, 8, {-1, -0.7, 0, 0.5, 1}},
+                      {0.01, {}, 0.25, bulk_velocity_for(0.5, 0.01), 0.5, 0.5},
+                      {StartKind::job, 7, "", "j1", Step(40)},
+                      {5.0, {}, {}, 1.5},
+                      {2, 3, 0.5, {-0.9, 0}},
+                      {{}, 100},
+                      {false, {1, 3}, {{"z", 1.5, 5}}, {{1, 0, 2}}, 4},
+                      {6, 5, {{2, 3}}},
+                      {PressureMethod::surface, Scheme::rk3_one_solve, Routing::two_level}};
+  EXPECT_EQ(Json(read), Json(expected));
+  EXPECT_EQ(decode<Case>(encode(read)), read);
+}
+
+TEST(CaseFile, ReynoldsNumbersSetViscosityAndForcing) {
+  const FlowSettings bulk = parse(kSmallest).flow;
+  EXPECT_EQ(bulk.viscosity, 1.0 / 2800);
+  EXPECT_EQ(bulk.bulk_velocity, 1.0);
+  EXPECT_EQ(bulk.frame_velocity, 0.8);
+  EXPECT_NEAR(bulk.expected_friction_velocity / bulk.viscosity, 179, 2);
+
+  const FlowSettings friction = parse(with("re_bulk = 2800", "re_tau = 5186")).flow;
+  EXPECT_EQ(friction.pressure_gradient, 1.0);
+  EXPECT_NEAR(friction.expected_bulk_velocity, 24.1, 0.2);
+}
+
+TEST(Friction, BothDirectionsAgreeFromCreepingToInviscidFlow) {
+  for (const double viscosity : {1e3, 1.0, 1e-2, 1e-3, 1e-6, 0.0})
+    EXPECT_NEAR(bulk_velocity_for(friction_velocity_for(2, viscosity), viscosity), 2, 1e-12);
+  EXPECT_NEAR(bulk_velocity_for(1, 0.1), 10.0 / 3, 1e-14);
+}
+
+TEST(NaturalFaces, AreSymmetricAndWidenAwayFromTheWalls) {
+  for (const Index ny : {2, 7, 128, 1025}) {
+    const Grid grid{.y_faces = natural_faces(ny)};
+    EXPECT_EQ(grid.y_faces.front(), -1);
+    for (Index j = 0; j <= ny; ++j) EXPECT_EQ(grid.y_faces[j], -grid.y_faces[ny - j]);
+    for (Index j = 1; j < ny / 2; ++j) EXPECT_GT(grid.dy(j), grid.dy(j - 1));
+  }
+  EXPECT_NEAR(Grid{.y_faces = natural_faces(128)}.dy(0) * 209.6, 0.053, 0.001);
+}
+
+TEST(CaseFile, AnUnknownKeyNamesItsLineAndTheNearestKey) {
+  EXPECT_THAT(
+      complaint(with("re_bulk", "viscocity")),
+      AllOf(HasSubstr("case.toml line 5"), HasSubstr("viscocity"), HasSubstr("viscosity?")));
+  EXPECT_THAT(complaint(with("[time]", "[Time]")), AllOf(HasSubstr("line 6"), HasSubstr("time?")));
+  EXPECT_THAT(complaint(kSmallest + "seed = 2"), HasSubstr("under [initial]"));
+}
+
+TEST(CaseFile, EachBadValueNamesItsKeyAndLine) {
+  const std::pair<std::string, std::string> cases[] = {
+      {with("2, 3.0", "1, 3.0"), "line 2: grid.size"},
+      {with("16,", "16.5,"), "line 3: grid.cells"},
+      {with("16, ", ""), "line 3: grid.cells"},
+      {with("[flow]", "y_faces = [-1, 0, 0, 0.5, 1]\n[flow]"), "line 4: grid.y_faces must rise"},
+      {with("[flow]", "stretch = -1\n[flow]"), "line 4: grid.stretch"},
+      {with("[flow]", "y_faces = [-1, -0.9999999, 0, 0.5, 1]\n[flow]"), "only 1e-07 high"},
+      {"[grid]\nsize = [6, 2, 3]\ncells = [8, 64, 8]\nstretch = 8", "line 4: grid.stretch makes"},
+      {with("2800", "nan"), "line 5: flow.re_bulk"},
+      {with("2800", "\"2800\""), "without quotes"},
+      {with("2800", "2800\nviscosity = 1"), "line 6: flow.viscosity cannot"},
+      {with("re_bulk", "viscosity"), "line 4: flow lacks bulk_velocity"},
+      {with("steps = 10", "dt = 1"), "lacks end_time"},
+      {with("[time]\nsteps = 10", ""), "[time] table is missing"},
+      {with("10", "1,0"), "line 7"},
+      {kSmallest + "[initial]\npath = 'a.h5'", "line 9: initial.path"},
+      {kSmallest + "[output]\nprobes = [[7, 0, 0]]", "line 9: output.probes"},
+      {kSmallest + "[resources]\nlayout = [3, 1]", "line 9: resources.layout"},
+      {kSmallest + "[resources]\nworkers = 3\nlayout = [2, 2]", "line 10: resources.layout"},
+      {kSmallest + "[resources]\nworkers = 3\nmin_workers = 4", "line 10: resources.min_workers"},
+      {kSmallest + "[solver]\nscheme = 'rk4'", "\"rk3-one-solve\""},
+  };
+  for (const auto& [text, expected] : cases) EXPECT_THAT(complaint(text), HasSubstr(expected));
+}
+
+TEST(CaseFile, AJobsIdMayBeWrittenWithOrWithoutQuotes) {
+  for (const char* id : {"12", "'12'"})
+    EXPECT_EQ(parse_case(kSmallest + "[initial]\nkind = 'job'\njob = " + id, "a").initial.job,
+              "12");
+}
+
+TEST(CaseFile, AByteOrderMarkAndWindowsLineEndsChangeNothing) {
+  std::string text = "\xEF\xBB\xBF";
+  for (const char c : kSmallest) text += c == '\n' ? "\r\n" : std::string(1, c);
+  EXPECT_EQ(parse(text), parse(kSmallest));
+}
+
+TEST(CaseFile, OversizedAndDeeplyNestedInputIsRefused) {
+  EXPECT_THAT(complaint(kSmallest + std::string(kLargestCaseBytes, ' ')), HasSubstr("too large"));
+  std::string key = "a";
+  for (int depth = 0; depth < 19'000; ++depth) key += ".a";
+  EXPECT_THAT(complaint(key + " = 1"), HasSubstr("unknown key"));
+  EXPECT_THAT(complaint(key + key + " = 1"), HasSubstr("too large"));
+}
+
+TEST(CaseChanges, WorkersMayNotContradictALayout) {
+  Case pinned = parse(kSmallest + "[resources]\nlayout = [2, 2]");
+  EXPECT_NO_THROW(override_workers(pinned, 4));
+  EXPECT_THROW(override_workers(pinned, 3), BadInput);
+}
+
+TEST(CaseChanges, ASecondRunMayChangeOnlyItsEndSavesOutputAndResources) {
+  const auto continuing = [](const std::string& text) {
+    return complaint_of([&] { require_continuation(parse(kSmallest), parse(text)); });
+  };
+  EXPECT_EQ(continuing(with("steps = 10", "end_time = 9") +
+                       "[checkpoint]\nevery_steps = 2\n[output]\nfinal_field = false\n"
+                       "[resources]\nworkers = 2"),
+            "accepted");
+  EXPECT_THAT(continuing(with("2800", "2801")), HasSubstr("re_bulk"));
+  EXPECT_THAT(continuing(with("16", "32")), HasSubstr("grid.cells"));
+  EXPECT_THAT(continuing(kSmallest + "dt = 0.1"), HasSubstr("time.dt"));
+  EXPECT_THAT(continuing(kSmallest + "[initial]\nseed = 2"), HasSubstr("initial.seed"));
+}
+
+}  // namespace
+}  // namespace millrace
