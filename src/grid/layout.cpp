@@ -15,39 +15,37 @@ std::vector<Index> even_cuts(Index cells, Index parts) {
 
 }  // namespace
 
-Layout Layout::even(const Grid& grid, Index rows, Index columns, PressureMethod pressure,
+Layout Layout::even(const Grid& grid, Index in_x, Index in_z, PressureMethod pressure,
                     Scheme scheme) {
-  return {even_cuts(grid.ny(), rows), even_cuts(grid.nz, columns), pressure, scheme};
+  return {even_cuts(grid.nx, in_x), even_cuts(grid.nz, in_z), pressure, scheme};
 }
 
-std::vector<Rank> Layout::row_group(Rank member) const {
+std::vector<Rank> Layout::along_x(Rank member) const {
   std::vector<Rank> group;
-  for (Index column = 0; column < columns(); ++column)
-    group.push_back(rank(row_of(member), column));
+  for (Index place = 0; place < in_x(); ++place) group.push_back(rank(place, z_place(member)));
   return group;
 }
 
-std::vector<Rank> Layout::column_group(Rank member) const {
+std::vector<Rank> Layout::along_z(Rank member) const {
   std::vector<Rank> group;
-  for (Index row = 0; row < rows(); ++row) group.push_back(rank(row, column_of(member)));
+  for (Index place = 0; place < in_z(); ++place) group.push_back(rank(x_place(member), place));
   return group;
 }
 
 std::vector<Rank> Layout::reachable(Rank member) const {
   std::set<Rank> found;
-  for (const Rank other : row_group(member)) found.insert(other);
-  for (const Rank other : column_group(member)) found.insert(other);
-  for (const Index row : {row_of(member) - 1, row_of(member) + 1})
-    for (const Index column : {column_of(member) - 1, column_of(member) + 1})
-      if (Range{0, rows()}.contains(row)) found.insert(rank(row, column));
+  for (const Rank other : along_x(member)) found.insert(other);
+  for (const Rank other : along_z(member)) found.insert(other);
+  for (const Index x : {x_place(member) - 1, x_place(member) + 1})
+    for (const Index z : {z_place(member) - 1, z_place(member) + 1}) found.insert(rank(x, z));
   found.erase(member);
   return {found.begin(), found.end()};
 }
 
 std::string Layout::id() const {
   const std::uint64_t cuts =
-      checksum(bytes_of(std::span(z_cuts)), checksum(bytes_of(std::span(y_cuts))));
-  return fmt::format("{}x{}-{}-{}-{:08x}", rows(), columns(), name_of(pressure), name_of(scheme),
+      checksum(bytes_of(std::span(z_cuts)), checksum(bytes_of(std::span(x_cuts))));
+  return fmt::format("{}x{}-{}-{}-{:08x}", in_x(), in_z(), name_of(pressure), name_of(scheme),
                      static_cast<std::uint32_t>(cuts));
 }
 
@@ -59,6 +57,6 @@ MILLRACE_JSON_ENUM(PressureMethod, {PressureMethod::transpose4, "transpose4"},
 MILLRACE_JSON_ENUM(Scheme, {Scheme::rk3, "rk3"}, {Scheme::rk3_one_solve, "rk3-one-solve"})
 MILLRACE_JSON_ENUM(Routing, {Routing::automatic, "auto"}, {Routing::direct, "direct"},
                    {Routing::two_level, "two-level"})
-MILLRACE_JSON(Layout, y_cuts, z_cuts, pressure, scheme)
+MILLRACE_JSON(Layout, x_cuts, z_cuts, pressure, scheme)
 
 }  // namespace millrace::inline grid

@@ -15,45 +15,45 @@ enum class Scheme { rk3, rk3_one_solve };
 // How the members of a row or column exchange with each other. It never changes the bits.
 enum class Routing { automatic, direct, two_level };
 
-// Every method works on any blocks at least this many cells across, in y and in z.
-inline constexpr Index kThinnestBlock = 2;
+// A block that has a neighbour is at least this many cells across: the depth of its halo.
+inline constexpr Index kThinnestBlock = 4;
 
-// A grid of pencils, each the whole length of x. A *row* is the pencils at one height, which span
-// z; a *column* is those at one spanwise place, which span y. Ranks count along rows.
+// A table of upright pencils, each the whole height of the channel. A pencil's *place* is its
+// position along x or z, from 0. Ranks count along x first.
 struct Layout {
-  std::vector<Index> y_cuts;  // rows() + 1, rising from 0 to ny
-  std::vector<Index> z_cuts;  // columns() + 1, rising from 0 to nz
-  PressureMethod pressure = PressureMethod::transpose2;
-  Scheme scheme = Scheme::rk3;
+  std::vector<Index> x_cuts;  // in_x() + 1, rising from 0 to nx
+  std::vector<Index> z_cuts;  // in_z() + 1, rising from 0 to nz
+  PressureMethod pressure = PressureMethod::surface;
+  Scheme scheme = Scheme::rk3_one_solve;
 
-  static Layout even(const Grid& grid, Index rows, Index columns, PressureMethod pressure,
+  static Layout even(const Grid& grid, Index in_x, Index in_z, PressureMethod pressure,
                      Scheme scheme);
 
   // With no cells, for work in which only the ranks matter.
-  static Layout of_ranks(Index rows, Index columns) {
-    return {std::vector<Index>(rows + 1), std::vector<Index>(columns + 1)};
+  static Layout of_ranks(Index in_x, Index in_z) {
+    return {std::vector<Index>(in_x + 1), std::vector<Index>(in_z + 1)};
   }
 
-  Index rows() const { return static_cast<Index>(y_cuts.size()) - 1; }
-  Index columns() const { return static_cast<Index>(z_cuts.size()) - 1; }
-  Index ranks() const { return rows() * columns(); }
+  Index in_x() const { return static_cast<Index>(x_cuts.size()) - 1; }
+  Index in_z() const { return static_cast<Index>(z_cuts.size()) - 1; }
+  Index ranks() const { return in_x() * in_z(); }
 
-  // `column` is periodic.
-  Rank rank(Index row, Index column) const {
-    return Rank(row * columns() + wrap(column, columns()));
+  // Both places are periodic.
+  Rank rank(Index x_place, Index z_place) const {
+    return Rank(wrap(z_place, in_z()) * in_x() + wrap(x_place, in_x()));
   }
-  Index row_of(Rank rank) const { return rank.value / columns(); }
-  Index column_of(Rank rank) const { return rank.value % columns(); }
-  // The ranks that share `rank`'s row, or column, in order and itself included.
-  std::vector<Rank> row_group(Rank rank) const;
-  std::vector<Rank> column_group(Rank rank) const;
-  // The only other ranks that `rank` may talk to: its row, its column and its diagonal neighbours.
+  Index x_place(Rank rank) const { return rank.value % in_x(); }
+  Index z_place(Rank rank) const { return rank.value / in_x(); }
+  // The ranks in line with `rank` along x, or along z, in order and itself included.
+  std::vector<Rank> along_x(Rank rank) const;
+  std::vector<Rank> along_z(Rank rank) const;
+  // The only other ranks that `rank` may talk to: those in line, and its diagonal neighbours.
   std::vector<Rank> reachable(Rank rank) const;
 
-  Range y_range(Index row) const { return {y_cuts[row], y_cuts[row + 1]}; }
-  Range z_range(Index column) const { return {z_cuts[column], z_cuts[column + 1]}; }
-  Box block(Rank rank, Index nx) const {
-    return {y_range(row_of(rank)), z_range(column_of(rank)), {0, nx}};
+  Range x_range(Index place) const { return {x_cuts[place], x_cuts[place + 1]}; }
+  Range z_range(Index place) const { return {z_cuts[place], z_cuts[place + 1]}; }
+  Box block(Rank rank, const Grid& grid) const {
+    return {{0, grid.ny()}, z_range(z_place(rank)), x_range(x_place(rank))};
   }
 
   // Identifies the cuts and the methods, as in "2x4-surface-rk3-1a2b3c4d".

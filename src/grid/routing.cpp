@@ -37,7 +37,7 @@ std::vector<Index> RelayTable::senders_through(Index relay_place) const {
 
 bool goes_in_two_levels(const Layout& layout, Index members, Index message_bytes, Routing routing) {
   if (routing != Routing::automatic) return routing == Routing::two_level;
-  const bool crowded = layout.rows() + layout.columns() - 2 > kMostGroupPeers;
+  const bool crowded = layout.in_x() + layout.in_z() - 2 > kMostGroupPeers;
   if (crowded && members - 1 > kMostGroupPeers / 2) return true;
   // Each message that is saved has its bytes sent twice instead.
   const Index saved = members - 1 - RelayTable(members).messages();

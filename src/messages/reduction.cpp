@@ -33,9 +33,9 @@ struct TreeNode {
 
 TreeNode tree_node(const Team& team, Reduction::Over over) {
   TreeNode node{.sources = {team.rank()}};
-  node.join(team.layout.row_group(team.rank()), team.rank());
-  if (over == Reduction::Over::job && team.column() == 0)
-    node.join(team.layout.column_group(team.rank()), team.rank());
+  node.join(team.layout.along_x(team.rank()), team.rank());
+  if (over == Reduction::Over::job && team.x_place() == 0)
+    node.join(team.layout.along_z(team.rank()), team.rank());
   return node;
 }
 

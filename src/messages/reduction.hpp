@@ -1,4 +1,5 @@
-// Sums and maxima over a row or over the whole job, computed in the background.
+// Sums and maxima over the pencils in line along x, or over the whole job, computed in the
+// background.
 #pragma once
 
 #include <memory>
@@ -12,8 +13,8 @@ namespace millrace::inline messages {
 // tree makes progress without the stepping thread. Rounds may overlap, and finish in order.
 class Reduction {
  public:
-  enum class Over { row, job };
-  enum class To { all, first };  // `first`: only the row's first rank, or rank 0, gets the result
+  enum class Over { along_x, job };
+  enum class To { all, first };  // `first`: only the line's first rank, or rank 0, gets the result
 
   // The first `sums` values are added; of the `maxima` after them the largest is kept, and a NaN
   // beats any number. Takes tags, so every rank constructs it at the same point.

@@ -18,8 +18,8 @@ struct Team {
   Routing routing = Routing::automatic;
 
   Rank rank() const { return mesh.rank(); }
-  Index row() const { return layout.row_of(rank()); }
-  Index column() const { return layout.column_of(rank()); }
+  Index x_place() const { return layout.x_place(rank()); }
+  Index z_place() const { return layout.z_place(rank()); }
 };
 
 // Runs `body` once for each rank of `layout`, each on its own thread of this process, joined by a

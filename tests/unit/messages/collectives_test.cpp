@@ -16,11 +16,11 @@ using To = Reduction::To;
 
 TEST(Reduction, OverlappingRoundsFinishInOrderOnAnyLayout) {
   for (const Layout& layout :
-       {Layout::of_ranks(1, 1), Layout::of_ranks(1, 7), Layout::of_ranks(11, 1),
-        Layout::of_ranks(3, 19), Layout::of_ranks(1, 70)}) {
+       {Layout::of_ranks(1, 1), Layout::of_ranks(7, 1), Layout::of_ranks(1, 11),
+        Layout::of_ranks(19, 3), Layout::of_ranks(70, 1)}) {
     run_in_process(layout, 1, [](Team& team) {
       Reduction job(team, Over::job, To::all, 1, 1);
-      Reduction row(team, Over::row, To::first, 1, 0);
+      Reduction row(team, Over::along_x, To::first, 1, 0);
       const double rank = team.rank().value;
       const double ranks = team.layout.ranks();
       for (int round = 0; round < 3; ++round) {
@@ -33,7 +33,7 @@ TEST(Reduction, OverlappingRoundsFinishInOrderOnAnyLayout) {
         EXPECT_EQ(total, (std::array{round * ranks * (ranks - 1) / 2, ranks - 1 + round}));
         std::array count{-1.0};
         row.finish(count);
-        EXPECT_EQ(count[0], team.column() == 0 ? round * team.layout.columns() : -1);
+        EXPECT_EQ(count[0], team.x_place() == 0 ? round * team.layout.in_x() : -1);
       }
     });
   }
@@ -41,7 +41,7 @@ TEST(Reduction, OverlappingRoundsFinishInOrderOnAnyLayout) {
 
 TEST(Reduction, ANanBeatsAnyNumber) {
   for (Index bad = 0; bad < 6; ++bad) {
-    run_in_process(Layout::of_ranks(2, 3), 1, [&](Team& team) {
+    run_in_process(Layout::of_ranks(3, 2), 1, [&](Team& team) {
       Reduction largest(team, Over::job, To::all, 0, 1);
       std::array value{team.rank().value == bad ? NAN : 1.0 * team.rank().value};
       largest.start(value);
@@ -52,7 +52,7 @@ TEST(Reduction, ANanBeatsAnyNumber) {
 }
 
 TEST(Reduction, AdvancesWhileInnerRanksAreBusy) {
-  const Layout layout = Layout::of_ranks(3, 10);
+  const Layout layout = Layout::of_ranks(10, 3);
   std::latch last_has_result(1);
   run_in_process(layout, 1, [&](Team& team) {
     Reduction count(team, Over::job, To::all, 1, 0);
@@ -67,7 +67,7 @@ TEST(Reduction, AdvancesWhileInnerRanksAreBusy) {
 }
 
 void exchange_overlapping_rounds(Team& team) {
-  AllToAll exchange(team, team.layout.row_group(team.rank()), 8);
+  AllToAll exchange(team, team.layout.along_x(team.rank()), 8);
   const auto contents = [](Index round, Index from, Index to) {
     return std::vector<double>((round + from + 2 * to) % 4, 1e6 * round + 1e3 * from + to);
   };
@@ -89,12 +89,12 @@ void exchange_overlapping_rounds(Team& team) {
 TEST(AllToAll, EveryMessageArrivesOnceInItsRoundForAnyGroupSize) {
   for (const Routing routing : {Routing::direct, Routing::two_level})
     for (Index members = 1; members <= 26; ++members)
-      run_in_process(Layout::of_ranks(2, members), 1, exchange_overlapping_rounds, routing);
+      run_in_process(Layout::of_ranks(members, 2), 1, exchange_overlapping_rounds, routing);
 }
 
 TEST(AllToAll, TwoLevelsAreChosenForTinyMessagesAndForTooManyPeers) {
   const auto chosen = [](Index rows, Index columns, Index bytes) {
-    return goes_in_two_levels(Layout::of_ranks(rows, columns), columns, bytes, Routing::automatic);
+    return goes_in_two_levels(Layout::of_ranks(columns, rows), columns, bytes, Routing::automatic);
   };
   EXPECT_TRUE(chosen(1, 64, 1000));
   EXPECT_FALSE(chosen(1, 64, 100'000));
@@ -104,10 +104,10 @@ TEST(AllToAll, TwoLevelsAreChosenForTinyMessagesAndForTooManyPeers) {
 
 TEST(AllToAll, RowsThatRouteDifferentlyStillAgreeOnLaterTags) {
   std::array<Tag, 2> next;
-  run_in_process(Layout::of_ranks(2, 25), 1, [&](Team& team) {
-    const AllToAll exchange(team, team.layout.row_group(team.rank()),
-                            team.row() == 0 ? 8 : 1'000'000);
-    if (team.column() == 0) next.at(team.row()) = team.mesh.new_tag();
+  run_in_process(Layout::of_ranks(25, 2), 1, [&](Team& team) {
+    const AllToAll exchange(team, team.layout.along_x(team.rank()),
+                            team.z_place() == 0 ? 8 : 1'000'000);
+    if (team.x_place() == 0) next.at(team.z_place()) = team.mesh.new_tag();
   });
   EXPECT_EQ(next[0], next[1]);
 }
