@@ -1,6 +1,7 @@
 // The discrete Laplacian, one direction at a time.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "grid/grid.hpp"
@@ -14,15 +15,17 @@ inline constexpr double kNegligible = 0x1p-54;
 // The second difference in y.
 class WallNormalOperator {
  public:
-  explicit WallNormalOperator(const Grid& grid);
+  WallNormalOperator(const Grid& grid, std::span<const double> weight);
 
-  Ladder ladder(Range cells) const {
-    return {cells.size(), dy_.data() + cells.begin, link_.data() + cells.begin};
+  Tridiagonal part(Range cells) const {
+    return {cells.size(), dy_.data() + cells.begin, mass_.data() + cells.begin,
+            link_.data() + cells.begin};
   }
+  Tridiagonal whole() const { return part({0, std::ssize(dy_)}); }
   double link(Index face) const { return link_[face]; }
 
  private:
-  std::vector<double> dy_, link_;
+  std::vector<double> dy_, mass_, link_;
 };
 
 // Minus the eigenvalue of a second difference, for a wave that turns by

@@ -1,7 +1,12 @@
-// The Poisson solve of a projection.
+// The Poisson solve of a projection:
+//
+//   weight(y) (d2/dx2 + d2/dz2) p + d2p/dy2 = r,
+//
+// in second differences, periodic in x and z, and with no flux through the walls.
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "grid/view.hpp"
 #include "messages/team.hpp"
@@ -12,19 +17,20 @@ class PressureSolver {
  public:
   virtual ~PressureSolver() = default;
 
-  // Replaces r, this rank's block of `field`, by p with div(grad(p)) = r: second differences,
-  // periodic in x and z, no flux through the walls. r has zero volume mean to round-off. The
-  // constant in p is arbitrary but repeatable. Every rank calls it.
-  //
-  // Each line of `field` is aligned to the widest vector and has room for line_capacity(nx)
-  // values, all of which may be overwritten. The ghost lines below and behind the block get
-  // their owners' bits. Their corner, those below a wall and all others are left alone.
-  virtual void solve(const View& field) = 0;
+  // This rank's block, in the solver's own array. It is the same at every call, and each line's
+  // first cell is aligned to the widest vector. Write only the block's cells. A whole vector past
+  // the end of a line may be read, and holds anything.
+  virtual View field() = 0;
+
+  // Replaces r by p. r has zero volume mean to round-off, and the constant in p is arbitrary but
+  // repeatable. Afterwards the ghost cells just behind the block in x and in z, but not their
+  // corner, hold the neighbours' values to within a few roundings. Every rank calls it.
+  virtual void solve() = 0;
 };
 
-constexpr Index line_capacity(Index nx) { return round_up(nx / 2 + 1, 8) * 2; }
-
-// The solver that team.layout names. Every rank calls it at the same point.
-std::unique_ptr<PressureSolver> make_pressure_solver(const Grid& grid, Team& team);
+// The solver that team.layout names. `weight` has a positive value for each cell in y, and is
+// copied. Every rank calls it at the same point.
+std::unique_ptr<PressureSolver> make_pressure_solver(const Grid& grid,
+                                                     std::span<const double> weight, Team& team);
 
 }  // namespace millrace::inline pressure

@@ -23,22 +23,22 @@ HWY_INLINE Index in_bundles(Index n) { return n + (n & -kLaneCount); }
 
 }  // namespace
 
-void solve_ladders(const Ladder& ladder, const Columns& columns, double* gains) {
-  const Index width = columns.count * kLaneCount, cells = ladder.cells;
-  const Bundles p = columns.cells;
-  const double* const lane_shifts = columns.lane_shifts;
-  const Real common_shift = all(columns.common_shift);
-  HWY_ALIGN double leaks[Columns::kMost * kLaneCount];
-  std::fill_n(leaks, width, ladder.link[0]);
+void solve_lanes(const Tridiagonal& y, const SweptLines& lines, double* gains) {
+  const Index width = lines.count * kLaneCount, cells = y.cells;
+  const Bundles p = lines.cells;
+  const double* const lane_shifts = lines.lane_shifts;
+  const Real common_shift = all(lines.common_shift);
+  HWY_ALIGN double leaks[SweptLines::kMost * kLaneCount];
+  std::fill_n(leaks, width, y.link[0]);
   for (Index j = 0; j < cells; ++j) {
-    const Real dy = all(ladder.dy[j]), weight = all(-columns.scale * ladder.dy[j]);
-    const Real below = all(ladder.link[j]), above = all(ladder.link[j + 1]);
-    const bool at_wall = ladder.link[j] == 0;
+    const Real mass = all(y.mass[j]), weight = all(-lines.scale * y.dy[j]);
+    const Real below = all(y.link[j]), above = all(y.link[j + 1]);
+    const bool at_wall = y.link[j] == 0;
     for (Index n = 0; n < width; n += kWidth) {
       const Index at = in_bundles(n);
       prefetch_bundle(p[j + kCellsAhead] + at);
       const Real leak =
-          multiply_add(dy, load_real(lane_shifts + n) + common_shift, load_real(leaks + n));
+          multiply_add(mass, load_real(lane_shifts + n) + common_shift, load_real(leaks + n));
       const Real pivot = leak + above;
       const Real inverse = hn::IfThenZeroElse(pivot == all(0), all(1) / pivot);
       const Real gain = above * inverse;
@@ -49,7 +49,7 @@ void solve_ladders(const Ladder& ladder, const Columns& columns, double* gains) 
       store(inverse * source, p[j] + at);
     }
   }
-  for (Index j = ladder.link[cells] == 0 ? cells - 2 : cells - 1; j >= 0; --j)
+  for (Index j = y.link[cells] == 0 ? cells - 2 : cells - 1; j >= 0; --j)
     for (Index n = 0; n < width; n += kWidth) {
       const Index at = in_bundles(n);
       store(plus_times(load(p[j] + at), load_real(gains + j * width + n), load(p[j + 1] + at)),
@@ -57,24 +57,26 @@ void solve_ladders(const Ladder& ladder, const Columns& columns, double* gains) 
     }
 }
 
-void condense_ladders(const Ladder& ladder, const Columns& columns) {
+void condense_lanes(const Tridiagonal& y, const SweptLines& lines) {
   // Keeps the link to the cell below the ladder from decaying into slow subnormal numbers.
-  const Real least_link = all(ladder.link[0] * 1e-100);
-  const Index width = columns.count * kLaneCount, cells = ladder.cells;
-  const Bundles r = columns.cells;
-  const double* const lane_shifts = columns.lane_shifts;
-  const Real common_shift = all(columns.common_shift);
-  HWY_ALIGN double leaks[Columns::kMost * kLaneCount] = {}, links[Columns::kMost * kLaneCount];
-  HWY_ALIGN double sent_down[Columns::kMost * kBundle] = {}, sent_up[Columns::kMost * kBundle] = {};
-  std::fill_n(links, width, ladder.link[0]);
+  const Real least_link = all(y.link[0] * 1e-100);
+  const Index width = lines.count * kLaneCount, cells = y.cells;
+  const Bundles r = lines.cells;
+  const double* const lane_shifts = lines.lane_shifts;
+  const Real common_shift = all(lines.common_shift);
+  HWY_ALIGN double leaks[SweptLines::kMost * kLaneCount] = {},
+                                             links[SweptLines::kMost * kLaneCount];
+  HWY_ALIGN double sent_down[SweptLines::kMost * kBundle] = {},
+                                                 sent_up[SweptLines::kMost * kBundle] = {};
+  std::fill_n(links, width, y.link[0]);
   for (Index j = 0; j < cells; ++j) {
-    const Real dy = all(ladder.dy[j]), weight = all(-columns.scale * ladder.dy[j]);
-    const Real above = all(ladder.link[j + 1]);
+    const Real mass = all(y.mass[j]), weight = all(-lines.scale * y.dy[j]);
+    const Real above = all(y.link[j + 1]);
     for (Index n = 0; n < width; n += kWidth) {
       const Index at = in_bundles(n);
       prefetch_bundle(r[j + kCellsAhead] + at);
       const Real leak =
-          multiply_add(dy, load_real(lane_shifts + n) + common_shift, load_real(leaks + n));
+          multiply_add(mass, load_real(lane_shifts + n) + common_shift, load_real(leaks + n));
       const Real link = load_real(links + n);
       const Real inverse = all(1) / (leak + link + above);
       const Real gain = above * inverse;
@@ -86,12 +88,12 @@ void condense_ladders(const Ladder& ladder, const Columns& columns) {
     }
   }
   const auto add_to_end = [&](Index j, const double* sent) {
-    const double weight = -columns.scale * ladder.dy[j];
+    const double weight = -lines.scale * y.dy[j];
     for (Index n = 0; n < 2 * width; n += kWidth)
       store(all(weight) * load_real(r[j] + n) + load_real(sent + n), r[j] + n);
   };
-  if (ladder.link[0] != 0) add_to_end(-1, sent_down);
-  if (ladder.link[cells] != 0) add_to_end(cells, sent_up);
+  if (y.link[0] != 0) add_to_end(-1, sent_down);
+  if (y.link[cells] != 0) add_to_end(cells, sent_up);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -100,23 +102,23 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace millrace::inline kernels {
 
-HWY_EXPORT(solve_ladders);
-HWY_EXPORT(condense_ladders);
+HWY_EXPORT(solve_lanes);
+HWY_EXPORT(condense_lanes);
 
-void solve_columns(const Ladder& ladder, const Columns& columns, double* scratch) {
-  HWY_DYNAMIC_DISPATCH(solve_ladders)(ladder, columns, scratch);
+void solve_lines(const Tridiagonal& y, const SweptLines& lines, double* scratch) {
+  HWY_DYNAMIC_DISPATCH(solve_lanes)(y, lines, scratch);
 }
 
-void condense_columns(const Ladder& ladder, const Columns& columns) {
-  HWY_DYNAMIC_DISPATCH(condense_ladders)(ladder, columns);
+void condense_lines(const Tridiagonal& y, const SweptLines& lines) {
+  HWY_DYNAMIC_DISPATCH(condense_lanes)(y, lines);
 }
 
-Condensed condense(const Ladder& ladder, double shift) {
-  Condensed left{ladder.link[0], 0, 0};
-  for (Index j = 0; j < ladder.cells; ++j) {
-    const double leak = left.leak_above + shift * ladder.dy[j];
-    const double inverse = 1 / (leak + left.link + ladder.link[j + 1]);
-    const double gain = ladder.link[j + 1] * inverse;
+Condensed condense(const Tridiagonal& y, double shift) {
+  Condensed left{y.link[0], 0, 0};
+  for (Index j = 0; j < y.cells; ++j) {
+    const double leak = left.leak_above + shift * y.mass[j];
+    const double inverse = 1 / (leak + left.link + y.link[j + 1]);
+    const double gain = y.link[j + 1] * inverse;
     left = {gain * left.link, left.leak_below + left.link * inverse * leak, gain * leak};
   }
   return left;

@@ -1,9 +1,9 @@
 // Wall-normal sweeps for many wavenumbers at once.
 //
-// Multiplied by -dy(j), the equation for a wavenumber with eigenvalue `shift` is that of a ladder
-// of resistors, with links between the cells and a leak from each:
+// Multiplied by -dy(j), the equation for a wavenumber with eigenvalue `shift` is that of a chain
+// of conductances, with a link between neighbouring cells and a leak from each:
 //
-//   link(j) (p(j) - p(j-1)) + link(j+1) (p(j) - p(j+1)) + shift dy(j) p(j) = -dy(j) r(j).
+//   link(j) (p(j) - p(j-1)) + link(j+1) (p(j) - p(j+1)) + shift mass(j) p(j) = -dy(j) r(j).
 //
 // Elimination carries the leak of all the cells below, rather than the diagonal. Pivots are then
 // sums of positive terms, and keep their accuracy however small the shift.
@@ -14,14 +14,15 @@
 namespace millrace::inline kernels {
 
 // Consecutive cells in y.
-struct Ladder {
+struct Tridiagonal {
   Index cells;
   const double* dy;
+  const double* mass;  // dy times the weight of the x and z terms
   const double* link;  // cells + 1 of them: 1 / distance across each face, and 0 at a wall
 };
 
-// `count` adjacent bundles in each cell of a ladder.
-struct Columns {
+// `count` adjacent bundles in each of those cells.
+struct SweptLines {
   static constexpr Index kMost = 16;
 
   Bundles cells;  // the first bundle in each cell
@@ -32,21 +33,21 @@ struct Columns {
   double scale;  // r is this times the stored value
 };
 
-constexpr Index sweep_scratch_size(Index cells) { return cells * Columns::kMost * kLaneCount; }
+constexpr Index sweep_scratch_size(Index cells) { return cells * SweptLines::kMost * kLaneCount; }
 
 // Replaces r by p. Beyond an end that is not a wall, the next cell holds its p already. If both
 // ends are walls and the shift is zero, the last p is pinned to zero.
-void solve_columns(const Ladder& ladder, const Columns& columns, double* scratch);
+void solve_lines(const Tridiagonal& y, const SweptLines& lines, double* scratch);
 
-// Eliminates the ladder's cells, leaving them unchanged. Beyond an end that is not a wall, the next
+// Eliminates the cells, leaving them unchanged. Beyond an end that is not a wall, the next
 // cell's r becomes the right-hand side of its equation once they are gone.
-void condense_columns(const Ladder& ladder, const Columns& columns);
+void condense_lines(const Tridiagonal& y, const SweptLines& lines);
 
-// What is left of a ladder once its cells are eliminated.
+// What is left once the cells are eliminated.
 struct Condensed {
   double link;  // between the cells beyond its two ends
   double leak_below, leak_above;
 };
-Condensed condense(const Ladder& ladder, double shift);
+Condensed condense(const Tridiagonal& y, double shift);
 
 }  // namespace millrace::inline kernels

@@ -1,13 +1,12 @@
-// Blocks eliminate their interiors, find the values at their ports together, and solve between
+// Slabs eliminate their interiors, find the values at their ports together, and solve between
 // them.
 //
 // Bundles are numbered by rising shift. At each cut the first few are *shared*: their ports go to
-// an owner, who solves the whole column's. For the rest the cut is isolated, and its two sides swap
+// an owner, who solves for all the slabs. For the rest the cut is isolated, and its two sides swap
 // ports once. That is the parallel diagonal dominant method, used only where it is exact.
 #include <algorithm>
 
 #include "messages/all_to_all.hpp"
-#include "messages/packing.hpp"
 #include "pressure/transposing/port_system.hpp"
 #include "pressure/transposing/wall_normal_solver.hpp"
 
@@ -50,38 +49,39 @@ class PartitionedSolver final : public WallNormalSolver {
   PartitionedSolver(const SpectralSystems& systems, const Box& box, Team& team)
       : systems_(systems),
         team_(team),
-        system_(systems.y, team.layout),
-        rows_(team.layout.rows()),
-        own_ports_(system_.ports_of(team.row())),
+        system_(systems.y, slab_cuts(systems.y.whole().cells, team.layout.in_x())),
+        slabs_(team.layout.in_x()),
+        own_ports_(system_.ports_of(team.x_place())),
         bundles_(bundles_by_shift(systems, box)),
         shared_(shared_at_each_cut(system_, bundles_)),
         most_shared_(*std::max_element(shared_.begin(), shared_.end())),
-        owners_(team, team.layout.column_group(team.rank()),
-                2 * most_shared_ / rows_ * kBundle * Index{sizeof(double)}),
+        owners_(team, team.layout.along_x(team.rank()),
+                2 * most_shared_ / slabs_ * kBundle * Index{sizeof(double)}),
         pair_tag_(team.mesh.new_tag()),
         loops_(team.threads, std::max(sweep_scratch_size(box.y.size()), system_.ports() * kBundle)),
-        factors_(owned_among(most_shared_, team.row()) * system_.ports() * kBundle),
-        gathered_(rows_),
+        factors_(owned_among(most_shared_, team.x_place()) * system_.ports() * kBundle),
+        gathered_(slabs_),
         gathered_ports_(system_.ports()) {
-    team.threads.for_each(owned_among(most_shared_, team.row()), [&](Index n, int) {
+    team.threads.for_each(owned_among(most_shared_, team.x_place()), [&](Index n, int) {
       for (Index lane = 0; lane < kLaneCount; ++lane)
-        system_.factorise(bundles_[team.row() + n * rows_].shift(lane), factors_of(n), lane);
+        system_.factorise(bundles_[team.x_place() + n * slabs_].shift(lane), factors_of(n), lane);
     });
     for (Index port = own_ports_.begin; port < own_ports_.end; ++port) weigh_pairs(port);
   }
 
   void solve(const View& spectrum) override {
-    const Range interior = system_.interior_of(team_.row());
-    systems_.for_each_piece(spectrum, interior.begin, loops_, [&](const Columns& columns, double*) {
-      condense_columns(systems_.y.ladder(interior), columns);
-    });
-    join_blocks(spectrum);
+    const Range interior = system_.interior_of(team_.x_place());
+    systems_.for_each_piece(spectrum, interior.begin, loops_,
+                            [&](const SweptLines& lines, double*) {
+                              condense_lines(systems_.y.part(interior), lines);
+                            });
+    join_slabs(spectrum);
     systems_.solve(spectrum, interior, loops_);
   }
 
  private:
-  void join_blocks(const View& spectrum) {
-    const Profile::Phase phase(team_.profile, "pressure: join blocks");
+  void join_slabs(const View& spectrum) {
+    const Profile::Phase phase(team_.profile, "pressure: join slabs");
     if (most_shared_ > 0) send_to_owners(spectrum);
     for (Index port = own_ports_.begin; port < own_ports_.end; ++port) send_pairs(spectrum, port);
     if (most_shared_ > 0) solve_owned();
@@ -93,25 +93,25 @@ class PartitionedSolver final : public WallNormalSolver {
     return spectrum.line(system_.cell_of(port), bundles_[bundle].k) + bundles_[bundle].offset;
   }
 
-  // Ownership goes round the rows.
+  // Ownership goes round the slabs.
   Index owned_among(Index bundles, Index owner) const {
-    return ceil_div(Range{owner, bundles}.size(), rows_);
+    return ceil_div(Range{owner, bundles}.size(), slabs_);
   }
   Index owned_at(Index port, Index owner) const { return owned_among(shared_[port / 2], owner); }
   Bundles factors_of(Index n) { return {&factors_[n * system_.ports() * kBundle]}; }
 
-  // Calls visit(in_spectrum, in_message) for this block's ports in the bundles that `owner` has.
+  // Calls visit(in_spectrum, in_message) for this slab's ports in the bundles that `owner` has.
   template <class Visit>
   void for_each_shared(const View& spectrum, Index owner, const Message& message, Visit visit) {
     double* next = message.doubles().data();
     for (Index port = own_ports_.begin; port < own_ports_.end; ++port)
-      for (Index bundle = owner; bundle < shared_[port / 2]; bundle += rows_, next += kBundle)
+      for (Index bundle = owner; bundle < shared_[port / 2]; bundle += slabs_, next += kBundle)
         visit(value(spectrum, port, bundle), next);
   }
 
   void send_to_owners(const View& spectrum) {
-    for (Index turn = 1; turn <= rows_; ++turn) {
-      const Index owner = (team_.row() + turn) % rows_;
+    for (Index turn = 1; turn <= slabs_; ++turn) {
+      const Index owner = (team_.x_place() + turn) % slabs_;
       Index count = 0;
       for (Index port = own_ports_.begin; port < own_ports_.end; ++port)
         count += owned_at(port, owner);
@@ -123,24 +123,24 @@ class PartitionedSolver final : public WallNormalSolver {
   }
 
   void solve_owned() {
-    for (Index turn = 0; turn < rows_; ++turn) {
+    for (Index turn = 0; turn < slabs_; ++turn) {
       AllToAll::Arrival arrival = owners_.receive();
       const Range ports = system_.ports_of(arrival.from);
       Bundles next{arrival.message.doubles().data()};
       for (Index port = ports.begin; port < ports.end; ++port) {
-        gathered_ports_[port] = {next, owned_at(port, team_.row())};
+        gathered_ports_[port] = {next, owned_at(port, team_.x_place())};
         next = next.from(gathered_ports_[port].count);
       }
       gathered_[arrival.from] = std::move(arrival.message);
     }
     constexpr Index kTasks = 64;
     loops_.for_each(kTasks, [&](Index task, double* scratch) {
-      const Range part = Range{0, owned_among(most_shared_, team_.row())}.part(task, kTasks);
+      const Range part = Range{0, owned_among(most_shared_, team_.x_place())}.part(task, kTasks);
       for (Index n = part.begin; n < part.end; ++n) solve_owned(n, {scratch});
     });
-    for (Index turn = 1; turn <= rows_; ++turn) {
-      const Index row = (team_.row() + turn) % rows_;
-      owners_.send(row, std::move(gathered_[row]));
+    for (Index turn = 1; turn <= slabs_; ++turn) {
+      const Index slab = (team_.x_place() + turn) % slabs_;
+      owners_.send(slab, std::move(gathered_[slab]));
     }
   }
 
@@ -160,7 +160,7 @@ class PartitionedSolver final : public WallNormalSolver {
   }
 
   void receive_from_owners(const View& spectrum) {
-    for (Index turn = 0; turn < rows_; ++turn) {
+    for (Index turn = 0; turn < slabs_; ++turn) {
       const AllToAll::Arrival arrival = owners_.receive();
       for_each_shared(spectrum, arrival.from, arrival.message,
                       [](double* held, const double* got) { std::copy_n(got, kBundle, held); });
@@ -169,7 +169,7 @@ class PartitionedSolver final : public WallNormalSolver {
 
   Range paired_at(Index port) const { return {shared_[port / 2], std::ssize(bundles_)}; }
   Rank across(Index port) const {
-    return team_.layout.rank(team_.row() + (port % 2 == 0 ? 1 : -1), team_.column());
+    return team_.layout.rank(team_.x_place() + (port % 2 == 0 ? 1 : -1), team_.z_place());
   }
 
   void weigh_pairs(Index port) {
@@ -191,13 +191,13 @@ class PartitionedSolver final : public WallNormalSolver {
     for (Index n = 0; n < paired.size(); ++n)
       std::copy_n(value(spectrum, port, paired.begin + n), kBundle,
                   &message.doubles()[n * kBundle]);
-    team_.mesh.send(across(port), pair_tag_, packed(team_.mesh, std::move(message)));
+    team_.mesh.send(across(port), pair_tag_, std::move(message));
   }
 
   void solve_pairs(const View& spectrum, Index port) {
     const Range paired = paired_at(port);
     if (paired.empty()) return;
-    const Message message = unpacked(team_.mesh, team_.mesh.receive(across(port), pair_tag_));
+    const Message message = team_.mesh.receive(across(port), pair_tag_);
     for (Index n = 0; n < paired.size(); ++n) {
       double* const own = value(spectrum, port, paired.begin + n);
       const double* const other = &message.doubles()[n * kBundle];
@@ -216,7 +216,7 @@ class PartitionedSolver final : public WallNormalSolver {
   const SpectralSystems& systems_;
   Team& team_;
   PortSystem system_;
-  Index rows_;
+  Index slabs_;
   Range own_ports_;
   std::vector<SpectralBundle> bundles_;
   std::vector<Index> shared_;  // how many bundles, at each cut
@@ -226,7 +226,7 @@ class PartitionedSolver final : public WallNormalSolver {
   ScratchLoops loops_;
   Buffer factors_;
   Buffer pair_weights_[2];
-  std::vector<Message> gathered_;  // from each row, and later back to it
+  std::vector<Message> gathered_;  // from each slab, and later back to it
   std::vector<GatheredPort> gathered_ports_;
 };
 

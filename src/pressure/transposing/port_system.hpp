@@ -1,31 +1,33 @@
 // The reduced systems of the partitioned tridiagonal solve.
 //
-// Each block eliminates all its cells but its *ports*, those that touch another block. The ports of
-// a column form a short ladder of their own. Port 2 i is just below cut i, and port 2 i + 1 just
-// above it, where cut i is the one above row i.
+// Each slab eliminates all its cells but its *ports*, those that touch another slab. The ports
+// form a short tridiagonal system of their own. Port 2 i is just below cut i, and port 2 i + 1 just
+// above it, where cut i is the one above slab i.
 #pragma once
 
 #include <span>
 
-#include "grid/layout.hpp"
 #include "pressure/operator.hpp"
 
 namespace millrace::inline pressure {
 
 class PortSystem {
  public:
-  // Keeps both references.
-  PortSystem(const WallNormalOperator& y, const Layout& layout) : y_(y), layout_(layout) {}
+  // Keeps a reference to `y`. `cuts` rise from 0 to ny, at least two cells apart.
+  PortSystem(const WallNormalOperator& y, std::vector<Index> cuts)
+      : y_(y), cuts_(std::move(cuts)) {}
 
-  Index ports() const { return 2 * layout_.rows() - 2; }
-  Range ports_of(Index row) const {
-    return Range{2 * row - 1, 2 * row + 1}.intersect({0, ports()});
+  Index slabs() const { return std::ssize(cuts_) - 1; }
+
+  Index ports() const { return 2 * slabs() - 2; }
+  Range ports_of(Index slab) const {
+    return Range{2 * slab - 1, 2 * slab + 1}.intersect({0, ports()});
   }
-  Index cell_of(Index port) const { return layout_.y_cuts[port / 2 + 1] - 1 + port % 2; }
-  // The cells of a block that are not ports.
-  Range interior_of(Index row) const;
+  Index cell_of(Index port) const { return cuts_[port / 2 + 1] - 1 + port % 2; }
+  // The cells of a slab that are not ports.
+  Range interior_of(Index slab) const;
 
-  // Whether the blocks on both sides of a cut pass on nothing above round-off, so that its two
+  // Whether the slabs on both sides of a cut pass on nothing above round-off, so that its two
   // ports can be solved alone. If it holds for one shift, it holds for all larger ones.
   bool is_isolated(Index cut, double shift) const;
 
@@ -42,10 +44,10 @@ class PortSystem {
   void solve(Bundles factors, Bundles values) const;
 
  private:
-  Condensed block(Index row, double shift) const;
+  Condensed condensed(Index slab, double shift) const;
 
   const WallNormalOperator& y_;
-  const Layout& layout_;
+  std::vector<Index> cuts_;
 };
 
 }  // namespace millrace::inline pressure

@@ -1,109 +1,110 @@
+// The ranks along x first trade their pencils for slabs that are whole in x, and those along z then
+// trade the slabs' spectra for lines that are whole in z.
 #include "pressure/transposing/transpose_solver.hpp"
 
 #include <optional>
 
-#include "pressure/ghost_lines.hpp"
-#include "pressure/streamwise_transform.hpp"
+#include "kernels/fft/real_fft.hpp"
+#include "pressure/received.hpp"
 #include "pressure/transposing/transposition.hpp"
 #include "pressure/transposing/wall_normal_solver.hpp"
 
 namespace millrace::inline pressure {
 namespace {
 
-SpectralSystems systems_of(const Grid& grid, const Fft& z_fft) {
+enum class Direction { forward, inverse };
+
+SpectralSystems systems_of(const Grid& grid, std::span<const double> weight, const Fft& z_fft) {
   std::vector<double> z_shifts(grid.nz);
   for (Index k = 0; k < grid.nz; ++k)
     z_shifts[z_fft.place(k)] = shift_of_wave(k, grid.nz, grid.dz());
-  return {WallNormalOperator(grid), streamwise_shifts(grid), z_shifts,
+  return {WallNormalOperator(grid, weight), streamwise_shifts(grid), z_shifts,
           1 / static_cast<double>(grid.nx * grid.nz)};
 }
 
 class TransposeSolver final : public PressureSolver {
  public:
-  TransposeSolver(const Grid& grid, Team& team)
+  TransposeSolver(const Grid& grid, std::span<const double> weight, Team& team)
       : team_(team),
-        line_bundles_(spectrum_bundles(grid.nx)),
-        x_transform_(grid.nx, team.threads),
+        line_room_(spectrum_bundles(grid.nx) * kBundle),
+        x_fft_(grid.nx),
         z_fft_(grid.nz),
-        loops_(team.threads, std::max(x_transform_.scratch_size(), z_fft_.scratch_size())),
-        systems_(systems_of(grid, z_fft_)),
-        ghosts_{GhostLines(team, GhostLines::Side::below),
-                GhostLines(team, GhostLines::Side::behind)} {
+        loops_(team.threads, std::max(x_fft_.scratch_size(), z_fft_.scratch_size())),
+        systems_(systems_of(grid, weight, z_fft_)),
+        ghost_tags_{team.mesh.new_tag(), team.mesh.new_tag()} {
     const Layout& layout = team.layout;
-    std::vector<Box> blocks, spectra;
-    for (Index column = 0; column < layout.columns(); ++column) {
-      const Range y = layout.y_range(team.row());
-      const Range share = Range{0, line_bundles_}.part(column, layout.columns());
-      blocks.push_back({y, layout.z_range(column), {0, line_bundles_ * kBundle}});
+    const Box block = layout.block(team.rank(), grid);
+    const Index line = kLaneCount + spectrum_bundles(block.x.size()) * kBundle;
+    const Index plane = (block.z.size() + 1) * line;
+    storage_ = Buffer(grid.ny() * plane + 2 * kLaneCount);
+    field_ = {&storage_[line + kLaneCount], block, plane, line};
+
+    std::vector<Box> pencils, slabs, lines, spectra;
+    for (Index place = 0; place < layout.in_x(); ++place) {
+      pencils.push_back({block.y, block.z, layout.x_range(place)});
+      slabs.push_back({block.y.part(place, layout.in_x()), block.z, {0, grid.nx}});
+    }
+    if (layout.in_x() > 1)
+      to_slabs_.emplace(team, layout.along_x(team.rank()), pencils, slabs, line_room_);
+    const Range y = slabs[team.x_place()].y;
+    for (Index place = 0; place < layout.in_z(); ++place) {
+      const Range share = Range{0, line_room_ / kBundle}.part(place, layout.in_z());
+      lines.push_back({y, layout.z_range(place), {0, line_room_}});
       spectra.push_back({y, {0, grid.nz}, {share.begin * kBundle, share.end * kBundle}});
     }
-    if (layout.columns() > 1)
-      transposition_.emplace(team, layout.row_group(team.rank()), blocks, spectra);
-    const bool partitioned = layout.rows() > 1 && layout.pressure != PressureMethod::transpose4;
+    if (layout.in_z() > 1) to_whole_z_.emplace(team, layout.along_z(team.rank()), lines, spectra);
+    // A slab needs two cells, for its ports.
+    const bool partitioned = layout.pressure != PressureMethod::transpose4 && layout.in_x() > 1 &&
+                             grid.ny() >= 2 * layout.in_x();
     y_solver_ = (partitioned ? make_partitioned_solver : make_whole_line_solver)(
-        systems_, spectra[team.column()], team);
+        systems_, spectra[team.z_place()], team);
   }
 
-  void solve(const View& field) override {
-    const View lines = as_bundles(field);
-    if (transposition_) {
-      transform_x(Direction::forward, field);
-      const View spectrum = transposition_->forward(lines);
-      transform_z(Direction::forward, spectrum);
-      solve_y(spectrum);
-      transform_z(Direction::inverse, spectrum);
-      transposition_->back(lines);
-      transform_x(Direction::inverse, field);
-    } else {
-      transform_planes(Direction::forward, field);
-      solve_y(lines);
-      transform_planes(Direction::inverse, field);
-    }
-    for (GhostLines& ghosts : ghosts_) ghosts.send(Spectrum::within(field));
-    for (GhostLines& ghosts : ghosts_) ghosts.receive(Spectrum::within(field));
+  View field() override { return field_; }
+
+  void solve() override {
+    View slab = to_slabs_ ? to_slabs_->forward(field_) : field_;
+    slab.box.x = {0, line_room_};
+    transform_x(Direction::forward, slab);
+    const View spectrum = to_whole_z_ ? to_whole_z_->forward(slab) : slab;
+    transform_z(Direction::forward, spectrum);
+    solve_y(spectrum);
+    transform_z(Direction::inverse, spectrum);
+    if (to_whole_z_) to_whole_z_->back(slab);
+    transform_x(Direction::inverse, slab);
+    if (to_slabs_) to_slabs_->back(field_);
+    fill_ghosts();
   }
 
  private:
-  View as_bundles(View field) const {
-    field.box.x = {0, line_bundles_ * kBundle};
-    return field;
-  }
-
-  void transform_x(Direction direction, const View& field) {
+  void transform_x(Direction direction, const View& slab) {
     const Profile::Phase phase(team_.profile, "pressure: transform");
-    x_transform_.apply(direction, field, Spectrum::within(field));
+    const Range z = slab.box.z;
+    loops_.for_each(slab.box.y.size(), [&](Index plane, double* scratch) {
+      for (Index k = z.begin; k < z.end; k += kLaneCount) {
+        RealFft::Lines lines;
+        for (Index n = 0; n < kLaneCount; ++n)
+          lines[n] = slab.line(slab.box.y.begin + plane, std::min(k + n, z.end - 1));
+        if (direction == Direction::forward) {
+          x_fft_.forward(lines, {lines}, scratch);
+        } else {
+          x_fft_.inverse({lines}, lines, scratch);
+        }
+      }
+    });
   }
 
   void transform_z(Direction direction, const View& spectrum) {
     const Profile::Phase phase(team_.profile, "pressure: transform");
     loops_.for_each(spectrum.box.y.size(), [&](Index plane, double* scratch) {
-      transform_plane_z(direction, spectrum, plane, scratch);
-    });
-  }
-
-  void transform_plane_z(Direction direction, const View& spectrum, Index plane, double* scratch) {
-    for (Index i = 0; i < spectrum.box.x.size(); i += kBundle) {
-      const Bundles along_z{spectrum.first + plane * spectrum.stride_y + i, spectrum.stride_z};
-      const BundleLines next = BundleLines::dealt({along_z.first + kBundle, along_z.stride});
-      const Prefetch upcoming{&next, 0, z_fft_.size()};
-      if (direction == Direction::forward) {
-        z_fft_.forward(along_z, along_z, scratch, upcoming);
-      } else {
-        z_fft_.inverse(along_z, along_z, scratch, upcoming);
+      for (Index i = 0; i < spectrum.box.x.size(); i += kBundle) {
+        const Bundles along_z{spectrum.first + plane * spectrum.stride_y + i, spectrum.stride_z};
+        if (direction == Direction::forward) {
+          z_fft_.forward(along_z, along_z, scratch);
+        } else {
+          z_fft_.inverse(along_z, along_z, scratch);
+        }
       }
-    }
-  }
-
-  // Both transforms of a plane, while it is in cache.
-  void transform_planes(Direction direction, const View& field) {
-    const Profile::Phase phase(team_.profile, "pressure: transform");
-    const Index nz = z_fft_.size();
-    const View lines = as_bundles(field);
-    loops_.for_each(lines.box.y.size(), [&](Index plane, double* scratch) {
-      if (direction == Direction::inverse) transform_plane_z(direction, lines, plane, scratch);
-      x_transform_.apply(direction, field, Spectrum::within(field), {plane * nz, (plane + 1) * nz},
-                         scratch);
-      if (direction == Direction::forward) transform_plane_z(direction, lines, plane, scratch);
     });
   }
 
@@ -112,21 +113,52 @@ class TransposeSolver final : public PressureSolver {
     y_solver_->solve(spectrum);
   }
 
+  // The layer of cells just before `end` in x (direction 0) or z.
+  View layer_before(int direction, Index Range::*end) const {
+    Box box = field_.box;
+    Range& across = direction == 0 ? box.x : box.z;
+    across = {across.*end - 1, across.*end};
+    return field_.sub(box);
+  }
+
+  void fill_ghosts() {
+    const Profile::Phase phase(team_.profile, "pressure: ghosts");
+    const auto neighbour = [&](int direction, Index step) {
+      return team_.layout.rank(team_.x_place() + (direction == 0 ? step : 0),
+                               team_.z_place() + (direction == 0 ? 0 : step));
+    };
+    for (const int direction : {0, 1}) {
+      const View last = layer_before(direction, &Range::end);
+      Message message = team_.mesh.allocate_doubles(last.box.size());
+      copy_overlap(last, View::packed(message.doubles().data(), last.box));
+      team_.mesh.send(neighbour(direction, 1), ghost_tags_[direction], std::move(message));
+    }
+    for (const int direction : {0, 1}) {
+      const View ghosts = layer_before(direction, &Range::begin);
+      const Message message = first_doubles(
+          team_.mesh.receive(neighbour(direction, -1), ghost_tags_[direction]), ghosts.box.size());
+      copy_overlap(View::packed(message.doubles().data(), ghosts.box), ghosts);
+    }
+  }
+
   Team& team_;
-  Index line_bundles_;
-  StreamwiseTransform x_transform_;
+  Index line_room_;  // for a whole line's spectrum
+  RealFft x_fft_;
   Fft z_fft_;
   ScratchLoops loops_;
   SpectralSystems systems_;
-  std::array<GhostLines, 2> ghosts_;
-  std::optional<Transposition> transposition_;
+  std::array<Tag, 2> ghost_tags_;
+  Buffer storage_;
+  View field_;
+  std::optional<Transposition> to_slabs_, to_whole_z_;
   std::unique_ptr<WallNormalSolver> y_solver_;
 };
 
 }  // namespace
 
-std::unique_ptr<PressureSolver> make_transpose_solver(const Grid& grid, Team& team) {
-  return std::make_unique<TransposeSolver>(grid, team);
+std::unique_ptr<PressureSolver> make_transpose_solver(const Grid& grid,
+                                                      std::span<const double> weight, Team& team) {
+  return std::make_unique<TransposeSolver>(grid, weight, team);
 }
 
 }  // namespace millrace::inline pressure

@@ -12,12 +12,14 @@ Index mean_message_bytes(const std::vector<Box>& boxes) {
 }  // namespace
 
 Transposition::Transposition(Team& team, std::vector<Rank> group, std::vector<Box> before,
-                             std::vector<Box> after)
+                             std::vector<Box> after, Index line_room)
     : team_(team),
       before_(std::move(before)),
       after_(std::move(after)),
       exchange_(team, std::move(group), mean_message_bytes(before_)),
-      storage_(after_[exchange_.place()].size()) {}
+      line_room_(std::max(line_room, after_[exchange_.place()].x.size())),
+      storage_(after_[exchange_.place()].y.size() * after_[exchange_.place()].z.size() *
+               line_room_) {}
 
 View Transposition::forward(const View& from) {
   move(from, before_, moved(), after_);

@@ -1,4 +1,4 @@
-// Moves an array between two ways of sharing it among a row or column.
+// Moves an array between two ways of sharing it among the ranks along x or z.
 #pragma once
 
 #include <vector>
@@ -12,9 +12,10 @@ namespace millrace::inline pressure {
 class Transposition {
  public:
   // The member at each place of `group` holds a box of `before`, and is to hold one of `after`.
-  // Boxes may be empty. Every rank constructs it at the same point.
+  // Boxes may be empty. This rank's new lines have room for `line_room` values, or just their own.
+  // Every rank constructs it at the same point.
   Transposition(Team& team, std::vector<Rank> group, std::vector<Box> before,
-                std::vector<Box> after);
+                std::vector<Box> after, Index line_room = 0);
 
   // Returns this rank's new box, which stays valid.
   View forward(const View& from);
@@ -22,7 +23,10 @@ class Transposition {
   void back(const View& to);
 
  private:
-  View moved() { return View::packed(storage_.data(), after_[exchange_.place()]); }
+  View moved() {
+    const Box& box = after_[exchange_.place()];
+    return {storage_.data(), box, box.z.size() * line_room_, line_room_};
+  }
   void move(const View& from, const std::vector<Box>& senders, const View& to,
             const std::vector<Box>& receivers);
   void copy(const View& from, const View& to);
@@ -30,6 +34,7 @@ class Transposition {
   Team& team_;
   std::vector<Box> before_, after_;
   AllToAll exchange_;
+  Index line_room_;
   Buffer storage_;
 };
 

@@ -10,16 +10,16 @@ class WholeLineSolver final : public WallNormalSolver {
  public:
   WholeLineSolver(const SpectralSystems& systems, const Box& box, Team& team)
       : systems_(systems),
-        cells_{0, team.layout.y_cuts.back()},
+        cells_{0, systems.y.whole().cells},
         loops_(team.threads, sweep_scratch_size(cells_.size())) {
-    const Index rows = team.layout.rows();
-    if (rows == 1) return;
+    const Index slabs = team.layout.in_x();
+    if (slabs == 1) return;
     std::vector<Box> blocks, lines;
-    for (Index row = 0; row < rows; ++row) {
-      blocks.push_back({team.layout.y_range(row), box.z, box.x});
-      lines.push_back({cells_, box.z.part(row, rows), box.x});
+    for (Index slab = 0; slab < slabs; ++slab) {
+      blocks.push_back({cells_.part(slab, slabs), box.z, box.x});
+      lines.push_back({cells_, box.z.part(slab, slabs), box.x});
     }
-    transposition_.emplace(team, team.layout.column_group(team.rank()), blocks, lines);
+    transposition_.emplace(team, team.layout.along_x(team.rank()), blocks, lines);
   }
 
   void solve(const View& spectrum) override {

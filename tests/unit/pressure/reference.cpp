@@ -60,7 +60,7 @@ Field random_source(const Grid& grid, unsigned seed) {
   return without_mean(grid, field);
 }
 
-Field reference_solution(const Grid& grid, const Field& source) {
+Field reference_solution(const Grid& grid, const Weight& weight, const Field& source) {
   const Index plane = grid.nx * grid.nz, ny = grid.ny();
   Spectrum values(source.begin(), source.end());
   fourier_sum(values, grid.nx, 1, -1);
@@ -72,7 +72,7 @@ Field reference_solution(const Grid& grid, const Field& source) {
                        std::pow(2 * std::sin(kPi * kz / grid.nz) / grid.dz(), 2);
     const auto p = [&](Index j) -> std::complex<Wide>& { return values[j * plane + mode]; };
     for (Index j = 0; j < ny; ++j) {
-      Wide pivot = -lower(grid, j) - upper(grid, j) - shift;
+      Wide pivot = -lower(grid, j) - upper(grid, j) - weight[j] * shift;
       if (j > 0) {
         pivot -= lower(grid, j) * ratio[j - 1];
         p(j) -= lower(grid, j) * p(j - 1);
@@ -96,13 +96,15 @@ double relative_difference(const Grid& grid, const Field& found, const Field& ex
   return largest_of(gap) / largest_of(centred);
 }
 
-double residual_in_roundings(const Grid& grid, const Field& field, const Field& source) {
+double residual_in_roundings(const Grid& grid, const Weight& weight, const Field& field,
+                             const Field& source) {
   const auto p = ConstView::packed(field.data(), grid.cells());
   const auto r = ConstView::packed(source.data(), grid.cells());
-  const Wide xx = 1 / (Wide{grid.dx()} * grid.dx()), zz = 1 / (Wide{grid.dz()} * grid.dz());
   const Wide rounding = largest_of(field) * std::numeric_limits<double>::epsilon();
   double largest = 0;
   for (Index j = 0; j < grid.ny(); ++j) {
+    const Wide xx = weight[j] / (Wide{grid.dx()} * grid.dx()),
+               zz = weight[j] / (Wide{grid.dz()} * grid.dz());
     const Wide down = lower(grid, j), up = upper(grid, j);
     for (Index k = 0; k < grid.nz; ++k)
       for (Index i = 0; i < grid.nx; ++i) {

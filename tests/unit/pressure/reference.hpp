@@ -10,17 +10,21 @@ namespace millrace {
 // A whole field in (y, z, x) order.
 using Field = std::vector<double>;
 
+// Of the terms in x and z, for each cell in y.
+using Weight = std::vector<double>;
+
 // Seeded noise, with its volume mean removed.
 Field random_source(const Grid& grid, unsigned seed);
 
 // By plain Fourier sums and Gaussian elimination, in extended precision.
-Field reference_solution(const Grid& grid, const Field& source);
+Field reference_solution(const Grid& grid, const Weight& weight, const Field& source);
 
 // The largest difference once volume means are removed, relative to the largest of `expected`.
 double relative_difference(const Grid& grid, const Field& found, const Field& expected);
 
-// The largest |div grad p - source|, each in units of what rounding p's largest value would cause
+// The largest residual, each in units of what rounding p's largest value would cause
 // in that cell.
-double residual_in_roundings(const Grid& grid, const Field& p, const Field& source);
+double residual_in_roundings(const Grid& grid, const Weight& weight, const Field& p,
+                             const Field& source);
 
 }  // namespace millrace

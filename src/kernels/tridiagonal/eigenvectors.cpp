@@ -1,7 +1,7 @@
 // Eigenvalues by QR and eigenvectors by inverse iteration. On a stretched grid the eigenvalues span
 // nine orders of magnitude, so both work in extended precision, whose operations are exactly
 // rounded.
-#include "kernels/tridiagonal/ladder_modes.hpp"
+#include "kernels/tridiagonal/eigenvectors.hpp"
 
 #include <Eigen/Eigenvalues>
 #include <deque>
@@ -16,16 +16,16 @@ namespace {
 using Wide = long double;
 using Vector = Eigen::Matrix<Wide, Eigen::Dynamic, 1>;
 
-// The operator on sqrt(dy) v, which is symmetric.
+// The operator on sqrt(mass) v, which is symmetric.
 struct Symmetric {
-  Vector root_dy, diagonal, beside;
+  Vector root_mass, diagonal, beside;
 
-  explicit Symmetric(const Ladder& ladder)
-      : root_dy(ladder.cells), diagonal(ladder.cells), beside(ladder.cells - 1) {
-    for (Index j = 0; j < ladder.cells; ++j) {
-      root_dy[j] = std::sqrt(Wide{ladder.dy[j]});
-      diagonal[j] = (Wide{ladder.link[j]} + ladder.link[j + 1]) / ladder.dy[j];
-      if (j > 0) beside[j - 1] = -ladder.link[j] / (root_dy[j - 1] * root_dy[j]);
+  explicit Symmetric(const Tridiagonal& y)
+      : root_mass(y.cells), diagonal(y.cells), beside(y.cells - 1) {
+    for (Index j = 0; j < y.cells; ++j) {
+      root_mass[j] = std::sqrt(Wide{y.mass[j]});
+      diagonal[j] = (Wide{y.link[j]} + y.link[j + 1]) / y.mass[j];
+      if (j > 0) beside[j - 1] = -y.link[j] / (root_mass[j - 1] * root_mass[j]);
     }
   }
 };
@@ -60,18 +60,18 @@ void solve_shifted(const Symmetric& matrix, Wide shift, Vector& b) {
 }
 
 // A sum of squares, so even the smallest eigenvalue keeps all its digits.
-Wide rayleigh_quotient(const Ladder& ladder, const Vector& v) {
+Wide rayleigh_quotient(const Tridiagonal& y, const Vector& v) {
   Wide sum = 0;
-  for (Index j = 0; j <= ladder.cells; ++j) {
-    const Wide rise = (j < ladder.cells ? v[j] : 0) - (j > 0 ? v[j - 1] : 0);
-    sum += ladder.link[j] * rise * rise;
+  for (Index j = 0; j <= y.cells; ++j) {
+    const Wide rise = (j < y.cells ? v[j] : 0) - (j > 0 ? v[j - 1] : 0);
+    sum += y.link[j] * rise * rise;
   }
   return sum;
 }
 
 }  // namespace
 
-void find_modes(const Ladder& ladder,
+void find_modes(const Tridiagonal& y,
                 const std::function<void(double, std::span<const double>)>& take) {
   // A vector is made orthogonal to the last few, and to all whose eigenvalue is this close.
   constexpr Index kFewestNeighbours = 8;
@@ -79,8 +79,8 @@ void find_modes(const Ladder& ladder,
   constexpr int kIterations = 3;
   constexpr Wide kTail = 0x1p-62L;  // of a unit vector
 
-  const Index size = ladder.cells;
-  const Symmetric matrix(ladder);
+  const Index size = y.cells;
+  const Symmetric matrix(y);
   Eigen::SelfAdjointEigenSolver<Eigen::Matrix<Wide, Eigen::Dynamic, Eigen::Dynamic>> qr;
   qr.computeFromTridiagonal(matrix.diagonal, matrix.beside, Eigen::EigenvaluesOnly);
   if (qr.info() != Eigen::Success) fail("cannot find the modes of {} cells in y", size);
@@ -92,8 +92,8 @@ void find_modes(const Ladder& ladder,
     while (std::ssize(neighbours) > kFewestNeighbours &&
            estimates[mode - std::ssize(neighbours)] < (1 - kClose) * estimates[mode])
       neighbours.pop_front();
-    const bool constant = mode == 0 && ladder.link[0] == 0 && ladder.link[size] == 0;
-    Vector x = matrix.root_dy.normalized();
+    const bool constant = mode == 0 && y.link[0] == 0 && y.link[size] == 0;
+    Vector x = matrix.root_mass.normalized();
     if (!constant) {
       for (Wide& value : x) value = static_cast<Wide>(random()) / std::minstd_rand::max() - 0.5L;
       for (int iteration = 0; iteration < kIterations; ++iteration) {
@@ -103,12 +103,12 @@ void find_modes(const Ladder& ladder,
       }
     }
     neighbours.push_back(x);
-    const Vector v = x.cwiseQuotient(matrix.root_dy);
+    const Vector v = x.cwiseQuotient(matrix.root_mass);
     // The highest modes cling to a wall. Their tails, far below round-off, need not be multiplied.
     std::vector<double> rounded;
     for (Index j = 0; j < size; ++j)
       rounded.push_back(std::abs(x[j]) < kTail ? 0 : static_cast<double>(v[j]));
-    take(constant ? 0 : static_cast<double>(rayleigh_quotient(ladder, v)), rounded);
+    take(constant ? 0 : static_cast<double>(rayleigh_quotient(y, v)), rounded);
   }
 }
 
