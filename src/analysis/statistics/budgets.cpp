@@ -133,11 +133,14 @@ class Budgets {
                            const Column& strain) const {
     Budget budget;
     budget[kProduction] = production;
-    budget[kDissipation] = -2 * nu_ * (a.along_x + a.along_z + means(d_.gap * a.along_y) / d_.dy);
+    budget[kDissipation] = -2 * nu_ * (a.along_x + a.along_z + means(a.along_y));
     budget[kPressureStrain] = 2.0 * strain;
     budget[kPressureDiffusion] = Column(0.0, d_.dy.size());
     budget[kTurbulentDiffusion] = -d_.slope_at_centres(a.flux_of_square);
-    budget[kViscousDiffusion] = nu_ * d_.slope_at_centres(d_.slope_on_faces(a.square, 1));
+    // The slope of the square midway between two centres, moved to the face between them.
+    const Column face_from_midpoint = -differences(mirrored(d_.dy, 1)) / 4.0;
+    const Column slope = d_.slope_on_faces(a.square, 1) + 2.0 * face_from_midpoint * a.along_y;
+    budget[kViscousDiffusion] = nu_ * d_.slope_at_centres(slope);
     return budget;
   }
 

@@ -12,18 +12,36 @@ namespace {
 // Below this share of the mean's square, the higher moments are lost in the mean's rounding.
 constexpr double kLeastRelativeVariance = 1e-6;
 
-// About the time mean, at the cell centres.
-Powers<Column> central_moments(const std::vector<MomentSample>& samples, Variable variable) {
+// At the cell centres.
+struct Moments {
+  Column mean, variance, skewness, flatness;
+};
+
+// For v, from its faces. A ratio has no value on a wall, so a wall's cell takes its other face's.
+Column ratio_at_centres(const Column& lower_faces) {
+  Column faces = appended(lower_faces, lower_faces[lower_faces.size() - 1]);
+  faces[0] = faces[1];
+  return means(faces);
+}
+
+// About the time mean. Each is formed where the variable lives, and only then averaged.
+Moments moments_of(const std::vector<MomentSample>& samples, Variable variable) {
   const auto of = [&](double Powers<>::*power) {
-    const Column values = column_of(samples, [&](const MomentSample& at) {
+    return column_of(samples, [&](const MomentSample& at) {
       const Powers<> stored = std::array{at.u, at.v, at.w, at.p}[index_of(variable)];
       return (variable == Variable::p ? stored : central(stored)).*power;
     });
-    return variable == Variable::v ? means(appended(values, 0)) : values;
   };
+  const Column mean = of(&Powers<>::first);
   // Rounding can leave a steady flow's variance just below zero.
   const Column variance = of(&Powers<>::second).apply([](double x) { return std::max(x, 0.0); });
-  return {of(&Powers<>::first), variance, of(&Powers<>::third), of(&Powers<>::fourth)};
+  Column divisor = variance;
+  divisor[divisor <= kLeastRelativeVariance * mean * mean] = std::nan("");
+  const Column skewness = of(&Powers<>::third) / (divisor * std::sqrt(divisor));
+  const Column flatness = of(&Powers<>::fourth) / (divisor * divisor);
+  if (variable != Variable::v) return {mean, variance, skewness, flatness};
+  return {means(appended(mean, 0)), means(appended(variance, 0)), ratio_at_centres(skewness),
+          ratio_at_centres(flatness)};
 }
 
 void add_spectra(const Averages& averages, const Case& settings,
@@ -59,33 +77,30 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
     quantities.push_back({name, dimension, {std::begin(values), std::end(values)}});
   };
   const Spacings d(settings.grid);
-  std::array<Powers<Column>, kVariableCount> moments;
+  std::array<Moments, kVariableCount> moments;
   for (const Variable variable : kVariables)
-    moments[index_of(variable)] = central_moments(averages.moments, variable);
+    moments[index_of(variable)] = moments_of(averages.moments, variable);
   const auto& [u, v, w, p] = moments;
   const Column uv =
       means(appended(column_of(averages.moments, [](const MomentSample& at) { return at.uv; }), 0));
 
-  add("u_mean", {1, 0}, u.first);
-  add("uu", {2, 0}, u.second);
-  add("vv", {2, 0}, v.second);
-  add("ww", {2, 0}, w.second);
+  add("u_mean", {1, 0}, u.mean);
+  add("uu", {2, 0}, u.variance);
+  add("vv", {2, 0}, v.variance);
+  add("ww", {2, 0}, w.variance);
   add("uv", {2, 0}, uv);
 
-  const Column viscous = settings.flow.viscosity * means(d.slope_on_faces(u.first, -1));
+  const Column viscous = settings.flow.viscosity * means(d.slope_on_faces(u.mean, -1));
   add("stress/viscous", {2, 0}, viscous);
   add("stress/total", {2, 0}, viscous - uv);
 
-  add("moments/w_mean", {1, 0}, w.first);
-  add("moments/p_mean", {2, 0}, p.first - (p.first * d.dy).sum() / 2);
-  add("moments/pp", {4, 0}, p.second);
+  add("moments/w_mean", {1, 0}, w.mean);
+  add("moments/p_mean", {2, 0}, p.mean - (p.mean * d.dy).sum() / 2);
+  add("moments/pp", {4, 0}, p.variance);
   for (const Variable variable : kVariables) {
-    const Powers<Column>& of = moments[index_of(variable)];
-    Column variance = of.second;
-    variance[variance <= kLeastRelativeVariance * of.first * of.first] = std::nan("");
-    add(fmt::format("skewness/{}", name_of(variable)), {},
-        of.third / (variance * std::sqrt(variance)));
-    add(fmt::format("flatness/{}", name_of(variable)), {}, of.fourth / (variance * variance));
+    const Moments& of = moments[index_of(variable)];
+    add(fmt::format("skewness/{}", name_of(variable)), {}, of.skewness);
+    add(fmt::format("flatness/{}", name_of(variable)), {}, of.flatness);
   }
   if (!averages.budgets.empty()) add_budget_quantities(averages.budgets, settings, quantities);
   add_spectra(averages, settings, quantities);
