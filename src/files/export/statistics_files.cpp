@@ -40,25 +40,46 @@ Table in_wall_units(Table table, const Statistics& statistics) {
   return table;
 }
 
-// Returns the axis of heights.
-hdf5::Dataset add_table(const hdf5::Writer& file, const Table& table, const std::string& group,
-                        const std::string& unit) {
-  hdf5::Dataset y = file.axis(group + "y" + unit, table.y);
-  const auto height = file.axis(group + "spectra_y" + unit, table.spectra_y);
-  const auto kx = file.axis(group + "kx" + unit, table.kx);
-  const auto kz = file.axis(group + "kz" + unit, table.kz);
-  for (const Quantity& quantity : table.quantities) {
-    const auto axes = is_spectrum(quantity)
-                          ? std::vector{height, is_spectrum_in_x(quantity) ? kx : kz}
-                          : std::vector{y};
-    file.add(group + quantity.name, axes, quantity.values);
-    if (!quantity.errors.empty())
-      file.add(group + "errors/" + quantity.name, axes, quantity.errors);
+// xarray opens one group at a time, and finds coordinates only there. So each group has its own.
+class Axes {
+ public:
+  explicit Axes(const hdf5::Writer& file) : file_(file) {}
+
+  // The axis `name` in the group of the dataset `path`.
+  hdf5::Dataset beside(const std::string& path, const std::string& name,
+                       std::span<const double> values) {
+    const std::string axis = Path(path).replace_filename(name);
+    if (!made_.contains(axis)) made_.emplace(axis, file_.axis(axis, values));
+    return made_.at(axis);
   }
-  return y;
+
+ private:
+  const hdf5::Writer& file_;
+  std::map<std::string, hdf5::Dataset> made_;
+};
+
+void add_table(const hdf5::Writer& file, const Table& table, const std::string& group,
+               const std::string& unit) {
+  Axes axes(file);
+  axes.beside(group, "spectra_y" + unit, table.spectra_y);
+  axes.beside(group, "kx" + unit, table.kx);
+  axes.beside(group, "kz" + unit, table.kz);
+  for (const Quantity& quantity : table.quantities) {
+    const auto add = [&](const std::string& path, const std::vector<double>& values) {
+      if (!is_spectrum(quantity))
+        return file.add(path, {axes.beside(path, "y" + unit, table.y)}, values);
+      const auto heights = axes.beside(path, "spectra_y" + unit, table.spectra_y);
+      const auto modes = is_spectrum_in_x(quantity) ? axes.beside(path, "kx" + unit, table.kx)
+                                                    : axes.beside(path, "kz" + unit, table.kz);
+      file.add(path, {heights, modes}, values);
+    };
+    add(group + quantity.name, quantity.values);
+    if (!quantity.errors.empty()) add(group + "errors/" + quantity.name, quantity.errors);
+  }
 }
 
-void add_windows(const hdf5::Writer& file, const Statistics& statistics, const hdf5::Dataset& y) {
+void add_windows(const hdf5::Writer& file, const Statistics& statistics, const Table& table) {
+  const auto y = file.axis("windows/y", table.y);
   const std::vector<Window>& windows = statistics.windows();
   const Index count = std::ssize(windows);
   const auto axis = file.axis("windows/window", evenly_spaced(0, 1, {0, count}), Numbers::whole);
@@ -148,8 +169,8 @@ void write_statistics(const JobResults& job, const Statistics& statistics, const
   file.set("re_tau_error", statistics.re_tau_error());
 
   const Table table = in_case_units(statistics, job.settings());
-  const hdf5::Dataset y = add_table(file, table, "", "");
-  if (total.samples > 0) add_windows(file, statistics, y);
+  add_table(file, table, "", "");
+  if (total.samples > 0) add_windows(file, statistics, table);
   write_profiles_csv(table, "y", folder / "statistics.csv");
   for (const char* axis : {"x", "z"}) write_spectra_csv(table, axis, folder);
 
