@@ -1,7 +1,6 @@
 """Slows workers of a cluster on this machine, and reports how soon and how far a job recovers.
 
 processor  stops one worker's processes for two thirds of every 10 ms
-spread     does so to all of them, to give speeds from 0.5 to 1
 network    caps what one worker sends; each has a network namespace, which needs root
 disk       delays each of one worker's syncs, with strace
 
@@ -119,10 +118,6 @@ class Trial:
 
     def slow_down(self, fault: str, stack: contextlib.ExitStack) -> None:
         members = [node for node in self.cluster.workers if node.name in self.status()["nodes"]]
-        if fault == "spread":
-            for place, node in enumerate(members):
-                stack.enter_context(slow_processor(node, 0.5 + 0.5 * place / (len(members) - 1)))
-            return
         print("slowing", members[1].name)
         if fault == "processor":
             stack.enter_context(slow_processor(members[1], 1 / 3))
@@ -136,7 +131,7 @@ class Trial:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("fault", choices=["processor", "spread", "network", "disk"])
+    parser.add_argument("fault", choices=["processor", "network", "disk"])
     parser.add_argument("--millrace", type=Path, default=Path("build/millrace"))
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--spares", type=int, default=0)
@@ -160,8 +155,6 @@ def main() -> None:
         print(f"{clean:.1f} steps a second while sound")
         trial.slow_down(options.fault, stack)
         print(f"{trial.watch(options.seconds, aloud=True) / clean:.2f} of that in the last 30 s")
-        for log in sorted(folder.glob("logs/coordinator-*")):
-            print(*(line for line in log.open() if "its move" in line), sep="", end="")
 
 
 if __name__ == "__main__":

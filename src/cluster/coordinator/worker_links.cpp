@@ -15,11 +15,20 @@ Index term_of(const std::shared_ptr<Leadership>& leadership) {
   return leadership ? leadership->term() : 0;
 }
 
+// A worker that asks for a name in use waits until its holder is found dead, or is heard again.
+CoordinatorReply reply_to_newcomer(const NodeName& name, const Namesake& holder, double waited) {
+  if (holder.silent_seconds.value_or(waited) + kHeartbeatSeconds / 2 > waited) return {};
+  return {.refusal = fmt::format(
+              "a worker named {} is already running at {}; give this one another --name", name,
+              holder.storage.text())};
+}
+
 }  // namespace
 
 // A worker states everything afresh on a new link, so a link serves one term only.
 struct WorkerLinks::Line {
   std::shared_ptr<Link> link;
+  double opened_at = monotonic_seconds();
   // From its first heartbeat.
   std::optional<Index> term;
   NodeName worker;
@@ -57,6 +66,11 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
 
   auto heartbeat = decode<Heartbeat>(frame);
   if (!line->term) {
+    const WorkerInfo& info = heartbeat.info;
+    if (const auto holder =
+            leadership->view([&](const Leader& leader) { return leader.namesake(info); }))
+      return line->link->send(
+          encode(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
     line->term = leadership->term();
     line->worker = heartbeat.info.name;
     line->storage = heartbeat.info.storage;

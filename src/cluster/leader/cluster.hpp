@@ -74,30 +74,21 @@ struct PendingSave {
   std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
 };
 
+// A machine that is slower than the others.
 struct Straggler {
   NodeName node;
   std::string resource;
   double slowdown = 1;
   double since = 0;
+  std::optional<double> gross_since;  // slower than sound machines ever wander
+  double loss = 0;                    // the share of the job's time that it has cost lately
+  bool named = false;                 // until then it is only a suspect
 };
-
-// Mean seconds a step, over a few seconds.
-struct Sample {
-  double at = 0;
-  double seconds = 0;  // that it covers
-  double step = 0;
-  std::vector<double> busy;  // by rank, with the time for which a slow link held it up
-};
-
-// In shorter steps, the scheduler's noise and fixed costs outweigh a machine's speed.
-inline constexpr double kShortestTellingStep = 2e-3;
 
 // What has been heard of a live attempt.
 struct Run {
   Estimate estimate;
   std::vector<Worker*> members;  // by rank
-  bool one_host = false;
-  std::vector<double> work;  // by rank, as BusyModel gives it
   double began = 0;
   double advanced_at = 0;
   double heeded_at = 0;  // when rank 0 last showed that it hears the leader
@@ -116,10 +107,6 @@ struct Run {
   std::vector<double> busy;  // each rank's seconds a step, smoothed
   std::vector<double> sending;
   double measured_since = 0;
-  std::deque<Sample> samples;  // the latest
-  Index samples_taken = 0;     // of steps long enough to tell anything
-  Index samples_weighed = 0;
-  double disturbed_at = kLongAgo;  // by a save
   std::map<NodeName, Straggler> stragglers;
   std::map<NodeName, Straggler> slow_disks;
 };
@@ -128,15 +115,6 @@ struct Run {
 struct CrewPlan {
   Layout layout;
   std::vector<NodeName> members;  // by rank
-};
-
-// A move whose gain has yet to be measured.
-struct Trial {
-  Attempt attempt;
-  CrewPlan before;
-  double step_before = 0;
-  double expected_gain = 0;
-  bool for_links = false;
 };
 
 struct Job {
@@ -158,15 +136,11 @@ struct Job {
 
   std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
   std::optional<CrewPlan> move;                    // for the next attempt
-  double moved_at = kLongAgo;
-  double move_gap = 0;
-  double rescue_gap = 0;  // for a move that gains much; never the longer of the two
-  std::optional<Trial> trial;
-  double links_misled_at = kLongAgo;  // when leaving out a slow link last gained little
-  double least_gain = 0;              // that a move must promise, since one has gained nothing
-  Index place = 0;                    // in the queue, from 1
-  Index capacity = 0;                 // the workers that it would get on an otherwise empty cluster
-  Index capacity_as_of = -1;          // Cluster::health_changes
+  std::pair<NodeName, double> left_for_its_link;   // the last such machine, and when
+  double links_misled_at = kLongAgo;               // when that last proved to be no cure
+  Index place = 0;                                 // in the queue, from 1
+  Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
+  Index capacity_as_of = -1;  // Cluster::health_changes
 
   const JobSpec& spec() const { return *next.spec; }
   Progress& progress() { return next.progress; }

@@ -117,7 +117,7 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
   const WorkerInfo& info = heartbeat.info;
-  if (heartbeat.term > cluster.term || info.name.empty()) return;
+  if (heartbeat.term > cluster.term || info.name.empty() || namesake_of(cluster, info)) return;
 
   if (Worker* const known = find(cluster.workers, info.name)) {
     const WorkerInfo& before = known->info();
@@ -218,6 +218,14 @@ std::optional<Json> Leader::position(const JobId& id) const {
 Json Leader::queue() const { return queue_view(state_->cluster); }
 Json Leader::workers() const { return workers_view(state_->cluster); }
 Json Leader::usage() const { return usage_view(state_->cluster); }
+
+std::optional<Namesake> Leader::namesake(const WorkerInfo& info) const {
+  const Cluster& cluster = state_->cluster;
+  const Worker* const holder = namesake_of(cluster, info);
+  if (holder == nullptr) return std::nullopt;
+  return Namesake{holder->info().storage,
+                  holder->heard ? std::optional(cluster.now - holder->heard_at) : std::nullopt};
+}
 
 Directory Leader::unheard() const {
   Directory directory;

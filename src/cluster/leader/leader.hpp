@@ -57,6 +57,12 @@ struct DatasetAccess {
   Directory directory;
 };
 
+// A worker whose name another one has asked for.
+struct Namesake {
+  Address storage;
+  std::optional<double> silent_seconds;  // nothing if this leader has yet to hear from it
+};
+
 // Times are seconds on a monotonic clock. Nothing leaves it, as an order, a reply or a view,
 // before the state that it rests on is durable.
 class Leader {
@@ -90,6 +96,8 @@ class Leader {
   Json queue() const;
   Json workers() const;
   Json usage() const;
+  // While there is one, heartbeats with `info` are ignored.
+  std::optional<Namesake> namesake(const WorkerInfo& info) const;
   // Workers that were up under the last leader, and have yet to find this one. Worth a probe.
   Directory unheard() const;
   std::optional<DatasetAccess> dataset(const DatasetId& id) const;

@@ -13,7 +13,7 @@ MILLRACE_JSON(Member, name, boot_id, mesh)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(AttemptRecord, layout, members, arithmetic, revision, from, replay_to, overtook,
-              lineages, history, balanced_for)
+              lineages, history)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},

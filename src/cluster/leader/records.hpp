@@ -64,11 +64,10 @@ struct AttemptRecord {
   Layout layout;
   std::vector<Member> members;  // by rank
   Arithmetic arithmetic;
-  Index revision = 0;      // of the spec that it was started with
-  Step from;               // the save that it began at
-  Step replay_to;          // the end of the log when it began
-  JobId overtook;          // the waiting job that it was backfilled past
-  Index balanced_for = 0;  // JobSpec::wanted, if the layout was cut to suit measured speeds
+  Index revision = 0;  // of the spec that it was started with
+  Step from;           // the save that it began at
+  Step replay_to;      // the end of the log when it began
+  JobId overtook;      // the waiting job that it was backfilled past
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
 };

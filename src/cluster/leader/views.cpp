@@ -3,7 +3,6 @@
 #include "base/json.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
-#include "cluster/leader/machines/balance.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 
@@ -188,7 +187,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
     snapshots.push_back(id.step);
   Json& stragglers = view["stragglers"] = Json::array();
   if (job.run)
-    for (const Straggler& slow : stragglers_of(cluster, job))
+    for (const Straggler& slow : stragglers_of(job))
       stragglers.push_back(
           {{"node", slow.node}, {"resource", slow.resource}, {"slowdown", slow.slowdown}});
   return view;

@@ -12,6 +12,6 @@ MILLRACE_JSON(RepairReport, id, result)
 MILLRACE_JSON(Heartbeat, info, term, free_disk_bytes, attempt, repairs, inventory)
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory)
 MILLRACE_JSON(Orders, term, duty, repairs, dead)
-MILLRACE_JSON(CoordinatorReply, orders)
+MILLRACE_JSON(CoordinatorReply, orders, refusal)
 
 }  // namespace millrace::inline protocol

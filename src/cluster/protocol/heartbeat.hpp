@@ -83,6 +83,7 @@ struct Orders {
 // A coordinator's frame to a worker.
 struct CoordinatorReply {
   std::optional<Orders> orders;  // only from the leader
+  std::string refusal;           // why the worker may not join, and must end
 };
 
 MILLRACE_HAS_JSON(WorkerInfo);

@@ -83,6 +83,7 @@ void LeaderLine::disconnect(Coordinator& coordinator) {
 }
 
 void LeaderLine::on_reply(Coordinator& coordinator, const CoordinatorReply& reply) {
+  if (!reply.refusal.empty()) fail<BadInput>("{}", reply.refusal);
   coordinator.unanswered_since.reset();
   if (!reply.orders || reply.orders->term < term_) {
     if (leader_ == &coordinator) leader_ = nullptr;

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "planning/uneven_cuts.hpp"
-
 namespace millrace {
 namespace {
 
@@ -87,20 +85,6 @@ TEST(Planner, AHundredBillionPointsFitOnFourThousandSmallMachines) {
   const Estimate cost = estimate(settings, layout, {});
   EXPECT_THAT(cost.memory_bytes, testing::AllOf(testing::Gt(1.6e9), testing::Lt(2.8e9)));
   EXPECT_THAT(cost.disk_bytes, testing::AllOf(testing::Gt(4e9), testing::Lt(5e9)));
-}
-
-TEST(Planner, ASlowMachineIsGivenFewerCells) {
-  const Case settings = case_of(1024, 256, 256);
-  const Layout even = choose_layout(settings, 16, {}).value();
-  std::vector<double> costs(16, 1);
-  costs[5] = 3;
-  const BusyModel model(settings, even, {}, false);
-  const Layout recut = cut_by_cost(even, model, costs, true);
-  expect_sound_cuts(recut.y_cuts, 256);
-  expect_sound_cuts(recut.z_cuts, 256);
-  EXPECT_LT(recut.block(Rank(5), 1).size(), 0.6 * even.block(Rank(5), 1).size());
-  const std::vector<double> work = model.of(recut);
-  EXPECT_LT(std::max(3 * work[5], std::ranges::max(work)), 0.6 * 3 * model.of(even)[5]);
 }
 
 TEST(Planner, WarnsOfACoarseGridOnly) {

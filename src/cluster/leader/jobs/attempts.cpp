@@ -3,8 +3,6 @@
 #include <cmath>
 
 #include "cluster/leader/data/saves.hpp"
-#include "cluster/leader/machines/speeds.hpp"
-#include "planning/uneven_cuts.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -39,9 +37,6 @@ void open_run(Cluster& cluster, Job& job) {
     worker.reserved_until = kLongAgo;
     run.members.push_back(&worker);
   }
-  run.one_host = is_on_one_host(run.members);
-  run.work = BusyModel(job.spec().settings, attempt.layout, cluster.machine, run.one_host)
-                 .of(attempt.layout);
   job.placements.clear();
   place_saves(cluster, job);
 }
@@ -91,10 +86,6 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
     append_bounded(attempt.lineages,
                    {number, job.log.end() + 1, crew.layout.id(), arithmetic.build}, kMostLineages);
     job.seconds_per_step = 0;
-  }
-  if (attempt.layout != crew.layout) {
-    attempt.balanced_for = crew.by_speed ? job.spec().wanted : 0;
-    job.capacity_as_of = -1;
   }
   attempt.layout = crew.layout;
   attempt.arithmetic = arithmetic;
@@ -149,8 +140,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   const Stop stop = std::exchange(progress.stop, Stop::none);
   progress.live = false;
   progress.cause = cause.substr(0, kLongestReason);
-  if (job.run && job.run->samples_taken >= kFewestSamples)
-    cluster.touch(Singleton::roster);  // speeds
+  if (job.run && !job.run->busy.empty()) cluster.touch(Singleton::roster);  // speeds
   job.run.reset();
   job.stopped_at = cluster.now;
   cluster.touch(job.id);

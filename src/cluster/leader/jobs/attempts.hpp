@@ -11,7 +11,6 @@ inline constexpr double kBriefWaitSeconds = 10;
 struct Crew {
   Layout layout;
   std::vector<Worker*> workers;  // by rank
-  bool by_speed = false;         // the layout was chosen for these machines
 };
 
 void show(Cluster& cluster, Job& job, JobState state, const std::string& reason);

@@ -5,8 +5,8 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/repair.hpp"
-#include "cluster/leader/machines/balance.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/relief.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 
@@ -24,7 +24,6 @@ constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped for bett
 constexpr double kNearlyDoneSeconds = 10;
 constexpr Index kMostEachRound = 50;
 constexpr double kReserveSeconds = 60;
-constexpr double kSlowDiskSeconds = 300;  // before a spare takes its rank
 
 using Workers = std::vector<Worker*>;
 
@@ -329,31 +328,17 @@ class Round {
         crew_without({}, growth_worth_having(job, ranks)))
       return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
 
-    std::set<NodeName> slow;
-    for (const Straggler& straggler : stragglers_of(cluster_, job))
-      if (slow.size() < spares.size() && straggler.resource == "disk" &&
-          cluster_.now - straggler.since >= kSlowDiskSeconds && is_member(straggler.node, job))
-        slow.insert(straggler.node);
-    if (!slow.empty() && crew_without(slow, ranks))
-      return stop_at_save(cluster_, job, Stop::restart,
-                          fmt::format("replacing {}, which held it back", list_of(slow)));
-    if (!job.run->saves.empty()) return;  // it would stand still through this save and the next
-    const Index most = would_delay_head(ranks) ? ranks : job.spec().wanted;
-    if (const std::optional<Move> move = plan_move(cluster_, job, spares, most)) {
-      cluster_.notes.push_back(fmt::format("job {}: {}", job.id, move->cause));
-      job.move = plan_of(move->crew);
-      reserve(job, move->crew);
-      stop_at_save(cluster_, job, Stop::restart, move->cause);
+    if (const std::optional<Relief> relief = plan_relief(cluster_, job, spares)) {
+      cluster_.notes.push_back(fmt::format("job {}: {}", job.id, relief->cause));
+      job.move = plan_of(relief->crew);
+      reserve(job, relief->crew);
+      stop_at_save(cluster_, job, Stop::restart, relief->cause);
     }
   }
 
   // It would not if the head must wait for the job's present workers anyway.
   bool would_delay_head(Index ranks) {
     return head_ != nullptr && std::ssize(healthy_workers(cluster_)) - ranks >= head_->capacity;
-  }
-
-  bool is_member(const NodeName& name, const Job& job) const {
-    return job_of(cluster_, cluster_.workers.at(name)) == &job;
   }
 
   // Too near its end for a restart to pay.

@@ -231,7 +231,6 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   job.next.spec = trial.next.spec;
   job.layouts.clear();
   job.move.reset();
-  job.trial.reset();
   job.capacity_as_of = -1;
   cluster.touch(job.id);
 

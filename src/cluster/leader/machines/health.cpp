@@ -31,6 +31,19 @@ void note_change(Cluster& cluster) {
 
 }  // namespace
 
+const Worker* namesake_of(const Cluster& cluster, const WorkerInfo& info) {
+  const Worker* const holder = find(cluster.workers, info.name);
+  if (holder == nullptr || holder->record.down || holder->info().boot_id == info.boot_id)
+    return nullptr;
+  // Two processes can have neither one port nor one folder, so with either this is a restart.
+  const WorkerInfo& known = holder->info();
+  const bool has_its_folder =
+      known.disk_id == info.disk_id && known.storage.host == info.storage.host;
+  const bool is_known_by_name_alone = known.boot_id.empty();
+  return known.storage == info.storage || has_its_folder || is_known_by_name_alone ? nullptr
+                                                                                   : holder;
+}
+
 Worker& greet(Cluster& cluster, const WorkerInfo& info) {
   Worker& worker = cluster.workers[info.name];
   if (!worker.heard) note_change(cluster);

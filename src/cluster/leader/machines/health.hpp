@@ -10,6 +10,9 @@ inline constexpr double kSilenceSeconds = 12;
 // A new leader gives workers this long to find it.
 inline constexpr double kSearchSeconds = 15;
 
+// The worker that has `info`'s name, if that is another one and may still be running.
+const Worker* namesake_of(const Cluster& cluster, const WorkerInfo& info);
+
 // Notes a heartbeat's sender, which may be new, restarted or back from the dead.
 Worker& greet(Cluster& cluster, const WorkerInfo& info);
 

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/leader/machines/arrangements.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 
 namespace millrace::leader {
@@ -83,10 +81,8 @@ std::vector<Worker*> take_with_room(const Job& job, std::span<Worker* const> can
   return chosen;
 }
 
-// Survivors keep their ranks, and so find their shards on their own disks. Of the others, the
-// best take the costliest blocks.
-std::vector<Worker*> assign_ranks(const Cluster& cluster, const Job& job, const Layout& layout,
-                                  const std::vector<Worker*>& chosen) {
+// Survivors keep their ranks, and so find their shards on their own disks.
+std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& chosen) {
   const auto former = former_ranks(job);
   std::vector<Worker*> ranked(chosen.size()), newcomers;
   for (Worker* const worker : chosen) {
@@ -96,35 +92,35 @@ std::vector<Worker*> assign_ranks(const Cluster& cluster, const Job& job, const 
     else
       newcomers.push_back(worker);
   }
-  std::vector<double> lightness(ranked.size());
-  if (std::ranges::any_of(newcomers,
-                          [](const Worker* worker) { return worker->record.speed > 0; })) {
-    lightness =
-        BusyModel(job.spec().settings, layout, cluster.machine, is_on_one_host(chosen)).of(layout);
-    for (double& work : lightness) work = -work;
-  }
   auto newcomer = newcomers.begin();
-  for (const Index rank : rising_order(lightness))
-    if (ranked[rank] == nullptr) ranked[rank] = *newcomer++;
+  for (Worker*& worker : ranked)
+    if (worker == nullptr) worker = *newcomer++;
   return ranked;
+}
+
+bool have_same_blocks(const Layout& a, const Layout& b, const Grid& grid) {
+  for (Rank rank; rank.value < a.ranks(); ++rank)
+    if (a.block(rank, grid.nx) != b.block(rank, grid.nx)) return false;
+  return true;
 }
 
 }  // namespace
 
 const Layout* layout_for(const Cluster& cluster, Job& job, Index count) {
-  if (job.next.attempt) {
-    const Layout& last = job.next.attempt->layout;
-    const std::array shape{last.rows(), last.columns()};
-    if (last.ranks() == count && job.spec().settings.resources.layout.value_or(shape) == shape)
-      return &last;
-  }
+  const Layout* const last = job.next.attempt ? &job.next.attempt->layout : nullptr;
+  const bool has_as_many = last != nullptr && last->ranks() == count;
+  if (has_as_many && !job.spec().settings.resources.layout) return last;
   const auto [entry, is_new] = job.layouts.try_emplace(count);
   if (is_new) {
     Case settings = job.spec().settings;
-    if (job.next.attempt) settings.solver.scheme = job.next.attempt->layout.scheme;
+    if (last != nullptr) settings.solver.scheme = last->scheme;
     entry->second = choose_layout(settings, count, cluster.machine);
   }
-  return entry->second ? &*entry->second : nullptr;
+  if (!entry->second) return nullptr;
+  // A pinned layout may have been amended to another of the same count.
+  return has_as_many && have_same_blocks(*last, *entry->second, job.spec().settings.grid)
+             ? last
+             : &*entry->second;
 }
 
 std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
@@ -142,7 +138,7 @@ std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*>
     const auto chosen = take_with_room(job, candidates, count, need, taken, as_if_alone);
     if (std::ssize(chosen) < count) return std::nullopt;
     seconds = need.seconds_per_step;
-    return Crew{*layout, assign_ranks(cluster, job, *layout, chosen)};
+    return Crew{*layout, assign_ranks(job, chosen)};
   };
 
   const Index wanted = full_count(job);
@@ -166,28 +162,7 @@ std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*>
   return best;
 }
 
-Index full_count(const Job& job) {
-  const JobSpec& spec = job.spec();
-  const AttemptRecord* const attempt = job.next.attempt.get();
-  const bool is_balanced = attempt != nullptr && attempt->balanced_for == spec.wanted &&
-                           !spec.settings.resources.layout &&
-                           attempt->layout.ranks() >= spec.fewest;
-  return is_balanced ? attempt->layout.ranks() : spec.wanted - spec.left_over;
-}
-
-bool has_room(const Cluster& cluster, const Job& job, const Crew& crew) {
-  const Case& settings = job.spec().settings;
-  const Layout& layout = crew.layout;
-  // On one host only the total matters, and the cuts do not change that.
-  const Estimate need = estimate(settings,
-                                 is_on_one_host(crew.workers)
-                                     ? Layout::even(settings.grid, layout.rows(), layout.columns(),
-                                                    layout.pressure, layout.scheme)
-                                     : layout,
-                                 cluster.machine);
-  return std::ssize(take_with_room(job, crew.workers, crew.layout.ranks(), need,
-                                   room_taken(cluster, job), false)) == crew.layout.ranks();
-}
+Index full_count(const Job& job) { return job.spec().wanted - job.spec().left_over; }
 
 CrewPlan plan_of(const Crew& crew) {
   CrewPlan plan{crew.layout};
@@ -199,7 +174,7 @@ std::optional<Crew> crew_as_planned(const Job& job, const CrewPlan& plan,
                                     std::span<Worker* const> candidates) {
   std::map<std::string_view, Worker*> by_name;
   for (Worker* const worker : candidates) by_name[worker->name()] = worker;
-  Crew crew{.layout = plan.layout, .by_speed = true};
+  Crew crew{.layout = plan.layout};
   for (const NodeName& name : plan.members) {
     Worker* const* const worker = find(by_name, name);
     if (worker == nullptr || !(*worker)->has(job.next.attempt->arithmetic)) return std::nullopt;

@@ -23,9 +23,6 @@ CrewPlan plan_of(const Crew& crew);
 std::optional<Crew> crew_as_planned(const Job& job, const CrewPlan& plan,
                                     std::span<Worker* const> candidates);
 
-// Whether its workers have the memory and disk for their blocks.
-bool has_room(const Cluster& cluster, const Job& job, const Crew& crew);
-
 // Not known to be down, and not drained; busy or not.
 std::vector<Worker*> healthy_workers(Cluster& cluster);
 

@@ -5,18 +5,30 @@
 
 #include "base/quantile.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "cluster/leader/machines/speeds.hpp"
 
 namespace millrace::leader {
 namespace {
 
-constexpr double kSmoothing = 0.2;  // the weight of each second's figure
-// A straggler takes this much longer than the median machine, which costs this share of the step.
+constexpr double kSmoothing = 0.4;  // the weight of each second's figure
+// In shorter steps, the scheduler's noise and fixed costs outweigh a machine's speed.
+constexpr double kShortestTellingStep = 2e-3;
+// A suspect takes this much longer than the median machine, which costs this share of the step.
 // It stays one until it is below half of either, so that noise does not restart its clock.
 constexpr double kExcessCost = 0.5;
 constexpr double kExcessSending = 2;
 constexpr double kShareOfStep = 0.15;
-constexpr double kNameAfterSeconds = 10;
+// Sound machines wander by up to twofold, for seconds at a time. So a suspect is named soon only if
+// it is grossly slow. A milder one must last, and cost the job this share of its time.
+constexpr double kGrossSlowdown = 2.25;
+constexpr double kStillGrossSlowdown = 2.05;
+constexpr double kGrossSeconds = 8;
+constexpr double kGrossLinkSeconds = 20;  // longer than a save or a repair usually fills a link
+constexpr double kMildSeconds = 45;
+constexpr double kMildLoss = 0.1;
+constexpr double kSoonAfterSeconds = 180;
+constexpr double kDistrustLinksSeconds = 6 * 3600;
+constexpr Index kSecondsRemembered = 90;  // of a machine's speed
+constexpr double kStoreSpeedsSeconds = 300;
 constexpr double kStoreMarksSeconds = 10;
 constexpr double kSlowSaveSeconds = 5;
 constexpr double kSlowSaveFactor = 4;        // times the expected
@@ -51,6 +63,56 @@ void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
   cluster.touch_roster_within(kStoreMarksSeconds);
 }
 
+// Each rank's busy time for a cell, over the median rank's.
+std::vector<double> slowdowns_of(const Job& job) {
+  std::vector<double> costs = job.run->busy;
+  for (Rank rank; rank.value < std::ssize(costs); ++rank)
+    costs[rank.value] /= static_cast<double>(
+        job.next.attempt->layout.block(rank, job.spec().settings.grid.nx).size());
+  const double usual = median(costs);
+  for (double& cost : costs) cost /= usual;
+  return costs;
+}
+
+void learn_speed(Worker& worker, double speed) {
+  double& known = worker.record.speed;
+  worker.speed_samples = known == 0 ? 1 : std::min(worker.speed_samples + 1, kSecondsRemembered);
+  known += (speed - known) / static_cast<double>(worker.speed_samples);
+}
+
+// The time of the slowest rank that has not been a suspect for long: what the job must bear anyway.
+double pace_of_the_rest(const Cluster& cluster, const Run& run) {
+  double pace = 0;
+  for (std::size_t rank = 0; rank < run.members.size(); ++rank) {
+    const Straggler* const suspect = find(run.stragglers, run.members[rank]->name());
+    if (suspect == nullptr || cluster.now - suspect->since < kGrossSeconds)
+      pace = std::max(pace, run.busy[rank] + run.sending[rank]);
+  }
+  return pace;
+}
+
+// `excess` is the share of this second's steps that it alone cost.
+void weigh(const Cluster& cluster, Straggler& suspect, double excess) {
+  const double lasted = cluster.now - suspect.since;
+  suspect.loss += (excess - suspect.loss) / std::min(lasted + 1, kMildSeconds);
+  if (suspect.slowdown < kStillGrossSlowdown) suspect.gross_since.reset();
+  if (suspect.slowdown > kGrossSlowdown && !suspect.gross_since) suspect.gross_since = cluster.now;
+  suspect.named = cluster.now - suspect.gross_since.value_or(cluster.now) >=
+                      (suspect.resource == "network" ? kGrossLinkSeconds : kGrossSeconds) ||
+                  (lasted >= kMildSeconds && suspect.loss > kMildLoss);
+}
+
+// Where every link is full, the one that carries a little more is the only one with a queue. That
+// shows when another link seems slow as soon as the first has been left.
+bool has_been_misled(Cluster& cluster, Job& job) {
+  const auto& [node, left_at] = job.left_for_its_link;
+  Worker* const left = find(cluster.workers, node);
+  if (left == nullptr || left->claim || cluster.now - left_at > kSoonAfterSeconds) return false;
+  mark(cluster, *left, "");
+  job.links_misled_at = cluster.now;
+  return true;
+}
+
 }  // namespace
 
 void measure_speeds(Cluster& cluster, Job& job) {
@@ -68,40 +130,50 @@ void measure_speeds(Cluster& cluster, Job& job) {
     smooth(run.busy[rank], run.statuses[rank].busy_seconds_per_step);
     smooth(run.sending[rank], run.statuses[rank].send_seconds_per_step);
   }
+  // The median step hides a machine that is held up in bursts.
+  const double step = std::max(job.seconds_per_step, std::ranges::max(run.busy));
+  if (step < kShortestTellingStep) return run.stragglers.clear();
 
-  const std::vector<double> costs = costs_of(run, run.busy);
-  const double usual_cost = median(costs);
+  const std::vector<double> slowdowns = slowdowns_of(job);
   const double usual_busy = median(run.busy);
   const double usual_sending = median(run.sending);
-  const double step = mean_step_seconds(job);
+  const double pace = pace_of_the_rest(cluster, run);
+  const bool trusts_links = cluster.now - job.links_misled_at > kDistrustLinksSeconds;
   for (std::size_t rank = 0; rank < ranks; ++rank) {
     Worker& worker = *run.members[rank];
+    learn_speed(worker, 1 / slowdowns[rank]);
     const Straggler* const known = find(run.stragglers, worker.name());
     const double bar = known ? 0.5 : 1;
-    const double slowdown = costs[rank] / usual_cost;
     const double held_up = run.sending[rank] - usual_sending;
-    Straggler straggler{worker.name(), "", slowdown, known ? known->since : cluster.now};
-    // One whose block has been cut to suit it is still slow, but no longer holds the job back.
-    if (slowdown - 1 > bar * kExcessCost &&
+    Straggler suspect = known ? *known : Straggler{.node = worker.name(), .since = cluster.now};
+    if (slowdowns[rank] - 1 > bar * kExcessCost &&
         run.busy[rank] - usual_busy > bar * kShareOfStep * step) {
-      straggler.resource = "processor";
-    } else if (held_up > bar * std::max(kExcessSending * usual_sending, kShareOfStep * step) &&
+      suspect.resource = "processor";
+      suspect.slowdown = slowdowns[rank];
+    } else if (trusts_links &&
+               held_up > bar * std::max(kExcessSending * usual_sending, kShareOfStep * step) &&
                !has_slower_peer(job, rank)) {
-      straggler.resource = "network";
-      straggler.slowdown = step / std::clamp(step - held_up, std::min(run.busy[rank], step), step);
-    }
-    if (cluster.now - run.measured_since >= kNameAfterSeconds && straggler.resource.empty() &&
-        worker.record.slow != "disk" && slowdown - 1 < kExcessCost)
-      mark(cluster, worker, "");
-    if (straggler.resource.empty()) {
+      suspect.resource = "network";
+      suspect.slowdown = step / std::clamp(step - held_up, std::min(run.busy[rank], step), step);
+    } else {
       run.stragglers.erase(worker.name());
+      if (cluster.now - run.measured_since >= kGrossSeconds && worker.record.slow != "disk")
+        mark(cluster, worker, "");
       continue;
     }
-    if (cluster.now - straggler.since >= kNameAfterSeconds)
-      mark(cluster, worker, straggler.resource);
-    run.stragglers[worker.name()] = std::move(straggler);
+    // The smoothed figure remembers a pause for several seconds after it has ended.
+    if (suspect.resource == "processor" &&
+        run.statuses[rank].busy_seconds_per_step < (1 + kExcessCost) * usual_busy)
+      suspect.gross_since.reset();
+    weigh(cluster, suspect, (run.busy[rank] + run.sending[rank] - pace) / step);
+    if (suspect.named && suspect.resource == "network" && has_been_misled(cluster, job))
+      suspect.named = false;
+    if (suspect.named) mark(cluster, worker, suspect.resource);
+    if (suspect.named && suspect.resource == "processor")
+      worker.record.speed = 1 / suspect.slowdown;
+    run.stragglers[worker.name()] = std::move(suspect);
   }
-  take_sample(cluster, job);
+  cluster.touch_roster_within(kStoreSpeedsSeconds);
 }
 
 void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
@@ -121,8 +193,11 @@ void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
       continue;
     const Straggler* const known = find(run.slow_disks, node);
     // It was slow all through the save, so it is named at once.
-    slow[node] = {node, "disk", seconds / std::max(expected, 1.0),
-                  known ? known->since : cluster.now - kNameAfterSeconds};
+    slow[node] = {.node = node,
+                  .resource = "disk",
+                  .slowdown = seconds / std::max(expected, 1.0),
+                  .since = known ? known->since : cluster.now,
+                  .named = true};
     if (!run.stragglers.contains(node)) mark(cluster, *worker, "disk");
     if (cluster.storage.size() > kAmpleStorage) mark_unfit(cluster, node, "its disk is slow");
   }
@@ -133,17 +208,15 @@ void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
   run.slow_disks = std::move(slow);
 }
 
-std::vector<Straggler> stragglers_of(const Cluster& cluster, const Job& job) {
+std::vector<Straggler> stragglers_of(const Job& job) {
   std::vector<Straggler> named;
-  const auto add = [&](const Straggler& straggler) {
-    if (cluster.now - straggler.since >= kNameAfterSeconds) named.push_back(straggler);
-  };
-  for (const auto& [node, straggler] : job.run->stragglers) add(straggler);
+  for (const auto& [node, suspect] : job.run->stragglers)
+    if (suspect.named) named.push_back(suspect);
   std::stable_sort(named.begin(), named.end(),
                    [](auto& a, auto& b) { return a.slowdown > b.slowdown; });
   // A slow processor or link delays saves too.
   for (const auto& [node, straggler] : job.run->slow_disks)
-    if (!job.run->stragglers.contains(node)) add(straggler);
+    if (!job.run->stragglers.contains(node)) named.push_back(straggler);
   return named;
 }
 
@@ -151,9 +224,18 @@ bool is_slow(const Cluster& cluster, const Worker& worker) {
   return !worker.record.slow.empty() && cluster.date < worker.record.slow_until;
 }
 
-double mean_step_seconds(const Job& job) {
-  const std::vector<double>& busy = job.run->busy;
-  return std::max(job.seconds_per_step, *std::max_element(busy.begin(), busy.end()));
+std::optional<double> known_speed(const Cluster& cluster, const Worker& worker) {
+  const bool is_forgiven = !worker.record.slow.empty() && !is_slow(cluster, worker);
+  if (worker.record.speed == 0 || is_forgiven) return std::nullopt;
+  return worker.record.speed;
+}
+
+std::optional<double> seconds_left(const Job& job, const TimeSettings& end, const Row& row) {
+  if (job.seconds_per_step <= 0 || row.dt <= 0) return std::nullopt;
+  double steps = std::numeric_limits<double>::infinity();
+  if (end.steps) steps = static_cast<double>(*end.steps - row.step);
+  if (end.end_time) steps = std::min(steps, (*end.end_time - row.time) / row.dt);
+  return std::max(steps, 0.0) * job.seconds_per_step;
 }
 
 }  // namespace millrace::leader

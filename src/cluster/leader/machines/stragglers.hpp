@@ -12,12 +12,15 @@ void measure_speeds(Cluster& cluster, Job& job);
 void measure_disks(Cluster& cluster, Job& job, const PendingSave& save);
 
 // Those that have been slow for long enough to name, the worst first.
-std::vector<Straggler> stragglers_of(const Cluster& cluster, const Job& job);
+std::vector<Straggler> stragglers_of(const Job& job);
 
 // Whether it held a job back, not so long ago that it deserves another try.
 bool is_slow(const Cluster& cluster, const Worker& worker);
 
-// A step's seconds, with the delays that its median hides.
-double mean_step_seconds(const Job& job);
+// Relative to a typical machine; nothing if it has not been measured, or is due another try.
+std::optional<double> known_speed(const Cluster& cluster, const Worker& worker);
+
+// Wall-clock seconds from `row` to the job's end, if its speed is known.
+std::optional<double> seconds_left(const Job& job, const TimeSettings& end, const Row& row);
 
 }  // namespace millrace::leader
