@@ -1,7 +1,6 @@
 #include "base/file.hpp"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
+#include "base/file_lock.hpp"
 
 namespace millrace::inline base {
 
@@ -52,11 +52,7 @@ void File::sync() {
   if (::fsync(descriptor()) != 0) fail_errno("cannot sync {}", path_.string());
 }
 
-bool File::try_lock() {
-  if (::flock(descriptor(), LOCK_EX | LOCK_NB) == 0) return true;
-  if (errno != EWOULDBLOCK) fail_errno("cannot lock {}", path_.string());
-  return false;
-}
+bool File::try_lock() { return base::try_lock(*this, Lock::exclusive); }
 
 std::string read_file(const Path& path) {
   const File file(path, O_RDONLY);

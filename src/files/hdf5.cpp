@@ -1,5 +1,6 @@
 #include "files/hdf5.hpp"
 
+#include <fcntl.h>
 #include <hdf5.h>
 #include <hdf5_hl.h>
 
@@ -7,6 +8,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "base/file_lock.hpp"
 
 namespace millrace::inline files::hdf5 {
 namespace {
@@ -79,15 +81,24 @@ void set_attribute(const Object& owner, const std::string& name, hid_t type, con
   checked(H5Awrite(attribute.id(), type, value));
 }
 
-hid_t open_file(const Path& path) {
+// The library's own locks fail on file systems that have none, and no writer here shares a name.
+Object access_without_locks() {
   prepare_library();
-  return H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+  Object access(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_file_locking(access.id(), false, true));
+  return access;
+}
+
+hid_t open_file(const Path& path) {
+  if (!try_lock(File(path, O_RDONLY), Lock::shared))
+    fail("another program has it open for writing; close it there first");
+  const Object access = access_without_locks();
+  return checked(H5Fopen(path.c_str(), H5F_ACC_RDONLY, access.id()));
 }
 
 hid_t create_file(const Path& path) {
-  prepare_library();
+  const Object access = access_without_locks();
   // Small writes would wait in this buffer until their dataset closes, where a failure is lost.
-  const Object access(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_sieve_buf_size(access.id(), 0));
   return checked(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access.id()));
 }

@@ -26,7 +26,7 @@ void archive(Client& client, const ArchiveOptions& options) {
   // Job numbers repeat between clusters, and an archive may hold the only copy of a snapshot.
   const Path folder = options.out / fmt::format("job-{}-{:.0f}", first.at("job").get<std::string>(),
                                                 first.at("submitted").get<double>());
-  create_output_folder(folder);
+  const File claim = claim_output_folder(folder, first, Unmarked::adopt);
   SnapshotDrain drain(client, options.job, folder, {});
   Progress progress;
   for (;; std::this_thread::sleep_for(kPollInterval)) {

@@ -69,7 +69,7 @@ void write_diagnostics(JobResults& job, const Path& folder) {
 void export_job(Client& client, const ExportRequest& request) {
   HeldJob job(client, request.job);
   const ExportOptions options = options_for(request, job.settings().grid);
-  create_output_folder(request.out);
+  const File claim = claim_output_folder(request.out, job.status());
   write_diagnostics(job, request.out);
   export_results(job, request.out, options);
   fmt::print("Exported job {} as of step {}\n", request.job,

@@ -1,13 +1,58 @@
 #include "cli/jobs/output_folder.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/error.hpp"
+#include "base/file_lock.hpp"
+#include "base/json.hpp"
 
 namespace millrace::inline cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Index kMarkFormat = 1;
+
+// Null if it is absent or damaged.
+Json read_object(const Path& path) {
+  const Json found = fs::exists(path) ? Json::parse(read_file(path), nullptr, false) : Json();
+  return found.is_object() ? found : Json();
+}
+
+// Job numbers repeat between clusters, but times of submission do not.
+Json mark_of(const Json& status) {
+  return {
+      {"format", kMarkFormat}, {"job", status.at("job")}, {"submitted", status.at("submitted")}};
+}
+
+// Version 0.1.0 left no mark, so there the summary must tell. The date of any attempt is proof.
+bool is_summary_of(const Json& summary, const Json& status) {
+  if (summary.is_null()) return false;
+  const Json then = summary.value("history", Json::array());
+  const Json& now = status.at("history");
+  if (summary.value("job", Json()) != status.at("job")) return false;
+  if (then.empty()) return summary.value("case", Json()) == status.at("case");
+  return std::any_of(now.begin(), now.end(), [&](const Json& attempt) {
+    return attempt.at("date") == then.back().value("date", Json());
+  });
+}
+
+[[noreturn]] void refuse(const Path& folder, const Json& found, const Json& status) {
+  const Json owner = found.is_object() ? found.value("job", Json()) : Json();
+  const std::string whose = !owner.is_string()          ? "an unknown job"
+                            : owner == status.at("job") ? "a job of another cluster"
+                                                        : "job " + owner.get<std::string>();
+  fail<BadInput>(
+      "{} holds the results of {}, which those of job {} would mix with; name another --out, or "
+      "remove them",
+      folder.string(), whose, status.at("job").get<std::string>());
+}
+
+}  // namespace
 
 void create_output_folder(const Path& folder) {
   std::error_code error;
@@ -22,9 +67,38 @@ void create_output_folder(const Path& folder) {
 }
 
 bool holds_results(const Path& folder) {
-  const auto names = {"summary.json", "final.h5", "snapshots"};
-  return std::any_of(names.begin(), names.end(),
-                     [&](const char* name) { return std::filesystem::exists(folder / name); });
+  const auto is_used = [&](const char* name) {
+    const Path path = folder / name;
+    return fs::exists(path) && !(fs::is_directory(path) && fs::is_empty(path));
+  };
+  return std::ranges::any_of(std::array{"summary.json", "diagnostics.csv", "statistics.h5",
+                                        "final.h5", "probes.h5", "snapshots", "planes"},
+                             is_used);
+}
+
+File claim_output_folder(const Path& folder, const Json& status, Unmarked unmarked) {
+  create_output_folder(folder);
+  const Path path = folder / ".millrace-job";
+  const Json own = mark_of(status);
+  if (unmarked == Unmarked::refuse && holds_results(folder) && read_object(path).is_null())
+    if (const Json summary = read_object(folder / "summary.json"); !is_summary_of(summary, status))
+      refuse(folder, summary, status);
+
+  // It is written in place, since the locks are on it.
+  File mark(path, O_RDWR | O_CREAT);
+  if (try_lock(mark, Lock::exclusive)) {
+    const Json found = read_object(path);
+    if (found.is_null() || (found != own && !holds_results(folder))) {
+      const std::string text = own.dump() + "\n";
+      mark.write_at(0, bytes_of(text));
+      fs::resize_file(path, text.size());
+      mark.sync();
+      sync_folder(folder);
+    }
+  }
+  wait_for_lock(mark, Lock::shared);
+  if (const Json found = read_object(path); found != own) refuse(folder, found, status);
+  return mark;
 }
 
 void set_final_field_aside(const Path& folder) {

@@ -77,10 +77,12 @@ class Run {
     count_interrupts();
     // Solvers and etcd that lose their parents then come to this process, which reaps them.
     ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+    cluster_.shelter_nodes();
     const ClusterStopper stopper(cluster_);
     start();
     Client client(cluster_.folder(), give_up_if_interrupted_twice);
     client.set_announcer(remark);
+    const File claim = claim_output_folder(options_.out, client.get(job()), Unmarked::adopt);
     follow(client);
     write_results(client);
   }

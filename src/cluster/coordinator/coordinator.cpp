@@ -1,4 +1,5 @@
 #include "cluster/coordinator/coordinator.hpp"
+#include "base/stop_signals.hpp"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -34,14 +35,13 @@ File lock_data_folder(const Path& folder) {
   return file;
 }
 
-// Holds back SIGTERM and SIGINT in this thread and in those that it starts.
+// Holds back the signals that end a node, in this thread and in those that it starts.
 class StopSignals {
  public:
   StopSignals() {
     std::signal(SIGPIPE, SIG_IGN);
     sigemptyset(&signals_);
-    sigaddset(&signals_, SIGTERM);
-    sigaddset(&signals_, SIGINT);
+    for (const int number : choose_stop_signals()) sigaddset(&signals_, number);
     ::pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
   }
 

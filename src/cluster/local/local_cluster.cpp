@@ -1,7 +1,6 @@
 #include "cluster/local/local_cluster.hpp"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,9 +9,11 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/file_lock.hpp"
 #include "base/json.hpp"
 #include "base/machine.hpp"
 #include "base/process.hpp"
+#include "base/stop_signals.hpp"
 #include "cluster/client/client.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/local/ports.hpp"
@@ -108,8 +109,7 @@ void LocalCluster::create_folder() const {
 
 File LocalCluster::lock() const {
   File lock(nodes_folder(), O_RDONLY | O_DIRECTORY);
-  if (TEMP_FAILURE_RETRY(::flock(lock.descriptor(), LOCK_EX)) != 0)
-    fail_errno("cannot lock {}", nodes_folder().string());
+  wait_for_lock(lock, Lock::exclusive);
   return lock;
 }
 
@@ -183,7 +183,7 @@ Index LocalCluster::stop() const {
   for (const NodeProcess& node : running_nodes(nodes_folder()))
     (node.role == "worker" ? workers : coordinators).push_back(node);
   // In this order no leader sees the workers go and takes it for a failure.
-  end_nodes(coordinators, SIGTERM);
+  end_nodes(coordinators, orderly_stop_signal());
   end_nodes(workers, SIGKILL);
   return std::ssize(coordinators) + std::ssize(workers);
 }
@@ -195,6 +195,7 @@ LocalCluster::Starting LocalCluster::start_node(const std::string& role, const s
                             folder_.path},
               .log = log_file(name),
               .detached = true};
+  if (sheltered_) node.environment.push_back(shelter_setting());
   node.arguments.insert(node.arguments.end(), options.begin(), options.end());
   return {name, node, launch(node)};
 }

@@ -40,6 +40,8 @@ class LocalCluster {
   // their disks hold the saves. Throws BadInput if the coordinators or racks differ.
   void set_shape(LocalShape wanted) const;
 
+  // The nodes that this object starts will ignore SIGTERM and its like, until `stop` ends them.
+  void shelter_nodes() { sheltered_ = true; }
   // Each starts the nodes that are down, and returns when they are ready.
   void start_coordinators() const;
   void start_workers() const;
@@ -63,6 +65,7 @@ class LocalCluster {
 
   ClusterFolder folder_;
   std::function<void()> check_;
+  bool sheltered_ = false;
 };
 
 }  // namespace millrace::inline local

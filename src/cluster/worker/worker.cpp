@@ -10,6 +10,7 @@
 #include "base/build.hpp"
 #include "base/error.hpp"
 #include "base/machine.hpp"
+#include "base/stop_signals.hpp"
 #include "cluster/worker/attempt_run.hpp"
 #include "cluster/worker/leader_line.hpp"
 
@@ -146,7 +147,8 @@ class Worker {
 }  // namespace
 
 void run_worker(const WorkerOptions& options) {
-  for (const int number : {SIGTERM, SIGINT}) std::signal(number, [](int) { stop_asked = true; });
+  for (const int number : choose_stop_signals())
+    std::signal(number, [](int) { stop_asked = true; });
   Worker worker(options);
   worker.run();
 }

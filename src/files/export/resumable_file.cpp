@@ -34,16 +34,9 @@ UnfinishedFolder::UnfinishedFolder(const Path& results) : path_(results / ".unfi
   const bool was_interrupted = fs::exists(path_);
   create_folders(path_);
   lock_.emplace(path_ / "lock", O_RDWR | O_CREAT);
-  try {
-    if (!lock_->try_lock())
-      fail<BadInput>("another export is writing into {}; wait for it, or name another folder",
-                     results.string());
-  } catch (const std::system_error& error) {
-    // Parallel file systems are often mounted without locks.
-    if (error.code() != std::errc::function_not_supported &&
-        error.code() != std::errc::no_lock_available)
-      throw;
-  }
+  if (!lock_->try_lock())
+    fail<BadInput>("another export is writing into {}; wait for it, or name another folder",
+                   results.string());
   if (!was_interrupted) return;
   for (const Path& folder : {results, results / "planes"})
     for (const Path& file : files_in(folder, ".partial"))
