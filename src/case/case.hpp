@@ -1,4 +1,5 @@
-// A case file's meaning, with every default and alternative spelling resolved.
+// A case file's meaning, with every default and alternative spelling resolved. keys.cpp says
+// which key sets each member.
 #pragma once
 
 #include <array>
@@ -9,6 +10,8 @@
 #include "grid/layout.hpp"
 
 namespace millrace::inline cases {
+
+inline constexpr Index kMostSteps = 1'000'000'000'000;
 
 struct FlowSettings {
   double viscosity = 0;
@@ -28,9 +31,13 @@ enum class StartKind { turbulent, synthetic, laminar, rest, file, job };
 struct InitialSettings {
   StartKind kind = StartKind::turbulent;
   Index seed = 1;
-  std::string path;          // file: read by the client, which uploads it
-  std::string job;           // job: the parent
-  std::optional<Step> step;  // job: one of its snapshots; by default its latest save
+  std::string path;             // file: read by the client, which uploads it
+  std::string job;              // job: the parent
+  std::optional<Step> step;     // job: one of its snapshots; by default its latest save
+  bool perturb = false;         // file, job: a seed was given, so noise is added to the field
+  std::optional<double> scale;  // file, job: multiplies the velocities; by default automatic
+
+  bool is_stored() const { return kind == StartKind::file || kind == StartKind::job; }
   bool operator==(const InitialSettings&) const = default;
 };
 
@@ -47,7 +54,7 @@ struct TimeSettings {
 };
 
 struct StatisticsSettings {
-  double start_time = 0;
+  std::optional<double> start_time;
   Index every_steps = 10;
   std::optional<double> window;   // simulated time in each averaging window
   std::vector<double> spectra_y;  // heights of the spectra
@@ -91,7 +98,7 @@ struct SolverSettings {
 };
 
 struct Case {
-  std::string name;
+  std::string name = "channel";
   Grid grid;
   FlowSettings flow;
   InitialSettings initial;

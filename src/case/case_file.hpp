@@ -13,6 +13,19 @@ inline constexpr Index kMostWorkers = 100'000;
 // Throws BadInput, with `file_name`, the line, the key and the remedy. Reads no other file.
 Case parse_case(std::string_view text, std::string_view file_name);
 
+// As parse_case, for the text that a job began with, perhaps under an earlier release. Only the
+// keys that have an effect and cannot change are read.
+Case parse_begun_case(std::string_view text, std::string_view file_name);
+
+// `text` with the dotted `key`, such as flow.re_bulk or output.planes[0].position, set to `value`,
+// and without the keys that cannot be given together with it. `value` is TOML, or else plain text.
+// Comments stay where they can. Throws BadInput for an unknown key; parse_case judges the value.
+std::string with_key(std::string_view text, std::string_view file_name, std::string_view key,
+                     std::string_view value);
+
+// The case that any release stored as `stored`, having read it from `text`.
+Case read_stored_case(const Json& stored, std::string_view text);
+
 // Sets the worker count as `--workers` does. Throws BadInput if it contradicts the layout.
 void override_workers(Case& settings, Index workers);
 

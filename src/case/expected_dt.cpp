@@ -3,38 +3,65 @@
 #include <algorithm>
 #include <cmath>
 
+#include "case/step_size.hpp"
+
 namespace millrace::inline cases {
 namespace {
 
-constexpr double kUsualCfl = 2.3;
+// Below this bulk Reynolds number, U_b h / nu, turbulence dies away.
+constexpr double kLeastTurbulentReynolds = 600;
+constexpr double kWidthOfPeaks = 3;  // in cells: the peak of speed over the peak of strain
 // In wall units: the strongest cross-flows, and the height at which they meet the thinnest cells.
 constexpr double kStrongestV = 3;
 constexpr double kStrongestW = 3;
 constexpr double kHeightOfStrongest = 15;
-constexpr double kViscousLimit = 2.5;  // of nu dt times the largest eigenvalue in x and z
 // The step follows the worst cell, and a wider plane holds stronger bursts. Fitted to planes of
 // 12 thousand to 8 million cells, at Re_tau 180 to 1000.
 constexpr double kCellsOfSmallPlane = 1e4;
 constexpr double kBurstGrowthPerDecade = 0.62;
 
-double dt_with_bursts(const Case& settings, double burst_strength) {
-  if (settings.time.dt) return *settings.time.dt;
+bool stays_laminar(const Case& settings) {
+  const FlowSettings& flow = settings.flow;
+  return settings.initial.kind == StartKind::laminar || settings.initial.kind == StartKind::rest ||
+         std::abs(flow.expected_bulk_velocity) < kLeastTurbulentReynolds * flow.viscosity;
+}
+
+// The peak of |u| / dx in the computing frame, if u runs from 0 at the walls to `fastest`.
+double speed_along(const Case& settings, double fastest) {
+  const double frame = settings.flow.frame_velocity;
+  return std::max(std::abs(fastest - frame), std::abs(frame)) / settings.grid.dx();
+}
+
+Peaks laminar_peaks(const Case& settings) {
+  const FlowSettings& flow = settings.flow;
+  if (!flow.pressure_gradient || flow.viscosity == 0)
+    return {.speed = speed_along(settings, 1.5 * flow.expected_bulk_velocity)};
+  // From rest, the force needs a time of about 1 / nu to reach the parabola's centreline speed.
+  const double parabolic = 1 / (2 * flow.viscosity);
+  const double time = settings.initial.kind == StartKind::rest
+                          ? std::min(settings.time.end_time.value_or(parabolic) / 2, parabolic)
+                          : parabolic;
+  return {.speed = speed_along(settings, *flow.pressure_gradient * time)};
+}
+
+Peaks turbulent_peaks(const Case& settings, double burst_strength) {
   const Grid& grid = settings.grid;
   const FlowSettings& flow = settings.flow;
   const double friction = flow.expected_friction_velocity;
   Index j = 0;
   while (2 * j + 2 < grid.ny() && (grid.y(j) + 1) * friction < kHeightOfStrongest * flow.viscosity)
     ++j;
-  const double along = std::max(std::abs(1.3 * flow.expected_bulk_velocity - flow.frame_velocity),
-                                std::abs(flow.frame_velocity)) /
-                       grid.dx();
+  const double along = speed_along(settings, 1.3 * flow.expected_bulk_velocity);
   const double across =
       burst_strength * friction * (kStrongestV / grid.dy(j) + kStrongestW / grid.dz());
-  const double viscous =
-      4 * flow.viscosity * (1 / (grid.dx() * grid.dx()) + 1 / (grid.dz() * grid.dz()));
-  const double rate = std::hypot(std::hypot(along, across) / settings.time.cfl.value_or(kUsualCfl),
-                                 viscous / kViscousLimit);
-  return rate > 0 ? 1 / rate : 1;
+  const double speed = std::hypot(along, across);
+  return {.speed = speed, .strain = speed / kWidthOfPeaks};
+}
+
+double dt_with_bursts(const Case& settings, double burst_strength) {
+  return StepSize(settings).choose(
+      stays_laminar(settings) ? laminar_peaks(settings) : turbulent_peaks(settings, burst_strength),
+      0);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
-// The time step that a case is likely to take once turbulent. For plans only, never for stepping.
+// The time step that a case is likely to take: the solver's rule, applied to an estimate of the
+// flow's peaks. For plans only, never for stepping.
 #pragma once
 
 #include "case/case.hpp"

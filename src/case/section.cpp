@@ -6,14 +6,18 @@
 #include <cctype>
 #include <cmath>
 #include <numeric>
+#include <span>
 #include <sstream>
 
 #include "base/error.hpp"
+#include "case/case_file.hpp"
 
 namespace millrace::inline cases {
 namespace {
 
 constexpr std::size_t kLongestQuote = 60;
+// Each dot of a dotted key costs the TOML reader a level of recursion.
+constexpr Index kMostDots = 20'000;
 
 // Levenshtein distance, ignoring the case of `typed`.
 std::size_t edit_distance(std::string_view typed, std::string_view known) {
@@ -38,12 +42,6 @@ std::string_view nearest(std::string_view typed, const std::vector<std::string_v
   };
   return *std::min_element(words.begin(), words.end(),
                            [&](auto a, auto b) { return distance(a) < distance(b); });
-}
-
-const std::vector<std::string_view>& keys_of(const Schema& schema, std::string_view table) {
-  return std::find_if(schema.begin(), schema.end(),
-                      [table](const TableKeys& known) { return known.table == table; })
-      ->keys;
 }
 
 bool holds(const std::vector<std::string_view>& keys, std::string_view key) {
@@ -81,6 +79,9 @@ std::string line_of(std::string_view text, std::size_t number) {
 }  // namespace
 
 toml::table parse_toml(std::string_view text, std::string_view file) {
+  if (std::ssize(text) > kLargestCaseBytes || std::ranges::count(text, '.') > kMostDots)
+    fail<BadInput>("{} is too large for a case file, which has at most {} bytes and {} dots", file,
+                   kLargestCaseBytes, kMostDots);
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
@@ -115,6 +116,12 @@ Index Entry::whole(Index low, Index high) const {
     expected(fmt::format("a whole number from {} to {}{}", low, high,
                          is_text() ? ", without quotes" : ""));
   return static_cast<Index>(*value);
+}
+
+std::vector<double> Entry::numbers(std::size_t longest, const Interval& interval) const {
+  std::vector<double> values;
+  for (const Entry& entry : list(longest)) values.push_back(entry.number(interval));
+  return values;
 }
 
 bool Entry::boolean() const {
@@ -153,42 +160,49 @@ std::vector<Entry> Entry::tuple(std::size_t size, std::string_view example) cons
   return list(size);
 }
 
+std::string dotted(std::string_view table, std::string_view key) {
+  return table.empty() ? std::string(key) : fmt::format("{}.{}", table, key);
+}
+
+std::optional<std::string> complaint_about_key(const Schema& schema, std::string_view table,
+                                               std::string_view key) {
+  const auto known = std::ranges::find(schema, table, &TableKeys::table);
+  if (known == schema.end()) return fmt::format("is an unknown key; {} is not a table", table);
+  if (holds(known->keys, key)) return std::nullopt;
+  const std::string_view here = nearest(key, known->keys);
+  for (const TableKeys& other : schema)
+    if (holds(other.keys, key))
+      return fmt::format("is an unknown key; it belongs {} (the nearest key here is {})",
+                         other.table.empty() ? "at the top, before any table"
+                                             : fmt::format("under [{}]", other.table),
+                         here);
+  return fmt::format("is an unknown key; did you mean {}?", here);
+}
+
 Section::Section(Entry entry, const Schema& schema)
     : entry_(std::move(entry)), table_(entry_.node_->as_table()) {
   if (table_ == nullptr) entry_.expected(fmt::format("a table, begun with [{}]", entry_.key_));
   for (const auto& [key, node] : *table_)
-    if (!holds(keys_of(schema, entry_.key_), key.str()))
-      Entry(node, qualified(key.str().substr(0, kLongestQuote)), entry_.file_)
-          .reject("is an unknown key; " + suggestion(key.str(), schema));
-}
-
-std::string Section::qualified(std::string_view key) const {
-  return entry_.key_.empty() ? std::string(key) : fmt::format("{}.{}", entry_.key_, key);
-}
-
-std::string Section::suggestion(std::string_view unknown, const Schema& schema) const {
-  const std::string_view here = nearest(unknown, keys_of(schema, entry_.key_));
-  for (const TableKeys& other : schema)
-    if (holds(other.keys, unknown))
-      return fmt::format("it belongs {} (the nearest key here is {})",
-                         other.table.empty() ? "at the top, before any table"
-                                             : fmt::format("under [{}]", other.table),
-                         here);
-  return fmt::format("did you mean {}?", here);
+    if (const auto complaint = complaint_about_key(schema, entry_.key_, key.str()))
+      Entry(node, dotted(entry_.key_, key.str().substr(0, kLongestQuote)), entry_.file_)
+          .reject(*complaint);
 }
 
 std::optional<Entry> Section::find(std::string_view key) const {
   const toml::node* node = table_->get(key);
   if (node == nullptr) return std::nullopt;
-  return Entry(*node, qualified(key), entry_.file_);
+  return Entry(*node, dotted(entry_.key_, key), entry_.file_);
 }
 
-Entry Section::require(std::string_view key, std::string_view example) const {
-  if (auto entry = find(key)) return *entry;
-  reject(fmt::format("lacks {}; add a line such as {} = {}", key, key, example));
+Entry Section::require(const Need& need) const {
+  for (const std::string_view key : need.keys)
+    if (auto entry = find(key)) return *entry;
+  const auto others = std::span(need.keys).subspan(1);
+  reject(fmt::format("lacks {0}; add a line such as {0} = {1}{2}{3}", need.keys[0], need.example,
+                     others.empty() ? "" : ", or give ", fmt::join(others, " or ")));
 }
 
-void Section::exclusive(std::initializer_list<std::string_view> keys) const {
+void Section::exclusive(const std::vector<std::string_view>& keys) const {
   std::optional<Entry> first;
   for (const std::string_view key : keys) {
     const auto entry = find(key);

@@ -4,18 +4,17 @@
 
 #include <toml++/toml.h>
 
-#include <initializer_list>
 #include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/numbers.hpp"
+#include "case/case.hpp"
 
 namespace millrace::inline cases {
 
-// Throws BadInput, quoting the line, if `text` is not TOML.
+// Throws BadInput, quoting the line, if `text` is not TOML or is too large.
 toml::table parse_toml(std::string_view text, std::string_view file);
 
 // The numbers that a key accepts, and how to say so.
@@ -34,6 +33,8 @@ class Entry {
   double number(const Interval& interval = {}) const;
   // Accepts 1e5 and 256.0 too.
   Index whole(Index low, Index high) const;
+  Step step(Index low) const { return Step(whole(low, kMostSteps)); }
+  std::vector<double> numbers(std::size_t longest, const Interval& interval) const;
   bool boolean() const;
   std::string text(std::size_t longest) const;
   bool is_text() const { return node_->is_string(); }
@@ -58,10 +59,23 @@ class Entry {
 
 // The keys that each table may hold. The top level's name is empty.
 struct TableKeys {
-  std::string_view table;
+  std::string table;
   std::vector<std::string_view> keys;
 };
 using Schema = std::vector<TableKeys>;
+
+// "table.key", or the key alone at the top level.
+std::string dotted(std::string_view table, std::string_view key);
+
+// Nothing if `table` may hold `key`, and else "is an unknown key", with a suggestion.
+std::optional<std::string> complaint_about_key(const Schema& schema, std::string_view table,
+                                               std::string_view key);
+
+// One of these keys must be given. The first is suggested, with the value `example`.
+struct Need {
+  std::vector<std::string_view> keys;
+  std::string_view example;
+};
 
 class Section {
  public:
@@ -69,16 +83,12 @@ class Section {
   Section(Entry entry, const Schema& schema);
 
   std::optional<Entry> find(std::string_view key) const;
-  // `example` is a value to suggest if the key is missing.
-  Entry require(std::string_view key, std::string_view example) const;
+  Entry require(const Need& need) const;
   // Throws BadInput if more than one of `keys` is present.
-  void exclusive(std::initializer_list<std::string_view> keys) const;
+  void exclusive(const std::vector<std::string_view>& keys) const;
   [[noreturn]] void reject(std::string_view complaint) const { entry_.reject(complaint); }
 
  private:
-  std::string qualified(std::string_view key) const;
-  std::string suggestion(std::string_view unknown, const Schema& schema) const;
-
   Entry entry_;
   const toml::table* table_;
 };

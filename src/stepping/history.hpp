@@ -3,9 +3,9 @@
 
 #include "base/bytes.hpp"
 #include "case/row.hpp"
+#include "case/step_size.hpp"
 #include "kernels/flow/momentum.hpp"
 #include "stepping/diagnostics.hpp"
-#include "stepping/step_size.hpp"
 
 namespace millrace::inline stepping {
 

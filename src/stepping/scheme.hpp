@@ -37,9 +37,7 @@ inline constexpr std::array<Stage, 3> kStages{{
 
 inline constexpr double kLargestBandNext = kStages[2].band_next;
 
-// The largest dt times viscous eigenvalue that stays explicit: in y, and in x and z together. The
-// stages are stable up to 2.5 in all.
+// The largest dt times viscous eigenvalue in y that stays explicit.
 inline constexpr double kExplicitInY = 1.5;
-inline constexpr double kExplicitInPlane = 0.9;
 
 }  // namespace millrace::inline stepping

@@ -44,7 +44,8 @@ void Sampler::restore(Windows windows, ArraySource& arrays) {
 void Sampler::observe(const Flow& flow) {
   spectra_.transform_spanwise();
   const StatisticsSettings& wanted = settings_.statistics;
-  if (flow.time >= wanted.start_time && flow.step.value % wanted.every_steps == 0) sample(flow);
+  if (flow.time >= wanted.start_time.value_or(0) && flow.step.value % wanted.every_steps == 0)
+    sample(flow);
 }
 
 void Sampler::sample(const Flow& flow) {

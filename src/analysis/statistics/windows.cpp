@@ -20,7 +20,7 @@ void Window::join(const Window& later) {
 Windows Windows::for_case(const Case& settings) {
   // Start short, since the length only ever grows: the time to flow an eighth of a half-height.
   const double speed = std::abs(settings.flow.expected_bulk_velocity);
-  Windows windows{settings.statistics.start_time,
+  Windows windows{settings.statistics.start_time.value_or(0),
                   settings.statistics.window.value_or(0.125 / (speed > 0 ? speed : 1))};
   windows.all.reserve(kMostWindows);
   return windows;

@@ -99,7 +99,8 @@ class Run {
   void load_record() {
     if (const auto earlier = RunRecord::read(record_file_)) {
       record_ = *earlier;
-      require_continuation(parse_case(record_.case_text, record_file_.string()), input_.settings);
+      require_continuation(parse_begun_case(record_.case_text, record_file_.string()),
+                           input_.settings);
       // Keeping the count keeps the layout, and so the bits.
       if (!input_.settings.resources.workers && !input_.settings.resources.min_workers) {
         input_.workers = record_.workers;

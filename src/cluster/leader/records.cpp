@@ -1,6 +1,7 @@
 #include "cluster/leader/records.hpp"
 
 #include "base/json.hpp"
+#include "case/case_file.hpp"
 
 namespace millrace::leader {
 
@@ -70,7 +71,10 @@ T unpack(ByteView bytes) {
          format, kFormat);
   if (stored.contains("sum") && !is_sound(bytes))
     fail("one of the cluster's records is damaged on this coordinator's disk");
-  return stored.at("record").get<T>();
+  T record = stored.at("record").get<T>();
+  if constexpr (std::is_same_v<T, JobSpec>)
+    record.settings = read_stored_case(stored.at("record").at("settings"), record.case_text);
+  return record;
 }
 
 #define MILLRACE_STORED(Type)       \

@@ -213,7 +213,7 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
   if (statistics->total().samples == 0)
     return fmt::format(
         "There are no statistics yet: they start at t = {:g}, with a sample every {} steps.",
-        settings.statistics.start_time, settings.statistics.every_steps);
+        settings.statistics.start_time.value_or(0), settings.statistics.every_steps);
   if (!statistics->has_wall_units()) return "There is no wall stress, and so no wall units.";
   if (statistics->batches() == 0) return "Error bands need more than one window of statistics.";
   return fmt::format(

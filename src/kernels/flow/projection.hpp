@@ -1,6 +1,7 @@
 // The sweeps on either side of a pressure solve, and sums of lines.
 #pragma once
 
+#include "grid/peaks.hpp"
 #include "kernels/flow/velocity.hpp"
 
 namespace millrace::inline kernels {
@@ -12,19 +13,6 @@ struct LineTotals {
   void add(const LineTotals& more) {
     u += more.u;
     w += more.w;
-  }
-};
-
-// The largest values over some cells.
-struct Peaks {
-  double speed = 0;       // |u|/dx + |v|/dy + |w|/dz
-  double strain = 0;      // |du/dx| + |dv/dy| + |dw/dz|
-  double divergence = 0;  // in magnitude
-
-  void add(const Peaks& more) {
-    speed = std::max(speed, more.speed);
-    strain = std::max(strain, more.strain);
-    divergence = std::max(divergence, more.divergence);
   }
 };
 

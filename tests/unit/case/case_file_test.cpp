@@ -57,6 +57,7 @@ kind = "job"
 job = "j1"
 step = 40
 seed = 7
+scale = 0.5
 [time]
 end_time = 5
 cfl = 1.5
@@ -75,7 +76,7 @@ probe_every_steps = 4
 planes = [{normal = "z", position = 1.5, every_steps = 5}]
 [resources]
 layout = [2, 3]
-min_workers = 5
+min_workers = 6
 [solver]
 pressure = "surface"
 scheme = "rk3-one-solve"
@@ -84,12 +85,12 @@ exchange = "two-level"
   const Case expected{"all",
                       {6, 3, 16, 8, {-1, -0.7, 0, 0.5, 1}},
                       {0.01, {}, 0.25, bulk_velocity_for(0.5, 0.01), 0.5, 0.5},
-                      {StartKind::job, 7, "", "j1", Step(40)},
+                      {StartKind::job, 7, "", "j1", Step(40), true, 0.5},
                       {5.0, {}, {}, 1.5},
                       {2, 3, 0.5, {-0.9, 0}},
                       {{}, 100},
                       {false, {1, 3}, {{"z", 1.5, 5}}, {{1, 0, 2}}, 4},
-                      {6, 5, {{2, 3}}},
+                      {6, 6, {{2, 3}}},
                       {PressureMethod::surface, Scheme::rk3_one_solve, Routing::two_level}};
   EXPECT_EQ(Json(read), Json(expected));
   EXPECT_EQ(decode<Case>(encode(read)), read);
@@ -155,6 +156,83 @@ TEST(CaseFile, EachBadValueNamesItsKeyAndLine) {
       {kSmallest + "[solver]\nscheme = 'rk4'", "\"rk3-one-solve\""},
   };
   for (const auto& [text, expected] : cases) EXPECT_THAT(complaint(text), HasSubstr(expected));
+}
+
+TEST(CaseFile, AKeyThatWouldHaveNoEffectIsRefused) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"[initial]\nkind = 'laminar'\nseed = 2", "line 10: initial.seed has an effect only"},
+      {"[initial]\nkind = 'rest'\nseed = 2", "line 10: initial.seed has an effect only"},
+      {"[initial]\nscale = 2", "line 9: initial.scale has an effect only"},
+      {"[initial]\nkind = 'file'\npath = 'a'\nstep = 2", "line 11: initial.step has an effect"},
+      {"[output]\nprobe_every_steps = 2", "line 9: output.probe_every_steps has an effect only"},
+      {"[resources]\nlayout = [2, 2]\nmin_workers = 3", "line 10: resources.min_workers has no"},
+  };
+  for (const auto& [text, expected] : cases)
+    EXPECT_THAT(complaint(kSmallest + text), HasSubstr(expected));
+}
+
+TEST(CaseFile, OnlyASeedThatIsGivenPerturbsAStoredField) {
+  const std::string branch = kSmallest + "[initial]\nkind = 'job'\njob = 3\n";
+  EXPECT_FALSE(parse(branch).initial.perturb);
+  EXPECT_TRUE(parse(branch + "seed = 1").initial.perturb);
+  EXPECT_EQ(parse(kSmallest + "[initial]\nseed = 1"), parse(kSmallest));
+}
+
+// The first release stored a default as if it had been given, and accepted keys without effect.
+TEST(StoredCase, OfTheFirstReleaseContinuesWithItsOwnText) {
+  const std::pair<std::string, std::string> texts[] = {
+      {"", ""},
+      {"[statistics]\nstart_time = 0", "[statistics]\nstart_time = 0"},
+      {"[initial]\nkind = 'job'\njob = 3\nseed = 1", "[initial]\nkind = 'job'\njob = 3\nseed = 1"},
+      {"[initial]\nkind = 'laminar'\nseed = 4", "[initial]\nkind = 'laminar'"}};
+  for (const auto& [then, now] : texts) {
+    Json stored = parse(kSmallest + now);
+    stored.erase("version");
+    stored["initial"].erase("perturb");
+    stored["initial"].erase("scale");
+    stored["initial"]["seed"] = then.ends_with("4") ? 4 : 1;
+    stored["statistics"]["start_time"] = 0.0;
+    EXPECT_EQ(read_stored_case(stored, kSmallest + then), parse(kSmallest + now)) << then;
+    EXPECT_NO_THROW(
+        require_continuation(parse_begun_case(kSmallest + then, "a"), parse(kSmallest + now)));
+  }
+}
+
+TEST(StoredCase, OfALaterReleaseIsRefused) {
+  Json stored = parse(kSmallest);
+  stored["version"] = 1000;
+  EXPECT_THROW(stored.get<Case>(), std::runtime_error);
+}
+
+TEST(SettingAKey, ReplacesItAndItsRivalsAndKeepsTheRest) {
+  const std::string noted = "# a note\n" + kSmallest;
+  const auto set = [&](std::string_view key, std::string_view value) {
+    return with_key(noted, "case.toml", key, value);
+  };
+  EXPECT_EQ(set("flow.re_bulk", "5600"), "# a note\n" + with("2800", "5600"));
+  EXPECT_EQ(set("flow.re_tau", "180"), "# a note\n" + with("re_bulk = 2800", "re_tau = 180"));
+  EXPECT_EQ(set("time.end_time", "0.1"), "# a note\n" + with("steps = 10", "end_time = 0.1"));
+  EXPECT_EQ(set("time.dt", "0.1"), "# a note\n" + with("[time]", "[time]\ndt = 0.1"));
+  EXPECT_EQ(set("solver.scheme", "rk3"), noted + "\n[solver]\nscheme = 'rk3'\n");
+  EXPECT_EQ(parse(set("grid.cells", "[8, 4, 8]")).grid.nx, 8);
+  EXPECT_EQ(parse(set("name", "a 'b' \"c\"")).name, "a 'b' \"c\"");
+  EXPECT_THAT(complaint_of([&] { set("flow.re_blk", "1"); }), HasSubstr("re_bulk?"));
+  EXPECT_THAT(complaint_of([&] { set("re_bulk", "1"); }), HasSubstr("under [flow]"));
+  EXPECT_THAT(complaint_of([&] { set("flw.re_bulk", "1"); }), HasSubstr("flow?"));
+  EXPECT_THAT(complaint(set("flow.re_bulk", "1\n[solver]")), HasSubstr("flow.re_bulk must be"));
+}
+
+TEST(SettingAKey, WorksHoweverItsTableIsWritten) {
+  for (const char* flow : {"flow = {re_bulk = 1, frame_velocity = 0.1}\n",
+                           "flow.frame_velocity = 0.1\r\nflow.re_bulk = 1\r\n"}) {
+    const std::string text = flow + with("[flow]\nre_bulk = 2800\n", "");
+    EXPECT_EQ(parse(with_key(text, "a", "flow.re_tau", "180")),
+              parse(with("re_bulk = 2800", "re_tau = 180\nframe_velocity = 0.1")));
+  }
+  const std::string planes = kSmallest + "[[output.planes]]\nnormal = 'y'\nposition = 0\n";
+  EXPECT_EQ(parse(with_key(planes, "a", "output.planes[0].position", "0.5")).output.planes,
+            (std::vector<PlaneSettings>{{"y", 0.5}}));
+  EXPECT_THROW(with_key(planes, "a", "output.planes[1].position", "0.5"), BadInput);
 }
 
 TEST(CaseFile, AJobsIdMayBeWrittenWithOrWithoutQuotes) {

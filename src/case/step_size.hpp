@@ -2,9 +2,9 @@
 #pragma once
 
 #include "case/case.hpp"
-#include "kernels/flow/projection.hpp"
+#include "grid/peaks.hpp"
 
-namespace millrace::inline stepping {
+namespace millrace::inline cases {
 
 inline constexpr double kDefaultCfl = 2.3;
 
@@ -30,4 +30,4 @@ class StepSize {
   double longest_;
 };
 
-}  // namespace millrace::inline stepping
+}  // namespace millrace::inline cases

@@ -1,10 +1,8 @@
-#include "stepping/step_size.hpp"
+#include "case/step_size.hpp"
 
 #include <cmath>
 
-#include "stepping/scheme.hpp"
-
-namespace millrace::inline stepping {
+namespace millrace::inline cases {
 namespace {
 
 // Advection is stable up to a CFL number of sqrt(3), or 1.49 with one solve a step. Turbulence can
@@ -17,6 +15,9 @@ constexpr double kWidePeak = 8;
 // With one solve a step, grid noise shows in dt div(u) long before it shows in the speeds, and
 // explodes once that passes 1. Turbulence at the default CFL number has 0.05 to 0.3.
 constexpr double kMostDivergence = 0.4;
+
+// The largest dt times viscous eigenvalue, in x and z together. Stages are stable up to 2.5 in all.
+constexpr double kExplicitInPlane = 0.9;
 
 constexpr double kFastestGrowth = 1.1;
 
@@ -78,4 +79,4 @@ bool StepSize::is_runaway(double speed) const {
   return speed * std::min(longest_, kLongestOfAll) > 1e6 * cfl_;
 }
 
-}  // namespace millrace::inline stepping
+}  // namespace millrace::inline cases

@@ -1,0 +1,63 @@
+// The JSON form of a case, in which the cluster stores and sends it.
+#include <algorithm>
+
+#include "case/case_file.hpp"
+#include "case/key.hpp"
+
+namespace millrace::inline cases {
+namespace {
+
+// Version 1, of release 0.1.0, has no such member.
+constexpr Index kCaseVersion = 2;
+
+Index version_of(const Json& stored) { return stored.value("version", Index{1}); }
+
+template <class Visit>
+void for_each_setting(const Visit& visit) {
+  const auto visit_all = [&](const std::vector<Setting>& settings) {
+    for (const Setting& setting : settings) {
+      std::string place = fmt::format("/{}", setting.path);
+      std::ranges::replace(place, '.', '/');
+      visit(Json::json_pointer(place), setting);
+    }
+  };
+  for (const Table& table : case_tables()) {
+    for (const Key& key : table.keys) visit_all(key.settings);
+    visit_all(table.derived);
+  }
+}
+
+}  // namespace
+
+MILLRACE_JSON_ENUM(StartKind, {StartKind::turbulent, "turbulent"},
+                   {StartKind::synthetic, "synthetic"}, {StartKind::laminar, "laminar"},
+                   {StartKind::rest, "rest"}, {StartKind::file, "file"}, {StartKind::job, "job"})
+MILLRACE_JSON(PlaneSettings, normal, position, every_steps)
+
+void to_json(Json& json, const Case& value) {
+  json = {{"version", kCaseVersion}};
+  for_each_setting([&](const Json::json_pointer& place, const Setting& setting) {
+    json[place] = setting.get(value);
+  });
+}
+
+void from_json(const Json& json, Case& value) {
+  if (version_of(json) > kCaseVersion)
+    fail("a case has version {}, and this millrace reads only {}: use a newer one",
+         version_of(json), kCaseVersion);
+  for_each_setting([&](const Json::json_pointer& place, const Setting& setting) {
+    if (json.contains(place)) setting.set(value, json[place]);
+  });
+}
+
+Case read_stored_case(const Json& stored, std::string_view text) {
+  Case settings = stored;
+  if (version_of(stored) == kCaseVersion) return settings;
+  // Version 1 cannot tell a seed or a start time that was given from the default.
+  const Case begun = parse_begun_case(text, "a stored case");
+  settings.initial = begun.initial;
+  settings.statistics.start_time = begun.statistics.start_time;
+  return settings;
+}
+
+}  // namespace millrace::inline cases
