@@ -10,11 +10,19 @@ constexpr const char* kDamaged = "a message was damaged on its way";
 
 }  // namespace
 
+Channel::Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket)
+    : owner_(&owner),
+      pool_(std::move(pool)),
+      socket_(std::move(socket)),
+      reader_(*this, FrameHeader::kSizes, kStagingBytes) {
+  tune_for_bursts(socket_.native_handle());
+}
+
 void Channel::send(Tag tag, Message message) {
   const SealedHeader header(tag.value, message.bytes());
   const std::lock_guard lock(mutex_);
   outgoing_.push(std::move(message), std::bit_cast<MessageLabel>(header));
-  if (open_ && !blocked_) write();
+  if (!blocked_) write();
 }
 
 bool Channel::take_heard() {
@@ -22,19 +30,10 @@ bool Channel::take_heard() {
   return bytes_heard_ != before;
 }
 
-void Channel::open(Socket socket) {
-  reader_.emplace(static_cast<Receiver&>(*this), FrameHeader::kSizes, kStagingBytes);
-  tune_for_bursts(socket.native_handle());
-  const std::lock_guard lock(mutex_);
-  socket_ = std::move(socket);
-  open_ = true;
-  read();
-  write();
-}
-
 void Channel::close() {
   const std::lock_guard lock(mutex_);
-  open_ = false;
+  owner_ = nullptr;
+  blocked_ = true;
   std::error_code ignored;
   socket_.close(ignored);
 }
@@ -45,14 +44,20 @@ void Channel::write() {
     const ByteView rest = outgoing_.first_labelled().subspan(written_);
     const ssize_t count =
         ::send(socket_.native_handle(), rest.data(), rest.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
-    if (count < 0 && errno != EAGAIN) return lose(std::generic_category().message(errno));
+    if (count < 0 && errno != EAGAIN) {
+      blocked_ = true;
+      return asio::post(socket_.get_executor(), [self = shared_from_this(), error = errno] {
+        self->lose(std::generic_category().message(error));
+      });
+    }
     if (count > 0) {
       spoken_ = true;
       written_ += count;
     }
     if (count < std::ssize(rest)) {
       blocked_ = true;
-      return asio::post(socket_.get_executor(), [this] { resume_writing(); });
+      return asio::post(socket_.get_executor(),
+                        [self = shared_from_this()] { self->resume_writing(); });
     }
     outgoing_.pop();
     written_ = 0;
@@ -60,47 +65,49 @@ void Channel::write() {
 }
 
 void Channel::resume_writing() {
-  socket_.async_wait(Socket::wait_write, [this](const std::error_code& error) {
-    if (error) return lose(describe(error));
-    const std::lock_guard lock(mutex_);
-    blocked_ = false;
-    if (open_) write();
-  });
+  socket_.async_wait(Socket::wait_write,
+                     [this, self = shared_from_this()](const std::error_code& error) {
+                       if (error || owner_ == nullptr) return lose(describe(error));
+                       const std::lock_guard lock(mutex_);
+                       blocked_ = false;
+                       write();
+                     });
 }
 
 void Channel::read() {
   // Waking for each packet of a large message would take the core from the arithmetic each time.
-  const Index mark = std::clamp<Index>(std::ssize(reader_->space()[0]), 1, kLargestRead);
+  const Index mark = std::clamp<Index>(std::ssize(reader_.space()[0]), 1, kLargestRead);
   if (std::exchange(low_water_mark_, mark) != mark)
     set_low_water_mark(socket_.native_handle(), mark);
-  socket_.async_read_some(buffers_of(*reader_), [this](const std::error_code& error, Index count) {
-    if (error) return lose(describe(error));
+  socket_.async_read_some(buffers_of(reader_), [this, self = shared_from_this()](
+                                                   const std::error_code& error, Index count) {
+    if (error || owner_ == nullptr) return lose(describe(error));
     try {
-      reader_->commit(count);
+      reader_.commit(count);
     } catch (const LinkError& damage) {
       return lose(damage.what());
     } catch (const std::exception& failure) {
-      return mesh_.abort(failure.what());
+      return lose(failure.what(), true);
     }
     read();
   });
 }
 
-void Channel::lose(const std::string& why) {
-  mesh_.abort(fmt::format("lost the link to rank {}: {}", peer_, why), peer_);
+void Channel::lose(const std::string& why, bool is_local) {
+  if (owner_ != nullptr) owner_->on_lost(why, is_local);
 }
 
 std::span<std::uint8_t> Channel::begin_frame(Index size) {
   if (size != (sealed_ ? seal_.size : Index{sizeof seal_})) throw LinkError(kDamaged);
   if (!sealed_) return writable_bytes_of(std::span(&seal_, 1));
-  incoming_ = mesh_.allocate(size);
+  incoming_ = pool_->allocate(size);
   return incoming_.bytes();
 }
 
 void Channel::end_frame(Index tag) {
   sealed_ = !sealed_;
   if (sealed_ ? tag != 0 : Seal::of(tag, incoming_.bytes()) != seal_) throw LinkError(kDamaged);
-  if (!sealed_ && Tag(tag) != kKeepAlive) mesh_.deliver(peer_, Tag(tag), std::move(incoming_));
+  if (!sealed_ && owner_ != nullptr) owner_->on_message(Tag(tag), std::move(incoming_));
 }
 
 }  // namespace millrace::inline messages

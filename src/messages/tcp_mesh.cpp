@@ -1,63 +1,161 @@
-// Either of two ranks may call the other. The one that is called accepts by sending a keep-alive,
-// and refuses by hanging up. If both call at once, the lower rank's call is the one accepted.
 #include "messages/tcp_mesh.hpp"
 
-#include <asio/read.hpp>
-#include <set>
+#include <future>
 
-#include "messages/channel.hpp"
+#include "messages/line.hpp"
 
 namespace millrace::inline messages {
 namespace {
 
-constexpr Seconds kFirstRedial{0.01};
 // Longer than a step, so that only buffers that no step uses are given back.
 constexpr Index kTicksPerTrim = 20;
 // A connection with under this fraction of the heaviest one's bytes shows latency, not speed.
 constexpr Index kLightestCounted = 16;
 
-class TcpMesh final : public Mesh {
+// A seat, as a call names it.
+using SeatId = std::pair<Rank, Index>;
+using Lines = std::map<std::pair<Rank, Lane>, std::shared_ptr<Line>>;
+
+Index number_for(const std::string& text) { return static_cast<Index>(checksum(bytes_of(text))); }
+
+SeatId id_of(const Seat& seat) {
+  return {seat.rank, seat.is_sole ? 0 : number_for(seat.address.text())};
+}
+
+}  // namespace
+
+// The lines, and the thread that serves them.
+class Links::Exchange {
  public:
-  TcpMesh(const MeshMembership& membership, Descriptor listener)
-      : Mesh(membership.rank, std::make_shared<MessagePool>()),
-        job_(static_cast<Index>(checksum(bytes_of(membership.job)))),
-        attempt_(membership.attempt),
-        times_(membership.times),
-        switchboard_(membership.key),
-        ticker_(context()) {
-    for (const auto& [peer, address] : membership.peers) {
-      if (peer == rank()) continue;
-      for (const Lane lane : {Lane::bulk, Lane::express})
-        lines_.try_emplace({peer, lane}, *this, peer, lane, address);
-    }
-    asio::post(context(), [this, listener = std::move(listener)]() mutable {
-      switchboard_.answer(std::move(listener), std::bind_front(&TcpMesh::answer, this));
+  Exchange(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
+           Descriptor listener)
+      : job_(number_for(job)),
+        own_(id_of(own)),
+        times_(times),
+        switchboard_(std::move(key)),
+        ticker_(*switchboard_.context()) {
+    run([&] {
+      switchboard_.answer(std::move(listener), std::bind_front(&Exchange::answer, this));
       prefer_short_turns();
       tick();
     });
   }
 
-  ~TcpMesh() override {
+  ~Exchange() {
     switchboard_.stop([this] {
       stopped_ = true;
       ticker_.cancel();
-      for (auto& [key, line] : lines_) {
-        std::error_code ignored;
-        line.calling.close(ignored);
-        line.redial.cancel();
-        line.channel.close();
+      for (auto& [key, line] : lines_) line->close();
+    });
+  }
+
+  Rank rank() const { return own_.first; }
+  const std::shared_ptr<MessagePool>& pool() const { return pool_; }
+  // The present mesh's. They change only in `join` and `leave`.
+  const Lines& joined() const { return joined_; }
+
+  void join(Mesh& mesh, Index epoch, const std::map<Rank, Seat>& peers) {
+    run([&] {
+      for (const auto& [peer, seat] : peers) {
+        if (peer == rank()) continue;
+        for (const Lane lane : {Lane::bulk, Lane::express})
+          (joined_[{peer, lane}] = line_to(id_of(seat), lane))
+              ->join(mesh, epoch, peer, seat.address);
       }
     });
   }
 
+  void dismiss(Rank peer) {
+    run([&] {
+      for (const Lane lane : {Lane::bulk, Lane::express}) joined_.at({peer, lane})->leave();
+    });
+  }
+
+  void leave() {
+    run([&] {
+      for (const auto& [key, line] : std::exchange(joined_, {})) line->leave();
+      drop_unused_lines();
+    });
+  }
+
+ private:
+  // On the switchboard's thread, while the caller waits.
+  void run(const std::function<void()>& work) {
+    const auto task = std::make_shared<std::packaged_task<void()>>(work);
+    std::future<void> done = task->get_future();
+    asio::post(*switchboard_.context(), [task] { (*task)(); });
+    done.get();
+  }
+
+  Purpose purpose_of(const SeatId& caller, Rank answerer, Lane lane) const {
+    return {job_, caller.second, caller.first.value, answerer.value, static_cast<Index>(lane)};
+  }
+
+  const std::shared_ptr<Line>& line_to(const SeatId& seat, Lane lane) {
+    std::shared_ptr<Line>& line = lines_[{seat, lane}];
+    if (!line)
+      line = std::make_shared<Line>(switchboard_, pool_, times_, purpose_of(own_, seat.first, lane),
+                                    seat < own_);
+    return line;
+  }
+
+  // A caller that is in no mesh with this process may be about to join one.
+  void answer(Socket socket, const Purpose& purpose) {
+    const SeatId caller{Rank(purpose[2]), purpose[1]};
+    const Lane lane = purpose[4] == 0 ? Lane::bulk : Lane::express;
+    if (purpose == purpose_of(caller, rank(), lane))
+      line_to(caller, lane)->answer(std::move(socket));
+  }
+
+  void drop_unused_lines() {
+    std::erase_if(lines_, [](const auto& entry) {
+      if (entry.second->is_in_use()) return false;
+      entry.second->close();
+      return true;
+    });
+  }
+
+  void tick() {
+    if (stopped_) return;
+    for (const auto& [key, line] : lines_) line->tick();
+    if (++ticks_ % kTicksPerTrim == 0) {
+      pool_->trim();
+      drop_unused_lines();
+    }
+    expire_after(ticker_, times_.tick);
+    ticker_.async_wait([this](const std::error_code&) { tick(); });
+  }
+
+  Index job_;
+  SeatId own_;
+  MeshTimes times_;
+  std::shared_ptr<MessagePool> pool_ = std::make_shared<MessagePool>();
+  Switchboard switchboard_;
+  asio::steady_timer ticker_;
+  std::map<std::pair<SeatId, Lane>, std::shared_ptr<Line>> lines_;
+  Lines joined_;
+  Index ticks_ = 0;
+  bool stopped_ = false;
+};
+
+namespace {
+
+class TcpMesh final : public Mesh {
+ public:
+  TcpMesh(std::shared_ptr<Links::Exchange> exchange, Index epoch, const std::map<Rank, Seat>& peers)
+      : Mesh(exchange->rank(), exchange->pool()), exchange_(std::move(exchange)) {
+    exchange_->join(*this, epoch, peers);
+  }
+  ~TcpMesh() override { exchange_->leave(); }
+
   void prepare(Rank peer, Tag tag) override {
-    if (peer != rank()) wanted_line(peer, tag);
+    if (peer != rank()) line_for(peer, tag).want();
   }
 
   Packets packets() override {
     Packets total;
-    for (auto& [key, line] : lines_) {
-      const TcpProgress progress = line.channel.progress();
+    for (const auto& [key, line] : exchange_->joined()) {
+      const TcpProgress progress = line->progress();
       total.sent += progress.packets_sent;
       total.bare_acknowledgements += progress.bare_acknowledgements_sent;
       total.bytes_resent += progress.bytes_resent;
@@ -67,164 +165,83 @@ class TcpMesh final : public Mesh {
 
   // A slow machine holds up all its own connections, but only one of each peer's.
   double take_seconds_sending() override {
+    usage_.resize(exchange_->joined().size());
     Index heaviest = 0;
-    for (auto& [key, line] : lines_) {
-      const TcpProgress before = std::exchange(line.total, line.channel.progress());
-      line.recent = {.bytes_delivered = line.total.bytes_delivered - before.bytes_delivered,
-                     .seconds_sending = line.total.seconds_sending - before.seconds_sending};
-      heaviest = std::max(heaviest, line.recent.bytes_delivered);
+    for (auto usage = usage_.begin(); const auto& [key, line] : exchange_->joined()) {
+      auto& [total, recent] = *usage++;
+      const TcpProgress before = std::exchange(total, line->progress());
+      recent = {.bytes_delivered = total.bytes_delivered - before.bytes_delivered,
+                .seconds_sending = total.seconds_sending - before.seconds_sending};
+      heaviest = std::max(heaviest, recent.bytes_delivered);
     }
     std::optional<double> least;
-    for (const auto& [key, line] : lines_) {
-      const Index bytes = line.recent.bytes_delivered;
+    for (const auto& [total, recent] : usage_) {
+      const Index bytes = recent.bytes_delivered;
       if (bytes * kLightestCounted <= heaviest) continue;
       const double as_if_heaviest =
-          line.recent.seconds_sending * static_cast<double>(heaviest) / static_cast<double>(bytes);
+          recent.seconds_sending * static_cast<double>(heaviest) / static_cast<double>(bytes);
       least = std::min(least.value_or(as_if_heaviest), as_if_heaviest);
     }
     return least.value_or(0);
   }
 
  private:
-  // A channel, and what it takes to open it and to know that its peer is alive.
-  struct Line {
-    Line(TcpMesh& mesh, Rank to, Lane which, Address where)
-        : peer(to),
-          lane(which),
-          address(std::move(where)),
-          channel(mesh, to, mesh.context()),
-          calling(mesh.context()),
-          redial(mesh.context()) {}
-
-    Rank peer;
-    Lane lane;
-    Address address;
-    Channel channel;
-    std::atomic<bool> wanted{false};
-    Socket calling;  // authenticated, and waiting to be accepted
-    FrameHeader acceptance;
-    asio::steady_timer redial;
-    Seconds redial_delay = kFirstRedial;
-    std::string last_failure = "no answer";
-    Index silent_ticks = 0;
-    Index idle_ticks = 0;
-    TcpProgress total;  // these two are the stepping thread's
+  struct LineUsage {
+    TcpProgress total;
     TcpProgress recent;
   };
 
-  asio::io_context& context() const { return *switchboard_.context(); }
-
   void transmit(Rank to, Tag tag, Message message) override {
-    wanted_line(to, tag).channel.send(tag, std::move(message));
+    line_for(to, tag).send(tag, std::move(message));
   }
 
   Index peers() const override {
     Index count = 0;
     std::optional<Rank> counted;
-    for (const auto& [key, line] : lines_) {
-      if (!line.channel.is_open()) continue;
-      if (std::exchange(counted, line.peer) != line.peer) ++count;
-    }
+    for (const auto& [key, line] : exchange_->joined())
+      if (line->is_open() && std::exchange(counted, key.first) != key.first) ++count;
     return count;
   }
 
-  Line& wanted_line(Rank peer, Tag tag) {
-    const auto found = lines_.find({peer, lane_of(tag)});
-    if (found == lines_.end()) fail<std::logic_error>("rank {} cannot reach rank {}", rank(), peer);
-    Line& line = found->second;
-    if (!line.wanted && !line.wanted.exchange(true))
-      asio::post(context(), [this, &line] { call(line); });
-    return line;
+  Line& line_for(Rank peer, Tag tag) const {
+    const auto found = exchange_->joined().find({peer, lane_of(tag)});
+    if (found == exchange_->joined().end())
+      fail<std::logic_error>("rank {} cannot reach rank {}", rank(), peer);
+    return *found->second;
   }
 
-  Purpose purpose_of(Rank caller, Rank answerer, Lane lane) const {
-    return {job_, attempt_.value, caller.value, answerer.value, static_cast<Index>(lane)};
-  }
-
-  bool settled(const Line& line) const { return stopped_ || line.channel.is_open(); }
-
-  void call(Line& line) {
-    if (settled(line)) return;
-    in_use_.insert(&line);
-    switchboard_.call(line.address, purpose_of(rank(), line.peer, line.lane), std::nullopt,
-                      [this, &line](Socket socket, const std::string& error) {
-                        if (!error.empty()) return call_later(line, error);
-                        line.calling = std::move(socket);
-                        await_acceptance(line);
-                      });
-  }
-
-  void await_acceptance(Line& line) {
-    asio::async_read(line.calling, asio::buffer(line.acceptance.bytes().data(), kFrameHeaderBytes),
-                     [this, &line](const std::error_code& error, std::size_t) {
-                       Socket socket = std::move(line.calling);
-                       if (error) return call_later(line, "it is not running this attempt");
-                       if (!settled(line)) line.channel.open(std::move(socket));
-                     });
-  }
-
-  void call_later(Line& line, const std::string& failure) {
-    if (settled(line)) return;
-    line.last_failure = failure;
-    expire_after(line.redial, line.redial_delay);
-    line.redial_delay = std::min(2 * line.redial_delay, times_.tick / 2);
-    line.redial.async_wait([this, &line](const std::error_code&) { call(line); });
-  }
-
-  void answer(Socket socket, const Purpose& purpose) {
-    const Rank caller(purpose[2]);
-    const Lane lane = purpose[4] == 0 ? Lane::bulk : Lane::express;
-    const auto found = lines_.find({caller, lane});
-    if (found == lines_.end() || purpose != purpose_of(caller, rank(), lane)) return;
-    Line& line = found->second;
-    if (settled(line) || (line.wanted && rank() < caller)) return;
-    // Eight bytes always fit in a new connection.
-    std::error_code error;
-    socket.send(asio::buffer(FrameHeader().bytes().data(), kFrameHeaderBytes), 0, error);
-    if (error) return;
-    in_use_.insert(&line);
-    line.channel.open(std::move(socket));
-  }
-
-  void tick() {
-    if (stopped_) return;
-    for (Line* line : in_use_) watch(*line);
-    if (++ticks_ % kTicksPerTrim == 0) pool().trim();
-    expire_after(ticker_, times_.tick);
-    ticker_.async_wait([this](const std::error_code&) { tick(); });
-  }
-
-  void watch(Line& line) {
-    line.silent_ticks = line.channel.take_heard() ? 0 : line.silent_ticks + 1;
-    const double silence = static_cast<double>(line.silent_ticks) * times_.tick.count();
-    if (!line.channel.is_open()) {
-      if (line.silent_ticks >= times_.first_contact_ticks)
-        abort(fmt::format("could not reach rank {} in {:g} s: {}", line.peer, silence,
-                          line.last_failure),
-              line.peer);
-      return;
-    }
-    if (line.silent_ticks >= times_.silence_ticks)
-      abort(fmt::format("heard nothing from rank {} for {:g} s", line.peer, silence), line.peer);
-    line.idle_ticks = line.channel.take_spoken() ? 0 : line.idle_ticks + 1;
-    if (line.idle_ticks >= times_.keep_alive_ticks) line.channel.send_keep_alive();
-  }
-
-  Index job_;
-  Attempt attempt_;
-  MeshTimes times_;
-  Switchboard switchboard_;
-  asio::steady_timer ticker_;
-  std::map<std::pair<Rank, Lane>, Line> lines_;
-  std::set<Line*> in_use_;
-  Index ticks_ = 0;
-  bool stopped_ = false;
+  std::shared_ptr<Links::Exchange> exchange_;
+  std::vector<LineUsage> usage_;
 };
 
 }  // namespace
 
+Links::Links(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
+             Descriptor listener)
+    : exchange_(std::make_shared<Exchange>(job, own, std::move(key), times, std::move(listener))) {}
+
+std::unique_ptr<Mesh> Links::join(Index epoch, const std::map<Rank, Seat>& peers) {
+  return std::make_unique<TcpMesh>(exchange_, epoch, peers);
+}
+
+bool Links::is_connected() const {
+  return std::ranges::all_of(exchange_->joined(), [](const auto& entry) {
+    return entry.second->is_open() || !entry.second->is_wanted();
+  });
+}
+
+void Links::dismiss(Rank peer) { exchange_->dismiss(peer); }
+
+std::map<Rank, Seat> seats_of(const std::map<Rank, Address>& peers, bool are_sole) {
+  std::map<Rank, Seat> seats;
+  for (const auto& [rank, address] : peers) seats[rank] = {address, rank, are_sole};
+  return seats;
+}
+
 std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, Descriptor listener) {
-  return std::make_unique<TcpMesh>(membership, std::move(listener));
+  const Seat own{.rank = membership.rank, .is_sole = true};
+  return Links(membership.job, own, membership.key, membership.times, std::move(listener))
+      .join(membership.attempt.value, seats_of(membership.peers, true));
 }
 
 }  // namespace millrace::inline messages

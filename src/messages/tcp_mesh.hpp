@@ -25,6 +25,37 @@ struct MeshTimes {
   }
 };
 
+// Where a solver process is. It keeps its seat, and so its connections, from one mesh to the next.
+struct Seat {
+  Address address;
+  Rank rank;
+  bool is_sole =
+      false;  // no other machine will ever have its rank, so its address may have aliases
+};
+
+// One process's connections to the other solvers of its job. It connects to a peer when it first
+// needs to, and keeps trying while that peer's port still belongs to another job.
+class Links {
+ public:
+  // `listener` may have been used by earlier processes.
+  Links(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
+        Descriptor listener);
+
+  // Returns at once. `epoch` tells this mesh from the job's others, and `peers` are by the ranks
+  // that the mesh knows them by. The last mesh must have been destroyed.
+  std::unique_ptr<Mesh> join(Index epoch, const std::map<Rank, Seat>& peers);
+  // Whether every connection that the mesh has asked for is open, though its peer may not yet have
+  // joined.
+  bool is_connected() const;
+  // The mesh has no more use for `peer`, whose end will not break it.
+  void dismiss(Rank peer);
+
+  class Exchange;
+
+ private:
+  std::shared_ptr<Exchange> exchange_;  // meshes share it
+};
+
 struct MeshMembership {
   std::string job;
   Attempt attempt;
@@ -34,8 +65,9 @@ struct MeshMembership {
   MeshTimes times;
 };
 
-// Returns at once. It connects to a peer when it first needs to, and keeps trying while that peer's
-// port still belongs to another attempt. `listener` may have been used by earlier attempts.
+std::map<Rank, Seat> seats_of(const std::map<Rank, Address>& peers, bool are_sole = false);
+
+// A mesh with links of its own, between ranks that never move.
 std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, Descriptor listener);
 
 }  // namespace millrace::inline messages

@@ -25,9 +25,17 @@ class Ports {
   }
 
   std::unique_ptr<Mesh> mesh(Index rank, Index attempt = 1, MeshTimes times = {}) const {
-    return make_tcp_mesh({"job", Attempt(attempt), Rank(rank), addresses_, {"key"}, times},
-                         Descriptor(::dup(listeners_[rank].get())));
+    return links(rank, times).join(attempt, seats());
   }
+
+  Links links(Index rank, MeshTimes times = {}) const {
+    return {"job",
+            {address(rank), Rank(rank)},
+            {"key"},
+            times,
+            Descriptor(::dup(listeners_[rank].get()))};
+  }
+  std::map<Rank, Seat> seats() const { return seats_of(addresses_); }
 
   Address address(Index rank) const { return addresses_.at(Rank(rank)); }
   void divert(Index rank, const Address& to) { addresses_[Rank(rank)] = to; }
@@ -147,6 +155,55 @@ TEST(TcpMesh, AnotherAttemptIsRefusedAndTheRightOneIsRetried) {
   const auto successor = ports.mesh(1, 2);
   successor->send(Rank(0), tag, successor->copy_of(std::array{2.0}));
   EXPECT_EQ(current->receive(Rank(1), tag).doubles()[0], 2.0);
+}
+
+TEST(TcpMesh, ConnectionsOutliveABrokenMeshAndCarryNothingOfItIntoTheNext) {
+  Ports ports(2);
+  const FaultyWire only_connection(ports.address(1));
+  ports.divert(1, only_connection.address());
+  Links first = ports.links(0), second = ports.links(1);
+  for (Index epoch = 1; epoch <= 20; ++epoch) {
+    const std::vector values(epoch * 20'000, static_cast<double>(epoch));
+    const auto sender = first.join(epoch, ports.seats());
+    const Tag tag = sender->new_tag();
+    for (int count = 0; count < 8; ++count) sender->send(Rank(1), tag, sender->copy_of(values));
+    const auto receiver = second.join(epoch, ports.seats());
+    EXPECT_TRUE(std::ranges::equal(receiver->receive(Rank(0), tag).doubles(), values));
+  }
+}
+
+TEST(TcpMesh, APeerThatIsReplacedBetweenTwoMeshesIsCalledAgain) {
+  const Ports ports(2);
+  Links survivor = ports.links(0);
+  auto mesh = survivor.join(1, ports.seats());
+  const Tag tag = mesh->new_tag();
+  mesh->send(Rank(1), tag, {});
+  auto old_process = ports.mesh(1, 1);
+  old_process->receive(Rank(0), tag);
+
+  mesh.reset();
+  mesh = survivor.join(2, ports.seats());
+  mesh->send(Rank(1), tag, mesh->copy_of(std::array{2.0}));
+  old_process.reset();
+  EXPECT_EQ(ports.mesh(1, 2)->receive(Rank(0), tag).doubles()[0], 2.0);
+}
+
+TEST(TcpMesh, ASuccessorConnectsWhileItsRankIsStillInUse) {
+  const Ports ports(2), spare(2);
+  Links survivor = ports.links(0), successor = spare.links(1);
+  auto mesh = survivor.join(1, ports.seats());
+  const Tag tag = mesh->new_tag();
+  const auto leaving = ports.mesh(1, 1);
+
+  std::map<Rank, Seat> seats = ports.seats();
+  seats[Rank(1)] = spare.seats()[Rank(1)];
+  const auto next = successor.join(2, seats);
+  next->send(Rank(0), tag, next->copy_of(std::array{2.0}));
+  while (!successor.is_connected()) std::this_thread::yield();
+  leaving->send(Rank(0), tag, leaving->copy_of(std::array{1.0}));
+  EXPECT_EQ(mesh->receive(Rank(1), tag).doubles()[0], 1.0);
+  mesh.reset();
+  EXPECT_EQ(survivor.join(2, seats)->receive(Rank(1), tag).doubles()[0], 2.0);
 }
 
 TEST(TcpMesh, AClosedLinkBreaksItAndNamesThePeer) {

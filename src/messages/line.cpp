@@ -1,0 +1,180 @@
+// Either end may call the other. The one that is called accepts by sending an empty frame, and
+// refuses by hanging up.
+#include "messages/line.hpp"
+
+#include <asio/read.hpp>
+
+namespace millrace::inline messages {
+namespace {
+
+constexpr Seconds kFirstRedial{0.01};
+// Mesh::new_tag never gives these.
+constexpr Tag kKeepAlive{0};
+constexpr Tag kEpoch{1};
+
+}  // namespace
+
+Line::Line(Switchboard& switchboard, std::shared_ptr<MessagePool> pool, const MeshTimes& times,
+           const Purpose& purpose, bool yields)
+    : switchboard_(switchboard),
+      pool_(std::move(pool)),
+      times_(times),
+      purpose_(purpose),
+      yields_(yields),
+      calling_(*switchboard.context()),
+      redial_(*switchboard.context()) {}
+
+void Line::join(Mesh& mesh, Index epoch, Rank peer, const Address& address) {
+  mesh_ = &mesh;
+  epoch_ = epoch;
+  peer_ = peer;
+  address_ = address;
+  redial_delay_ = kFirstRedial;
+  last_failure_ = "no answer";
+  if (open_)
+    announce();
+  else
+    silent_ticks_ = 0;
+}
+
+void Line::leave() {
+  mesh_ = nullptr;
+  wanted_ = flowing_ = false;
+  if (std::exchange(failed_, false)) hang_up();
+  const std::lock_guard lock(mutex_);
+  held_.clear();
+}
+
+void Line::close() {
+  leave();
+  hang_up();
+  std::error_code ignored;
+  calling_.close(ignored);
+  redial_.cancel();
+}
+
+void Line::send(Tag tag, Message message) {
+  want();
+  if (!flowing_) {
+    const std::lock_guard lock(mutex_);
+    if (!flowing_) return void(held_.emplace_back(tag, std::move(message)));
+  }
+  channel_->send(tag, std::move(message));
+}
+
+void Line::want() {
+  if (wanted_ || wanted_.exchange(true)) return;
+  asio::post(*switchboard_.context(), [this, self = shared_from_this()] {
+    if (!is_calling_) call();
+  });
+}
+
+TcpProgress Line::progress() { return flowing_ ? channel_->progress() : TcpProgress{}; }
+
+void Line::call() {
+  is_calling_ = wanted_ && !open_;
+  if (!is_calling_) return;
+  switchboard_.call(address_, purpose_, std::nullopt,
+                    [this, self = shared_from_this()](Socket socket, const std::string& error) {
+                      if (!error.empty()) return call_later(error);
+                      calling_ = std::move(socket);
+                      await_acceptance();
+                    });
+}
+
+void Line::await_acceptance() {
+  asio::async_read(calling_, asio::buffer(acceptance_.bytes().data(), kFrameHeaderBytes),
+                   [this, self = shared_from_this()](const std::error_code& error, std::size_t) {
+                     Socket socket = std::move(calling_);
+                     if (error) return call_later("it is not running this job");
+                     is_calling_ = false;
+                     if (mesh_ != nullptr && !open_) open(std::move(socket));
+                   });
+}
+
+void Line::call_later(const std::string& failure) {
+  is_calling_ = wanted_ && !open_;
+  if (!is_calling_) return;
+  last_failure_ = failure;
+  expire_after(redial_, redial_delay_);
+  redial_delay_ = std::min(2 * redial_delay_, times_.tick / 2);
+  redial_.async_wait([this, self = shared_from_this()](const std::error_code&) { call(); });
+}
+
+void Line::answer(Socket socket) {
+  if (open_ || (is_calling_ && !yields_)) return;
+  // Eight bytes always fit in a new connection.
+  std::error_code error;
+  socket.send(asio::buffer(FrameHeader().bytes().data(), kFrameHeaderBytes), 0, error);
+  if (!error) open(std::move(socket));
+}
+
+void Line::open(Socket socket) {
+  channel_ = std::make_shared<Channel>(static_cast<Owner&>(*this), pool_, std::move(socket));
+  open_ = true;
+  channel_->start();
+  if (mesh_ != nullptr) announce();
+}
+
+void Line::hang_up() {
+  if (channel_) std::exchange(channel_, nullptr)->close();
+  open_ = false;
+  peers_epoch_.reset();
+}
+
+void Line::announce() {
+  Message message = pool_->allocate(sizeof epoch_);
+  std::memcpy(message.bytes().data(), &epoch_, sizeof epoch_);
+  channel_->send(kEpoch, std::move(message));
+  flow_if_agreed();
+}
+
+void Line::flow_if_agreed() {
+  if (mesh_ == nullptr || peers_epoch_ != epoch_) return;
+  const std::lock_guard lock(mutex_);
+  for (auto& [tag, message] : held_) channel_->send(tag, std::move(message));
+  held_.clear();
+  flowing_ = true;
+}
+
+void Line::on_message(Tag tag, Message message) {
+  if (tag == kEpoch && message.size() == sizeof epoch_) {
+    std::memcpy(&peers_epoch_.emplace(), message.bytes().data(), sizeof epoch_);
+    flow_if_agreed();
+  } else if (tag != kKeepAlive && flowing_) {
+    mesh_->deliver(peer_, tag, std::move(message));
+  }
+}
+
+void Line::on_lost(const std::string& why, bool is_local) {
+  if (is_local) return fail(why, std::nullopt);
+  fail(fmt::format("lost the link to rank {}: {}", peer_, why), peer_);
+}
+
+void Line::fail(const std::string& why, std::optional<Rank> suspect) {
+  if (flowing_) {
+    failed_ = true;
+    return mesh_->abort(why, suspect);
+  }
+  hang_up();
+  if (!is_calling_) call_later(why);
+}
+
+void Line::tick() {
+  if (!wanted_ && !open_) return;
+  silent_ticks_ = open_ && channel_->take_heard() ? 0 : silent_ticks_ + 1;
+  const double silence = static_cast<double>(silent_ticks_) * times_.tick.count();
+  if (!open_) {
+    if (silent_ticks_ >= times_.first_contact_ticks && mesh_ != nullptr)
+      mesh_->abort(
+          fmt::format("could not reach rank {} in {:g} s: {}", peer_, silence, last_failure_),
+          peer_);
+    return;
+  }
+  idle_ticks_ = channel_->take_spoken() ? 0 : idle_ticks_ + 1;
+  if (idle_ticks_ >= times_.keep_alive_ticks) channel_->send(kKeepAlive, pool_->allocate(0));
+  if (silent_ticks_ >= times_.silence_ticks)
+    fail(fmt::format("heard nothing from rank {} for {:g} s", peer_, silence), peer_);
+}
+
+}  // namespace millrace::inline messages
