@@ -10,6 +10,7 @@ namespace {
 
 // Waiting in slices means that a pause of this process uses up only one of them.
 constexpr Seconds kLongestSlice{0.25};
+constexpr std::size_t kLargestTlsRead = 128 << 10;
 
 std::string describe(int error) { return std::generic_category().message(error); }
 
@@ -28,7 +29,7 @@ BlockingLink::BlockingLink(Descriptor socket, Seconds patience, const std::stop_
   tune_connection(descriptor());
 }
 
-BlockingLink BlockingLink::connect(const Address& address, const ClusterKey& key, Seconds patience,
+BlockingLink BlockingLink::connect(const Address& address, const LinkKey& key, Seconds patience,
                                    const std::stop_token& stop) {
   try {
     const sockaddr_in endpoint = resolve(address);
@@ -37,7 +38,10 @@ BlockingLink BlockingLink::connect(const Address& address, const ClusterKey& key
     // The first write waits for the connection, and reports its failure.
     if (::connect(link.descriptor(), peer, sizeof endpoint) != 0 && errno != EINPROGRESS)
       throw LinkError(describe(errno));
-    link.greet(Handshake::caller(key));
+    if (const auto* const derived = std::get_if<TlsKey>(&key))
+      link.greet(TlsSession::caller(*derived));
+    else
+      link.greet(Handshake::caller(std::get<ClusterKey>(key)));
     return link;
   } catch (const std::runtime_error& error) {
     fail<LinkError>("cannot connect to {}: {}", address.text(), error.what());
@@ -47,19 +51,28 @@ BlockingLink BlockingLink::connect(const Address& address, const ClusterKey& key
 BlockingLink BlockingLink::accepted(Descriptor socket, const ClusterKey& key, Seconds patience,
                                     const std::stop_token& stop) {
   BlockingLink link(std::move(socket), patience, stop);
-  link.greet(Handshake::answerer(key));
+  std::uint8_t first = 0;
+  link.read_some({&first, 1}, MSG_PEEK);
+  if (is_tls_opening(first))
+    link.greet(TlsSession::answerer(key));
+  else
+    link.greet(Handshake::answerer(key));
   return link;
 }
 
 void BlockingLink::send(ByteView frame) {
   FrameHeader header(std::ssize(frame));
-  write(header.bytes(), frame.first(header.size(kLargestFrame)));
+  frame = frame.first(header.size(kLargestFrame));
+  if (!tls_) return write(header.bytes(), frame);
+  tls_->encrypt(header.bytes());
+  tls_->encrypt(frame);
+  flush_tls();
 }
 
-void BlockingLink::receive(Bytes& frame) {
+void BlockingLink::receive(Bytes& frame, Index largest) {
   FrameHeader header;
   read(header.bytes());
-  frame.resize(header.size(kLargestFrame));
+  frame.resize(header.size(largest));
   read(frame);
 }
 
@@ -73,6 +86,22 @@ void BlockingLink::greet(Handshake handshake) {
     read(handshake.input());
   }
   if (handshake.purpose() != Purpose{}) throw LinkError("the peer called the wrong port");
+}
+
+void BlockingLink::greet(TlsSession session) {
+  for (tls_ = std::move(session); !tls_->greet(); feed_tls()) flush_tls();
+  flush_tls();
+}
+
+// A frame leaves in one call, where the library would make a packet of each 16 KiB.
+void BlockingLink::flush_tls() {
+  write(tls_->output());
+  tls_->clear_output();
+}
+
+void BlockingLink::feed_tls() {
+  std::array<std::uint8_t, kLargestTlsRead> arrived;
+  tls_->feed(ByteView(arrived).first(read_some(arrived)));
 }
 
 void BlockingLink::write(ByteView head, ByteView body) {
@@ -95,15 +124,19 @@ void BlockingLink::write(ByteView head, ByteView body) {
 
 void BlockingLink::read(std::span<std::uint8_t> into) {
   while (!into.empty()) {
+    const Index count = tls_ ? tls_->decrypt(into) : read_some(into);
+    if (count == 0) feed_tls();
+    into = into.subspan(count);
+  }
+}
+
+Index BlockingLink::read_some(std::span<std::uint8_t> into, int flags) {
+  for (;; await(POLLIN)) {
     require_running();
-    const ssize_t count = ::recv(descriptor(), into.data(), into.size(), 0);
+    const ssize_t count = ::recv(descriptor(), into.data(), into.size(), flags);
+    if (count > 0) return count;
     if (count == 0) throw LinkError("the peer closed the connection");
-    if (count > 0) {
-      into = into.subspan(count);
-    } else {
-      if (!would_block()) throw LinkError(describe(errno));
-      await(POLLIN);
-    }
+    if (!would_block()) throw LinkError(describe(errno));
   }
 }
 

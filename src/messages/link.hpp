@@ -3,12 +3,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
+#include <variant>
 
 #include "base/bytes.hpp"
 #include "base/clock.hpp"
 #include "messages/address.hpp"
-#include "messages/handshake.hpp"
+#include "messages/tls.hpp"
 
 namespace millrace::inline messages {
 
@@ -51,20 +53,26 @@ class Network {
   std::unique_ptr<State> state_;
 };
 
+// A node's key, or one that was derived from it. A link that opens with the latter is encrypted.
+using LinkKey = std::variant<ClusterKey, TlsKey>;
+
 // The same handshake and frames for a thread that can wait, as bulk transfers do: the kernel's
 // flow control holds the sender back. Each call throws LinkError if the peer makes no progress
 // for `patience`, or as soon as `stop` is requested.
 class BlockingLink {
  public:
-  static BlockingLink connect(const Address& address, const ClusterKey& key, Seconds patience,
+  static BlockingLink connect(const Address& address, const LinkKey& key, Seconds patience,
                               const std::stop_token& stop = {});
-  // Over a socket from accept(2).
+  // Over a socket from accept(2). The caller may have either kind of key.
   static BlockingLink accepted(Descriptor socket, const ClusterKey& key, Seconds patience,
                                const std::stop_token& stop = {});
 
+  // Of the derived key that the link was opened with, or null if it was the cluster's own.
+  const std::string* identity() const { return tls_ ? &tls_->identity() : nullptr; }
+
   void send(ByteView frame);
   // Reuses the capacity of `frame`.
-  void receive(Bytes& frame);
+  void receive(Bytes& frame, Index largest = kLargestFrame);
   // For socket options, and for shutdown(2) from another thread.
   int descriptor() const { return socket_->descriptor.get(); }
 
@@ -79,12 +87,17 @@ class BlockingLink {
   BlockingLink(Descriptor socket, Seconds patience, const std::stop_token& stop);
   void require_running() const;
   void greet(Handshake handshake);
+  void greet(TlsSession session);
+  void flush_tls();
+  void feed_tls();
   void write(ByteView head, ByteView body = {});
   void read(std::span<std::uint8_t> into);
+  Index read_some(std::span<std::uint8_t> into, int flags = 0);
   void await(short events);
 
   std::unique_ptr<StoppableSocket> socket_;
   Seconds patience_;
+  std::optional<TlsSession> tls_;
 };
 
 }  // namespace millrace::inline messages

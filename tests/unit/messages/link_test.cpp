@@ -80,7 +80,7 @@ TEST_F(EchoServer, ABlockingLinkSpeaksTheSameProtocol) {
 TEST_F(EchoServer, TheWrongKeyIsRefusedByName) {
   Network client({"another key"});
   EXPECT_THAT(run_to_close(*client.connect(address_, kPatience)).why, HasSubstr("key"));
-  EXPECT_THROW(BlockingLink::connect(address_, {""}, kPatience), LinkError);
+  EXPECT_THROW(BlockingLink::connect(address_, ClusterKey{""}, kPatience), LinkError);
   EXPECT_EQ(accepted_, 0);
 }
 
