@@ -1,6 +1,7 @@
 #include "cluster/leader/records.hpp"
 
 #include "base/json.hpp"
+#include "case/case_file.hpp"
 
 namespace millrace::leader {
 
@@ -13,7 +14,7 @@ MILLRACE_JSON(Member, name, boot_id, mesh)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(AttemptRecord, layout, members, arithmetic, revision, from, replay_to, overtook,
-              lineages, history, balanced_for)
+              lineages, history)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -70,7 +71,10 @@ T unpack(ByteView bytes) {
          format, kFormat);
   if (stored.contains("sum") && !is_sound(bytes))
     fail("one of the cluster's records is damaged on this coordinator's disk");
-  return stored.at("record").get<T>();
+  T record = stored.at("record").get<T>();
+  if constexpr (std::is_same_v<T, JobSpec>)
+    record.settings = read_stored_case(stored.at("record").at("settings"), record.case_text);
+  return record;
 }
 
 #define MILLRACE_STORED(Type)       \
