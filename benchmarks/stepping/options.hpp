@@ -38,8 +38,8 @@ void run_with_options(std::span<char*> arguments, Options options, const Body& b
                   {"cfl", 0},
                   {"frame", 0.8},
                   {"seed", 1},
-                  {"rows", 1},
-                  {"columns", 1},
+                  {"in_x", 1},
+                  {"in_z", 1},
                   {"threads", 1},
                   {"one_solve", 1},
                   {"surface", 1}});
@@ -49,7 +49,7 @@ void run_with_options(std::span<char*> arguments, Options options, const Body& b
   }
   const Case settings = case_of(options);
   const Layout layout = Layout::even(
-      settings.grid, static_cast<Index>(options["rows"]), static_cast<Index>(options["columns"]),
+      settings.grid, static_cast<Index>(options["in_x"]), static_cast<Index>(options["in_z"]),
       options["surface"] != 0 ? PressureMethod::surface : PressureMethod::transpose2,
       options["one_solve"] != 0 ? Scheme::rk3_one_solve : Scheme::rk3);
   run_in_process(layout, static_cast<int>(options["threads"]),

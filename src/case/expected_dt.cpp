@@ -10,7 +10,6 @@ namespace {
 
 // Below this bulk Reynolds number, U_b h / nu, turbulence dies away.
 constexpr double kLeastTurbulentReynolds = 600;
-constexpr double kWidthOfPeaks = 3;  // in cells: the peak of speed over the peak of strain
 // In wall units: the strongest cross-flows, and the height at which they meet the thinnest cells.
 constexpr double kStrongestV = 3;
 constexpr double kStrongestW = 3;
@@ -55,7 +54,7 @@ Peaks turbulent_peaks(const Case& settings, double burst_strength) {
   const double across =
       burst_strength * friction * (kStrongestV / grid.dy(j) + kStrongestW / grid.dz());
   const double speed = std::hypot(along, across);
-  return {.speed = speed, .strain = speed / kWidthOfPeaks};
+  return {.speed = speed};
 }
 
 double dt_with_bursts(const Case& settings, double burst_strength) {

@@ -1,12 +1,29 @@
 // How long a step may be.
 #pragma once
 
+#include <cstdlib>
+
 #include "case/case.hpp"
-#include "grid/peaks.hpp"
 
 namespace millrace::inline cases {
 
-inline constexpr double kDefaultCfl = 2.3;
+inline double tune(const char* name, double usual) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::atof(text) : usual;
+}
+
+inline const double kDefaultCfl = tune("CFL", 2.2);
+// Advection in y is explicit up to this CFL number. The rest of v, its *excess*, is implicit.
+inline const double kExplicitCflInY = tune("CAP", 1);
+
+// What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus the explicit part of
+// |v|/dy.
+struct Peaks {
+  double speed = 0;        // in any cell
+  double broad_speed = 0;  // the mean plus two standard deviations, in any plane
+  double shear = 0;        // of the mean flow, between any two planes or at a wall
+  double divergence = 0;   // that a whole step without projections gathered, or 0
+};
 
 class StepSize {
  public:
@@ -15,17 +32,18 @@ class StepSize {
   // No step of the job is longer. It depends on the case alone.
   double longest() const { return longest_; }
 
-  // After a step of size `previous`, or 0 at the start, that left a flow with these peaks. Their
-  // divergence is what a whole step without projections gathered, or 0.
+  // After a step of size `previous`, or 0 at the start, that left a flow with these peaks.
   double choose(Peaks peaks, double previous) const;
 
-  // True if no sound flow of this case comes near this |u|/dx + |v|/dy + |w|/dz.
+  // False if a step of this size, which left these peaks, must be taken again at half the size.
+  bool accepts(Peaks peaks, double step) const;
+
+  // True if no sound flow of this case comes near this speed.
   bool is_runaway(double speed) const;
 
  private:
   bool fixed_;
   double cfl_;
-  double shear_cfl_;
   double viscous_rate_;  // 1 / the longest step that viscosity in x and z allows
   double longest_;
 };

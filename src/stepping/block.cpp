@@ -3,25 +3,23 @@
 namespace millrace::inline stepping {
 namespace {
 
-constexpr Index kSkewStep = 7 * kVectorDoubles;
+constexpr Index kGhosts = 2 * kMargin + 1;
+constexpr Index kSkewDoubles = 9 * kVectorDoubles;
+
+Index pitch_of(const Box& box) { return round_up(box.x.size() + kGhosts, kVectorDoubles); }
+Index plane_of(const Box& box) { return pitch_of(box) * (box.z.size() + kGhosts); }
 
 }  // namespace
 
-std::vector<Range> split(Range range, Index largest) {
-  std::vector<Range> parts;
-  const Index count = ceil_div(range.size(), largest);
-  for (Index part = 0; part < count; ++part) parts.push_back(range.part(part, count));
-  return parts;
+// The ghosts before a line's first cell lie in the tail of the line before it.
+Field::Field(const Box& box, Index skew) : buffer_(doubles_for(box) + skew * kSkewDoubles) {
+  const Index first =
+      skew * kSkewDoubles + kVectorDoubles + plane_of(box) + kMargin * pitch_of(box);
+  view_ = {buffer_.data() + first, box, plane_of(box), pitch_of(box)};
 }
 
-Lines::Lines(const Box& box, Index skew) {
-  const Index stride = line_stride(box.x.size());
-  const Index lead = kVectorDoubles + skew * kSkewStep;
-  buffer_ = Buffer(lead + box.y.size() * box.z.size() * stride);
-  view_ = {buffer_.data() + lead, box, box.z.size() * stride, stride};
+Index Field::doubles_for(const Box& box) {
+  return (box.y.size() + 2) * plane_of(box) + 2 * kVectorDoubles;
 }
-
-Field::Field(const Box& box, Index skew)
-    : lines_({widened(box.y), widened(box.z), box.x}, skew), view_(lines_.view().sub(box)) {}
 
 }  // namespace millrace::inline stepping

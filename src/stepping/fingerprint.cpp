@@ -5,10 +5,10 @@
 namespace millrace::inline stepping {
 namespace {
 
-// Lengths with several prime factors, and a band that crosses the blocks.
+// Lengths with several prime factors, and a band.
 Case tiny_case() {
   Case settings;
-  settings.grid = {4, 2, 30, 12, tanh_faces(8, 2)};
+  settings.grid = {4, 2, 30, 14, tanh_faces(8, 2)};
   settings.flow = {0.02, 1.0, std::nullopt, 1.0, 0.1, 0.8};
   return settings;
 }

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/error.hpp"
-#include "stepping/simulation.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -17,24 +16,17 @@ struct Stored {
   History history;
 };
 
-std::string likely_cause(const Case& settings, const History& history) {
-  if (history.step == Step(0)) return "the start field holds values that are not finite, or huge";
-  if (settings.time.dt)
-    return fmt::format(
-        "the fixed dt of {} is probably too long for this grid; shorten it, or remove it to let "
-        "the step adapt",
-        *settings.time.dt);
-  if (settings.time.cfl.value_or(0) > kDefaultCfl)
-    return fmt::format("cfl = {} is probably too high; the default is {}", *settings.time.cfl,
-                       kDefaultCfl);
-  return "the grid is probably too coarse for this Reynolds number; refine it, or lower cfl";
-}
-
 }  // namespace
 
-PressureGuess History::extrapolate(double ahead) const {
-  const double slope = dt > 0 ? (dt + 2 * ahead) / (dt + dt_before) : 0;
+PressureGuess PressureTimes::extrapolate(double time) const {
+  const double slope = newer > older ? (time - newer) / (newer - older) : 0;
   return {1 + slope, -slope};
+}
+
+// A mean over a step stands at the step's middle, and a stage's pressure at its node.
+PressureTimes History::pressure_times(Scheme scheme) const {
+  if (scheme == Scheme::rk3) return {(kStages[2].node - 1) * dt, (kStages[1].node - 1) * dt};
+  return {-dt / 2, -dt - dt_before / 2};
 }
 
 double History::force_at(PressureGuess guess) const {
@@ -48,24 +40,17 @@ void History::record_step(double size, double next_size) {
   next_dt = next_size;
 }
 
-Row History::record_measures(const Measures& measures, const Case& settings,
-                             const StepSize& step_size) {
-  if (!std::isfinite(measures.kinetic_energy + measures.dissipation + measures.speed) ||
-      step_size.is_runaway(measures.speed))
-    fail<BlowUp>("the flow blew up at step {} (time {:.6g}): {}", step, time,
-                 likely_cause(settings, *this));
-
-  const double nu = settings.flow.viscosity;
+Row History::record_measures(const Measures& measures, double viscosity, double speed) {
   const double gain = dt > 0 ? (measures.kinetic_energy - kinetic_energy) / dt : 0;
   const double power = mean_force * (measures.bulk_velocity + bulk_velocity) / 2;
   const Row row{step,
                 time,
                 dt,
-                dt * measures.speed,
+                dt * speed,
                 measures.bulk_velocity,
                 mean_force,
                 measures.wall_stress,
-                nu > 0 ? std::sqrt(std::abs(measures.wall_stress)) / nu : 0,
+                viscosity > 0 ? std::sqrt(std::abs(measures.wall_stress)) / viscosity : 0,
                 measures.turbulent_energy,
                 measures.max_divergence,
                 measures.dissipation,
@@ -73,7 +58,6 @@ Row History::record_measures(const Measures& measures, const Case& settings,
   kinetic_energy = measures.kinetic_energy;
   dissipation = measures.dissipation;
   bulk_velocity = measures.bulk_velocity;
-  if (step == Step(0)) next_dt = step_size.choose({measures.speed}, 0);
   return row;
 }
 

@@ -3,11 +3,17 @@
 
 #include "base/bytes.hpp"
 #include "case/row.hpp"
-#include "case/step_size.hpp"
-#include "kernels/flow/momentum.hpp"
-#include "stepping/diagnostics.hpp"
+#include "stepping/totals.hpp"
 
 namespace millrace::inline stepping {
+
+// The times for which p and p_before stand, from the present.
+struct PressureTimes {
+  double newer = 0;
+  double older = 0;
+
+  PressureGuess extrapolate(double time) const;
+};
 
 struct History {
   Step step;
@@ -15,7 +21,7 @@ struct History {
   double dt = 0;  // of the last step, and of the one before; 0 before the start
   double dt_before = 0;
   double next_dt = 0;
-  // -dp/dx of the stages' last guess, as the projection corrected it, and of the step before.
+  // The -dp/dx that go with p and p_before.
   double force = 0;
   double force_before = 0;
   double mean_force = 0;  // over the last step
@@ -24,19 +30,18 @@ struct History {
   double dissipation = 0;
   double bulk_velocity = 0;
 
-  // Extrapolates the means over the last two steps to `ahead` after the present.
-  PressureGuess extrapolate(double ahead) const;
+  PressureTimes pressure_times(Scheme scheme) const;
   double force_at(PressureGuess guess) const;
 
   // Moves on by a step, whose flow is not yet measured.
   void record_step(double size, double next_size);
-  // Takes in the measures of the present flow, and gives its row. Throws BlowUp.
-  Row record_measures(const Measures& measures, const Case& settings, const StepSize& step_size);
+  // Takes in the measures of the present flow, and gives its row.
+  Row record_measures(const Measures& measures, double viscosity, double speed);
 };
 
 struct SavedHistory {
   History history;
-  bool has_p_before = false;  // among the arrays
+  bool has_p_before = true;  // among the arrays; 0.1.0's rk3 kept none
 };
 
 Bytes encode(const SavedHistory& saved);

@@ -1,29 +1,24 @@
 #include "stepping/simulation.hpp"
 
+#include <cmath>
+
 #include "base/error.hpp"
+#include "physics/starts.hpp"
 #include "stepping/history.hpp"
-#include "stepping/projector.hpp"
-#include "stepping/stage_sweep.hpp"
-#include "stepping/starts.hpp"
+#include "stepping/stepper.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
-constexpr std::array<const char*, kComponents> kComponentNames{"u", "v", "w"};
-constexpr Index kFields = 8;
 constexpr int kFirstTrials = 2;
+constexpr int kMostHalvings = 20;
+constexpr PressureGuess kTakeP{1, 0};
 
-std::vector<Field> make_fields(const Box& box) {
-  std::vector<Field> fields;
-  fields.reserve(kFields);
-  for (Index n = 0; n < kFields; ++n) fields.emplace_back(box, n);
-  return fields;
-}
-
-template <class Change>
-void for_each_line(const View& field, const Change& change) {
-  for (Index j = field.box.y.begin; j < field.box.y.end; ++j)
-    for (Index k = field.box.z.begin; k < field.box.z.end; ++k) change(field.line(j, k), j);
+// The plane means as an array of a save.
+View view_of(std::span<const Horizontal> means) {
+  static_assert(sizeof(Horizontal) == 2 * sizeof(double));
+  return View::packed(const_cast<double*>(&means.front().u),
+                      {{0, std::ssize(means)}, {0, 1}, {0, 2}});
 }
 
 }  // namespace
@@ -31,135 +26,154 @@ void for_each_line(const View& field, const Change& change) {
 struct Simulation::State {
   State(Case given, Team& team) : settings(std::move(given)), block(settings.grid, team) {}
 
-  Peaks step_rk3(double dt);
-  Peaks step_one_solve(double dt);
-  Peaks project_stage(const Stage& stage, double dt, Diagnostics* measures, PlaneMeans& new_means);
-  template <class Body>
-  void for_each_plane(const Body& body) const {
-    const Range y = block.box.y;
-    block.team.threads.for_each(y.size(), [&](Index plane, int) { body(y.begin + plane); });
-  }
+  // Each returns false, and leaves the flow as it was, if the step must be shorter.
+  bool step_one_solve(double dt);
+  bool step_rk3(double dt);
+
+  bool predict(const Sweep& sweep, const Projection& projection, double dt);
+  void take_pressure(double force);
+  void take_measures(const Measures& measures);
+  [[noreturn]] void blow_up() const;
   void begin();
   void find_first_pressure();
-  void fill_pressure_ghosts() const;
   void read_means(ArraySource& arrays);
-  void measure_now();
-  void take_measures();
+  double steepest_shear() const;
+
+  View new_field() { return fields.emplace_back(block.box, std::ssize(fields)).view(); }
+  Velocity new_velocity() { return {new_field(), new_field(), new_field()}; }
 
   const Case settings;
   const Block block;
   const bool one_solve = block.team.layout.scheme == Scheme::rk3_one_solve;
-  const double wall_u = -settings.flow.frame_velocity;
   const StepSize step_size{settings};
-  const Band band{settings.grid, settings.flow.viscosity, step_size.longest()};
+  const Band band{settings, step_size.longest()};
 
-  std::vector<Field> fields = make_fields(block.box);
-  Velocity now{fields[0].view(), fields[1].view(), fields[2].view()};
-  Velocity other{fields[3].view(), fields[4].view(), fields[5].view()};
-  View p = fields[6].view();
-  View p_before = fields[7].view();  // rk3 solves in it
-  PlaneMeans means{block.box.y};
+  std::vector<Field> fields;
+  Velocity now = new_velocity();
+  Velocity other = new_velocity();
+  Velocity third = one_solve ? Velocity{} : new_velocity();
+  View p = new_field();
+  View p_before = new_field();
+  std::vector<Horizontal> means = std::vector<Horizontal>(settings.grid.ny());
+  std::vector<Horizontal> stage_means = means;
   History history;
+  PressureTimes pressure_times;  // during a step
+  Peaks peaks;                   // of the present flow, just before its projection
 
-  Projector projector{block, band, settings.flow};
-  StageSweep stages{block, band, settings.flow, step_size.longest(), projector};
-  Diagnostics diagnostics{block, settings.flow, means};
+  Stepper stepper{block, settings, band, one_solve ? std::ssize(kStages) : 1};
 
   bool measured = false;  // whether `history` has taken in the present flow
   int signal_out = 0;
   int signal_in = 0;
-  std::vector<double> logged_dt;  // the next is last
   std::vector<Row> rows;
   std::size_t rows_taken = 0;
 };
 
-// A projection after every stage.
-Peaks Simulation::State::step_rk3(double dt) {
-  double mean_force = 0;
-  Peaks peaks;
-  for (const Stage& stage : kStages) {
-    peaks = project_stage(stage, dt, &stage == kStages.data() ? &diagnostics : nullptr, means);
-    mean_force += stage.share * history.force;
-  }
-  take_measures();
-  history.force_before = history.force;
-  history.mean_force = settings.flow.bulk_velocity ? mean_force : history.force;
-  return {peaks.speed, peaks.strain};
-}
-
 // The stages take the pressure and force from the last two steps, and one projection corrects them.
-Peaks Simulation::State::step_one_solve(double dt) {
+bool Simulation::State::step_one_solve(double dt) {
   std::array<StageTask, kStages.size()> tasks;
-  std::transform(kStages.begin(), kStages.end(), tasks.begin(), [&](const Stage& stage) {
-    const PressureGuess guess = history.extrapolate(stage.node * dt);
+  std::ranges::transform(kStages, tasks.begin(), [&](const Stage& stage) {
+    const PressureGuess guess = pressure_times.extrapolate(stage.node * dt);
     return StageTask{stage, dt, history.force_at(guess), guess, stage.node > 0};
   });
-  const PressureGuess mean = history.extrapolate(dt / 2);
-  // The stages end in `other`, and their divergence takes the place of the second stage's u.
-  const Projection projection{{other, now[kU], dt, {p, p_before, p_before, mean}},
-                              tasks.back().band_factor()};
-  stages.run({tasks, {now, other}, p, p_before, projection, &diagnostics}, means);
-  diagnostics.start(signal_out);
-  const Projected projected = projector.project(projection, means);
+  const PressureGuess mean = pressure_times.extrapolate(dt / 2);
+  if (!predict({tasks, now, {}, p, p_before, means, !measured}, {other, dt, p_before, mean}, dt))
+    return false;
+
+  history.mean_force = history.force_at(mean) + stepper.correct(means);
+  take_pressure(history.mean_force);
   std::swap(now, other);
+  return true;
+}
+
+// Each stage takes the pressure and force from the last two stages, and a projection corrects them.
+// The last stage overwrites the flow, and so always counts; one stage cannot take a sound flow far.
+bool Simulation::State::step_rk3(double dt) {
+  const std::array<Velocity, kStages.size() + 1> velocities{now, other, third, now};
+  double mean_force = 0;
+  for (std::size_t n = 0; n < kStages.size(); ++n) {
+    const double time = kStages[n].node * dt;
+    const PressureGuess guess = pressure_times.extrapolate(time);
+    const StageTask task{kStages[n], dt, history.force_at(guess), guess};
+    const auto older = n > 0 ? std::optional(velocities[n - 1]) : std::nullopt;
+    const bool sound = predict({{&task, 1}, velocities[n], older, p, p_before, means, !measured},
+                               {velocities[n + 1], task.stage.rate * dt, p_before, guess}, dt);
+    if (!sound && n + 1 < kStages.size()) return false;
+    take_pressure(task.force + stepper.correct(stage_means));
+    pressure_times = {time, pressure_times.newer};
+    mean_force += task.stage.share * history.force;
+  }
+  history.mean_force = settings.flow.pressure_gradient.value_or(mean_force);
+  std::swap(means, stage_means);
+  return true;
+}
+
+// From a projection, which left its pressure in the place of the older one.
+void Simulation::State::take_pressure(double force) {
   std::swap(p, p_before);
-  take_measures();
-  history.mean_force = history.force_at(mean) + projected.added_u / dt;
-  history.force_before = std::exchange(history.force, history.mean_force);
-  return projected.peaks;
+  history.force_before = std::exchange(history.force, force);
 }
 
-// The projection corrects the pressure and force that the stage used.
-Peaks Simulation::State::project_stage(const Stage& stage, double dt, Diagnostics* measures,
-                                       PlaneMeans& new_means) {
-  const StageTask task{stage, dt, history.force};
-  const double step = stage.rate * dt;
-  const Projection projection{{other, p_before, step, {p, p, p}}, task.band_factor()};
-  stages.run({{&task, 1}, {now, other}, p, p, projection, measures}, means);
-  if (measures != nullptr) measures->start(signal_out);
-  const Projected projected = projector.project(projection, new_means);
-  std::swap(now, other);
-  history.force += projected.added_u / step;
-  return projected.peaks;
+bool Simulation::State::predict(const Sweep& sweep, const Projection& projection, double dt) {
+  const SweepTotals& totals = stepper.predict(sweep, projection, dt, signal_out);
+  signal_in = totals.signal;
+  if (sweep.measures) take_measures(totals.measures);
+  peaks = totals.peaks;
+  if (sweep.stages.size() < kStages.size()) peaks.divergence = 0;
+  return step_size.accepts(peaks, dt);
 }
 
-// The measures are of the flow at the step's start, which `settle` may have taken in already.
-void Simulation::State::take_measures() {
-  const Measures measures = diagnostics.finish();
-  signal_in = measures.signal;
-  if (measured) return;
-  const Row row = history.record_measures(measures, settings, step_size);
+void Simulation::State::take_measures(const Measures& measures) {
+  const Row row = history.record_measures(measures, settings.flow.viscosity, peaks.speed);
   measured = true;
   if (block.team.rank() == Rank(0) && row.step > Step(0)) rows.push_back(row);
 }
 
-void Simulation::State::measure_now() {
-  const Profile::Phase phase(block.team.profile, "diagnostics");
-  // In the segments of a first stage, for the same sums.
-  const Segments segments(settings.grid.nx);
-  for_each_plane([&](Index j) {
-    for (Index turn = 0; turn < segments.turns(); ++turn)
-      diagnostics.measure(now, {j, block.box.z, segments.of(turn, 0).front()});
-  });
-  diagnostics.start(0);
-  take_measures();
+void Simulation::State::blow_up() const {
+  const std::string cause =
+      history.next_dt == 0 ? "the start field holds values that are not finite, or huge"
+      : settings.time.dt
+          ? fmt::format(
+                "the fixed dt of {} is probably too long for this grid; shorten it, or "
+                "remove it to let the step adapt",
+                *settings.time.dt)
+          : "no step is short enough for it, so the grid is probably far too coarse for this "
+            "Reynolds number";
+  fail<BlowUp>("the flow blew up at step {} (time {:.6g}): {}",
+               history.step + (history.next_dt > 0 ? 1 : 0), history.time, cause);
 }
 
-// From a velocity in the walls' frame.
+double Simulation::State::steepest_shear() const {
+  const Grid& grid = settings.grid;
+  const auto shear = [&](Horizontal a, Horizontal b, double gap) {
+    return std::sqrt((a.u - b.u) * (a.u - b.u) + (a.w - b.w) * (a.w - b.w)) / gap;
+  };
+  double steepest = 0;
+  for (Index j = 1; j < grid.ny(); ++j)
+    steepest = std::max(steepest, shear(means[j - 1], means[j], grid.gap(j)));
+  return steepest;
+}
+
+// From a velocity in the walls' frame. The second projection removes the first one's round-off, and
+// surveys a flow that has no divergence.
 void Simulation::State::begin() {
-  const Index nx = settings.grid.nx;
-  for (int c = 0; c < kComponents; ++c) {
-    for_each_line(now[c], [&](double* line, Index j) {
-      const Term itself{1, line};
-      const bool on_wall = c == kV && j == 0;
-      combine_lines(line, nx, {&itself, on_wall ? 0U : 1U}, c == kU ? wall_u : 0);
-    });
+  const Box& box = block.box;
+  block.team.threads.for_each(box.y.size(), [&](Index j, int) {
+    for (Index k = box.z.begin; k < box.z.end; ++k) {
+      for (double& u : std::span(now[kU].line(j, k), box.x.size()))
+        u -= settings.flow.frame_velocity;
+      if (j == 0) std::fill_n(now[kV].line(j, k), box.x.size(), 0.0);
+    }
+  });
+  stepper.fill_ghosts(now);
+  for (int pass = 0; pass < 2; ++pass) {
+    predict({.now = now, .p = p}, {other, 1, p_before, kTakeP}, step_size.longest());
+    if (!std::isfinite(peaks.speed) || step_size.is_runaway(peaks.speed)) blow_up();
+    stepper.correct(means);
+    std::swap(now, other);
   }
-  Halo(block, kFluxGhosts).exchange(now);
-  const Projection projection{{now, other[kU], 1, {p, p, p_before}}};
-  for_each_plane([&](Index j) { projector.survey(projection, {j, block.box.z, {block.box.x}}); });
-  projector.project(projection, means);
-  measure_now();
+  peaks.shear = steepest_shear();
+  history.next_dt = step_size.choose(peaks, 0);
   find_first_pressure();
 }
 
@@ -167,31 +181,27 @@ void Simulation::State::begin() {
 // exact. With one they stay bounded where the instantaneous values do not, as for slip at a wall.
 void Simulation::State::find_first_pressure() {
   history.force = settings.flow.pressure_gradient.value_or(0);
-  PlaneMeans unused(block.box.y);
+  const double dt = history.next_dt;
   for (int trial = 0; trial < kFirstTrials; ++trial) {
-    project_stage(kStages[0], history.next_dt, nullptr, unused);
-    std::swap(now, other);
+    const StageTask task{kStages[0], dt, history.force, kTakeP};
+    predict({{&task, 1}, now, {}, p, p_before, means, !measured},
+            {other, task.stage.rate * dt, p_before, kTakeP}, dt);
+    take_pressure(task.force + stepper.correct(stage_means));
   }
   history.force_before = history.force;
   copy_overlap(p, p_before);
-  fill_pressure_ghosts();
+  stepper.fill_ghosts(p_before);
 }
 
-void Simulation::State::fill_pressure_ghosts() const {
-  for (const View& field : {p, p_before}) {
-    for_each_line(field, [&](double* line, Index) { wrap_line(line, settings.grid.nx); });
-    projector.fill_ghosts(field);
-  }
-}
-
-// One rank reads them for its row, so that their holder has few callers. Adding -0 changes no bit.
+// One rank reads them for all, so that their holder has few callers. Adding -0 changes no bit.
 void Simulation::State::read_means(ArraySource& arrays) {
-  const std::span<double> values(means.view().first, means.view().box.size());
-  std::fill(values.begin(), values.end(), -0.0);
-  if (block.team.column() == 0) arrays.read("plane_means", means.view());
-  Reduction along_row(block.team, Reduction::Over::row, Reduction::To::all, std::ssize(values), 0);
-  along_row.start(values);
-  along_row.finish(values);
+  const View view = view_of(means);
+  const std::span<double> values(view.first, view.box.size());
+  std::ranges::fill(values, -0.0);
+  if (block.team.rank() == Rank(0)) arrays.read("plane_means", view);
+  Reduction to_all(block.team, Reduction::Over::job, Reduction::To::all, std::ssize(values), 0);
+  to_all.start(values);
+  to_all.finish(values);
 }
 
 Simulation::Simulation(const Case& settings, Team& team)
@@ -202,12 +212,21 @@ Simulation::Simulation(const Case& settings, Team& team)
 Simulation::~Simulation() = default;
 
 void Simulation::start() {
-  fill_start(state_->settings, state_->now);
-  state_->begin();
+  State& s = *state_;
+  const Range y = s.block.box.y;
+  const Index parts = std::min<Index>(s.block.team.threads.size(), y.size());
+  const StartKind kind = s.settings.initial.kind;
+  if (kind == StartKind::file || kind == StartKind::job)
+    fail("this case starts from a stored field, and none was given");
+  s.block.team.threads.for_each(parts, [&](Index part, int) {
+    const Box box{y.part(part, parts), s.block.box.z, s.block.box.x};
+    fill_start(s.settings, {s.now[kU].sub(box), s.now[kV].sub(box), s.now[kW].sub(box)});
+  });
+  s.begin();
 }
 
 void Simulation::start_from(ArraySource& velocity) {
-  for (int c = 0; c < kComponents; ++c) velocity.read(kComponentNames[c], state_->now[c]);
+  for (int c = 0; c < kComponents; ++c) velocity.read(kAdvancedFields[c].name, state_->now[c]);
   state_->begin();
 }
 
@@ -216,42 +235,44 @@ void Simulation::restore(ByteView scalars, ArraySource& arrays) {
   const SavedHistory saved = decode_history(scalars);
   s.history = saved.history;
   s.measured = true;
-  for (int c = 0; c < kComponents; ++c) {
-    arrays.read(kComponentNames[c], s.now[c]);
-    for_each_line(s.now[c], [&](double* line, Index) { wrap_line(line, s.settings.grid.nx); });
-  }
-  arrays.read("p", s.p);
-  if (s.one_solve) arrays.read(saved.has_p_before ? "p_before" : "p", s.p_before);
+  s.rows.clear();
+  s.rows_taken = 0;
+  for (int c = 0; c < kComponents; ++c) arrays.read(kAdvancedFields[c].name, s.now[c]);
+  arrays.read(kPressure.name, s.p);
+  arrays.read((saved.has_p_before ? kPressureBefore : kPressure).name, s.p_before);
   s.read_means(arrays);
-  s.projector.fill_ghosts(s.now);
-  s.fill_pressure_ghosts();
+  s.stepper.fill_ghosts(s.now);
+  s.stepper.fill_ghosts(s.p);
+  s.stepper.fill_ghosts(s.p_before);
 }
 
-void Simulation::follow(std::vector<double> logged_dt) {
-  for (const double dt : logged_dt)
-    if (!(dt > 0 && dt <= state_->step_size.longest()))
-      fail("a logged step of {} cannot be this case's, whose longest is {}", dt,
-           state_->step_size.longest());
-  std::reverse(logged_dt.begin(), logged_dt.end());
-  state_->logged_dt = std::move(logged_dt);
+void Simulation::renumber(Step step, double time) {
+  state_->history.step = step;
+  state_->history.time = time;
 }
 
-int Simulation::advance(int signal) {
+int Simulation::advance(int signal, std::optional<double> size) {
   State& s = *state_;
-  double dt = s.history.next_dt;
-  if (!s.logged_dt.empty()) {
-    dt = s.logged_dt.back();
-    s.logged_dt.pop_back();
-  }
   s.signal_out = signal;
-  const Peaks peaks = s.one_solve ? s.step_one_solve(dt) : s.step_rk3(dt);
-  s.history.record_step(dt, s.step_size.choose(peaks, dt));
+  s.pressure_times = s.history.pressure_times(s.block.team.layout.scheme);
+  double dt = std::min(size.value_or(s.history.next_dt), s.step_size.longest());
+  for (int halvings = 0; !(s.one_solve ? s.step_one_solve(dt) : s.step_rk3(dt)); dt /= 2)
+    if (++halvings > kMostHalvings) s.blow_up();
+  if (!std::isfinite(s.peaks.speed) || s.step_size.is_runaway(s.peaks.speed)) s.blow_up();
+  s.peaks.shear = s.steepest_shear();
+  if (static const bool show = tune("SHOW", 0) != 0; show && s.block.team.rank() == Rank(0))
+    fmt::print(stderr,
+               "P {:.3f} dt {:.5f} cfl {:.3f} broad {:.3f} shear {:.3f} div {:.3f} halved {}\n",
+               s.history.time, dt, dt * s.peaks.speed, dt * s.peaks.broad_speed, dt * s.peaks.shear,
+               dt * s.peaks.divergence, s.history.next_dt / dt);
+  s.history.record_step(dt, s.step_size.choose(s.peaks, dt));
   s.measured = false;
   return s.signal_in;
 }
 
 void Simulation::settle() {
-  if (!state_->measured) state_->measure_now();
+  State& s = *state_;
+  if (!s.measured) s.take_measures(s.stepper.measure(s.now, s.means));
 }
 
 std::optional<Row> Simulation::take_row() {
@@ -268,25 +289,23 @@ std::optional<Row> Simulation::take_row() {
 Flow Simulation::flow() const {
   const State& s = *state_;
   const History& past = s.history;
-  return {s.now[kU],
-          s.now[kV],
-          s.now[kW],
-          s.p,
-          past.step,
-          past.time,
-          past.dt,
-          s.one_solve ? s.p_before : s.p,
-          s.one_solve ? -past.extrapolate(0).older : 0};
+  return {
+      s.now[kU], s.now[kV],  s.now[kW],
+      s.p,       past.step,  past.time,
+      past.dt,   s.p_before, -past.pressure_times(s.block.team.layout.scheme).extrapolate(0).older};
 }
 
 SimulationState Simulation::state() const {
   const State& s = *state_;
   if (!s.measured) throw std::logic_error("a simulation's state is whole only after settle");
-  SimulationState state{encode({s.history, s.one_solve})};
-  for (int c = 0; c < kComponents; ++c) state.arrays.push_back({kComponentNames[c], s.now[c]});
-  state.arrays.push_back({"p", s.p});
-  if (s.one_solve) state.arrays.push_back({"p_before", s.p_before});
-  if (s.block.team.column() == 0) state.arrays.push_back({"plane_means", s.means.view()});
+  SimulationState state{encode({s.history})};
+  const auto add = [&](std::string_view name, const ConstView& view) {
+    state.arrays.push_back({std::string(name), view});
+  };
+  for (int c = 0; c < kComponents; ++c) add(kAdvancedFields[c].name, s.now[c]);
+  add(kPressure.name, s.p);
+  add(kPressureBefore.name, s.p_before);
+  if (s.block.team.rank() == Rank(0)) add("plane_means", view_of(s.means));
   return state;
 }
 

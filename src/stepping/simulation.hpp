@@ -20,10 +20,9 @@ struct BlowUp : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// This rank's block after a step, in the computing frame. u, v and w have one valid layer of ghost
-// cells on each side in x, y and z (of the edges along x, only v at (j + 1, k - 1) and w at
-// (j - 1, k + 1)); beyond a wall, u and w mirror about the wall's velocity. p has one valid layer
-// below in x, y (but for the wall) and z, and an arbitrary constant.
+// This rank's block after a step, in the computing frame. Every field has a layer of ghost cells
+// on each side in x and z, corners included, which hold their owners' values to round-off. u, v and
+// w also have the walls' ghosts. p has an arbitrary constant. All have the same strides.
 struct Flow {
   ConstView u, v, w, p;
   Step step;
@@ -37,8 +36,8 @@ struct Flow {
 // Everything that feeds a later step.
 struct SimulationState {
   Bytes scalars;  // the same on every rank, and small
-  // "u", "v", "w", "p" and whatever else the scheme needs. An array that is not a field has the
-  // block's y range, and is given only by the row's first rank. Valid until the next step.
+  // "u", "v", "w", "p" and whatever else the scheme needs. An array that is not a field is given
+  // only by rank 0. Valid until the next step.
   std::vector<NamedArray> arrays;
 };
 
@@ -55,14 +54,14 @@ class Simulation {
   // From a state saved on any layout.
   void restore(ByteView scalars, ArraySource& arrays);
 
-  // Takes the next steps with these sizes, the same on every rank, rather than its own choice.
-  void follow(std::vector<double> logged_dt);
+  // Gives the present flow another step number and time. Only straight after `settle`.
+  void renumber(Step step, double time);
 
-  // Takes one step. Rank 0's `signal` is returned on every rank. Throws BlowUp, on every rank.
-  int advance(int signal = 0);
+  // Takes one step, of its own choice unless a size is given, and halves it for as long as it goes
+  // wrong. Rank 0's `signal` is returned on every rank. Throws BlowUp, on every rank.
+  int advance(int signal = 0, std::optional<double> size = std::nullopt);
 
   // Waits for the diagnostics of every step so far. It changes no later bit.
-  // Throws BlowUp.
   void settle();
 
   // For rank 0 alone: the next finished row. Rows lag a step, until `settle`.

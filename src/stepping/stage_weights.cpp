@@ -1,113 +1,84 @@
 #include "stepping/stage_weights.hpp"
 
+#include "case/step_size.hpp"
+
 namespace millrace::inline stepping {
-namespace {
 
-// The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
-// pressure. Adding this much of mean u div / 2 to u slows it. Laminar flows are then stable up to a
-// CFL number of 1.49 in any frame.
-constexpr double kMeanFlowShare = 0.75;
+StageWeights::StageWeights(const Case& settings, const Band& band)
+    : momentum(settings.grid.ny()),
+      implicit(settings.grid.ny()),
+      fastest_explicit_v(settings.grid.ny()),
+      grid_(settings.grid),
+      viscosity_(settings.flow.viscosity),
+      band_(band) {}
 
-}  // namespace
-
-MomentumForm StageTask::form() const {
-  if (!stage.has_older()) return MomentumForm::first;
-  if (!divergent) return MomentumForm::later;
-  return stage.relaxation != 0 ? MomentumForm::relaxing : MomentumForm::drifting;
-}
-
-StageWeights::StageWeights(const Block& block, const Band& band, const FlowSettings& flow)
-    : block_(block), band_(band), flow_(flow), planes_(block.box.y.size()) {
-  for (auto& rows : rows_) rows.resize(block.grid.ny());
-}
-
-void StageWeights::prepare(const StageTask& task, const PlaneMeans& means) {
-  task_ = task;
-  const Range y = block_.box.y;
-  for (int c = 0; c < kComponents; ++c) band_.factorise(c, task.band_factor(), y, rows_[c]);
-  PlaneTerm share{y.begin};
-  share.weights.fill(y.begin > 0 && band_.joins(y.begin) ? 1 : 0);
-  for (Index j = y.begin; j < y.end; ++j, ++share.j) {
-    Plane& plane = planes_[j - y.begin];
-    plane.momentum = weigh(j);
-    weigh_divergence(j, means.at(j).u, plane.momentum);
-    const bool counts = j > y.begin && std::max(share.weights[kU], share.weights[kV]) > kNegligible;
-    plane.share = counts ? std::optional(share) : std::nullopt;
-    plane.above.j = j + 1;
-    for (int c = 0; c < kComponents; ++c) {
-      plane.older_below[c] = older_below(c, j);
-      plane.above.weights[c] = rows_[c][j].back();
-      share.weights[c] *= rows_[c][j].back();
-    }
+void StageWeights::prepare(const StageTask& given, std::span<const Horizontal> means) {
+  task = given;
+  const double step = task.stage.rate * task.dt;
+  for (Index j = 0; j < grid_.ny(); ++j) {
+    const Spacing s(grid_, j);
+    const double dy_below = grid_.dy(std::max<Index>(j - 1, 0));
+    momentum[j] = {.carry = task.stage.carry,
+                   .viscous_x = step * viscosity_ * s.per_dx * s.per_dx,
+                   .viscous_z = step * viscosity_ * s.per_dz * s.per_dz,
+                   .advect_x = step * s.per_dx / 4,
+                   .advect_z = step * s.per_dz / 4,
+                   .centre = weigh_in_y(kU, j),
+                   // On the wall v is zero, and so are its neighbours in x and z.
+                   .face = j > 0 ? weigh_in_y(kV, j) : MomentumWeights::InY{},
+                   .share_below = dy_below * s.per_gap,
+                   .share_above = grid_.dy(j) * s.per_gap,
+                   .gradient = {step * s.per_dx, j > 0 ? step * s.per_gap : 0, step * s.per_dz},
+                   .force = step * task.force,
+                   .mean_flow = task.divergent ? -2 * kMeanFlowShare * means[j].u : 0};
+    for (int c = 0; c < kComponents; ++c) implicit[j][c] = weigh_implicit(c, j);
+    fastest_explicit_v[j] = kExplicitCflInY * std::min(dy_below, grid_.dy(j)) / task.dt;
   }
 }
 
-MomentumWeights StageWeights::weigh(Index j) const {
-  const Grid& grid = block_.grid;
-  const double step = task_.stage.rate * task_.dt;
-  const Spacing s = block_.spacing(j);
-  MomentumWeights w;
-  w.viscous_x = step * flow_.viscosity * s.per_dx * s.per_dx;
-  w.viscous_z = step * flow_.viscosity * s.per_dz * s.per_dz;
-  w.carry_x = step * s.per_dx / 4;
-  w.carry_z = step * s.per_dz / 4;
-  w.centre = weigh_height(kU, j, 2 * (w.viscous_x + w.viscous_z));
-  // On the wall v is zero, and so are its neighbours in x and z.
-  if (j > 0) w.face = weigh_height(kV, j, 2 * (w.viscous_x + w.viscous_z));
-  w.share_below = grid.dy(std::max<Index>(j - 1, 0)) / grid.gap(j);
-  w.share_above = grid.dy(j) / grid.gap(j);
-
-  const double push = step * task_.pressure.newer;
-  w.older_pressure = task_.pressure.older / task_.pressure.newer;
-  w.gradient = {push * s.per_dx, j > 0 ? push * s.per_gap : 0, push * s.per_dz};
-  const Elimination& row = rows_[kU][j];
-  const double to_walls = (j == 0 ? row.lower : 0) + (j == grid.ny() - 1 ? row.upper : 0);
-  w.force = step * task_.force - 2 * flow_.frame_velocity * to_walls;
-  return w;
+// In the band, `now` has what the implicit weights leave of the stage's rate.
+MomentumWeights::InY StageWeights::weigh_in_y(int component, Index j) const {
+  const auto [on_older, on_next] = task.stage.viscous;
+  const double step = task.stage.rate * task.dt;
+  const Links all = links_in_y(grid_, component, j);
+  const Links band = band_.implicit_links(component, j);
+  return {
+      .advect = step / (4 * (component == kV ? grid_.gap(j) : grid_.dy(j))),
+      .viscous_below = step * viscosity_ * all.below - (on_older + on_next) * task.dt * band.below,
+      .viscous_above = step * viscosity_ * all.above - (on_older + on_next) * task.dt * band.above,
+      .older_below = on_older * task.dt * band.below,
+      .older_above = on_older * task.dt * band.above};
 }
 
-HeightWeights StageWeights::weigh_height(int component, Index j, double viscous_in_plane) const {
-  const Stage& stage = task_.stage;
-  const double step = stage.rate * task_.dt;
-  const double in_band = stage.band_now * task_.dt;
-  const Spacing s = block_.spacing(j);
-  const Links all = band_.links(component, j);
+ImplicitRow StageWeights::weigh_implicit(int component, Index j) const {
+  if (component == kV && j == 0) return {};
+  const double step = task.stage.viscous.next * task.dt;
+  const Links link = band_.implicit_links(component, j);
+  ImplicitRow row{
+      {step * link.below, step * link.above, 1 + step * band_.link_to_walls(component, j)}};
+  eliminate(row.band, j > 0 ? implicit[j - 1][component].band.back : 0);
 
-  HeightWeights w;
-  w.viscous_below = (band_.joins(j) ? in_band : step) * all.below;
-  w.viscous_above = (band_.joins(j + 1) ? in_band : step) * all.above;
-  w.own = stage.now_weight - (viscous_in_plane + w.viscous_below + w.viscous_above);
-  w.carry_y = step * (component == kV ? s.per_gap : s.per_dy) / 4;
-  w.older_above = stage.band_older * task_.dt * band_.implicit_links(component, j).above;
-  w.older_own = stage.older_weight - (older_below(component, j) + w.older_above);
-  w.pivot = rows_[component][j].pivot;
-  if (block_.box.y.contains(j + 1)) {
-    w.hand_next = rows_[component][j + 1].lower;
-    w.hand_older = older_below(component, j + 1);
+  const bool on_face = component == kV;
+  const double height = on_face ? grid_.gap(j) : grid_.dy(j);
+  row.limit_below = kExplicitCflInY * (on_face ? grid_.dy(j - 1) : grid_.gap(j)) / task.dt;
+  row.limit_above = kExplicitCflInY * (on_face ? grid_.dy(j) : grid_.gap(j + 1)) / task.dt;
+  row.on_next = task.stage.advective.next * task.dt / (2 * height);
+  row.on_older = task.stage.advective.older * task.dt / (2 * height);
+  return row;
+}
+
+std::vector<BandRow> relaxation_rows(const Grid& grid) {
+  std::vector<BandRow> rows(grid.ny());
+  for (Index j = 0; j < grid.ny(); ++j) {
+    const Spacing s(grid, j);
+    const Links link = links_in_y(grid, kU, j);
+    BandRow& row = rows[j];
+    row.own = 2 * (s.per_dx * s.per_dx + s.per_dz * s.per_dz);
+    if (j > 0) (relaxation_joins(grid, j) ? row.lower : row.own) += link.below;
+    if (j + 1 < grid.ny()) (relaxation_joins(grid, j + 1) ? row.upper : row.own) += link.above;
+    eliminate(row, j > 0 ? rows[j - 1].back : 0);
   }
-  return w;
-}
-
-double StageWeights::older_below(int component, Index j) const {
-  return task_.stage.band_older * task_.dt * band_.implicit_links(component, j).below;
-}
-
-// The pressure gains rho D in each cell. Across a face, E = D + D_behind for u and w, and
-// share_above D + share_below D_behind for v.
-void StageWeights::weigh_divergence(Index j, double mean_u, MomentumWeights& w) const {
-  const double step = task_.stage.rate * task_.dt;
-  const auto rho = [&](Index plane) {
-    const Spacing s = block_.spacing(plane);
-    const double diagonal = 2 * (s.per_dx * s.per_dx + s.per_dy * s.per_dy + s.per_dz * s.per_dz);
-    return -task_.stage.relaxation / (task_.dt * diagonal * step / 4);
-  };
-  const Spacing s = block_.spacing(j).times(step);
-  const double here = rho(j);
-  w.offset = {kMeanFlowShare * mean_u + s.per_dx * here, 0, s.per_dz * here};
-  w.relax = {2 * s.per_dx * here, 0, 2 * s.per_dz * here};
-  if (j == 0) return;
-  w.offset[kV] = s.per_gap * rho(j - 1) / w.share_below;
-  w.relax[kV] = s.per_gap * here + w.offset[kV] * w.share_above;
+  return rows;
 }
 
 }  // namespace millrace::inline stepping

@@ -1,59 +1,54 @@
-// The coefficients of one stage, for each of a block's planes.
+// Turns the scheme's formulas into the weights that the kernels take, plane by plane.
 #pragma once
 
-#include <optional>
+#include <vector>
 
-#include "case/case.hpp"
+#include "kernels/flow/implicit.hpp"
+#include "kernels/flow/measure.hpp"
 #include "kernels/flow/momentum.hpp"
-#include "stepping/band.hpp"
-#include "stepping/block.hpp"
-#include "stepping/plane_means.hpp"
-#include "stepping/scheme.hpp"
+#include "kernels/flow/sheet_sums.hpp"
+#include "physics/band.hpp"
+#include "physics/scheme.hpp"
 
 namespace millrace::inline stepping {
 
+// One stage of one step.
 struct StageTask {
   Stage stage;
   double dt = 0;
-  double force = 0;
+  double force = 0;  // -dp/dx
   PressureGuess pressure;
-  bool divergent = false;  // whether its input may have divergence
+  bool divergent = false;  // whether the stage before it went without a projection
 
-  MomentumForm form() const;
-  double band_factor() const { return stage.band_next * dt; }
+  bool has_older() const { return stage.carry != 0; }
+  bool relaxes() const { return divergent && stage.relaxation != 0; }
+  // Whether the momentum that it makes out of the divergence stays in the step's result.
+  bool drifts() const { return divergent && stage.share != 0; }
 };
 
-class StageWeights {
- public:
-  struct Plane {
-    MomentumWeights momentum;
-    // In the band, by component: the weight of `older` in the plane below,
-    std::array<double, kComponents> older_below{};
-    PlaneTerm above;  // that of the plane above, in back substitution,
-    // and, unless it is negligible, this plane's part in the solution beside a joint below the
-    // block.
-    std::optional<PlaneTerm> share;
-  };
+struct StageWeights {
+  StageWeights(const Case& settings, const Band& band);
 
-  StageWeights(const Block& block, const Band& band, const FlowSettings& flow);
+  // `means` are those of the planes at the start of the step.
+  void prepare(const StageTask& given, std::span<const Horizontal> means);
 
-  void prepare(const StageTask& task, const PlaneMeans& means);
-
-  const StageTask& task() const { return task_; }
-  const Plane& at(Index j) const { return planes_[j - block_.box.y.begin]; }
+  StageTask task;
+  // For each plane.
+  std::vector<MomentumWeights> momentum;
+  std::vector<ImplicitRows> implicit;
+  std::vector<double> fastest_explicit_v;  // on its lower face
 
  private:
-  MomentumWeights weigh(Index j) const;
-  HeightWeights weigh_height(int component, Index j, double viscous_in_plane) const;
-  void weigh_divergence(Index j, double mean_u, MomentumWeights& w) const;
-  double older_below(int component, Index j) const;
+  MomentumWeights::InY weigh_in_y(int component, Index j) const;
+  ImplicitRow weigh_implicit(int component, Index j) const;
 
-  const Block& block_;
+  const Grid& grid_;
+  double viscosity_;
   const Band& band_;
-  const FlowSettings& flow_;
-  StageTask task_;
-  std::array<std::vector<Elimination>, kComponents> rows_;
-  std::vector<Plane> planes_;
 };
+
+// The relaxation solves (2/dx^2 + 2/dz^2 - d2/dy2) x = r along each vertical line. This is Thomas's
+// elimination of it, with a row for each plane. A link that is left out stays in the diagonal.
+std::vector<BandRow> relaxation_rows(const Grid& grid);
 
 }  // namespace millrace::inline stepping

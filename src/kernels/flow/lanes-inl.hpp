@@ -8,7 +8,7 @@
 
 #include <hwy/highway.h>
 
-#include "kernels/flow/velocity.hpp"
+#include "kernels/flow/sheet.hpp"
 #include "kernels/fused-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -59,17 +59,28 @@ class LineSum {
 
 HWY_INLINE void fetch(const double* address) { __builtin_prefetch(address, 0, 2); }
 
-// A vector of cells of each component, and what lies around them.
-struct Cells {
-  HWY_INLINE Cells(const Velocity& velocity, Index j, Index k)
-      : line{velocity[kU].line(j, k), velocity[kV].line(j, k), velocity[kW].line(j, k)},
-        step{1, velocity[kU].stride_y, velocity[kU].stride_z} {}
+// A number of cells along each axis.
+struct Shift {
+  int x = 0;
+  int y = 0;
+  int z = 0;
 
-  HWY_INLINE Vector at(int component, Index offset = 0) const {
-    return load(line[component] + offset + i);
+  constexpr Shift operator+(Shift other) const { return {x + other.x, y + other.y, z + other.z}; }
+  constexpr Shift operator-() const { return {-x, -y, -z}; }
+  constexpr Shift operator-(Shift other) const { return *this + -other; }
+};
+
+// One cell along an axis.
+constexpr Shift along(int axis) { return {axis == kU, axis == kV, axis == kW}; }
+
+// A vector of cells of a plane, and what lies around them.
+struct Cells {
+  HWY_INLINE Vector at(int slot, Shift shift = {}) const {
+    const Sheet& sheet = shift.y < 0 ? planes.below : shift.y > 0 ? planes.above : planes.here;
+    return load(sheet.line(slot, shift.z) + (place + shift.x));
   }
-  // On the cells' far faces.
-  HWY_INLINE Vector ahead(int component) const { return at(component, step[component]); }
+  // A velocity component on the cells' far faces, and its change across them.
+  HWY_INLINE Vector ahead(int component) const { return at(component, along(component)); }
   HWY_INLINE Vector across(int component) const { return ahead(component) - at(component); }
 
   HWY_INLINE Vector divergence(const Triple& per_length) const {
@@ -77,31 +88,39 @@ struct Cells {
                         multiply_add(across(kV), per_length[kV], across(kU) * per_length[kU]));
   }
 
-  // Twice |u|/dx + |v|/dy + |w|/dz at the cells' centres.
-  HWY_INLINE Vector twice_speed(const Triple& per_length) const {
-    const auto twice = [&](int c) HWY_ATTR { return hn::Abs(ahead(c) + at(c)); };
-    return multiply_add(twice(kW), per_length[kW],
-                        multiply_add(twice(kV), per_length[kV], twice(kU) * per_length[kU]));
-  }
-
-  std::array<double*, kComponents> line;
-  std::array<Index, kComponents> step;  // to the next cell along each axis
-  Index i = 0;
+  Stencil planes;
+  Index place = 0;  // of the first cell, in a slot
 };
 
-HWY_INLINE Triple per_cell_length(const Spacing& spacing) {
-  return {all(spacing.per_dx), all(spacing.per_dy), all(spacing.per_dz)};
+HWY_INLINE Triple per_cell_length(const Spacing& spacing, double scale = 1) {
+  return {all(scale * spacing.per_dx), all(scale * spacing.per_dy), all(scale * spacing.per_dz)};
 }
 
-// Calls body(mask) for each vector of a segment, with `cells` there. mask(value) has zero in place
-// of the cells past the line's end.
+// Calls body(place) for each aligned vector that meets the patch.
 template <class Body>
-HWY_INLINE void for_each_vector(Cells& cells, Range x, const Body& body) {
-  for (cells.i = x.begin; cells.i + kLanes <= x.end; cells.i += kLanes)
-    body([](Vector value) HWY_ATTR { return value; });
-  if (cells.i >= x.end) return;
-  const auto inside = hn::FirstN(Doubles(), x.end - cells.i);
-  body([inside](Vector value) HWY_ATTR { return hn::IfThenElseZero(inside, value); });
+HWY_INLINE void for_each_vector(Patch patch, const Body& body) {
+  for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
+    for (Index i = 0; i < patch.cells.end; i += kLanes) body(row * kSheetPitch + i);
+}
+
+// Calls body(i, inside) for each vector of a line of `count` cells, and a few more, so that there
+// are eight cells for each partial sum of a LineSum. inside(value) has zero in place of the cells
+// past the line's end.
+template <class Body>
+HWY_INLINE void along_line(Index count, const Body& body) {
+  Index i = 0;
+  for (; i + kLanes <= count; i += kLanes) body(i, [](Vector value) HWY_ATTR { return value; });
+  for (; i < round_up(count, kVectorDoubles); i += kLanes) {
+    const auto mask = hn::FirstN(Doubles(), std::max<Index>(count - i, 0));
+    body(i, [mask](Vector value) HWY_ATTR { return hn::IfThenElseZero(mask, value); });
+  }
+}
+
+// Calls body(rows, group) for each group of a tile's rows.
+template <class Body>
+HWY_INLINE void for_each_group(Range rows, const Body& body) {
+  for (Index first = rows.begin, group = 0; first < rows.end; first += kRowsInGroup, ++group)
+    body(Range{first, std::min(first + kRowsInGroup, rows.end)}, group);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE::flow

@@ -1,30 +1,43 @@
-// The sums and maxima behind a row of diagnostics.
+// Sums and maxima over a tile's own cells. Each kernel fills one entry for each group of rows.
 #pragma once
 
-#include "kernels/flow/projection.hpp"
+#include "kernels/flow/sheet.hpp"
 
 namespace millrace::inline kernels {
 
-// Sums are of a line's cells, each times the height of its control volume.
-struct LineMeasures {
+// Of u and w.
+struct Horizontal {
+  double u = 0;
+  double w = 0;
+
+  void add(const Horizontal& more) {
+    u += more.u;
+    w += more.w;
+  }
+};
+
+// What a row of diagnostics is made of. Each cell counts by the height of its control volume.
+struct CellMeasures {
   double departure = 0;           // u - mean u
   double squared_departure = 0;   // of all three components from their plane means
   double squared_gradient = 0;    // all nine derivatives; in y, those on the cell's lower face
-  double largest_speed = 0;       // |u|/dx + |v|/dy + |w|/dz at the cell's centre
   double largest_divergence = 0;  // in magnitude
 
-  void add(const LineMeasures& more) {
+  void add(const CellMeasures& more) {
     departure += more.departure;
     squared_departure += more.squared_departure;
     squared_gradient += more.squared_gradient;
-    largest_speed = std::max(largest_speed, more.largest_speed);
     largest_divergence = std::max(largest_divergence, more.largest_divergence);
   }
 };
 
-// Adds to `measures`. Reads one cell each way. The lower wall's shear counts for the half gap that
-// is in the fluid.
-void measure_lines(const Velocity& velocity, LineTotals plane_mean, const Spacing& spacing,
-                   Strip strip, LineMeasures* measures);
+// Reads one cell each way. A face on a wall has only half its gap in the fluid, and the last plane
+// also counts the shear on the wall above it.
+void measure_plane(const Stencil& velocity, Horizontal plane_mean, const Spacing& spacing,
+                   bool on_lower_wall, bool on_upper_wall, Patch own, CellMeasures* groups);
+
+// Sums the divergence times the velocity at the cells' centres: the momentum that advection makes
+// out of nothing while the velocity has a divergence.
+void sum_drift(const Stencil& velocity, const Spacing& spacing, Patch own, Horizontal* groups);
 
 }  // namespace millrace::inline kernels

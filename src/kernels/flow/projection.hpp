@@ -1,80 +1,57 @@
-// The sweeps on either side of a pressure solve, and sums of lines.
+// The passes on either side of a pressure solve.
 #pragma once
 
-#include "grid/peaks.hpp"
-#include "kernels/flow/velocity.hpp"
+#include "kernels/flow/measure.hpp"
+#include "kernels/flow/sheet_sums.hpp"
 
 namespace millrace::inline kernels {
 
-struct LineTotals {
-  double u = 0;
-  double w = 0;
+// Of a velocity that is about to be projected. A cell's speed is |u|/dx + |w|/dz, plus |v|/dy up to
+// a limit, at its centre.
+struct CellSurvey {
+  Horizontal sum;
+  double speed = 0;  // summed
+  double squared_speed = 0;
+  double largest_speed = 0;
+  double largest_divergence = 0;  // in magnitude
 
-  void add(const LineTotals& more) {
-    u += more.u;
-    w += more.w;
-  }
-};
-
-struct LineSurvey {
-  LineTotals sum;
-  Peaks peaks;
-
-  void add(const LineSurvey& more) {
+  void add(const CellSurvey& more) {
     sum.add(more.sum);
-    peaks.add(more.peaks);
+    speed += more.speed;
+    squared_speed += more.squared_speed;
+    largest_speed = std::max(largest_speed, more.largest_speed);
+    largest_divergence = std::max(largest_divergence, more.largest_divergence);
   }
 };
 
-// out = scale div(velocity), without ghost cells. Adds to the survey of each line. Reads v(j + 1)
-// and w(k + 1).
-void take_divergence(const Velocity& velocity, double scale, const Spacing& spacing, Strip strip,
-                     const View& out, LineSurvey* surveys);
-
-// A pressure of newer p + older p_before.
-struct PressureGuess {
-  double newer = 1;
-  double older = 0;
+// Where one plane of a tile goes. Each view begins at the tile's first cell, on a vector boundary.
+struct Delivery {
+  Velocity velocity;  // a whole vector past the end of a line may be overwritten
+  View divergence;
+  double scale = 1;  // of the divergence
+  double limit_in_y = 0;
 };
 
-// p_next = the guess + phi + constant.
-struct PressureUpdate {
-  ConstView p, p_before;
-  View p_next;  // may be either of them
+// Stores a tile's velocity and divergence past the cache, and surveys each group of its rows.
+void deliver_plane(const Stencil& velocity, const Spacing& spacing, Patch own,
+                   const Delivery& delivery, CellSurvey* groups);
+// Call it before another thread reads what this one has delivered.
+void finish_deliveries();
+
+// velocity += shift - step (weight dphi/dx, dphi/dy, weight dphi/dz), and
+// p_before = guess + phi + constant.
+struct Correction {
+  Velocity velocity;
+  ConstView phi;  // read one cell back each way
+  double step = 0;
+  ConstView p;
+  View p_before;
   PressureGuess guess;
   double constant = 0;
 };
 
-// velocity += shift - step grad(phi), and the pressure's update.
-struct Correction {
-  Velocity velocity;
-  View phi;
-  double step = 1;
-  PressureUpdate pressure;
-};
-
-// Reads phi(j - 1) and phi(k - 1), and fills phi's ghost cell at i = -1. On the lower wall, v is
-// left alone.
-void correct_lines(const Correction& correction, LineTotals shift, const Spacing& spacing,
-                   Strip strip);
-// The pressure's part alone, with the same bits.
-void update_pressure(const Correction& correction, Strip strip);
-
-// Another plane of a velocity, with a weight for each component.
-struct PlaneTerm {
-  Index j = 0;
-  std::array<double, kComponents> weights{};
-};
-
-// Adds one or two terms to the strip, in order.
-void add_planes(const Velocity& velocity, Strip strip, std::span<const PlaneTerm> terms);
-
-struct Term {
-  double weight = 0;
-  const double* line = nullptr;
-};
-
-// out = constant + the terms, added in order. `out` may be one of them.
-void combine_lines(double* out, Index nx, std::span<const Term> terms, double constant = 0);
+// A whole vector past the end of a line may be overwritten.
+void correct_plane(const Correction& correction, Index j, double weight, Horizontal shift,
+                   const Spacing& spacing);
 
 }  // namespace millrace::inline kernels

@@ -22,7 +22,7 @@ double largest_divergence(const Grid& grid, Arrays& arrays) {
   return largest;
 }
 
-// A block cannot see this itself, since its ghosts there come from continuity.
+// A block sees only its own copy of the velocity on a cut.
 TEST_P(EachScheme, TheOwnersValuesHaveNoDivergenceBesideACut) {
   const Case settings = channel({4, 2, 20, 27, tanh_faces(36, 2.5)}, 1e-3);
   for (const auto method :

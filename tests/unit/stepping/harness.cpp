@@ -23,7 +23,7 @@ Outcome simulate(const Case& settings, const Plan& plan) {
   Outcome outcome{Arrays(settings.grid)};
   std::mutex mutex;
   const Layout layout =
-      Layout::even(settings.grid, plan.rows, plan.columns, plan.pressure, plan.scheme);
+      Layout::even(settings.grid, plan.in_x, plan.in_z, plan.pressure, plan.scheme);
   run_in_process(layout, plan.threads, [&](Team& team) {
     Simulation simulation(settings, team);
     if (plan.saved != nullptr) {
@@ -33,9 +33,9 @@ Outcome simulate(const Case& settings, const Plan& plan) {
     } else {
       simulation.start();
     }
-    simulation.follow(plan.logged_dt);
     for (Index step = 1; step <= plan.steps; ++step) {
-      simulation.advance();
+      simulation.advance(
+          0, step <= std::ssize(plan.sizes) ? std::optional(plan.sizes[step - 1]) : std::nullopt);
       if (plan.settle_every > 0 && step % plan.settle_every == 0) simulation.settle();
     }
     simulation.settle();

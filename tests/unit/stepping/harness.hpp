@@ -33,13 +33,13 @@ struct Outcome {
 struct Plan {
   Scheme scheme = Scheme::rk3;
   Index steps = 1;
-  Index rows = 1;
-  Index columns = 1;
+  Index in_x = 1;
+  Index in_z = 1;
   int threads = 1;
-  PressureMethod pressure = PressureMethod::transpose2;
+  PressureMethod pressure = PressureMethod::surface;
   Arrays* velocity = nullptr;  // to start from
   Outcome* saved = nullptr;    // to resume from
-  std::vector<double> logged_dt;
+  std::vector<double> sizes;   // of the first steps
   Index settle_every = 0;
 };
 

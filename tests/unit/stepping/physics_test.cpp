@@ -41,10 +41,10 @@ TEST_P(EachScheme, DivergenceStaysAtRoundOffAndTheFlowRateIsExact) {
 double order_in_time(Case settings, Scheme scheme) {
   settings.time.dt = 0.05;
   Outcome start = simulate(
-      settings, {.scheme = scheme, .steps = 200, .logged_dt = std::vector<double>(200, 1.0 / 200)});
+      settings, {.scheme = scheme, .steps = 200, .sizes = std::vector<double>(200, 1.0 / 200)});
   const auto after = [&](Index steps) {
     Plan plan{.scheme = scheme, .steps = steps, .saved = &start};
-    for (Index n = 0; n < steps; ++n) plan.logged_dt.push_back((n % 2 == 0 ? 0.7 : 1.3) / steps);
+    for (Index n = 0; n < steps; ++n) plan.sizes.push_back((n % 2 == 0 ? 0.7 : 1.3) / steps);
     return simulate(settings, plan).arrays;
   };
   const Arrays exact = after(512);
@@ -92,7 +92,7 @@ double start_up_error(Scheme scheme, Index ny) {
     }
     return component == 0 ? u : 0;
   });
-  return distance(run_to(settings, {scheme, 0, 4}, kTime, 2 * ny).arrays, series);
+  return distance(run_to(settings, {scheme, 0}, kTime, 2 * ny).arrays, series);
 }
 
 TEST_P(EachScheme, StartUpFromRestFollowsItsSeries) {

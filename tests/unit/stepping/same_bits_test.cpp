@@ -9,31 +9,14 @@
 namespace millrace {
 namespace {
 
-// No length is a multiple of a vector, and the band crosses the cuts of four rows.
+// No length is a multiple of a vector, and there is a band.
 Case awkward_case() { return channel({4, 2, 21, 22, tanh_faces(36, 3)}, 1e-3); }
 
 TEST_P(EachScheme, BitsAreTheSameForAnyThreadCount) {
-  for (const Index rows : {1, 4}) {
-    const Outcome one = simulate(awkward_case(), {GetParam(), 6, rows, 1, 1});
+  for (const Index in_x : {1, 4}) {
+    const Outcome one = simulate(awkward_case(), {GetParam(), 6, in_x, 1, 1});
     for (const int threads : {2, 5})
-      EXPECT_TRUE(same_bits(one, simulate(awkward_case(), {GetParam(), 6, rows, 1, threads})));
-  }
-}
-
-// Large enough for waves, seams between threads, and lines in segments.
-Case roomy_case(double stretch) {
-  return channel({40, 2, 1301, 50, tanh_faces(50, stretch)}, 1e-3);
-}
-
-TEST_P(EachScheme, WavesKeepTheBitsForAnyThreadCountAndAgreeOnAnyLayout) {
-  for (const double stretch : {0.0, 2.5}) {
-    const Outcome alone = simulate(roomy_case(stretch), {GetParam(), 1});
-    EXPECT_LT(alone.rows.back().max_divergence, 1e-12);
-    EXPECT_TRUE(same_bits(alone, simulate(roomy_case(stretch), {GetParam(), 1, 1, 1, 3})));
-    const Index rows = stretch > 0 ? 5 : 2;  // so that the band has joints
-    const Outcome shared = simulate(roomy_case(stretch), {GetParam(), 1, rows, 2});
-    EXPECT_TRUE(same_bits(shared, simulate(roomy_case(stretch), {GetParam(), 1, rows, 2, 2})));
-    EXPECT_LT(distance(alone.arrays, shared.arrays), 1e-11);
+      EXPECT_TRUE(same_bits(one, simulate(awkward_case(), {GetParam(), 6, in_x, 1, threads})));
   }
 }
 
@@ -53,13 +36,6 @@ TEST(Fingerprint, IsTheSameForAnyVectorWidth) {
   }
 }
 
-TEST_P(EachScheme, SettlingChangesNoBitOfLinesInSegments) {
-  const Case settings = channel({40, 2, 2603, 13, tanh_faces(14, 0)}, 1e-3);
-  Plan plan{GetParam(), 3};
-  plan.settle_every = 1;
-  EXPECT_EQ(simulate(settings, plan).rows, simulate(settings, {GetParam(), 3}).rows);
-}
-
 TEST_P(EachScheme, SettlingChangesNoBit) {
   const Outcome plain = simulate(awkward_case(), {GetParam(), 9, 2, 2});
   Plan plan{GetParam(), 9, 2, 2};
@@ -76,8 +52,6 @@ TEST_P(EachScheme, AResumedRunHasTheBitsOfAnUnbrokenOne) {
       Outcome first = simulate(settings, {GetParam(), saved_at, 4, 3});
       Plan plan{GetParam(), 12 - saved_at, 4, 3};
       plan.saved = &first;
-      // Some of the steps were reported before the failure.
-      plan.logged_dt = {whole.rows[saved_at].dt, whole.rows[saved_at + 1].dt};
       const Outcome second = simulate(settings, plan);
       EXPECT_TRUE(same_bits(whole, second)) << saved_at;
       EXPECT_EQ(second.rows, std::vector(whole.rows.begin() + saved_at, whole.rows.end()));
@@ -91,13 +65,13 @@ TEST_P(EachScheme, LayoutsAgreeAfterAHundredTurbulentSteps) {
   ASSERT_GT(turbulent.rows.back().re_tau, 150);
   Plan plan{.scheme = GetParam(), .steps = 100, .saved = &turbulent};
   const Outcome serial = simulate(settings, plan);
-  for (const auto& [rows, columns, pressure] :
+  for (const auto& [in_x, in_z, pressure] :
        {std::tuple(1, 3, PressureMethod::transpose4), std::tuple(7, 1, PressureMethod::transpose2),
         std::tuple(5, 2, PressureMethod::surface)}) {
-    plan.rows = rows;
-    plan.columns = columns;
+    plan.in_x = in_x;
+    plan.in_z = in_z;
     plan.pressure = pressure;
-    EXPECT_LT(distance(serial.arrays, simulate(settings, plan).arrays), 1e-10) << rows;
+    EXPECT_LT(distance(serial.arrays, simulate(settings, plan).arrays), 1e-10) << in_x;
   }
 }
 
@@ -107,34 +81,35 @@ TEST_P(EachScheme, AnySizesBlocksAndBandsAgreeWithOneBlock) {
     return least + static_cast<Index>(random() % (most - least + 1));
   };
   for (int trial = 0; trial < 60; ++trial) {
-    const Index rows = draw(1, 9);
-    const Index columns = draw(1, 3);
-    const Index ny = rows * kThinnestBlock + draw(0, 1) * draw(0, 70);
-    const Index nz = columns * kThinnestBlock + draw(0, 1) * draw(0, 12);
-    const Case settings = channel({4, 3, draw(2, 19), nz, tanh_faces(ny, 0.5 * draw(0, 6))},
-                                  std::pow(10.0, -draw(1, 4)));
+    const Index in_x = draw(1, 4);
+    const Index in_z = draw(1, 3);
+    const auto cells = [&](Index blocks) {
+      return (blocks > 1 ? blocks * kThinnestBlock : 1) + draw(0, 1) * draw(0, 15);
+    };
+    const Case settings =
+        channel({4, 3, cells(in_x), cells(in_z), tanh_faces(draw(2, 70), 0.5 * draw(0, 6))},
+                std::pow(10.0, -draw(1, 4)));
     EXPECT_LT(distance(simulate(settings, {GetParam(), 3}).arrays,
-                       simulate(settings, {GetParam(), 3, rows, columns}).arrays),
+                       simulate(settings, {GetParam(), 3, in_x, in_z}).arrays),
               1e-12)
         << "trial " << trial;
   }
 }
 
-TEST_P(EachScheme, AnyCutIntoWavesRimsAndSeamsHasTheSameBits) {
+TEST_P(EachScheme, AnyCutIntoTilesHasTheSameBits) {
   std::mt19937 random(2);
   const auto draw = [&](Index least, Index most) {
     return least + static_cast<Index>(random() % (most - least + 1));
   };
-  for (int trial = 0; trial < 16; ++trial) {
-    const Index rows = draw(1, 3);
-    const Index columns = draw(1, 2);
-    const Case settings = channel({1, 3, draw(4, 9), columns * draw(10, 60),
-                                   tanh_faces(rows * draw(10, 60), 0.5 * draw(0, 4))},
+  for (int trial = 0; trial < 12; ++trial) {
+    const Index in_x = draw(1, 2);
+    const Index in_z = draw(1, 2);
+    const Case settings = channel({40, 12, in_x * draw(80, 210), in_z * draw(10, 70),
+                                   tanh_faces(draw(4, 40), 0.5 * draw(0, 6))},
                                   std::pow(10.0, -draw(3, 5)));
-    const Outcome one = simulate(settings, {GetParam(), 2, rows, columns});
+    const Outcome one = simulate(settings, {GetParam(), 2, in_x, in_z});
     const auto threads = static_cast<int>(draw(2, 6));
-    EXPECT_TRUE(same_bits(one, simulate(settings, {GetParam(), 2, rows, columns, threads})))
-        << trial;
+    EXPECT_TRUE(same_bits(one, simulate(settings, {GetParam(), 2, in_x, in_z, threads}))) << trial;
     EXPECT_LT(distance(one.arrays, simulate(settings, {GetParam(), 2}).arrays), 1e-11) << trial;
   }
 }

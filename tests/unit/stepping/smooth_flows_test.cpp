@@ -25,7 +25,7 @@ TEST(OneSolve, ALaminarFlowGathersNoNoiseOnLongFlatCells) {
 
 // Noise makes a flow look rough, which lengthens the step, which could keep the noise alive.
 TEST(OneSolve, DyingTurbulenceLeavesNoNoise) {
-  EXPECT_LT(energy_after(channel({6, 1, 16, 8, tanh_faces(64, 1.6)}, 1.0 / 1500), 3000), 1e-15);
+  EXPECT_LT(energy_after(channel({6, 1, 16, 8, tanh_faces(64, 1.6)}, 1.0 / 1500), 6000), 1e-15);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "stepping/starts.hpp"
+#include "physics/starts.hpp"
 
 #include <cmath>
 
@@ -31,7 +31,7 @@ TEST(SyntheticStart, HasTheSameBitsInAnyBlocks) {
   Arrays pieces(settings.grid);
   for (const Range y : {Range{0, 2}, Range{2, 17}, Range{17, 29}})
     for (const Range z : {Range{0, 19}, Range{19, 22}, Range{22, 43}})
-      fill(settings, pieces, {y, z, {0, 37}});
+      for (const Range x : {Range{0, 11}, Range{11, 37}}) fill(settings, pieces, {y, z, x});
   EXPECT_EQ(pieces.values(), whole(settings).values());
   EXPECT_GT(distance(pieces, whole(synthetic(settings.grid, 2))), kFriction);
 }

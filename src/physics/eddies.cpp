@@ -1,7 +1,7 @@
 // The fluctuations are the discrete curl of a vector potential A. A is a sum over families of
 // eddies, whose sizes double from one to the next. Each family is a cubic spline through random
 // numbers on a lattice, times amplitudes that depend on the distance from the wall.
-#include "stepping/eddies.hpp"
+#include "physics/eddies.hpp"
 
 #include <cmath>
 #include <map>
@@ -9,7 +9,7 @@
 #include "base/bytes.hpp"
 #include "base/portable_math.hpp"
 
-namespace millrace::inline stepping {
+namespace millrace::inline physics {
 namespace {
 
 using Triple = std::array<double, kComponents>;
@@ -75,7 +75,7 @@ std::vector<Family> families_of(const Case& settings, double wall_unit, const Bo
       if (length < 1.5 * grid.dx()) continue;
       const std::array<Index, 3> name{settings.initial.seed, octave, static_cast<Index>(habit)};
       families.push_back({habit, size, checksum(bytes_of(std::span<const Index>(name))),
-                          Axis(grid.lx, length, grid.nx, {0, grid.nx}),
+                          Axis(grid.lx, length, grid.nx, box.x),
                           Axis(grid.lz, size, grid.nz, box.z)});
     }
   }
@@ -94,7 +94,7 @@ const std::vector<Triple>& layer_of(Family& family, Index j) {
   std::vector<Triple>& layer = family.layers[j];
   if (!layer.empty()) return layer;
   for (Index k = family.z.points().begin; k < family.z.points().end; ++k)
-    for (Index i = 0; i < family.x.points().end; ++i)
+    for (Index i = family.x.points().begin; i < family.x.points().end; ++i)
       layer.push_back(
           random_at(family.seed, std::array{j, k % family.z.period, i % family.x.period}));
   return layer;
@@ -116,9 +116,10 @@ class Potential {
         box_(box),
         families_(families_of(settings, wall_unit_, box)) {}
 
-  // A component at the corners of the block's cells, at height y: [k - z.begin][i], both inclusive.
+  // A component at the corners of the block's cells, at height y: [k][i] from its first, both
+  // inclusive.
   std::vector<double> plane(int component, double y) {
-    std::vector<double> values((box_.z.size() + 1) * (grid_.nx + 1));
+    std::vector<double> values((box_.z.size() + 1) * (box_.x.size() + 1));
     for (Family& family : families_) {
       const Triple shares = shares_of(family, component, y);
       if (shares != Triple{}) add(family, lattice_at(family, shares, y), values);
@@ -185,7 +186,8 @@ class Potential {
     for (const Knots& in_z : family.z.knots) {
       const double* rows = &lattice[(in_z.first - family.z.points().begin) * width];
       for (Index i = 0; i < width; ++i) line[i] = in_z.blend(rows + i, width);
-      for (const Knots& in_x : family.x.knots) *value++ += in_x.blend(&line[in_x.first], 1);
+      for (const Knots& in_x : family.x.knots)
+        *value++ += in_x.blend(&line[in_x.first - family.x.points().begin], 1);
     }
   }
 
@@ -202,7 +204,7 @@ void add_eddies(const Case& settings, const Velocity& velocity) {
   const Grid& grid = settings.grid;
   const Box& box = velocity[kU].box;
   Potential potential(settings, box);
-  const Index row = grid.nx + 1;
+  const Index row = box.x.size() + 1;
   const double per_dx = 1 / grid.dx();
   const double per_dz = 1 / grid.dz();
   std::vector<double> ax = potential.plane(kU, grid.y_faces[box.y.begin]);
@@ -216,7 +218,7 @@ void add_eddies(const Case& settings, const Velocity& velocity) {
       double* u = velocity[kU].line(j, k);
       double* v = velocity[kV].line(j, k);
       double* w = velocity[kW].line(j, k);
-      for (Index i = 0; i < grid.nx; ++i) {
+      for (Index i = 0; i < box.x.size(); ++i) {
         const Index n = (k - box.z.begin) * row + i;
         u[i] += (az_above[n] - az[n]) * per_dy - (ay[n + row] - ay[n]) * per_dz;
         v[i] += (ax[n + row] - ax[n]) * per_dz - (az[n + 1] - az[n]) * per_dx;
@@ -228,4 +230,4 @@ void add_eddies(const Case& settings, const Velocity& velocity) {
   }
 }
 
-}  // namespace millrace::inline stepping
+}  // namespace millrace::inline physics

@@ -1,15 +1,14 @@
-#include "stepping/starts.hpp"
+#include "physics/starts.hpp"
 
 #include <cmath>
 #include <complex>
 #include <numbers>
 
 #include "base/bytes.hpp"
-#include "base/error.hpp"
 #include "base/portable_math.hpp"
-#include "stepping/eddies.hpp"
+#include "physics/eddies.hpp"
 
-namespace millrace::inline stepping {
+namespace millrace::inline physics {
 namespace {
 
 using Complex = std::complex<double>;
@@ -143,14 +142,15 @@ void disturb(const Case& settings, const Velocity& velocity) {
         const Complex* along_z = &wave.along_z[k - box.z.begin];
         const Complex for_v = across[0] * (along_z[1] - along_z[0]) / grid.dz();
         const Complex for_w = (across[0] - across[1]) * along_z[0] / grid.dy(j);
-        for (Index i = 0; i < grid.nx; ++i) {
+        for (Index i = 0; i < box.x.size(); ++i) {
           const Complex x = wave.along_x[i];
           v[i] += for_v.real() * x.imag() + for_v.imag() * x.real();
           w[i] += for_w.real() * x.imag() + for_w.imag() * x.real();
         }
       }
-      for (Index i = 0; i < grid.nx; ++i)
-        u[i] += amplitude * noise(settings.initial.seed, (j * grid.nz + k) * grid.nx + i);
+      for (Index i = 0; i < box.x.size(); ++i)
+        u[i] +=
+            amplitude * noise(settings.initial.seed, (j * grid.nz + k) * grid.nx + box.x.begin + i);
     }
   }
 }
@@ -159,8 +159,6 @@ void disturb(const Case& settings, const Velocity& velocity) {
 
 void fill_start(const Case& settings, const Velocity& velocity) {
   const StartKind kind = settings.initial.kind;
-  if (kind == StartKind::file || kind == StartKind::job)
-    fail("this case starts from a stored field, and none was given");
   const std::vector<double> profile = mean_profile(settings);
   const Box& box = velocity[kU].box;
   for (int c = 0; c < kComponents; ++c)
@@ -171,4 +169,4 @@ void fill_start(const Case& settings, const Velocity& velocity) {
   if (kind == StartKind::synthetic) add_eddies(settings, velocity);
 }
 
-}  // namespace millrace::inline stepping
+}  // namespace millrace::inline physics

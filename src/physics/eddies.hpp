@@ -2,12 +2,12 @@
 #pragma once
 
 #include "case/case.hpp"
-#include "kernels/flow/velocity.hpp"
+#include "grid/velocity.hpp"
 
-namespace millrace::inline stepping {
+namespace millrace::inline physics {
 
 // Adds fluctuations that are divergence-free on the grid, have no plane mean and vanish at the
 // walls. The case must have a viscosity and an expected friction velocity.
 void add_eddies(const Case& settings, const Velocity& velocity);
 
-}  // namespace millrace::inline stepping
+}  // namespace millrace::inline physics

@@ -1,0 +1,187 @@
+#include "kernels/flow/implicit.hpp"
+
+#include <bit>
+#include <cmath>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/flow/implicit.cpp"
+#include <hwy/foreach_target.h>
+// foreach_target.h comes first.
+#include "kernels/flow/lanes-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline kernels::HWY_NAMESPACE {
+
+using namespace flow;
+
+HWY_FLATTEN bool flag_fast_cells(Sheet velocity, double limit, Patch patch, CellFlags& flags) {
+  flags.fill(0);
+  bool any = false;
+  for (Index row = patch.rows.begin - 1; row < patch.rows.end; ++row) {
+    const double* v = velocity.line(kV, row);
+    const Index first = patch.cells.begin - 1;
+    const Index last = std::max(patch.cells.end - kLanes, first);
+    Vector largest = hn::Abs(load(v + last));
+    for (Index i = first; i < last; i += kLanes) largest = hn::Max(largest, hn::Abs(load(v + i)));
+    if (hn::AllFalse(Doubles(), largest > all(limit))) continue;
+    unsigned found = 0;
+    for (Index i = 0; i < patch.cells.end; i += kLanes) {
+      const auto place = hn::Iota(Doubles(), static_cast<double>(i));
+      const auto inside = hn::And(place >= all(first), place < all(patch.cells.end));
+      const auto fast = hn::And(inside, hn::Abs(load(v + i)) > all(limit));
+      const auto feeds_next = hn::And(fast, place == all(i | (kVectorDoubles - 1)));
+      const unsigned bits = (hn::AllFalse(Doubles(), fast) ? 0U : 1U) |
+                            (hn::AllFalse(Doubles(), feeds_next) ? 0U : 2U);
+      found |= bits << (i / kVectorDoubles);
+    }
+    flags[row] |= found;
+    flags[row + 1] |= found;
+    any = any || found != 0;
+  }
+  return any;
+}
+
+// The vertical lines through one row of a system. A line with an excess needs pivots of its own,
+// from there for as long as its cells stay joined. All others use the band's, or are left alone.
+class ImplicitLines {
+ public:
+  HWY_INLINE ImplicitLines(const ImplicitSystem& system, Index row, Index cells)
+      : s_(system), row_(row), every_((1U << ceil_div(cells, kVectorDoubles)) - 1) {}
+
+  HWY_INLINE void solve() {
+    unsigned own = 0;
+    for (Index j = s_.planes.begin; j < s_.planes.end; ++j) {
+      const unsigned fast_below = fast(j - 1) | fast(j);
+      const unsigned own_below = joined(j, false) ? own : own & fast_below;
+      const unsigned excess = fast_below | fast(j + 1);
+      own = own_below | excess;
+      s_.own_pivots[j] = own;
+      if (in_band(j)) for_each(every_ & ~own, [&](Index i) HWY_ATTR { eliminate_in_band(j, i); });
+      for_each(own & ~excess, [&](Index i) HWY_ATTR { eliminate_own<false>(j, i, own_below); });
+      for_each(excess, [&](Index i) HWY_ATTR { eliminate_own<true>(j, i, own_below); });
+    }
+    for (Index j = s_.planes.end - 1; j >= s_.planes.begin; --j) {
+      if (j + 1 == s_.planes.end && !joined(j, true)) continue;
+      own = s_.own_pivots[j];
+      if (joined(j, true))
+        for_each(every_ & ~own, [&](Index i) HWY_ATTR { substitute<false>(j, i); });
+      for_each(own, [&](Index i) HWY_ATTR { substitute<true>(j, i); });
+    }
+  }
+
+ private:
+  HWY_INLINE unsigned fast(Index face) const { return s_.fast[face][row_] & every_; }
+  HWY_INLINE bool joined(Index j, bool above) const {
+    const BandRow& band = s_.rows[j][kU].band;
+    return (above ? band.upper : band.lower) != 0;
+  }
+  HWY_INLINE bool in_band(Index j) const { return joined(j, false) || joined(j, true); }
+  HWY_INLINE double* next(Index j, int c, Index i) const { return s_.next[j].line(c, row_) + i; }
+  HWY_INLINE double* back(Index j, int c, Index i) const {
+    return s_.scratch + ((j - s_.planes.begin) * kComponents + c) * kSheetPitch + i;
+  }
+
+  template <class Body>
+  HWY_INLINE static void for_each(unsigned flags, const Body& body) {
+    for (; flags != 0; flags &= flags - 1)
+      for (Index lane = 0; lane < kVectorDoubles; lane += kLanes)
+        body(std::countr_zero(flags) * kVectorDoubles + lane);
+  }
+
+  // The solution so far in the plane below, or zero where there is no link to it.
+  HWY_INLINE Vector solved_below(Index j, int c, Index i) const {
+    return j > s_.planes.begin || joined(j, false) ? load(next(j - 1, c, i)) : all(0);
+  }
+
+  HWY_INLINE void eliminate_in_band(Index j, Index i) const {
+#pragma GCC unroll 3
+    for (int c = 0; c < kComponents; ++c) {
+      const BandRow& band = s_.rows[j][c].band;
+      double* x = next(j, c, i);
+      fetch(x + kSheetPitch);
+      store(all(band.pivot) * multiply_add(all(band.lower), solved_below(j, c, i), load(x)), x);
+    }
+  }
+
+  template <bool kExcess>
+  HWY_INLINE void eliminate_own(Index j, Index i, unsigned own_below) const {
+    const bool has_back = (own_below >> (i / kVectorDoubles) & 1) != 0;
+#pragma GCC unroll 3
+    for (int c = 0; c < kComponents; ++c) {
+      const ImplicitRow& row = s_.rows[j][c];
+      Vector lower = all(row.band.lower);
+      Vector upper = all(row.band.upper);
+      Vector r = load(next(j, c, i));
+      if constexpr (kExcess) {
+        const Index place = row_ * kSheetPitch + i;
+        const Cells now{{s_.now[j - 1], s_.now[j], s_.now[j + 1]}, place};
+        const Cells older{
+            {s_.older[std::max(j - 1, s_.planes.begin)], s_.older[j], s_.older[j + 1]}, place};
+        const auto add_side = [&](Shift face, Shift side, double limit, Vector& weight) HWY_ATTR {
+          const Vector v =
+              all(side.y < 0 ? 0.5 : -0.5) * (now.at(kV, face - along(c)) + now.at(kV, face));
+          const Vector inflow = v - hn::Min(hn::Max(v, all(-limit)), all(limit));
+          const Vector rise = now.at(c, side) - now.at(c);
+          const Vector older_rise = older.at(c, side) - older.at(c);
+          weight = multiply_add(all(row.on_next), inflow, weight);
+          r = multiply_add(
+              inflow,
+              negated_multiply_add(all(row.on_next), rise, all(row.on_older) * (older_rise - rise)),
+              r);
+        };
+        add_side({}, -along(kV), row.limit_below, lower);
+        add_side(along(kV), along(kV), row.limit_above, upper);
+      }
+      const Vector back_below = has_back              ? load(back(j - 1, c, i))
+                                : j > s_.planes.begin ? all(s_.rows[j - 1][c].band.back)
+                                                      : all(0);
+      const Vector pivot =
+          all(1) / negated_multiply_add(lower, back_below, all(row.band.own) + (lower + upper));
+      store(pivot * multiply_add(lower, solved_below(j, c, i), r), next(j, c, i));
+      store(pivot * upper, back(j, c, i));
+    }
+  }
+
+  template <bool kOwn>
+  HWY_INLINE void substitute(Index j, Index i) const {
+#pragma GCC unroll 3
+    for (int c = 0; c < kComponents; ++c) {
+      const Vector weight = kOwn ? load(back(j, c, i)) : all(s_.rows[j][c].band.back);
+      store(multiply_add(weight, load(next(j + 1, c, i)), load(next(j, c, i))), next(j, c, i));
+    }
+  }
+
+  const ImplicitSystem s_;
+  const Index row_;
+  const unsigned every_;
+};
+
+HWY_FLATTEN void solve_implicit(const ImplicitSystem& system, Patch patch) {
+  for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
+    ImplicitLines(system, row, patch.cells.end).solve();
+}
+
+}  // namespace millrace::inline kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace millrace::inline kernels {
+
+void eliminate(BandRow& row, double back_below) {
+  row.pivot = 1 / std::fma(-row.lower, back_below, row.own + (row.lower + row.upper));
+  row.back = row.pivot * row.upper;
+}
+
+HWY_EXPORT(flag_fast_cells);
+HWY_EXPORT(solve_implicit);
+
+bool flag_fast_cells(Sheet velocity, double limit, Patch patch, CellFlags& flags) {
+  return HWY_DYNAMIC_DISPATCH(flag_fast_cells)(velocity, limit, patch, flags);
+}
+
+void solve_implicit(const ImplicitSystem& system, Patch patch) {
+  HWY_DYNAMIC_DISPATCH(solve_implicit)(system, patch);
+}
+
+}  // namespace millrace::inline kernels
+#endif

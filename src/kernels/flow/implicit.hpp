@@ -1,0 +1,63 @@
+// The implicit part of a stage: the band's viscosity, and advection in y by the part of v that is
+// too fast for an explicit step. It is one tridiagonal system for each vertical line of cells.
+#pragma once
+
+#include <cstdint>
+
+#include "kernels/flow/sheet.hpp"
+
+namespace millrace::inline kernels {
+
+// One row of (1 - A) next = r, where A next = lower (below - next) + upper (above - next).
+struct BandRow {
+  double lower = 0;
+  double upper = 0;
+  double own = 1;  // the diagonal, less `lower` and `upper`; a wall's ghost adds to it
+  // Of Thomas's elimination, for a line that has no excess.
+  double pivot = 1;
+  double back = 0;
+};
+
+// Fills in `pivot` and `back`, with the arithmetic that the kernel uses on any other line.
+void eliminate(BandRow& row, double back_below);
+
+// The excess of a velocity v is what is left of it after clamping it to +-limit. Its inflow through
+// a side of a volume, times on_next, adds to that side's weight in A, and `r` gains inflow times
+// on_older (n - c of `older`) - (on_older + on_next) (n - c of `now`).
+struct ImplicitRow {
+  BandRow band;
+  double limit_below = 0;
+  double limit_above = 0;
+  double on_next = 0;
+  double on_older = 0;
+};
+
+using ImplicitRows = std::array<ImplicitRow, kComponents>;
+
+// For each row of a sheet, one bit for each eight cells.
+using CellFlags = std::array<std::uint16_t, kSheetRows>;
+
+// Flags wherever a face of the patch, or one just behind it, has |v| above `limit`. Returns false
+// if there is none.
+bool flag_fast_cells(Sheet velocity, double limit, Patch patch, CellFlags& flags);
+
+// Planes that are joined in y. Every array is indexed by the plane's j, and the sheets go one plane
+// further each way. Where the band reaches a wall, `next` has the constant part of the ghosts
+// there.
+struct ImplicitSystem {
+  Range planes;
+  const Sheet* now = nullptr;
+  const Sheet* older = nullptr;  // `now` again in a first stage
+  const Sheet* next = nullptr;
+  const ImplicitRows* rows = nullptr;
+  const CellFlags* fast = nullptr;  // of `now`, from the face below the first to the last's upper
+  double* scratch = nullptr;        // kImplicitScratch for each plane, from the first
+  std::uint16_t* own_pivots = nullptr;  // more scratch
+};
+
+inline constexpr Index kImplicitScratch = kComponents * kSheetPitch;
+
+// Replaces r, in `next`, by the solution.
+void solve_implicit(const ImplicitSystem& system, Patch patch);
+
+}  // namespace millrace::inline kernels

@@ -1,0 +1,66 @@
+#include "physics/band.hpp"
+
+#include "case/step_size.hpp"
+#include "physics/scheme.hpp"
+
+namespace millrace::inline physics {
+namespace {
+
+// The largest step times viscous eigenvalue in y that stays explicit. The stages are stable up to
+// 2.5, and the rest is for x and z.
+constexpr double kExplicitInY = 1.5;
+
+}  // namespace
+
+Links links_in_y(const Grid& grid, int component, Index j) {
+  if (component != kV) return {1 / (grid.gap(j) * grid.dy(j)), 1 / (grid.gap(j + 1) * grid.dy(j))};
+  if (j == 0) return {};
+  return {1 / (grid.dy(j - 1) * grid.gap(j)), 1 / (grid.dy(j) * grid.gap(j))};
+}
+
+Band::Band(const Case& settings, double longest_step)
+    : grid_(settings.grid), viscosity_(settings.flow.viscosity), walls_(walls_of(settings)) {
+  const Index ny = grid_.ny();
+  for (Index j = 0; j <= ny; ++j) {
+    const double length = std::min(grid_.gap(j), grid_.dy(std::max<Index>(j - 1, 0)));
+    joins_.push_back(4 * viscosity_ * longest_step > kExplicitInY * length * length);
+  }
+
+  // Thomas's algorithm for (1 - b h nu d2/dy2) W = 1.
+  const double step = kStages.back().viscous.next * longest_step;
+  std::vector<double> back(ny);
+  weight_.assign(ny, 1.0);
+  for (Index j = 0; j < ny; ++j) {
+    const Links link = implicit_links(kU, j);
+    double diagonal = 1 + step * (link.below + link.above + link_to_walls(kU, j));
+    if (j > 0) {
+      diagonal -= step * link.below * back[j - 1];
+      weight_[j] += step * link.below * weight_[j - 1];
+    }
+    weight_[j] /= diagonal;
+    back[j] = step * link.above / diagonal;
+  }
+  for (Index j = ny - 2; j >= 0; --j) weight_[j] += back[j] * weight_[j + 1];
+}
+
+Links Band::implicit_links(int component, Index j) const {
+  const Links all = links_in_y(grid_, component, j);
+  return {joins(j) ? viscosity_ * all.below : 0, joins(j + 1) ? viscosity_ * all.above : 0};
+}
+
+double Band::link_to_walls(int component, Index j) const {
+  const Links link = implicit_links(component, j);
+  double sum = 0;
+  for (const Wall& wall : walls_)
+    if (wall.inside == j)
+      sum -= wall.ghosts[component].mirror * (wall.beyond < j ? link.below : link.above);
+  return sum;
+}
+
+bool relaxation_joins(const Grid& grid, Index j) {
+  const double in_plane = 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz());
+  static const double kFlat = tune("FLAT", 1);
+  return j > 0 && j < grid.ny() && grid.gap(j) * grid.gap(j) * in_plane < kFlat * kFlat;
+}
+
+}  // namespace millrace::inline physics

@@ -1,0 +1,48 @@
+// The band: the cells at each wall that are too thin for explicit viscosity in y.
+#pragma once
+
+#include <vector>
+
+#include "physics/walls.hpp"
+
+namespace millrace::inline physics {
+
+// The weights of a cell's neighbours in a second difference along y.
+struct Links {
+  double below = 0;
+  double above = 0;
+};
+
+// Of a velocity component. v has none on the lower wall.
+Links links_in_y(const Grid& grid, int component, Index j);
+
+// It depends on the case alone.
+class Band {
+ public:
+  Band(const Case& settings, double longest_step);
+
+  // Whether viscosity is implicit between planes j - 1 and j, for j in [0, ny].
+  bool joins(Index j) const { return joins_[j]; }
+  // nu times the links that are implicit.
+  Links implicit_links(int component, Index j) const;
+  // What the walls' ghosts add to the weight of the cell itself in an implicit solve.
+  double link_to_walls(int component, Index j) const;
+
+  // W(y), the band's response to a uniform force at the longest step: 1 outside the band, and
+  // falling to 0 at a wall. Whatever is added to u and w after the implicit solve is weighted by
+  // it, or it would be slip.
+  const std::vector<double>& weight() const { return weight_; }
+
+ private:
+  const Grid& grid_;
+  double viscosity_;
+  Walls walls_;
+  std::vector<bool> joins_;
+  std::vector<double> weight_;
+};
+
+// Whether the relaxation of the pressure joins planes j - 1 and j. It does where cells are flat,
+// since there a sweep that takes each cell by itself would change next to nothing.
+bool relaxation_joins(const Grid& grid, Index j);
+
+}  // namespace millrace::inline physics

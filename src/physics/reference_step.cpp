@@ -1,0 +1,220 @@
+#include "physics/reference_step.hpp"
+
+#include <utility>
+
+#include "case/step_size.hpp"
+#include "physics/scheme.hpp"
+
+namespace millrace::inline physics {
+namespace {
+
+// A cell's (i, j, k), and a move of n cells along an axis.
+using Cell = std::array<Index, kComponents>;
+Cell moved(Cell cell, int axis, Index n) {
+  cell[axis] += n;
+  return cell;
+}
+
+// One row of own x[j] - below x[j - 1] - above x[j + 1] = r.
+struct Equation {
+  double own, below, above, r;
+};
+
+class Operators {
+ public:
+  explicit Operators(const Case& settings) : grid(settings.grid), walls(walls_of(settings)) {}
+
+  // Periodic in x and z.
+  double at(const WholeField& f, Cell c) const {
+    return f[(c[1] * grid.nz + wrap(c[2], grid.nz)) * grid.nx + wrap(c[0], grid.nx)];
+  }
+  double at(const WholeVelocity& u, int component, Cell c) const {
+    for (const Wall& wall : walls)
+      if (c[1] == wall.beyond)
+        return wall.ghosts[component].of(at(u[component], {c[0], wall.inside, c[2]}));
+    return at(u[component], c);
+  }
+  // A cell's length, and the distance to its centre from the one behind.
+  double length(int axis, Index j) const {
+    return axis == kU ? grid.dx() : axis == kV ? grid.dy(j) : grid.dz();
+  }
+  double gap(int axis, Index j) const { return axis == kV ? grid.gap(j) : length(axis, j); }
+
+  double div(const WholeVelocity& u, Cell c) const {
+    double sum = 0;
+    for (int axis = 0; axis < kComponents; ++axis)
+      sum += (at(u, axis, moved(c, axis, 1)) - at(u, axis, c)) / length(axis, c[1]);
+    return sum;
+  }
+  double grad(const WholeField& p, int axis, Cell c) const {
+    return axis == kV && c[1] == 0 ? 0 : (at(p, c) - at(p, moved(c, axis, -1))) / gap(axis, c[1]);
+  }
+  // The velocity along `axis` through the near side of a component's volume, which is half of each
+  // of two cells.
+  double carrier(const WholeVelocity& u, int component, int axis, Cell c) const {
+    const Cell behind = moved(c, component, -1);
+    const double share = component == kV && axis != kV ? grid.dy(c[1]) / grid.gap(c[1]) / 2 : 0.5;
+    return share * at(u, axis, c) + (1 - share) * at(u, axis, behind);
+  }
+
+  WholeField field(const std::function<double(Cell)>& value) const {
+    WholeField f;
+    for (Index j = 0; j < grid.ny(); ++j)
+      for (Index k = 0; k < grid.nz; ++k)
+        for (Index i = 0; i < grid.nx; ++i) f.push_back(value({i, j, k}));
+    return f;
+  }
+  std::vector<double> plane_means(const WholeField& f) const {
+    std::vector<double> means(grid.ny());
+    for (Index n = 0; n < std::ssize(f); ++n)
+      means[n / plane()] += f[n] / static_cast<double>(plane());
+    return means;
+  }
+  // Thomas's algorithm along every vertical line.
+  WholeField solve_lines(const std::function<Equation(Cell)>& equation) const {
+    WholeField x(grid.points());
+    WholeField back(grid.points());
+    for (Index n = 0; n < grid.points(); ++n) {
+      Equation e = equation({n % grid.nx, n / plane(), n % plane() / grid.nx});
+      if (n >= plane()) {
+        e.own -= e.below * back[n - plane()];
+        e.r += e.below * x[n - plane()];
+      }
+      x[n] = e.r / e.own;
+      back[n] = e.above / e.own;
+    }
+    for (Index n = grid.points() - plane() - 1; n >= 0; --n) x[n] += back[n] * x[n + plane()];
+    return x;
+  }
+  Index plane() const { return grid.nx * grid.nz; }
+
+  const Grid& grid;
+  const Walls walls;
+};
+
+// The change of one component in a stage. `source` is every term but advection and viscosity.
+Equation stage_equation(const Operators& op, double nu, const Band& band, const Stage& stage,
+                        double h, const WholeVelocity& now, const WholeVelocity& older, int c,
+                        Cell cell, double source) {
+  const Index j = cell[1];
+  if (c == kV && j == 0) return {1, 0, 0, 0};
+  const double own = op.at(now, c, cell);
+  Equation e{1 + h * stage.viscous.next * band.link_to_walls(c, j), 0, 0,
+             stage.carry * (own - op.at(older, c, cell)) + h * stage.rate * source};
+  for (int axis = 0; axis < kComponents; ++axis) {
+    for (const Index side : {-1, 1}) {
+      const Cell neighbour = moved(cell, axis, side);
+      const double rise = op.at(now, c, neighbour) - own;
+      const double volume = c == kV ? op.gap(axis, j) : op.length(axis, j);
+      const double distance = c == kV ? op.length(axis, std::min(j, neighbour[1]))
+                                      : op.gap(axis, std::max(j, neighbour[1]));
+      const double inflow = -side * op.carrier(now, c, axis, side < 0 ? cell : neighbour);
+      e.r += h * stage.rate * (nu / distance + inflow / 2) / volume * rise;
+      if (axis != kV) continue;
+
+      const double limit = kExplicitCflInY * distance / h;
+      const double advective = h * (inflow - std::clamp(inflow, -limit, limit)) / (2 * volume);
+      const Links links = band.implicit_links(c, j);
+      const double viscous = h * (side < 0 ? links.below : links.above);
+      const double older_rise = op.at(older, c, neighbour) - op.at(older, c, cell);
+      e.r +=
+          (stage.viscous.older * viscous + stage.advective.older * advective) * (older_rise - rise);
+      const double link = stage.viscous.next * viscous + stage.advective.next * advective;
+      (side < 0 ? e.below : e.above) = link;
+      e.own += link;
+    }
+  }
+  return e;
+}
+
+// An estimate of the phi that would remove a velocity's divergence.
+WholeField relaxed(const Operators& op, const WholeVelocity& u) {
+  const Grid& grid = op.grid;
+  return op.solve_lines([&](Cell cell) -> Equation {
+    const Index j = cell[1];
+    const Links link = links_in_y(grid, kU, j);
+    return {2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz()) + (j > 0 ? link.below : 0) +
+                (j + 1 < grid.ny() ? link.above : 0),
+            relaxation_joins(grid, j) ? link.below : 0,
+            relaxation_joins(grid, j + 1) ? link.above : 0, -op.div(u, cell)};
+  });
+}
+
+}  // namespace
+
+void reference_step(const Case& settings, const Band& band, double h, const PoissonSolve& solve,
+                    ReferenceFlow& flow) {
+  const Operators op(settings);
+  const Grid& grid = settings.grid;
+  const std::vector<double>& weight = band.weight();
+  // A mean over a step stands at the step's middle.
+  const auto extrapolated = [&](double last, double before, double time) {
+    return flow.dt > 0 ? last + (flow.dt + 2 * time) / (flow.dt + flow.dt_before) * (last - before)
+                       : last;
+  };
+  const auto pressure_at = [&](double time, Cell cell) {
+    return extrapolated(op.at(flow.p, cell), op.at(flow.p_before, cell), time);
+  };
+
+  const std::vector<double> mean_u = op.plane_means(flow.velocity[kU]);
+  WholeVelocity now = flow.velocity;
+  WholeVelocity older = now;
+  for (const Stage& stage : kStages) {
+    const WholeField phi = relaxed(op, now);
+    const WholeField p = op.field([&](Cell cell) {
+      return pressure_at(stage.node * h, cell) + stage.relaxation / h * op.at(phi, cell);
+    });
+    WholeVelocity next;
+    for (int c = 0; c < kComponents; ++c) {
+      const WholeField change = op.solve_lines([&](Cell cell) {
+        double source = -op.grad(p, c, cell);
+        if (c == kU)
+          source += extrapolated(flow.force, flow.force_before, stage.node * h) +
+                    kMeanFlowShare * mean_u[cell[1]] *
+                        (op.div(now, cell) + op.div(now, moved(cell, kU, -1))) / 2;
+        return stage_equation(op, settings.flow.viscosity, band, stage, h, now, older, c, cell,
+                              source);
+      });
+      next[c] = op.field([&](Cell cell) { return op.at(now, c, cell) + op.at(change, cell); });
+    }
+    older = std::exchange(now, next);
+  }
+
+  // Take back the momentum that the last stage's advection made out of its input's divergence.
+  for (const int c : {kU, kW}) {
+    const std::vector<double> drift = op.plane_means(op.field([&](Cell cell) {
+      return op.div(older, cell) * (op.at(older, c, cell) + op.at(older, c, moved(cell, c, 1))) / 2;
+    }));
+    now[c] = op.field([&](Cell cell) {
+      return op.at(now, c, cell) - h * kStages.back().rate * weight[cell[1]] * drift[cell[1]];
+    });
+  }
+
+  // Restore the flow rate.
+  double added = 0;
+  if (settings.flow.bulk_velocity) {
+    const std::vector<double> mean = op.plane_means(now[kU]);
+    double weighted_height = 0;
+    for (Index j = 0; j < grid.ny(); ++j) {
+      added += grid.dy(j) * (*settings.flow.bulk_velocity - settings.flow.frame_velocity - mean[j]);
+      weighted_height += grid.dy(j) * weight[j];
+    }
+    added /= weighted_height;
+  }
+
+  // Project.
+  const WholeField phi = solve(op.field([&](Cell cell) { return op.div(now, cell) / h; }));
+  for (int c = 0; c < kComponents; ++c)
+    flow.velocity[c] = op.field([&](Cell cell) {
+      return op.at(now, c, cell) +
+             (c == kV ? 1 : weight[cell[1]]) * ((c == kU ? added : 0) - h * op.grad(phi, c, cell));
+    });
+  const WholeField p =
+      op.field([&](Cell cell) { return pressure_at(h / 2, cell) + op.at(phi, cell); });
+  const double force = extrapolated(flow.force, flow.force_before, h / 2) + added / h;
+  flow.p_before = std::exchange(flow.p, p);
+  flow.force_before = std::exchange(flow.force, force);
+  flow.dt_before = std::exchange(flow.dt, h);
+}
+
+}  // namespace millrace::inline physics

@@ -1,0 +1,32 @@
+// One step of `rk3-one-solve` on a whole grid, written to be checked against docs/numerics.md. It
+// is a hundred times slower than the real step, which the tests hold to it.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "physics/band.hpp"
+
+namespace millrace::inline physics {
+
+// A value for each cell, in (y, z, x) order.
+using WholeField = std::vector<double>;
+using WholeVelocity = std::array<WholeField, kComponents>;
+
+struct ReferenceFlow {
+  WholeVelocity velocity;  // in the computing frame
+  // Means over the last step, and over the one before.
+  WholeField p, p_before;
+  double force = 0;  // -dp/dx
+  double force_before = 0;
+  double dt = 0;
+  double dt_before = 0;
+};
+
+// Gives the phi with W (d2/dx2 + d2/dz2) phi + d2/dy2 phi = r.
+using PoissonSolve = std::function<WholeField(const WholeField& r)>;
+
+void reference_step(const Case& settings, const Band& band, double h, const PoissonSolve& solve,
+                    ReferenceFlow& flow);
+
+}  // namespace millrace::inline physics

@@ -1,0 +1,44 @@
+// The three stages of a step of size h. With F every term of the momentum equations, a stage is
+//
+//   next = now + carry (now - older) + h [rate F(now) + A (a (older - now) + b (next - now))],
+//
+// where `older` is the velocity of the stage before `now`. A is the implicit part of F, which has
+// two terms with weights (a, b) of their own: viscosity in y within the band, and advection in y by
+// the excess of v. Without A the step is third order, with nodes (0, 1/4, 2/3) and weights
+// (1/4, 0, 3/4). With A it is second order, and multiplies the stiffest viscous modes by 0.24.
+#pragma once
+
+#include <array>
+
+namespace millrace::inline physics {
+
+struct ImplicitWeights {
+  double older = 0;  // a
+  double next = 0;   // b
+};
+
+struct Stage {
+  double node = 0;  // the time of `now`, as a part of the step
+  double carry = 0;
+  double rate = 1;
+  ImplicitWeights viscous, advective;
+  double share = 0;  // of this stage's F in the whole step
+  // With one solve a step, the stage's pressure is moved by this multiple of a cheap estimate of
+  // the projection that was left out.
+  double relaxation = 0;
+};
+
+// The advective weights come from a search for second order and joint stability: with an explicit
+// CFL number up to 1.4 a step amplifies by at most 1.004, whatever the implicit one.
+inline constexpr std::array<Stage, 3> kStages{{
+    {0.0, 0.0, 1.0 / 4, {0.0, 1.0 / 6}, {0.0, 0.1574}, 1.0 / 4},
+    {1.0 / 4, -17.0 / 9, 8.0 / 9, {1.0 / 6, 1.0 / 6}, {0.2566, 0.3039}, 0.0, 1.5},
+    {2.0 / 3, -1.0, 3.0 / 4, {4.0 / 15, 5.0 / 24}, {0.2691, 0.2184}, 3.0 / 4},
+}};
+
+// The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
+// pressure. Adding this much of mean u times the divergence to du/dt slows it, which keeps smooth
+// flows stable in any frame.
+inline constexpr double kMeanFlowShare = 3.0 / 8;
+
+}  // namespace millrace::inline physics

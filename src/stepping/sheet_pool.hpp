@@ -1,0 +1,60 @@
+// One thread's sheets.
+#pragma once
+
+#include <vector>
+
+#include "kernels/flow/sheet.hpp"
+
+namespace millrace::inline stepping {
+
+// The sheet that was given back last is taken first, so that few are ever touched, and those stay
+// in the cache. The rest take no memory.
+class SheetPool {
+ public:
+  static constexpr Index kSheetDoubles = kComponents * kSlotDoubles;
+
+  explicit SheetPool(Index sheets) : buffer_(sheets * kSheetDoubles) {
+    free_.reserve(sheets);
+    while (sheets > 0) free_.push_back({buffer_.data() + --sheets * kSheetDoubles});
+  }
+
+  Sheet take() {
+    const Sheet sheet = free_.back();
+    free_.pop_back();
+    return sheet;
+  }
+  void give_back(Sheet sheet) { free_.push_back(sheet); }
+
+ private:
+  Buffer buffer_;
+  std::vector<Sheet> free_;
+};
+
+// The sheets of consecutive planes, which are added at the top and released from the bottom.
+class SheetQueue {
+ public:
+  SheetQueue(SheetPool& pool, Index ny) : pool_(pool), sheets_(ny + 2) {}
+
+  // Plane -1 and plane ny are the walls' ghosts.
+  void restart_at(Index j) {
+    release_below(held_.end);
+    held_ = {j, j};
+  }
+  Sheet add() { return sheets_[++held_.end] = pool_.take(); }
+  void release_below(Index j) {
+    for (; held_.begin < std::min(j, held_.end); ++held_.begin)
+      pool_.give_back((*this)[held_.begin]);
+  }
+
+  Index end() const { return held_.end; }
+  const Sheet* by_plane() const { return sheets_.data() + 1; }
+  Sheet operator[](Index j) const { return by_plane()[j]; }
+  Stencil around(Index j) const { return {(*this)[j - 1], (*this)[j], (*this)[j + 1]}; }
+
+ private:
+  SheetPool& pool_;
+  std::vector<Sheet> sheets_;
+  Range held_;
+};
+
+}  // namespace millrace::inline stepping

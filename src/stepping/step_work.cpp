@@ -1,0 +1,76 @@
+#include "stepping/step_work.hpp"
+
+#include "pressure/pressure_work.hpp"
+#include "stepping/halo.hpp"
+#include "stepping/totals.hpp"
+
+namespace millrace::inline stepping {
+namespace {
+
+// Measured on the reference core: for each cell of a stage's sheets, for each cell of a block in a
+// projection, and at both ends for each ghost value.
+constexpr double kStageSeconds = 3.6e-9;
+constexpr double kBandSeconds = 2.5e-9;
+constexpr double kProjectionSeconds = 6e-9;
+constexpr double kGhostSeconds = 4e-9;
+constexpr double kGhostBytes = 8;
+
+Box largest_block(const Grid& grid, const Layout& layout) {
+  return {
+      {0, grid.ny()}, {0, ceil_div(grid.nz, layout.in_z())}, {0, ceil_div(grid.nx, layout.in_x())}};
+}
+
+// In one plane of a stage, on average.
+Index cells_swept(const Box& block, Index stages) {
+  Index cells = 0;
+  for (const Tile& tile : Tiling(block, 1).tiles)
+    cells += (tile.z.size() + stages) * round_up(tile.x.size() + kMargin + stages, kVectorDoubles);
+  return cells;
+}
+
+Index planes_in_band(const Case& settings) {
+  const Band band(settings, StepSize(settings).longest());
+  Index planes = 0;
+  for (Index j = 0; j < settings.grid.ny(); ++j) planes += band.joins(j) ? 1 : 0;
+  return planes;
+}
+
+}  // namespace
+
+StepWork step_work(const Case& settings, const Layout& layout) {
+  const Box block = largest_block(settings.grid, layout);
+  const bool one_solve = layout.scheme == Scheme::rk3_one_solve;
+  const Index stages = std::ssize(kStages);
+  const Index depth = one_solve ? stages : 1;
+  const double solves = one_solve ? 1 : stages;
+  const double points = block.size();
+  const double ny = block.y.size();
+  const double band = planes_in_band(settings);
+
+  const Index in_x = layout.in_x() > 1 ? 1 : 0;
+  const Index in_z = layout.in_z() > 1 ? 1 : 0;
+  const double saved_fields = kAdvancedFields.size() + 2;
+  const double ghosts = (saved_fields - 1) * ny *
+                        ((block.x.size() + 2 * depth * in_x) * (block.z.size() + 2 * depth * in_z) -
+                         block.x.size() * block.z.size());
+  const double neighbours = (1 + 2 * in_x) * (1 + 2 * in_z) - 1;
+  const double sums = layout.ranks() > 1 ? 2 : 0;  // messages
+
+  const PressureWork solve = pressure_work(settings.grid, layout, settings.solver.exchange);
+  const double arrays = (one_solve ? 2 : 3) * kAdvancedFields.size() + 2;
+  const double sheets = 4 * (band / 2 + 2 * stages);
+  return {.arithmetic_seconds =
+              stages * cells_swept(block, depth) * (ny * kStageSeconds + band * kBandSeconds) +
+              solves *
+                  (points * kProjectionSeconds + ghosts * kGhostSeconds + solve.arithmetic_seconds),
+          .bytes = solves * (ghosts * kGhostBytes +
+                             sums * totals_sent(block.y.size()) * sizeof(double) + solve.bytes),
+          .messages = solves * (2 * neighbours + sums + solve.messages),
+          .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
+          .memory_bytes = sizeof(double) * (arrays * Field::doubles_for(block) +
+                                            sheets * SheetPool::kSheetDoubles) +
+                          2 * ghosts * kGhostBytes + solve.memory_bytes,
+          .state_bytes = sizeof(double) * saved_fields * points};
+}
+
+}  // namespace millrace::inline stepping

@@ -1,0 +1,251 @@
+#include "stepping/tile_sweep.hpp"
+
+#include <utility>
+
+#include "case/step_size.hpp"
+
+namespace millrace::inline stepping {
+namespace {
+
+constexpr int kLevels = kStages.size() + 1;
+// At worst the whole height is one system, and a stage holds its older, now, next and pressure.
+constexpr Index kMostSheetsAPlane = 5;
+
+}  // namespace
+
+SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const Tiling& tiling)
+    : grid(settings.grid),
+      band(implicit_band),
+      walls(walls_of(settings)),
+      relaxation(relaxation_rows(grid)),
+      weights(kStages.size(), StageWeights(settings, band)),
+      measures(tiling, grid.ny()),
+      drift(tiling, grid.ny()),
+      surveys(tiling, grid.ny()) {
+  for (Index j = 0; j < grid.ny(); ++j) spacings.emplace_back(grid, j);
+}
+
+TileSweep::TileSweep(SweepTables& tables)
+    : tables_(tables),
+      ny_(tables.grid.ny()),
+      pool_(kMostSheetsAPlane * (ny_ + 2) + 4 * kLevels),
+      levels_(kLevels, Level(pool_, ny_)),
+      older_(pool_, ny_),
+      pressure_(pool_, ny_),
+      relaxation_(pool_, ny_),
+      implicit_scratch_(kImplicitScratch * ny_),
+      own_pivots_(ny_) {
+  upcoming_lines_.reserve((2 * kComponents + 2) * kSheetRows);
+}
+
+// The latest work that is ready goes first, so that sheets are used up before new ones are loaded.
+void TileSweep::run(const Sweep& sweep, const Tile& tile) {
+  sweep_ = &sweep;
+  tile_ = tile;
+  own_ = {{kMargin, kMargin + tile.z.size()}, {kMargin, kMargin + tile.x.size()}};
+  for (Level& level : levels_) {
+    level.sheets.restart_at(-1);
+    level.finished = level.used = 0;
+    level.was_fast = false;
+  }
+  older_.restart_at(-1);
+  pressure_.restart_at(0);
+  relaxed_ = 0;
+  relaxation_.restart_at(0);
+
+  while (levels_[stages()].used < ny_) {
+    bool moved = try_delivery();
+    for (int stage = stages() - 1; stage >= 0 && !moved; --stage)
+      moved = try_stage(stage) || try_relaxation(stage);
+    if (moved)
+      release_sheets();
+    else
+      load_plane();
+  }
+  finish_deliveries();
+}
+
+// The cells that a level must cover, for the last one to cover the tile and its far faces.
+Patch TileSweep::patch_of(int level) const {
+  const Index margin = stages() - level;
+  return {{own_.rows.begin - margin, own_.rows.end + margin + 1},
+          {own_.cells.begin - margin, own_.cells.end + margin + 1}};
+}
+
+// A sheet's rows always begin at the same cell.
+Box TileSweep::loaded_box(Index j) const {
+  return {{j, j + 1},
+          {tile_.z.begin - stages(), tile_.z.end + stages() + 1},
+          {tile_.x.begin - kMargin, tile_.x.end + stages() + 1}};
+}
+
+void TileSweep::load_plane() {
+  const Index j = levels_[0].sheets.end();
+  const Box box = loaded_box(j);
+  const Index row = patch_of(0).rows.begin;
+  const auto load = [&](const Velocity& velocity, Sheet sheet) {
+    for (int c = 0; c < kComponents; ++c) load_slot(velocity[c].sub(box), sheet.line(c, row));
+  };
+  load(sweep_->now, levels_[0].sheets.add());
+  if (sweep_->older) load(*sweep_->older, older_.add());
+  levels_[0].finished = j + 1;
+  // The pressure is not needed above a stage's plane, so it comes a plane later.
+  if (j > 0 && stages() > 0) {
+    std::array<PressureGuess, kStages.size()> guesses;
+    for (int stage = 0; stage < stages(); ++stage) guesses[stage] = sweep_->stages[stage].pressure;
+    const Box below = loaded_box(j - 1);
+    load_guesses(sweep_->p.sub(below), sweep_->p_before.sub(below),
+                 std::span(guesses).first(stages()), pressure_.add(), row);
+  }
+  if (j > 0 && sweep_->measures)
+    measure_plane(levels_[0].sheets.around(j - 1), sweep_->means[j - 1], tables_.spacings[j - 1],
+                  j == 1, j == ny_, own_, tables_.measures.of(tile_, j - 1));
+  list_upcoming(j + 1);
+}
+
+void TileSweep::list_upcoming(Index j) {
+  upcoming_lines_.clear();
+  const auto list = [&](const ConstView& field, Index plane) {
+    const Box box = loaded_box(plane);
+    for (Index k = box.z.begin; k < box.z.end; ++k)
+      upcoming_lines_.push_back(&field(plane, k, tile_.x.begin));
+  };
+  static const bool ahead = tune("FETCH", 1) != 0;
+  if (j > 0 && j < ny_ && stages() > 0 && ahead) {
+    for (const View& field : sweep_->now) list(field, j);
+    list(sweep_->p, j - 1);
+    list(sweep_->p_before, j - 1);
+  }
+  upcoming_ = {upcoming_lines_.data(), upcoming_lines_.data() + upcoming_lines_.size()};
+}
+
+bool TileSweep::try_stage(int stage) {
+  const StageWeights& weights = tables_.weights[stage];
+  Level& now = levels_[stage];
+  Level& next = levels_[stage + 1];
+  const Index j = now.used;
+  if (j + 1 >= now.finished || (weights.task.relaxes() && j >= relaxed_)) return false;
+  const Band& band = tables_.band;
+  const Patch patch = patch_of(stage + 1);
+
+  if (j == 0) next.sheets.add();  // for the lower wall's ghosts
+  MomentumSheets sheets{.now = now.sheets.around(j),
+                        .pressure = {pressure_[std::max<Index>(j - 1, 0)], pressure_[j]},
+                        .pressure_slot = stage,
+                        .next = next.sheets.add()};
+  if (weights.task.has_older()) {
+    const SheetQueue& older = stage > 0 ? levels_[stage - 1].sheets : older_;
+    sheets.older.here = older[j];
+    if (band.joins(j) || band.joins(j + 1))
+      sheets.older = {older[band.joins(j) ? j - 1 : j], older[j], older[j + 1]};
+  }
+  advance_momentum(sheets, weights.momentum[j], patch, upcoming_);
+  if (weights.task.drifts())
+    sum_drift(sheets.now, tables_.spacings[j], own_, tables_.drift.of(tile_, j));
+  ++now.used;
+
+  // v is carried by the mean of two faces, so a fast face joins the three planes around it.
+  const bool last = now.used == ny_;
+  const bool fast = !last && flag_fast_cells(now.sheets[j + 1], weights.fastest_explicit_v[j + 1],
+                                             patch, now.fast()[j + 1]);
+  const bool joined = std::exchange(now.was_fast, fast) || fast || band.joins(j + 1);
+  if (last) next.sheets.add();
+  if (joined && !last) return true;
+  if (joined || next.finished < j || band.joins(j)) solve_system(stage, {next.finished, j + 1});
+  finish_planes(stage + 1, j + 1);
+  return true;
+}
+
+void TileSweep::solve_system(int stage, Range planes) {
+  const StageWeights& weights = tables_.weights[stage];
+  Level& now = levels_[stage];
+  const SheetQueue& older = !weights.task.has_older() ? now.sheets
+                            : stage > 0               ? levels_[stage - 1].sheets
+                                                      : older_;
+  for (const Wall& wall : tables_.walls)
+    if (planes.contains(wall.inside)) fill_ghosts(stage + 1, wall, true);
+  solve_implicit(
+      {planes, now.sheets.by_plane(), older.by_plane(), levels_[stage + 1].sheets.by_plane(),
+       weights.implicit.data(), now.fast(), implicit_scratch_.data(), own_pivots_.data()},
+      patch_of(stage + 1));
+}
+
+void TileSweep::finish_planes(int level, Index end) {
+  for (const Wall& wall : tables_.walls)
+    if (Range{levels_[level].finished, end}.contains(wall.inside)) fill_ghosts(level, wall, false);
+  levels_[level].finished = end == ny_ ? ny_ + 1 : end;
+}
+
+void TileSweep::fill_ghosts(int level, const Wall& wall, bool constant_part_only) {
+  const SheetQueue& sheets = levels_[level].sheets;
+  std::array<double, kSheetPitch> offsets{};
+  for (int c = 0; c < kComponents; ++c) {
+    offsets.fill(wall.ghosts[c].offset);
+    mirror_slot(sheets[wall.beyond].line(c, 0), constant_part_only ? 0 : wall.ghosts[c].mirror,
+                sheets[wall.inside].line(c, 0), offsets.data(), patch_of(level));
+  }
+}
+
+// Adds -relaxation / dt times the solution for the divergence to the stage's pressure.
+bool TileSweep::try_relaxation(int stage) {
+  const StageTask& task = tables_.weights[stage].task;
+  const Index j = relaxation_.end();
+  if (!task.relaxes() || j + 1 >= levels_[stage].finished) return false;
+  const BandRow& row = tables_.relaxation[j];
+  Patch patch = patch_of(stage);
+  --patch.rows.end;
+  const auto pressure = [&](Index plane) { return pressure_[plane].line(stage, 0); };
+  const auto solution = [&](Index plane) { return relaxation_[plane].line(0, 0); };
+  const auto eliminate = [&](double* to, double weight, const double* from) {
+    add_divergence(to, weight, from, -row.pivot * task.stage.relaxation / task.dt,
+                   levels_[stage].sheets.around(j), tables_.spacings[j], patch);
+  };
+
+  if (row.lower == 0 && row.upper == 0) {
+    eliminate(pressure(j), 1, pressure(j));
+  } else {
+    relaxation_.add();
+    eliminate(solution(j), row.pivot * row.lower, row.lower != 0 ? solution(j - 1) : pressure(j));
+    if (row.upper != 0) return true;
+    for (Index plane = j; plane >= relaxed_; --plane)
+      substitute_and_add(solution(plane), tables_.relaxation[plane].back,
+                         solution(std::min(plane + 1, j)), pressure(plane), patch);
+  }
+  relaxed_ = j + 1;
+  relaxation_.restart_at(relaxed_);
+  return true;
+}
+
+bool TileSweep::try_delivery() {
+  Level& last = levels_[stages()];
+  const Index j = last.used;
+  if (j + 1 >= last.finished) return false;
+  if (sweep_->delivery) {
+    Delivery delivery = *sweep_->delivery;
+    const Box box{{j, j + 1}, tile_.z, tile_.x};
+    for (View& field : delivery.velocity) field = field.sub(box);
+    delivery.divergence = delivery.divergence.sub(box);
+    deliver_plane(last.sheets.around(j), tables_.spacings[j], own_, delivery,
+                  tables_.surveys.of(tile_, j));
+  }
+  ++last.used;
+  return true;
+}
+
+// A level is the `now` of one stage and the `older` of the next, until their systems are solved.
+void TileSweep::release_sheets() {
+  const auto older_needed_from = [&](int result) {
+    const Index finished = levels_[result].finished;
+    return finished > 0 ? finished : -1;
+  };
+  for (int level = 0; level <= stages(); ++level) {
+    Index needed = (level < stages() ? levels_[level + 1].finished : levels_[level].used) - 1;
+    if (level + 2 <= stages()) needed = std::min(needed, older_needed_from(level + 2));
+    levels_[level].sheets.release_below(needed);
+  }
+  if (stages() == 0) return;
+  older_.release_below(older_needed_from(1));
+  pressure_.release_below(levels_[stages() - 1].used - 1);
+}
+
+}  // namespace millrace::inline stepping

@@ -1,0 +1,97 @@
+// Takes one tile through a step's stages, in one pass over memory.
+//
+// The pass goes up the tile, with each stage a plane behind the last, so that the velocities in
+// between live only in the cache. Where planes are joined by an implicit solve, the next stage
+// waits for the whole system. Each stage covers one cell less on every side than the one before, so
+// tiles repeat a little of each other's work, and need nothing from each other.
+#pragma once
+
+#include "kernels/flow/projection.hpp"
+#include "stepping/sheet_pool.hpp"
+#include "stepping/stage_weights.hpp"
+#include "stepping/tiling.hpp"
+
+namespace millrace::inline stepping {
+
+// One pass over a block. It changes none of its inputs, which need a layer of ghosts for each
+// stage.
+struct Sweep {
+  std::span<const StageTask> stages;  // there may be none
+  Velocity now;
+  std::optional<Velocity> older;  // if the first of the stages has one
+  ConstView p, p_before;
+  std::span<const Horizontal> means;  // of the planes of `now`
+  bool measures = false;              // whether `now` is to be measured
+  // Where the last stage's velocity goes, and its divergence. The views are of the whole block.
+  std::optional<Delivery> delivery;
+};
+
+// What the tiles of a block share.
+struct SweepTables {
+  SweepTables(const Case& settings, const Band& band, const Tiling& tiling);
+
+  const Grid& grid;
+  const Band& band;
+  const Walls walls;
+  const std::vector<BandRow> relaxation;
+  std::vector<Spacing> spacings;
+  std::vector<StageWeights> weights;  // for each stage of the sweep
+
+  GroupSums<CellMeasures> measures;
+  GroupSums<Horizontal> drift;
+  GroupSums<CellSurvey> surveys;
+};
+
+// For one thread.
+class TileSweep {
+ public:
+  explicit TileSweep(SweepTables& tables);
+
+  void run(const Sweep& sweep, const Tile& tile);
+
+ private:
+  // The velocity that goes into a stage, or comes out of the last.
+  struct Level {
+    Level(SheetPool& pool, Index ny) : sheets(pool, ny), flags(ny + 2) {}
+
+    CellFlags* fast() { return flags.data() + 1; }
+
+    SheetQueue sheets;
+    Index finished = 0;  // planes below this are final; ny + 1 once the upper ghosts are
+    Index used = 0;      // the stage that it goes into has been through the planes below this
+    std::vector<CellFlags> flags;
+    bool was_fast = false;  // the last face that was flagged
+  };
+
+  bool try_stage(int stage);
+  bool try_relaxation(int stage);
+  bool try_delivery();
+  void load_plane();
+  void list_upcoming(Index j);
+  void solve_system(int stage, Range planes);
+  void finish_planes(int level, Index end);
+  void fill_ghosts(int level, const Wall& wall, bool constant_part_only);
+  void release_sheets();
+  Patch patch_of(int level) const;
+  Box loaded_box(Index j) const;
+  int stages() const { return static_cast<int>(sweep_->stages.size()); }
+
+  SweepTables& tables_;
+  const Index ny_;
+  SheetPool pool_;
+  std::vector<Level> levels_;
+  SheetQueue older_;       // only if it comes from memory
+  SheetQueue pressure_;    // each stage's guess
+  SheetQueue relaxation_;  // of a system that is not yet solved
+  Buffer implicit_scratch_;
+  std::vector<std::uint16_t> own_pivots_;
+  std::vector<const double*> upcoming_lines_;
+
+  const Sweep* sweep_ = nullptr;
+  Tile tile_;
+  Patch own_;
+  Index relaxed_ = 0;  // planes whose pressure is final
+  Upcoming upcoming_;
+};
+
+}  // namespace millrace::inline stepping

@@ -1,0 +1,43 @@
+// How a block is cut into tiles, and the sums that are gathered over them.
+#pragma once
+
+#include <vector>
+
+#include "kernels/flow/sheet.hpp"
+
+namespace millrace::inline stepping {
+
+struct Tile {
+  Range z, x;
+  Index first_group = 0;  // among the groups of rows of one of the block's planes
+};
+
+// The cuts in x depend on the block alone. Those in z depend on the threads too, but fall between
+// groups of rows, so no bit depends on them.
+struct Tiling {
+  Tiling(const Box& block, int threads);
+
+  std::vector<Tile> tiles;
+  Index groups = 0;  // in a plane
+};
+
+// A T for each group of rows in each plane of a block.
+template <class T>
+class GroupSums {
+ public:
+  GroupSums(const Tiling& tiling, Index ny) : groups_(tiling.groups), values_(groups_ * ny) {}
+
+  T* of(const Tile& tile, Index j) { return &values_[j * groups_ + tile.first_group]; }
+
+  T total(Index j) const {
+    T sum;
+    for (Index group = 0; group < groups_; ++group) sum.add(values_[j * groups_ + group]);
+    return sum;
+  }
+
+ private:
+  Index groups_;
+  std::vector<T> values_;
+};
+
+}  // namespace millrace::inline stepping

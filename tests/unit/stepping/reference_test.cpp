@@ -1,0 +1,92 @@
+#include <random>
+
+#include "case/step_size.hpp"
+#include "physics/fields.hpp"
+#include "physics/reference_step.hpp"
+#include "pressure/pressure_solver.hpp"
+#include "stepping/harness.hpp"
+#include "stepping/history.hpp"
+
+namespace millrace {
+namespace {
+
+Arrays after_reference_steps(const Case& settings, const Outcome& start,
+                             const std::vector<double>& sizes) {
+  const auto& saved = start.arrays.values();
+  const History past = decode_history(start.scalars).history;
+  ReferenceFlow flow{{saved.at("u"), saved.at("v"), saved.at("w")},
+                     saved.at("p"),
+                     saved.at("p_before"),
+                     past.force,
+                     past.force_before,
+                     past.dt,
+                     past.dt_before};
+  const Box cells = settings.grid.cells();
+  const Band band(settings, StepSize(settings).longest());
+  const Layout layout = Layout::even(settings.grid, 1, 1, PressureMethod::transpose4, Scheme::rk3);
+  run_in_process(layout, 1, [&](Team& team) {
+    const auto solver = make_pressure_solver(settings.grid, band.weight(), team);
+    const auto solve = [&](WholeField r) {
+      copy_overlap(ConstView::packed(r.data(), cells), solver->field());
+      solver->solve();
+      copy_overlap(solver->field(), View::packed(r.data(), cells));
+      return r;
+    };
+    for (const double size : sizes) reference_step(settings, band, size, solve, flow);
+  });
+  Arrays arrays(settings.grid);
+  for (int c = 0; c < kComponents; ++c)
+    copy_overlap(ConstView::packed(flow.velocity[c].data(), cells),
+                 arrays[std::string(kAdvancedFields[c].name)]);
+  return arrays;
+}
+
+double largest_cfl_in_y(const Grid& grid, const Arrays& arrays, double dt) {
+  const std::vector<double>& v = arrays.values().at("v");
+  double largest = 0;
+  for (Index n = 0; n < std::ssize(v); ++n)
+    largest = std::max(largest, std::abs(v[n]) * dt / grid.gap(n / (grid.nx * grid.nz)));
+  return largest;
+}
+
+// The cases range from no implicit term at all, to a band and an excess that fill the channel.
+TEST(FusedStep, AgreesWithThePlainReference) {
+  std::mt19937 random(3);
+  const auto draw = [&](Index least, Index most) {
+    return least + static_cast<Index>(random() % (most - least + 1));
+  };
+  int with_excess = 0;
+  for (int trial = 0; trial < 24; ++trial) {
+    const Index nx = trial % 8 == 0 ? draw(97, 110) : draw(8, 30);
+    const Index nz = trial % 8 == 1 ? draw(31, 40) : draw(8, 13);
+    Case settings =
+        channel({0.5 * nx, 0.4 * nz, nx, nz,
+                 tanh_faces(trial % 2 == 0 ? draw(3, 60) : draw(60, 130), 0.5 * draw(0, 6))},
+                std::pow(10.0, -draw(2, 5)), 0.1 * draw(0, 9));
+    if (trial % 3 == 0) settings = driven_by_gradient(settings, 0.01);
+    settings.time.dt = 0.2;
+    Arrays rolls = sample(settings.grid, [&](int component, double x, double y, double z) {
+      const double noise = 1e-3 * std::sin(1e3 * (x * x + y + z * z + component));
+      return (1 - y * y) * ((component == kU ? 1.5 : 0) + noise +
+                            (component == kV ? 0.5 * std::sin(x + 1) * std::sin(z) : 0));
+    });
+    Outcome start = simulate(
+        settings,
+        {.scheme = Scheme::rk3_one_solve, .steps = 2, .velocity = &rolls, .sizes = {0.02, 0.03}});
+    const std::vector<double> sizes{0.1, 0.2};
+    const Outcome fused = simulate(settings, {.scheme = Scheme::rk3_one_solve,
+                                              .steps = 2,
+                                              .in_x = draw(1, 2),
+                                              .in_z = draw(1, 2),
+                                              .saved = &start,
+                                              .sizes = sizes});
+    EXPECT_LT(distance(fused.arrays, after_reference_steps(settings, start, sizes)), 1e-12)
+        << trial;
+    with_excess +=
+        largest_cfl_in_y(settings.grid, fused.arrays, 0.2) > 1.5 * kExplicitCflInY ? 1 : 0;
+  }
+  EXPECT_GT(with_excess, 5);
+}
+
+}  // namespace
+}  // namespace millrace
