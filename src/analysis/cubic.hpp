@@ -4,7 +4,7 @@
 #include <array>
 #include <cmath>
 
-#include "base/numbers.hpp"
+#include "grid/box.hpp"
 
 namespace millrace::inline analysis {
 
@@ -33,11 +33,20 @@ struct Cubic {
                    [](Index node) { return static_cast<double>(node); });
   }
 
-  double of_periodic(const double* line, Index period) const {
-    const bool inside = first >= 0 && first + kNodes <= period;
+  // What the nodes of `part` give, where `values` begins with its first.
+  double of_part(const double* values, Range part) const {
+    double value = 0;
+    for (Index node = first; node < first + kNodes; ++node)
+      if (part.contains(node)) value += weights[node - first] * values[node - part.begin];
+    return value;
+  }
+
+  // The same, on an axis that repeats.
+  double of_periodic_part(const double* values, Range part, Index period) const {
     double value = 0;
     for (Index node = 0; node < kNodes; ++node)
-      value += weights[node] * line[inside ? first + node : wrap(first + node, period)];
+      if (const Index image = wrap(first + node, period); part.contains(image))
+        value += weights[node] * values[image - part.begin];
     return value;
   }
 };

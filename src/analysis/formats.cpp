@@ -12,8 +12,8 @@ MILLRACE_JSON(RecordsIndex, instants, ranks, planes, probes, probe_every_steps)
 
 namespace {
 
-// It covers the arrays too: the order of the members of MomentSample and BudgetSample.
-constexpr Index kFormat = 1;
+// Of both. Neither changes when a statistic is added.
+constexpr Index kFormat = 2;
 
 Bytes with_format(Json record) {
   record["format"] = kFormat;
@@ -28,11 +28,23 @@ Json of_known_format(ByteView bytes, std::string_view what) {
   return record;
 }
 
+// Format 1 had three statistics, whose weights were members of each window.
+void name_the_weights(Json& windows) {
+  Json& weights = windows["weights"] = Json::object();
+  for (const Json& window : windows.at("all")) {
+    weights["moments"].push_back(window.at("weight"));
+    weights["spectra"].push_back(window.at("weight"));
+    weights["budgets"].push_back(window.at("budget_weight"));
+  }
+}
+
 }  // namespace
 
 Bytes ObservedSummary::encoded() const { return with_format(*this); }
 ObservedSummary ObservedSummary::decoded(ByteView bytes) {
-  return of_known_format(bytes, "statistics");
+  Json record = of_known_format(bytes, "statistics");
+  if (record.at("format") == 1) name_the_weights(record.at("windows"));
+  return record;
 }
 
 Bytes RecordsIndex::encoded() const { return with_format(*this); }

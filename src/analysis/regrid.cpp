@@ -6,12 +6,15 @@
 #include "analysis/cubic.hpp"
 #include "analysis/variables.hpp"
 #include "base/error.hpp"
+#include "grid/resampling.hpp"
 
 namespace millrace::inline analysis {
 namespace {
 
-// The source cells that a tile of the target spans along y or z, about.
-constexpr Index kTileNodes = 28;
+// A tile of the target spans about this many values of the source, and whole planes of it if it can,
+// since a stored block's planes are contiguous.
+constexpr Index kTileValues = Index{1} << 21;
+constexpr Index kFewestTileNodes = 12;
 
 // For each cell of the target along one axis.
 using Stencils = std::vector<Cubic>;
@@ -22,23 +25,12 @@ Stencils identity(Index cells) {
   return stencils;
 }
 
-struct PeriodicAxis {
-  Index cells;
-  double length;
-};
-
 Stencils periodic_stencils(PeriodicAxis from, PeriodicAxis to, double offset) {
-  const double copies = std::max(1.0, std::round(to.length / from.length));
-  if (copies == 1 && from.cells == to.cells) return identity(to.cells);
-  // Identical copies would stay identical for a long time, so each is stretched differently.
-  const double warp = copies > 1 ? 0.1 : 0;
+  if (copies_to_fill(from, to) == 1 && from.cells == to.cells) return identity(to.cells);
   Stencils stencils;
-  for (Index cell = 0; cell < to.cells; ++cell) {
-    const double along = (static_cast<double>(cell) + offset) / static_cast<double>(to.cells);
-    const double warped = along + warp * along * (1 - along);
-    stencils.push_back(
-        Cubic::evenly_spaced(warped * copies * static_cast<double>(from.cells) - offset));
-  }
+  for (Index cell = 0; cell < to.cells; ++cell)
+    stencils.push_back(Cubic::evenly_spaced(
+        position_in_source(from, to, static_cast<double>(cell) + offset) - offset));
   return stencils;
 }
 
@@ -74,10 +66,11 @@ Range nodes_of(const Stencils& stencils, Range cells) {
   return nodes;
 }
 
-std::vector<Range> tiles_of(const Stencils& stencils, Range cells) {
+std::vector<Range> tiles_of(const Stencils& stencils, Range cells, Index wanted_nodes) {
+  const Index nodes = std::max(wanted_nodes, kFewestTileNodes);
   std::vector<Range> tiles;
   for (Index cell = cells.begin; cell < cells.end; ++cell) {
-    if (tiles.empty() || stencils[cell].first - stencils[tiles.back().begin].first >= kTileNodes)
+    if (tiles.empty() || stencils[cell].first - stencils[tiles.back().begin].first >= nodes)
       tiles.push_back({cell, cell});
     ++tiles.back().end;
   }
@@ -101,49 +94,54 @@ class Regridded : public ArraySource {
     const Stencils y = wall_normal_stencils(from, to_, variable == Variable::v);
     const Stencils z =
         periodic_stencils({from.nz, from.lz}, {to_.nz, to_.lz}, offset_in_z(variable));
-    for (const Range heights : tiles_of(y, into.box.y))
-      for (const Range span : tiles_of(z, into.box.z)) {
-        const ConstView source = fetch(variable, nodes_of(y, heights), nodes_of(z, span));
+    const Range line = nodes_of(x, into.box.x);
+    const Index lines = kTileValues / line.size();
+    for (const Range span : tiles_of(z, into.box.z, lines / kFewestTileNodes))
+      for (const Range heights : tiles_of(y, into.box.y, lines / nodes_of(z, span).size())) {
+        const ConstView source = fetch(variable, {nodes_of(y, heights), nodes_of(z, span), line});
         for (Index j = heights.begin; j < heights.end; ++j)
           for (Index k = span.begin; k < span.end; ++k) {
             blend_lines(source, y[j], z[k]);
             for (Index i = into.box.x.begin; i < into.box.x.end; ++i)
-              into(j, k, i) = factor_ * x[i].of_periodic(line_.data(), from.nx);
+              into(j, k, i) = factor_ * x[i].of_part(line_.data(), line);
           }
       }
   }
 
  private:
-  // In the walls' frame. z continues periodically, and the walls are zero.
-  ConstView fetch(Variable variable, Range y, Range z) {
+  // In the walls' frame. x and z continue periodically, and the walls are zero.
+  ConstView fetch(Variable variable, const Box& box) {
     const Grid& grid = from_.grid;
-    const Box box{y, z, {0, grid.nx}};
     tile_.assign(box.size(), 0);
     const View tile = View::packed(tile_.data(), box);
-    const Range stored = y.intersect({0, grid.ny()});
-    for (Index k = z.begin; k < z.end && !stored.empty();) {
-      const Index image = wrap(k, grid.nz);
-      const Index count = std::min(z.end - k, grid.nz - image);
-      arrays_.read(name_of(variable), {tile.line(stored.begin, k),
-                                       {stored, {image, image + count}, box.x},
-                                       tile.stride_y,
-                                       tile.stride_z});
-      k += count;
+    const Range stored = box.y.intersect({0, grid.ny()});
+    if (stored.empty()) return tile;
+    Index k = box.z.begin;
+    for (const Range z : periodic_images(box.z, grid.nz)) {
+      Index i = box.x.begin;
+      for (const Range x : periodic_images(box.x, grid.nx)) {
+        arrays_.read(name_of(variable),
+                     {&tile(stored.begin, k, i), {stored, z, x}, tile.stride_y, tile.stride_z});
+        i += x.size();
+      }
+      k += z.size();
     }
-    if (variable == Variable::u && !stored.empty())
-      for (double& u : std::span(tile.line(stored.begin, z.begin), stored.size() * tile.stride_y))
+    if (variable == Variable::u)
+      for (double& u :
+           std::span(tile.line(stored.begin, box.z.begin), stored.size() * tile.stride_y))
         u += from_.frame_velocity;
     return tile;
   }
 
   void blend_lines(const ConstView& source, const Cubic& y, const Cubic& z) {
-    line_.assign(from_.grid.nx, 0);
+    const Index size = source.box.x.size();
+    line_.assign(size, 0);
     for (Index a = 0; a < Cubic::kNodes; ++a)
       for (Index b = 0; b < Cubic::kNodes; ++b) {
         const double weight = y.weights[a] * z.weights[b];
         if (weight == 0) continue;
         const double* from = source.line(y.first + a, z.first + b);
-        for (Index i = 0; i < from_.grid.nx; ++i) line_[i] += weight * from[i];
+        for (Index i = 0; i < size; ++i) line_[i] += weight * from[i];
       }
   }
 

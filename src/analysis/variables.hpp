@@ -17,9 +17,16 @@ constexpr const char* name_of(Variable variable) {
   return std::array{"u", "v", "w", "p"}[index_of(variable)];
 }
 
+// `flow` is a Flow.
+const auto& field_of(const auto& flow, Variable variable) {
+  return *std::array{&flow.u, &flow.v, &flow.w, &flow.p}[index_of(variable)];
+}
+
 // In cells from the lower face.
 constexpr double offset_in_x(Variable variable) { return variable == Variable::u ? 0 : 0.5; }
 constexpr double offset_in_z(Variable variable) { return variable == Variable::w ? 0 : 0.5; }
+
+inline double height_of(const Grid& grid) { return grid.y_faces.back() - grid.y_faces.front(); }
 
 // The cell that holds the height y.
 inline Index cell_at_height(const Grid& grid, double y) {

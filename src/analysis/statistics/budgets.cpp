@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "analysis/statistics/column.hpp"
+#include "analysis/statistics/walls.hpp"
 
 // A member of BudgetSums, at every height.
 #define PLANES(member) column_of(samples_, [](const BudgetSample& at) { return at.plane.member; })
@@ -42,8 +43,8 @@ Column from_both_sides(const Column& lower, const Column& upper) {
 
 class Budgets {
  public:
-  Budgets(const std::vector<BudgetSample>& samples, const Case& settings)
-      : samples_(samples), nu_(settings.flow.viscosity), d_(settings.grid) {}
+  Budgets(std::span<const BudgetSample> samples, const Case& settings)
+      : samples_(samples), nu_(settings.flow.viscosity), sign_above_(mirror_sign_above(settings)), d_(settings.grid) {}
 
   Budget uu() const {
     return tangential_budget(u_, column_of(samples_, std::mem_fn(&BudgetSample::uu_production)),
@@ -57,14 +58,14 @@ class Budgets {
   Budget vv() const {
     const Column p_lower = PLANES(p.v_lower), p_upper = PLANES(p.v_upper);
     const Column pressure = -2.0 * (on_faces(p_lower) - prepended(0, p_upper)) / d_.gap;
-    const Column along_y = 2.0 * means(mirrored(PLANES(v.along_y) / d_.dy, 1)) / d_.gap;
+    const Column along_y = 2.0 * means(mirrored(PLANES(v.along_y) / d_.dy)) / d_.gap;
     Budget budget;
     budget[kProduction] = Column(0.0, d_.dy.size());
     budget[kDissipation] = at_centres(-nu_ * (2.0 * (v_along_x_ + v_along_z_) + along_y));
     // Taken at the centres, so that the three normal strains cancel exactly.
     budget[kPressureStrain] = 2.0 * (p_upper - p_lower) / d_.dy;
     budget[kPressureDiffusion] = at_centres(pressure) - budget[kPressureStrain];
-    budget[kTurbulentDiffusion] = at_centres(-d_.slope_on_faces(PLANES(v.flux_of_square), 1));
+    budget[kTurbulentDiffusion] = at_centres(-d_.slope_on_faces(PLANES(v.flux_of_square)));
     budget[kViscousDiffusion] = at_centres(face_diffusion(on_faces(PLANES(v.square))));
     return budget;
   }
@@ -90,7 +91,7 @@ class Budgets {
     budget[kTurbulentDiffusion] = means(advection - production);
     budget[kViscousDiffusion] = at_centres(face_diffusion(stress));
     budget[kDissipation] = means(viscous) - budget[kViscousDiffusion];
-    budget[kPressureDiffusion] = means(-d_.slope_on_faces(pu, -1));
+    budget[kPressureDiffusion] = means(-d_.slope_on_faces(pu, -1, sign_above_));
     budget[kPressureStrain] = means(pressure) - budget[kPressureDiffusion];
     return budget;
   }
@@ -114,7 +115,7 @@ class Budgets {
   static Column at_centres(const Column& faces) { return means(zero_at_walls(faces)); }
 
   Column face_diffusion(const Column& faces) const {
-    return nu_ * d_.slope_on_faces(d_.slope_at_centres(faces), 1);
+    return nu_ * d_.slope_on_faces(d_.slope_at_centres(faces));
   }
 
   Tangential tangential(TangentialSums<> BudgetSums::*a) const {
@@ -122,8 +123,8 @@ class Budgets {
       return column_of(samples_, [&](const BudgetSample& at) { return at.plane.*a.*member; });
     };
     const Column square = of(&TangentialSums<>::square);
-    // Across the upper wall the difference is twice the last value.
-    const Column across = appended(of(&TangentialSums<>::along_y), 4 * square[square.size() - 1]);
+    const double across_top = (1 - sign_above_) * (1 - sign_above_) * square[square.size() - 1];
+    const Column across = appended(of(&TangentialSums<>::along_y), across_top);
     return {square, on_faces(of(&TangentialSums<>::lower_flux_of_square)),
             of(&TangentialSums<>::along_x) / (d_.dx * d_.dx), across / (d_.gap * d_.gap),
             of(&TangentialSums<>::along_z) / (d_.dz * d_.dz)};
@@ -138,14 +139,14 @@ class Budgets {
     budget[kPressureDiffusion] = Column(0.0, d_.dy.size());
     budget[kTurbulentDiffusion] = -d_.slope_at_centres(a.flux_of_square);
     // The slope of the square midway between two centres, moved to the face between them.
-    const Column face_from_midpoint = -differences(mirrored(d_.dy, 1)) / 4.0;
-    const Column slope = d_.slope_on_faces(a.square, 1) + 2.0 * face_from_midpoint * a.along_y;
+    const Column face_from_midpoint = -differences(mirrored(d_.dy)) / 4.0;
+    const Column slope = d_.slope_on_faces(a.square) + 2.0 * face_from_midpoint * a.along_y;
     budget[kViscousDiffusion] = nu_ * d_.slope_at_centres(slope);
     return budget;
   }
 
-  const std::vector<BudgetSample>& samples_;
-  double nu_;
+  std::span<const BudgetSample> samples_;
+  double nu_, sign_above_;
   Spacings d_;
   Tangential u_ = tangential(&BudgetSums::u);
   Tangential w_ = tangential(&BudgetSums::w);
@@ -155,7 +156,7 @@ class Budgets {
 
 }  // namespace
 
-void add_budget_quantities(const std::vector<BudgetSample>& samples, const Case& settings,
+void add_budget_quantities(std::span<const BudgetSample> samples, const Case& settings,
                            std::vector<Quantity>& quantities) {
   const auto add = [&](const std::string& name, Dimension dimension, const Column& values) {
     quantities.push_back({name, dimension, {std::begin(values), std::end(values)}});

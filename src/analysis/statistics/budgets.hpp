@@ -6,7 +6,7 @@
 namespace millrace::inline analysis {
 
 // Everything that comes from BudgetSamples: the budgets, vorticity, and the lesser covariances.
-void add_budget_quantities(const std::vector<BudgetSample>& samples, const Case& settings,
+void add_budget_quantities(std::span<const BudgetSample> samples, const Case& settings,
                            std::vector<Quantity>& quantities);
 
 }  // namespace millrace::inline analysis

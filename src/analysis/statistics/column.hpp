@@ -1,8 +1,8 @@
 // Arithmetic on whole profiles, and the differences between centres and faces.
 #pragma once
 
+#include <span>
 #include <valarray>
-#include <vector>
 
 #include "grid/grid.hpp"
 
@@ -12,7 +12,7 @@ namespace millrace::inline analysis {
 using Column = std::valarray<double>;
 
 template <class Sample, class Value>
-Column column_of(const std::vector<Sample>& samples, const Value& value) {
+Column column_of(std::span<const Sample> samples, const Value& value) {
   Column column(samples.size());
   for (std::size_t j = 0; j < samples.size(); ++j) column[j] = value(samples[j]);
   return column;
@@ -44,9 +44,9 @@ inline Column differences(const Column& column) {
   return without_first(column) - without_last(column);
 }
 
-// Values at the centres, continued beyond each wall by `sign` times their mirror image.
-inline Column mirrored(const Column& centres, double sign) {
-  return prepended(sign * centres[0], appended(centres, sign * centres[centres.size() - 1]));
+// Values at the centres, continued beyond each wall by a sign times their mirror image.
+inline Column mirrored(const Column& centres, double below = 1, double above = 1) {
+  return prepended(below * centres[0], appended(centres, above * centres[centres.size() - 1]));
 }
 
 inline Column zero_at_walls(Column faces) {
@@ -59,11 +59,11 @@ struct Spacings {
       : dx(grid.dx()),
         dz(grid.dz()),
         dy(differences(Column(grid.y_faces.data(), grid.y_faces.size()))),
-        gap(means(mirrored(dy, 1))) {}
+        gap(means(mirrored(dy))) {}
 
   Column slope_at_centres(const Column& faces) const { return differences(faces) / dy; }
-  Column slope_on_faces(const Column& centres, double sign) const {
-    return differences(mirrored(centres, sign)) / gap;
+  Column slope_on_faces(const Column& centres, double below = 1, double above = 1) const {
+    return differences(mirrored(centres, below, above)) / gap;
   }
 
   double dx, dz;

@@ -38,6 +38,9 @@ struct Cells {
   static HWY_INLINE Vector all(double value) { return hn::Set(Tag(), value); }
 };
 
+// Lines that are summed in one go. Several passes over them find them in the cache.
+constexpr Index kLinesAtOnce = 8;
+
 // Adds up what `Terms::add` gives over the lines of a plane.
 template <class Terms>
 class Total {
@@ -45,42 +48,45 @@ class Total {
   template <class T>
   using Sums = typename Terms::template Sums<T>;
 
-  Total(const Terms& terms, Index nx) : terms_(terms), nx_(nx) {}
+  Total(const Terms& terms, Range x) : terms_(terms), x_(x), rest_(x.size() % kVectorDoubles) {}
 
-  void add_line(Index j, Index k) {
-    using Wide = hn::CappedTag<double, kVectorDoubles>;
-    const Index whole = nx_ - nx_ % kVectorDoubles;
-    for (Index lane = 0; lane < kVectorDoubles; lane += hn::MaxLanes(Wide()))
-      add_cells<Wide, kVectorDoubles>(j, k, {lane, whole}, lane);
-    if (whole < nx_) add_cells<hn::CappedTag<double, 1>, 1>(j, k, {whole, nx_}, kVectorDoubles);
+  void add_lines(Index j, Range z) {
+    const Index whole = x_.size() - rest_;
+    for (Index lane = 0; lane < kVectorDoubles; lane += hn::MaxLanes(Wide())) {
+      add_cells(j, z, {lane, whole}, lane);
+      if (lane < rest_) add_cells(j, z, {whole + lane, x_.size()}, kVectorDoubles + lane);
+    }
   }
 
   Sums<double> result() const {
     std::array<double, kCount> totals{};
     for (Index sum = 0; sum < kCount; ++sum)
-      for (const double part : parts_[sum]) totals[sum] += part;
+      for (Index part = 0; part < kVectorDoubles + rest_; ++part) totals[sum] += parts_[sum][part];
     return std::bit_cast<Sums<double>>(totals);
   }
 
  private:
+  using Wide = hn::CappedTag<double, kVectorDoubles>;
+  using Vector = hn::Vec<Wide>;
   static constexpr Index kCount = kValuesIn<Sums<double>>;
 
-  template <class Tag, Index kStride>
-  HWY_INLINE void add_cells(Index j, Index k, Range x, Index lane) {
-    using Vector = hn::Vec<Tag>;
+  // `x` counts from the line's first cell.
+  HWY_NOINLINE void add_cells(Index j, Range z, Range x, Index lane) {
     const Terms terms = terms_;
     Sums<Vector> sums{};
-    for (Index i = x.begin; i < x.end; i += kStride) terms.add(Cells<Tag>{j, k, i}, sums);
+    for (Index k = z.begin; k < z.end; ++k)
+      for (Index i = x.begin; i < x.end; i += kVectorDoubles) terms.add(Cells<Wide>{j, k, i}, sums);
     const auto each = std::bit_cast<std::array<Vector, kCount>>(sums);
     for (Index sum = 0; sum < kCount; ++sum) {
       double* part = &parts_[sum][lane];
-      hn::StoreU(hn::LoadU(Tag(), part) + each[sum], Tag(), part);
+      hn::StoreU(hn::LoadU(Wide(), part) + each[sum], Wide(), part);
     }
   }
 
   Terms terms_;
-  Index nx_;
-  // Eight parts, and a ninth for the cells that do not fill a vector.
+  Range x_;
+  Index rest_;
+  // Eight parts, and eight for the last vector of a line, of which those past its end are ignored.
   alignas(64) std::array<std::array<double, 2 * kVectorDoubles>, kCount> parts_{};
 };
 
@@ -271,10 +277,40 @@ struct PlainTerms {
   }
 };
 
+// Of u' v on the lower face, with u averaged to v's place.
+struct QuadrantTerms {
+  template <class T>
+  using Sums = QuadrantSums<T>;
+  const Flow& flow;
+  double mean_u;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    const auto u = at.of(flow.u);
+    const auto fast = At::all(0.25) * (u() + u(0, 0, 1) + u(-1) + u(-1, 0, 1)) - At::all(mean_u);
+    const auto rising = at.of(flow.v)();
+    const auto zero = At::all(0);
+    const auto add_to = [&](Index quadrant, auto inside) HWY_ATTR {
+      sums.uv[quadrant] += hn::IfThenElseZero(inside, fast * rising);
+      sums.share[quadrant] += hn::IfThenElseZero(inside, At::all(1));
+    };
+    add_to(0, hn::And(fast > zero, rising > zero));
+    add_to(1, hn::And(fast < zero, rising > zero));
+    add_to(2, hn::And(fast < zero, rising < zero));
+    add_to(3, hn::And(fast > zero, rising < zero));
+  }
+};
+
+template <class... Totals>
+void add_plane(Index j, Range z, Totals&... totals) {
+  for (Index k = z.begin; k < z.end; k += kLinesAtOnce)
+    (totals.add_lines(j, z.intersect({k, k + kLinesAtOnce})), ...);
+}
+
 template <class Terms>
 auto total_of(const Terms& terms, const Box& block, Index j) {
-  Total total(terms, block.x.size());
-  for (Index k = block.z.begin; k < block.z.end; ++k) total.add_line(j, k);
+  Total total(terms, block.x);
+  add_plane(j, block.z, total);
   return total.result();
 }
 
@@ -284,21 +320,20 @@ void moments(const Flow& flow, Index j, double frame_velocity, MomentSums<>& sum
   sums = total_of(MomentTerms{flow, frame_velocity}, flow.u.box, j);
 }
 
-// A line is read five times while it is in cache, so that each pass fits the registers.
+// Lines are read five times while they are in cache, so that each pass fits the registers.
 void budgets(const Flow& flow, const Grid& grid, Index j, BudgetSums& sums) {
-  Total u(TangentialTerms<0>{flow}, grid.nx);
-  Total w(TangentialTerms<1>{flow}, grid.nx);
-  Total v(NormalTerms{flow}, grid.nx);
-  Total p(PressureTerms{flow}, grid.nx);
-  Total shear(ShearTerms(flow, grid, j), grid.nx);
-  for (Index k = flow.u.box.z.begin; k < flow.u.box.z.end; ++k) {
-    shear.add_line(j, k);
-    u.add_line(j, k);
-    w.add_line(j, k);
-    v.add_line(j, k);
-    p.add_line(j, k);
-  }
+  const Box& block = flow.u.box;
+  Total u(TangentialTerms<0>{flow}, block.x);
+  Total w(TangentialTerms<1>{flow}, block.x);
+  Total v(NormalTerms{flow}, block.x);
+  Total p(PressureTerms{flow}, block.x);
+  Total shear(ShearTerms(flow, grid, j), block.x);
+  add_plane(j, block.z, shear, u, w, v, p);
   sums = {u.result(), w.result(), v.result(), p.result(), shear.result()};
+}
+
+void quadrants(const Flow& flow, Index j, double mean_u, QuadrantSums<>& sums) {
+  sums = total_of(QuadrantTerms{flow, mean_u}, flow.u.box, j);
 }
 
 void plain(const ConstView& field, Index j, double& sum) {
@@ -313,6 +348,7 @@ namespace millrace::inline analysis {
 
 HWY_EXPORT(moments);
 HWY_EXPORT(budgets);
+HWY_EXPORT(quadrants);
 HWY_EXPORT(plain);
 
 MomentSums<> sum_moments(const Flow& flow, Index j, double frame_velocity) {
@@ -326,6 +362,12 @@ BudgetSums sum_budgets(const Flow& flow, const Grid& grid, Index j) {
   HWY_DYNAMIC_DISPATCH(budgets)(flow, grid, j, sums);
   // The lower wall's v obeys no equation, and has nothing below it.
   if (j == 0) sums.shear.v_advection = sums.shear.u_v_advection = sums.shear.u_v_diffusion = 0;
+  return sums;
+}
+
+QuadrantSums<> sum_quadrants(const Flow& flow, Index j, double mean_u) {
+  QuadrantSums<> sums{};
+  HWY_DYNAMIC_DISPATCH(quadrants)(flow, j, mean_u, sums);
   return sums;
 }
 

@@ -8,6 +8,7 @@
 // Each record is made of T alone: vectors in a kernel, and doubles elsewhere.
 #pragma once
 
+#include <array>
 #include <span>
 #include <type_traits>
 
@@ -74,6 +75,13 @@ struct BudgetSums {
   ShearSums<> shear;
 };
 
+// On the lower face, for each quadrant of (u', v) in turn: (+, +), (-, +), (-, -) and (+, -).
+template <class T = double>
+struct QuadrantSums {
+  std::array<T, 4> uv;
+  std::array<T, 4> share;  // counts the cells
+};
+
 template <class Record>
 inline constexpr Index kValuesIn = sizeof(Record) / sizeof(double);
 
@@ -84,6 +92,10 @@ auto values_of(std::span<Record> records) {
   return std::span(reinterpret_cast<Value*>(records.data()), records.size() * kValuesIn<Record>);
 }
 template <class Record>
+std::span<const Record> records_in(std::span<const double> values) {
+  return {reinterpret_cast<const Record*>(values.data()), values.size() / kValuesIn<Record>};
+}
+template <class Record>
 std::span<double> values_of_one(Record& record) {
   return values_of(std::span(&record, 1));
 }
@@ -92,6 +104,8 @@ std::span<double> values_of_one(Record& record) {
 // vector width.
 MomentSums<> sum_moments(const Flow& flow, Index j, double frame_velocity);
 BudgetSums sum_budgets(const Flow& flow, const Grid& grid, Index j);
+// `mean_u` is that of the whole face, in the computing frame.
+QuadrantSums<> sum_quadrants(const Flow& flow, Index j, double mean_u);
 double sum_plane(const ConstView& field, Index j);
 
 }  // namespace millrace::inline analysis

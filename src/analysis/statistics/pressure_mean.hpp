@@ -5,22 +5,22 @@
 #include <vector>
 
 #include "analysis/statistics/plane_sums.hpp"
+#include "analysis/variables.hpp"
 
 namespace millrace::inline analysis {
 
 class PressureMean {
  public:
   PressureMean(const Grid& grid, Team& team)
-      : grid_(grid), threads_(team.threads), planes_(team.layout.y_range(team.row()).size()) {}
+      : grid_(grid), threads_(team.threads), planes_(grid.ny()) {}
 
   // The parts of all ranks sum to the mean.
   double own_part(const ConstView& p) {
-    threads_.for_each(std::ssize(planes_), [&](Index plane, int) {
-      const Index j = p.box.y.begin + plane;
-      planes_[plane] = grid_.dy(j) * sum_plane(p, j);
+    threads_.for_each(std::ssize(planes_), [&](Index j, int) {
+      planes_[j] = grid_.dy(j) * sum_plane(p, j);
     });
     return std::accumulate(planes_.begin(), planes_.end(), 0.0) /
-           static_cast<double>(2 * grid_.nx * grid_.nz);
+           (height_of(grid_) * static_cast<double>(grid_.nx * grid_.nz));
   }
 
  private:

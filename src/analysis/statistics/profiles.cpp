@@ -5,6 +5,7 @@
 #include "analysis/statistics/budgets.hpp"
 #include "analysis/statistics/column.hpp"
 #include "analysis/statistics/spectra.hpp"
+#include "analysis/statistics/walls.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -25,7 +26,7 @@ Column ratio_at_centres(const Column& lower_faces) {
 }
 
 // About the time mean. Each is formed where the variable lives, and only then averaged.
-Moments moments_of(const std::vector<MomentSample>& samples, Variable variable) {
+Moments moments_of(std::span<const MomentSample> samples, Variable variable) {
   const auto of = [&](double Powers<>::*power) {
     return column_of(samples, [&](const MomentSample& at) {
       const Powers<> stored = std::array{at.u, at.v, at.w, at.p}[index_of(variable)];
@@ -48,21 +49,22 @@ void add_spectra(const Averages& averages, const Case& settings,
                  std::vector<Quantity>& quantities) {
   const SpectrumShape shape(settings.grid);
   const std::vector<Index> planes = spectra_planes(settings);
-  std::vector<double> energies = averages.spectra;
+  std::vector<double> energies = averages(Statistic::spectra);
   const auto at = [&](Index place) { return std::span(energies).subspan(place * shape.size()); };
   for (Index place = 0; place < std::ssize(planes); ++place) {
-    const MomentSample& moments = averages.moments[planes[place]];
+    const auto& moments = records_in<MomentSample>(averages(Statistic::moments))[planes[place]];
     shape.remove_mean(at(place), Variable::u, moments.u.first);
     shape.remove_mean(at(place), Variable::w, moments.w.first);
   }
-  for (const char axis : {'x', 'z'})
+  for (const Along axis : kAlongWalls)
     for (const Variable variable : kVariables) {
-      Quantity spectrum{fmt::format("spectra/{0}/{1}{1}", axis, name_of(variable)),
-                        {variable == Variable::p ? 4 : 2, 0}};
+      Quantity spectrum{fmt::format("spectra/{0}/{1}{1}", name_of(axis), name_of(variable)),
+                        {variable == Variable::p ? 4 : 2, 0},
+                        {},
+                        {Abscissa::spectra_y, axis == Along::x ? Abscissa::kx : Abscissa::kz}};
       for (Index place = 0; place < std::ssize(planes); ++place) {
-        const auto modes = axis == 'x'
-                               ? at(place).subspan(shape.first_in_x(variable), shape.x_modes)
-                               : at(place).subspan(shape.first_in_z(variable), shape.z_modes);
+        const auto modes = at(place).subspan(shape.first(index_of(variable), axis),
+                                             modes_of(cells_along(settings.grid, axis)));
         spectrum.values.insert(spectrum.values.end(), modes.begin(), modes.end());
       }
       quantities.push_back(std::move(spectrum));
@@ -77,12 +79,13 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
     quantities.push_back({name, dimension, {std::begin(values), std::end(values)}});
   };
   const Spacings d(settings.grid);
+  const auto samples = records_in<MomentSample>(averages(Statistic::moments));
   std::array<Moments, kVariableCount> moments;
   for (const Variable variable : kVariables)
-    moments[index_of(variable)] = moments_of(averages.moments, variable);
+    moments[index_of(variable)] = moments_of(samples, variable);
   const auto& [u, v, w, p] = moments;
   const Column uv =
-      means(appended(column_of(averages.moments, [](const MomentSample& at) { return at.uv; }), 0));
+      means(appended(column_of(samples, [](const MomentSample& at) { return at.uv; }), 0));
 
   add("u_mean", {1, 0}, u.mean);
   add("uu", {2, 0}, u.variance);
@@ -90,27 +93,32 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
   add("ww", {2, 0}, w.variance);
   add("uv", {2, 0}, uv);
 
-  const Column viscous = settings.flow.viscosity * means(d.slope_on_faces(u.mean, -1));
+  const std::vector<double> on_faces = viscous_stress_on_faces(
+      {std::begin(u.mean), std::end(u.mean)}, settings);
+  const Column viscous = means(Column(on_faces.data(), on_faces.size()));
   add("stress/viscous", {2, 0}, viscous);
   add("stress/total", {2, 0}, viscous - uv);
 
   add("moments/w_mean", {1, 0}, w.mean);
-  add("moments/p_mean", {2, 0}, p.mean - (p.mean * d.dy).sum() / 2);
+  add("moments/p_mean", {2, 0}, p.mean - (p.mean * d.dy).sum() / height_of(settings.grid));
   add("moments/pp", {4, 0}, p.variance);
   for (const Variable variable : kVariables) {
     const Moments& of = moments[index_of(variable)];
     add(fmt::format("skewness/{}", name_of(variable)), {}, of.skewness);
     add(fmt::format("flatness/{}", name_of(variable)), {}, of.flatness);
   }
-  if (!averages.budgets.empty()) add_budget_quantities(averages.budgets, settings, quantities);
+  if (const auto& rows = averages(Statistic::budgets); !rows.empty())
+    add_budget_quantities(records_in<BudgetSample>(rows), settings, quantities);
+  const auto quadrants = records_in<QuadrantSums<>>(averages(Statistic::quadrants));
+  for (int n = 0; n < 4 && !quadrants.empty(); ++n) {
+    const Column part = column_of(quadrants, [n](const auto& at) { return at.uv[n]; });
+    const Column share = column_of(quadrants, [n](const auto& at) { return at.share[n]; });
+    add(fmt::format("quadrants/uv_{}", n + 1), {2, 0}, means(appended(part, 0)));
+    add(fmt::format("quadrants/share_{}", n + 1), {}, ratio_at_centres(share));
+  }
   add_spectra(averages, settings, quantities);
+  add_folded(settings, quantities);
   return quantities;
-}
-
-double wall_stress_of(const std::vector<double>& u_mean, const Case& settings) {
-  const Grid& grid = settings.grid;
-  return settings.flow.viscosity *
-         (u_mean.front() / grid.dy(0) + u_mean.back() / grid.dy(grid.ny() - 1));
 }
 
 }  // namespace millrace::inline analysis

@@ -1,38 +1,17 @@
-// The named profiles that follow from time averages.
+// The named profiles and spectra that follow from time averages.
 #pragma once
 
-#include <string>
 #include <vector>
 
-#include "analysis/statistics/sample.hpp"
+#include "analysis/statistics/kinds.hpp"
+#include "analysis/statistics/quantity.hpp"
 
 namespace millrace::inline analysis {
 
-// For every height.
-struct Averages {
-  std::vector<MomentSample> moments;
-  std::vector<BudgetSample> budgets;  // empty if no sample had them
-  std::vector<double> spectra;        // a SpectrumShape for each of spectra_planes
-};
+// Each statistic's mean rows, rising in height. It has none if no sample had it.
+using Averages = ByStatistic<std::vector<double>>;
 
-// A quantity's wall unit, in powers of the friction velocity and of the viscous length.
-struct Dimension {
-  int velocity = 0;
-  int length = 0;
-};
-
-// At the cell centres. One whose name starts with "spectra/" runs by height, and then by mode.
-struct Quantity {
-  std::string name;  // as in "uu" or "budgets/uu/production"
-  Dimension dimension;
-  std::vector<double> values;
-  std::vector<double> errors;  // one standard error, or empty if unknown
-};
-
-// The first is "u_mean".
+// From the statistics that are not bulky. The moments and the spectra must have rows.
 std::vector<Quantity> quantities_of(const Averages& averages, const Case& settings);
-
-// The mean of both walls' stresses, from the mean velocity.
-double wall_stress_of(const std::vector<double>& u_mean, const Case& settings);
 
 }  // namespace millrace::inline analysis

@@ -37,6 +37,11 @@ MomentSample moment_sample(MomentSums<> sums, const Grid& grid) {
   return sums;
 }
 
+QuadrantSums<> quadrant_sample(QuadrantSums<> sums, const Grid& grid) {
+  divide_by_cells(sums, grid);
+  return sums;
+}
+
 BudgetSample budget_sample(BudgetSums sums, const Grid& grid, Index j) {
   divide_by_cells(sums, grid);
   auto& [u, w, v, p, shear] = sums;

@@ -18,9 +18,10 @@ struct BudgetSample {
   double lower_uv_production, upper_uv_production;
 };
 
-// Both take sums over the whole plane j.
+// These take sums over the whole plane j.
 MomentSample moment_sample(MomentSums<> sums, const Grid& grid);
 BudgetSample budget_sample(BudgetSums sums, const Grid& grid, Index j);
+QuadrantSums<> quadrant_sample(QuadrantSums<> sums, const Grid& grid);
 
 // The same moments about the mean, which `first` still holds.
 Powers<> central(const Powers<>& raw);

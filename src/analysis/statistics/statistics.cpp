@@ -3,155 +3,190 @@
 #include <cmath>
 #include <limits>
 
-#include "analysis/statistics/sampler.hpp"
+#include "analysis/statistics/bulky_quantities.hpp"
 
 namespace millrace::inline analysis {
 namespace {
 
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 
-// Batches are nearly independent once each lasts a few eddy turnovers, h / u_tau.
-constexpr double kTurnoversInABatch = 3;
-constexpr double kFewestBatches = 6;
-constexpr double kMostBatches = 16;
-
-Averages zeros(const Case& settings) {
-  const Index ny = settings.grid.ny();
-  return {
-      std::vector<MomentSample>(ny), std::vector<BudgetSample>(ny),
-      std::vector<double>(spectra_planes(settings).size() * SpectrumShape(settings.grid).size())};
+Index rows_of(const StatisticKind& kind, const Case& settings) {
+  Index rows = 0;
+  for (const StatisticArray& array : arrays_of(kind, settings)) rows += array.heights.size();
+  return rows;
 }
 
-template <class Record>
-void add_share(std::vector<Record>& total, const std::vector<Record>& part, double weight) {
-  const std::span<double> into = values_of(std::span(total));
-  const std::span<const double> from = values_of(std::span(part));
-  for (std::size_t i = 0; i < into.size(); ++i) into[i] += from[i] / weight;
-}
-
-double friction_velocity_of(const std::vector<Quantity>& quantities, const Case& settings) {
-  return std::sqrt(std::abs(wall_stress_of(quantities.front().values, settings)));
-}
-
-// The standard error, from the estimates that each leave out one batch.
-double jackknife(const std::vector<double>& estimates) {
-  const auto count = static_cast<double>(estimates.size());
-  double mean = 0, squares = 0;
-  for (const double estimate : estimates) mean += estimate / count;
-  for (const double estimate : estimates) squares += (estimate - mean) * (estimate - mean);
-  return std::sqrt(squares * (count - 1) / count);
-}
-
-const Quantity* find_in(const std::vector<Quantity>& quantities, std::string_view name) {
-  const auto found = std::find_if(quantities.begin(), quantities.end(),
-                                  [&](const Quantity& quantity) { return quantity.name == name; });
-  return found == quantities.end() ? nullptr : &*found;
+// Adds the mean rows of some slots to `means`. Each slot is one of the view's z.
+void append_means(const ConstView& sums, std::span<const Index> slots,
+                  const std::vector<double>& weights, std::vector<double>& means) {
+  double weight = 0;
+  for (const Index slot : slots) weight += weights[slot];
+  if (weight == 0) return;
+  for (Index row = sums.box.y.begin; row < sums.box.y.end; ++row) {
+    means.resize(means.size() + sums.box.x.size());
+    const std::span<double> mean = std::span(means).last(sums.box.x.size());
+    for (const Index slot : slots)
+      for (std::size_t i = 0; i < mean.size(); ++i) mean[i] += sums.line(row, slot)[i] / weight;
+  }
 }
 
 }  // namespace
 
-Statistics::Statistics(const Case& settings, const Windows& windows, ArraySource& arrays,
-                       std::optional<double> from, std::optional<double> to)
-    : settings_(settings), re_tau_error_(kUnknown) {
-  std::vector<Index> places;
-  for (Index place = 0; place < windows.count(); ++place) {
-    const Window& window = windows.all[place];
-    if (window.samples == 0 || (from && window.last_time < *from) ||
-        (to && window.first_time > *to))
-      continue;
-    places.push_back(place);
-    windows_.push_back(window);
-    total_.join(window);
+Statistics::Statistics(const Case& settings, Windows windows, ArraySource& arrays,
+                       const TimeSpan& span)
+    : settings_(settings), stored_(std::move(windows)) {
+  Stored& moments = sums_(Statistic::moments);
+  moments = read(kind_of(Statistic::moments), {0, stored_.count()}, arrays);
+  convergence_ = judge(settings, stored_, moments.view(), [](std::span<double>) {}, span);
+  for (const StatisticKind& kind : kStatisticKinds)
+    if (!kind.bulky && kind.statistic != Statistic::moments)
+      sums_(kind.statistic) = read(kind, convergence_.windows, arrays);
+  for (Index place = convergence_.windows.begin; place < convergence_.windows.end; ++place)
+    if (stored_.all[place].samples > 0) {
+      places_.push_back(place);
+      windows_.push_back(stored_.all[place]);
+    }
+
+  quantities_ = quantities_of(average({0, std::ssize(places_)}), settings);
+  for (Quantity& quantity : quantities_) {
+    quantity.errors.assign(quantity.values.size(), kUnknown);
+    if (places_.empty()) quantity.values = quantity.errors;
   }
-  if (!places.empty()) load(places, arrays);
-  quantities_ = quantities_of(average({0, std::ssize(windows_)}), settings);
-  if (places.empty())
-    for (Quantity& quantity : quantities_) quantity.values.assign(quantity.values.size(), kUnknown);
-  friction_velocity_ = friction_velocity_of(quantities_, settings);
-  if (places.size() > 1) estimate_errors();
+  if (convergence_.batches > 0) estimate_errors();
 }
 
-void Statistics::load(const std::vector<Index>& places, ArraySource& arrays) {
-  sums_.assign(places.size(), zeros(settings_));
-  // One read for all windows, since a read may be a request to another machine.
-  const auto read = [&](const std::string& name, Range heights, Index width, const auto& values) {
-    const Box box{heights, {places.front(), places.back() + 1}, {0, width}};
-    std::vector<double> stored(box.size());
-    const View view = View::packed(stored.data(), box);
-    arrays.read(name, view);
-    for (std::size_t window = 0; window < places.size(); ++window) {
-      const Box part{heights, {places[window], places[window] + 1}, box.x};
-      copy_overlap(view, View::packed(values(sums_[window]).data(), part));
-    }
-  };
-  const Range heights{0, settings_.grid.ny()};
-  read(kMomentsArray, heights, kValuesIn<MomentSample>,
-       [](Averages& sums) { return values_of(std::span(sums.moments)); });
-  read(kBudgetsArray, heights, kValuesIn<BudgetSample>,
-       [](Averages& sums) { return values_of(std::span(sums.budgets)); });
-  const Index width = SpectrumShape(settings_.grid).size();
-  Index first = 0;
-  for (const Index j : spectra_planes(settings_)) {
-    read(spectra_array(j), {j, j + 1}, width,
-         [&](Averages& sums) { return std::span(sums.spectra).subspan(first); });
-    first += width;
+// One read for all of an array's slots, since a read may be a request to another machine.
+Statistics::Stored Statistics::read(const StatisticKind& kind, Range slots,
+                                    ArraySource& arrays) const {
+  Stored stored{{{0, rows_of(kind, settings_)},
+                 slots.intersect({0, std::ssize(stored_.weights(kind.statistic))}),
+                 {0, kind.width(settings_.grid)}}};
+  stored.sums.resize(stored.box.size());
+  if (stored.box.empty()) return stored;
+  double* next = stored.sums.data();
+  for (const auto& [name, heights] : arrays_of(kind, settings_)) {
+    const Box box{heights, stored.box.z, stored.box.x};
+    arrays.read(name, View::packed(next, box));
+    next += box.size();
   }
+  return stored;
 }
 
 Averages Statistics::average(Range windows, Range left_out) const {
-  Window weights;
-  for (Index window = windows.begin; window < windows.end; ++window)
-    if (!left_out.contains(window)) weights.join(windows_[window]);
-  Averages averages = zeros(settings_);
-  if (weights.budget_samples == 0) averages.budgets.clear();
-  for (Index window = windows.begin; window < windows.end; ++window) {
-    if (left_out.contains(window)) continue;
-    add_share(averages.moments, sums_[window].moments, weights.weight);
-    add_share(averages.budgets, sums_[window].budgets, weights.budget_weight);
-    add_share(averages.spectra, sums_[window].spectra, weights.weight);
+  Averages averages;
+  for (const StatisticKind& kind : kStatisticKinds) {
+    if (kind.bulky) continue;
+    const Stored& stored = sums_(kind.statistic);
+    std::vector<double>& means = averages(kind.statistic);
+    std::vector<Index> slots;
+    for (Index window = windows.begin; window < windows.end; ++window)
+      if (!left_out.contains(window) && stored.box.z.contains(places_[window]))
+        slots.push_back(places_[window]);
+    append_means(stored.view(), slots, stored_.weights(kind.statistic), means);
+    if (!kind.costly) means.resize(stored.box.y.size() * stored.box.x.size());
   }
   return averages;
 }
 
 void Statistics::estimate_errors() {
   const Range all{0, std::ssize(windows_)};
-  const double turnovers = (total_.last_time - total_.first_time) * friction_velocity_;
-  const double wanted = std::clamp(turnovers / kTurnoversInABatch, kFewestBatches, kMostBatches);
-  batches_ = std::min(all.size(), static_cast<Index>(wanted));
-  std::vector<std::vector<Quantity>> partial;
-  std::vector<double> estimates;
-  for (Index batch = 0; batch < batches_; ++batch) {
-    partial.push_back(quantities_of(average(all, all.part(batch, batches_)), settings_));
-    estimates.push_back(friction_velocity_of(partial.back(), settings_));
-  }
-  re_tau_error_ = jackknife(estimates) / settings_.flow.viscosity;
+  const Index batches = convergence_.batches;
+  std::vector<std::vector<Quantity>> partial(batches);
+  for (Index batch = 0; batch < batches; ++batch)
+    partial[batch] = quantities_of(average(all, all.part(batch, batches)), settings_);
 
+  // A statistic that began after the others, or is rare, may lack samples in some batches.
+  std::vector<std::vector<Quantity>> alone(batches);
+  for (Index batch = 0; batch < batches; ++batch)
+    alone[batch] = quantities_of(average(all.part(batch, batches)), settings_);
+
+  std::vector<double> estimates(batches);
   for (Quantity& quantity : quantities_) {
     std::vector<const Quantity*> found;
-    for (const auto& quantities : partial)
-      if (const Quantity* same = find_in(quantities, quantity.name)) found.push_back(same);
-    // All of its samples are in one batch.
-    if (std::ssize(found) < batches_) continue;
+    for (Index batch = 0; batch < batches; ++batch)
+      if (find_quantity(alone[batch], quantity.name) != nullptr)
+        found.push_back(find_quantity(partial[batch], quantity.name));
+    if (std::ssize(found) < batches) continue;
     for (std::size_t i = 0; i < quantity.values.size(); ++i) {
-      for (Index batch = 0; batch < batches_; ++batch) estimates[batch] = found[batch]->values[i];
-      quantity.errors.push_back(jackknife(estimates));
+      for (Index batch = 0; batch < batches; ++batch) estimates[batch] = found[batch]->values[i];
+      quantity.errors[i] = jackknife_error(estimates);
     }
   }
 }
 
-const Quantity* Statistics::find(std::string_view name) const { return find_in(quantities_, name); }
+// Those with no sample outside the span, or else the span's last.
+Range Statistics::bulky_slots(const StatisticKind& kind) const {
+  const Range windows = convergence_.windows;
+  const Index each = windows_in_slot(kind);
+  Range slots{windows.begin / each, ceil_div(windows.end, each)};
+  const Range last{slots.end - 1, slots.end};
+  if (stored_.total({slots.begin * each, windows.begin}).budget_samples > 0) ++slots.begin;
+  if (stored_.total({windows.end, slots.end * each}).budget_samples > 0) --slots.end;
+  return slots.empty() ? last : slots;
+}
+
+void Statistics::add_bulky(ArraySource& arrays) {
+  // Slots are read a few heights at a time, as all of them may take gigabytes.
+  constexpr Index kValuesAtOnce = Index{4} << 20;
+  if (total().budget_samples == 0) return;
+  Averages averages;
+  std::vector<double> buffer;
+  for (const StatisticKind& kind : kStatisticKinds) {
+    if (!kind.bulky) continue;
+    const std::vector<double>& weights = stored_.weights(kind.statistic);
+    const Range range = bulky_slots(kind).intersect({0, std::ssize(weights)});
+    std::vector<Index> slots;
+    for (Index slot = range.begin; slot < range.end; ++slot)
+      if (weights[slot] > 0) slots.push_back(slot);
+    if (slots.empty()) continue;
+    bulky_total_ = stored_.total(
+        {slots.front() * windows_in_slot(kind), (slots.back() + 1) * windows_in_slot(kind)});
+
+    const Index width = kind.width(settings_.grid);
+    const Index at_once = ceil_div(kValuesAtOnce, range.size() * width);
+    for (const auto& [name, heights] : arrays_of(kind, settings_))
+      for (Index j = heights.begin; j < heights.end; j += at_once) {
+        const Box box{heights.intersect({j, j + at_once}), range, {0, width}};
+        buffer.resize(box.size());
+        arrays.read(name, View::packed(buffer.data(), box));
+        append_means(ConstView::packed(buffer.data(), box), slots, weights,
+                     averages(kind.statistic));
+      }
+  }
+  std::ranges::move(bulky_quantities_of(averages, settings_), std::back_inserter(quantities_));
+}
 
 std::vector<Quantity> Statistics::quantities_of_window(Index window) const {
   return quantities_of(average({window, window + 1}), settings_);
 }
 
+double Statistics::re_tau() const { return total().samples > 0 ? convergence_.re_tau : kUnknown; }
+double Statistics::re_tau_error() const {
+  return re_tau() * convergence_.friction_error.value_or(kUnknown);
+}
+
+double Statistics::wall_unit(Dimension dimension) const {
+  const auto power = [](double base, int exponent) {
+    double product = 1;
+    for (int n = 0; n < std::abs(exponent); ++n) product *= base;
+    return exponent < 0 ? 1 / product : product;
+  };
+  return power(friction_velocity(), dimension.velocity) * power(re_tau(), -dimension.length);
+}
+
 Quantity Statistics::in_wall_units(Quantity quantity) const {
-  double unit = 1;
-  for (int power = 0; power < quantity.dimension.velocity; ++power) unit *= friction_velocity_;
-  for (int power = 0; power > quantity.dimension.length; --power) unit *= re_tau();
+  const double unit = wall_unit(quantity.dimension);
   for (double& value : quantity.values) value /= unit;
   for (double& error : quantity.errors) error /= unit;
   return quantity;
+}
+
+Coordinate Statistics::in_wall_units(Coordinate coordinate) const {
+  const double origin = coordinate.is_height ? settings_.grid.y_faces.front() : 0;
+  for (double& value : coordinate.values) value = (value - origin) / wall_unit(coordinate.dimension);
+  if (coordinate.dimension.length != 0 || coordinate.dimension.velocity != 0)
+    coordinate.name += "_plus";
+  return coordinate;
 }
 
 }  // namespace millrace::inline analysis

@@ -1,52 +1,66 @@
 // A save's time averages, with error bars.
 #pragma once
 
-#include <optional>
 #include <vector>
 
+#include "analysis/statistics/convergence.hpp"
 #include "analysis/statistics/profiles.hpp"
-#include "analysis/statistics/windows.hpp"
 
 namespace millrace::inline analysis {
 
 class Statistics {
  public:
-  // Keeps the windows that reach into the time from `from` to `to`.
-  Statistics(const Case& settings, const Windows& windows, ArraySource& arrays,
-             std::optional<double> from = {}, std::optional<double> to = {});
+  // Without `span.from` or the case's start time, it leaves out the transient.
+  Statistics(const Case& settings, Windows windows, ArraySource& arrays, const TimeSpan& span = {});
 
-  // Each has a sample.
+  // Adds the bulky quantities, which take far more reading. They cover whole slots of windows.
+  void add_bulky(ArraySource& arrays);
+
+  const Convergence& convergence() const { return convergence_; }
+  const Window& total() const { return convergence_.total; }
+  const Window& bulky_total() const { return bulky_total_; }
+  // Those averaged that have a sample.
   const std::vector<Window>& windows() const { return windows_; }
-  const Window& total() const { return total_; }
-  // The error bars are the scatter between this many runs of windows.
-  Index batches() const { return batches_; }
 
   // Without a sample, their values are NaN.
   const std::vector<Quantity>& quantities() const { return quantities_; }
   // Null if there is none.
-  const Quantity* find(std::string_view name) const;
+  const Quantity* find(std::string_view name) const { return find_quantity(quantities_, name); }
   // Of one window alone, without error bars.
   std::vector<Quantity> quantities_of_window(Index window) const;
 
-  double friction_velocity() const { return friction_velocity_; }
-  double re_tau() const { return friction_velocity_ / settings_.flow.viscosity; }
-  double re_tau_error() const { return re_tau_error_; }  // NaN if unknown
-  bool has_wall_units() const { return friction_velocity_ > 0; }
+  // NaN while unknown.
+  double re_tau() const;
+  double re_tau_error() const;
+  double friction_velocity() const { return re_tau() * settings_.flow.viscosity; }
+
+  bool has_wall_units() const { return re_tau() > 0; }
   Quantity in_wall_units(Quantity quantity) const;
+  Coordinate in_wall_units(Coordinate coordinate) const;
 
  private:
-  void load(const std::vector<Index>& places, ArraySource& arrays);
+  // The rows of a run of slots, by height and then by slot.
+  struct Stored {
+    Box box;
+    std::vector<double> sums;
+    ConstView view() const { return ConstView::packed(sums.data(), box); }
+  };
+
+  Stored read(const StatisticKind& kind, Range slots, ArraySource& arrays) const;
+  Range bulky_slots(const StatisticKind& kind) const;
+  // Both count among `windows()`.
   Averages average(Range windows, Range left_out = {}) const;
   void estimate_errors();
+  double wall_unit(Dimension dimension) const;
 
   const Case& settings_;
+  Windows stored_;
+  ByStatistic<Stored> sums_;
+  Convergence convergence_;
+  std::vector<Index> places_;  // of `windows_`, among those stored
   std::vector<Window> windows_;
-  std::vector<Averages> sums_;  // weighted, for each window
-  Window total_;
-  Index batches_ = 0;
+  Window bulky_total_;
   std::vector<Quantity> quantities_;
-  double friction_velocity_ = 0;
-  double re_tau_error_ = 0;
 };
 
 }  // namespace millrace::inline analysis

@@ -14,7 +14,6 @@ void Window::join(const Window& later) {
   samples += later.samples;
   weight += later.weight;
   budget_samples += later.budget_samples;
-  budget_weight += later.budget_weight;
 }
 
 Windows Windows::for_case(const Case& settings) {
@@ -22,8 +21,12 @@ Windows Windows::for_case(const Case& settings) {
   const double speed = std::abs(settings.flow.expected_bulk_velocity);
   Windows windows{settings.statistics.start_time.value_or(0),
                   settings.statistics.window.value_or(0.125 / (speed > 0 ? speed : 1))};
-  windows.all.reserve(kMostWindows);
   return windows;
+}
+
+void Windows::reserve() {
+  all.reserve(kMostWindows);
+  for (std::vector<double>& slots : weights) slots.reserve(kMostWindows);
 }
 
 void Windows::join_pairs() {
@@ -32,46 +35,70 @@ void Windows::join_pairs() {
     all[window / 2].join(all[window]);
   }
   all.resize(ceil_div(count(), 2));
+  for (std::vector<double>& slots : weights) {
+    for (std::size_t slot = 1; slot < slots.size(); ++slot)
+      slots[slot / 2] += std::exchange(slots[slot], 0);
+    slots.resize(ceil_div(std::ssize(slots), 2));
+  }
   length *= 2;
 }
 
-void Windows::add(double time, double weight, bool with_budgets) {
+void Windows::add(double time, double weight, bool with_costly) {
   all.resize(static_cast<Index>((time - start_time) / length) + 1);
-  all.back().join({time, time, 1, weight, with_budgets ? 1 : 0, with_budgets ? weight : 0});
+  all.back().join({time, time, 1, weight, with_costly ? 1 : 0});
+  for (const StatisticKind& kind : kStatisticKinds) {
+    std::vector<double>& slots = weights(kind.statistic);
+    slots.resize(ceil_div(count(), windows_in_slot(kind)));
+    if (with_costly || !kind.costly) slots.back() += weight;
+  }
 }
 
-Window Windows::total() const {
+Window Windows::total(Range windows) const {
   Window sum;
-  for (const Window& window : all) sum.join(window);
+  for (Index window = windows.begin; window < std::min(windows.end, count()); ++window)
+    sum.join(all[window]);
   return sum;
 }
 
-MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, budget_weight)
-MILLRACE_JSON(Windows, start_time, length, all)
+MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples)
 
-WindowSums::WindowSums(std::string name, Range heights, Index width)
-    : name_(std::move(name)),
-      heights_(heights),
-      width_(width),
-      sums_(heights.size() * kMostWindows * width) {}
-
-View WindowSums::view(Index windows) {
-  return {sums_.data(), {heights_, {0, windows}, {0, width_}}, kMostWindows * width_, width_};
+void to_json(Json& json, const Windows& value) {
+  json = {{"start_time", value.start_time}, {"length", value.length}, {"all", value.all}};
+  for (const StatisticKind& kind : kStatisticKinds)
+    json["weights"][kind.name] = value.weights(kind.statistic);
 }
 
-void WindowSums::add(Index j, Index window, double weight, std::span<const double> values) {
-  double* sums = view(kMostWindows).line(j, window);
+void from_json(const Json& json, Windows& value) {
+  value = {json.at("start_time"), json.at("length"), json.at("all")};
+  for (const StatisticKind& kind : kStatisticKinds)
+    read_member(json.at("weights"), kind.name, value.weights(kind.statistic));
+}
+
+WindowSums::WindowSums(const StatisticKind& kind, StatisticArray array, const Grid& grid)
+    : kind_(&kind),
+      array_(std::move(array)),
+      width_(kind.width(grid)),
+      sums_(heights().size() * most_slots(kind) * width_) {}
+
+View WindowSums::view(Index slots) {
+  return {sums_.data(), {heights(), {0, slots}, {0, width_}}, most_slots(*kind_) * width_, width_};
+}
+
+void WindowSums::add(Index j, const Windows& windows, double weight,
+                     std::span<const double> values) {
+  double* sums = view(most_slots(*kind_)).line(j, slots_in(windows) - 1);
   for (Index i = 0; i < width_; ++i) sums[i] += weight * values[i];
 }
 
 void WindowSums::join_pairs() {
-  const View sums = view(kMostWindows);
-  for (Index j = heights_.begin; j < heights_.end; ++j)
-    for (Index window = 1; window < kMostWindows; ++window)
-      for (Index i = 0; i < width_; ++i)
-        sums(j, window / 2, i) += std::exchange(sums(j, window, i), 0);
+  const View sums = view(most_slots(*kind_));
+  for (Index j = heights().begin; j < heights().end; ++j)
+    for (Index slot = 1; slot < sums.box.z.end; ++slot)
+      for (Index i = 0; i < width_; ++i) sums(j, slot / 2, i) += std::exchange(sums(j, slot, i), 0);
 }
 
-void WindowSums::restore(ArraySource& arrays, Index windows) { arrays.read(name_, view(windows)); }
+void WindowSums::restore(ArraySource& arrays, const Windows& windows) {
+  if (slots_in(windows) > 0) arrays.read(array_.name, view(slots_in(windows)));
+}
 
 }  // namespace millrace::inline analysis

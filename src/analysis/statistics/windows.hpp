@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/statistics/kinds.hpp"
 #include "base/buffer.hpp"
 #include "case/case.hpp"
 #include "grid/view.hpp"
@@ -14,6 +15,12 @@ namespace millrace::inline analysis {
 // When the run outgrows them, neighbours are joined in pairs.
 inline constexpr Index kMostWindows = 64;
 
+// A statistic's sums are kept in slots, each of which holds this many windows.
+constexpr Index windows_in_slot(const StatisticKind& kind) { return kind.bulky ? 4 : 1; }
+constexpr Index most_slots(const StatisticKind& kind) {
+  return kMostWindows / windows_in_slot(kind);
+}
+
 // A sample weighs as much as the step before it, so that an adaptive step favours no state.
 struct Window {
   double first_time = 0;
@@ -21,7 +28,6 @@ struct Window {
   Index samples = 0;
   double weight = 0;
   Index budget_samples = 0;
-  double budget_weight = 0;
 
   void join(const Window& later);
 };
@@ -30,36 +36,46 @@ struct Windows {
   double start_time = 0;
   double length = 0;
   std::vector<Window> all;  // up to the latest sample's; some may have no sample
+  // What each statistic's sums weigh, up to the latest sample's slot. They are stored by name.
+  ByStatistic<std::vector<double>> weights;
 
   static Windows for_case(const Case& settings);
+  // After this, nothing below allocates.
+  void reserve();
 
   Index count() const { return std::ssize(all); }
   bool can_hold(double time) const { return (time - start_time) / length < kMostWindows; }
   void join_pairs();
   // Counts a sample, whose window is then the last.
-  void add(double time, double weight, bool with_budgets);
-  Window total() const;
+  void add(double time, double weight, bool with_costly);
+  Window total(Range windows = {0, kMostWindows}) const;
 };
 
 MILLRACE_HAS_JSON(Windows);
 
-// Weighted sums of `width` values, for each window and each of some heights. It is saved as an
-// array whose z counts windows, so that any layout can restore it.
+// The weighted sums of one statistic, for each slot and each of some heights.
 class WindowSums {
  public:
-  WindowSums(std::string name, Range heights, Index width);
+  WindowSums(const StatisticKind& kind, StatisticArray array, const Grid& grid);
 
-  void add(Index j, Index window, double weight, std::span<const double> values);
+  const StatisticKind& kind() const { return *kind_; }
+  Range heights() const { return array_.heights; }
+
+  // To the slot of the latest sample.
+  void add(Index j, const Windows& windows, double weight, std::span<const double> values);
   void join_pairs();
 
-  void restore(ArraySource& arrays, Index windows);
-  NamedArray array(Index windows) { return {name_, view(windows)}; }
+  void restore(ArraySource& arrays, const Windows& windows);
+  NamedArray array(const Windows& windows) { return {array_.name, view(slots_in(windows))}; }
 
  private:
-  View view(Index windows);
+  Index slots_in(const Windows& windows) const {
+    return std::ssize(windows.weights(kind_->statistic));
+  }
+  View view(Index slots);
 
-  std::string name_;
-  Range heights_;
+  const StatisticKind* kind_;
+  StatisticArray array_;
   Index width_;
   Buffer sums_;
 };

@@ -1,8 +1,6 @@
 // The statistics as HDF5 and as CSV.
 #include <functional>
-#include <numbers>
 
-#include "analysis/statistics/spectra.hpp"
 #include "files/export/writers.hpp"
 
 namespace millrace::inline files {
@@ -10,46 +8,30 @@ namespace {
 
 using Numbers = hdf5::Writer::Numbers;
 
-bool is_spectrum(const Quantity& quantity) { return quantity.name.starts_with("spectra/"); }
-bool is_spectrum_in_x(const Quantity& quantity) { return quantity.name.starts_with("spectra/x/"); }
-
-// The quantities with their coordinates, in one system of units.
+// The statistics in one system of units.
 struct Table {
-  std::vector<Quantity> quantities;
-  std::vector<double> y, spectra_y, kx, kz;
+  const Statistics& statistics;
+  const Case& settings;
+  bool wall_units;
+
+  Quantity scaled(const Quantity& quantity) const {
+    return wall_units ? statistics.in_wall_units(quantity) : quantity;
+  }
+  Coordinate coordinate(Abscissa abscissa) const {
+    const Coordinate plain = coordinate_of(abscissa, settings);
+    return wall_units ? statistics.in_wall_units(plain) : plain;
+  }
 };
-
-Table in_case_units(const Statistics& statistics, const Case& settings) {
-  const Grid& grid = settings.grid;
-  const SpectrumShape shape(grid);
-  Table table{.quantities = statistics.quantities(),
-              .y = centre_heights(grid, grid.cells().y),
-              .kx = evenly_spaced(0, 2 * std::numbers::pi / grid.lx, {0, shape.x_modes}),
-              .kz = evenly_spaced(0, 2 * std::numbers::pi / grid.lz, {0, shape.z_modes})};
-  for (const Index j : spectra_planes(settings)) table.spectra_y.push_back(grid.y(j));
-  return table;
-}
-
-// Heights are from the lower wall.
-Table in_wall_units(Table table, const Statistics& statistics) {
-  for (Quantity& quantity : table.quantities) quantity = statistics.in_wall_units(quantity);
-  for (auto* heights : {&table.y, &table.spectra_y})
-    for (double& y : *heights) y = (y + 1) * statistics.re_tau();
-  for (auto* wavenumbers : {&table.kx, &table.kz})
-    for (double& k : *wavenumbers) k /= statistics.re_tau();
-  return table;
-}
 
 // xarray opens one group at a time, and finds coordinates only there. So each group has its own.
 class Axes {
  public:
   explicit Axes(const hdf5::Writer& file) : file_(file) {}
 
-  // The axis `name` in the group of the dataset `path`.
-  hdf5::Dataset beside(const std::string& path, const std::string& name,
-                       std::span<const double> values) {
-    const std::string axis = Path(path).replace_filename(name);
-    if (!made_.contains(axis)) made_.emplace(axis, file_.axis(axis, values));
+  // In the group of the dataset `path`.
+  hdf5::Dataset beside(const std::string& path, const Coordinate& coordinate) {
+    const std::string axis = Path(path).replace_filename(coordinate.name);
+    if (!made_.contains(axis)) made_.emplace(axis, file_.axis(axis, coordinate.values));
     return made_.at(axis);
   }
 
@@ -58,28 +40,27 @@ class Axes {
   std::map<std::string, hdf5::Dataset> made_;
 };
 
-void add_table(const hdf5::Writer& file, const Table& table, const std::string& group,
-               const std::string& unit) {
-  Axes axes(file);
-  axes.beside(group, "spectra_y" + unit, table.spectra_y);
-  axes.beside(group, "kx" + unit, table.kx);
-  axes.beside(group, "kz" + unit, table.kz);
-  for (const Quantity& quantity : table.quantities) {
+void add_table(const hdf5::Writer& file, const Table& table) {
+  const std::string group = table.wall_units ? "wall_units/" : "";
+  Axes made(file);
+  for (const Abscissa abscissa : {Abscissa::spectra_y, Abscissa::kx, Abscissa::kz})
+    made.beside(group, table.coordinate(abscissa));
+  for (const Quantity& plain : table.statistics.quantities()) {
+    const Quantity quantity = table.scaled(plain);
     const auto add = [&](const std::string& path, const std::vector<double>& values) {
-      if (!is_spectrum(quantity))
-        return file.add(path, {axes.beside(path, "y" + unit, table.y)}, values);
-      const auto heights = axes.beside(path, "spectra_y" + unit, table.spectra_y);
-      const auto modes = is_spectrum_in_x(quantity) ? axes.beside(path, "kx" + unit, table.kx)
-                                                    : axes.beside(path, "kz" + unit, table.kz);
-      file.add(path, {heights, modes}, values);
+      std::vector<hdf5::Dataset> axes;
+      for (const Abscissa abscissa : quantity.abscissae)
+        axes.push_back(made.beside(path, table.coordinate(abscissa)));
+      file.add(path, axes, values);
     };
     add(group + quantity.name, quantity.values);
     if (!quantity.errors.empty()) add(group + "errors/" + quantity.name, quantity.errors);
   }
 }
 
-void add_windows(const hdf5::Writer& file, const Statistics& statistics, const Table& table) {
-  const auto y = file.axis("windows/y", table.y);
+void add_windows(const hdf5::Writer& file, const Table& table) {
+  const Statistics& statistics = table.statistics;
+  const auto y = file.axis("windows/y", table.coordinate(Abscissa::y).values);
   const std::vector<Window>& windows = statistics.windows();
   const Index count = std::ssize(windows);
   const auto axis = file.axis("windows/window", evenly_spaced(0, 1, {0, count}), Numbers::whole);
@@ -95,62 +76,66 @@ void add_windows(const hdf5::Writer& file, const Statistics& statistics, const T
 
   std::map<std::string, std::vector<double>> profiles;
   for (Index window = 0; window < count; ++window)
-    for (const auto& [name, dimension, values, errors] : statistics.quantities_of_window(window))
-      if (name.find('/') == std::string::npos || name == "moments/w_mean") {
-        std::vector<double>& all = profiles[Path(name).filename()];
-        all.insert(all.end(), values.begin(), values.end());
+    for (const Quantity& quantity : statistics.quantities_of_window(window))
+      if (quantity.name.find('/') == std::string::npos || quantity.name == "moments/w_mean") {
+        std::vector<double>& all = profiles[Path(quantity.name).filename()];
+        all.insert(all.end(), quantity.values.begin(), quantity.values.end());
       }
   for (const auto& [name, values] : profiles) file.add("windows/" + name, {axis, y}, values);
 }
 
-void add_heading(CsvFile& file, std::string name, const Quantity& quantity) {
-  std::replace(name.begin(), name.end(), '/', '_');
-  file.cell(name);
-  if (!quantity.errors.empty()) file.cell(name + "_error");
-}
-
-void add_value(CsvFile& file, const Quantity& quantity, std::size_t place) {
-  file.cell(quantity.values[place]);
-  if (!quantity.errors.empty()) file.cell(quantity.errors[place]);
-}
-
-void write_profiles_csv(const Table& table, std::string_view height, const Path& path) {
+// The quantities that run over `abscissae`, with a row for each place. Names lose their `group`.
+void write_csv(const Table& table, const std::vector<Abscissa>& abscissae, std::string_view group,
+               const Path& path) {
+  std::vector<Quantity> columns;
+  for (const Quantity& quantity : table.statistics.quantities())
+    if (quantity.abscissae == abscissae) columns.push_back(table.scaled(quantity));
+  if (columns.empty()) return;
+  std::vector<Coordinate> coordinates;
   CsvFile file(path);
-  file.cell(height);
-  for (const Quantity& quantity : table.quantities)
-    if (!is_spectrum(quantity)) add_heading(file, quantity.name, quantity);
+  for (const Abscissa abscissa : abscissae) {
+    coordinates.push_back(table.coordinate(abscissa));
+    file.cell(abscissa == Abscissa::spectra_y ? "y" : coordinates.back().name);
+  }
+  for (const Quantity& quantity : columns) {
+    std::string name = quantity.name.substr(group.size());
+    std::ranges::replace(name, '/', '_');
+    file.cell(name);
+    file.cell(name + "_error");
+  }
   file.end_row();
-  for (std::size_t j = 0; j < table.y.size(); ++j) {
-    file.cell(table.y[j]);
-    for (const Quantity& quantity : table.quantities)
-      if (!is_spectrum(quantity)) add_value(file, quantity, j);
+  const std::size_t rows = columns.front().values.size();
+  for (std::size_t row = 0; row < rows; ++row) {
+    std::size_t run = rows;
+    for (const Coordinate& coordinate : coordinates) {
+      run /= coordinate.values.size();
+      file.cell(coordinate.values[row / run % coordinate.values.size()]);
+    }
+    for (const Quantity& quantity : columns) {
+      file.cell(quantity.values[row]);
+      file.cell(quantity.errors[row]);
+    }
     file.end_row();
   }
   file.commit();
 }
 
-void write_spectra_csv(const Table& table, const std::string& axis, const Path& folder) {
-  const std::vector<double>& wavenumbers = axis == "x" ? table.kx : table.kz;
-  std::vector<Quantity> spectra;
-  std::copy_if(
-      table.quantities.begin(), table.quantities.end(), std::back_inserter(spectra),
-      [&](const Quantity& quantity) { return quantity.name.starts_with("spectra/" + axis); });
-  CsvFile file(folder / fmt::format("spectra_{}.csv", axis));
-  file.cell("y");
-  file.cell("k" + axis);
-  for (const Quantity& spectrum : spectra)
-    add_heading(file, Path(spectrum.name).filename(), spectrum);
-  file.end_row();
-  std::size_t place = 0;
-  for (const double y : table.spectra_y)
-    for (const double k : wavenumbers) {
-      file.cell(y);
-      file.cell(k);
-      for (const Quantity& spectrum : spectra) add_value(file, spectrum, place);
-      file.end_row();
-      ++place;
-    }
-  file.commit();
+void add_attributes(const hdf5::Writer& file, const Statistics& statistics) {
+  const Window& total = statistics.total();
+  const Convergence& convergence = statistics.convergence();
+  file.set("samples", total.samples);
+  file.set("budget_samples", total.budget_samples);
+  file.set("first_time", total.first_time);
+  file.set("last_time", total.last_time);
+  file.set("spectrogram_first_time", statistics.bulky_total().first_time);
+  file.set("spectrogram_last_time", statistics.bulky_total().last_time);
+  file.set("batches", convergence.batches);
+  file.set("turnovers", convergence.turnovers);
+  file.set("converged", Index{convergence.converged ? 1 : 0});
+  file.set("verdict", convergence.verdict);
+  file.set("friction_velocity", statistics.friction_velocity());
+  file.set("re_tau", statistics.re_tau());
+  file.set("re_tau_error", statistics.re_tau_error());
 }
 
 }  // namespace
@@ -158,29 +143,23 @@ void write_spectra_csv(const Table& table, const std::string& axis, const Path& 
 void write_statistics(const JobResults& job, const Statistics& statistics, const Path& folder) {
   hdf5::Writer file(folder / "statistics.h5");
   describe(file, job);
-  const Window& total = statistics.total();
-  file.set("samples", total.samples);
-  file.set("budget_samples", total.budget_samples);
-  file.set("first_time", total.first_time);
-  file.set("last_time", total.last_time);
-  file.set("batches", statistics.batches());
-  file.set("friction_velocity", statistics.friction_velocity());
-  file.set("re_tau", statistics.re_tau());
-  file.set("re_tau_error", statistics.re_tau_error());
+  add_attributes(file, statistics);
 
-  const Table table = in_case_units(statistics, job.settings());
-  add_table(file, table, "", "");
-  if (total.samples > 0) add_windows(file, statistics, table);
-  write_profiles_csv(table, "y", folder / "statistics.csv");
-  for (const char* axis : {"x", "z"}) write_spectra_csv(table, axis, folder);
+  const Table table{statistics, job.settings(), false};
+  add_table(file, table);
+  if (statistics.total().samples > 0) add_windows(file, table);
+  write_csv(table, {Abscissa::y}, "", folder / "statistics.csv");
+  write_csv(table, {Abscissa::spectra_y, Abscissa::kx}, "spectra/x/", folder / "spectra_x.csv");
+  write_csv(table, {Abscissa::spectra_y, Abscissa::kz}, "spectra/z/", folder / "spectra_z.csv");
 
-  const Path wall_csv = folder / "statistics_wall_units.csv";
+  const Path whole = folder / "statistics_wall_units.csv", folded = folder / "statistics_folded.csv";
   if (statistics.has_wall_units()) {
-    const Table wall_table = in_wall_units(table, statistics);
-    add_table(file, wall_table, "wall_units/", "_plus");
-    write_profiles_csv(wall_table, "y_plus", wall_csv);
+    const Table wall_table{statistics, job.settings(), true};
+    add_table(file, wall_table);
+    write_csv(wall_table, {Abscissa::y}, "", whole);
+    write_csv(wall_table, {Abscissa::lower_y}, "folded/", folded);
   } else {
-    std::filesystem::remove(wall_csv);
+    for (const Path& stale : {whole, folded}) std::filesystem::remove(stale);
   }
   file.commit();
 }

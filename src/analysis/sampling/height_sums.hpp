@@ -1,0 +1,81 @@
+// Sums over the whole job, each of which ends on the rank that keeps its height.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "analysis/statistics/kinds.hpp"
+#include "messages/all_to_all.hpp"
+
+namespace millrace::inline analysis {
+
+// Sends `message_for(member)` to each member, beginning with the next so that none is swamped.
+template <class Make>
+void send_to_each(AllToAll& exchange, const Make& message_for) {
+  for (Index count = 1; count <= exchange.size(); ++count) {
+    const Index member = (exchange.place() + count) % exchange.size();
+    exchange.send(member, message_for(member));
+  }
+}
+
+// Waits for a whole round, so that its messages can be used in a fixed order.
+inline void receive_from_each(AllToAll& exchange, std::vector<Message>& from) {
+  from.resize(exchange.size());
+  for (Index count = 0; count < exchange.size(); ++count) {
+    AllToAll::Arrival arrival = exchange.receive();
+    from[arrival.from] = std::move(arrival.message);
+  }
+}
+
+// Parts are summed along x and then along z, in the order of the ranks. No rank receives much more
+// than it sends, and only the parts that were added travel.
+class HeightSums {
+ public:
+  HeightSums(const Case& settings, Team& team);
+
+  // To the row at height j, from its value `first` on.
+  void add(Statistic statistic, Index j, Index first, std::span<const double> values);
+
+  // Every rank calls these three in turn.
+  void send();
+  void relay();
+  void receive();
+
+  // Of a height that this rank keeps, until the next `receive`.
+  std::span<double> total(Statistic statistic, Index j) { return along_z_.row(statistic, j); }
+
+ private:
+  // One exchange, and the rows in which its parts meet.
+  class Hop {
+   public:
+    Hop(const Case& settings, Team& team, std::vector<Rank> group, Range heights);
+
+    void add(Index member, Statistic statistic, Index j, Index first,
+             std::span<const double> values);
+    void send();
+    void receive();
+    std::span<double> row(Statistic statistic, Index j);
+
+    struct Row {
+      Index start = 0, width = 0;
+      Range touched;
+    };
+    Range heights;
+    ByStatistic<std::vector<Row>> rows;
+
+   private:
+    Mesh& mesh_;
+    AllToAll exchange_;
+    std::vector<std::vector<double>> outgoing_;
+    std::vector<Message> received_;
+    std::vector<double> values_;
+  };
+
+  Rank keeper_of(Index j) const;
+
+  const Layout& layout_;
+  Index ny_;
+  Hop along_x_, along_z_;
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,44 @@
+#include "analysis/sampling/histograms.hpp"
+
+#include <cmath>
+
+#include "analysis/statistics/spectra.hpp"
+
+namespace millrace::inline analysis {
+
+Histograms::Histograms(const Case& settings, ThreadPool& threads)
+    : grid_(settings.grid), threads_(threads) {
+  for (const Index j : spectra_planes(settings))
+    for (const Variable variable : {Variable::u, Variable::v, Variable::w})
+      histograms_.push_back({Statistic::velocity_pdfs, j, index_of(variable), variable,
+                             variable == Variable::v ? std::max<Index>(j, 1) : j});
+  for (const FrictionWall& wall : friction_walls(settings)) {
+    const double scale = wall.per_slip / (kWallShearPdfReach * wall_shear_scale(settings.flow));
+    histograms_.push_back({Statistic::wall_shear_pdfs, wall.cell, 0, Variable::u, wall.cell,
+                           wall.u - settings.flow.frame_velocity, scale});
+    histograms_.push_back(
+        {Statistic::wall_shear_pdfs, wall.cell, 1, Variable::w, wall.cell, wall.w, scale});
+  }
+}
+
+void Histograms::add(const Flow& flow, std::span<const PlaneMoments> planes, HeightSums& sums) {
+  threads_.for_each(std::ssize(histograms_), [&](Index task, int) {
+    auto& [statistic, j, place, variable, plane, origin, scale, shares] = histograms_[task];
+    if (statistic == Statistic::velocity_pdfs) {
+      origin = planes[plane].mean[index_of(variable)];
+      scale = 1 / (kVelocityPdfReach * std::sqrt(planes[plane].variance[index_of(variable)]));
+    }
+    const ConstView field = field_of(flow, variable);
+    shares = {};
+    for (Index k = field.box.z.begin; k < field.box.z.end; ++k)
+      for (const double value : std::span(field.line(plane, k), field.box.x.size()))
+        if (const double bin = ((value - origin) * scale + 1) * (kPdfBins / 2.0);
+            bin >= 0 && bin < kPdfBins)
+          ++shares[static_cast<Index>(bin)];
+    for (double& share : shares) share /= static_cast<double>(grid_.nx * grid_.nz);
+  });
+  for (const Histogram& histogram : histograms_)
+    sums.add(histogram.statistic, histogram.j, histogram.place * kPdfBins, histogram.shares);
+}
+
+}  // namespace millrace::inline analysis

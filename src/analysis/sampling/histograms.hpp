@@ -1,0 +1,40 @@
+// The histograms behind the probability densities.
+#pragma once
+
+#include <vector>
+
+#include "analysis/sampling/height_sums.hpp"
+#include "analysis/statistics/walls.hpp"
+#include "analysis/variables.hpp"
+
+namespace millrace::inline analysis {
+
+// Of one whole plane at one instant, in the computing frame. v's are those of the lower face.
+struct PlaneMoments {
+  std::array<double, kVariableCount> mean, variance;
+};
+
+class Histograms {
+ public:
+  Histograms(const Case& settings, ThreadPool& threads);
+
+  // `planes` has every height.
+  void add(const Flow& flow, std::span<const PlaneMoments> planes, HeightSums& sums);
+
+ private:
+  // The values of one plane, binned as (value - origin) * scale, from -1 to 1.
+  struct Histogram {
+    Statistic statistic;
+    Index j, place;  // of the row, and within it
+    Variable variable;
+    Index plane;
+    double origin = 0, scale = 0;
+    std::array<double, kPdfBins> shares{};
+  };
+
+  const Grid& grid_;
+  ThreadPool& threads_;
+  std::vector<Histogram> histograms_;
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,95 @@
+// Spectra along x or z. The ranks in line along that axis share out the lines, and each sends the
+// others its pieces of theirs.
+#pragma once
+
+#include <complex>
+#include <span>
+#include <vector>
+
+#include "analysis/sampling/height_sums.hpp"
+#include "analysis/statistics/spectra.hpp"
+#include "kernels/fft/real_fft.hpp"
+
+namespace millrace::inline analysis {
+
+// One of the signals that are transformed along a line.
+struct LineSignal {
+  enum class Place { own, upper_face, at_v };
+  Variable variable;
+  Place place = Place::own;
+};
+
+// `share` of the cospectrum of two signals goes to a spectrum of the statistic's row.
+struct SignalProduct {
+  Index spectrum;
+  Index first, second;
+  double share = 1;
+};
+
+struct SpectraRecipe {
+  Statistic statistic;
+  std::vector<LineSignal> signals;
+  std::vector<SignalProduct> products;
+
+  Index spectra() const { return products.back().spectrum + 1; }
+};
+
+// Lines of one plane, and who transforms them. They are few, so that threads can share a plane.
+struct LineBatch {
+  static constexpr Index kMostLines = 8;
+  Index member;
+  Index j;
+  Index first, count, stride;  // in cells across the axis
+};
+
+// For one thread.
+struct FftWorkspace {
+  std::vector<double> lines;
+  std::vector<std::complex<double>> modes;
+  Buffer scratch;
+};
+
+class LineSpectra {
+ public:
+  LineSpectra(const SpectraRecipe& recipe, Along axis, const Grid& grid, Team& team,
+              Index typical_lines);
+
+  // The block's cells across the axis.
+  Range across() const { return across_; }
+  Index members() const { return exchange_.size(); }
+  Index own_place() const { return exchange_.place(); }
+
+  // Every member chooses the same lines, of `lines_in_plane` over the whole job at each height.
+  void clear_lines(Index lines_in_plane);
+  void choose_lines(Index member, Index j, Range cells, Index stride = 1);
+  const std::vector<LineBatch>& batches() const { return batches_; }
+
+  // `origins` has a value for each height and variable, which is subtracted.
+  void send(const Flow& flow, std::span<const std::array<double, kVariableCount>> origins);
+  // If `modes` is given, it gets this member's, by line, signal and wavenumber.
+  void transform(HeightSums& sums, std::vector<std::complex<double>>* modes = nullptr);
+
+ private:
+  Range cells_of(Index member) const;
+  void transform_batch(Index task, FftWorkspace& work, std::complex<double>* kept);
+
+  const SpectraRecipe& recipe_;
+  Along axis_;
+  const Grid& grid_;
+  Team& team_;
+  Index length_, signals_;
+  Range across_;
+  RealFft fft_;
+  AllToAll exchange_;
+
+  Index lines_in_plane_ = 1;
+  std::vector<LineBatch> batches_;
+  std::vector<Index> starts_;    // of each batch, among its member's lines
+  std::vector<Index> line_counts_;  // of each member
+  std::vector<Index> own_;       // this member's batches
+  std::vector<Message> messages_;
+  std::vector<FftWorkspace> workspaces_;
+  std::vector<double> energies_;  // of each own batch
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,43 @@
+// Two-dimensional spectra, from the modes in x of whole planes. The wavenumbers in x are shared out
+// along x and again along z, after which each rank has whole lines in z of its own.
+#pragma once
+
+#include "analysis/sampling/line_spectra.hpp"
+
+namespace millrace::inline analysis {
+
+class PlaneSpectra {
+ public:
+  // Its input is what a LineSpectra along x finds for all the lines of `planes`, in order.
+  PlaneSpectra(const SpectraRecipe& recipe, std::vector<Index> planes,
+               const Grid& grid, Team& team);
+
+  // For that LineSpectra to fill.
+  std::vector<std::complex<double>>& modes() { return modes_; }
+
+  // Every rank calls these three in turn.
+  void send();
+  void relay();
+  void transform(HeightSums& sums);
+
+ private:
+  Range modes_at(Index x_place) const;
+  Range modes_at(Index x_place, Index z_place) const;
+  void add_mode(Index plane, Index kx, FftWorkspace& work, double* energies) const;
+
+  const SpectraRecipe& recipe_;
+  std::vector<Index> planes_;
+  const Grid& grid_;
+  Team& team_;
+  Index signals_;
+  RealFft fft_;
+  AllToAll along_x_, along_z_;
+  std::vector<Range> x_bands_, z_bands_;
+  Range own_modes_, own_bands_;
+  std::vector<std::complex<double>> modes_;
+  std::vector<Message> received_;
+  std::vector<FftWorkspace> workspaces_;
+  std::vector<double> energies_;
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,49 @@
+// Which part of a run to average, and whether that average has converged.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "analysis/statistics/windows.hpp"
+
+namespace millrace::inline analysis {
+
+// The times that a reader asks for. Windows that reach into them are kept.
+struct TimeSpan {
+  std::optional<double> from, to;
+};
+
+struct Convergence {
+  Range windows;  // those averaged
+  Window total;
+  std::optional<double> transient_end;  // if windows before this time were left out unasked
+  Index batches = 0;                    // 0 if the average is too short for error bars
+
+  double re_tau = 0;
+  double turnovers = 0;  // the span, in units of h / u_tau
+  // All three are relative: to the friction velocity, to it again, and to the wall stress.
+  std::optional<double> friction_error, drift, stress_balance_error;
+
+  bool converged = false;
+  std::optional<double> time_needed;  // simulated time; an estimate
+  std::string verdict;                // a sentence or two for users
+};
+
+// As users see it, under "statistics".
+void to_json(Json& json, const Convergence& value);
+
+// Replaces each value by its sum over all who hold heights.
+using SumOverHeights = std::function<void(std::span<double>)>;
+// The most values that `judge` sums at once.
+Index most_values_to_judge(const Grid& grid);
+
+// `moments` holds the stored sums of some heights, and all who hold any call this together.
+Convergence judge(const Case& settings, const Windows& windows, const ConstView& moments,
+                  const SumOverHeights& sum, const TimeSpan& span = {});
+
+// The standard error of a mean, from estimates that each leave out one batch. It is widened by
+// Student's factor, so that twice the error covers the truth 95% of the time with few batches too.
+double jackknife_error(std::span<const double> estimates);
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,70 @@
+// The table of the statistics that a run accumulates. Each is saved as named arrays, whose y is the
+// height, whose z counts time, and whose x runs over a row of values.
+//
+// A row's meaning never changes once it has been released. To keep something new, add an entry: an
+// older save then simply has no weight for it.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "analysis/statistics/sample.hpp"
+
+namespace millrace::inline analysis {
+
+enum class Statistic {
+  moments,          // a MomentSample
+  budgets,          // a BudgetSample
+  quadrants,        // QuadrantSums
+  spectra,          // a SpectrumShape
+  spectrograms,     // the same with the cospectrum; v and uv are those of the lower face
+  plane_spectra,    // by band in x, variable, and band in z
+  velocity_pdfs,    // kPdfBins shares of the plane for each of u, v and w
+  wall_shear_pdfs,  // the same for the stresses in x and z
+};
+
+struct StatisticKind {
+  enum class Heights { all, chosen, walls };
+
+  Statistic statistic;
+  const char* name;
+  Heights heights;
+  bool costly;  // taken only from the samples that have budgets
+  bool bulky;   // kept for runs of windows, and so without error bars
+  Index (*width)(const Grid& grid);
+};
+
+inline constexpr Index kStatisticCount = 8;
+extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
+
+inline const StatisticKind& kind_of(Statistic statistic) {
+  return kStatisticKinds[static_cast<Index>(statistic)];
+}
+
+// One value for each statistic.
+template <class T>
+struct ByStatistic : std::array<T, kStatisticCount> {
+  T& operator()(Statistic statistic) { return (*this)[static_cast<Index>(statistic)]; }
+  const T& operator()(Statistic statistic) const { return (*this)[static_cast<Index>(statistic)]; }
+};
+
+struct StatisticArray {
+  std::string name;
+  Range heights;
+};
+
+// Rising in height. A statistic that is kept at only some heights has an array for each.
+std::vector<StatisticArray> arrays_of(const StatisticKind& kind, const Case& settings);
+
+// A probability density has equal bins, from minus to plus its reach. That is in standard
+// deviations for a velocity, and in the case's expected stress for the wall shear.
+inline constexpr Index kPdfBins = 240;
+inline constexpr double kVelocityPdfReach = 12;
+inline constexpr double kWallShearPdfReach = 6;
+inline double wall_shear_scale(const FlowSettings& flow) {
+  const double velocity = flow.expected_friction_velocity;
+  return velocity != 0 ? velocity * velocity : flow.viscosity;
+}
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,57 @@
+// A named result, and the coordinates along which it runs.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "case/case.hpp"
+
+namespace millrace::inline analysis {
+
+// A wall unit, in powers of the friction velocity and of the viscous length.
+struct Dimension {
+  int velocity = 0;
+  int length = 0;
+};
+
+enum class Abscissa {
+  y,        // the cells' centres
+  lower_y,  // those up to the channel's middle
+  spectra_y,
+  wall_y,
+  kx,
+  kz,
+  kx_band,  // each band's mean wavenumber
+  kz_band,
+  rx,  // separations
+  rz,
+  deviation,  // from the mean, in standard deviations
+  stress,
+};
+
+struct Coordinate {
+  std::string name;
+  Dimension dimension;
+  std::vector<double> values;
+  bool is_height = false;  // in wall units it counts from the lower wall
+};
+
+Coordinate coordinate_of(Abscissa abscissa, const Case& settings);
+
+struct Quantity {
+  std::string name;  // as in "uu" or "budgets/uu/production"
+  Dimension dimension;
+  std::vector<double> values;  // the last abscissa runs fastest
+  std::vector<Abscissa> abscissae{Abscissa::y};
+  // One standard error. It is NaN while unknown, and empty for a quantity that never has one.
+  std::vector<double> errors;
+};
+
+// Null if there is none.
+const Quantity* find_quantity(const std::vector<Quantity>& quantities, std::string_view name);
+
+// Where the channel's halves are alike, adds "folded/NAME" for each quantity that runs over every
+// height: the mean of the lower half and of the upper's mirror image.
+void add_folded(const Case& settings, std::vector<Quantity>& quantities);
+
+}  // namespace millrace::inline analysis

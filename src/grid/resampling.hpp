@@ -1,0 +1,28 @@
+// Where the cells of one grid lie on another, when a field is carried between them.
+#pragma once
+
+#include <vector>
+
+#include "grid/grid.hpp"
+
+namespace millrace::inline grid {
+
+struct PeriodicAxis {
+  Index cells;
+  double length;
+};
+
+// How often `from` is repeated to fill `to`.
+double copies_to_fill(PeriodicAxis from, PeriodicAxis to);
+
+// `position` and the result are in cells from the axis's start. The result runs on through the
+// copies.
+double position_in_source(PeriodicAxis from, PeriodicAxis to, double position);
+
+// The runs of a periodic axis's own cells that `cells` covers, in order.
+std::vector<Range> periodic_images(Range cells, Index period);
+
+// All the cells of `from` that interpolating onto `block` of `to` can read.
+std::vector<Box> source_cells(const Grid& from, const Grid& to, const Box& block);
+
+}  // namespace millrace::inline grid
