@@ -5,10 +5,9 @@
 
 namespace millrace::inline analysis {
 
-MILLRACE_JSON(ObservedSummary, windows, mean_pressure)
-MILLRACE_JSON(RecordedPlane, normal, position, every_steps)
+MILLRACE_JSON(ObservedSummary, windows, mean_pressure, ended_job)
 MILLRACE_JSON(RecordedProbe, x, y, z, owner)
-MILLRACE_JSON(RecordsIndex, instants, ranks, planes, probes, probe_every_steps)
+MILLRACE_JSON(RecordsIndex, instants, values_in_instant, ranks, planes, probes, probe_every_steps)
 
 namespace {
 
@@ -49,7 +48,9 @@ ObservedSummary ObservedSummary::decoded(ByteView bytes) {
 
 Bytes RecordsIndex::encoded() const { return with_format(*this); }
 RecordsIndex RecordsIndex::decoded(ByteView bytes) {
-  return of_known_format(bytes, "planes and probes");
+  Json record = of_known_format(bytes, "planes and probes");
+  if (record.at("format") == 1) record["values_in_instant"] = 2;
+  return record;
 }
 
 }  // namespace millrace::inline analysis

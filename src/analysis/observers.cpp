@@ -1,13 +1,27 @@
 #include "analysis/observers.hpp"
 
 #include "analysis/records/recorder.hpp"
-#include "analysis/statistics/sampler.hpp"
+#include "analysis/sampling/sampler.hpp"
+#include "analysis/statistics/convergence.hpp"
 #include "analysis/statistics/summary.hpp"
+#include "base/json.hpp"
 
 namespace millrace::inline analysis {
 
 struct Observers::State {
   State(Case wanted, Team& own_team) : settings(std::move(wanted)), team(own_team) {}
+
+  // The same on every rank.
+  Convergence convergence() {
+    sampler.finish();
+    return judge(settings, sampler.windows(), sampler.moments(), [&](std::span<double> values) {
+      std::vector<double> padded(most_values_to_judge(settings.grid));
+      std::ranges::copy(values, padded.begin());
+      height_sum.start(padded);
+      height_sum.finish(padded);
+      std::copy_n(padded.begin(), values.size(), values.begin());
+    });
+  }
 
   const Case settings;
   Team& team;
@@ -15,7 +29,10 @@ struct Observers::State {
   Recorder recorder{settings, team};
   PressureMean pressure_mean{settings.grid, team};
   Reduction pressure_sum{team, Reduction::Over::job, Reduction::To::all, 1, 0};
+  Reduction height_sum{team, Reduction::Over::job, Reduction::To::all,
+                       most_values_to_judge(settings.grid), 0};
   bool records_given = false;
+  bool ends_job = false;
 };
 
 Observers::Observers(const Case& settings, Team& team)
@@ -24,25 +41,41 @@ Observers::Observers(const Case& settings, Team& team)
 Observers::~Observers() = default;
 
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
-  state_->sampler.restore(ObservedSummary::decoded(scalars).windows, arrays);
+  ObservedSummary summary = ObservedSummary::decoded(scalars);
+  state_->sampler.restore(std::move(summary.windows), arrays);
+  state_->ends_job = summary.ended_job;
+}
+
+void Observers::begin(const Flow& flow) {
+  state_->recorder.begin(flow);
+  // The target may have changed since the job ended.
+  state_->ends_job =
+      state_->ends_job && state_->settings.time.until_converged && state_->convergence().converged;
 }
 
 void Observers::observe(const Flow& flow) {
   const Profile::Phase phase(state_->team.profile, "statistics");
+  const Index windows = state_->sampler.windows().count();
   state_->sampler.observe(flow);
+  // Judged as each window opens, and not at saves, so that the last step is always the same.
+  if (state_->settings.time.until_converged && state_->sampler.windows().count() != windows)
+    state_->ends_job = state_->convergence().converged;
   if (std::exchange(state_->records_given, false)) state_->recorder.clear();
   state_->recorder.observe(flow);
 }
 
 bool Observers::needs_save() const { return !state_->records_given && state_->recorder.full(); }
+bool Observers::end_job() const { return state_->ends_job; }
 
 ObservedState Observers::state(const Flow& flow) {
   // With the mean stored, a part of the field can be exported without reading all of p.
   std::array mean_pressure{state_->pressure_mean.own_part(flow.p)};
   state_->pressure_sum.start(mean_pressure);
-  ObservedState observed{.arrays = state_->sampler.arrays()};
+  ObservedState observed{.convergence = encode(state_->convergence())};
+  observed.arrays = state_->sampler.arrays();
   state_->pressure_sum.finish(mean_pressure);
-  observed.scalars = ObservedSummary{state_->sampler.windows(), mean_pressure[0]}.encoded();
+  observed.scalars =
+      ObservedSummary{state_->sampler.windows(), mean_pressure[0], state_->ends_job}.encoded();
 
   if (state_->recorder.index().instants > 0) {
     observed.records_scalars = state_->recorder.index().encoded();

@@ -10,7 +10,8 @@ namespace millrace::inline analysis {
 
 struct ObservedState {
   Bytes scalars;  // the same on every rank, and small
-  // Part of the save. Each array has the block's y range and is given by the row's first rank.
+  Bytes convergence;  // likewise: the CBOR of what a job's status shows under "statistics"
+  // Part of the save. Each is named "statistics_...", and spans some of the rank's kept_heights.
   std::vector<NamedArray> arrays;
   // Planes and probes since the last committed save, which are kept for good once it commits.
   Bytes records_scalars;  // empty, on every rank, if there are none
@@ -26,11 +27,16 @@ class Observers {
   // From a state saved on any layout.
   void restore(ByteView scalars, ArraySource& arrays);
 
+  // Call before the first step.
+  void begin(const Flow& flow);
   // Call after every step.
   void observe(const Flow& flow);
 
   // True, on every rank alike, once the records fill their buffer: this step must be saved.
   bool needs_save() const;
+
+  // True, on every rank alike, once the averages meet the case's `until_converged`.
+  bool end_job() const;
 
   // Finishes the sums in flight, which changes no later bit. Valid until the next `observe`, which
   // begins new records: a save that holds records must commit before any later one.

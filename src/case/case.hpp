@@ -46,6 +46,8 @@ struct TimeSettings {
   std::optional<Step> steps;
   std::optional<double> dt;   // fixes the step
   std::optional<double> cfl;  // overrides the scheme's default
+  // Ends the job early, once the friction velocity's relative standard error is this small.
+  std::optional<double> until_converged;
 
   bool reached(Step step, double time) const {
     return (steps && step >= *steps) || (end_time && time >= *end_time);
@@ -71,6 +73,13 @@ struct PlaneSettings {
   std::string normal;  // "x", "y" or "z"
   double position = 0;
   Index every_steps = 100;
+  std::optional<double> every_time;  // in place of `every_steps`
+  double start_time = 0;
+  std::vector<std::string> variables{"u", "v", "w", "p"};
+  bool single_precision = false;
+
+  // The doubles that one point of a record takes.
+  Index layers() const { return ceil_div(std::ssize(variables), single_precision ? 2 : 1); }
   bool operator==(const PlaneSettings&) const = default;
 };
 
@@ -111,6 +120,7 @@ struct Case {
   bool operator==(const Case&) const = default;
 };
 
+MILLRACE_HAS_JSON(PlaneSettings);
 MILLRACE_HAS_JSON(Case);
 
 }  // namespace millrace::inline cases

@@ -13,7 +13,6 @@ namespace millrace::inline cases {
 
 // The JSON forms of the members that are not plain numbers, text or lists.
 MILLRACE_HAS_JSON(StartKind);
-MILLRACE_HAS_JSON(PlaneSettings);
 
 // A member of Case, which is stored in JSON under its dotted path.
 struct Setting {

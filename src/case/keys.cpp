@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "case/case_file.hpp"
+#include "case/expected_dt.hpp"
 #include "case/friction.hpp"
 #include "case/key.hpp"
 #include "case/natural_faces.hpp"
@@ -210,6 +211,10 @@ Table time_table() {
           .keys = {
               {"end_time", PLAIN(time.end_time, number(kPositive)), kMayChange},
               {"steps", PLAIN(time.steps, step(1)), kMayChange},
+              {"until_converged",
+               PLAIN(time.until_converged,
+                     number({1e-6, 0.5, "a relative error from 1e-6 to 0.5, such as 0.005"})),
+               kMayChange},
               {"dt", PLAIN(time.dt, number(kPositive))},
               {"cfl", PLAIN(time.cfl, number(kPositive))},
           }};
@@ -246,14 +251,39 @@ void read_snapshot_times(const Entry& entry, Case& c) {
   times.erase(std::unique(times.begin(), times.end()), times.end());
 }
 
+std::vector<std::string> plane_variables(const Entry& list) {
+  const std::vector<std::string> all = PlaneSettings().variables;
+  std::vector<bool> wanted(all.size());
+  for (const Entry& entry : list.list(all.size())) wanted[entry.choice({"u", "v", "w", "p"})] = true;
+  std::vector<std::string> chosen;
+  for (std::size_t place = 0; place < all.size(); ++place)
+    if (wanted[place]) chosen.push_back(all[place]);
+  if (chosen.empty()) list.reject("must name at least one variable");
+  return chosen;
+}
+
+double plane_interval(const Entry& entry, const Case& c) {
+  const double interval = entry.number(kPositive), step = expected_dt(c);
+  if (interval < step / 4)
+    entry.reject(fmt::format("is far shorter than a step, which will be about {:.2g}", step));
+  return interval;
+}
+
 void read_planes(const Entry& entry, Case& c) {
   for (const Entry& table : entry.list(32)) {
     const Section section(table, case_schema());
+    section.exclusive({"every_steps", "every_time"});
     const std::size_t axis = section.require({{"normal"}, "\"y\""}).choice({"x", "y", "z"});
     PlaneSettings plane{std::string(1, "xyz"[axis]),
                         coordinate(section.require({{"position"}, "0.0"}), axis, c.grid)};
     if (const auto every = section.find("every_steps"))
       plane.every_steps = every->whole(1, kMostSteps);
+    if (const auto every = section.find("every_time")) plane.every_time = plane_interval(*every, c);
+    if (const auto start = section.find("start_time"))
+      plane.start_time = start->number(kNotNegative);
+    if (const auto list = section.find("variables")) plane.variables = plane_variables(*list);
+    if (const auto precision = section.find("precision"))
+      plane.single_precision = precision->choice({"double", "single"}) == 1;
     c.output.planes.push_back(plane);
   }
 }
@@ -277,7 +307,8 @@ Table output_table() {
                read_planes,
                kMayChange,
                {},
-               {"normal", "position", "every_steps"}},
+               {"normal", "position", "every_steps", "every_time", "start_time", "variables",
+                "precision"}},
               {"probes", {SETTING(output.probes)}, read_probes, kMayChange},
               {"probe_every_steps", PLAIN(output.probe_every_steps, whole(1, kMostSteps)),
                kMayChange, probed},

@@ -32,7 +32,8 @@ void for_each_setting(const Visit& visit) {
 MILLRACE_JSON_ENUM(StartKind, {StartKind::turbulent, "turbulent"},
                    {StartKind::synthetic, "synthetic"}, {StartKind::laminar, "laminar"},
                    {StartKind::rest, "rest"}, {StartKind::file, "file"}, {StartKind::job, "job"})
-MILLRACE_JSON(PlaneSettings, normal, position, every_steps)
+MILLRACE_JSON(PlaneSettings, normal, position, every_steps, every_time, start_time, variables,
+              single_precision)
 
 void to_json(Json& json, const Case& value) {
   json = {{"version", kCaseVersion}};

@@ -57,7 +57,7 @@ class Reader : public Object {
 // Writes no dates, so that the same values give the same bytes. Groups are made as names need them.
 class Writer : private PendingFile, public Object {
  public:
-  enum class Numbers { real, whole };
+  enum class Numbers { real, single, whole };
 
   explicit Writer(const Path& path);
 

@@ -53,13 +53,16 @@ std::optional<DatasetId> DatasetId::parse(std::string_view text) {
   return std::nullopt;
 }
 
-Manifest Manifest::part_for(const Box& block) const {
+Manifest Manifest::part_for(const std::vector<Box>& cells, Range heights) const {
   Manifest part{id, header, {}};
   for (const ShardRecord& shard : shards) {
-    // A shard's fields all have the same box, so any other box belongs to the whole row.
     const auto is_needed = [&](const Piece& piece) {
-      return !piece.box.y.intersect(block.y).empty() &&
-             (!piece.box.z.intersect(block.z).empty() || piece.box != shard.pieces.front().box);
+      if (piece.array.starts_with("statistics_")) return !piece.box.y.intersect(heights).empty();
+      // A shard's fields all have the same box.
+      const bool is_field = piece.box == shard.pieces.front().box;
+      return std::ranges::any_of(cells, [&](const Box& box) {
+        return is_field ? !piece.box.intersect(box).empty() : !piece.box.y.intersect(box.y).empty();
+      });
     };
     if (std::any_of(shard.pieces.begin(), shard.pieces.end(), is_needed))
       part.shards.push_back(shard);

@@ -75,9 +75,9 @@ struct Manifest {
   DatasetHeader header;
   std::vector<ShardRecord> shards;
 
-  // With only the shards that a rank needs to restore `block`: those that overlap it, and those
-  // at its heights that hold an array which is not a field.
-  Manifest part_for(const Box& block) const;
+  // With only the shards that a rank needs: those whose fields overlap one of `cells`, those with
+  // statistics at `heights`, and those with any other array at the heights of `cells`.
+  Manifest part_for(const std::vector<Box>& cells, Range heights = {}) const;
 };
 
 // The storage addresses of nodes that are thought to be up.

@@ -1,7 +1,9 @@
 #include "analysis/records/recorder.hpp"
 
-#include "analysis/cubic.hpp"
-#include "analysis/variables.hpp"
+#include <cmath>
+
+#include "case/expected_dt.hpp"
+#include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -10,196 +12,275 @@ namespace {
 constexpr Index kMostValues = Index{8} << 20;
 constexpr Index kMostInstants = Index{1} << 17;
 
-enum Place { kInstants, kPressureParts, kProbes, kFirstPlane };
+// A plane at an even time is interpolated between two steps. It is read at the earlier if that time
+// is within this many of its steps. Should the next step be longer still, the later alone is used.
+constexpr double kStepsAhead = 3;
 
-Index cell_in_z(const Grid& grid, double z) {
-  return std::min(static_cast<Index>(z / grid.dz()), grid.nz - 1);
-}
 double centre_in_z(const Grid& grid, double z) {
   return (static_cast<double>(cell_in_z(grid, z)) + 0.5) * grid.dz();
 }
 double centre_in_y(const Grid& grid, double y) { return grid.y(cell_at_height(grid, y)); }
 
-Index part_that_holds(const std::vector<Index>& cuts, Index cell) {
-  return std::upper_bound(cuts.begin(), cuts.end(), cell) - cuts.begin() - 1;
-}
+Rank keeper_of_probes(const Layout& layout, Index z_place) { return layout.rank(0, z_place); }
 
 RecordsIndex index_for(const Case& settings, const Layout& layout) {
   const Grid& grid = settings.grid;
   RecordsIndex index{.ranks = layout.ranks(),
+                     .planes = settings.output.planes,
                      .probe_every_steps = settings.output.probe_every_steps};
-  for (const auto& [normal, position, every_steps] : settings.output.planes) {
-    const double place = normal == "x"   ? position
-                         : normal == "y" ? centre_in_y(grid, position)
-                                         : centre_in_z(grid, position);
-    index.planes.push_back({normal, place, every_steps});
+  for (PlaneSettings& plane : index.planes) {
+    if (plane.normal == "y") plane.position = centre_in_y(grid, plane.position);
+    if (plane.normal == "z") plane.position = centre_in_z(grid, plane.position);
   }
-  for (const auto& [x, y, z] : settings.output.probes)
-    index.probes.push_back({x, centre_in_y(grid, y), centre_in_z(grid, z),
-                            layout.rank(part_that_holds(layout.y_cuts, cell_at_height(grid, y)),
-                                        part_that_holds(layout.z_cuts, cell_in_z(grid, z)))});
+  for (const auto& [x, y, z] : settings.output.probes) {
+    const Index z_place =
+        std::ranges::upper_bound(layout.z_cuts, cell_in_z(grid, z)) - layout.z_cuts.begin() - 1;
+    index.probes.push_back(
+        {x, centre_in_y(grid, y), centre_in_z(grid, z), keeper_of_probes(layout, z_place)});
+  }
   return index;
 }
 
-bool crosses(const RecordedPlane& plane, const Grid& grid, const Box& block) {
-  if (plane.normal == "y") return block.y.contains(cell_at_height(grid, plane.position));
-  return plane.normal == "x" || block.z.contains(cell_in_z(grid, plane.position));
-}
-
 // No block is larger along any axis.
-Box largest_block(const Layout& layout, Index nx) {
-  Box largest{.x = {0, nx}};
-  for (Index row = 0; row < layout.rows(); ++row)
-    largest.y.end = std::max(largest.y.end, layout.y_range(row).size());
-  for (Index column = 0; column < layout.columns(); ++column)
-    largest.z.end = std::max(largest.z.end, layout.z_range(column).size());
+Box largest_block(const Layout& layout, Index ny) {
+  Box largest{.y = {0, ny}};
+  for (Index place = 0; place < layout.in_x(); ++place)
+    largest.x.end = std::max(largest.x.end, layout.x_range(place).size());
+  for (Index place = 0; place < layout.in_z(); ++place)
+    largest.z.end = std::max(largest.z.end, layout.z_range(place).size());
   return largest;
 }
 
-// One variable of the flow, in the walls' frame.
-class Reading {
- public:
-  Reading(const Flow& flow, const Case& settings, Variable variable)
-      : field_(std::array{flow.u, flow.v, flow.w, flow.p}[index_of(variable)]),
-        grid_(settings.grid),
-        variable_(variable),
-        added_(variable == Variable::u ? settings.flow.frame_velocity : 0),
-        moved_(std::fmod(settings.flow.frame_velocity * flow.time, settings.grid.lx)) {}
+double even_time(const PlaneSettings& plane, Index number) {
+  return plane.start_time + static_cast<double>(number) * plane.every_time.value();
+}
 
-  double at(Index j, Index k, Index i) const { return field_(j, k, i) + added_; }
-  double at(Index j, Index k, const Cubic& x) const {
-    return x.of_periodic(field_.line(j, k), grid_.nx) + added_;
-  }
-  Cubic cubic_at(double x) const {
-    return Cubic::evenly_spaced((x - moved_) / grid_.dx() - offset_in_x(variable_));
-  }
-
-  // How far the cell's other face is, if the variable sits on faces along that axis.
-  Index upper_y() const { return variable_ == Variable::v ? 1 : 0; }
-  Index upper_z() const { return variable_ == Variable::w ? 1 : 0; }
-
- private:
-  ConstView field_;
-  const Grid& grid_;
-  Variable variable_;
-  double added_, moved_;
-};
-
-template <class Value>
-void fill(const View& into, Index layer, const Value& value) {
-  for (Index a = into.box.z.begin; a < into.box.z.end; ++a)
-    for (Index b = into.box.x.begin; b < into.box.x.end; ++b) into(layer, a, b) = value(a, b);
+// The numbers of the even times that lie after `from`, up to and including `to`.
+Range even_times(const PlaneSettings& plane, double from, double to) {
+  const auto first_after = [&](double time) {
+    auto number = static_cast<Index>(std::max((time - plane.start_time) / *plane.every_time, 0.0));
+    while (even_time(plane, number) <= time) ++number;
+    return number;
+  };
+  return {first_after(from), first_after(to)};
 }
 
 }  // namespace
 
+void Recorder::Series::append(std::span<const double> record) {
+  values.reserve(capacity * layers * z.size() * x.size());
+  if (!single_precision) return void(values.insert(values.end(), record.begin(), record.end()));
+  const Index size = z.size() * x.size();
+  for (Index layer = 0; layer < layers; ++layer)
+    for (Index n = 2 * layer * size; n < (2 * layer + 1) * size; ++n) {
+      const double second = n + size < std::ssize(record) ? record[n + size] : 0;
+      values.push_back(std::bit_cast<double>(
+          SinglePair{static_cast<float>(record[n]), static_cast<float>(second)}));
+    }
+}
+
 Recorder::Recorder(const Case& settings, Team& team)
     : settings_(settings),
-      rank_(team.rank()),
+      team_(team),
       index_(index_for(settings, team.layout)),
       pressure_mean_(settings.grid, team) {
-  if (index_.planes.empty() && index_.probes.empty()) return;
-  const auto capacity = [&](Index largest_record) {
-    const Index share = kMostValues / (std::ssize(index_.planes) + 1);
-    return std::clamp<Index>(share / std::max<Index>(kVariableCount * largest_record, 1), 1,
-                             kMostInstants);
-  };
-  const Index own_probes =
-      std::count_if(index_.probes.begin(), index_.probes.end(),
-                    [&](const RecordedProbe& probe) { return probe.owner == rank_; });
-  series_.push_back({kInstantsArray, 1, {0, rank_ == Rank(0) ? 1 : 0}, {0, 2}, kMostInstants});
-  series_.push_back(
-      {kPressurePartsArray, 1, {rank_.value, rank_.value + 1}, {0, 1}, kMostInstants});
-  series_.push_back({probes_array(rank_),
-                     kVariableCount,
-                     {0, 1},
-                     {0, own_probes},
-                     capacity(std::ssize(index_.probes))});
+  const Index rank = team.rank().value;
+  instants_ = {kInstantsArray, 1, {0, rank == 0 ? 1 : 0}, {0, index_.values_in_instant},
+               kMostInstants};
+  pressure_parts_ = {kPressurePartsArray, 1, {rank, rank + 1}, {0, 1}, kMostInstants};
+  for (const PlaneSettings& plane : index_.planes) add_plane(plane);
+  if (!index_.probes.empty()) add_probes();
+}
 
-  const Box block = team.layout.block(rank_, settings.grid.nx);
-  for (const RecordedPlane& plane : index_.planes) {
-    const auto own = plane.axes_of(crosses(plane, settings.grid, block) ? block : Box{});
-    const auto largest = plane.axes_of(largest_block(team.layout, settings.grid.nx));
-    series_.push_back({plane_array(std::ssize(series_) - kFirstPlane), kVariableCount, own[0],
-                       own[1], capacity(largest[0].size() * largest[1].size())});
+Index Recorder::capacity_for(Index largest_record) const {
+  const Index share = kMostValues / (std::ssize(index_.planes) + 1);
+  return std::clamp<Index>(share / largest_record, 1, kMostInstants);
+}
+
+void Recorder::add_plane(const PlaneSettings& plane) {
+  const Layout& layout = team_.layout;
+  const Grid& grid = settings_.grid;
+  Box block = layout.block(team_.rank(), grid), largest = largest_block(layout, grid.ny());
+  if (plane.normal == "z" && !block.z.contains(cell_in_z(grid, plane.position))) block = {};
+  if (plane.every_time) usual_dt_ = expected_dt(settings_);
+  Track track{&plane, variables_of(plane)};
+  const auto read = axes_of(plane, block);
+  track.block = {{0, std::ssize(track.variables)}, read[0], read[1]};
+  if (plane.normal == "x") {
+    track.still = {plane.position};
+    for (Index place = 0; place < layout.in_x(); ++place)
+      track.shares.push_back(heights_at_x_place(layout, place, grid.ny()));
+    block.y = track.shares[team_.x_place()];
+    largest.y.end = ceil_div(grid.ny(), layout.in_x());
+  }
+  const auto kept = axes_of(plane, block), most = axes_of(plane, largest);
+  track.series = {plane_array(std::ssize(tracks_)),
+                  plane.layers(),
+                  kept[0],
+                  kept[1],
+                  capacity_for(plane.layers() * most[0].size() * most[1].size()),
+                  plane.single_precision};
+  tracks_.push_back(std::move(track));
+}
+
+void Recorder::add_probes() {
+  const Rank keeper = keeper_of_probes(team_.layout, team_.z_place());
+  Track track{.shares = std::vector<Range>(team_.layout.in_x())};
+  for (const RecordedProbe& probe : index_.probes) {
+    if (probe.owner != keeper) continue;
+    probes_.push_back(probe);
+    track.still.push_back(probe.x);
+  }
+  track.block = {{0, kVariableCount}, {0, 1}, {0, std::ssize(probes_)}};
+  track.shares[team_.layout.x_place(keeper)] = track.block.z;
+  track.series = {probes_array(keeper), kVariableCount, track.shares[team_.x_place()],
+                  track.block.x, capacity_for(kVariableCount * std::ssize(index_.probes))};
+  tracks_.push_back(std::move(track));
+}
+
+bool Recorder::has_part(const Track& track, Index x_place, double time) const {
+  if (track.block.empty()) return false;
+  const Readings readings(settings_, time);
+  return track.still.empty() || std::ranges::any_of(track.still, [&](double x) {
+           return readings.has_part(team_.layout.x_range(x_place), x);
+         });
+}
+
+void Recorder::read(const Track& track, const Flow& flow, double time,
+                    std::vector<double>& into) const {
+  into.reserve(track.block.size());
+  into.resize(has_part(track, team_.x_place(), time) ? track.block.size() : 0);
+  if (into.empty()) return;
+  const Readings readings(settings_, time);
+  if (track.plane == nullptr) return readings.of_probes(flow, probes_, into);
+  readings.of_plane(flow, *track.plane, track.variables, into);
+}
+
+void Recorder::record(Track& track, double time, std::span<const double> values) {
+  ++track.series.count;
+  if (track.still.empty()) return track.series.append(values);
+  if (!track.shares[team_.x_place()].empty()) in_flight_.push_back({&track, time});
+  for (Index place = 0; place < team_.layout.in_x() && !values.empty(); ++place) {
+    const Box share{track.block.y, track.shares[place], track.block.x};
+    if (share.empty()) continue;
+    Message message = team_.mesh.allocate_doubles(share.size());
+    copy_overlap(ConstView::packed(values.data(), track.block),
+                 View::packed(message.doubles().data(), share));
+    team_.mesh.send(team_.layout.rank(place, team_.z_place()), tag_, std::move(message));
   }
 }
 
-View Recorder::Series::append() {
-  if (count == capacity) throw std::logic_error("the records are full, but were not saved");
-  const Box record{{0, depth}, z, x};
-  return View::packed(values.data() + count++ * record.size(), record);
+void Recorder::collect() {
+  for (const auto& [track, time] : in_flight_) {
+    values_.assign(track->block.y.size() * track->series.z.size() * track->series.x.size(), 0);
+    for (Index place = 0; place < team_.layout.in_x(); ++place) {
+      if (!has_part(*track, place, time)) continue;
+      const Message part = team_.mesh.receive(team_.layout.rank(place, team_.z_place()), tag_);
+      std::ranges::transform(values_, part.doubles(), values_.begin(), std::plus());
+    }
+    track->series.append(values_);
+  }
+  in_flight_.clear();
 }
+
+double Recorder::pressure_part(const Flow& flow) {
+  if (!pressure_part_) pressure_part_ = pressure_mean_.own_part(flow.p);
+  return *pressure_part_;
+}
+
+void Recorder::add_instant(Step step, double time, Index plane, double pressure_part) {
+  instants_.count = pressure_parts_.count = ++index_.instants;
+  if (!instants_.z.empty())
+    instants_.append(
+        std::array{static_cast<double>(step.value), time, static_cast<double>(plane)});
+  pressure_parts_.append(std::array{pressure_part});
+}
+
+void Recorder::begin(const Flow& flow) { read_ahead(flow); }
 
 void Recorder::observe(const Flow& flow) {
-  bool recorded = !index_.probes.empty() && flow.step.value % index_.probe_every_steps == 0;
-  if (recorded) record_probes(flow, series_[kProbes].append());
-  for (Index number = 0; number < std::ssize(index_.planes); ++number) {
-    const RecordedPlane& plane = index_.planes[number];
-    if (flow.step.value % plane.every_steps != 0) continue;
-    record_plane(flow, plane, series_[kFirstPlane + number].append());
+  collect();
+  bool recorded = false;
+  for (Track& track : tracks_) {
+    if (track.plane != nullptr ? !is_recorded_at(*track.plane, flow.step, flow.time)
+                               : flow.step.value % index_.probe_every_steps != 0)
+      continue;
+    read(track, flow, flow.time, values_);
+    record(track, flow.time, values_);
     recorded = true;
   }
-  if (!recorded) return;
-  ++index_.instants;
-  fill(series_[kInstants].append(), 0, [&](Index, Index item) {
-    return item == 0 ? static_cast<double>(flow.step.value) : flow.time;
-  });
-  *series_[kPressureParts].append().first = pressure_mean_.own_part(flow.p);
+  if (recorded) add_instant(flow.step, flow.time, kAtAStep, pressure_part(flow));
+  for (Index number = 0; number < std::ssize(index_.planes); ++number)
+    if (index_.planes[number].every_time) record_even_times(number, flow);
+  read_ahead(flow);
 }
 
-void Recorder::record_plane(const Flow& flow, const RecordedPlane& plane, const View& into) const {
-  for (const Variable variable : kVariables) {
-    const Reading value(flow, settings_, variable);
-    if (plane.normal == "x") {
-      const Cubic x = value.cubic_at(plane.position);
-      fill(into, index_of(variable), [&](Index j, Index k) { return value.at(j, k, x); });
-    } else if (plane.normal == "y") {
-      const Index j = cell_at_height(settings_.grid, plane.position);
-      fill(into, index_of(variable), [&](Index k, Index i) {
-        return (value.at(j, k, i) + value.at(j + value.upper_y(), k, i)) / 2;
-      });
-    } else {
-      const Index k = cell_in_z(settings_.grid, plane.position);
-      fill(into, index_of(variable), [&](Index j, Index i) {
-        return (value.at(j, k, i) + value.at(j, k + value.upper_z(), i)) / 2;
-      });
+// Both steps are read where the plane lies in the frame at the even time. The flow changes far more
+// slowly there than at a fixed place.
+void Recorder::record_even_times(Index number, const Flow& flow) {
+  Track& track = tracks_[number];
+  const Range times = even_times(*track.plane, earlier_time_, flow.time);
+  for (Index even = times.begin; even < times.end; ++even) {
+    const double time = even_time(*track.plane, even);
+    double pressure = pressure_part(flow);
+    read(track, flow, time, values_);
+    const auto earlier = std::ranges::find(track.earlier, even, &Earlier::number);
+    if (earlier != track.earlier.end()) {
+      const double share = (flow.time - time) / (flow.time - earlier_time_);
+      const auto blend = [&](double now, double before) { return now + share * (before - now); };
+      std::ranges::transform(values_, earlier->values, values_.begin(), blend);
+      pressure = blend(pressure, earlier_pressure_part_.value());
     }
+    record(track, time, values_);
+    add_instant(flow.step, time, number, pressure);
   }
 }
 
-void Recorder::record_probes(const Flow& flow, const View& into) const {
-  Index place = 0;
-  for (const RecordedProbe& probe : index_.probes) {
-    if (probe.owner != rank_) continue;
-    const Index j = cell_at_height(settings_.grid, probe.y);
-    const Index k = cell_in_z(settings_.grid, probe.z);
-    for (const Variable variable : kVariables) {
-      const Reading value(flow, settings_, variable);
-      const Cubic x = value.cubic_at(probe.x);
-      into(index_of(variable), 0, place) =
-          (value.at(j, k, x) + value.at(j + value.upper_y(), k + value.upper_z(), x)) / 2;
+void Recorder::read_ahead(const Flow& flow) {
+  for (Track& track : tracks_) {
+    if (track.plane == nullptr || !track.plane->every_time) continue;
+    const Range times =
+        even_times(*track.plane, flow.time, flow.time + kStepsAhead * std::max(flow.dt, usual_dt_));
+    if (std::ssize(track.earlier) < times.size()) track.earlier.resize(times.size());
+    Index even = times.begin;
+    for (Earlier& earlier : track.earlier) {
+      earlier.number = even < times.end ? even++ : -1;
+      if (earlier.number < 0) continue;
+      read(track, flow, even_time(*track.plane, earlier.number), earlier.values);
+      pressure_part(flow);
     }
-    ++place;
   }
+  earlier_time_ = flow.time;
+  earlier_pressure_part_ = std::exchange(pressure_part_, std::nullopt);
 }
 
 bool Recorder::full() const {
-  return std::any_of(series_.begin(), series_.end(),
-                     [](const Series& series) { return series.count == series.capacity; });
+  const auto is_full = [](const Series& series) { return series.count >= series.capacity; };
+  return is_full(instants_) || std::ranges::any_of(tracks_, is_full, &Track::series);
 }
 
-std::vector<NamedArray> Recorder::arrays() const {
+std::vector<NamedArray> Recorder::arrays() {
+  collect();
   std::vector<NamedArray> named;
-  for (const Series& series : series_)
-    if (const Box box{{0, series.count * series.depth}, series.z, series.x}; !box.empty())
+  const auto add = [&](const Series& series) {
+    if (const Box box{{0, series.count * series.layers}, series.z, series.x}; !box.empty())
       named.push_back({series.name, ConstView::packed(series.values.data(), box)});
+  };
+  add(instants_);
+  add(pressure_parts_);
+  for (const Track& track : tracks_) add(track.series);
   return named;
 }
 
 void Recorder::clear() {
+  const auto empty = [](Series& series) {
+    series.count = 0;
+    series.values.clear();
+  };
   index_.instants = 0;
-  for (Series& series : series_) series.count = 0;
+  empty(instants_);
+  empty(pressure_parts_);
+  for (Track& track : tracks_) empty(track.series);
 }
 
 }  // namespace millrace::inline analysis

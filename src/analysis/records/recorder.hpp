@@ -1,11 +1,15 @@
-// Records planes and probes between saves. No rank talks to another.
+// Records planes and probes between saves.
+//
+// Probes and planes across x stand still while the blocks move with the frame. So each has keepers
+// that never change, and whichever blocks are passing send them their parts. A plane's keepers are
+// all the ranks in line along x, each with some heights. Parts are collected a step later.
 #pragma once
 
+#include <optional>
 #include <vector>
 
-#include "analysis/records/records.hpp"
+#include "analysis/records/readings.hpp"
 #include "analysis/statistics/pressure_mean.hpp"
-#include "base/buffer.hpp"
 
 namespace millrace::inline analysis {
 
@@ -13,38 +17,86 @@ class Recorder {
  public:
   Recorder(const Case& settings, Team& team);
 
+  // With the flow before the first step.
+  void begin(const Flow& flow);
   void observe(const Flow& flow);
 
   // These two are the same on every rank.
   bool full() const;
   const RecordsIndex& index() const { return index_; }
 
-  std::vector<NamedArray> arrays() const;
+  // Collects what is in flight.
+  std::vector<NamedArray> arrays();
   // Forgets what it has recorded.
   void clear();
 
  private:
-  // This rank's part of an array that grows by `depth` in y with each record. It may be empty.
+  // This rank's part of an array that grows by `layers` in y with each record. It may be empty.
   struct Series {
     std::string name;
-    Index depth;
+    Index layers = 1;
     Range z, x;
-    Index capacity;  // in records
+    Index capacity = 0;  // in records; the step that fills it may add a few more
+    bool single_precision = false;
     Index count = 0;
-    Buffer values = Buffer(capacity * depth * z.size() * x.size());
+    std::vector<double> values;
 
-    // The new record, whose y counts from 0.
-    View append();
+    // `record` has a layer for each variable.
+    void append(std::span<const double> record);
   };
 
-  void record_plane(const Flow& flow, const RecordedPlane& plane, const View& into) const;
-  void record_probes(const Flow& flow, const View& into) const;
+  // A plane's values from the step before one of its even times.
+  struct Earlier {
+    Index number = 0;
+    std::vector<double> values;
+  };
+
+  // A plane, or the probes in this block's range of z.
+  struct Track {
+    const PlaneSettings* plane = nullptr;
+    std::vector<Variable> variables;
+    Box block;                  // the record that a block reads; empty if this one never does
+    std::vector<double> still;  // its places in x, if it stands still
+    std::vector<Range> shares;  // if so, the part of `block.z` that each rank along x keeps
+    Series series;
+    std::vector<Earlier> earlier;
+  };
+
+  struct InFlight {
+    Track* track;
+    double time;
+  };
+
+  void add_probes();
+  void add_plane(const PlaneSettings& plane);
+  Index capacity_for(Index largest_record) const;
+
+  bool has_part(const Track& track, Index x_place, double time) const;
+  // Leaves `into` empty if this block has no part.
+  void read(const Track& track, const Flow& flow, double time, std::vector<double>& into) const;
+  void record(Track& track, double time, std::span<const double> values);
+  void record_even_times(Index number, const Flow& flow);
+  void read_ahead(const Flow& flow);
+  void add_instant(Step step, double time, Index plane, double pressure_part);
+  double pressure_part(const Flow& flow);
+  void collect();
 
   const Case& settings_;
-  Rank rank_;
+  Team& team_;
+  Tag tag_ = team_.mesh.new_tag();
   RecordsIndex index_;
   PressureMean pressure_mean_;
-  std::vector<Series> series_;  // instants, pressure parts, probes, then each plane
+  double usual_dt_ = 0;
+
+  std::vector<RecordedProbe> probes_;  // in this block's range of z
+  std::vector<Track> tracks_;          // each plane, and then any probes
+  Series instants_, pressure_parts_;
+  std::vector<InFlight> in_flight_;
+  std::vector<double> values_;
+
+  // Of the step before, and of this one.
+  double earlier_time_ = 0;
+  std::optional<double> earlier_pressure_part_, pressure_part_;
 };
 
 }  // namespace millrace::inline analysis

@@ -1,18 +1,23 @@
 // The stored form of planes and probes: one dataset for the steps between two saves.
 //
-//   "instants"       (instant, 0, step or time): each step at which anything was recorded
+//   "instants"       (instant, 0, step or time or plane): each moment at which anything was
+//                    recorded. `plane` is -1, but for a plane that is recorded at even times.
+//                    Format 1 has no `plane`.
 //   "pressure_parts" (instant, rank, 0): they sum to the volume mean of p
-//   "plane_N"        (4 record + variable, first axis, second axis), the axes in (y, z, x) order
+//   "plane_N"        (layers record + layer, first axis, second axis), the axes in (y, z, x) order.
+//                    A layer holds one variable, or in single precision two.
 //   "probes_RANK"    (4 record + variable, 0, probe among that rank's)
 //
 // u is in the walls' frame.
 #pragma once
 
+#include <bit>
 #include <string>
 #include <vector>
 
+#include "analysis/variables.hpp"
 #include "base/bytes.hpp"
-#include "grid/box.hpp"
+#include "case/case.hpp"
 
 namespace millrace::inline analysis {
 
@@ -21,18 +26,28 @@ inline constexpr const char* kPressurePartsArray = "pressure_parts";
 inline std::string plane_array(Index number) { return fmt::format("plane_{}", number); }
 inline std::string probes_array(Rank rank) { return fmt::format("probes_{}", rank); }
 
-// Across y or z, a plane goes through the centres of the nearest cells, and moves with the frame.
-// Across x it stays at its position in the walls' frame.
-struct RecordedPlane {
-  std::string normal;
-  double position = 0;
-  Index every_steps = 0;
+inline constexpr Index kAtAStep = -1;
 
-  // The part of `cells` that the plane's two axes span.
-  std::array<Range, 2> axes_of(const Box& cells) const {
-    return {normal == "y" ? cells.z : cells.y, normal == "x" ? cells.z : cells.x};
-  }
-};
+// Two numbers in single precision, which are stored in the place of one double.
+using SinglePair = std::array<float, 2>;
+
+// Across y or z, a plane goes through the centres of the nearest cells, and moves with the frame.
+// Across x it stays at its position in the walls' frame. This is the part of `cells` that its two
+// axes span.
+inline std::array<Range, 2> axes_of(const PlaneSettings& plane, const Box& cells) {
+  return {plane.normal == "y" ? cells.z : cells.y, plane.normal == "x" ? cells.z : cells.x};
+}
+
+inline std::vector<Variable> variables_of(const PlaneSettings& plane) {
+  std::vector<Variable> variables;
+  for (const Variable variable : kVariables)
+    if (std::ranges::count(plane.variables, name_of(variable)) > 0) variables.push_back(variable);
+  return variables;
+}
+
+inline bool is_recorded_at(const PlaneSettings& plane, Step step, double time) {
+  return !plane.every_time && step.value % plane.every_steps == 0 && time >= plane.start_time;
+}
 
 // At the centre of the nearest cell in y and z, and at its own x in the walls' frame.
 struct RecordedProbe {
@@ -43,8 +58,9 @@ struct RecordedProbe {
 // [output] may change between runs, so each dataset says what it holds.
 struct RecordsIndex {
   Index instants = 0;
+  Index values_in_instant = 3;
   Index ranks = 0;
-  std::vector<RecordedPlane> planes;
+  std::vector<PlaneSettings> planes;  // at their true positions
   std::vector<RecordedProbe> probes;
   Index probe_every_steps = 1;
 

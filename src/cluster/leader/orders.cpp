@@ -3,22 +3,11 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "grid/kept_heights.hpp"
+#include "grid/resampling.hpp"
 
 namespace millrace::leader {
 namespace {
-
-// The cells of `from` that interpolating onto `block` of `to` can read: those about its heights.
-Box cells_around(const Grid& from, const Grid& to, const Box& block) {
-  constexpr Index kStencilCells = 5;
-  const auto face_above = [&](Index j) {
-    return std::lower_bound(from.y_faces.begin(), from.y_faces.end(), to.y_faces[j]) -
-           from.y_faces.begin();
-  };
-  Box cells = from.cells();
-  cells.y = cells.y.intersect(
-      {face_above(block.y.begin) - kStencilCells, face_above(block.y.end) + kStencilCells});
-  return cells;
-}
 
 // Nothing once the records have moved on, for every rank must be given the same beginning.
 std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
@@ -48,11 +37,11 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
     if (dataset == nullptr) return std::nullopt;
     const Manifest& whole = dataset->durable->manifest;
     const Grid& grid = assignment.settings.grid;
-    const Box block = attempt.layout.block(claim.rank, grid.nx);
+    const Box block = attempt.layout.block(claim.rank, grid);
     if (record.progress.save)
-      assignment.save = whole.part_for(block);
+      assignment.save = whole.part_for({block}, kept_heights(attempt.layout, claim.rank, grid.ny()));
     else
-      assignment.start = whole.part_for(cells_around(whole.header.field.grid, grid, block));
+      assignment.start = whole.part_for(source_cells(whole.header.field.grid, grid, block));
     assignment.directory =
         addresses_of(cluster, assignment.save ? *assignment.save : *assignment.start);
   }

@@ -40,14 +40,7 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
        {"job", "state", "reason", "layout", "layout_id", "pressure", "scheme", "seconds_per_step",
         "case", "build", "history", "lineages", "parent", "snapshots", "warnings"})
     summary[key] = job.status().value(key, Json());
-  if (statistics != nullptr) {
-    const Window& total = statistics->total();
-    summary["statistics"] = {{"samples", total.samples},
-                             {"first_time", total.first_time},
-                             {"last_time", total.last_time},
-                             {"re_tau", statistics->re_tau()},
-                             {"re_tau_error", statistics->re_tau_error()}};
-  }
+  if (statistics != nullptr) summary["statistics"] = statistics->convergence();
   return summary;
 }
 
@@ -107,9 +100,10 @@ void export_results(JobResults& job, const Path& folder, const ExportOptions& op
 
   const StoredDataset save = job.open(*id);
   const Windows windows = observed_in(save).windows;
-  const Statistics statistics(settings, windows, *save.arrays, options.statistics_from,
-                              options.statistics_to);
+  Statistics statistics(settings, windows, *save.arrays,
+                        {options.statistics_from, options.statistics_to});
   require_samples(statistics, windows);
+  statistics.add_bulky(*save.arrays);
   write_statistics(job, statistics, folder);
   if (options.fields) {
     if (settings.output.final_field)

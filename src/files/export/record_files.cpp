@@ -1,4 +1,5 @@
 // Planes and probes, joined from all of a job's records into one file each.
+#include <functional>
 #include <numeric>
 
 #include "analysis/records/records.hpp"
@@ -13,6 +14,7 @@ constexpr Index kValuesAtOnce = Index{4} << 20;
 struct Instant {
   Step step;
   double time, mean_pressure;
+  Index plane;
 };
 
 // One dataset's share of a plane or of the probes.
@@ -30,13 +32,6 @@ struct Series {
 };
 
 using Places = std::vector<std::array<double, 3>>;
-struct PlanePlace {
-  RecordedPlane plane;
-  bool operator==(const PlanePlace& other) const {
-    return plane.normal == other.plane.normal && plane.position == other.plane.position &&
-           plane.every_steps == other.plane.every_steps;
-  }
-};
 
 std::vector<double> read_box(ArraySource& arrays, const std::string& name, const Box& box) {
   std::vector<double> values(box.size());
@@ -45,7 +40,8 @@ std::vector<double> read_box(ArraySource& arrays, const std::string& name, const
 }
 
 std::vector<Instant> instants_of(const RecordsIndex& index, ArraySource& arrays) {
-  const auto when = read_box(arrays, kInstantsArray, {{0, index.instants}, {0, 1}, {0, 2}});
+  const Index width = index.values_in_instant;
+  const auto when = read_box(arrays, kInstantsArray, {{0, index.instants}, {0, 1}, {0, width}});
   std::vector<Instant> instants;
   const Index at_once = std::max<Index>(kValuesAtOnce / index.ranks, 1);
   for (Index first = 0; first < index.instants; first += at_once) {
@@ -53,17 +49,18 @@ std::vector<Instant> instants_of(const RecordsIndex& index, ArraySource& arrays)
     const auto parts = read_box(arrays, kPressurePartsArray, {some, {0, index.ranks}, {0, 1}});
     for (Index instant = some.begin; instant < some.end; ++instant) {
       const auto own = parts.begin() + (instant - first) * index.ranks;
-      instants.push_back({Step(static_cast<Index>(when[2 * instant])), when[2 * instant + 1],
-                          std::accumulate(own, own + index.ranks, 0.0)});
+      const double* at = &when[width * instant];
+      instants.push_back({Step(static_cast<Index>(at[0])), at[1],
+                          std::accumulate(own, own + index.ranks, 0.0),
+                          width > 2 ? static_cast<Index>(at[2]) : kAtAStep});
     }
   }
   return instants;
 }
 
 template <class What>
-void extend(std::vector<Series<What>>& all, const What& what, Stretch stretch, Index every_steps) {
-  std::erase_if(stretch.instants,
-                [&](const Instant& instant) { return instant.step.value % every_steps != 0; });
+void extend(std::vector<Series<What>>& all, const What& what, Stretch stretch, const auto& is_own) {
+  std::erase_if(stretch.instants, std::not_fn(is_own));
   if (stretch.instants.empty()) return;
   auto series = std::find_if(all.begin(), all.end(),
                              [&](const Series<What>& known) { return known.what == what; });
@@ -91,8 +88,9 @@ hdf5::Dataset add_time_axis(const hdf5::Writer& file, const std::vector<Stretch>
 }
 
 std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const Grid& grid,
-                                                 const std::string& normal,
+                                                 const PlaneSettings& plane,
                                                  const hdf5::Dataset& time) {
+  const std::string& normal = plane.normal;
   // For each of the plane's axes, its centres and then its faces.
   std::vector<std::array<hdf5::Dataset, 2>> axes;
   std::vector<Variable> on_faces;
@@ -113,14 +111,16 @@ std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const
 
   std::vector<hdf5::Dataset> datasets;
   datasets.reserve(kVariableCount);
-  for (const Variable variable : kVariables)
+  using enum hdf5::Writer::Numbers;
+  for (const Variable variable : variables_of(plane))
     datasets.push_back(file.create(name_of(variable), {time, axes[0][variable == on_faces[0]],
-                                                       axes[1][variable == on_faces[1]]}));
+                                                       axes[1][variable == on_faces[1]]},
+                                   plane.single_precision ? single : real));
   return datasets;
 }
 
-void write_plane(JobResults& job, const Series<PlanePlace>& series, const Path& path) {
-  const RecordedPlane& plane = series.what.plane;
+void write_plane(JobResults& job, const Series<PlaneSettings>& series, const Path& path) {
+  const PlaneSettings& plane = series.what;
   const Case& settings = job.settings();
   hdf5::Writer file(path);
   describe(file, job);
@@ -131,26 +131,36 @@ void write_plane(JobResults& job, const Series<PlanePlace>& series, const Path& 
     file.add("x_shift", {time}, of_instants(series.stretches, [&](const Instant& at) {
                return settings.flow.frame_velocity * at.time;
              }));
-  const auto datasets = create_plane_datasets(file, settings.grid, plane.normal, time);
+  const auto datasets = create_plane_datasets(file, settings.grid, plane, time);
 
-  const auto [first_axis, second_axis] = plane.axes_of(settings.grid.cells());
+  const auto [first_axis, second_axis] = axes_of(plane, settings.grid.cells());
   const Index size = first_axis.size() * second_axis.size();
   const Index at_once = std::max<Index>(kValuesAtOnce / size, 1);
+  const std::vector<Variable> variables = variables_of(plane);
+  const Index in_layer = plane.single_precision ? 2 : 1;
+  std::vector<double> own(size);
   Index written = 0;
   for (const Stretch& stretch : series.stretches) {
     const StoredDataset stored = job.open(stretch.dataset);
-    const Index layers = kVariableCount * std::ssize(stretch.instants);
+    const Index layers = plane.layers() * std::ssize(stretch.instants);
     for (Index first = 0; first < layers; first += at_once) {
       const Range some{first, std::min(first + at_once, layers)};
-      auto values =
+      const auto values =
           read_box(*stored.arrays, plane_array(stretch.plane), {some, first_axis, second_axis});
       for (Index layer = some.begin; layer < some.end; ++layer) {
-        const Index record = layer / kVariableCount;
-        const auto own = std::span(values).subspan((layer - first) * size, size);
-        if (kVariables[layer % kVariableCount] == Variable::p)
-          for (double& p : own) p -= stretch.instants[record].mean_pressure;
-        datasets[layer % kVariableCount].write(
-            {{written + record, written + record + 1}, first_axis, second_axis}, own.data());
+        const Index record = layer / plane.layers(), place = layer % plane.layers() * in_layer;
+        for (Index half = 0; half < std::min(in_layer, std::ssize(variables) - place); ++half) {
+          const double mean =
+              variables[place + half] == Variable::p ? stretch.instants[record].mean_pressure : 0;
+          std::ranges::transform(
+              std::span(values).subspan((layer - first) * size, size), own.begin(),
+              [&](double value) {
+                return (plane.single_precision ? std::bit_cast<SinglePair>(value)[half] : value) -
+                       mean;
+              });
+          datasets[place + half].write(
+              {{written + record, written + record + 1}, first_axis, second_axis}, own.data());
+        }
       }
     }
     written += std::ssize(stretch.instants);
@@ -231,15 +241,18 @@ void write_probes(JobResults& job, const Series<Places>& series, const Path& ste
 void write_planes_and_probes(JobResults& job, const Path& folder) {
   std::vector<DatasetId> ids = job.records();
   std::sort(ids.begin(), ids.end(), [](const auto& a, const auto& b) { return a.step < b.step; });
-  std::vector<Series<PlanePlace>> planes;
+  std::vector<Series<PlaneSettings>> planes;
   std::vector<Series<Places>> probes;
   for (const DatasetId& id : ids) {
     const StoredDataset stored = job.open(id);
     const RecordsIndex index = RecordsIndex::decoded(stored.header.scalars.at("records"));
     const std::vector<Instant> instants = instants_of(index, *stored.arrays);
-    for (Index number = 0; number < std::ssize(index.planes); ++number)
-      extend(planes, {index.planes[number]}, {id, instants, number},
-             index.planes[number].every_steps);
+    for (Index number = 0; number < std::ssize(index.planes); ++number) {
+      const PlaneSettings& plane = index.planes[number];
+      extend(planes, plane, {id, instants, number}, [&](const Instant& at) {
+        return at.plane == kAtAStep ? is_recorded_at(plane, at.step, at.time) : at.plane == number;
+      });
+    }
     if (index.probes.empty()) continue;
     Places places;
     Stretch stretch{id, instants};
@@ -247,12 +260,14 @@ void write_planes_and_probes(JobResults& job, const Path& folder) {
       places.push_back({probe.x, probe.y, probe.z});
       stretch.owners.push_back(probe.owner);
     }
-    extend(probes, places, std::move(stretch), index.probe_every_steps);
+    extend(probes, places, std::move(stretch), [&](const Instant& at) {
+      return at.plane == kAtAStep && at.step.value % index.probe_every_steps == 0;
+    });
   }
 
   std::map<std::string, Index> counts;
   for (const auto& series : planes) {
-    const std::string& normal = series.what.plane.normal;
+    const std::string& normal = series.what.normal;
     write_plane(job, series, folder / "planes" / fmt::format("{}_{}.h5", normal, ++counts[normal]));
   }
   for (std::size_t list = 0; list < probes.size(); ++list)

@@ -215,10 +215,10 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
         "There are no statistics yet: they start at t = {:g}, with a sample every {} steps.",
         settings.statistics.start_time.value_or(0), settings.statistics.every_steps);
   if (!statistics->has_wall_units()) return "There is no wall stress, and so no wall units.";
-  if (statistics->batches() == 0) return "Error bands need more than one window of statistics.";
+  if (statistics->convergence().batches == 0) return "The average is too short for error bands.";
   return fmt::format(
       "Profiles against y⁺ are of the lower wall. Bands are two standard errors, from {} batches.",
-      statistics->batches());
+      statistics->convergence().batches);
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ class SavingFuzzTargets {
     try {
       const auto manifest = decode<Manifest>(input);
       if (decode<Manifest>(encode(manifest)).shards != manifest.shards) return false;
-      DatasetReader reader(manifest.part_for(kBox), {}, {}, "here", folder_.path());
+      DatasetReader reader(manifest.part_for({kBox}), {}, {}, "here", folder_.path());
       reads_known_values(reader, "u", {{1, 2}, {0, 2}, {5, 50}});
     } catch (const std::exception&) {
       return true;

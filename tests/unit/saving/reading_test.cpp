@@ -86,7 +86,7 @@ TEST(Reading, AnyLayoutIsRestoredFromAnyOtherWithOnlyItsPartOfTheManifest) {
     for (Rank rank; rank.value < to.ranks(); ++rank) {
       const NodeName here = StorageCluster::name(rank.value);
       const Box block = to.block(rank, 101);
-      DatasetReader reader(manifest.part_for(block), up, cluster.key, here, cluster.folder(here));
+      DatasetReader reader(manifest.part_for({block}), up, cluster.key, here, cluster.folder(here));
       ASSERT_TRUE(reads_known_values(reader, "v", block));
       ASSERT_TRUE(reads_known_values(reader, "u", {block.y, block.z, {40, 41 + trial}}));
       ASSERT_TRUE(reader.damage().empty());

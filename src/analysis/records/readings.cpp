@@ -1,0 +1,96 @@
+#include "analysis/records/readings.hpp"
+
+#include "analysis/cubic.hpp"
+
+namespace millrace::inline analysis {
+
+// Of one variable.
+class Readings::Reading {
+ public:
+  Reading(const Readings& readings, Variable variable)
+      : grid_(readings.settings_.grid),
+        variable_(variable),
+        added_(variable == Variable::u ? readings.settings_.flow.frame_velocity : 0),
+        moved_(readings.moved_) {}
+
+  Cubic cubic_at(double x) const {
+    return Cubic::evenly_spaced((x - moved_) / grid_.dx() - offset_in_x(variable_));
+  }
+
+  double at(const ConstView& field, Index j, Index k, Index i) const {
+    return field(j, k, i) + added_;
+  }
+  double part_at(const ConstView& field, Index j, Index k, const Cubic& x) const {
+    const bool has_first = field.box.x.contains(wrap(x.first, grid_.nx));
+    return x.of_periodic_part(field.line(j, k), field.box.x, grid_.nx) + (has_first ? added_ : 0);
+  }
+
+  // How far the cell's other face is, if the variable sits on faces along that axis.
+  Index upper_y() const { return variable_ == Variable::v ? 1 : 0; }
+  Index upper_z() const { return variable_ == Variable::w ? 1 : 0; }
+
+ private:
+  const Grid& grid_;
+  Variable variable_;
+  double added_, moved_;
+};
+
+Readings::Readings(const Case& settings, double time)
+    : settings_(settings),
+      moved_(std::fmod(settings.flow.frame_velocity * time, settings.grid.lx)) {}
+
+bool Readings::has_part(Range cells, double x) const {
+  for (const Variable variable : kVariables) {
+    const Index first = Reading(*this, variable).cubic_at(x).first;
+    for (Index node = first; node < first + Cubic::kNodes; ++node)
+      if (cells.contains(wrap(node, settings_.grid.nx))) return true;
+  }
+  return false;
+}
+
+void Readings::of_plane(const Flow& flow, const PlaneSettings& plane,
+                        std::span<const Variable> variables, std::span<double> into) const {
+  const std::array<Range, 2> axes = axes_of(plane, flow.u.box);
+  auto next = into.begin();
+  const auto fill = [&](const auto& value) {
+    for (Index a = axes[0].begin; a < axes[0].end; ++a)
+      for (Index b = axes[1].begin; b < axes[1].end; ++b) *next++ = value(a, b);
+  };
+  for (const Variable variable : variables) {
+    const Reading value(*this, variable);
+    const ConstView field = field_of(flow, variable);
+    if (plane.normal == "x") {
+      const Cubic x = value.cubic_at(plane.position);
+      fill([&](Index j, Index k) { return value.part_at(field, j, k, x); });
+    } else if (plane.normal == "y") {
+      const Index j = cell_at_height(settings_.grid, plane.position);
+      fill([&](Index k, Index i) {
+        return (value.at(field, j, k, i) + value.at(field, j + value.upper_y(), k, i)) / 2;
+      });
+    } else {
+      const Index k = cell_in_z(settings_.grid, plane.position);
+      fill([&](Index j, Index i) {
+        return (value.at(field, j, k, i) + value.at(field, j, k + value.upper_z(), i)) / 2;
+      });
+    }
+  }
+}
+
+void Readings::of_probes(const Flow& flow, std::span<const RecordedProbe> probes,
+                         std::span<double> into) const {
+  auto next = into.begin();
+  for (const Variable variable : kVariables) {
+    const Reading value(*this, variable);
+    const ConstView field = field_of(flow, variable);
+    for (const RecordedProbe& probe : probes) {
+      const Index j = cell_at_height(settings_.grid, probe.y);
+      const Index k = cell_in_z(settings_.grid, probe.z);
+      const Cubic x = value.cubic_at(probe.x);
+      *next++ = (value.part_at(field, j, k, x) +
+                 value.part_at(field, j + value.upper_y(), k + value.upper_z(), x)) /
+                2;
+    }
+  }
+}
+
+}  // namespace millrace::inline analysis
