@@ -46,6 +46,7 @@ void steps_with_statistics(benchmark::State& state) {
 
 BENCHMARK(steps_with_statistics)
     ->Args({96, 64, 80, 1})
+    ->Args({96, 512, 90, 1})
     ->Args({256, 128, 128, 1})
     ->Args({256, 128, 128, 4})
     ->Iterations(1)

@@ -9,7 +9,7 @@
 namespace millrace::inline analysis {
 
 struct ObservedState {
-  Bytes scalars;  // the same on every rank, and small
+  Bytes scalars;      // the same on every rank, and small
   Bytes convergence;  // likewise: the CBOR of what a job's status shows under "statistics"
   // Part of the save. Each is named "statistics_...", and spans some of the rank's kept_heights.
   std::vector<NamedArray> arrays;

@@ -11,8 +11,8 @@
 namespace millrace::inline analysis {
 namespace {
 
-// A tile of the target spans about this many values of the source, and whole planes of it if it can,
-// since a stored block's planes are contiguous.
+// A tile of the target spans about this many values of the source, and whole planes of it if it
+// can, since a stored block's planes are contiguous.
 constexpr Index kTileValues = Index{1} << 21;
 constexpr Index kFewestTileNodes = 12;
 

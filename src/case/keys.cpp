@@ -254,7 +254,8 @@ void read_snapshot_times(const Entry& entry, Case& c) {
 std::vector<std::string> plane_variables(const Entry& list) {
   const std::vector<std::string> all = PlaneSettings().variables;
   std::vector<bool> wanted(all.size());
-  for (const Entry& entry : list.list(all.size())) wanted[entry.choice({"u", "v", "w", "p"})] = true;
+  for (const Entry& entry : list.list(all.size()))
+    wanted[entry.choice({"u", "v", "w", "p"})] = true;
   std::vector<std::string> chosen;
   for (std::size_t place = 0; place < all.size(); ++place)
     if (wanted[place]) chosen.push_back(all[place]);

@@ -183,7 +183,9 @@ Dataset Writer::create_plain(const std::string& name, const Shape& shape, Number
   checked(H5Pset_create_intermediate_group(link.id(), 1));
   const Object creation(H5Pcreate(H5P_DATASET_CREATE));
   checked(H5Pset_obj_track_times(creation.id(), false));
-  const hid_t type = numbers == Numbers::whole ? H5T_STD_I64LE : numbers == Numbers::single ? H5T_IEEE_F32LE : H5T_IEEE_F64LE;
+  const hid_t type = numbers == Numbers::whole    ? H5T_STD_I64LE
+                     : numbers == Numbers::single ? H5T_IEEE_F32LE
+                                                  : H5T_IEEE_F64LE;
   return Dataset(H5Dcreate2(id(), name.c_str(), type, space_of(shape).id(), link.id(),
                             creation.id(), H5P_DEFAULT));
 }

@@ -85,8 +85,8 @@ Recorder::Recorder(const Case& settings, Team& team)
       index_(index_for(settings, team.layout)),
       pressure_mean_(settings.grid, team) {
   const Index rank = team.rank().value;
-  instants_ = {kInstantsArray, 1, {0, rank == 0 ? 1 : 0}, {0, index_.values_in_instant},
-               kMostInstants};
+  instants_ = {
+      kInstantsArray, 1, {0, rank == 0 ? 1 : 0}, {0, index_.values_in_instant}, kMostInstants};
   pressure_parts_ = {kPressurePartsArray, 1, {rank, rank + 1}, {0, 1}, kMostInstants};
   for (const PlaneSettings& plane : index_.planes) add_plane(plane);
   if (!index_.probes.empty()) add_probes();
@@ -191,8 +191,7 @@ double Recorder::pressure_part(const Flow& flow) {
 void Recorder::add_instant(Step step, double time, Index plane, double pressure_part) {
   instants_.count = pressure_parts_.count = ++index_.instants;
   if (!instants_.z.empty())
-    instants_.append(
-        std::array{static_cast<double>(step.value), time, static_cast<double>(plane)});
+    instants_.append(std::array{static_cast<double>(step.value), time, static_cast<double>(plane)});
   pressure_parts_.append(std::array{pressure_part});
 }
 

@@ -47,7 +47,8 @@ void HeightSums::Hop::add(Index member, Statistic statistic, Index j, Index firs
   Heading heading{static_cast<double>(statistic), static_cast<double>(j),
                   static_cast<double>(first), static_cast<double>(values.size())};
   std::vector<double>& parts = outgoing_[member];
-  for (const std::span<const double> run : {std::span<const double>(values_of_one(heading)), values})
+  for (const std::span<const double> run :
+       {std::span<const double>(values_of_one(heading)), values})
     parts.insert(parts.end(), run.begin(), run.end());
 }
 
@@ -100,7 +101,8 @@ void HeightSums::relay() {
   const Range heights = along_x_.heights;
   for (const StatisticKind& kind : kStatisticKinds)
     for (Index j = heights.begin; j < heights.end; ++j)
-      if (const Range part = along_x_.rows(kind.statistic)[j - heights.begin].touched; !part.empty())
+      if (const Range part = along_x_.rows(kind.statistic)[j - heights.begin].touched;
+          !part.empty())
         along_z_.add(layout_.z_place(keeper_of(j)), kind.statistic, j, part.begin,
                      along_x_.row(kind.statistic, j).subspan(part.begin, part.size()));
   along_z_.send();

@@ -31,12 +31,11 @@ LineSpectra::LineSpectra(const SpectraRecipe& recipe, Along axis, const Grid& gr
       across_(axis == Along::x ? team.layout.z_range(team.z_place())
                                : team.layout.x_range(team.x_place())),
       fft_(length_),
-      exchange_(team,
-                axis == Along::x ? team.layout.along_x(team.rank())
-                                 : team.layout.along_z(team.rank()),
-                typical_lines * signals_ * length_ * Index{sizeof(double)} /
-                    (team.layout.ranks() *
-                     (axis == Along::x ? team.layout.in_x() : team.layout.in_z()))),
+      exchange_(
+          team,
+          axis == Along::x ? team.layout.along_x(team.rank()) : team.layout.along_z(team.rank()),
+          typical_lines * signals_ * length_ * Index{sizeof(double)} /
+              (team.layout.ranks() * (axis == Along::x ? team.layout.in_x() : team.layout.in_z()))),
       line_counts_(members()),
       workspaces_(team.threads.size()) {
   for (FftWorkspace& work : workspaces_) {

@@ -84,9 +84,9 @@ class LineSpectra {
 
   Index lines_in_plane_ = 1;
   std::vector<LineBatch> batches_;
-  std::vector<Index> starts_;    // of each batch, among its member's lines
+  std::vector<Index> starts_;       // of each batch, among its member's lines
   std::vector<Index> line_counts_;  // of each member
-  std::vector<Index> own_;       // this member's batches
+  std::vector<Index> own_;          // this member's batches
   std::vector<Message> messages_;
   std::vector<FftWorkspace> workspaces_;
   std::vector<double> energies_;  // of each own batch

@@ -9,8 +9,8 @@ namespace millrace::inline analysis {
 class PlaneSpectra {
  public:
   // Its input is what a LineSpectra along x finds for all the lines of `planes`, in order.
-  PlaneSpectra(const SpectraRecipe& recipe, std::vector<Index> planes,
-               const Grid& grid, Team& team);
+  PlaneSpectra(const SpectraRecipe& recipe, std::vector<Index> planes, const Grid& grid,
+               Team& team);
 
   // For that LineSpectra to fill.
   std::vector<std::complex<double>>& modes() { return modes_; }

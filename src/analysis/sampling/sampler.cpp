@@ -224,7 +224,8 @@ void Sampler::keep_sums() {
     for (Index j = kept.heights().begin; j < kept.heights().end; ++j) {
       const auto keep = [&](auto sample) { kept.add(j, windows_, weight_, values_of_one(sample)); };
       const auto moments = [&] {
-        return moment_sample(records_in<MomentSums<>>(sums_.total(Statistic::moments, j))[0], grid_);
+        return moment_sample(records_in<MomentSums<>>(sums_.total(Statistic::moments, j))[0],
+                             grid_);
       };
       const std::span<double> row = sums_.total(statistic, j);
       if (statistic == Statistic::moments) {

@@ -44,7 +44,10 @@ Column from_both_sides(const Column& lower, const Column& upper) {
 class Budgets {
  public:
   Budgets(std::span<const BudgetSample> samples, const Case& settings)
-      : samples_(samples), nu_(settings.flow.viscosity), sign_above_(mirror_sign_above(settings)), d_(settings.grid) {}
+      : samples_(samples),
+        nu_(settings.flow.viscosity),
+        sign_above_(mirror_sign_above(settings)),
+        d_(settings.grid) {}
 
   Budget uu() const {
     return tangential_budget(u_, column_of(samples_, std::mem_fn(&BudgetSample::uu_production)),

@@ -137,9 +137,9 @@ class Judge {
 
   void leave_out_transient() {
     const double stress = stress_.mean(kept_);
-    const Index end = std::max({end_of_transient(stress_, stress),
-                                end_of_transient(turbulent_energy_, stress),
-                                end_of_transient(mean_energy_, mean_energy_.mean(kept_))});
+    const Index end =
+        std::max({end_of_transient(stress_, stress), end_of_transient(turbulent_energy_, stress),
+                  end_of_transient(mean_energy_, mean_energy_.mean(kept_))});
     if (end == 0) return;
     // A transient's tail hides in the noise, so as much again goes too, up to half of the run.
     const Index half = kept_.size() / 2;
@@ -159,7 +159,8 @@ class Judge {
     }
     const auto batches = static_cast<double>(found_.batches);
     const double error = std::sqrt(2 * squares / (batches * (batches - 1)));
-    return std::abs(change(series)) > std::max(kDriftInErrors * error, kSteady * series.mean(kept_));
+    return std::abs(change(series)) >
+           std::max(kDriftInErrors * error, kSteady * series.mean(kept_));
   }
   double change(const Series& series) const {
     return series.mean(kept_.part(1, 2)) - series.mean(kept_.part(0, 2));
@@ -183,7 +184,8 @@ class Judge {
     const Grid& grid = settings_.grid;
     const Index ny = grid.ny();
     std::vector<double> profiles(2 * ny + 1);
-    const std::span<double> u = std::span(profiles).first(ny), uv = std::span(profiles).last(ny + 1);
+    const std::span<double> u = std::span(profiles).first(ny),
+                            uv = std::span(profiles).last(ny + 1);
     for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j)
       for (Index n = kept_.begin; n < kept_.end; ++n) {
         u[j] += sums_at(moments_, j, places_[n]).u.first / found_.total.weight;
@@ -233,9 +235,9 @@ class Judge {
       found_.time_needed = found_.converged ? 0 : (needed - turnovers) / friction_velocity_;
     found_.verdict = found_.converged ? "Converged." : fmt::format("Not converged: {}.", fault);
     if (found_.time_needed > 0)
-      found_.verdict += fmt::format(" It needs {} {:.0f} more time units.",
-                                    found_.batches > 0 ? "about" : "at least",
-                                    std::ceil(*found_.time_needed));
+      found_.verdict +=
+          fmt::format(" It needs {} {:.0f} more time units.",
+                      found_.batches > 0 ? "about" : "at least", std::ceil(*found_.time_needed));
   }
 
   const Case& settings_;
@@ -279,19 +281,20 @@ void to_json(Json& json, const Convergence& value) {
   const auto if_sampled = [&](double number) {
     return value.total.samples > 0 ? Json(number) : Json();
   };
-  json = {{"samples", value.total.samples},
-          {"first_time", value.total.first_time},
-          {"last_time", value.total.last_time},
-          {"transient_end", value.transient_end},
-          {"turnovers", value.turnovers},
-          {"re_tau", if_sampled(value.re_tau)},
-          {"re_tau_error", value.friction_error ? Json(*value.friction_error * value.re_tau) : Json()},
-          {"friction_error", value.friction_error},
-          {"drift", value.drift},
-          {"stress_balance_error", value.stress_balance_error},
-          {"converged", value.converged},
-          {"time_needed", value.time_needed},
-          {"verdict", value.verdict}};
+  json = {
+      {"samples", value.total.samples},
+      {"first_time", value.total.first_time},
+      {"last_time", value.total.last_time},
+      {"transient_end", value.transient_end},
+      {"turnovers", value.turnovers},
+      {"re_tau", if_sampled(value.re_tau)},
+      {"re_tau_error", value.friction_error ? Json(*value.friction_error * value.re_tau) : Json()},
+      {"friction_error", value.friction_error},
+      {"drift", value.drift},
+      {"stress_balance_error", value.stress_balance_error},
+      {"converged", value.converged},
+      {"time_needed", value.time_needed},
+      {"verdict", value.verdict}};
 }
 
 }  // namespace millrace::inline analysis

@@ -295,7 +295,7 @@ struct QuadrantTerms {
       sums.share[quadrant] += hn::IfThenElseZero(inside, At::all(1));
     };
     add_to(0, hn::And(fast > zero, rising > zero));
-    add_to(1, hn::And(fast < zero, rising > zero));
+    add_to(1, hn::And(fast<zero, rising> zero));
     add_to(2, hn::And(fast < zero, rising < zero));
     add_to(3, hn::And(fast > zero, rising < zero));
   }

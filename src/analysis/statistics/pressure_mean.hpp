@@ -16,9 +16,8 @@ class PressureMean {
 
   // The parts of all ranks sum to the mean.
   double own_part(const ConstView& p) {
-    threads_.for_each(std::ssize(planes_), [&](Index j, int) {
-      planes_[j] = grid_.dy(j) * sum_plane(p, j);
-    });
+    threads_.for_each(std::ssize(planes_),
+                      [&](Index j, int) { planes_[j] = grid_.dy(j) * sum_plane(p, j); });
     return std::accumulate(planes_.begin(), planes_.end(), 0.0) /
            (height_of(grid_) * static_cast<double>(grid_.nx * grid_.nz));
   }

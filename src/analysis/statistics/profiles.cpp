@@ -93,8 +93,8 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
   add("ww", {2, 0}, w.variance);
   add("uv", {2, 0}, uv);
 
-  const std::vector<double> on_faces = viscous_stress_on_faces(
-      {std::begin(u.mean), std::end(u.mean)}, settings);
+  const std::vector<double> on_faces =
+      viscous_stress_on_faces({std::begin(u.mean), std::end(u.mean)}, settings);
   const Column viscous = means(Column(on_faces.data(), on_faces.size()));
   add("stress/viscous", {2, 0}, viscous);
   add("stress/total", {2, 0}, viscous - uv);

@@ -14,7 +14,9 @@ std::vector<Index> spectra_planes(const Case& settings);
 
 // A spectrum along a line of `cells` is one-sided, so that its modes sum to the mean square.
 constexpr Index modes_of(Index cells) { return cells / 2 + 1; }
-constexpr double sides_of(Index mode, Index cells) { return mode == 0 || 2 * mode == cells ? 1 : 2; }
+constexpr double sides_of(Index mode, Index cells) {
+  return mode == 0 || 2 * mode == cells ? 1 : 2;
+}
 
 enum class Along { x, z };
 inline constexpr std::array kAlongWalls{Along::x, Along::z};

@@ -37,7 +37,8 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
     : settings_(settings), stored_(std::move(windows)) {
   Stored& moments = sums_(Statistic::moments);
   moments = read(kind_of(Statistic::moments), {0, stored_.count()}, arrays);
-  convergence_ = judge(settings, stored_, moments.view(), [](std::span<double>) {}, span);
+  convergence_ = judge(
+      settings, stored_, moments.view(), [](std::span<double>) {}, span);
   for (const StatisticKind& kind : kStatisticKinds)
     if (!kind.bulky && kind.statistic != Statistic::moments)
       sums_(kind.statistic) = read(kind, convergence_.windows, arrays);
@@ -183,7 +184,8 @@ Quantity Statistics::in_wall_units(Quantity quantity) const {
 
 Coordinate Statistics::in_wall_units(Coordinate coordinate) const {
   const double origin = coordinate.is_height ? settings_.grid.y_faces.front() : 0;
-  for (double& value : coordinate.values) value = (value - origin) / wall_unit(coordinate.dimension);
+  for (double& value : coordinate.values)
+    value = (value - origin) / wall_unit(coordinate.dimension);
   if (coordinate.dimension.length != 0 || coordinate.dimension.velocity != 0)
     coordinate.name += "_plus";
   return coordinate;

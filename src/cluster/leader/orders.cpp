@@ -39,7 +39,8 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
     const Grid& grid = assignment.settings.grid;
     const Box block = attempt.layout.block(claim.rank, grid);
     if (record.progress.save)
-      assignment.save = whole.part_for({block}, kept_heights(attempt.layout, claim.rank, grid.ny()));
+      assignment.save =
+          whole.part_for({block}, kept_heights(attempt.layout, claim.rank, grid.ny()));
     else
       assignment.start = whole.part_for(source_cells(whole.header.field.grid, grid, block));
     assignment.directory =

@@ -113,9 +113,10 @@ std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const
   datasets.reserve(kVariableCount);
   using enum hdf5::Writer::Numbers;
   for (const Variable variable : variables_of(plane))
-    datasets.push_back(file.create(name_of(variable), {time, axes[0][variable == on_faces[0]],
-                                                       axes[1][variable == on_faces[1]]},
-                                   plane.single_precision ? single : real));
+    datasets.push_back(
+        file.create(name_of(variable),
+                    {time, axes[0][variable == on_faces[0]], axes[1][variable == on_faces[1]]},
+                    plane.single_precision ? single : real));
   return datasets;
 }
 

@@ -152,7 +152,8 @@ void write_statistics(const JobResults& job, const Statistics& statistics, const
   write_csv(table, {Abscissa::spectra_y, Abscissa::kx}, "spectra/x/", folder / "spectra_x.csv");
   write_csv(table, {Abscissa::spectra_y, Abscissa::kz}, "spectra/z/", folder / "spectra_z.csv");
 
-  const Path whole = folder / "statistics_wall_units.csv", folded = folder / "statistics_folded.csv";
+  const Path whole = folder / "statistics_wall_units.csv",
+             folded = folder / "statistics_folded.csv";
   if (statistics.has_wall_units()) {
     const Table wall_table{statistics, job.settings(), true};
     add_table(file, wall_table);

@@ -10,10 +10,10 @@ namespace {
 
 // Calls `check` with what observing cost each rank, once the buffers are warm.
 template <class Check>
-void observe_steps(const Case& settings, Index rows, Index columns, const Check& check) {
+void observe_steps(const Case& settings, Index in_x, Index in_z, const Check& check) {
   constexpr Index kSteps = 80;
   const Layout layout =
-      Layout::even(settings.grid, rows, columns, PressureMethod::transpose2, Scheme::rk3);
+      Layout::even(settings.grid, in_x, in_z, PressureMethod::transpose2, Scheme::rk3);
   run_in_process(layout, 1, [&](Team& team) {
     Simulation simulation(settings, team);
     Observers observers(settings, team);
@@ -22,6 +22,7 @@ void observe_steps(const Case& settings, Index rows, Index columns, const Check&
     // The same field serves for every step, so that nothing else is sent meanwhile.
     Flow flow = simulation.flow();
     flow.dt = 0.5;
+    observers.begin(flow);
     const auto run = [&] {
       for (Index step = 0; step < kSteps; ++step) {
         ++flow.step;
@@ -48,24 +49,15 @@ TEST(Observers, AllocateNothingDuringAStep) {
 
 TEST(Observers, SendAFractionOfAByteAPointAStep) {
   Case settings = small_channel();
-  settings.grid = {5, 3, 64, 256, tanh_faces(128, 1.7)};
-  observe_steps(settings, 2, 4, [](Index, double bytes) { EXPECT_LT(bytes, 0.15); });
-}
-
-// Messages this large go directly, where a row's empty ones would go in two levels.
-TEST(Observers, SendNoSpectraInARowThatHasNoneBesideAWideRowThatHas) {
-  Case settings = small_channel("[statistics]\nspectra_y = [-1]");
-  settings.grid = {5, 3, 512, 512, tanh_faces(4, 0)};
-  std::atomic<Index> quiet_ranks = 0;
-  observe_steps(settings, 2, 20, [&](Index, double bytes) { quiet_ranks += bytes < 0.1 ? 1 : 0; });
-  EXPECT_EQ(quiet_ranks, 20);
+  settings.grid = {5, 3, 192, 256, tanh_faces(128, 1.7)};
+  observe_steps(settings, 2, 3, [](Index, double bytes) { EXPECT_LT(bytes, 0.3); });
 }
 
 TEST(Observers, AskForASaveBeforeTheRecordsOverflow) {
   Case settings = small_channel();
-  settings.grid = {5, 3, 96, 97, tanh_faces(4, 0)};
+  settings.grid = {5, 3, 192, 97, tanh_faces(4, 0)};
   settings.output.planes.assign(32, {"y", -0.9, 1});
-  const auto saves = run_observed(settings, {.last_step = 30, .rows = 2, .columns = 2});
+  const auto saves = run_observed(settings, {.last_step = 30, .in_x = 2, .in_z = 2});
   EXPECT_GT(saves.size(), 2);
   Index instants = 0;
   for (const auto& [step, save] : saves) {

@@ -55,14 +55,16 @@ struct MemorySave {
 
   Statistics statistics(const Case& settings, std::optional<double> from = {},
                         std::optional<double> to = {}) const {
-    return {settings, ObservedSummary::decoded(observers).windows, *arrays, from, to};
+    Statistics found(settings, ObservedSummary::decoded(observers).windows, *arrays, {from, to});
+    found.add_bulky(*arrays);
+    return found;
   }
 };
 
 struct ObservedRun {
   Index last_step = 1;
-  Index rows = 1;
-  Index columns = 1;
+  Index in_x = 1;
+  Index in_z = 1;
   int threads = 1;
   Index save_every = 0;  // and always at the last step
   const MemorySave* resume = nullptr;
@@ -89,7 +91,7 @@ inline std::map<Index, MemorySave> run_observed(const Case& settings, const Obse
     for (const NamedArray& array : observed.records) saved.records->add(array);
   };
   const Layout layout =
-      Layout::even(settings.grid, run.rows, run.columns, PressureMethod::transpose2, run.scheme);
+      Layout::even(settings.grid, run.in_x, run.in_z, PressureMethod::transpose2, run.scheme);
   run_in_process(layout, run.threads, [&](Team& team) {
     Simulation simulation(settings, team);
     Observers observers(settings, team);
@@ -99,6 +101,7 @@ inline std::map<Index, MemorySave> run_observed(const Case& settings, const Obse
     } else {
       simulation.start();
     }
+    observers.begin(simulation.flow());
     for (Index step = simulation.flow().step.value + 1; step <= run.last_step; ++step) {
       simulation.advance();
       observers.observe(simulation.flow());

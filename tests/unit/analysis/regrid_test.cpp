@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "analysis/observed_run.hpp"
+#include "grid/resampling.hpp"
 
 namespace millrace {
 namespace {
@@ -17,7 +18,7 @@ class Waves : public ArraySource {
 
   void read(std::string_view name, const View& into) override {
     ASSERT_EQ(into.box.intersect(grid_.cells()), into.box);
-    largest_read = std::max(largest_read, into.box.size());
+    reads.push_back(into.box);
     const auto angle = [&](Index cell, Index cells, std::string_view own) {
       return 2 * std::numbers::pi * (static_cast<double>(cell) + (name == own ? 0 : 0.5)) /
              static_cast<double>(cells);
@@ -32,7 +33,7 @@ class Waves : public ArraySource {
         }
   }
 
-  Index largest_read = 0;
+  std::vector<Box> reads;
 
  private:
   Grid grid_;
@@ -78,16 +79,41 @@ TEST(Regrid, CoarsensAndTakesTheSmallestGrids) {
   EXPECT_LT(error_of(grid_of(2, 2, 2, 0), grid_of(8, 8, 8, 1), 0.8), 1.5);
 }
 
-TEST(Regrid, ReadsLittleAtATimeAndGivesTheSameBitsForAnyBlock) {
-  const Grid from = grid_of(8, 200, 200, 1), to = grid_of(12, 90, 310, 2);
+TEST(Regrid, ReadsLittleAtATime) {
+  const Grid from = grid_of(300, 100, 150, 1), to = grid_of(12, 90, 31, 2);
   Waves source(from, 0);
-  const auto moved = regridded({from}, source, case_on(to));
-  const Values whole(*moved, "w", to.cells());
-  EXPECT_LE(source.largest_read, 32 * 32 * from.nx);
-  const Box block{{17, 60}, {250, 310}, {0, 12}};
-  const Values part(*moved, "w", block);
-  for (Index j = block.y.begin; j < block.y.end; ++j)
-    for (Index k = block.z.begin; k < block.z.end; ++k) ASSERT_EQ(part(j, k, 5), whole(j, k, 5));
+  const Values whole(*regridded({from}, source, case_on(to)), "w", to.cells());
+  for (const Box& read : source.reads) EXPECT_LE(read.size(), 3'000'000);
+}
+
+TEST(Regrid, ABlockReadsOnlyTheCellsAboutItAndGetsTheSameBits) {
+  const Grid from = grid_of(60, 12, 45, 1);
+  Grid wider = grid_of(100, 9, 77, 2);
+  wider.lx *= 2;
+  wider.lz *= 3;
+  for (const Grid& to : {from, grid_of(97, 9, 31, 2), wider})
+    for (const char* name : {"u", "w"}) {
+      Waves source(from, 0.8);
+      const auto moved = regridded({.grid = from, .frame_velocity = 0.8}, source, case_on(to));
+      const Values whole(*moved, name, to.cells());
+      const Layout layout = Layout::even(to, 7, 6, PressureMethod::surface, Scheme::rk3);
+      for (Rank rank; rank.value < layout.ranks(); ++rank) {
+        const Box block = layout.block(rank, to);
+        source.reads.clear();
+        const Values part(*moved, name, block);
+        for (Index k = block.z.begin; k < block.z.end; ++k)
+          for (Index i = block.x.begin; i < block.x.end; ++i)
+            ASSERT_EQ(part(3, k, i), whole(3, k, i));
+        Index offered = 0;
+        for (const Box& box : source_cells(from, to, block)) offered += box.size();
+        EXPECT_LT(offered, from.points() / 3);
+        for (const Box& read : source.reads) {
+          Index inside = 0;
+          for (const Box& box : source_cells(from, to, block)) inside += box.intersect(read).size();
+          ASSERT_EQ(inside, read.size());
+        }
+      }
+    }
 }
 
 TEST(Regrid, RepeatsASmallBoxWithoutLeavingItPeriodic) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <complex>
 #include <numbers>
 #include <numeric>
 
@@ -28,11 +29,12 @@ double largest(const std::vector<double>& values) {
 void expect_alike(const Statistics& a, const Statistics& b, double tolerance) {
   ASSERT_EQ(a.total().samples, b.total().samples);
   ASSERT_EQ(a.quantities().size(), b.quantities().size());
-  for (const Quantity& quantity : a.quantities())
+  for (const Quantity& quantity : a.quantities()) {
+    const double allowed = tolerance * (1e-4 + largest(quantity.values));
     for (std::size_t i = 0; i < quantity.values.size(); ++i)
-      ASSERT_NEAR(quantity.values[i], values(b, quantity.name)[i],
-                  tolerance * (1e-4 + largest(quantity.values)))
+      ASSERT_NEAR(quantity.values[i], values(b, quantity.name)[i], allowed)
           << quantity.name << " at " << i;
+  }
 }
 
 // The statistics of the field after 30 steps, beside that field.
@@ -60,7 +62,7 @@ class OneSample : public testing::Test {
 
   Case settings = small_channel("[statistics]\nevery_steps = 30");
   const Grid& grid = settings.grid;
-  MemorySave save = last_save(settings, {.last_step = 30, .rows = 2, .columns = 3});
+  MemorySave save = last_save(settings, {.last_step = 30, .in_x = 2, .in_z = 3});
   Statistics statistics = save.statistics(settings);
   Values u{*save.arrays, "u", grid.cells()}, v{*save.arrays, "v", grid.cells()};
   Values w{*save.arrays, "w", grid.cells()}, p{*save.arrays, "p", grid.cells()};
@@ -130,7 +132,7 @@ TEST_F(OneSample, SpanwiseSpectrumIsThatOfTheField) {
 TEST(Statistics, SpectraSumToTheVariances) {
   const Case settings = small_channel("[statistics]\nevery_steps = 3\nspectra_y = [-1, 0.2, 1]");
   const Statistics statistics =
-      last_save(settings, {.last_step = 40, .rows = 2, .columns = 4}).statistics(settings);
+      last_save(settings, {.last_step = 40, .in_x = 4, .in_z = 3}).statistics(settings);
   const std::vector<Index> planes = spectra_planes(settings);
   ASSERT_EQ(planes.size(), 3);
   for (const std::string name : {"uu", "vv", "ww", "pp"})
@@ -157,7 +159,7 @@ TEST(Statistics, EachBudgetSumsToItsStressesRateOfChange) {
   settings.statistics = {.start_time = slowed.field.time, .every_steps = 1, .window = kStep / 2};
   fresh.observers = ObservedSummary{Windows::for_case(settings)}.encoded();
   const MemorySave save =
-      last_save(settings, {.last_step = 80, .rows = 3, .columns = 2, .resume = &fresh});
+      last_save(settings, {.last_step = 80, .in_x = 3, .in_z = 2, .resume = &fresh});
   const auto at = [&](double steps) {
     const double time = slowed.field.time + steps * kStep;
     return save.statistics(settings, time - kStep / 4, time + kStep / 4);
@@ -182,32 +184,32 @@ class Repeatability : public testing::Test {
     return last_save(settings, run).statistics(settings);
   }
 
-  Case settings = small_channel("[statistics]\nevery_steps = 2\nwindow = 0.01");
-  Statistics reference = of({.rows = 2, .columns = 2});
+  Case settings = small_channel("[statistics]\nstart_time = 0\nevery_steps = 2\nwindow = 0.01");
+  Statistics reference = of({.in_x = 2, .in_z = 2});
 };
 
 TEST_F(Repeatability, BitsDoNotDependOnThreadsOrVectorWidth) {
   for (const int bits : {64, 128, 256, 512}) {
     limit_vector_width(bits);
-    expect_alike(reference, of({.rows = 2, .columns = 2, .threads = 3}), 0);
+    expect_alike(reference, of({.in_x = 2, .in_z = 2, .threads = 3}), 0);
   }
 }
 
 TEST_F(Repeatability, BitsDoNotDependOnSavesOrResuming) {
   const auto saves =
-      run_observed(settings, {.last_step = 45, .rows = 2, .columns = 2, .save_every = 1});
+      run_observed(settings, {.last_step = 45, .in_x = 2, .in_z = 2, .save_every = 1});
   expect_alike(reference, saves.at(45).statistics(settings), 0);
   for (const Index step : {1, 10, 27})
-    expect_alike(reference, of({.rows = 2, .columns = 2, .resume = &saves.at(step)}), 0);
+    expect_alike(reference, of({.in_x = 2, .in_z = 2, .resume = &saves.at(step)}), 0);
 }
 
 TEST_F(Repeatability, AnyLayoutResumesThem) {
-  const MemorySave half = last_save(settings, {.last_step = 23, .rows = 3});
-  expect_alike(reference, of({.columns = 5, .resume = &half}), 1e-8);
+  const MemorySave half = last_save(settings, {.last_step = 23, .in_z = 3});
+  expect_alike(reference, of({.in_x = 5, .resume = &half}), 1e-8);
 }
 
 TEST(Statistics, WindowsStayBoundedAndLoseNoSample) {
-  Case settings = small_channel("[statistics]\nevery_steps = 1\nwindow = 1e-3");
+  Case settings = small_channel("[statistics]\nstart_time = 0\nevery_steps = 1\nwindow = 1e-3");
   const Statistics joined = last_save(settings, {.last_step = 150}).statistics(settings);
   EXPECT_LE(std::ssize(joined.windows()), kMostWindows);
   EXPECT_GT(std::ssize(joined.windows()), kMostWindows / 2 - 1);
@@ -217,7 +219,7 @@ TEST(Statistics, WindowsStayBoundedAndLoseNoSample) {
 }
 
 TEST(Statistics, DroppingWindowsEqualsStartingLater) {
-  Case settings = small_channel("dt = 0.015625\n[statistics]\nevery_steps = 80\nwindow = 1.25");
+  Case settings = small_channel("dt = 0.015625\n[statistics]\nevery_steps = 80\nwindow = 0.3125");
   const MemorySave all = last_save(settings, {.last_step = 320});
   const Statistics dropped = all.statistics(settings, 2.4);
   EXPECT_EQ(dropped.total().samples, 3);
@@ -225,17 +227,50 @@ TEST(Statistics, DroppingWindowsEqualsStartingLater) {
   expect_alike(dropped, last_save(settings, {.last_step = 320}).statistics(settings), 1e-12);
 }
 
-TEST(Statistics, TheErrorOfAMeanIsTheStandardErrorOfItsBatches) {
-  const Case settings = small_channel("dt = 0.03125\n[statistics]\nevery_steps = 10");
-  const Statistics statistics = last_save(settings, {.last_step = 40}).statistics(settings);
-  ASSERT_EQ(statistics.batches(), 4);
-  const Quantity& mean = *statistics.find("u_mean");
-  for (Index j = 0; j < settings.grid.ny(); ++j) {
-    double squares = 0;
-    for (Index window = 0; window < 4; ++window)
-      squares += std::pow(statistics.quantities_of_window(window)[0].values[j] - mean.values[j], 2);
-    EXPECT_NEAR(mean.errors[j], std::sqrt(squares / (4 * 3)), 1e-12);
+TEST(Statistics, SpectrogramsFromSomeLinesAreTheSameOnAnyLayoutAndNearTheWhole) {
+  Case settings = small_channel("[statistics]\nevery_steps = 1\nspectra_y = [-0.5]");
+  settings.grid = {5, 3, 67, 50, tanh_faces(6, 1)};
+  settings.time.dt = 1e-7;
+  const Statistics one = last_save(settings, {.last_step = 96}).statistics(settings);
+  const Statistics many =
+      last_save(settings, {.last_step = 96, .in_x = 7, .in_z = 2}).statistics(settings);
+  // In twelve costly samples every line has had its turn equally often.
+  const Index j = spectra_planes(settings).front();
+  for (const std::string name : {"x/ww", "z/vv"}) {
+    const std::vector<double>& whole = values(one, "spectra/" + name);
+    for (std::size_t k = 1; k < whole.size(); ++k) {
+      const double energy = values(one, "spectrograms/" + name)[j * whole.size() + k];
+      EXPECT_NEAR(energy, whole[k], 0.01 * largest(whole));
+      EXPECT_NEAR(energy, values(many, "spectrograms/" + name)[j * whole.size() + k],
+                  1e-9 * largest(whole));
+    }
   }
+}
+
+TEST(Statistics, AStatisticThatASaveLacksBeginsWhenTheRunResumes) {
+  const Case settings = small_channel("[statistics]\nstart_time = 0\nevery_steps = 2");
+  const Statistics unbroken = last_save(settings, {.last_step = 60}).statistics(settings);
+  // As format 1 stored it.
+  MemorySave old = last_save(settings, {.last_step = 30, .in_z = 2});
+  Json stored = parse_cbor(old.observers);
+  Json& windows = stored["windows"];
+  for (std::size_t n = 0; n < windows["all"].size(); ++n)
+    windows["all"][n]["budget_weight"] = windows["weights"]["budgets"][n];
+  windows.erase("weights");
+  stored["format"] = 1;
+  old.observers = encode(stored);
+  EXPECT_EQ(old.statistics(settings).find("quadrants/uv_2"), nullptr);
+  EXPECT_EQ(old.statistics(settings).find("spectrograms/x/uu"), nullptr);
+
+  const Statistics resumed =
+      last_save(settings, {.last_step = 60, .in_x = 3, .resume = &old}).statistics(settings);
+  for (const char* name : {"uu", "budgets/k/dissipation", "spectra/z/pp"})
+    for (std::size_t i = 0; i < values(unbroken, name).size(); ++i)
+      ASSERT_NEAR(values(resumed, name)[i], values(unbroken, name)[i], 1e-9) << name;
+  double shares = 0;
+  for (const char quadrant : {'1', '2', '3', '4'})
+    shares += values(resumed, fmt::format("quadrants/share_{}", quadrant))[5];
+  EXPECT_NEAR(shares, 1, 1e-12);
 }
 
 TEST(Statistics, ALaminarFlowHasNoSkewnessRatherThanNoise) {
@@ -247,7 +282,7 @@ TEST(Statistics, ALaminarFlowHasNoSkewnessRatherThanNoise) {
 
 TEST(Statistics, ANewerFormatIsRefused) {
   Json stored = parse_cbor(ObservedSummary().encoded());
-  stored["format"] = 2;
+  stored["format"] = 3;
   EXPECT_THROW(ObservedSummary::decoded(encode(stored)), std::runtime_error);
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "grid/kept_heights.hpp"
+
 namespace millrace {
 namespace {
 
@@ -37,6 +39,19 @@ TEST(Layout, IdTellsCutsAndMethodsApart) {
   other_method.pressure = PressureMethod::transpose4;
   EXPECT_NE(layout.id(), recut.id());
   EXPECT_NE(layout.id(), other_method.id());
+}
+
+TEST(Layout, EachHeightHasOneKeeper) {
+  for (const Index ny : {4, 19, 512})
+    for (const Layout& layout :
+         {Layout::of_ranks(1, 1), Layout::of_ranks(7, 3), Layout::of_ranks(40, 24)}) {
+      Index kept = 0;
+      for (Rank rank; rank.value < layout.ranks(); ++rank)
+        kept += kept_heights(layout, rank, ny).size();
+      EXPECT_EQ(kept, ny);
+      for (Index j = 0; j < ny; ++j)
+        EXPECT_TRUE(kept_heights(layout, keeper_of_height(layout, j, ny), ny).contains(j));
+    }
 }
 
 }  // namespace

@@ -63,8 +63,18 @@ TEST(Formats, APartOfAManifestKeepsTheArraysOfItsRow) {
                            {Rank(1), {field({0, 4}, {4, 8})}},
                            {Rank(2), {field({0, 4}, {8, 12})}},
                            {Rank(3), {field({4, 8}, {0, 12})}}}};
-  EXPECT_THAT(manifest.part_for({{0, 4}, {8, 12}, {0, 8}}).shards,
+  EXPECT_THAT(manifest.part_for({Box{{0, 4}, {8, 12}, {0, 8}}}).shards,
               testing::ElementsAre(manifest.shards[0], manifest.shards[2]));
+}
+
+TEST(Formats, APartOfAManifestHasOnlyTheStatisticsOfTheHeightsThatARankKeeps) {
+  Manifest manifest{kSave};
+  for (Index n = 0; n < 4; ++n)
+    manifest.shards.push_back({Rank(n),
+                               {{"u", {{0, 4}, {0, 8}, {4 * n, 4 * n + 4}}},
+                                {"statistics_moments", {{n, n + 1}, {0, 9}, {0, 17}}}}});
+  EXPECT_THAT(manifest.part_for({Box{{0, 4}, {0, 8}, {5, 7}}}, {3, 4}).shards,
+              testing::ElementsAre(manifest.shards[1], manifest.shards[3]));
 }
 
 // Saves outlive builds, so neither the files nor the code may change without a new version.
@@ -90,7 +100,7 @@ TEST(Formats, AManifestOfFourThousandShardsTakesAFewMegabytesAndARankIsSentTwoSh
     manifest.shards.push_back(shard);
   }
   EXPECT_LT(encode(manifest).size(), 3'000'000);
-  EXPECT_EQ(manifest.part_for(manifest.shards[2000].pieces[0].box).shards.size(), 2);
+  EXPECT_EQ(manifest.part_for({manifest.shards[2000].pieces[0].box}).shards.size(), 2);
 }
 
 TEST(Formats, TheStoredBytesAreThoseOfVersionOne) {
