@@ -63,7 +63,7 @@ class SimulatedWorker {
     const Assignment& assignment = *duty_.assignment;
     heartbeat_.attempt = AttemptReport{assignment.id, assignment.rank};
     grid_ = assignment.settings.grid;
-    block_ = assignment.layout.block(assignment.rank, grid_.nx);
+    block_ = assignment.layout.block(assignment.rank, grid_);
   }
 
   void advance(AttemptReport& report, Step step) const {

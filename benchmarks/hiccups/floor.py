@@ -52,7 +52,7 @@ def floor_seconds(layout: tuple[int, int], step_seconds: float, rate: float) -> 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--layout", type=int, nargs=2, required=True, help="pencils in y and z")
+    parser.add_argument("--layout", type=int, nargs=2, required=True, help="pencils in x and z")
     parser.add_argument("--step", type=float, required=True, help="undisturbed seconds a step")
     parser.add_argument("--rate", type=float, required=True, help="freezes a second over the job")
     options = parser.parse_args()

@@ -95,7 +95,7 @@ struct OutputSettings {
 struct ResourceSettings {
   std::optional<Index> workers;
   std::optional<Index> min_workers;
-  std::optional<std::array<Index, 2>> layout;  // pencils in y and in z
+  std::optional<std::array<Index, 2>> layout;  // pencils in x and in z
   bool operator==(const ResourceSettings&) const = default;
 };
 

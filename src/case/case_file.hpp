@@ -23,6 +23,9 @@ Case parse_begun_case(std::string_view text, std::string_view file_name);
 std::string with_key(std::string_view text, std::string_view file_name, std::string_view key,
                      std::string_view value);
 
+// Whether `stored` can be read as it is, rather than with read_stored_case.
+bool is_current_case(const Json& stored);
+
 // The case that any release stored as `stored`, having read it from `text`.
 Case read_stored_case(const Json& stored, std::string_view text);
 

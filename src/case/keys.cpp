@@ -20,6 +20,7 @@ namespace {
 constexpr bool kFixed = false;
 constexpr bool kMayChange = true;
 
+constexpr Index kFewestCells = 2;
 constexpr Index kMostCellsAlong = 1 << 17;
 constexpr Index kMostCellsAcross = 1 << 14;
 constexpr double kFrameShareOfBulk = 0.8;
@@ -67,9 +68,9 @@ void read_size(const Entry& entry, Case& c) {
 
 void read_cells(const Entry& entry, Case& c) {
   const auto cells = entry.tuple(3, kCellsExample);
-  c.grid.nx = cells[0].whole(kThinnestBlock, kMostCellsAlong);
-  c.grid.nz = cells[2].whole(kThinnestBlock, kMostCellsAlong);
-  c.grid.y_faces = tanh_faces(cells[1].whole(kThinnestBlock, kMostCellsAcross), 0);
+  c.grid.nx = cells[0].whole(kFewestCells, kMostCellsAlong);
+  c.grid.nz = cells[2].whole(kFewestCells, kMostCellsAlong);
+  c.grid.y_faces = tanh_faces(cells[1].whole(kFewestCells, kMostCellsAcross), 0);
 }
 
 void read_stretch(const Entry& entry, Case& c) {
@@ -318,17 +319,18 @@ Table output_table() {
 
 void read_layout(const Entry& entry, Case& c) {
   const auto pencils = entry.tuple(2, "[2, 4]");
-  const Index rows = pencils[0].whole(1, kMostWorkers);
-  const Index columns = pencils[1].whole(1, kMostWorkers);
-  if (rows * kThinnestBlock > c.grid.ny() || columns * kThinnestBlock > c.grid.nz)
-    entry.reject(fmt::format("leaves a pencil under {} cells across; use at most [{}, {}]",
-                             kThinnestBlock, c.grid.ny() / kThinnestBlock,
-                             c.grid.nz / kThinnestBlock));
-  if (c.resources.workers.value_or(rows * columns) != rows * columns)
+  const Index in_x = pencils[0].whole(1, kMostWorkers);
+  const Index in_z = pencils[1].whole(1, kMostWorkers);
+  const Index most_in_x = most_pencils_along(c.grid.nx);
+  const Index most_in_z = most_pencils_along(c.grid.nz);
+  if (in_x > most_in_x || in_z > most_in_z)
+    entry.reject(fmt::format("leaves a pencil under {} cells across; use at most [{}, {}], in x and in z",
+                             kThinnestBlock, most_in_x, most_in_z));
+  if (c.resources.workers.value_or(in_x * in_z) != in_x * in_z)
     entry.reject(fmt::format("makes {} pencils, but workers is {}; change one, or remove one",
-                             rows * columns, *c.resources.workers));
-  c.resources.layout = {rows, columns};
-  c.resources.workers = rows * columns;
+                             in_x * in_z, *c.resources.workers));
+  c.resources.layout = {in_x, in_z};
+  c.resources.workers = in_x * in_z;
 }
 
 void read_min_workers(const Entry& entry, Case& c) {

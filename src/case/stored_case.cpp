@@ -12,6 +12,16 @@ constexpr Index kCaseVersion = 2;
 
 Index version_of(const Json& stored) { return stored.value("version", Index{1}); }
 
+// Version 1 cut the grid in y and z. The job keeps as many workers as upright pencils allow, and if
+// it was pinned, it is pinned to their squarest shape.
+void stand_upright(ResourceSettings& resources, const Grid& grid) {
+  if (!resources.workers) return;
+  Index& workers = *resources.workers;
+  while (shapes_of(grid, workers).empty()) --workers;
+  if (resources.layout) resources.layout = shapes_of(grid, workers).front();
+  if (resources.min_workers) resources.min_workers = std::min(*resources.min_workers, workers);
+}
+
 template <class Visit>
 void for_each_setting(const Visit& visit) {
   const auto visit_all = [&](const std::vector<Setting>& settings) {
@@ -51,13 +61,16 @@ void from_json(const Json& json, Case& value) {
   });
 }
 
+bool is_current_case(const Json& stored) { return version_of(stored) == kCaseVersion; }
+
 Case read_stored_case(const Json& stored, std::string_view text) {
   Case settings = stored;
-  if (version_of(stored) == kCaseVersion) return settings;
+  if (is_current_case(stored)) return settings;
   // Version 1 cannot tell a seed or a start time that was given from the default.
   const Case begun = parse_begun_case(text, "a stored case");
   settings.initial = begun.initial;
   settings.statistics.start_time = begun.statistics.start_time;
+  stand_upright(settings.resources, settings.grid);
   return settings;
 }
 

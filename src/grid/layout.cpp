@@ -7,6 +7,8 @@
 namespace millrace::inline grid {
 namespace {
 
+constexpr Index kLayoutVersion = 2;
+
 std::vector<Index> even_cuts(Index cells, Index parts) {
   std::vector<Index> cuts{0};
   for (Index part = 0; part < parts; ++part) cuts.push_back(Range{0, cells}.part(part, parts).end);
@@ -49,6 +51,17 @@ std::string Layout::id() const {
                      static_cast<std::uint32_t>(cuts));
 }
 
+std::vector<std::array<Index, 2>> shapes_of(const Grid& grid, Index count) {
+  std::vector<std::array<Index, 2>> shapes;
+  for (Index in_x = 1; in_x <= std::min(count, most_pencils_along(grid.nx)); ++in_x)
+    if (count % in_x == 0 && count / in_x <= most_pencils_along(grid.nz))
+      shapes.push_back({in_x, count / in_x});
+  std::ranges::stable_sort(shapes, {}, [&](const std::array<Index, 2>& shape) {
+    return (shape[0] > 1 ? shape[0] * grid.nz : 0) + (shape[1] > 1 ? shape[1] * grid.nx : 0);
+  });
+  return shapes;
+}
+
 std::string name_of(PressureMethod method) { return Json(method); }
 std::string name_of(Scheme scheme) { return Json(scheme); }
 
@@ -57,6 +70,25 @@ MILLRACE_JSON_ENUM(PressureMethod, {PressureMethod::transpose4, "transpose4"},
 MILLRACE_JSON_ENUM(Scheme, {Scheme::rk3, "rk3"}, {Scheme::rk3_one_solve, "rk3-one-solve"})
 MILLRACE_JSON_ENUM(Routing, {Routing::automatic, "auto"}, {Routing::direct, "direct"},
                    {Routing::two_level, "two-level"})
-MILLRACE_JSON(Layout, x_cuts, z_cuts, pressure, scheme)
+
+void to_json(Json& json, const Layout& value) {
+  json = {{"version", value.upright ? kLayoutVersion : 1},
+          {value.upright ? "x_cuts" : "y_cuts", value.x_cuts},
+          {"z_cuts", value.z_cuts},
+          {"pressure", value.pressure},
+          {"scheme", value.scheme}};
+}
+
+void from_json(const Json& json, Layout& value) {
+  const Index version = json.value("version", Index{1});
+  if (version > kLayoutVersion)
+    fail("a layout has version {}, and this millrace reads only {}: use a newer one", version,
+         kLayoutVersion);
+  value.upright = version > 1;
+  json.at(value.upright ? "x_cuts" : "y_cuts").get_to(value.x_cuts);
+  json.at("z_cuts").get_to(value.z_cuts);
+  json.at("pressure").get_to(value.pressure);
+  json.at("scheme").get_to(value.scheme);
+}
 
 }  // namespace millrace::inline grid

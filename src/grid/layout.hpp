@@ -2,6 +2,7 @@
 // layout decides every bit of the result.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ enum class Routing { automatic, direct, two_level };
 // A block that has a neighbour is at least this many cells across: the depth of its halo.
 inline constexpr Index kThinnestBlock = 4;
 
+inline Index most_pencils_along(Index cells) { return std::max<Index>(cells / kThinnestBlock, 1); }
+
 // A table of upright pencils, each the whole height of the channel. A pencil's *place* is its
 // position along x or z, from 0. Ranks count along x first.
 struct Layout {
@@ -25,6 +28,9 @@ struct Layout {
   std::vector<Index> z_cuts;  // in_z() + 1, rising from 0 to nz
   PressureMethod pressure = PressureMethod::surface;
   Scheme scheme = Scheme::rk3_one_solve;
+  // False for a stored layout of version 1, whose pencils were whole in x, and whose cuts in y are
+  // in `x_cuts`. It still has its counts and its id, but no solver can use it.
+  bool upright = true;
 
   static Layout even(const Grid& grid, Index in_x, Index in_z, PressureMethod pressure,
                      Scheme scheme);
@@ -62,6 +68,9 @@ struct Layout {
   bool operator==(const Layout&) const = default;
 };
 
+// The pencils in x and in z of every way to cut `grid` into `count`, with the least surface first.
+std::vector<std::array<Index, 2>> shapes_of(const Grid& grid, Index count);
+
 // As written in a case file.
 std::string name_of(PressureMethod method);
 std::string name_of(Scheme scheme);
@@ -69,6 +78,6 @@ std::string name_of(Scheme scheme);
 MILLRACE_HAS_JSON(PressureMethod);
 MILLRACE_HAS_JSON(Scheme);
 MILLRACE_HAS_JSON(Routing);
-MILLRACE_HAS_JSON(Layout);
+MILLRACE_HAS_JSON(Layout);  // versioned: a newer one is refused
 
 }  // namespace millrace::inline grid

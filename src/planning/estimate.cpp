@@ -4,7 +4,7 @@
 
 #include "planning/planner.hpp"
 #include "planning/save_spread.hpp"
-#include "planning/step_work.hpp"
+#include "stepping/step_work.hpp"
 
 namespace millrace::inline planning {
 namespace {
@@ -12,9 +12,10 @@ namespace {
 constexpr double kProcessBytes = 60e6;   // worker and solver, without their arrays
 constexpr double kFragmentShare = 1.25;  // 8 + 2 fragments
 
-double seconds_of(const Work& work, const MachineFigures& machine) {
+double seconds_of(const StepWork& work, const MachineFigures& machine) {
   return work.arithmetic_seconds / machine.arithmetic_speed +
-         work.bytes / machine.network_bytes_per_second + work.messages * machine.message_seconds;
+         work.bytes / machine.network_bytes_per_second + work.messages * machine.message_seconds +
+         work.exchanges * machine.exchange_seconds;
 }
 
 }  // namespace
@@ -26,22 +27,12 @@ double slowest_machine_factor(Index workers) {
 }
 
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine) {
-  const Index saved_arrays = layout.scheme == Scheme::rk3 ? 4 : 5;
-  const std::vector<Work> all = StepModel(settings, layout).of(layout);
-  Estimate most;
-  const auto raise = [](auto& largest, double value) {
-    largest = std::max<double>(largest, value);
-  };
-  for (Rank rank; rank.value < layout.ranks(); ++rank) {
-    const Work& work = all[rank.value];
-    raise(most.seconds_per_step,
-          seconds_of(work, machine) + work.exchanges * machine.exchange_seconds);
-    raise(most.bytes_per_step, work.bytes);
-    raise(most.messages_per_step, work.messages);
-    raise(most.memory_bytes, work.memory_bytes + kProcessBytes);
-    raise(most.state_bytes,
-          saved_arrays * Index{sizeof(double)} * layout.block(rank, settings.grid.nx).size());
-  }
+  const StepWork work = step_work(settings, layout);
+  Estimate most{.memory_bytes = static_cast<Index>(work.memory_bytes + kProcessBytes),
+                .state_bytes = static_cast<Index>(work.state_bytes),
+                .bytes_per_step = static_cast<Index>(work.bytes),
+                .messages_per_step = static_cast<Index>(work.messages),
+                .seconds_per_step = seconds_of(work, machine)};
   const double sent = layout.ranks() > 1 ? kFragmentShare * most.state_bytes : 0;
   const double generations = 2 + settings.output.snapshot_times.size();
   most.disk_bytes = generations * (1 + kFragmentShare) * most.state_bytes;

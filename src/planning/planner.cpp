@@ -12,22 +12,13 @@ namespace {
 constexpr Index kPointsPerWorker = 4'000'000;
 constexpr std::size_t kShapesTried = 5;
 
-std::vector<std::array<Index, 2>> shapes_of(const Case& settings, Index workers) {
-  std::vector<std::array<Index, 2>> shapes;
-  for (Index rows = 1; rows <= std::min(workers, settings.grid.ny() / kThinnestBlock); ++rows) {
-    const std::array shape{rows, workers / rows};
-    if (workers % rows == 0 && shape[1] * kThinnestBlock <= settings.grid.nz &&
-        shape == settings.resources.layout.value_or(shape))
-      shapes.push_back(shape);
-  }
-  // Flat pencils lose on their halos, so the shapes that cut the fewest lines are enough to try.
-  const auto lines_cut = [&](const std::array<Index, 2>& shape) {
-    return (shape[0] - 1) * settings.grid.nz + (shape[1] > 1 ? shape[1] : 0) * settings.grid.ny();
-  };
-  std::ranges::stable_sort(shapes, {}, lines_cut);
+// Flat pencils lose on their halos, so the shapes with the least surface are enough to try.
+std::vector<std::array<Index, 2>> shapes_to_try(const Case& settings, Index workers) {
+  auto shapes = shapes_of(settings.grid, workers);
+  std::erase_if(shapes, [&](const auto& shape) {
+    return shape != settings.resources.layout.value_or(shape);
+  });
   if (shapes.size() > kShapesTried) shapes.resize(kShapesTried);
-  // One pencil needs no cut, however few cells there are.
-  if (shapes.empty() && workers == 1 && !settings.resources.layout) shapes.push_back({1, 1});
   return shapes;
 }
 
@@ -72,12 +63,16 @@ Index wanted_workers(const Case& settings, Index available) {
 Index stepping_workers(const Case& settings, Index wanted, const MachineFigures& machine) {
   // Smaller jobs are trials, whose count is meant as given, and mostly share one host.
   constexpr Index kLeastPointsEach = 500'000;
-  constexpr Index kMostLeftOver = 7;
-  constexpr double kClearlyFaster = 0.9;
-  if (settings.resources.layout || settings.grid.points() < kLeastPointsEach * wanted)
+  constexpr Index kMostLeftOver = 15;
+  constexpr double kClearlyFaster = 0.97;
+  if (settings.resources.layout) return wanted;
+  const Index fewest = fewest_workers(settings, wanted);
+  if (settings.grid.points() < kLeastPointsEach * wanted) {
+    for (Index count = wanted; count >= fewest; --count)
+      if (!shapes_of(settings.grid, count).empty()) return count;
     return wanted;
-  const Index lowest =
-      std::max(wanted - std::min(wanted / 10, kMostLeftOver), fewest_workers(settings, wanted));
+  }
+  const Index lowest = std::max(wanted - std::min(ceil_div(wanted, 10), kMostLeftOver), fewest);
   Index best = wanted;
   double bar = kClearlyFaster * step_seconds(settings, wanted, machine).value_or(INFINITY);
   for (Index count = wanted - 1; count >= lowest; --count) {
@@ -96,9 +91,11 @@ std::optional<std::string> worker_count_warning(const Case& settings,
   const Index stepping = stepping_workers(settings, *asked, machine);
   if (stepping == *asked) return std::nullopt;
   return fmt::format(
-      "it will step on {} workers of the {}, which is faster because their pencils have less "
-      "surface, and leave the rest as spares; to use them all, set min_workers = {} or a layout",
-      stepping, *asked, *asked);
+      "it will step on {} workers of the {}, and leave the rest as spares, {}", stepping, *asked,
+      shapes_of(settings.grid, *asked).empty()
+          ? fmt::format("since a pencil is at least {} cells across", kThinnestBlock)
+          : fmt::format("which is faster because their pencils have less surface; to use them all, "
+                        "set min_workers = {} or a layout", *asked));
 }
 
 Index fewest_workers(const Case& settings, Index wanted) {
@@ -111,13 +108,13 @@ std::optional<Layout> choose_layout(const Case& settings, Index workers,
                                     const MachineFigures& machine) {
   const auto methods =
       candidates(settings.solver.pressure,
-                 {PressureMethod::transpose2, PressureMethod::surface, PressureMethod::transpose4});
+                 {PressureMethod::surface, PressureMethod::transpose2, PressureMethod::transpose4});
   const Scheme scheme = settings.solver.scheme.value_or(Scheme::rk3_one_solve);
   std::optional<Layout> best;
   double least = 0;
-  for (const auto& [rows, columns] : shapes_of(settings, workers)) {
+  for (const auto& [in_x, in_z] : shapes_to_try(settings, workers)) {
     for (const PressureMethod method : methods) {
-      const Layout layout = Layout::even(settings.grid, rows, columns, method, scheme);
+      const Layout layout = Layout::even(settings.grid, in_x, in_z, method, scheme);
       const double seconds = estimate(settings, layout, machine).seconds_per_step;
       if (best && seconds >= least) continue;
       best = layout;

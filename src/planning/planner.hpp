@@ -36,7 +36,8 @@ struct Estimate {
 Index wanted_workers(const Case& settings, Index available);
 
 // How many of `wanted` workers the job steps on. A count with few factors allows only flat pencils,
-// so a large job leaves a few over, as spares, if that is clearly faster.
+// so a large job leaves a few over, as spares, if that is clearly faster. So does a job whose grid
+// cannot be cut into that many.
 Index stepping_workers(const Case& settings, Index wanted, const MachineFigures& machine);
 
 // The fewest workers that the job may shrink to.

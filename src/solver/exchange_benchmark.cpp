@@ -51,7 +51,7 @@ void check(const Message& message, Index bytes, Index mark) {
 }  // namespace
 
 ExchangeCost time_all_to_all(Team& team, Index message_bytes, Index rounds) {
-  AllToAll exchange(team, team.layout.row_group(team.rank()), message_bytes);
+  AllToAll exchange(team, team.layout.along_x(team.rank()), message_bytes);
   const Index size = exchange.size();
   const Index place = exchange.place();
   return time_rounds(team, rounds, [&] {
@@ -68,8 +68,8 @@ ExchangeCost time_all_to_all(Team& team, Index message_bytes, Index rounds) {
 
 ExchangeCost time_neighbours(Team& team, Index message_bytes, Index rounds) {
   const Tag tag = team.mesh.new_tag();
-  const std::array neighbours{team.layout.rank(team.row(), team.column() - 1),
-                              team.layout.rank(team.row(), team.column() + 1)};
+  const std::array neighbours{team.layout.rank(team.x_place() - 1, team.z_place()),
+                              team.layout.rank(team.x_place() + 1, team.z_place())};
   return time_rounds(team, rounds, [&] {
     for (const Rank to : neighbours)
       team.mesh.send(to, tag, filled(team.mesh, message_bytes, team.rank().value));

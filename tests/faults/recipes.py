@@ -47,8 +47,8 @@ def toml_value(value: Any) -> str:
 
 
 def pin(workers: int) -> Case:
-    in_y = max(n for n in range(1, math.isqrt(workers) + 1) if workers % n == 0)
-    return {"workers": workers, "layout": [in_y, workers // in_y]}
+    in_z = max(n for n in range(1, math.isqrt(workers) + 1) if workers % n == 0)
+    return {"workers": workers, "layout": [workers // in_z, in_z]}
 
 
 def make_recipes(base: Case, workers: int, save_steps: int = 10) -> dict[str, Recipe]:

@@ -24,8 +24,8 @@ def write_run_case(path, steps):
     return write_case(
         path, grid=GRID, time={"steps": steps, "dt": 0.02}, statistics={"every_steps": 2},
         resources={"layout": [2, 2]},
-        output={"snapshot_times": [0.3], "probes": [[1.0, -0.5, 0.5]],
-                "planes": [{"normal": "y", "position": -0.5, "every_steps": 20}]})
+        output={"snapshot_times": [0.3], "probes": [[1.0, -0.5, 0.5], [5.0, 0.7, 2.5]],
+                "planes": [{"normal": axis, "position": 0.5, "every_steps": 20} for axis in "xyz"]})
 
 
 def store(folder):

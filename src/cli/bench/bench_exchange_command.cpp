@@ -44,7 +44,7 @@ void bench_exchange(const ExchangeOptions& options) {
   for (const Index bytes : options.bytes) require_range("--bytes", bytes, 0, Index{1} << 30);
   const auto routing = parse_choice<Routing>("--exchange", options.exchange);
   const auto time = options.neighbours ? time_neighbours : time_all_to_all;
-  run_ranks(options.ranks, Layout::of_ranks(1, workers), routing, [&](Team& team) {
+  run_ranks(options.ranks, Layout::of_ranks(workers, 1), routing, [&](Team& team) {
     for (const Index bytes : options.bytes) {
       const ExchangeCost cost = time(team, bytes, options.rounds);
       if (team.rank() == Rank(0)) print_cost(options, workers, bytes, cost);

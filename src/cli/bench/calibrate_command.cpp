@@ -40,7 +40,7 @@ void run_calibration(CalibrateOptions options) {
   if (!std::filesystem::is_directory(options.data_folder))
     fail<BadInput>("--data-dir must be a folder, but is {}", options.data_folder.string());
 
-  run_ranks(options.ranks, Layout::of_ranks(1, workers), Routing::direct, [&](Team& team) {
+  run_ranks(options.ranks, Layout::of_ranks(workers, 1), Routing::direct, [&](Team& team) {
     const MachineFigures figures = calibrate(team, options.data_folder);
     if (team.rank() != Rank(0)) return;
     options.json ? fmt::print("{}\n", Json(figures).dump()) : print_figures(figures);

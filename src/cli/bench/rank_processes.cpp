@@ -128,7 +128,7 @@ std::array<Index, 2> parse_shape(const std::string& text) {
   char times = 0;
   stream >> shape[0] >> times >> shape[1];
   if (stream.fail() || !stream.eof() || times != 'x')
-    fail<BadInput>("--layout must be pencils in y and in z, such as 2x4, but is {}", text);
+    fail<BadInput>("--layout must be pencils in x and in z, such as 2x4, but is {}", text);
   for (const Index pencils : shape) require_range("each part of --layout", pencils, 1, 100'000);
   return shape;
 }

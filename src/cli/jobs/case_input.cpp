@@ -33,9 +33,9 @@ Layout require_layout(const Case& settings, Index workers, const MachineFigures&
   Index fewer = workers - 1;
   while (fewer > 1 && !choose_layout(settings, fewer, machine)) --fewer;
   fail<BadInput>(
-      "{} cells in y and {} in z cannot be cut among {} workers, since a pencil is at least {} "
+      "{} cells in x and {} in z cannot be cut among {} workers, since a pencil is at least {} "
       "cells across; the next lower count that fits is {}",
-      settings.grid.ny(), settings.grid.nz, workers, kThinnestBlock, fewer);
+      settings.grid.nx, settings.grid.nz, workers, kThinnestBlock, fewer);
 }
 
 }  // namespace millrace::inline cli

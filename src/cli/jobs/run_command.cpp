@@ -66,7 +66,7 @@ class Run {
     require_range("--workers and --spares together", record_.workers + options.spares,
                   record_.workers, kMostLocalWorkers);
     if (options.threads) require_range("--threads", *options.threads, 1, kMostThreads);
-    require_layout(input_.settings, record_.workers, {});
+    require_layout(input_.settings, stepping_workers(input_.settings, record_.workers, {}), {});
     if (record_.job.empty()) check_start();
   }
 

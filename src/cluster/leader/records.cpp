@@ -2,6 +2,7 @@
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "planning/planner.hpp"
 
 namespace millrace::leader {
 
@@ -46,6 +47,15 @@ Bytes sum_for(ByteView packed) {
   return {bytes.begin(), bytes.end()};
 }
 
+// An earlier release cut the grid in another way, and so counted the job's workers in another way.
+void bring_up_to_date(JobSpec& spec, const Json& stored_settings) {
+  if (is_current_case(stored_settings)) return;
+  spec.settings = read_stored_case(stored_settings, spec.case_text);
+  spec.wanted = spec.settings.resources.workers.value_or(spec.wanted);
+  spec.fewest = fewest_workers(spec.settings, spec.wanted);
+  spec.left_over = spec.wanted - stepping_workers(spec.settings, spec.wanted, {});
+}
+
 }  // namespace
 
 bool is_sound(ByteView bytes) {
@@ -72,8 +82,7 @@ T unpack(ByteView bytes) {
   if (stored.contains("sum") && !is_sound(bytes))
     fail("one of the cluster's records is damaged on this coordinator's disk");
   T record = stored.at("record").get<T>();
-  if constexpr (std::is_same_v<T, JobSpec>)
-    record.settings = read_stored_case(stored.at("record").at("settings"), record.case_text);
+  if constexpr (std::is_same_v<T, JobSpec>) bring_up_to_date(record, stored.at("record").at("settings"));
   return record;
 }
 

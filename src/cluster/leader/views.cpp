@@ -48,7 +48,7 @@ Json summary_view(const Job& job) {
                        ? Json{{"job", spec->start->job}, {"step", spec->start->step}}
                        : Json();
   const Layout* const layout = attempt ? &attempt->layout : nullptr;
-  view["layout"] = layout ? Json{layout->rows(), layout->columns()} : Json();
+  view["layout"] = layout ? Json{layout->in_x(), layout->in_z()} : Json();
   view["layout_id"] = layout ? Json(attempt->lineages.back().layout_id) : Json();
   view["pressure"] = layout ? Json(layout->pressure) : Json();
   view["scheme"] = layout ? Json(layout->scheme) : Json();
@@ -143,7 +143,7 @@ void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, 
   entry["block"] = entry["busy_seconds_per_step"] = nullptr;
   if (claim == nullptr) return;
   const Job& job = cluster.jobs.at(claim->id.job);
-  const Box block = job.durable->attempt->layout.block(claim->rank, job.spec().settings.grid.nx);
+  const Box block = job.durable->attempt->layout.block(claim->rank, job.spec().settings.grid);
   entry["block"] = {block.x.size(), block.y.size(), block.z.size()};
   if (!job.run || job.progress().attempt != claim->id.attempt) return;
   if (const double busy = job.run->statuses[claim->rank.value].busy_seconds_per_step; busy > 0)

@@ -16,7 +16,7 @@ constexpr double kIdleAfterSeconds = 1;
 Index guess_shard_bytes(const Assignment& assignment) {
   constexpr Index kUsualArrays = 5;
   return kUsualArrays * Index{sizeof(double)} *
-         assignment.layout.block(assignment.rank, assignment.settings.grid.nx).size();
+         assignment.layout.block(assignment.rank, assignment.settings.grid).size();
 }
 
 bool is_running(SolverPhase phase) {

@@ -75,7 +75,7 @@ probes = [[1, 0, 2]]
 probe_every_steps = 4
 planes = [{normal = "z", position = 1.5, every_steps = 5}]
 [resources]
-layout = [2, 3]
+layout = [3, 2]
 min_workers = 6
 [solver]
 pressure = "surface"
@@ -90,7 +90,7 @@ exchange = "two-level"
                       {2, 3, 0.5, {-0.9, 0}},
                       {{}, 100},
                       {false, {1, 3}, {{"z", 1.5, 5}}, {{1, 0, 2}}, 4},
-                      {6, 6, {{2, 3}}},
+                      {6, 6, {{3, 2}}},
                       {PressureMethod::surface, Scheme::rk3_one_solve, Routing::two_level}};
   EXPECT_EQ(Json(read), Json(expected));
   EXPECT_EQ(decode<Case>(encode(read)), read);
@@ -150,7 +150,7 @@ TEST(CaseFile, EachBadValueNamesItsKeyAndLine) {
       {with("10", "1,0"), "line 7"},
       {kSmallest + "[initial]\npath = 'a.h5'", "line 9: initial.path"},
       {kSmallest + "[output]\nprobes = [[7, 0, 0]]", "line 9: output.probes"},
-      {kSmallest + "[resources]\nlayout = [3, 1]", "line 9: resources.layout"},
+      {kSmallest + "[resources]\nlayout = [1, 3]", "line 9: resources.layout"},
       {kSmallest + "[resources]\nworkers = 3\nlayout = [2, 2]", "line 10: resources.layout"},
       {kSmallest + "[resources]\nworkers = 3\nmin_workers = 4", "line 10: resources.min_workers"},
       {kSmallest + "[solver]\nscheme = 'rk4'", "\"rk3-one-solve\""},
@@ -196,6 +196,18 @@ TEST(StoredCase, OfTheFirstReleaseContinuesWithItsOwnText) {
     EXPECT_NO_THROW(
         require_continuation(parse_begun_case(kSmallest + then, "a"), parse(kSmallest + now)));
   }
+}
+
+TEST(StoredCase, ThatWasPinnedInYAndZIsPinnedToTheSquarestUprightPencils) {
+  const auto resources_of = [](const char* cells, Index in_y, Index in_z) {
+    const std::string text = with("16, 4, 8", cells);
+    Json stored = parse(text);
+    stored.erase("version");
+    stored["resources"] = {{"workers", in_y * in_z}, {"layout", {in_y, in_z}}};
+    return read_stored_case(stored, fmt::format("{}[resources]\nlayout = [{}, {}]", text, in_y, in_z)).resources;
+  };
+  EXPECT_EQ(resources_of("3840, 512, 2160", 16, 60), (ResourceSettings{960, {}, {{40, 24}}}));
+  EXPECT_EQ(resources_of("8, 64, 8", 8, 2), (ResourceSettings{4, {}, {{2, 2}}}));
 }
 
 TEST(StoredCase, OfALaterReleaseIsRefused) {

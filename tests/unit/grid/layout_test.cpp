@@ -2,13 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include "base/json.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace {
 namespace {
 
-Layout even(const Grid& grid, Index rows, Index columns) {
-  return Layout::even(grid, rows, columns, PressureMethod::transpose2, Scheme::rk3);
+Layout even(const Grid& grid, Index in_x, Index in_z) {
+  return Layout::even(grid, in_x, in_z, PressureMethod::transpose2, Scheme::rk3);
 }
 
 TEST(Grid, StretchedFacesAreExactlySymmetric) {
@@ -21,19 +22,19 @@ TEST(Layout, BlocksTileAHundredBillionPoints) {
   const Grid grid{25, 9, 10240, 7680, tanh_faces(1536, 2.8)};
   const Layout layout = even(grid, 28, 142);
   Index points = 0;
-  for (Rank rank; rank.value < layout.ranks(); ++rank) points += layout.block(rank, grid.nx).size();
+  for (Rank rank; rank.value < layout.ranks(); ++rank) points += layout.block(rank, grid).size();
   EXPECT_EQ(points, 120'795'955'200);
 }
 
 TEST(Layout, ReachIsMutual) {
-  const Layout layout = even({1, 1, 4, 30, tanh_faces(30, 0)}, 3, 5);
+  const Layout layout = even({1, 1, 30, 30, tanh_faces(4, 0)}, 3, 5);
   for (Rank rank; rank.value < layout.ranks(); ++rank)
     for (const Rank other : layout.reachable(rank))
       EXPECT_THAT(layout.reachable(other), testing::Contains(rank));
 }
 
 TEST(Layout, IdTellsCutsAndMethodsApart) {
-  const Layout layout = even({1, 1, 4, 30, tanh_faces(30, 0)}, 2, 2);
+  const Layout layout = even({1, 1, 30, 30, tanh_faces(4, 0)}, 2, 2);
   Layout recut = layout, other_method = layout;
   ++recut.z_cuts[1];
   other_method.pressure = PressureMethod::transpose4;
@@ -52,6 +53,16 @@ TEST(Layout, EachHeightHasOneKeeper) {
       for (Index j = 0; j < ny; ++j)
         EXPECT_TRUE(kept_heights(layout, keeper_of_height(layout, j, ny), ny).contains(j));
     }
+}
+
+TEST(Layout, OneThatWasCutInYIsNeverTakenForAnUprightOne) {
+  const Json stored = Json::parse(
+      R"({"y_cuts": [0, 15, 30], "z_cuts": [0, 10, 20, 30], "pressure": "transpose2", "scheme": "rk3"})");
+  const Layout old = stored, same_cuts = even({1, 1, 30, 30, tanh_faces(30, 0)}, 2, 3);
+  EXPECT_EQ(old.ranks(), 6);
+  EXPECT_NE(old, same_cuts);
+  EXPECT_EQ(decode<Layout>(encode(old)), old);
+  EXPECT_EQ(decode<Layout>(encode(same_cuts)), same_cuts);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ ShardRecord shard_of(const Solver& solver) {
   const Assignment& assignment = *solver.team->assignment;
   const Rank rank = solver.report.rank;
   return {.rank = rank,
-          .pieces = {{"u", assignment.layout.block(rank, assignment.settings.grid.nx)}},
+          .pieces = {{"u", assignment.layout.block(rank, assignment.settings.grid)}},
           .bytes = 1000,
           .placement = solver.duty.placement};
 }
@@ -358,7 +358,7 @@ void Machines::advance(double now, double seconds) {
       SolverStatus& status = machine->solver->report.status;
       const Index cells =
           team->assignment->layout
-              .block(machine->solver->report.rank, team->assignment->settings.grid.nx)
+              .block(machine->solver->report.rank, team->assignment->settings.grid)
               .size();
       status.busy_seconds_per_step = seconds_per_cell * static_cast<double>(cells) / machine->speed;
       status.send_seconds_per_step = machine->sending_seconds;

@@ -185,7 +185,7 @@ void World::check_assignment(const Assignment& assignment) {
   for (Index i = 0; i < std::ssize(assignment.logged_dt); ++i)
     require(assignment.logged_dt[i] == log.at(from + i).dt, "job {} replays with another dt", job);
   const ResourceSettings& resources = assignment.settings.resources;
-  const std::array shape{assignment.layout.rows(), assignment.layout.columns()};
+  const std::array shape{assignment.layout.in_x(), assignment.layout.in_z()};
   require(shape == resources.layout.value_or(shape), "job {} left its pinned layout", job);
   require(assignment.layout.ranks() >= resources.min_workers.value_or(1),
           "job {} runs on too few workers", job);

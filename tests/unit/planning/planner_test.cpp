@@ -22,13 +22,13 @@ void expect_sound_cuts(const std::vector<Index>& cuts, Index cells) {
 }
 
 TEST(Planner, EveryWorkerCountThatFitsGetsALayout) {
-  const Case settings = case_of(30, 47, 101);
+  const Case settings = case_of(94, 30, 202);
   for (Index workers = 1; workers <= 50; ++workers) {
     const std::optional<Layout> layout = choose_layout(settings, workers, {});
     ASSERT_TRUE(layout) << workers;
     EXPECT_EQ(layout->ranks(), workers);
-    expect_sound_cuts(layout->y_cuts, 47);
-    expect_sound_cuts(layout->z_cuts, 101);
+    expect_sound_cuts(layout->x_cuts, 94);
+    expect_sound_cuts(layout->z_cuts, 202);
   }
   EXPECT_FALSE(choose_layout(settings, 53, {}));
 }

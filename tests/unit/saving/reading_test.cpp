@@ -71,13 +71,14 @@ TEST(Reading, AnyLayoutIsRestoredFromAnyOtherWithOnlyItsPartOfTheManifest) {
     return std::vector<Index>(found.begin(), found.end());
   };
   const auto random_layout = [&] {
-    return Layout{cuts(20, 1 + random() % 3), cuts(17, 1 + random() % 3)};
+    return Layout{cuts(101, 1 + random() % 3), cuts(17, 1 + random() % 3)};
   };
+  const Grid grid{1, 1, 101, 17, tanh_faces(20, 0)};
   StorageCluster cluster(9);
   for (Index trial = 0; trial < 12; ++trial) {
     const Layout from = random_layout();
     std::vector<Box> blocks;
-    for (Rank rank; rank.value < from.ranks(); ++rank) blocks.push_back(from.block(rank, 101));
+    for (Rank rank; rank.value < from.ranks(); ++rank) blocks.push_back(from.block(rank, grid));
     const Manifest manifest = cluster.save({"job", Attempt(1), Step(trial)}, blocks);
 
     const Layout to = random_layout();
@@ -85,10 +86,10 @@ TEST(Reading, AnyLayoutIsRestoredFromAnyOtherWithOnlyItsPartOfTheManifest) {
     up.erase(StorageCluster::name(trial % 9));
     for (Rank rank; rank.value < to.ranks(); ++rank) {
       const NodeName here = StorageCluster::name(rank.value);
-      const Box block = to.block(rank, 101);
+      const Box block = to.block(rank, grid);
       DatasetReader reader(manifest.part_for({block}), up, cluster.key, here, cluster.folder(here));
       ASSERT_TRUE(reads_known_values(reader, "v", block));
-      ASSERT_TRUE(reads_known_values(reader, "u", {block.y, block.z, {40, 41 + trial}}));
+      ASSERT_TRUE(reads_known_values(reader, "u", {block.y, block.z, block.x.part(trial % 2, 2)}));
       ASSERT_TRUE(reader.damage().empty());
     }
   }

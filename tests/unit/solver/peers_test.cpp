@@ -8,13 +8,13 @@ namespace millrace {
 namespace {
 
 // Takes a real step, with statistics, on a thread for each rank.
-Index most_peers(Index rows, Index columns, PressureMethod pressure) {
+Index most_peers(Index in_x, Index in_z, PressureMethod pressure) {
   const Case settings = parse_case(
-      fmt::format("[grid]\nsize = [6.0, 2.0, 3.0]\ncells = [8, {}, {}]\n[flow]\nre_bulk = 2800\n"
+      fmt::format("[grid]\nsize = [6.0, 2.0, 3.0]\ncells = [{}, 4, {}]\n[flow]\nre_bulk = 2800\n"
                   "[time]\nsteps = 1\n[statistics]\nstart_time = 0\nevery_steps = 1\n",
-                  2 * rows, 2 * columns),
+                  kThinnestBlock * in_x, kThinnestBlock * in_z),
       "test.toml");
-  const Layout layout = Layout::even(settings.grid, rows, columns, pressure, Scheme::rk3_one_solve);
+  const Layout layout = Layout::even(settings.grid, in_x, in_z, pressure, Scheme::rk3_one_solve);
   std::vector<Index> peers(layout.ranks());
   run_in_process(layout, 1, [&](Team& team) {
     Simulation simulation(settings, team);
@@ -29,12 +29,12 @@ Index most_peers(Index rows, Index columns, PressureMethod pressure) {
   return std::ranges::max(peers);
 }
 
-// Set MILLRACE_PEERS_ROWS=28 for the 3,976 ranks of the largest planned job.
+// Set MILLRACE_PEERS_IN_Z=52 for the 4,004 ranks of the largest planned job.
 TEST(Peers, NoRankOfAWideJobHasMoreThanTheLimit) {
-  const char* setting = std::getenv("MILLRACE_PEERS_ROWS");
-  const Index rows = setting != nullptr ? std::stol(setting) : 2;
+  const char* setting = std::getenv("MILLRACE_PEERS_IN_Z");
+  const Index in_z = setting != nullptr ? std::stol(setting) : 2;
   for (const auto pressure : {PressureMethod::transpose2, PressureMethod::surface}) {
-    const Index peers = most_peers(rows, 142, pressure);
+    const Index peers = most_peers(77, in_z, pressure);
     RecordProperty(name_of(pressure), static_cast<int>(peers));
     EXPECT_LE(peers, kMostPeers);
   }

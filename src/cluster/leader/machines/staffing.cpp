@@ -100,7 +100,7 @@ std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& ch
 
 bool have_same_blocks(const Layout& a, const Layout& b, const Grid& grid) {
   for (Rank rank; rank.value < a.ranks(); ++rank)
-    if (a.block(rank, grid.nx) != b.block(rank, grid.nx)) return false;
+    if (a.block(rank, grid) != b.block(rank, grid)) return false;
   return true;
 }
 
@@ -108,7 +108,7 @@ bool have_same_blocks(const Layout& a, const Layout& b, const Grid& grid) {
 
 const Layout* layout_for(const Cluster& cluster, Job& job, Index count) {
   const Layout* const last = job.next.attempt ? &job.next.attempt->layout : nullptr;
-  const bool has_as_many = last != nullptr && last->ranks() == count;
+  const bool has_as_many = last != nullptr && last->upright && last->ranks() == count;
   if (has_as_many && !job.spec().settings.resources.layout) return last;
   const auto [entry, is_new] = job.layouts.try_emplace(count);
   if (is_new) {

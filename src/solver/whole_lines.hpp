@@ -1,0 +1,34 @@
+// Reading upright blocks from a field that is stored in whole lines along x.
+//
+// Storage is checked in chunks of 16 kB, so a block that took its own short piece of each line
+// would fetch the whole field many times over. Instead the ranks in line along x each read whole
+// lines at a share of the heights, and hand each other their pieces.
+#pragma once
+
+#include <optional>
+
+#include "grid/view.hpp"
+#include "messages/all_to_all.hpp"
+#include "saving/dataset.hpp"
+
+namespace millrace::inline solver {
+
+class WholeLines : public ArraySource {
+ public:
+  // `source` gives arrays on `grid` from the dataset of `stored`, and is used as it is unless that
+  // is whole in x. Every rank constructs it at the same point.
+  WholeLines(ArraySource& source, const Manifest& stored, const Grid& grid, Team& team);
+
+  // The ranks along x read their own blocks together: the same arrays, at the same heights.
+  void read(std::string_view name, const View& into) override;
+
+ private:
+  void exchange(std::string_view name, const View& into, Index round, Index rounds);
+
+  ArraySource& source_;
+  const Grid& grid_;
+  Team& team_;
+  std::optional<AllToAll> along_x_;
+};
+
+}  // namespace millrace::inline solver
