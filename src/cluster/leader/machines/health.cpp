@@ -105,7 +105,6 @@ void forget_dead_workers(Cluster& cluster) {
   for (auto& [name, worker] : cluster.workers) {
     WorkerRecord& record = worker.record;
     if (!record.down || record.drained) continue;
-    if (record.down_since == 0) record.down_since = cluster.date;  // an older build stored none
     if (cluster.date - record.down_since > kForgetAfterSeconds && !reason_to_keep(cluster, worker))
       dead.push_back(name);
   }
