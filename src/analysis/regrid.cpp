@@ -90,7 +90,7 @@ class Regridded : public ArraySource {
       : from_(from),
         arrays_(arrays),
         to_(settings.grid),
-        factor_(velocity_factor(from.bulk_velocity, settings.flow)) {}
+        factor_(velocity_factor(from.bulk_velocity, settings)) {}
 
   void read(std::string_view name, const View& into) override {
     if (name != "u" && name != "v" && name != "w") fail("a start field has no array {}", name);
@@ -156,7 +156,9 @@ class Regridded : public ArraySource {
 
 }  // namespace
 
-double velocity_factor(double bulk_velocity, const FlowSettings& flow) {
+double velocity_factor(double bulk_velocity, const Case& settings) {
+  if (settings.initial.scale) return *settings.initial.scale;
+  const FlowSettings& flow = settings.flow;
   const bool known = bulk_velocity != 0 && flow.expected_bulk_velocity != 0;
   return known ? flow.expected_bulk_velocity / bulk_velocity : 1;
 }

@@ -8,9 +8,9 @@
 
 namespace millrace::inline analysis {
 
-// The factor that brings a flow whose expected bulk velocity was `bulk_velocity` to that of
-// `flow`. It is 1 if either is 0, which also stands for unknown.
-double velocity_factor(double bulk_velocity, const FlowSettings& flow);
+// The case's initial.scale, or else the factor that brings a flow whose expected bulk velocity was
+// `bulk_velocity` to the case's. That is 1 if either is 0, which also stands for unknown.
+double velocity_factor(double bulk_velocity, const Case& settings);
 
 // "u", "v" and "w" on the case's grid and in the walls' frame, from `arrays`, which must outlive
 // the result. Interpolation is cubic, and exact along an axis that the grids share. A smaller box

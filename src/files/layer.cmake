@@ -1,5 +1,6 @@
 find_library(HDF5_HIGH_LEVEL NAMES hdf5_serial_hl hdf5_hl REQUIRED)
-target_link_libraries(files PRIVATE ${HDF5_HIGH_LEVEL})
+pkg_check_modules(lzf REQUIRED IMPORTED_TARGET liblzf)
+target_link_libraries(files PRIVATE ${HDF5_HIGH_LEVEL} PkgConfig::lzf)
 
 # The report's page and script are compiled in.
 set(page_folder ${CMAKE_SOURCE_DIR}/src/files/report/page)

@@ -117,12 +117,13 @@ class Run {
     if (!input_.settings.resources.workers) input_.workers = record_.workers;
   }
 
-  void check_start() const {
+  void check_start() {
     if (input_.settings.initial.kind == StartKind::job)
       throw BadInput(
           "initial.kind = \"job\" needs the cluster that holds that job, so use submit; or use "
           "kind = \"file\" with the path of its final.h5");
-    check_initial_file(input_);
+    field_ = open_initial_file(input_);
+    if (field_) field_->check_values();
   }
 
   File lock_folder() const {
@@ -160,7 +161,7 @@ class Run {
 
   void submit(Client& client) {
     try {
-      record_.job = submit_case(client, input_, record_.request_id);
+      record_.job = submit_case(client, input_, std::exchange(field_, {}), record_.request_id);
     } catch (const BadInput&) {
       forget_and_rethrow();
     } catch (const Refused&) {
@@ -234,6 +235,7 @@ class Run {
   LocalCluster cluster_;
   Path record_file_;
   RunRecord record_;
+  std::optional<StartField> field_;  // until it is submitted
 };
 
 }  // namespace

@@ -6,9 +6,10 @@
 
 #include "base/build.hpp"
 #include "base/json.hpp"
+#include "case/case_file.hpp"
 #include "cli/text.hpp"
 #include "cluster/client/transfer.hpp"
-#include "files/import/start_field.hpp"
+#include "files/import/start_checks.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -34,6 +35,19 @@ bool needs_upload(Client& client, Json request) {
   return !client.post("/v1/jobs", request).contains("job");
 }
 
+// Without a scale, a job's field is brought to the case's units.
+void check_scaled_parent(Client& client, const Case& settings) {
+  const InitialSettings& initial = settings.initial;
+  if (initial.kind != StartKind::job || !initial.scale) return;
+  const std::string text = client.get(job_path(initial.job)).at("case");
+  const Case parent = parse_case(text, "the case of job " + initial.job);
+  try {
+    require_right_units(parent.flow.expected_bulk_velocity, settings);
+  } catch (const std::runtime_error& error) {
+    fail<BadInput>("cannot start from job {}: {}", initial.job, error.what());
+  }
+}
+
 }  // namespace
 
 std::string new_request_id() { return to_hex(random_bytes(12)); }
@@ -44,19 +58,20 @@ Json case_request(const CaseInput& input) {
   return request;
 }
 
-void check_initial_file(const CaseInput& input) {
-  if (input.settings.initial.kind == StartKind::file)
-    open_start_field(input.initial_file(), input.settings);
+std::optional<StartField> open_initial_file(const CaseInput& input) {
+  if (input.settings.initial.kind != StartKind::file) return std::nullopt;
+  return open_start_field(input.initial_file(), input.settings);
 }
 
-std::string submit_case(Client& client, const CaseInput& input, const std::string& request_id) {
+std::string submit_case(Client& client, const CaseInput& input,
+                        const std::optional<StartField>& field, const std::string& request_id) {
   Json request = case_request(input);
   request["request_id"] = request_id;
-  if (input.settings.initial.kind == StartKind::file) {
+  check_scaled_parent(client, input.settings);
+  if (field && needs_upload(client, request)) {
     const std::uint64_t fingerprint = start_fingerprint(input);
-    const StartField field = open_start_field(input.initial_file(), input.settings);
-    if (needs_upload(client, request))
-      request["upload"] = upload_velocity(client, field.grid, *field.arrays, fingerprint);
+    field->check_values();
+    request["upload"] = upload_velocity(client, field->grid, *field->arrays, fingerprint);
   }
   const Json answer = client.post("/v1/jobs", request);
   remark_warnings(answer.at("warnings"));

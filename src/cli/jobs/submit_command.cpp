@@ -18,7 +18,7 @@ void submit(const SubmitOptions& options) {
   Client client(cluster_folder(options.cluster));
   const std::string id = options.request_id.empty() ? new_request_id() : options.request_id;
   try {
-    fmt::print("{}\n", submit_case(client, input, id));
+    fmt::print("{}\n", submit_case(client, input, open_initial_file(input), id));
   } catch (const Unreachable& error) {
     fail(
         "{}\nThe job may have been accepted. To try again without running it twice, add "

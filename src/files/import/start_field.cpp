@@ -2,7 +2,9 @@
 
 #include <cmath>
 
+#include "analysis/regrid.hpp"
 #include "base/error.hpp"
+#include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
 
 namespace millrace::inline files {
@@ -11,11 +13,33 @@ namespace {
 // Coordinates are often stored in single precision.
 constexpr double kRounding = 2e-6;
 
+[[noreturn]] void refuse(const Path& path, const std::exception& cause) {
+  fail<BadInput>("cannot start from {}: {}", path.string(), cause.what());
+}
+
 // Holds any format to what a start needs.
 class CheckedField : public ArraySource {
  public:
-  CheckedField(std::shared_ptr<ArraySource> arrays, Path path, double factor)
-      : arrays_(std::move(arrays)), path_(std::move(path)), factor_(factor) {}
+  // The solvers apply initial.scale, as they do to a job's field.
+  CheckedField(const FoundField& found, Path path, const Case& settings)
+      : arrays_(found.arrays),
+        grid_(found.grid),
+        path_(std::move(path)),
+        settings_(settings),
+        factor_(settings.initial.scale ? 1 : velocity_factor(found.bulk_velocity, settings)) {}
+
+  void check_values() {
+    if (is_checked_) return;
+    try {
+      arrays_->require_whole();
+      require_plausible(survey_of(grid_, *this), settings_);
+    } catch (const BadInput&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      refuse(path_, error);
+    }
+    is_checked_ = true;
+  }
 
   void read(std::string_view name, const View& into) override {
     try {
@@ -37,9 +61,12 @@ class CheckedField : public ArraySource {
   }
 
  private:
-  std::shared_ptr<ArraySource> arrays_;
+  std::shared_ptr<StoredVelocity> arrays_;
+  Grid grid_;
   Path path_;
+  Case settings_;
   double factor_;
+  bool is_checked_ = false;
 };
 
 void check_grid(const Grid& grid) {
@@ -78,9 +105,10 @@ StartField open_start_field(const Path& path, const Case& settings) {
                                                            : open_field_file(path, settings);
     check_grid(found.grid);
     snap(found.grid, settings.grid);
-    return {found.grid, std::make_shared<CheckedField>(found.arrays, path, found.factor)};
+    const auto field = std::make_shared<CheckedField>(found, path, settings);
+    return {found.grid, field, [field] { field->check_values(); }};
   } catch (const std::runtime_error& error) {
-    fail<BadInput>("cannot start from {}: {}", path.string(), error.what());
+    refuse(path, error);
   }
 }
 

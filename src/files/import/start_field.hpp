@@ -1,6 +1,7 @@
 // Reading a user's field to start a run from.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/file.hpp"
@@ -11,13 +12,16 @@ namespace millrace::inline files {
 
 struct StartField {
   Grid grid;  // the case's, unless the file has coordinates that differ from it
-  // "u", "v" (without the upper wall) and "w" over grid.cells(), in the walls' frame. A read throws
-  // BadInput if it meets a value that is not finite.
+  // "u", "v" (without the upper wall) and "w" over grid.cells(), in the walls' frame and before
+  // initial.scale. A read throws BadInput if it meets a value that is missing or not finite.
   std::shared_ptr<ArraySource> arrays;
+  // Reads the values, the first time, and throws BadInput if they cannot be a flow of the case.
+  std::function<void()> check_values;
 };
 
-// `path` is an HDF5 field file, or a folder of CaNS restart files. A file that millrace exported
-// under another forcing is rescaled to the case's bulk velocity. Throws BadInput.
+// `path` is an HDF5 field file, or a folder of CaNS restart files. Unless the case gives a scale, a
+// file that millrace exported under another forcing is rescaled to the case's bulk velocity. Throws
+// BadInput.
 StartField open_start_field(const Path& path, const Case& settings);
 
 }  // namespace millrace::inline files

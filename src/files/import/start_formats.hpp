@@ -8,10 +8,16 @@ namespace millrace::inline files {
 // A file that claims more is refused before anything is allocated for it.
 inline constexpr Index kMostCellsInStartField = Index{1} << 17;  // along an axis
 
+class StoredVelocity : public ArraySource {
+ public:
+  // Throws the cause if the files show that a part is absent, or is of another time.
+  virtual void require_whole() const = 0;
+};
+
 struct FoundField {
   Grid grid;  // not yet checked
-  std::shared_ptr<ArraySource> arrays;
-  double factor = 1;  // for the velocities
+  std::shared_ptr<StoredVelocity> arrays;
+  double bulk_velocity = 0;  // as the case that wrote it expected; 0 if unknown
 };
 
 // Each throws the cause, in words that follow the file's name.

@@ -1,9 +1,10 @@
 // Reading the restart files of CaNS, whose y is spanwise and whose z is wall-normal.
 //
-// Each of fld_u.bin, fld_v.bin and fld_w.bin holds float64 values in millrace's order, then the
+// Each of fld_u.bin, fld_v.bin and fld_w.bin holds real values in millrace's order, then the
 // time and the step; older versions join u, v, w and p in fld.bin. A velocity sits on its cell's
 // upper face. grid.bin holds four arrays along the wall-normal axis, of which the last is the upper
-// faces. geometry.out gives the cells and lengths.
+// faces. geometry.out gives the cells and lengths. Nothing says whether the reals are float64 or
+// float32, but the sizes of the files fit only one.
 #include <fcntl.h>
 
 #include <array>
@@ -17,7 +18,6 @@
 namespace millrace::inline files {
 namespace {
 
-constexpr Index kValueBytes = sizeof(double);
 constexpr Index kTrailingValues = 2;
 constexpr Index kJoinedFields = 4;
 constexpr Index kGridArrays = 4;
@@ -34,16 +34,29 @@ File open_part(const Path& path) {
   return {path, O_RDONLY};
 }
 
+// A file of reals that each have `width` bytes.
+struct Reals {
+  File file;
+  Index width;
+
+  void read(Index first, std::span<double> into) const {
+    if (width == sizeof(double)) return file.read_at(first * width, writable_bytes_of(into));
+    std::vector<float> singles(into.size());
+    file.read_at(first * width, writable_bytes_of(std::span(singles)));
+    std::ranges::copy(singles, into.begin());
+  }
+};
+
 // In half-heights.
-Grid grid_of(const Path& folder, const Grid& wanted) {
-  const File file = open_part(folder / "grid.bin");
-  const Index ny = file.size() / (kGridArrays * kValueBytes);
-  if (ny < 2 || ny > kMostCellsInStartField || file.size() != ny * kGridArrays * kValueBytes)
-    fail("grid.bin has {} bytes, which is not four float64 arrays along z", file.size());
+Grid grid_of(const Path& folder, const Grid& wanted, Index width) {
+  const Reals reals{open_part(folder / "grid.bin"), width};
+  const Index bytes = reals.file.size();
+  const Index ny = bytes / (kGridArrays * width);
+  if (ny < 2 || ny > kMostCellsInStartField || bytes != ny * kGridArrays * width)
+    fail("grid.bin has {} bytes, which is not four arrays along z", bytes);
   Grid grid = wanted;
   grid.y_faces.assign(ny + 1, 0);
-  file.read_at((kGridArrays - 1) * ny * kValueBytes,
-               writable_bytes_of(std::span(grid.y_faces).subspan(1)));
+  reals.read((kGridArrays - 1) * ny, std::span(grid.y_faces).subspan(1));
   const double half_height = grid.y_faces.back() / 2;
   for (double& face : grid.y_faces) face = face / half_height - 1;
 
@@ -63,32 +76,32 @@ Grid grid_of(const Path& folder, const Grid& wanted) {
 
 // Where one component's values are.
 struct Component {
-  File file;
+  Reals reals;
   Index first_value;
 };
 
 // `place` counts CaNS's own u, v and w.
-Component open_component(const Path& folder, const Grid& grid, Index place) {
+Component open_component(const Path& folder, const Grid& grid, Index width, Index place) {
   const bool joined =
       std::filesystem::exists(folder / "fld.bin") && !std::filesystem::exists(folder / "fld_w.bin");
   File file = open_part(folder / (joined ? "fld.bin" : fmt::format("fld_{}.bin", "uvw"[place])));
-  const Index bytes =
-      ((joined ? kJoinedFields : 1) * grid.points() + kTrailingValues) * kValueBytes;
+  const Index bytes = ((joined ? kJoinedFields : 1) * grid.points() + kTrailingValues) * width;
   if (file.size() != bytes)
-    fail(
-        "{} has {} bytes, but {} x {} x {} cells in double precision need {}. Without "
-        "geometry.out in the folder, the cells in x and across are the case's",
-        file.path().filename().string(), file.size(), grid.nx, grid.nz, grid.ny(), bytes);
-  return {std::move(file), joined ? place * grid.points() : 0};
+    fail("{} has {} bytes, but {} x {} x {} cells need {}{}", file.path().filename().string(),
+         file.size(), grid.nx, grid.nz, grid.ny(), bytes,
+         std::filesystem::exists(folder / "geometry.out")
+             ? ""
+             : " (without geometry.out, the cells along the walls are the case's)");
+  return {{std::move(file), width}, joined ? place * grid.points() : 0};
 }
 
-class CansRestart : public ArraySource {
+class CansRestart : public StoredVelocity {
  public:
-  CansRestart(const Path& folder, Grid grid)
+  CansRestart(const Path& folder, Grid grid, Index width)
       : grid_(std::move(grid)),
-        u_(open_component(folder, grid_, 0)),
-        v_(open_component(folder, grid_, 2)),
-        w_(open_component(folder, grid_, 1)),
+        u_(open_component(folder, grid_, width, 0)),
+        v_(open_component(folder, grid_, width, 2)),
+        w_(open_component(folder, grid_, width, 1)),
         line_(grid_.nx) {
     wall_velocity_ = find_wall_velocity();
   }
@@ -103,14 +116,26 @@ class CansRestart : public ArraySource {
     for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
       for (Index k = into.box.z.begin; k < into.box.z.end; ++k) {
         const Index line = before("v", j, grid_.ny()) * grid_.nz + before("w", k, grid_.nz);
-        from.file.read_at((from.first_value + line * grid_.nx) * kValueBytes,
-                          writable_bytes_of(std::span(line_)));
+        from.reals.read(from.first_value + line * grid_.nx, line_);
         if (name == "u") {
           std::rotate(line_.rbegin(), line_.rbegin() + 1, line_.rend());
           for (double& u : line_) u -= wall_velocity_;
         }
         std::copy_n(line_.begin() + into.box.x.begin, into.box.x.size(), into.line(j, k));
       }
+  }
+
+  void require_whole() const override {
+    const auto moment = [](const Component& component) {
+      const Reals& reals = component.reals;
+      std::array<double, kTrailingValues> time_and_step{};
+      reals.read(reals.file.size() / reals.width - kTrailingValues, time_and_step);
+      return time_and_step;
+    };
+    for (const Component* other : {&v_, &w_})
+      if (moment(*other) != moment(u_))
+        fail("fld_u.bin is of step {}, but {} is of step {}", moment(u_)[1],
+             other->reals.file.path().filename().string(), moment(*other)[1]);
   }
 
  private:
@@ -144,8 +169,20 @@ class CansRestart : public ArraySource {
 }  // namespace
 
 FoundField open_cans_restart(const Path& folder, const Grid& wanted) {
-  const Grid grid = grid_of(folder, wanted);
-  return {grid, std::make_shared<CansRestart>(folder, grid)};
+  const auto open = [&](Index width) -> FoundField {
+    const Grid grid = grid_of(folder, wanted, width);
+    return {grid, std::make_shared<CansRestart>(folder, grid, width)};
+  };
+  try {
+    return open(sizeof(double));
+  } catch (const std::runtime_error& as_double) {
+    try {
+      return open(sizeof(float));
+    } catch (const std::runtime_error& as_single) {
+      if (std::string_view(as_double.what()) == as_single.what()) throw;
+      fail("in double precision, {}. In single precision, {}", as_double.what(), as_single.what());
+    }
+  }
 }
 
 }  // namespace millrace::inline files

@@ -1,23 +1,65 @@
 // Reading a field file.
+#include <fcntl.h>
 #include <fmt/ranges.h>
 
-#include "analysis/regrid.hpp"
+#include <cmath>
+
 #include "base/error.hpp"
 #include "files/export/writers.hpp"
 #include "files/import/start_formats.hpp"
+#include "files/import/stored_component.hpp"
 
 namespace millrace::inline files {
 namespace {
+
+// Of a cell: what coordinates may have lost by being written as text.
+constexpr double kCoarseRounding = 0.05;
+constexpr double kSingleRounding = 2e-7;
 
 hdf5::Reader open_hdf5(const Path& path) {
   try {
     return hdf5::Reader(path);
   } catch (const std::runtime_error& error) {
+    std::string start(6, '\0');
+    if (const File file(path, O_RDONLY); file.size() >= std::ssize(start))
+      file.read_at(0, writable_bytes_of(std::span(start)));
+    if (start.starts_with("CDF")) fail("it is a netCDF-3 file; convert it with `nccopy -k nc4`");
+    if (start == "MATLAB") fail("it is a MATLAB file that is not HDF5; save it with -v7.3");
     fail("it cannot be opened as an HDF5 file ({})", error.what());
   }
 }
 
-class FieldFile : public ArraySource {
+using Positions = std::optional<std::vector<double>>;
+
+double spacing_of(const std::vector<double>& positions) {
+  return (positions.back() - positions.front()) / static_cast<double>(positions.size() - 1);
+}
+
+// The length of a periodic direction, if the file gives its centres or faces.
+std::optional<double> period_of(char axis, const Positions& centres, const Positions& faces) {
+  if (!centres && !faces) return std::nullopt;
+  const std::vector<double>& given = centres ? *centres : *faces;
+  const double spacing = spacing_of(given);
+  const double tolerance = kCoarseRounding * std::abs(spacing) +
+                           kSingleRounding * (std::abs(given.front()) + std::abs(given.back()));
+  for (std::size_t n = 0; n < given.size(); ++n) {
+    if (!(std::abs(given[n] - given[0] - static_cast<double>(n) * spacing) <= tolerance))
+      fail("its coordinates in {} must be evenly spaced, but number {} is {}", axis, n, given[n]);
+    if (centres && faces && !(std::abs(given[n] - spacing / 2 - (*faces)[n]) <= tolerance))
+      fail("{0}_face must be each cell's lower face, but {0}[{1}] is {2} and {0}_face[{1}] is {3}",
+           axis, n, given[n], (*faces)[n]);
+  }
+  return spacing * static_cast<double>(given.size());
+}
+
+void require_within_faces(const std::vector<double>& y, const std::vector<double>& faces) {
+  for (std::size_t j = 0; j < y.size(); ++j)
+    if (faces[j] < faces[j + 1] && !(faces[j] < y[j] && y[j] < faces[j + 1]))
+      fail("y[{}] is {}, which is not between its faces at {} and {}", j, y[j], faces[j],
+           faces[j + 1]);
+}
+
+class FieldFile : public StoredVelocity {
  public:
   explicit FieldFile(const Path& path) : file_(open_hdf5(path)) {
     if (const double format = file_.number("millrace_format").value_or(0); format > kFileFormat)
@@ -26,40 +68,39 @@ class FieldFile : public ArraySource {
     if (file_.number("whole_field") == 0)
       fail("it holds only part of a field; export it again without a box or a stride");
     for (const char* name : {"u", "v", "w"}) {
-      const auto dataset = file_.find(name);
-      if (!dataset) fail("it has no dataset \"{}\"; a start field needs u, v and w", name);
-      if (!dataset->holds_numbers()) fail("\"{}\" must hold real numbers", name);
-      velocity_.emplace(name, *dataset);
+      const auto variable = Hdf5Variable::find(file_, name);
+      if (!variable) fail("it has no dataset \"{}\"; a start field needs u, v and w", name);
+      velocity_.emplace(name, *variable);
     }
   }
 
   void read(std::string_view name, const View& into) override {
-    const Box& box = into.box;
-    values_.resize(box.size());
-    velocity_.at(std::string(name)).read({box.y, box.z, box.x}, values_.data());
-    copy_overlap(ConstView::packed(values_.data(), box), into);
+    velocity_.at(std::string(name)).read(into);
+  }
+
+  void require_whole() const override {
+    for (const auto& [name, component] : velocity_) component.variable().require_written();
   }
 
   Grid grid(const Grid& wanted) const {
     const hdf5::Shape shape = velocity_.at("u").shape();
-    const auto unfit = [](Index size) { return size < 2 || size > kMostCellsInStartField; };
-    if (shape.size() != 3 || std::any_of(shape.begin(), shape.end(), unfit))
-      fail("u has shape ({}), but needs (ny, nz, nx), each from 2 to {}", fmt::join(shape, ", "),
-           kMostCellsInStartField);
-    const auto x = either("x", "x_face", shape[2]), z = either("z", "z_face", shape[1]);
-    const auto y = coordinates("y", shape[0]), y_face = coordinates("y_face", shape[0] + 1);
-    if ((!y_face && shape[0] != wanted.ny()) || (!z && shape[1] != wanted.nz) ||
-        (!x && shape[2] != wanted.nx))
+    // A v that lacks a wall must not pass for a fault of y_face.
+    if (shape[0] == wanted.ny()) require_shapes(shape);
+    const auto lx = period_of('x', coordinates("x", "v", 2), coordinates("x_face", "u", 2));
+    const auto lz = period_of('z', coordinates("z", "v", 1), coordinates("z_face", "w", 1));
+    const auto y = coordinates("y", "u", 0), y_face = coordinates("y_face", "v", 0);
+    if ((!y_face && shape[0] != wanted.ny()) || (!lz && shape[1] != wanted.nz) ||
+        (!lx && shape[2] != wanted.nx))
       fail(
           "u has shape ({}), but the case's grid needs (ny, nz, nx) = ({}, {}, {}). A field on "
           "another grid needs the coordinates x, y_face and z",
           fmt::join(shape, ", "), wanted.ny(), wanted.nz, wanted.nx);
+    require_shapes(shape);
     if (y && !y_face && !same_positions(*y, centre_heights(wanted, wanted.cells().y)))
       fail("its y is not that of the case's grid, so it needs y_face too");
-    require_shape("v", {shape[0] + 1, shape[1], shape[2]}, "(ny + 1, nz, nx), with both walls");
-    require_shape("w", shape, "(ny, nz, nx)");
-    return {.lx = x ? period(*x) : wanted.lx,
-            .lz = z ? period(*z) : wanted.lz,
+    if (y && y_face) require_within_faces(*y, *y_face);
+    return {.lx = lx.value_or(wanted.lx),
+            .lz = lz.value_or(wanted.lz),
             .nx = shape[2],
             .nz = shape[1],
             .y_faces = y_face.value_or(wanted.y_faces)};
@@ -68,44 +109,48 @@ class FieldFile : public ArraySource {
   double bulk_velocity() const { return file_.number("expected_bulk_velocity").value_or(0); }
 
  private:
-  using Positions = std::optional<std::vector<double>>;
-
-  static double period(const std::vector<double>& positions) {
-    const auto count = static_cast<double>(positions.size());
-    return (positions.back() - positions.front()) * count / (count - 1);
+  void require_shapes(const hdf5::Shape& shape) const {
+    require_shape("v", {shape[0] + 1, shape[1], shape[2]}, "(ny + 1, nz, nx), with both walls");
+    require_shape("w", shape, "(ny, nz, nx)");
   }
 
   void require_shape(const std::string& name, const hdf5::Shape& needed,
                      std::string_view form) const {
     if (const hdf5::Shape shape = velocity_.at(name).shape(); shape != needed)
-      fail("{} has shape ({}), but needs ({}), which is {}", name, fmt::join(shape, ", "),
-           fmt::join(needed, ", "), form);
+      fail(
+          "{} has shape ({}), but needs ({}), which is {}, where u is (ny, nz, nx) and y is across "
+          "the channel",
+          name, fmt::join(shape, ", "), fmt::join(needed, ", "), form);
   }
 
-  Positions coordinates(const std::string& name, Index count) const {
-    const auto dataset = file_.find(name);
-    if (!dataset) return std::nullopt;
-    if (dataset->shape() != hdf5::Shape{count} || !dataset->holds_numbers())
-      fail("{} has shape ({}), but u's shape as (ny, nz, nx) needs {} numbers", name,
-           fmt::join(dataset->shape(), ", "), count);
-    return dataset->read_all();
-  }
-
-  Positions either(const std::string& name, const std::string& other, Index count) const {
-    Positions found = coordinates(name, count);
-    return found ? found : coordinates(other, count);
+  // Those of that name or else, under any name, those on that axis of a component that sits at
+  // them.
+  Positions coordinates(const std::string& name, const std::string& component, Index which) const {
+    const Hdf5Variable::Axis& axis = velocity_.at(component).axis(which);
+    auto variable = Hdf5Variable::find(file_, name);
+    const bool is_shared = std::ranges::all_of(velocity_, [&](const auto& other) {
+      return other.second.axis(which).coordinate == axis.coordinate;
+    });
+    // What all three components share can only be centres.
+    const bool fits = name.ends_with("_face") ? !is_shared : !axis.coordinate.ends_with("_face");
+    if (!variable && !axis.coordinate.empty() && fits)
+      variable = Hdf5Variable::find(file_, axis.coordinate);
+    if (!variable) return std::nullopt;
+    if (variable->shape() != hdf5::Shape{axis.size})
+      fail("{} has shape ({}), but the shape of {}, as (y, z, x), needs {} numbers",
+           variable->name(), fmt::join(variable->shape(), ", "), component, axis.size);
+    return variable->read_all();
   }
 
   hdf5::Reader file_;
-  std::map<std::string, hdf5::Dataset> velocity_;
-  std::vector<double> values_;
+  std::map<std::string, StoredComponent> velocity_;
 };
 
 }  // namespace
 
 FoundField open_field_file(const Path& path, const Case& settings) {
   const auto file = std::make_shared<FieldFile>(path);
-  return {file->grid(settings.grid), file, velocity_factor(file->bulk_velocity(), settings.flow)};
+  return {file->grid(settings.grid), file, file->bulk_velocity()};
 }
 
 }  // namespace millrace::inline files

@@ -1,0 +1,47 @@
+// A dataset in a user's file, read as netCDF, xarray, h5py and MATLAB mean it.
+#pragma once
+
+#include "files/hdf5.hpp"
+
+namespace millrace::inline files {
+
+class Hdf5Variable {
+ public:
+  // An axis of the dataset. Those of length 1 are left out: a single time, or the rows of a vector.
+  struct Axis {
+    Index size = 0;
+    Index chunk = 0;         // 0 unless the dataset is stored in chunks
+    std::string name;        // empty if it has none
+    std::string coordinate;  // the dataset that is attached to it, if any
+  };
+
+  // Nothing if the file has no such dataset. Throws the cause if it has one that cannot be read.
+  static std::optional<Hdf5Variable> find(const hdf5::Reader& file, const std::string& name);
+
+  const std::string& name() const { return name_; }
+  const std::vector<Axis>& axes() const { return axes_; }
+  hdf5::Shape shape() const;
+  // Throws if its writer left any of it out. The library would give zeros there.
+  void require_written() const;
+
+  // `part` has a range for each of axes(). Values are unpacked by scale_factor and add_offset.
+  // Throws if one is marked as missing.
+  void read(const std::vector<Range>& part, std::span<double> values) const;
+  std::vector<double> read_all() const;
+
+ private:
+  Hdf5Variable(hdf5::Dataset dataset, std::string name);
+  void read_conventions();
+  [[noreturn]] void refuse_missing(const std::vector<Range>& part, Index place, double value) const;
+
+  hdf5::Dataset dataset_;
+  std::string name_;
+  hdf5::Object creation_;
+  hdf5::Shape stored_shape_;
+  std::vector<Axis> axes_;
+  double factor_ = 1, offset_ = 0;
+  std::vector<double> missing_;
+  double lowest_, highest_;  // that are valid
+};
+
+}  // namespace millrace::inline files

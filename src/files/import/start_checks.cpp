@@ -1,0 +1,91 @@
+#include "files/import/start_checks.hpp"
+
+#include <cmath>
+
+#include "base/error.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+// In bulk velocities. A laminar flow's greatest speed is 1.5.
+constexpr double kHighestSpeed = 5;
+// As a root mean square; where it is largest, such a change is as much as the bulk velocity.
+constexpr double kLargestProjection = 0.5;
+constexpr double kAtRest = 0.02;
+
+// The ratios of the field's bulk velocity to the case's that pass for the same units. An imposed
+// flow rate makes up the difference in one step, but a pressure gradient may rightly have far to
+// go.
+bool has_right_units(double ratio, const Case& settings) {
+  const FlowSettings& flow = settings.flow;
+  if (flow.bulk_velocity) return ratio > 0.3 && ratio < 1.95;
+  if (settings.initial.scale || flow.viscosity == 0 || std::abs(ratio) < kAtRest) return true;
+  const double laminar = flow.pressure_gradient.value_or(0) / (3 * flow.viscosity);
+  return ratio > 0.2 && ratio < std::max(3.0, 2 * laminar / flow.expected_bulk_velocity);
+}
+
+void require_two_walls(const std::vector<double>& mean_u, double rest) {
+  const auto [lowest, highest] = std::ranges::minmax(mean_u);
+  const double difference = std::abs(mean_u.back() - mean_u.front());
+  if (difference > std::max({0.6 * (highest - lowest), 0.3 * std::max(highest, -lowest), rest}))
+    fail(
+        "the mean of u is {:.3g} in the lowest cells and {:.3g} in the highest, so it is a half "
+        "channel, or has a moving wall, or is incomplete. This case has two walls at rest",
+        mean_u.front(), mean_u.back());
+}
+
+}  // namespace
+
+void require_right_units(double bulk_velocity, const Case& settings) {
+  const double expected = settings.flow.expected_bulk_velocity;
+  const double scaled = bulk_velocity * settings.initial.scale.value_or(1);
+  if (expected == 0 || has_right_units(scaled / expected, settings)) return;
+  const std::string remedy =
+      std::abs(bulk_velocity) < 1e-3 * std::abs(expected)
+          ? "A start needs the mean flow too, in the walls' frame"
+          : fmt::format("If it is in other units, such as wall units, set initial.scale = {:.4g}",
+                        expected / bulk_velocity);
+  fail("its bulk velocity is {:.4g}{}, but the case's is {}{:.4g}. {}{}", scaled,
+       settings.initial.scale ? " after initial.scale" : "",
+       settings.flow.bulk_velocity ? "" : "about ", expected, remedy,
+       settings.flow.bulk_velocity ? "" : "; if it is meant, set initial.scale = 1");
+}
+
+void require_plausible(const Survey& survey, const Case& settings) {
+  if (survey.is_transposed)
+    fail(
+        "it is free of divergence only with x and z exchanged, so its axes are (ny, nx, nz); store "
+        "it as (ny, nz, nx), or name its dimensions");
+  const double scale = settings.initial.scale.value_or(1);
+  const double expected = std::abs(settings.flow.expected_bulk_velocity);
+  if (settings.flow.bulk_velocity == 0.0 && std::abs(survey.bulk_velocity) > survey.rms_u / 2)
+    fail("its bulk velocity is {:.4g}, but the case's is 0", scale * survey.bulk_velocity);
+  // Without a mean flow there is nothing else to measure a field against.
+  if (expected == 0) return;
+  const double bulk = std::max(expected, scale * std::abs(survey.bulk_velocity));
+
+  if (const auto& [name, j, k, i, value] = survey.spike;
+      scale * std::abs(value) > kHighestSpeed * bulk)
+    fail(
+        "{}[{}, {}, {}] is {:g}, which is {:.3g} times the bulk velocity and unlike its "
+        "neighbours. "
+        "It may stand for a missing value",
+        name, j, k, i, value, scale * std::abs(value) / bulk);
+  const auto planes = static_cast<double>(survey.mean_u.size());
+  if (survey.empty_share * planes > 1.5 &&
+      scale * std::abs(survey.bulk_velocity) > kAtRest * expected)
+    fail("u is exactly 0 in {:.0f}% of the channel; its writer may have stopped early",
+         100 * survey.empty_share);
+  if (settings.flow.viscosity > 0) require_two_walls(survey.mean_u, kAtRest * expected / scale);
+  require_right_units(survey.bulk_velocity, settings);
+  if (scale * survey.projection_change > kLargestProjection * bulk)
+    fail(
+        "it is far from free of divergence: the projection would change it by {:.2g} times the "
+        "bulk "
+        "velocity, in the root mean square. Check that v is across the channel, and that u, v and "
+        "w "
+        "have the same units",
+        scale * survey.projection_change / bulk);
+}
+
+}  // namespace millrace::inline files

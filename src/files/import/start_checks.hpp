@@ -1,0 +1,16 @@
+// What a start must be like to be taken for a flow of the case. Each check throws the cause, in
+// words that follow the start's name.
+#pragma once
+
+#include "case/case.hpp"
+#include "files/import/survey.hpp"
+
+namespace millrace::inline files {
+
+// `survey` is of the field before initial.scale.
+void require_plausible(const Survey& survey, const Case& settings);
+
+// The part of that which needs only the bulk velocity, also before initial.scale.
+void require_right_units(double bulk_velocity, const Case& settings);
+
+}  // namespace millrace::inline files

@@ -1,0 +1,171 @@
+#include "files/import/survey.hpp"
+
+#include <Eigen/Dense>
+#include <array>
+#include <cmath>
+#include <numbers>
+
+namespace millrace::inline files {
+namespace {
+
+// About two seconds of reading and sums.
+constexpr Index kMostSurveyedPoints = Index{1} << 26;
+constexpr Index kMostCoarseCells = 32;
+
+using Plane = Eigen::Array<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;  // z, then x
+
+// The orthonormal Hartley transform, whose rows are eigenvectors of the periodic second difference.
+Eigen::MatrixXd hartley(Index cells) {
+  const auto count = static_cast<double>(cells);
+  return Eigen::MatrixXd::NullaryExpr(cells, cells, [&](Index mode, Index cell) {
+    const double angle = 2 * std::numbers::pi * static_cast<double>(mode * cell) / count;
+    return (std::cos(angle) + std::sin(angle)) / std::sqrt(count);
+  });
+}
+
+double squared_wavenumber(Index mode, Index cells, double length) {
+  const auto count = static_cast<double>(cells);
+  return std::pow(
+      2 * count / length * std::sin(std::numbers::pi * static_cast<double>(mode) / count), 2);
+}
+
+// The energy of the projection's correction, for a divergence averaged over coarse cells in x and
+// z. For each mode it is d' inverse(A) d, with A tridiagonal in y, which forward elimination gives
+// while holding one plane. The mean mode is left out.
+class CoarseProjection {
+ public:
+  CoarseProjection(const Grid& grid, Index lines)
+      : grid_(grid),
+        along_z_(hartley(std::min(lines, kMostCoarseCells))),
+        along_x_(hartley(std::min(grid.nx, kMostCoarseCells))),
+        wavenumbers_(along_z_.rows(), along_x_.rows()) {
+    for (Index n = 0; n < along_z_.rows(); ++n)
+      for (Index m = 0; m < along_x_.rows(); ++m)
+        wavenumbers_(n, m) =
+            squared_wavenumber(n, along_z_.rows(), static_cast<double>(lines) * grid.dz()) +
+            squared_wavenumber(m, along_x_.rows(), grid.lx);
+    wavenumbers_(0, 0) = 1;
+  }
+
+  // For j = 0, 1, ...
+  void add(Index j, const Plane& divergence) {
+    Eigen::MatrixXd coarse(along_z_.rows(), along_x_.rows());
+    for (Index n = 0; n < coarse.rows(); ++n)
+      for (Index m = 0; m < coarse.cols(); ++m) {
+        const Range z = Range{0, divergence.rows()}.part(n, coarse.rows());
+        const Range x = Range{0, divergence.cols()}.part(m, coarse.cols());
+        coarse(n, m) = divergence.block(z.begin, x.begin, z.size(), x.size()).mean();
+      }
+    Plane source = grid_.dy(j) * (along_z_ * coarse * along_x_).array();
+    source(0, 0) = 0;
+    const double below = j > 0 ? 1 / grid_.gap(j) : 0;
+    const double above = j + 1 < grid_.ny() ? 1 / grid_.gap(j + 1) : 0;
+    Plane pivot = grid_.dy(j) * wavenumbers_ + below + above;
+    if (j > 0) {
+      source += below * source_ / pivot_;
+      pivot -= below * below / pivot_;
+    }
+    energy_ += (source.square() / pivot).mean();
+    source_ = source;
+    pivot_ = pivot;
+  }
+
+  // The square of the correction, integrated over y.
+  double energy() const { return energy_; }
+
+ private:
+  const Grid& grid_;
+  Eigen::MatrixXd along_z_, along_x_;
+  Plane wavenumbers_, source_, pivot_;
+  double energy_ = 0;
+};
+
+// The velocity in one layer of cells. w has a line more, for the last cells' upper faces.
+struct Layer {
+  Plane u, v, v_above, w;
+
+  // In a strip, or in a whole plane with its axes exchanged.
+  template <bool kExchanged>
+  Plane divergence(const Grid& grid, Index j) const {
+    const auto at = [](const Plane& plane, Index k, Index i) {
+      return kExchanged ? plane(i, k) : plane(k, i);
+    };
+    const double per_x = 1 / grid.dx(), per_y = 1 / grid.dy(j), per_z = 1 / grid.dz();
+    Plane result(u.rows(), u.cols());
+    for (Index k = 0; k < u.rows(); ++k)
+      for (Index i = 0, next_k = k + 1 == grid.nz ? 0 : k + 1; i < grid.nx; ++i)
+        result(k, i) = (at(u, k, i + 1 == grid.nx ? 0 : i + 1) - at(u, k, i)) * per_x +
+                       (at(v_above, k, i) - at(v, k, i)) * per_y +
+                       (at(w, next_k, i) - at(w, k, i)) * per_z;
+    return result;
+  }
+};
+
+void read_plane(ArraySource& velocity, const char* name, Index j, Plane& into) {
+  velocity.read(name, View::packed(into.data(), {{j, j + 1}, {0, into.rows()}, {0, into.cols()}}));
+}
+
+void look_for_spike(const char* name, const Plane& values, double spacing, Index j,
+                    const Plane& divergence, Survey::Spike& spike) {
+  for (Index k = 0; k < divergence.rows(); ++k)
+    for (Index i = 0; i < divergence.cols(); ++i)
+      if (const double speed = std::abs(values(k, i));
+          speed > std::abs(spike.value) && std::abs(divergence(k, i)) * spacing > speed / 2)
+        spike = {name, j, k, i, values(k, i)};
+}
+
+}  // namespace
+
+Survey survey_of(const Grid& grid, ArraySource& velocity) {
+  const Index ny = grid.ny();
+  const Index lines = std::min(std::max<Index>(kMostSurveyedPoints / (ny * grid.nx), 2), grid.nz);
+  const bool may_be_transposed = lines == grid.nz && grid.nx == grid.nz;
+  const Plane zeros = Plane::Zero(lines, grid.nx);
+  Layer layer{zeros, zeros, zeros, Plane(std::min(lines + 1, grid.nz), grid.nx)};
+  CoarseProjection coarse(grid, lines);
+  Survey survey;
+  double mean_energy = 0, fine_energy = 0, exchanged_energy = 0, normal_energy = 0;
+  for (Index j = 0; j < ny; ++j) {
+    std::swap(layer.v, layer.v_above);
+    read_plane(velocity, "u", j, layer.u);
+    read_plane(velocity, "w", j, layer.w);
+    if (j + 1 < ny)
+      read_plane(velocity, "v", j + 1, layer.v_above);
+    else
+      layer.v_above = zeros;
+
+    survey.mean_u.push_back(layer.u.mean());
+    survey.bulk_velocity += survey.mean_u.back() * grid.dy(j);
+    survey.rms_u += layer.u.square().mean() * grid.dy(j);
+    if (j > 0 && j + 1 < ny)
+      survey.empty_share += static_cast<double>((layer.u == 0).rowwise().all().count());
+    const Plane divergence = layer.divergence<false>(grid, j);
+    look_for_spike("u", layer.u, grid.dx(), j, divergence, survey.spike);
+    look_for_spike("v", layer.v, grid.dy(j), j, divergence, survey.spike);
+    look_for_spike("w", layer.w, grid.dz(), j, divergence, survey.spike);
+
+    coarse.add(j, divergence);
+    mean_energy += std::pow(layer.v.mean(), 2) * grid.gap(j);
+    // Twice its diagonal bounds the Laplacian, so this is a lower bound that sees every scale.
+    const double diagonal = 2 / std::pow(grid.dx(), 2) + 2 / std::pow(grid.dz(), 2) +
+                            (1 / grid.gap(j) + 1 / grid.gap(j + 1)) / grid.dy(j);
+    const double weight = grid.dy(j) / (2 * diagonal);
+    fine_energy += weight * divergence.square().mean();
+    if (!may_be_transposed) continue;
+    exchanged_energy += weight * layer.divergence<true>(grid, j).square().mean();
+    normal_energy += weight * ((layer.v_above - layer.v) / grid.dy(j)).square().mean();
+  }
+  const double height = grid.y_faces.back() - grid.y_faces.front();
+  survey.bulk_velocity /= height;
+  survey.rms_u = std::sqrt(survey.rms_u / height);
+  survey.empty_share /= static_cast<double>(ny * lines);
+  survey.projection_change =
+      std::sqrt(std::max(mean_energy + coarse.energy(), fine_energy) / height);
+  // dv/dy must take part in the balance, or any u(x) would count.
+  constexpr double kFarLess = 1e-4;
+  survey.is_transposed =
+      may_be_transposed && exchanged_energy < kFarLess * std::min(fine_energy, normal_energy);
+  return survey;
+}
+
+}  // namespace millrace::inline files

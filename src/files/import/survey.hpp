@@ -1,0 +1,35 @@
+// Measuring a start field, to tell whether it can be a flow of the case.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "grid/grid.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline files {
+
+struct Survey {
+  struct Spike {
+    const char* name = "";
+    Index j = 0, k = 0, i = 0;
+    double value = 0;
+  };
+
+  std::vector<double> mean_u;  // at each height
+  double bulk_velocity = 0;
+  double rms_u = 0;  // about zero
+  // The largest velocity whose flux the other faces of its cell do not carry on.
+  Spike spike;
+  // The root mean square of what the projection would take out, or up to a third less.
+  double projection_change = 0;
+  // Lines along x, away from the walls, in which u is exactly 0, as a share of all lines.
+  double empty_share = 0;
+  // The field is free of divergence only once its axes x and z are exchanged.
+  bool is_transposed = false;
+};
+
+// Reads "u", "v" and "w" once, in rising y. Of a very large field it reads only a strip along x.
+Survey survey_of(const Grid& grid, ArraySource& velocity);
+
+}  // namespace millrace::inline files
