@@ -1,5 +1,6 @@
 #include "messages/tcp_mesh.hpp"
 
+#include <asio/posix/stream_descriptor.hpp>
 #include <future>
 
 #include "messages/line.hpp"
@@ -28,14 +29,21 @@ SeatId id_of(const Seat& seat) {
 class Links::Exchange {
  public:
   Exchange(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
-           Descriptor listener)
+           MeshPort port)
       : job_(number_for(job)),
         own_(id_of(own)),
         times_(times),
         switchboard_(std::move(key)),
-        ticker_(*switchboard_.context()) {
+        ticker_(*switchboard_.context()),
+        passage_(*switchboard_.context()),
+        guests_(std::move(port.guests)) {
     run([&] {
-      switchboard_.answer(std::move(listener), std::bind_front(&Exchange::answer, this));
+      if (port.is_guest) {
+        passage_.assign(port.source.release());
+        await_passed_calls();
+      } else {
+        switchboard_.answer(std::move(port.source), std::bind_front(&Exchange::answer, this));
+      }
       prefer_short_turns();
       tick();
     });
@@ -45,6 +53,8 @@ class Links::Exchange {
     switchboard_.stop([this] {
       stopped_ = true;
       ticker_.cancel();
+      std::error_code ignored;
+      passage_.close(ignored);
       for (auto& [key, line] : lines_) line->close();
     });
   }
@@ -100,7 +110,23 @@ class Links::Exchange {
   }
 
   // A caller that is in no mesh with this process may be about to join one.
+  void await_passed_calls() {
+    passage_.async_wait(asio::posix::descriptor_base::wait_read, [this](const std::error_code&) {
+      if (stopped_) return;
+      try {
+        while (auto call = take_call(passage_.native_handle()))
+          answer(Socket(*switchboard_.context(), asio::ip::tcp::v4(), call->first.release()),
+                 call->second);
+      } catch (const LinkError&) {
+        return;  // the rank that listened has gone, which its peers will notice
+      }
+      await_passed_calls();
+    });
+  }
+
   void answer(Socket socket, const Purpose& purpose) {
+    if (const auto guest = guests_.find(Rank(purpose[3])); guest != guests_.end())
+      return pass_call(guest->second, socket.native_handle(), purpose);
     const SeatId caller{Rank(purpose[2]), purpose[1]};
     const Lane lane = purpose[4] == 0 ? Lane::bulk : Lane::express;
     if (purpose == purpose_of(caller, rank(), lane))
@@ -132,6 +158,8 @@ class Links::Exchange {
   std::shared_ptr<MessagePool> pool_ = std::make_shared<MessagePool>();
   Switchboard switchboard_;
   asio::steady_timer ticker_;
+  asio::posix::stream_descriptor passage_;  // a guest's
+  std::map<Rank, Descriptor> guests_;
   std::map<std::pair<SeatId, Lane>, std::shared_ptr<Line>> lines_;
   Lines joined_;
   Index ticks_ = 0;
@@ -217,8 +245,8 @@ class TcpMesh final : public Mesh {
 }  // namespace
 
 Links::Links(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
-             Descriptor listener)
-    : exchange_(std::make_shared<Exchange>(job, own, std::move(key), times, std::move(listener))) {}
+             MeshPort port)
+    : exchange_(std::make_shared<Exchange>(job, own, std::move(key), times, std::move(port))) {}
 
 std::unique_ptr<Mesh> Links::join(Index epoch, const std::map<Rank, Seat>& peers) {
   return std::make_unique<TcpMesh>(exchange_, epoch, peers);
@@ -238,9 +266,9 @@ std::map<Rank, Seat> seats_of(const std::map<Rank, Address>& peers, bool are_sol
   return seats;
 }
 
-std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, Descriptor listener) {
+std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, MeshPort port) {
   const Seat own{.rank = membership.rank, .is_sole = true};
-  return Links(membership.job, own, membership.key, membership.times, std::move(listener))
+  return Links(membership.job, own, membership.key, membership.times, std::move(port))
       .join(membership.attempt.value, seats_of(membership.peers, true));
 }
 

@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "messages/address.hpp"
 #include "messages/mesh.hpp"
+#include "messages/shared_port.hpp"
 
 namespace millrace::inline messages {
 
@@ -37,9 +38,9 @@ struct Seat {
 // needs to, and keeps trying while that peer's port still belongs to another job.
 class Links {
  public:
-  // `listener` may have been used by earlier processes.
+  // `port` may have been used by earlier processes.
   Links(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
-        Descriptor listener);
+        MeshPort port);
 
   // Returns at once. `epoch` tells this mesh from the job's others, and `peers` are by the ranks
   // that the mesh knows them by. The last mesh must have been destroyed.
@@ -68,6 +69,6 @@ struct MeshMembership {
 std::map<Rank, Seat> seats_of(const std::map<Rank, Address>& peers, bool are_sole = false);
 
 // A mesh with links of its own, between ranks that never move.
-std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, Descriptor listener);
+std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, MeshPort port);
 
 }  // namespace millrace::inline messages

@@ -5,6 +5,7 @@
 #include "analysis/regrid.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
+#include "solver/new_realisation.hpp"
 
 namespace millrace::inline solver {
 namespace {
@@ -35,14 +36,14 @@ void Run::to_the_end() {
 }
 
 void Run::step_until_last_save() {
-  if (at_end()) return save({.last = true, .finished = true});
+  // The row before a break is of the lost flow, so a job never ends with it.
+  if (at_end() && !launch_.assignment.gap) return save({.last = true, .finished = true});
   for (bool last = false; !last;) {
-    const double time_before = simulation_.flow().time;
     const Signal signal = step();
     report_progress();
 
     last = at_end() || signal == Signal::stop;
-    const bool snapshot = passed_snapshot_time(time_before);
+    const bool snapshot = pass_snapshot_times();
     const bool required = last || snapshot || observers_.needs_save();
     const bool wanted = required || signal == Signal::save || at_periodic_save();
     if (wanted && agree_to_save(required))
@@ -97,13 +98,18 @@ void Run::begin() {
   } else {
     simulation_.start();
   }
-  simulation_.follow(assignment.logged_dt);
+  if (assignment.save && simulation_.flow().step > Step(0)) passed_time_ = simulation_.flow().time;
+  if (assignment.gap)
+    bridge(simulation_, *assignment.gap, [&] {
+      status().step = simulation_.flow().step;
+      if (worker_.due()) worker_.send();
+    });
   // No rank claims to be stepping while another is still reading.
   barrier(team_);
 
   first_step_ = simulation_.flow().step;
   schedule_.emplace(settings_.checkpoint, simulation_.flow().u.box.size(),
-                    !assignment.logged_dt.empty(), monotonic_seconds());
+                    assignment.shown > first_step_ || assignment.gap, monotonic_seconds());
   meter_.emplace(team_.mesh);
   status().phase = SolverPhase::stepping;
   status().step = first_step_;
@@ -127,11 +133,11 @@ bool Run::at_end() const {
   return settings_.time.reached(flow.step, flow.time);
 }
 
-bool Run::passed_snapshot_time(double time_before) const {
-  const Flow flow = simulation_.flow();
-  return std::ranges::any_of(settings_.output.snapshot_times, [&](double time) {
-    return time <= flow.time && (time_before < time || flow.step == Step(1));
-  });
+bool Run::pass_snapshot_times() {
+  const double now = simulation_.flow().time;
+  const double before = std::exchange(passed_time_, now);
+  return std::ranges::any_of(settings_.output.snapshot_times,
+                             [&](double time) { return before < time && time <= now; });
 }
 
 bool Run::at_periodic_save() const {

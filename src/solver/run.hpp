@@ -30,7 +30,7 @@ class Run {
   void read_beginning(const Manifest& manifest, const std::function<void(ArraySource&)>& use);
 
   bool at_end() const;
-  bool passed_snapshot_time(double time_before) const;
+  bool pass_snapshot_times();  // whether the last step reached one
   bool at_periodic_save() const;
   bool agree_to_save(bool required);
   void save(SaveNotice notice);
@@ -47,6 +47,7 @@ class Run {
   Observers observers_;
   Reduction verdict_;
   Step first_step_;
+  double passed_time_ = -1;  // the snapshots up to here have been taken
   // Both start with the stepping.
   std::optional<SaveSchedule> schedule_;
   std::optional<StepMeter> meter_;

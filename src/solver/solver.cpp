@@ -7,6 +7,8 @@
 namespace millrace::inline solver {
 namespace {
 
+constexpr int kFirstPassage = 5;
+
 void run_and_report(const SolverLaunch& launch, Mesh& mesh, WorkerLine& worker) {
   SolverStatus& status = worker.pending().status;
   const auto failed = [&](SolverPhase phase, const std::exception& error) {
@@ -39,6 +41,9 @@ void run_solver(Descriptor worker_socket, Descriptor mesh_listener) {
   WorkerLine worker(std::move(worker_socket));
   const SolverLaunch launch = worker.await_launch();
   const Assignment& assignment = launch.assignment;
+  MeshPort port{std::move(mesh_listener), launch.is_guest};
+  for (int number = kFirstPassage; const Rank guest : launch.guests)
+    port.guests[guest] = Descriptor(number++);
   // Made before anything slow, so that peers can tell a long restore from a loss.
   const std::unique_ptr<Mesh> mesh =
       make_tcp_mesh({assignment.id.job,
@@ -47,7 +52,7 @@ void run_solver(Descriptor worker_socket, Descriptor mesh_listener) {
                      assignment.peers,
                      {launch.key},
                      MeshTimes::for_ranks(assignment.layout.ranks())},
-                    std::move(mesh_listener));
+                    std::move(port));
   const std::stop_callback on_hang_up(worker.hung_up(),
                                       [&] { mesh->abort("the worker has gone"); });
   run_and_report(launch, *mesh, worker);

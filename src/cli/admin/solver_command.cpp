@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <csignal>
+
 #include "base/error.hpp"
 #include "solver/solver.hpp"
 
@@ -18,7 +20,11 @@ Descriptor inherited_socket(int number) {
 }  // namespace
 
 Command solver_command() {
-  return {"solver", "", {}, [] { run_solver(inherited_socket(3), inherited_socket(4)); }};
+  return {"solver", "", {}, [] {
+            // Its worker ends it. A signal to them both must leave it time to save.
+            for (const int number : {SIGTERM, SIGINT}) std::signal(number, SIG_IGN);
+            run_solver(inherited_socket(3), inherited_socket(4));
+          }};
 }
 
 }  // namespace millrace::inline cli

@@ -21,6 +21,7 @@ struct ControlOptions {
   std::optional<Index> min_workers;
   bool undo = false;
   bool no_wait = false;
+  bool new_realisation = false;
   bool json = false;
   Path out;
 };
@@ -31,11 +32,11 @@ void print_state(const std::string& job, const Json& status) {
   fmt::print("Job {} is {}\n", job, state_text(status));
 }
 
-Command change(const std::string& action, std::string summary) {
+Command cancel() {
   const auto job = std::make_shared<std::string>();
-  return client_command(action, std::move(summary), {job_option(*job)}, [=](Client& client) {
-    print_state(*job, client.post(job_path(*job) + "/" + action));
-  });
+  return client_command(
+      "cancel", "Stop a job for good, keeping its results", {job_option(*job)},
+      [job](Client& client) { print_state(*job, client.post(job_path(*job) + "/cancel")); });
 }
 
 Command delete_job() {
@@ -63,6 +64,18 @@ Command pause(const Options& options) {
           status = client.get(path);
         }
         print_state(options->target, status);
+      });
+}
+
+Command resume(const Options& options) {
+  return client_command(
+      "resume", "Continue a paused job",
+      {job_option(options->target),
+       {"--new-realisation", &options->new_realisation,
+        "If the steps since its save cannot be computed again, go on without them"}},
+      [options](Client& client) {
+        print_state(options->target, client.post(job_path(options->target) + "/resume",
+                                                 {{"new_realisation", options->new_realisation}}));
       });
 }
 
@@ -175,10 +188,10 @@ Command remove_node(const Options& options) {
 std::vector<Command> control_commands() {
   const auto options = std::make_shared<ControlOptions>();
   return {pause(options),
-          change("resume", "Continue a paused job"),
+          resume(options),
           extend(options),
           resize(options),
-          change("cancel", "Stop a job for good, keeping its results"),
+          cancel(),
           delete_job(),
           drain(options),
           {"node", "Manage workers"},

@@ -57,15 +57,6 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
   return options;
 }
 
-void write_diagnostics(JobResults& job, const Path& folder) {
-  const Path partial = folder / ".diagnostics.csv.part";
-  DiagnosticsFile file(partial);
-  job.for_each_row([&](const Row& row) { file.add(row); });
-  file.trim();
-  file.sync();
-  std::filesystem::rename(partial, folder / "diagnostics.csv");
-}
-
 void export_job(Client& client, const ExportRequest& request) {
   HeldJob job(client, request.job);
   const ExportOptions options = options_for(request, job.settings().grid);

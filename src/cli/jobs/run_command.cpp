@@ -16,6 +16,7 @@
 #include "cluster/client/pause.hpp"
 #include "cluster/client/snapshot_drain.hpp"
 #include "cluster/local/local_cluster.hpp"
+#include "files/export/breaks.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -31,6 +32,7 @@ struct RunOptions {
   std::optional<Index> workers;
   Index spares = 0;
   std::optional<Index> threads;
+  bool new_realisation = false;
 };
 
 // An output folder holds one job, so a snapshot that is there already is the right one.
@@ -180,13 +182,14 @@ class Run {
     const Json before = client.get(job());
     if (before.at("state") == "failed" || before.at("state") == "cancelled") return;
     client.post(job() + "/amend", case_request(input_));
-    if (client.post(job() + "/resume").at("state") != "finished")
+    if (client.post(job() + "/resume", {{"new_realisation", options_.new_realisation}})
+            .at("state") != "finished")
       remark(fmt::format("Resuming from step {}", before.at("saved_step").get<Index>()));
   }
 
   // Until the job ends, or has saved and paused after an interrupt.
   void follow(Client& client) {
-    DiagnosticsFile diagnostics(options_.out / "diagnostics.csv");
+    DiagnosticsFile diagnostics(options_.out / "diagnostics.csv", breaks_in(client.get(job())));
     JobFollower follower(client, record_.job, Step(1));
     std::jthread snapshots([&](const std::stop_token& stop) { write_snapshots(client, stop); });
     bool pausing = false;
@@ -198,8 +201,19 @@ class Run {
       for (const Row& row : follower.poll()) diagnostics.add(row);
       follower.caught_up() ? diagnostics.trim() : diagnostics.flush();
       reap_children();
+      if (follower.is_paused() && !pausing) require_way_on(client.get(job()));
     }
     diagnostics.sync();
+  }
+
+  static void require_way_on(const Json& status) {
+    if (status.at("state") != "paused" || status.at("departed_step").is_null()) return;
+    fail(
+        "steps {} to {} were shown but not saved, and step {} came out differently this time. "
+        "Run it again with the old build, {}; or with --new-realisation, which gives up those "
+        "steps and marks the break",
+        status.at("saved_step").get<Index>() + 1, status.at("step").get<Index>(),
+        status.at("departed_step").get<Index>(), status.at("shown_by").get<std::string>());
   }
 
   void write_snapshots(const Client& model, const std::stop_token& stop) const {
@@ -219,6 +233,7 @@ class Run {
     HeldJob results(client, record_.job);
     const Json& status = results.status();
     if (!input_.settings.output.final_field) set_final_field_aside(options_.out);
+    if (!breaks_in(status).empty()) write_diagnostics(results, options_.out);
     export_results(results, options_.out, kExportOptions);
     require_success(status);
     fmt::print("{} at step {}, time {:.6g}{}\n",
@@ -248,7 +263,9 @@ Command run_command() {
            {"--out", &options->out, "The folder for the results and the saves", kRequired},
            workers_option(options->workers),
            {"--spares", &options->spares, "Idle workers that take over from any that fail"},
-           {"--threads", &options->threads, "For each worker; by default its share of the cores"}},
+           {"--threads", &options->threads, "For each worker; by default its share of the cores"},
+           {"--new-realisation", &options->new_realisation,
+            "If the steps since its save cannot be computed again, go on without them"}},
           [options] { Run(*options).carry_out(); }};
 }
 

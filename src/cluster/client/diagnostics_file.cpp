@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/error.hpp"
+#include "files/export/breaks.hpp"
 
 namespace millrace::inline client {
 namespace {
@@ -16,9 +17,13 @@ constexpr int kDecimals = 16;  // after the first of 17 significant digits
 
 }  // namespace
 
-DiagnosticsFile::DiagnosticsFile(const Path& path)
-    : file_(path, O_RDWR | O_CREAT), size_(file_.size()), pending_("step") {
+DiagnosticsFile::DiagnosticsFile(const Path& path, std::vector<Break> breaks)
+    : breaks_(std::move(breaks)),
+      file_(path, O_RDWR | O_CREAT),
+      size_(file_.size()),
+      pending_("step") {
   for (const auto& column : kRowColumns) pending_.append(",").append(column.first);
+  if (!breaks_.empty()) pending_ += ",realisation";
   pending_ += '\n';
 }
 
@@ -31,6 +36,7 @@ void DiagnosticsFile::add(const Row& row) {
                       std::chars_format::scientific, kDecimals);
     pending_.append(text.data(), written.ptr);
   }
+  if (!breaks_.empty()) pending_ += fmt::format(",{}", realisation_at(breaks_, row.step));
   pending_ += '\n';
   if (pending_.size() >= kFlushBytes) flush();
 }
@@ -58,6 +64,15 @@ void DiagnosticsFile::cut_at(Index size) {
   if (size < size_ && ::ftruncate(file_.descriptor(), size) != 0)
     fail_errno("cannot shorten {}", file_.path().string());
   size_ = size;
+}
+
+void write_diagnostics(JobResults& job, const Path& folder) {
+  const Path partial = folder / ".diagnostics.csv.part";
+  DiagnosticsFile file(partial, breaks_in(job.status()));
+  job.for_each_row([&](const Row& row) { file.add(row); });
+  file.trim();
+  file.sync();
+  std::filesystem::rename(partial, folder / "diagnostics.csv");
 }
 
 }  // namespace millrace::inline client

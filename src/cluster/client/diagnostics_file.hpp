@@ -4,7 +4,8 @@
 #include <string>
 
 #include "base/file.hpp"
-#include "case/row.hpp"
+#include "cluster/protocol/attempt.hpp"
+#include "files/export/export.hpp"
 
 namespace millrace::inline client {
 
@@ -12,7 +13,8 @@ namespace millrace::inline client {
 // rightly is left untouched, so a torn file is mended without its readers seeing rows vanish.
 class DiagnosticsFile {
  public:
-  explicit DiagnosticsFile(const Path& path);
+  // With `breaks`, each row also says which realisation it is of.
+  explicit DiagnosticsFile(const Path& path, std::vector<Break> breaks = {});
 
   void add(const Row& row);
   void flush();
@@ -23,10 +25,14 @@ class DiagnosticsFile {
  private:
   void cut_at(Index size);
 
+  std::vector<Break> breaks_;
   File file_;
   Index size_;
   Index right_ = 0;  // bytes known to be right
   std::string pending_;
 };
+
+// Replaces the file in `folder` by one with the job's saved rows.
+void write_diagnostics(JobResults& job, const Path& folder);
 
 }  // namespace millrace::inline client

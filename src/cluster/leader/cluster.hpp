@@ -19,6 +19,9 @@ inline constexpr double kLongAgo = -std::numeric_limits<double>::infinity();
 struct Claim {
   AttemptId id;
   Rank rank;
+  std::vector<Rank> guests;  // its further ranks
+
+  bool has(Rank other) const { return other == rank || std::ranges::count(guests, other) > 0; }
 };
 
 struct Worker {
@@ -31,6 +34,7 @@ struct Worker {
   std::optional<Claim> claim;
   std::optional<AttemptId> running;  // as it last reported
   bool idle = false;                 // has reported no solver since it was last claimed
+  bool leaving = false;
   JobId reserved_for;
   double reserved_until = kLongAgo;
 

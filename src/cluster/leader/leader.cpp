@@ -30,7 +30,7 @@ constexpr Index kMostAssignments = 500;
 
 void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
   Job* const job = job_of(cluster, worker);
-  if (job == nullptr || report.id != worker.claim->id || report.rank != worker.claim->rank) return;
+  if (job == nullptr || report.id != worker.claim->id || !worker.claim->has(report.rank)) return;
   if (report.status.damage.size() != job->run->statuses[report.rank.value].damage.size())
     take_damage(cluster, report.status.damage);
   if (report.rank == Rank(0) && report.status.seconds_per_step > 0)
@@ -73,7 +73,8 @@ struct Leader::State {
     round_at = cluster.now + kRoundSeconds;
     cluster.reschedule = true;
     for (auto& [id, job] : cluster.jobs)
-      if (job.run) measure_speeds(cluster, job);
+      if (job.run && job.next.attempt->machines() == std::ssize(job.members()))
+        measure_speeds(cluster, job);
     expire_uploads(cluster);
     forget_dead_workers(cluster);
     if (cluster.now >= cluster.roster_due) cluster.touch(Singleton::roster);
@@ -131,12 +132,15 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
     lose_member(cluster, worker, "it restarted");
 
   worker.free_disk_bytes = heartbeat.free_disk_bytes;
+  if (std::exchange(worker.leaving, heartbeat.leaving) != heartbeat.leaving)
+    cluster.reschedule = true;
   worker.running = heartbeat.attempt ? std::optional(heartbeat.attempt->id) : std::nullopt;
   const bool idle = !worker.claim && !worker.running;
   if (idle && !worker.idle) cluster.reschedule = true;
   worker.idle = idle;
 
   if (heartbeat.attempt) take_report(cluster, worker, *heartbeat.attempt);
+  for (const AttemptReport& report : heartbeat.guests) take_report(cluster, worker, report);
   if (heartbeat.term == cluster.term)
     for (const RepairReport& report : heartbeat.repairs)
       state_->repairer.take_report(worker, report);

@@ -21,18 +21,18 @@ Box cells_around(const Grid& from, const Grid& to, const Box& block) {
 }
 
 // Nothing once the records have moved on, for every rank must be given the same beginning.
-std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
-                                         const Claim& claim) {
+std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job, Rank rank) {
   const JobRecord& record = *job.durable;
   const AttemptRecord& attempt = *record.attempt;
   if (record.progress.saved() != attempt.from || record.spec->revision != attempt.revision)
     return std::nullopt;
-  Assignment assignment{.id = claim.id,
-                        .rank = claim.rank,
+  Assignment assignment{.id = {job.id, record.progress.attempt},
+                        .rank = rank,
                         .settings = record.spec->settings,
                         .layout = attempt.layout,
-                        .logged_dt = job.log.time_steps(attempt.from, attempt.replay_to)};
-  for (const Rank peer : attempt.layout.reachable(claim.rank))
+                        .gap = record.progress.gap(),
+                        .shown = attempt.replay_to};
+  for (const Rank peer : attempt.layout.reachable(rank))
     assignment.peers[peer] = attempt.members[peer.value].mesh;
 
   // The end may have been moved to before the last row shown, which still needs its save.
@@ -48,7 +48,7 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
     if (dataset == nullptr) return std::nullopt;
     const Manifest& whole = dataset->durable->manifest;
     const Grid& grid = assignment.settings.grid;
-    const Box block = attempt.layout.block(claim.rank, grid.nx);
+    const Box block = attempt.layout.block(rank, grid.nx);
     if (record.progress.save)
       assignment.save = whole.part_for(block);
     else
@@ -59,23 +59,22 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
   return assignment;
 }
 
-std::optional<Duty> duty_for(const Cluster& cluster, const Worker& worker) {
-  if (!worker.claim) return std::nullopt;
+std::optional<Duty> duty_for(const Cluster& cluster, const Worker& worker, Rank rank) {
   const Claim& claim = *worker.claim;
   const Job& job = cluster.jobs.at(claim.id.job);
   const JobRecord& record = *job.durable;
   const Progress& progress = record.progress;
   if (!progress.live || progress.attempt != claim.id.attempt ||
-      record.attempt->members[claim.rank.value].boot_id != worker.info().boot_id)
+      record.attempt->members[rank.value].boot_id != worker.info().boot_id)
     return std::nullopt;
 
   Duty duty{.id = claim.id,
             .directive = {.logged = computed(record, job.log.durable()),
                           .saved = progress.saved(),
                           .abandoned = progress.abandoned,
-                          .save_and_stop = progress.stop != Stop::none}};
-  if (worker.running != claim.id) duty.assignment = assignment_for(cluster, job, claim);
-  duty.placement = job.placements[claim.rank.value];
+                          .save_and_stop = is_due_to_stop(record)}};
+  if (worker.running != claim.id) duty.assignment = assignment_for(cluster, job, rank);
+  duty.placement = job.placements[rank.value];
   add_addresses(cluster, duty.placement, duty.directory);
   return duty;
 }
@@ -83,7 +82,11 @@ std::optional<Duty> duty_for(const Cluster& cluster, const Worker& worker) {
 }  // namespace
 
 Orders orders_for(const Cluster& cluster, const Worker& worker) {
-  Orders orders{cluster.term, duty_for(cluster, worker), {}, dead_on(cluster, worker)};
+  Orders orders{.term = cluster.term, .dead = dead_on(cluster, worker)};
+  if (worker.claim) orders.duty = duty_for(cluster, worker, worker.claim->rank);
+  if (orders.duty)
+    for (const Rank guest : worker.claim->guests)
+      orders.guests.push_back(*duty_for(cluster, worker, guest));
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
   return orders;
 }

@@ -10,11 +10,12 @@ constexpr Index kFormat = 1;
 MILLRACE_JSON(JobSpec, user, request_id, file_name, case_text, settings, wanted, fewest, start,
               submitted, revision, left_over)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
+MILLRACE_JSON(Author, layout, arithmetic)
 MILLRACE_JSON(Member, name, boot_id, mesh)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(AttemptRecord, layout, members, arithmetic, revision, from, replay_to, overtook,
-              lineages, history)
+              lineages, history, shown_by)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -22,7 +23,7 @@ MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "
 MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
 MILLRACE_JSON(Progress, state, reason, cause, active, blown_up, attempt, live, stop, verified,
               abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step, started,
-              ended)
+              ended, departed, may_break, breaks)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad)
 MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_until, times_slow, damaged,
               speed, down_since)

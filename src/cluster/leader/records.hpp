@@ -35,6 +35,13 @@ struct Arithmetic {
   auto operator<=>(const Arithmetic&) const = default;
 };
 
+// All that the bits of a job's steps depend on, besides its case.
+struct Author {
+  Layout layout;
+  Arithmetic arithmetic;
+  bool operator==(const Author&) const = default;
+};
+
 struct Member {
   NodeName name;
   std::string boot_id;
@@ -62,7 +69,7 @@ struct AttemptSummary {
 // A job's latest attempt, running or not, with a bounded account of those before it.
 struct AttemptRecord {
   Layout layout;
-  std::vector<Member> members;  // by rank
+  std::vector<Member> members;  // by rank; a machine has several only while the job catches up
   Arithmetic arithmetic;
   Index revision = 0;  // of the spec that it was started with
   Step from;           // the save that it began at
@@ -70,6 +77,9 @@ struct AttemptRecord {
   JobId overtook;      // the waiting job that it was backfilled past
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
+  std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
+
+  Index machines() const { return history.back().workers; }
 };
 
 enum class JobState { queued, running, recovering, paused, finished, failed, cancelled };
@@ -91,6 +101,10 @@ struct Progress {
   Step verified;   // how far it has recomputed the log, up to AttemptRecord::replay_to
   Step abandoned;  // its saves up to here have committed or never will
 
+  std::optional<Step> departed;  // the shown step that the last attempt could not compute again
+  bool may_break = false;        // its user would give up the unsaved steps
+  std::vector<Break> breaks;
+
   std::optional<DatasetId> save;
   Row saved_row;
   double saved_date = 0;
@@ -101,6 +115,13 @@ struct Progress {
   std::optional<double> ended;
 
   Step saved() const { return saved_row.step; }
+  // The break that follows the last save, if one does.
+  std::optional<Break> gap() const {
+    if (breaks.empty() || breaks.back().saved_step != saved()) return std::nullopt;
+    return breaks.back();
+  }
+  // The next attempt's first row follows this one.
+  Step resumes_after() const { return gap() ? breaks.back().step : saved(); }
   bool operator==(const Progress&) const = default;
 };
 

@@ -37,7 +37,7 @@ Json summary_view(const Job& job) {
   view["progress"] = fraction_done(end, row);
   view["seconds_per_step"] = job.seconds_per_step > 0 ? Json(job.seconds_per_step) : Json();
   view["seconds_left"] = seconds_left(job, end, row);
-  view["workers"] = progress.live ? attempt->layout.ranks() : 0;
+  view["workers"] = progress.live ? attempt->machines() : 0;
   view["wanted_workers"] = spec->wanted;
   view["min_workers"] = spec->fewest;
   view["attempt"] = progress.attempt;
@@ -91,9 +91,23 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
   if (job.run)
     if (const auto delay = save_delay(cluster, job)) warnings.push_back(*delay);
   if (record.progress.live &&
-      record.attempt->layout.ranks() < record.spec->wanted - record.spec->left_over)
+      record.attempt->machines() < record.spec->wanted - record.spec->left_over)
     warnings.push_back(fmt::format("it has {} of the {} workers that it wants",
-                                   record.attempt->layout.ranks(), record.spec->wanted));
+                                   record.attempt->machines(), record.spec->wanted));
+  const Step shown = job.log.durable();
+  if (record.progress.live && shown == record.attempt->replay_to &&
+      record.progress.verified < shown)
+    warnings.push_back(fmt::format("it is computing steps up to {} again, and has reached {}",
+                                   shown, record.progress.verified));
+  if (record.progress.state == JobState::paused && shown > record.progress.resumes_after())
+    warnings.push_back(fmt::format(
+        "its steps after {} are not saved, so it should run again before its build is replaced",
+        record.progress.resumes_after()));
+  for (const Break& gap : record.progress.breaks)
+    warnings.push_back(fmt::format(
+        "it is a new realisation after step {} (time {:.6g}); the rows of steps {} to {} are of a "
+        "flow that was lost, and have no statistics, planes or probes",
+        gap.step, gap.time, gap.saved_step + 1, gap.step));
   if (!job.damaged_on.empty())
     warnings.push_back(
         fmt::format("damaged pieces of its saves were found on {}", list_of(job.damaged_on)));
@@ -179,6 +193,11 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["warnings"] = warnings_of(cluster, job);
   view["history"] = attempt ? Json(attempt->history) : Json::array();
   view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
+  view["breaks"] = progress.breaks;
+  view["departed_step"] = progress.departed;
+  view["shown_by"] = progress.departed && attempt->shown_by
+                         ? Json(attempt->shown_by->arithmetic.build)
+                         : view["build"];
   Json& nodes = view["nodes"] = Json::array();
   if (progress.live)
     for (const Member& member : attempt->members) nodes.push_back(member.name);
@@ -242,7 +261,7 @@ Json usage_view(const Cluster& cluster) {
     const auto& [spec, attempt, progress] = *job.durable;
     Counts& counts = users[spec->user];
     ++counts.jobs;
-    if (progress.live) counts.workers += attempt->layout.ranks();
+    if (progress.live) counts.workers += attempt->machines();
     if (progress.live) ++counts.running;
     if (progress.state == JobState::queued) ++counts.queued;
   }

@@ -5,7 +5,8 @@
 namespace millrace::inline protocol {
 
 MILLRACE_JSON(AttemptId, job, attempt)
-MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, logged_dt)
+MILLRACE_JSON(Break, saved_step, saved_time, step, time)
+MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, gap, shown)
 MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop)
 MILLRACE_JSON(WrittenShard, dataset, record)
 MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished)
@@ -16,6 +17,6 @@ MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
 MILLRACE_JSON(SolverStatus, phase, reason, suspect, step, seconds_per_step, busy_seconds_per_step,
               send_seconds_per_step, save_error, save_error_step, damage)
 MILLRACE_JSON(SolverUpdate, status, rows, shards, notice)
-MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads)
+MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, is_guest, guests)
 
 }  // namespace millrace::inline protocol

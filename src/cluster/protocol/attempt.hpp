@@ -18,6 +18,16 @@ struct AttemptId {
   auto operator<=>(const AttemptId&) const = default;
 };
 
+// Where a job went on as another realisation of its flow. The rows after `saved_step`, up to
+// `step`, are of a flow that was lost. Later ones follow from the save, by other steps.
+struct Break {
+  Step saved_step;
+  double saved_time = 0;
+  Step step;
+  double time = 0;
+  bool operator==(const Break&) const = default;
+};
+
 // One rank's part in one attempt. It never changes.
 struct Assignment {
   AttemptId id;
@@ -29,7 +39,8 @@ struct Assignment {
   std::optional<Manifest> save;   // resume from this
   std::optional<Manifest> start;  // else take the velocity from this, on any grid
   Directory directory;            // of the nodes that those name
-  std::vector<double> logged_dt;  // of the rows already shown that follow that beginning
+  std::optional<Break> gap;       // between that beginning and its first row
+  Step shown;                     // the rows up to here are in the log already
 };
 
 // The leader's present wishes for an attempt. Only rank 0 acts on them.
@@ -94,15 +105,20 @@ struct SolverUpdate {
 // A worker runs `millrace solver` with its end of a socket pair as descriptor 3, and the listening
 // mesh socket as 4. It sends this as the first frame, then Directives, and gets SolverUpdates. The
 // solver stays until it is killed, so that its links outlive its peers' need of them.
+// A guest's descriptor 4 is its passage from the solver that listens, which has the other ends as
+// 5, 6 and so on.
 struct SolverLaunch {
   Assignment assignment;
   NodeName node;
   std::string storage_folder;
   std::string key;
   int threads = 1;
+  bool is_guest = false;
+  std::vector<Rank> guests;
 };
 
 MILLRACE_HAS_JSON(AttemptId);
+MILLRACE_HAS_JSON(Break);
 MILLRACE_HAS_JSON(Assignment);
 MILLRACE_HAS_JSON(Directive);
 MILLRACE_HAS_JSON(SaveNotice);

@@ -27,6 +27,7 @@ struct WorkerInfo {
   Index threads = 1;
   Index memory_bytes = 0;
   Index disk_bytes = 0;
+  bool takes_guests = false;  // can run further ranks of its attempt
   bool operator==(const WorkerInfo&) const = default;
 };
 
@@ -57,7 +58,9 @@ struct Heartbeat {
   WorkerInfo info;
   Index term = 0;  // of the newest leader that the worker has obeyed
   Index free_disk_bytes = 0;
+  bool leaving = false;  // has been told to end, and stays only for its job to save
   std::optional<AttemptReport> attempt;
+  std::vector<AttemptReport> guests;
   std::vector<RepairReport> repairs;  // finished, and still in the last Orders
   // On a new link, when it has changed, and every half minute.
   std::optional<std::vector<DatasetId>> inventory;
@@ -78,6 +81,7 @@ struct Orders {
   std::optional<Duty> duty;  // nothing: end any solver
   std::vector<Repair> repairs;
   std::vector<DatasetId> dead;  // from its inventory; durably marked as never to commit again
+  std::vector<Duty> guests;     // its further ranks in the same attempt
 };
 
 // A coordinator's frame to a worker.

@@ -26,7 +26,7 @@ bool is_running(SolverPhase phase) {
 
 }  // namespace
 
-AttemptRun::AttemptRun(const SolverLaunch& launch, const WorkerParts& parts)
+AttemptRun::AttemptRun(const SolverLaunch& launch, std::vector<int> mesh, const WorkerParts& parts)
     : parts_(parts),
       id_(launch.assignment.id),
       rank_(launch.assignment.rank),
@@ -36,7 +36,7 @@ AttemptRun::AttemptRun(const SolverLaunch& launch, const WorkerParts& parts)
   parts_.has_news = true;
   parts_.keeper.make_way_for(foreground());
   try {
-    solver_.emplace(launch, parts.mesh_listener, parts.network, parts.inbox,
+    solver_.emplace(launch, std::move(mesh), parts.network, parts.inbox,
                     [this](const SolverUpdate& update) { on_update(update); });
   } catch (const std::exception& error) {
     on_update({.status = {.phase = SolverPhase::crashed, .reason = error.what()}});

@@ -1,4 +1,4 @@
-// A worker's part in one attempt: its solver, and what the leader has yet to acknowledge.
+// One rank of an attempt, on its worker: its solver, and what the leader has yet to acknowledge.
 #pragma once
 
 #include <deque>
@@ -18,13 +18,12 @@ struct WorkerParts {
   Inbox& inbox;
   Network& network;
   Keeper& keeper;
-  const Descriptor& mesh_listener;
   bool& has_news;  // set to send the next heartbeat early
 };
 
 class AttemptRun {
  public:
-  AttemptRun(const SolverLaunch& launch, const WorkerParts& parts);
+  AttemptRun(const SolverLaunch& launch, std::vector<int> mesh, const WorkerParts& parts);
   AttemptRun(const AttemptRun&) = delete;
   AttemptRun& operator=(const AttemptRun&) = delete;
   ~AttemptRun();

@@ -8,20 +8,20 @@
 
 namespace millrace::inline worker {
 
-SolverChild::SolverChild(const SolverLaunch& launch, const Descriptor& mesh_listener,
-                         Network& network, Inbox& inbox,
-                         std::function<void(const SolverUpdate&)> on_update)
+SolverChild::SolverChild(const SolverLaunch& launch, std::vector<int> mesh, Network& network,
+                         Inbox& inbox, std::function<void(const SolverUpdate&)> on_update)
     : on_update_(std::make_shared<decltype(on_update)>(std::move(on_update))) {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
     fail_errno("cannot make a socket pair");
   Descriptor ours(ends[0]);
   const Descriptor theirs(ends[1]);
+  mesh.insert(mesh.begin(), theirs.get());
   // This path stays the worker's own build even if the file has since been replaced.
   process_.emplace(Launch{.program = "/proc/self/exe",
                           .name = own_program(),
                           .arguments = {"solver"},
-                          .descriptors = {theirs.get(), mesh_listener.get()}});
+                          .descriptors = std::move(mesh)});
 
   const std::weak_ptr alive = on_update_;
   link_ = network.adopt(std::move(ours));

@@ -16,8 +16,9 @@ namespace millrace::inline worker {
 class SolverChild {
  public:
   // `on_update` runs from `inbox`, and not after this object has gone.
-  SolverChild(const SolverLaunch& launch, const Descriptor& mesh_listener, Network& network,
-              Inbox& inbox, std::function<void(const SolverUpdate&)> on_update);
+  // `mesh` is the descriptors from 4 on, as SolverLaunch describes them.
+  SolverChild(const SolverLaunch& launch, std::vector<int> mesh, Network& network, Inbox& inbox,
+              std::function<void(const SolverUpdate&)> on_update);
   SolverChild(const SolverChild&) = delete;
   SolverChild& operator=(const SolverChild&) = delete;
   ~SolverChild();

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <list>
 
 #include "base/build.hpp"
 #include "base/error.hpp"
@@ -13,14 +14,17 @@
 #include "base/stop_signals.hpp"
 #include "cluster/worker/attempt_run.hpp"
 #include "cluster/worker/leader_line.hpp"
+#include "messages/shared_port.hpp"
 
 namespace millrace::inline worker {
 namespace {
 
 constexpr double kInventorySeconds = 30;
 constexpr double kLongestWaitSeconds = 0.25;  // bounds the delay in seeing a signal
+// For its job to save, once it has been told to end. systemd waits for 90 s.
+constexpr double kLongestLeavingSeconds = 80;
 
-std::atomic<bool> stop_asked{false};
+std::atomic<int> stop_signals{0};
 
 File lock_folder(const Path& folder) {
   create_folders(folder);
@@ -36,9 +40,9 @@ class Worker {
       : Worker(options, listen_on({options.host, options.port})) {}
 
   void run() {
-    while (!stop_asked) {
+    while (!may_end()) {
       inbox_.run(Seconds(std::min(line_.delay(has_news_), kLongestWaitSeconds)));
-      if (attempt_) attempt_->tend();
+      for (AttemptRun& rank : ranks_) rank.tend();
       if (line_.delay(has_news_) <= 0) line_.send(heartbeat());
     }
   }
@@ -60,7 +64,8 @@ class Worker {
               .build = build_id(),
               .fingerprint = options.fingerprint,
               .threads = options.threads,
-              .memory_bytes = available_memory()},
+              .memory_bytes = available_memory(),
+              .takes_guests = true},
         keeper_(options.name, storage_, std::move(storage_listener), key_),
         network_(key_),
         line_(options.cluster.settings(), network_, inbox_,
@@ -70,28 +75,59 @@ class Worker {
     spdlog::info("worker {} of build {} is at {}", info_.name, info_.build, info_.storage.text());
   }
 
+  // It lets its job stop at a save first, so that no step is left that only this build could
+  // compute again. A second signal ends it at once.
+  bool may_end() {
+    if (stop_signals == 0) return false;
+    if (stop_signals > 1 || ranks_.empty() || !line_.has_leader()) return true;
+    if (!leaving_since_) {
+      spdlog::info("ending once job {} has saved", ranks_.front().id().job);
+      leaving_since_ = monotonic_seconds();
+      has_news_ = true;
+    }
+    return monotonic_seconds() - *leaving_since_ > kLongestLeavingSeconds;
+  }
+
   void obey(const Orders& orders, bool fresh) {
     if (fresh) {
       has_news_ = true;
       inventory_due_ = 0;
     }
-    follow(orders.duty);
+    follow(orders.duty, orders.guests);
     for (const DatasetId& dataset : orders.dead) keeper_.remove(dataset);
     if (!orders.dead.empty()) has_news_ = true;
     follow(orders.term, orders.repairs);
   }
 
-  void follow(const std::optional<Duty>& duty) {
-    if (attempt_ && (!duty || duty->id != attempt_->id())) {
-      attempt_.reset();
+  void follow(const std::optional<Duty>& duty, const std::vector<Duty>& guests) {
+    if (!ranks_.empty() && (!duty || duty->id != ranks_.front().id())) {
+      ranks_.clear();
       has_news_ = true;
     }
     if (!duty) return;
-    if (!attempt_ && duty->assignment)
-      attempt_.emplace(SolverLaunch{*duty->assignment, info_.name, storage_, key_.secret,
-                                    static_cast<int>(info_.threads)},
-                       WorkerParts{inbox_, network_, keeper_, mesh_listener_, has_news_});
-    if (attempt_) attempt_->obey(*duty);
+    if (ranks_.empty() && duty->assignment) start_ranks(*duty->assignment, guests);
+    if (ranks_.empty()) return;
+    auto rank = ranks_.begin();
+    rank->obey(*duty);
+    for (const Duty& guest : guests)
+      if (++rank != ranks_.end()) rank->obey(guest);
+  }
+
+  void start_ranks(const Assignment& own, const std::vector<Duty>& guests) {
+    const WorkerParts parts{inbox_, network_, keeper_, has_news_};
+    SolverLaunch launch{own, info_.name, storage_, key_.secret,
+                        static_cast<int>(ceil_div(info_.threads, 1 + std::ssize(guests)))};
+    std::vector<Descriptor> passages;
+    std::vector<int> mesh{mesh_listener_.get()};
+    for (const Duty& guest : guests) {
+      auto [near_end, far_end] = make_passage();
+      ranks_.emplace_back(SolverLaunch{guest.assignment.value(), launch.node, launch.storage_folder,
+                                       launch.key, launch.threads, true},
+                          std::vector{far_end.get()}, parts);
+      launch.guests.push_back(guest.assignment->rank);
+      mesh.push_back(passages.emplace_back(std::move(near_end)).get());
+    }
+    ranks_.emplace_front(launch, mesh, parts);
   }
 
   void follow(Index term, const std::vector<Repair>& repairs) {
@@ -112,8 +148,16 @@ class Worker {
 
   Heartbeat heartbeat() {
     has_news_ = false;
-    Heartbeat beat{.info = info_, .term = line_.term(), .free_disk_bytes = keeper_.free_bytes()};
-    if (attempt_) beat.attempt = attempt_->report();
+    Heartbeat beat{.info = info_,
+                   .term = line_.term(),
+                   .free_disk_bytes = keeper_.free_bytes(),
+                   .leaving = leaving_since_.has_value()};
+    for (const AttemptRun& rank : ranks_) {
+      if (beat.attempt)
+        beat.guests.push_back(rank.report());
+      else
+        beat.attempt = rank.report();
+    }
     for (const auto& [key, result] : repairs_)
       if (result) beat.repairs.push_back({key.second, *result});
 
@@ -137,7 +181,8 @@ class Worker {
   Keeper keeper_;
   Network network_;
   LeaderLine line_;
-  std::optional<AttemptRun> attempt_;
+  std::list<AttemptRun> ranks_;  // its own, then its guests
+  std::optional<double> leaving_since_;
   Repairs repairs_;
   std::vector<DatasetId> inventory_;  // as last sent
   double inventory_due_ = 0;
@@ -147,8 +192,7 @@ class Worker {
 }  // namespace
 
 void run_worker(const WorkerOptions& options) {
-  for (const int number : choose_stop_signals())
-    std::signal(number, [](int) { stop_asked = true; });
+  for (const int number : choose_stop_signals()) std::signal(number, [](int) { ++stop_signals; });
   Worker worker(options);
   worker.run();
 }

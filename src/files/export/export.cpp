@@ -1,6 +1,7 @@
 #include "files/export/export.hpp"
 
 #include "base/json.hpp"
+#include "files/export/breaks.hpp"
 #include "files/export/writers.hpp"
 
 namespace millrace::inline files {
@@ -38,7 +39,7 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
                {"settings", job.settings()}};
   for (const char* key :
        {"job", "state", "reason", "layout", "layout_id", "pressure", "scheme", "seconds_per_step",
-        "case", "build", "history", "lineages", "parent", "snapshots", "warnings"})
+        "case", "build", "history", "lineages", "breaks", "parent", "snapshots", "warnings"})
     summary[key] = job.status().value(key, Json());
   if (statistics != nullptr) {
     const Window& total = statistics->total();
@@ -54,6 +55,7 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
 void write_overview(JobResults& job, const StoredDataset* save, const Statistics* statistics,
                     const Path& folder) {
   const Json summary = summary_of(job, save, statistics);
+  write_breaks_csv(breaks_in(job.status()), folder);
   write_report(summary, plots_of(job, save, statistics), folder / "report.html");
   write_file_durably(folder / "summary.json", bytes_of(summary.dump(2) + "\n"));
 }
@@ -64,6 +66,7 @@ void describe(const hdf5::Writer& file, const JobResults& job) {
   const Case& settings = job.settings();
   file.set("millrace_format", kFileFormat);
   for (const char* key : {"case", "build"}) file.set(key, job.status().value(key, std::string()));
+  mark_breaks(file, breaks_in(job.status()));
   file.set("lx", settings.grid.lx);
   file.set("lz", settings.grid.lz);
   file.set("viscosity", settings.flow.viscosity);

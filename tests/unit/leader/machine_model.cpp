@@ -9,14 +9,14 @@ namespace {
 constexpr double kMeshTimeoutSeconds = 9;
 constexpr Index kGibibyte = Index{1} << 30;
 
-void set_phase(Machine& machine, SolverPhase phase, const std::string& reason = "",
+void set_phase(Solver& solver, SolverPhase phase, const std::string& reason = "",
                std::optional<Rank> suspect = {}) {
-  SolverStatus& status = machine.solver->report.status;
+  SolverStatus& status = solver.report.status;
   if (status.phase > SolverPhase::done || status.phase == phase) return;
   status.phase = phase;
   status.reason = reason;
   status.suspect = suspect;
-  machine.has_news = true;
+  solver.machine->has_news = true;
 }
 
 ShardRecord shard_of(const Solver& solver) {
@@ -34,14 +34,12 @@ std::uint64_t hash_of(const Layout& layout, const std::string& build) {
   return checksum(bytes_of(layout.id() + build));
 }
 
-Row Field::advance(std::uint64_t layout, std::optional<double> dt) {
-  const double taken = dt.value_or(0.01 + static_cast<double>(bits % 1000) * 1e-6);
+Row Field::advance(std::uint64_t layout, double spread) {
+  const double taken = 0.01 * (1 + spread * static_cast<double>(bits % 1000) / 1000);
   bits = checksum(bytes_of(std::span(&taken, 1)), bits ^ layout);
   time += taken;
-  return {.step = ++step,
-          .time = time,
-          .dt = taken,
-          .turbulent_energy = static_cast<double>(bits >> 12)};
+  return {
+      .step = ++step, .time = time, .dt = taken, .max_divergence = static_cast<double>(bits >> 12)};
 }
 
 Machine& Machines::add(const std::string& rack) {
@@ -53,14 +51,15 @@ Machine& Machines::add(const std::string& rack) {
                   .mesh = {name, 2},
                   .build = "a",
                   .memory_bytes = 4 * kGibibyte,
-                  .disk_bytes = 16 * kGibibyte};
+                  .disk_bytes = 16 * kGibibyte,
+                  .takes_guests = true};
   wipe(machine);
   start(machine);
   return machine;
 }
 
 void Machines::stop(Machine& machine) {
-  end_solver(machine);
+  end_solvers(machine);
   machine.repairs.clear();
   machine.up = false;
 }
@@ -69,6 +68,7 @@ void Machines::start(Machine& machine) {
   stop(machine);
   machine.up = machine.has_news = machine.inventory_changed = true;
   machine.term = 0;
+  machine.leaving = false;
   machine.frozen_until = 0;
   machine.info.boot_id = std::to_string(++boots_);
 }
@@ -157,33 +157,35 @@ void Machines::launch(Machine& machine, const Duty& duty) {
     require(assignment.start.has_value() == (assignment.settings.initial.kind >= StartKind::file),
             "job {} was given the wrong start", duty.id.job);
   }
+  if (assignment.gap) field = {assignment.gap->step, assignment.gap->time, ~field.bits};
   if (!team) {
     const auto ranks = static_cast<std::size_t>(assignment.layout.ranks());
-    team = std::make_shared<Team>(Team{std::vector<Machine*>(ranks), std::vector<bool>(ranks),
+    team = std::make_shared<Team>(Team{std::vector<Solver*>(ranks), std::vector<bool>(ranks),
                                        assignment, layout, field, 0, 0, field.step});
   }
   require(team->layout == layout && team->field.bits == field.bits &&
-              team->assignment->logged_dt == assignment.logged_dt &&
+              team->assignment->gap == assignment.gap &&
               team->assignment->settings.time == assignment.settings.time,
           "the ranks of job {} were given different beginnings", duty.id.job);
   require(!team->started[assignment.rank.value], "a rank of job {} started twice", duty.id.job);
   team->started[assignment.rank.value] = true;
-  team->ranks[assignment.rank.value] = &machine;
-  machine.solver = Solver{team, {.id = duty.id, .rank = assignment.rank}, duty};
+  Solver& solver = machine.solvers.emplace_back(
+      Solver{&machine, team, {.id = duty.id, .rank = assignment.rank}, duty});
+  team->ranks[assignment.rank.value] = &solver;
   machine.has_news = true;
 
-  if (machine.crashes_solvers) set_phase(machine, SolverPhase::crashed, "signal 11");
+  if (machine.crashes_solvers) set_phase(solver, SolverPhase::crashed, "signal 11");
   if (const auto& manifest = assignment.save ? assignment.save : assignment.start)
     for (const ShardRecord& shard : manifest->shards)
-      if (!read(machine, manifest->id, shard, assignment.directory,
-                machine.solver->report.status.damage))
-        set_phase(machine, SolverPhase::unreadable, "too few copies");
+      if (!read(machine, manifest->id, shard, assignment.directory, solver.report.status.damage))
+        set_phase(solver, SolverPhase::unreadable, "too few copies");
 }
 
-void Machines::end_solver(Machine& machine) {
-  if (!machine.solver) return;
-  machine.solver->team->ranks[machine.solver->report.rank.value] = nullptr;
-  machine.solver.reset();
+void Machines::end_solvers(Machine& machine) {
+  if (machine.solvers.empty()) return;
+  for (const Solver& solver : machine.solvers)
+    solver.team->ranks[solver.report.rank.value] = nullptr;
+  machine.solvers.clear();
   machine.has_news = true;
 }
 
@@ -206,19 +208,24 @@ void Machines::obey(Machine& machine, const Orders& orders) {
   for (const Repair& repair : orders.repairs)
     machine.repairs.try_emplace(repair.id, repair.task, std::nullopt);
 
-  if (machine.solver && (!orders.duty || orders.duty->id != machine.solver->report.id))
-    end_solver(machine);
+  if (!machine.solvers.empty() &&
+      (!orders.duty || orders.duty->id != machine.solvers.front().report.id))
+    end_solvers(machine);
   if (!orders.duty) return;
-  if (!machine.solver && orders.duty->assignment) launch(machine, *orders.duty);
-  if (!machine.solver) return;
+  std::vector<Duty> duties = orders.guests;
+  duties.insert(duties.begin(), *orders.duty);
+  if (machine.solvers.empty() && orders.duty->assignment)
+    for (const Duty& duty : duties) launch(machine, duty);
+  for (std::size_t place = 0; Solver & solver : machine.solvers) direct(solver, duties.at(place++));
+}
 
-  Solver& solver = *machine.solver;
+void Machines::direct(Solver& solver, const Duty& duty) const {
   AttemptReport& report = solver.report;
-  if (solver.duty.placement != orders.duty->placement) {
+  if (solver.duty.placement != duty.placement) {
     for (const ProtectResult& result : report.shards) solver.unprotected[result.dataset] = now_;
     report.shards.clear();
   }
-  solver.duty = {orders.duty->id, {}, orders.duty->directive, orders.duty->placement};
+  solver.duty = {duty.id, {}, duty.directive, duty.placement};
   const Directive& directive = solver.duty.directive;
   const Step settled = std::max(directive.saved, directive.abandoned);
   std::erase_if(report.rows, [&](const Row& row) { return row.step <= directive.logged; });
@@ -232,8 +239,13 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
     return std::nullopt;
   machine.has_news = false;
   machine.beat_at = now_ + kHeartbeatSeconds;
-  Heartbeat beat{machine.info, machine.term, machine.info.disk_bytes};
-  if (machine.solver) beat.attempt = machine.solver->report;
+  Heartbeat beat{machine.info, machine.term, machine.info.disk_bytes, machine.leaving};
+  for (const Solver& solver : machine.solvers) {
+    if (beat.attempt)
+      beat.guests.push_back(solver.report);
+    else
+      beat.attempt = solver.report;
+  }
   for (const auto& [id, repair] : machine.repairs)
     if (repair.second) beat.repairs.push_back({id, *repair.second});
   if (std::exchange(machine.inventory_changed, false) || now_ >= machine.inventory_at) {
@@ -251,8 +263,11 @@ void Machines::tend(Machine& machine) {
     repair.second = protect(machine, repair.first);
     machine.has_news = true;
   }
-  if (!machine.solver) return;
-  Solver& solver = *machine.solver;
+  for (Solver& solver : machine.solvers) tend(solver);
+}
+
+void Machines::tend(Solver& solver) {
+  Machine& machine = *solver.machine;
   for (auto shard = solver.unprotected.begin(); shard != solver.unprotected.end();) {
     if (shard->second > now_) {
       ++shard;
@@ -271,8 +286,9 @@ bool Machines::is_ready(Team& team, double seconds) {
   std::optional<Rank> closed, silent;
   bool ready = true;
   for (Rank rank; rank.value < std::ssize(team.ranks); ++rank) {
-    const Machine* const machine = team.ranks[rank.value];
-    const SolverPhase phase = machine ? machine->solver->report.status.phase : SolverPhase::crashed;
+    const Solver* const solver = team.ranks[rank.value];
+    const Machine* const machine = solver ? solver->machine : nullptr;
+    const SolverPhase phase = solver ? solver->report.status.phase : SolverPhase::crashed;
     if (phase == SolverPhase::crashed && team.started[rank.value])
       closed = rank;
     else if (machine == nullptr || machine->frozen_until > now_ ||
@@ -285,9 +301,9 @@ bool Machines::is_ready(Team& team, double seconds) {
 
   const Rank lost = closed ? *closed : *silent;
   for (Rank rank; rank.value < std::ssize(team.ranks); ++rank) {
-    Machine* const machine = team.ranks[rank.value];
-    if (machine != nullptr && machine->frozen_until <= now_)
-      set_phase(*machine, SolverPhase::broken, "lost a peer",
+    Solver* const solver = team.ranks[rank.value];
+    if (solver != nullptr && solver->machine->frozen_until <= now_)
+      set_phase(*solver, SolverPhase::broken, "lost a peer",
                 rank != lost ? lost : Rank(wrap(rank.value + 1, std::ssize(team.ranks))));
   }
   return false;
@@ -303,8 +319,9 @@ void Machines::save(Team& team, bool last) {
   if (!assignment.settings.output.probes.empty()) notice.records = notice.header;
   for (const double time : assignment.settings.output.snapshot_times)
     if (step.value == std::lround(time)) notice.snapshot = true;
-  for (Machine* const machine : team.ranks) {
-    Solver& solver = *machine->solver;
+  for (Solver* const rank : team.ranks) {
+    Solver& solver = *rank;
+    Machine* const machine = solver.machine;
     machine->has_news = true;
     // A required shard is tried until it is written, which protecting it stands for here.
     if (machine->full_until > now_ && !notice.required()) {
@@ -317,30 +334,27 @@ void Machines::save(Team& team, bool last) {
     id.kind = DatasetKind::records;
     if (notice.records) solver.unprotected[id] = now_ + 2 * machine->protect_seconds;
   }
-  team.ranks[0]->solver->report.notices.push_back(std::move(notice));
+  team.ranks[0]->report.notices.push_back(std::move(notice));
 }
 
 void Machines::step(Team& team) {
   const Assignment& assignment = *team.assignment;
-  Solver& first = *team.ranks[0]->solver;
-  const Index taken = team.field.step - (assignment.save ? assignment.save->id.step : Step());
-  for (Machine* const machine : team.ranks)
-    if (std::exchange(machine->flips_a_bit, false)) team.field.bits ^= 1;
-  Row row = team.field.advance(team.layout, taken < std::ssize(assignment.logged_dt)
-                                                ? std::optional(assignment.logged_dt[taken])
-                                                : std::nullopt);
+  Solver& first = *team.ranks[0];
+  for (const Solver* const solver : team.ranks)
+    if (std::exchange(solver->machine->flips_a_bit, false)) team.field.bits ^= 1;
+  Row row = team.field.advance(team.layout, spread);
   if (row.step == blow_up_at) row.cfl = std::nan("");
   first.report.rows.push_back(row);
-  team.ranks[0]->has_news = true;
+  first.machine->has_news = true;
 
   const bool last =
       assignment.settings.time.reached(row.step, row.time) || first.duty.directive.save_and_stop;
   const Index every = assignment.settings.checkpoint.every_steps.value_or(1'000'000);
   if (last || (row.step.value % every == 0 && first.report.notices.size() < 2)) save(team, last);
   team.done = last;
-  for (Machine* const machine : team.ranks) {
-    machine->solver->report.status.step = row.step;
-    set_phase(*machine, last ? SolverPhase::done : SolverPhase::stepping);
+  for (Solver* const solver : team.ranks) {
+    solver->report.status.step = row.step;
+    set_phase(*solver, last ? SolverPhase::done : SolverPhase::stepping);
   }
 }
 
@@ -354,19 +368,20 @@ void Machines::advance(double now, double seconds) {
       continue;
     }
     double step_seconds = 0;
-    for (Machine* const machine : team->ranks) {
-      SolverStatus& status = machine->solver->report.status;
+    for (Solver* const solver : team->ranks) {
+      const Machine* const machine = solver->machine;
+      SolverStatus& status = solver->report.status;
       const Index cells =
-          team->assignment->layout
-              .block(machine->solver->report.rank, team->assignment->settings.grid.nx)
+          team->assignment->layout.block(solver->report.rank, team->assignment->settings.grid.nx)
               .size();
-      status.busy_seconds_per_step = seconds_per_cell * static_cast<double>(cells) / machine->speed;
+      status.busy_seconds_per_step = seconds_per_cell *
+                                     static_cast<double>(cells * std::ssize(machine->solvers)) /
+                                     machine->speed;
       status.send_seconds_per_step = machine->sending_seconds;
       step_seconds =
           std::max(step_seconds, status.busy_seconds_per_step + machine->sending_seconds);
     }
-    for (Machine* const machine : team->ranks)
-      machine->solver->report.status.seconds_per_step = step_seconds;
+    for (Solver* const solver : team->ranks) solver->report.status.seconds_per_step = step_seconds;
     for (team->owed_seconds += seconds; !team->done && team->owed_seconds >= step_seconds;
          team->owed_seconds -= step_seconds)
       step(*team);

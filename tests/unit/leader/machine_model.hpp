@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <random>
 
@@ -14,13 +15,13 @@ struct Field {
   double time = 0;
   std::uint64_t bits = 1;
 
-  // The next row, with `dt` if the log gives one.
-  Row advance(std::uint64_t layout, std::optional<double> dt = {});
+  // Other bits change the next row by up to `spread` of itself.
+  Row advance(std::uint64_t layout, double spread);
 };
 
 // What the ranks of one attempt share.
 struct Team {
-  std::vector<struct Machine*> ranks;  // null until started, and once ended
+  std::vector<struct Solver*> ranks;  // null until started, and once ended
   std::vector<bool> started;
   std::optional<Assignment> assignment;
   std::uint64_t layout = 0;
@@ -32,6 +33,7 @@ struct Team {
 };
 
 struct Solver {
+  struct Machine* machine;
   std::shared_ptr<Team> team;
   AttemptReport report;
   Duty duty;
@@ -56,7 +58,8 @@ struct Machine {
   bool flips_a_bit = false;
 
   Index term = 0;
-  std::optional<Solver> solver;
+  bool leaving = false;
+  std::list<Solver> solvers;  // its own rank, then its guests
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
   bool has_news = true;
   bool inventory_changed = true;
@@ -71,6 +74,7 @@ class Machines {
   std::map<NodeName, Machine> all;
   double seconds_per_cell = 0.25 / 4096;
   std::optional<Step> blow_up_at;
+  double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
 
   Machine& add(const std::string& rack = "");
   void stop(Machine& machine);
@@ -91,8 +95,10 @@ class Machines {
   bool read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
             const Directory& directory, std::vector<Damage>& damage) const;
   void launch(Machine& machine, const Duty& duty);
-  void end_solver(Machine& machine);
+  void end_solvers(Machine& machine);
+  void direct(Solver& solver, const Duty& duty) const;
   void tend(Machine& machine);
+  void tend(Solver& solver);
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
   void save(Team& team, bool last);

@@ -111,7 +111,7 @@ TEST(Queue, FortyUsersKeepTheClusterBusyWhileWorkersAndLeadersFail) {
     }
     for (const auto& [name, machine] : world.machines.all) {
       if (waiting && machine.up) ++healthy;
-      if (waiting && machine.solver) ++busy;
+      if (waiting && !machine.solvers.empty()) ++busy;
     }
   }
   EXPECT_EQ(world.leader().queue().size(), 200);

@@ -12,8 +12,11 @@ constexpr Index kEndless = 1'000'000;
 
 // A job of four workers, on a cluster with `spares` more, some steps past its first saves.
 struct Running {
-  explicit Running(Index spares, const Case& settings = small_case(4, kEndless))
-      : world(4 + spares, 1), job(world.submit(settings)) {
+  explicit Running(Index spares, const Case& settings = small_case(4, kEndless),
+                   double spread = 1e-12)
+      : world(4 + spares, 1) {
+    world.machines.spread = spread;
+    job = world.submit(settings);
     world.run_until([&] { return world.seen[job].step >= 25; }, 30);
   }
   Json status() { return world.status(job); }
@@ -90,12 +93,14 @@ TEST(Recovery, WithoutASpareItShrinksThenGrowsBackWithoutLosingSteps) {
   run.world.crash(lost);
   EXPECT_GT(run.seconds_to_step_again(), 8);
   EXPECT_EQ(run.status()["workers"], 3);
+  run.seconds_to_step_again();
+  run.world.run_for(2);
   run.world.machines.start(lost);
   run.seconds_to_step_again();
   const Json status = run.status();
   EXPECT_EQ(status["layout_id"], layout);
   EXPECT_EQ(status["lineage"], 3);
-  EXPECT_EQ(status["history"][2]["from_step"], status["lineages"][2]["first_step"].get<int>() - 1);
+  EXPECT_EQ(status["history"][3]["from_step"], status["lineages"][2]["first_step"].get<int>() - 1);
 }
 
 TEST(Recovery, APinnedLayoutPausesAndResumesByItself) {
@@ -213,6 +218,119 @@ TEST(Recovery, AnUpgradeOfEveryMachineBeginsANewLineage) {
   run.seconds_to_step_again();
   EXPECT_EQ(run.status()["build"], "b");
   EXPECT_EQ(run.status()["lineage"], 2);
+}
+
+// Far past its last save, in a flow that forgets its past at once.
+struct Unsaved : Running {
+  Unsaved() : Running(0, small_case(4, kEndless, 200), 0.1) {
+    world.run_until([&] { return world.seen[job].step >= 350; }, 100);
+  }
+  Index shown() { return status()["step"]; }
+  void upgrade(const std::string& build) {
+    for (auto& [name, machine] : world.machines.all) {
+      machine.info.build = build;
+      world.machines.start(machine);
+    }
+  }
+};
+
+TEST(ShownSteps, AreRecomputedInTheOldLayoutOnFewerMachinesBeforeTheJobShrinks) {
+  Unsaved run;
+  const Json layout = run.status()["layout_id"];
+  run.world.crash(run.rank(2));
+  run.seconds_to_step_again();
+  const Index shown = run.shown();
+  EXPECT_EQ(run.status()["layout_id"], layout);
+  EXPECT_EQ(run.status()["workers"], 3);
+  EXPECT_EQ(run.status()["nodes"].size(), 4);
+  run.world.replace_leader(1);
+  run.world.run_for(3);
+  run.world.run_until([&] { return run.status()["lineage"] == 2; }, 90);
+  const Json status = run.status();
+  EXPECT_EQ(status["attempt"], 3);
+  EXPECT_GE(status["saved_step"], shown);
+  EXPECT_LT(status["saved_step"], shown + 10);
+  EXPECT_EQ(status["lineages"][1]["first_step"], status["saved_step"].get<Index>() + 1);
+  for (const Json& worker : run.world.leader().workers()) EXPECT_EQ(worker["slow"], nullptr);
+}
+
+TEST(ShownSteps, WithoutTheMemoryTheJobKeepsItsSaveAndWaitsForMachines) {
+  Unsaved run;
+  for (auto& [name, machine] : run.world.machines.all) machine.info.takes_guests = false;
+  Machine& lost = run.rank(2);
+  run.world.crash(lost);
+  run.world.run_until(run.job, "paused", 20);
+  EXPECT_THAT(run.reason(), HasSubstr("once 4 machines of the old build, a, are up (3 now)"));
+  EXPECT_EQ(run.status()["saved_step"], 200);
+  run.world.ask("resume", run.job);
+  run.world.run_for(60);
+  EXPECT_EQ(run.status()["attempt"], 2);
+  run.world.machines.start(lost);
+  run.world.run_until([&] { return run.shown() > 400; }, 90);
+  EXPECT_EQ(run.status()["lineages"].size(), 1);
+}
+
+TEST(ShownSteps, AnotherBuildSavesNothingUntilEveryRowHasAgreed) {
+  Running run(0, small_case(4, kEndless, 5));
+  for (auto& [name, machine] : run.world.machines.all) machine.protect_seconds = 1e9;
+  run.world.run_for(20);
+  const Json saved = run.status()["saved_step"];
+  for (auto& [name, machine] : run.world.machines.all) {
+    machine.info.build = "b";
+    machine.protect_seconds = 0.3;
+    run.world.machines.start(machine);
+  }
+  run.world.machines.blow_up_at = Step(90);
+  run.world.run_until(run.job, "paused", 40);
+  EXPECT_THAT(run.reason(), HasSubstr("step 90 came out differently"));
+  EXPECT_EQ(run.status()["saved_step"], saved);
+}
+
+TEST(ShownSteps, TheOldBuildCuresAnUpgradeThatCameTooSoon) {
+  Unsaved run;
+  run.upgrade("b");
+  run.world.run_until(run.job, "paused", 20);
+  run.upgrade("a");
+  run.world.run_until([&] { return run.shown() > 400; }, 90);
+  EXPECT_EQ(run.status()["lineage"], 1);
+  EXPECT_EQ(run.status()["breaks"], Json::array());
+}
+
+TEST(ShownSteps, ANewRealisationGoesOnFromTheLastRowAndSurvivesACrash) {
+  Unsaved run;
+  run.upgrade("b");
+  run.world.run_until(run.job, "paused", 20);
+  const Index shown = run.shown();
+  for (int repeat = 0; repeat < 2; ++repeat)
+    run.world.ask("resume", run.job, {{"new_realisation", true}});
+  run.world.run_until([&] { return run.shown() > shown + 5; }, 10);
+  run.world.machines.start(run.rank(1));
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step == 400; }, 40);
+  const Json status = run.status();
+  ASSERT_EQ(status["breaks"].size(), 1);
+  EXPECT_EQ(status["breaks"][0]["saved_step"], 200);
+  EXPECT_EQ(status["breaks"][0]["step"], shown);
+  EXPECT_EQ(status["lineages"].back()["first_step"], shown + 1);
+  EXPECT_THAT(status["warnings"].dump(), HasSubstr("new realisation"));
+}
+
+TEST(ShownSteps, LeaveToBreakIsNotUsedIfTheStepsCanBeRecomputed) {
+  Unsaved run;
+  run.world.crash(run.rank(0));
+  run.world.ask("pause", run.job);
+  run.world.ask("resume", run.job, {{"new_realisation", true}});
+  run.world.run_until([&] { return run.shown() > 400; }, 150);
+  EXPECT_EQ(run.status()["breaks"], Json::array());
+}
+
+TEST(ShownSteps, WorkersThatAreToldToEndHandTheJobOverAtASave) {
+  Unsaved run;
+  for (auto& [name, machine] : run.world.machines.all) machine.leaving = true;
+  run.world.run_until([&] { return run.status()["workers"] == 0; }, 5);
+  EXPECT_EQ(run.status()["saved_step"], run.shown());
+  run.upgrade("b");
+  run.world.run_until([&] { return run.shown() > 400; }, 30);
+  EXPECT_EQ(run.status()["attempt"], 2);
 }
 
 TEST(Saves, AFullDiskDelaysThemVisiblyAndKeepsTheLast) {

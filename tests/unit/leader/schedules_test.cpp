@@ -19,6 +19,7 @@ class Schedule {
     world_.tick_seconds = 0.5;
     world_.machines.seconds_per_cell *= 4;
     world_.longest_commit_seconds = world_.uniform(0, 1.2);
+    if (seed % 2 == 0) world_.machines.spread = 0.1;
     world_.echo_chance = seed % 3 == 0 ? 0.1 : 0;
     world_.longest_message_seconds = world_.uniform(0, 0.8);
   }
@@ -135,7 +136,8 @@ class Schedule {
         machine.protect_seconds = world_.uniform(1, 8);
         return;
       case 10:
-        if (machine.solver) machine.solver->report.status.phase = SolverPhase::crashed;
+        if (!machine.solvers.empty())
+          machine.solvers.back().report.status.phase = SolverPhase::crashed;
         return;
       case 12:  // it comes back with its disk as it was at an earlier fault
         machine.disk = std::exchange(old_disks_[machine.info.name], machine.disk);
@@ -198,11 +200,17 @@ class Schedule {
     if (!settings.output.probes.empty())
       require(world_.ask("hold", job).body["records"].back()["step"] == status["step"],
               "job {} lacks its last records", job);
-    if (status["lineages"].size() > 1) return;
+    // Each row is of the one flow that its lineage's layout carried on from the row before.
     Field undisturbed;
-    const std::uint64_t layout = checksum(bytes_of(status["layout_id"].get<std::string>() + "a"));
-    for (const Row& row : log)
-      require(row == undisturbed.advance(layout), "row {} of job {} differs", row.step, job);
+    const Json& lineages = status["lineages"];
+    std::size_t lineage = 0;
+    for (const Row& row : log) {
+      while (lineage + 1 < lineages.size() && lineages[lineage + 1]["first_step"] <= row.step.value)
+        ++lineage;
+      const std::string layout = lineages[lineage]["layout_id"];
+      require(row == undisturbed.advance(checksum(bytes_of(layout + "a")), world_.machines.spread),
+              "row {} of job {} differs", row.step, job);
+    }
     const ByteView bits = bytes_of(std::span(&undisturbed, 1));
     require(latest_save(job)->header.scalars.at("field") == Bytes(bits.begin(), bits.end()),
             "job {} ended with another field", job);

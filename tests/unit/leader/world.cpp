@@ -179,11 +179,8 @@ void World::check_assignment(const Assignment& assignment) {
           "job {} resumes from a save that is not committed", job);
   const std::vector<Row>& log = store.logs[job];
   // An assignment can be sent again once the attempt has added to the log.
-  require(!assigned_.insert(assignment.id).second ||
-              from + std::ssize(assignment.logged_dt) == std::ssize(log),
+  require(!assigned_.insert(assignment.id).second || assignment.shown.value == std::ssize(log),
           "job {} would not recompute every row that was shown", job);
-  for (Index i = 0; i < std::ssize(assignment.logged_dt); ++i)
-    require(assignment.logged_dt[i] == log.at(from + i).dt, "job {} replays with another dt", job);
   const ResourceSettings& resources = assignment.settings.resources;
   const std::array shape{assignment.layout.rows(), assignment.layout.columns()};
   require(shape == resources.layout.value_or(shape), "job {} left its pinned layout", job);

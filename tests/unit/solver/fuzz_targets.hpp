@@ -29,7 +29,7 @@ inline std::vector<Bytes> valid_control_messages() {
   const Assignment assignment{.peers = {{Rank(1), address}},
                               .save = Manifest{.id = {"job"}, .shards = {{}}},
                               .directory = {{"node", address}},
-                              .logged_dt = {0.5}};
+                              .gap = Break{.step = Step(5), .time = 0.5}};
   const SolverUpdate update{.rows = {{}}, .shards = {{}}, .notice = SaveNotice{}};
   const AttemptReport report{.rows = {{}}, .notices = {{}}, .shards = {{}}};
   const Orders orders{.duty = Duty{.assignment = assignment}, .repairs = {{}}, .dead = {{}}};

@@ -62,11 +62,26 @@ TEST_F(Solver, ResumingGivesTheSameBitsAndSavesFallOnMultiples) {
   const auto whole = run();
   for (const Index step : saved_steps(*whole)) EXPECT_EQ(step % 5, 0);
   assignment_.save = whole->manifest_of(whole->notices.front());
-  for (Index i = 5; i < 9; ++i) assignment_.logged_dt.push_back(whole->rows[i].dt);
+  assignment_.shown = Step(9);
   const auto resumed = run();
   ASSERT_EQ(resumed->statuses[0].reason, "");
   EXPECT_EQ(resumed->rows, std::vector(whole->rows.begin() + 5, whole->rows.end()));
   EXPECT_EQ(resumed->notices.back().header.scalars, whole->notices.back().header.scalars);
+}
+
+TEST_F(Solver, ANewRealisationFollowsOnFromTheLastRowShownWithAFlowOfThatAge) {
+  const auto whole = run();
+  const Row& shown = whole->rows[7];
+  assignment_.gap = Break{.step = Step(15), .time = shown.time};
+  const auto bridged = run();
+  ASSERT_EQ(bridged->rows.size(), 5U);
+  for (Index i = 0; i < 5; ++i) {
+    Row expected = whole->rows[8 + i];
+    expected.step = Step(16 + i);
+    EXPECT_EQ(bridged->rows[i], expected);
+  }
+  assignment_.gap->step = Step(20);
+  EXPECT_THAT(saved_steps(*run()), ElementsAre(21));
 }
 
 TEST_F(Solver, ABeginningAtTheEndIsSavedWithoutAStep) {

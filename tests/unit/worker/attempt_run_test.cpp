@@ -52,7 +52,7 @@ class AttemptRunTest : public testing::Test {
                              "own",
                              folder.path() / "own",
                              kKey.secret},
-                WorkerParts{inbox, network, keeper, mesh_listener, has_news});
+                std::vector{mesh_listener.get()}, WorkerParts{inbox, network, keeper, has_news});
     run->obey(duty);
   }
 

@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/failures.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 
@@ -46,9 +47,11 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
 
 bool is_ready(const Job& job, Step step, const PendingSave& save) {
   const std::size_t ranks = job.members().size();
+  // Until every row has agreed, the old save is the only one known to lead to them.
+  const Step needed = is_on_trial(job) ? std::max(step, job.log.end()) : step;
   return save.notice && save.shards.size() == ranks &&
          (!save.notice->records || save.records.size() == ranks) &&
-         step <= computed(job.next, job.log.end());
+         needed <= computed(job.next, job.log.end());
 }
 
 void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind kind) {
@@ -87,6 +90,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.save = job.new_datasets.back();
   progress.saved_row = job.log.at(step);
   progress.seconds_per_step = job.seconds_per_step;
+  if (step >= job.next.attempt->replay_to) progress.may_break = false;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);

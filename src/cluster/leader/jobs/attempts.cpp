@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -32,7 +33,11 @@ void open_run(Cluster& cluster, Job& job) {
     // The stored roster can be older than the attempt.
     worker.record.info.name = name;
     worker.record.down = false;
-    worker.claim = Claim{{job.id, job.progress().attempt}, rank};
+    const AttemptId id{job.id, job.progress().attempt};
+    if (worker.claim && worker.claim->id == id)
+      worker.claim->guests.push_back(rank);
+    else
+      worker.claim = Claim{id, rank};
     worker.idle = false;
     worker.reserved_until = kLongAgo;
     run.members.push_back(&worker);
@@ -81,12 +86,19 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
   Progress& progress = job.progress();
   AttemptRecord attempt = job.next.attempt ? *job.next.attempt : AttemptRecord{};
   const Arithmetic arithmetic = crew.workers.front()->arithmetic();
-  if (attempt.layout != crew.layout || attempt.arithmetic != arithmetic) {
+  const Author author{crew.layout, arithmetic};
+  const Author before = job.next.attempt ? author_of(job) : Author{};
+  if (is_on_trial(job)) attempt.lineages.pop_back();
+  const bool follows_break =
+      progress.gap() && progress.gap()->step >= attempt.lineages.back().first_step;
+  if (author != before || follows_break) {
     const Index number = attempt.lineages.empty() ? 1 : attempt.lineages.back().lineage + 1;
     append_bounded(attempt.lineages,
                    {number, job.log.end() + 1, crew.layout.id(), arithmetic.build}, kMostLineages);
     job.seconds_per_step = 0;
   }
+  attempt.shown_by =
+      author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;
   attempt.layout = crew.layout;
   attempt.arithmetic = arithmetic;
   attempt.members.clear();
@@ -99,12 +111,14 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
 
   ++progress.attempt;
   progress.live = true;
-  progress.verified = progress.saved();
+  progress.verified = progress.resumes_after();
+  progress.departed.reset();
   progress.abandoned = Step{};
   progress.started = progress.started.value_or(cluster.date);
   append_bounded(attempt.history,
-                 {progress.attempt, cluster.date, attempt.from, crew.layout.ranks(),
-                  crew.layout.id(), attempt.lineages.back().lineage, progress.cause},
+                 {progress.attempt, cluster.date, attempt.from,
+                  std::ssize(std::set(crew.workers.begin(), crew.workers.end())), crew.layout.id(),
+                  attempt.lineages.back().lineage, progress.cause},
                  kLongestHistory);
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
   job.move.reset();
@@ -116,6 +130,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
     show(cluster, job, JobState::running, "");
   else if (job.fruitless < kFailuresShownAsPause)
     show(cluster, job, JobState::recovering, progress.cause);
+  if (crew.only_catches_up) progress.stop = Stop::restart;
   open_run(cluster, job);
 }
 
@@ -130,9 +145,19 @@ void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& caus
   progress.stop = std::max(progress.stop, stop);
   progress.cause = cause;
   cluster.touch(job.id);
-  if (computed(job.next, job.log.end()) == job.next.attempt->from)
-    return end_attempt(cluster, job, cause);
+  const Step reached = computed(job.next, job.log.end());
+  const bool has_nothing_to_keep =
+      (progress.saved() == job.next.attempt->from && reached == progress.resumes_after()) ||
+      (is_on_trial(job) && reached < job.log.end());
+  if (has_nothing_to_keep && is_due_to_stop(job.next)) return end_attempt(cluster, job, cause);
   show(cluster, job, progress.state, fmt::format("stopping at the next save: {}", cause));
+}
+
+bool is_due_to_stop(const JobRecord& record) {
+  const Progress& progress = record.progress;
+  return progress.stop != Stop::none &&
+         (progress.verified >= record.attempt->replay_to || progress.stop == Stop::yield ||
+          !progress.active || record.spec->revision != record.attempt->revision);
 }
 
 void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
@@ -194,30 +219,22 @@ Job* job_of(Cluster& cluster, const Worker& worker) {
 }
 
 void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
-  const Step comparable = job.next.attempt->lineages.back().first_step;
   const Step before = computed(job.next, job.log.end());
   Step reached = before;
   for (const Row& row : rows) {
     if (row.step != reached + 1) continue;
-    if (!is_finite(row)) {
+    if (row.step <= job.log.end()) {
+      if (!agrees_with_log(job, row)) return depart_from_log(cluster, job, row.step);
+      job.progress().verified = row.step;
+    } else if (is_finite(row)) {
+      job.log.append(row);
+      job.fruitless = 0;
+    } else {
       job.progress().blown_up = true;
       return halt(cluster, job, JobState::failed,
                   fmt::format("the flow blew up at step {}: its diagnostics are not finite; try a "
                               "smaller dt or cfl, or a finer grid",
                               row.step));
-    }
-    if (row.step > job.log.end()) {
-      job.log.append(row);
-      job.fruitless = 0;
-    } else if (row.step >= comparable && row.hash() != job.log.at(row.step).hash()) {
-      return halt(
-          cluster, job, JobState::paused,
-          fmt::format("step {} came out differently when it was computed again with the "
-                      "same layout and build, so a machine's memory or processor may be "
-                      "faulty; resume to try again from step {}, or resize to go on regardless",
-                      row.step, job.progress().saved()));
-    } else {
-      job.progress().verified = row.step;
     }
     reached = row.step;
   }

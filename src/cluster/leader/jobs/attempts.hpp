@@ -11,6 +11,7 @@ inline constexpr double kBriefWaitSeconds = 10;
 struct Crew {
   Layout layout;
   std::vector<Worker*> workers;  // by rank
+  bool only_catches_up = false;  // it stops as soon as every step shown is saved
 };
 
 void show(Cluster& cluster, Job& job, JobState state, const std::string& reason);
@@ -22,6 +23,10 @@ void adopt(Cluster& cluster, Job& job);
 
 // Ends the attempt at its next save, or at once if it has nothing to save.
 void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& cause);
+
+// Whether the attempt should save and stop now. One that is to start again first computes every
+// step that was shown, so that it is then free to take any layout or build.
+bool is_due_to_stop(const JobRecord& record);
 
 // Fences the attempt: nothing more that it reports will count.
 void end_attempt(Cluster& cluster, Job& job, const std::string& cause);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -27,6 +28,9 @@ std::optional<Rank> first_in(const Run& run, SolverPhase phase) {
 }
 
 void end_in_blow_up(Cluster& cluster, Job& job, Rank witness) {
+  // A step that was shown was sound, so the fault is not the job's.
+  if (const Step reached = computed(job.next, job.log.end()); reached < job.log.end())
+    return depart_from_log(cluster, job, reached + 1);
   const std::string reason = job.run->statuses[witness.value].reason;
   job.progress().blown_up = true;
   halt(cluster, job, JobState::failed, reason);
@@ -153,7 +157,10 @@ void lose_member(Cluster& cluster, const Worker& worker, const std::string& how)
 void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& status) {
   Run& run = *job.run;
   SolverStatus& known = run.statuses[rank.value];
-  if (status.phase != known.phase) run.advanced_at = cluster.now;
+  // A new realisation takes steps before it shows any.
+  if (status.phase != known.phase ||
+      (status.phase == SolverPhase::starting && status.step > known.step))
+    run.advanced_at = cluster.now;
   known = status;
 
   switch (status.phase) {

@@ -21,12 +21,6 @@ void Log::on_durable(Step logged, Step saved) {
   while (rows_.front().step < saved) rows_.pop_front();
 }
 
-std::vector<double> Log::time_steps(Step after, Step last) const {
-  std::vector<double> steps;
-  for (Step step = after + 1; step <= last; ++step) steps.push_back(at(step).dt);
-  return steps;
-}
-
 bool is_finite(const Row& row) {
   return std::all_of(kRowColumns.begin(), kRowColumns.end(),
                      [&](const auto& column) { return std::isfinite(row.*column.second); });

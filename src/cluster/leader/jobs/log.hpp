@@ -26,9 +26,6 @@ class Log {
   std::vector<Row> unwritten(Index most) const;
   void on_durable(Step logged, Step saved);
 
-  // The dt of each row in (after, last].
-  std::vector<double> time_steps(Step after, Step last) const;
-
  private:
   std::deque<Row> rows_{Row{}};
   Step durable_;

@@ -5,6 +5,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/repair.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/relief.hpp"
 #include "cluster/leader/machines/staffing.hpp"
@@ -37,7 +38,7 @@ class Round {
  public:
   explicit Round(Cluster& cluster) : cluster_(cluster) {
     for (auto& [name, worker] : cluster.workers) {
-      if (worker.record.drained || !is_responsive(cluster, worker)) continue;
+      if (worker.record.drained || worker.leaving || !is_responsive(cluster, worker)) continue;
       if (worker.idle)
         free_.push_back(&worker);
       else if (job_of(cluster, worker) == nullptr)
@@ -48,7 +49,7 @@ class Round {
       if (job.waiting()) waiting_.push_back(&job);
     }
     for (const Job* job : running_) {
-      held_[job->spec().user] += std::ssize(job->members());
+      held_[job->spec().user] += job->next.attempt->machines();
       if (has_overtaken(*job)) overtaken_.insert(job->next.attempt->overtook);
     }
   }
@@ -100,13 +101,17 @@ class Round {
   void start(Job& job, const Crew& crew, const JobId& overtook) {
     start_attempt(cluster_, job, crew, overtook);
     ++starts_;
-    held_[job.spec().user] += crew.layout.ranks();
+    held_[job.spec().user] += job.next.attempt->machines();
     std::erase_if(free_, [](const Worker* worker) { return !worker->idle; });
   }
 
   // Whether there is anything to wait for but workers. It never falls back to an earlier save.
   bool can_begin(Job& job) {
     if (job.retry_at > cluster_.now) return false;
+    if (const auto why = why_stranded(cluster_, job)) {
+      show(cluster_, job, JobState::paused, *why);
+      return false;
+    }
     const std::optional<DatasetId>& id = beginning(job.next);
     if (!id) return true;
     const std::string what =
@@ -152,16 +157,16 @@ class Round {
 
     const bool patient = waited < kBriefWaitSeconds || still_searching();
     const JobSpec& spec = job.spec();
-    const Index as_before = std::clamp(std::ssize(job.members()), spec.fewest, full_count(job));
+    const Index as_before = std::clamp(job.next.attempt->machines(), spec.fewest, full_count(job));
     // Only a lost machine is worth waiting for; a drained one will not come back.
     const bool may_return = patient && members.size() == job.members().size();
     const Workers open = open_to(job, free_);
     auto crew = job.move ? crew_as_planned(job, *job.move, open) : std::nullopt;
     if (!crew) crew = choose_crew(cluster_, job, only_sound(open), as_before);
-    if (!crew)
-      crew = choose_crew(cluster_, job, without_offenders(job, open),
-                         may_return ? as_before : spec.fewest);
-    if (!crew && !patient) crew = choose_crew(cluster_, job, open, spec.fewest);
+    Workers pool = without_offenders(job, open);
+    if (!crew) crew = choose_crew(cluster_, job, pool, may_return ? as_before : spec.fewest);
+    if (!crew && !patient) crew = choose_crew(cluster_, job, pool = open, spec.fewest);
+    if (crew) crew = crew_for_shown_steps(cluster_, job, *crew, pool);
     if (crew) start(job, *crew, job.next.attempt->overtook);
     return crew || patient;
   }
@@ -237,7 +242,9 @@ class Round {
       if (capacity < full_count(job) && !has_settled()) continue;
       const bool takes_fewer = is_displaced(job) && has_settled();
       const Index least = takes_fewer ? job.spec().fewest : capacity;
-      if (const auto crew = choose_crew(cluster_, job, open_to(job, free_), least)) {
+      auto crew = choose_crew(cluster_, job, open_to(job, free_), least);
+      if (crew) crew = crew_for_shown_steps(cluster_, job, *crew, open_to(job, free_));
+      if (crew) {
         start(job, *crew, head_ ? head_->id : JobId());
         sort_queue();
         continue;
@@ -302,6 +309,8 @@ class Round {
     const Workers members = members_of(job);
     if (members.size() < job.members().size())
       return stop_at_save(cluster_, job, Stop::restart, "a machine is being drained");
+    if (std::ranges::any_of(members, &Worker::leaving))
+      return stop_at_save(cluster_, job, Stop::restart, "a worker is being stopped");
     if (cluster_.now - job.run->began < kLeastRunSeconds) return;
 
     const Index ranks = std::ssize(members);
@@ -383,7 +392,7 @@ void charge_usage(Cluster& cluster, double seconds) {
   for (const auto& [id, job] : cluster.jobs) {
     if (!job.run) continue;
     Usage& usage = cluster.ledger.usage[job.spec().user];
-    const double used = seconds * static_cast<double>(job.members().size());
+    const double used = seconds * static_cast<double>(job.next.attempt->machines());
     usage.seconds += used;
     usage.recent_seconds += used;
     cluster.usage_unwritten = true;

@@ -5,6 +5,7 @@
 #include "case/case_file.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/uploads.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 #include "cluster/leader/views.hpp"
@@ -156,11 +157,13 @@ void pause(Cluster& cluster, Job& job, const Request& /*request*/) {
     halt(cluster, job, JobState::paused, "paused on request");
 }
 
-void resume(Cluster& cluster, Job& job, const Request& /*request*/) {
+void resume(Cluster& cluster, Job& job, const Request& request) {
   require_resumable(job);
   job.retry_at = kLongAgo;
   if (!job.progress().active && job.progress().state != JobState::finished)
     enqueue(cluster, job, "it was resumed");
+  if (field<bool>(request.body, "new_realisation").value_or(false) && !job.run)
+    allow_new_realisation(cluster, job);
 }
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {

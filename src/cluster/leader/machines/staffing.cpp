@@ -28,7 +28,8 @@ void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Wor
 std::map<std::string_view, Rank> former_ranks(const Job& job) {
   std::map<std::string_view, Rank> ranks;
   if (job.next.attempt)
-    for (const Member& member : job.members()) ranks.emplace(member.name, Rank(std::ssize(ranks)));
+    for (Rank rank; rank.value < std::ssize(job.members()); ++rank)
+      ranks.emplace(job.members()[rank.value].name, rank);
   return ranks;
 }
 
@@ -87,7 +88,7 @@ std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& ch
   std::vector<Worker*> ranked(chosen.size()), newcomers;
   for (Worker* const worker : chosen) {
     const Rank* const rank = find(former, worker->name());
-    if (rank != nullptr && rank->value < std::ssize(ranked))
+    if (rank != nullptr && rank->value < std::ssize(ranked) && ranked[rank->value] == nullptr)
       ranked[rank->value] = worker;
     else
       newcomers.push_back(worker);
@@ -160,6 +161,25 @@ std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*>
     best_seconds = seconds;
   }
   return best;
+}
+
+std::optional<Crew> crew_sharing(const Cluster& cluster, const Job& job, const Layout& layout,
+                                 std::vector<Worker*> candidates, bool as_if_alone) {
+  const Index ranks = layout.ranks();
+  const Index fewest = std::min(job.spec().fewest, ranks);
+  if (std::ssize(candidates) < fewest) return std::nullopt;
+  sort_best_first(cluster, job, candidates);
+  // Each is offered a second rank only after all have been offered a first, and so on.
+  std::vector<Worker*> offers = candidates;
+  for (Index turn = 1; turn < ceil_div(ranks, fewest) + 1; ++turn)
+    std::ranges::copy_if(candidates, std::back_inserter(offers),
+                         [](const Worker* worker) { return worker->info().takes_guests; });
+  const auto chosen = take_with_room(
+      job, offers, ranks, estimate(job.spec().settings, layout, cluster.machine),
+      as_if_alone ? std::map<std::string_view, Room>() : room_taken(cluster, job), as_if_alone);
+  if (std::ssize(chosen) < ranks || std::ssize(std::set(chosen.begin(), chosen.end())) < fewest)
+    return std::nullopt;
+  return Crew{layout, assign_ranks(job, chosen)};
 }
 
 Index full_count(const Job& job) { return job.spec().wanted - job.spec().left_over; }

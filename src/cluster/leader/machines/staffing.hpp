@@ -14,6 +14,11 @@ const Layout* layout_for(const Cluster& cluster, Job& job, Index count);
 std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
                                 Index least, bool as_if_alone = false);
 
+// A crew for `layout` on as many of `candidates` as it can use, and no fewer than the job allows.
+// If they are fewer than its ranks, those with the memory take several.
+std::optional<Crew> crew_sharing(const Cluster& cluster, const Job& job, const Layout& layout,
+                                 std::vector<Worker*> candidates, bool as_if_alone);
+
 // The workers that `job` has when it lacks none: those that it wants, less any that it is faster
 // without.
 Index full_count(const Job& job);

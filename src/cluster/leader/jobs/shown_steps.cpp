@@ -1,0 +1,125 @@
+#include "cluster/leader/jobs/shown_steps.hpp"
+
+#include <cmath>
+
+#include "cluster/leader/machines/staffing.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// A value below this share of the squared bulk velocity is held to the tolerance of that share.
+constexpr double kSmallValue = 1e-3;
+
+bool is_close(const Row& a, const Row& b, double bulk_velocity) {
+  const auto close = [floor = kSmallValue * bulk_velocity * bulk_velocity](double x, double y) {
+    return std::abs(x - y) <= kRowTolerance * std::max({std::abs(x), std::abs(y), floor});
+  };
+  return std::ranges::all_of(kRowColumns, [&](const auto& column) {
+    // These two are differences of nearly equal sums, in which round-off is magnified.
+    return column.second == &Row::max_divergence || column.second == &Row::energy_residual ||
+           close(a.*column.second, b.*column.second);
+  });
+}
+
+std::optional<Crew> authors_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
+                                 bool as_if_alone) {
+  const Author author = author_of(job);
+  std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(author.arithmetic); });
+  return crew_sharing(cluster, job, author.layout, std::move(candidates), as_if_alone);
+}
+
+void make_break(Cluster& cluster, Job& job) {
+  Progress& progress = job.progress();
+  const Row& last = job.log.last();
+  progress.breaks.push_back({progress.saved(), progress.saved_row.time, last.step, last.time});
+  progress.departed.reset();
+  progress.may_break = false;
+  progress.cause = fmt::format("it goes on as a new realisation after step {}", last.step);
+  cluster.touch(job.id);
+  cluster.reschedule = true;
+}
+
+}  // namespace
+
+bool has_unsaved_steps(const Job& job) {
+  return job.next.attempt && job.log.end() > job.progress().resumes_after();
+}
+
+Author author_of(const Job& job) {
+  const AttemptRecord& attempt = *job.next.attempt;
+  return is_on_trial(job) ? *attempt.shown_by : Author{attempt.layout, attempt.arithmetic};
+}
+
+bool is_on_trial(const Job& job) {
+  const AttemptRecord* const attempt = job.next.attempt.get();
+  return has_unsaved_steps(job) && attempt->shown_by && job.log.end() == attempt->replay_to &&
+         job.progress().saved() == attempt->from;
+}
+
+std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
+                                         std::vector<Worker*> candidates) {
+  if (!has_unsaved_steps(job) ||
+      author_of(job) == Author{wanted.layout, wanted.workers.front()->arithmetic()})
+    return wanted;
+  if (std::optional<Crew> crew = authors_crew(cluster, job, std::move(candidates), false)) {
+    crew->only_catches_up = true;
+    return crew;
+  }
+  if (job.progress().departed) return std::nullopt;
+  return wanted;
+}
+
+std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
+  const Progress& progress = job.progress();
+  if (!progress.departed || authors_crew(cluster, job, healthy_workers(cluster), true))
+    return std::nullopt;
+  const Author author = author_of(job);
+  const std::vector<Worker*> healthy = healthy_workers(cluster);
+  const Index alike = std::ranges::count_if(
+      healthy, [&](const Worker* worker) { return worker->has(author.arithmetic); });
+  const Index ranks = author.layout.ranks();
+  return fmt::format(
+      "steps {} to {} were shown but not saved, and step {} came out differently with another "
+      "layout or build. It goes on by itself once {} of the old build, {}, {} up ({} now). Or "
+      "give up those steps: `millrace resume {} --new-realisation` goes on from the save, and "
+      "marks the break",
+      progress.resumes_after() + 1, job.log.end(), *progress.departed,
+      ranks == 1 ? "1 machine" : fmt::format("{} machines", ranks), author.arithmetic.build,
+      ranks == 1 ? "is" : "are", alike, job.id);
+}
+
+bool agrees_with_log(const Job& job, const Row& row) {
+  const Row& shown = job.log.at(row.step);
+  if (row.step >= job.next.attempt->lineages.back().first_step) return row.hash() == shown.hash();
+  return is_close(row, shown, job.spec().settings.flow.expected_bulk_velocity);
+}
+
+void depart_from_log(Cluster& cluster, Job& job, Step step) {
+  Progress& progress = job.progress();
+  progress.departed = step;
+  if (is_on_trial(job)) {
+    end_attempt(cluster, job,
+                fmt::format("step {} came out differently with another layout or build", step));
+  } else if (progress.may_break) {
+    end_attempt(cluster, job, fmt::format("step {} came out differently", step));
+  } else {
+    halt(cluster, job, JobState::paused,
+         fmt::format("step {} came out differently when it was computed again with the same "
+                     "layout and build, so a machine's memory or processor may be faulty; resume "
+                     "to try again from step {}, or resume with --new-realisation to give up the "
+                     "steps since",
+                     step, progress.saved()));
+  }
+  if (progress.may_break) make_break(cluster, job);
+}
+
+void allow_new_realisation(Cluster& cluster, Job& job) {
+  if (!has_unsaved_steps(job)) return;
+  job.progress().may_break = true;
+  cluster.touch(job.id);
+  if (!job.progress().departed) return;
+  make_break(cluster, job);
+  show(cluster, job, JobState::recovering, std::string(job.progress().cause));
+}
+
+}  // namespace millrace::leader

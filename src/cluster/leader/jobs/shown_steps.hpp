@@ -1,0 +1,44 @@
+// The steps that users have been shown since a job's last save. Turbulence turns round-off into
+// another flow within a few thousand steps, so they are sure to come out again only with the layout
+// and arithmetic that made them. A job that has such steps, and must start again, in this order:
+//
+// 1. keeps its layout, with several ranks on some machines if need be, until it has caught up and
+//    saved;
+// 2. tries another layout or build, and keeps nothing unless every row agrees with the log;
+// 3. waits for machines that can do the first, or for its user to allow a new realisation.
+#pragma once
+
+#include "cluster/leader/jobs/attempts.hpp"
+
+namespace millrace::leader {
+
+// Of its own size, by which a row from another layout or build may differ from the one shown.
+inline constexpr double kRowTolerance = 1e-8;
+
+bool has_unsaved_steps(const Job& job);
+
+// What computed those steps, or else what the last attempt used.
+Author author_of(const Job& job);
+
+// Whether the last attempt had another layout or build than those steps, and none of its work has
+// been kept yet.
+bool is_on_trial(const Job& job);
+
+// The crew to start with, given the one that the job would take if all its steps were saved.
+// `candidates` are all the workers that it may use. Nothing if it has to wait for others.
+std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
+                                         std::vector<Worker*> candidates);
+
+// Why `job` could not go on even if it had every healthy machine, and what would cure that.
+std::optional<std::string> why_stranded(Cluster& cluster, Job& job);
+
+// Whether a recomputed row is the one in the log.
+bool agrees_with_log(const Job& job, const Row& row);
+
+// Ends the attempt, whose `step` is not the one that was shown.
+void depart_from_log(Cluster& cluster, Job& job, Step step);
+
+// Gives up the unsaved steps as soon as they prove impossible to compute again.
+void allow_new_realisation(Cluster& cluster, Job& job);
+
+}  // namespace millrace::leader

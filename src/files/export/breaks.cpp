@@ -1,0 +1,30 @@
+#include "files/export/breaks.hpp"
+
+#include "base/json.hpp"
+
+namespace millrace::inline files {
+
+std::vector<Break> breaks_in(const Json& status) {
+  return status.value("breaks", std::vector<Break>());
+}
+
+Index realisation_at(std::span<const Break> breaks, Step step) {
+  return 1 + std::ranges::count_if(breaks, [&](const Break& gap) { return gap.step < step; });
+}
+
+void mark_breaks(const hdf5::Writer& file, std::span<const Break> breaks) {
+  if (breaks.empty()) return;
+  file.set("realisations", std::ssize(breaks) + 1);
+  file.set("breaks", Json(breaks).dump());
+}
+
+void write_breaks_csv(std::span<const Break> breaks, const Path& folder) {
+  if (breaks.empty()) return;
+  std::string text = "realisation,saved_step,saved_time,step,time\n";
+  for (const Break& gap : breaks)
+    text += fmt::format("{},{},{},{},{}\n", realisation_at(breaks, gap.step + 1), gap.saved_step,
+                        gap.saved_time, gap.step, gap.time);
+  write_file_durably(folder / "breaks.csv", bytes_of(text));
+}
+
+}  // namespace millrace::inline files
