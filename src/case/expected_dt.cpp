@@ -74,4 +74,9 @@ double expected_dt(const Case& settings) {
   return dt_with_bursts(settings, 1 + kBurstGrowthPerDecade * decades);
 }
 
+double expected_steps(const Case& settings) {
+  if (settings.time.steps) return static_cast<double>(settings.time.steps->value);
+  return std::ceil(settings.time.end_time.value_or(0) / expected_dt(settings));
+}
+
 }  // namespace millrace::inline cases

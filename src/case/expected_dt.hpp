@@ -12,4 +12,7 @@ double expected_calm_dt(const Case& settings);
 // On average, in the case's own box.
 double expected_dt(const Case& settings);
 
+// From the start to the case's end.
+double expected_steps(const Case& settings);
+
 }  // namespace millrace::inline cases

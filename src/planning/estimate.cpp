@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "planning/kept_data.hpp"
 #include "planning/planner.hpp"
 #include "planning/save_spread.hpp"
 #include "planning/step_work.hpp"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr double kProcessBytes = 60e6;   // worker and solver, without their arrays
 constexpr double kFragmentShare = 1.25;  // 8 + 2 fragments
+constexpr double kMoreThanAnyDisk = 1e18;
 
 double seconds_of(const Work& work, const MachineFigures& machine) {
   return work.arithmetic_seconds / machine.arithmetic_speed +
@@ -43,8 +45,9 @@ Estimate estimate(const Case& settings, const Layout& layout, const MachineFigur
           saved_arrays * Index{sizeof(double)} * layout.block(rank, settings.grid.nx).size());
   }
   const double sent = layout.ranks() > 1 ? kFragmentShare * most.state_bytes : 0;
-  const double generations = 2 + settings.output.snapshot_times.size();
-  most.disk_bytes = generations * (1 + kFragmentShare) * most.state_bytes;
+  const double kept = kept_bytes_of_rank(settings, layout, most.state_bytes, most.seconds_per_step);
+  const double two_saves = 2 * (1 + kFragmentShare) * most.state_bytes;
+  most.disk_bytes = std::min(two_saves + kept / kKeptShareOfDisk, kMoreThanAnyDisk);
   most.seconds_per_last_save = std::max(sent / machine.network_bytes_per_second,
                                         (sent + most.state_bytes) / machine.disk_bytes_per_second);
   most.seconds_per_save =

@@ -24,7 +24,7 @@ struct MachineFigures {
 struct Estimate {
   Index memory_bytes = 0;  // at the peak
   Index state_bytes = 0;   // its part of one save
-  Index disk_bytes = 0;    // at the peak, with fragments and snapshots
+  Index disk_bytes = 0;    // two saves, all that the job keeps, and the room left beside that
   Index bytes_per_step = 0;
   Index messages_per_step = 0;
   double seconds_per_step = 0;

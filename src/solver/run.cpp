@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/perturbed.hpp"
 #include "analysis/regrid.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
@@ -93,7 +94,9 @@ void Run::begin() {
     });
   } else if (const std::optional<Manifest>& start = assignment.start) {
     read_beginning(*start, [&](ArraySource& arrays) {
-      simulation_.start_from(*regridded(start->header.field, arrays, settings_));
+      const auto on_this_grid = regridded(start->header.field, arrays, settings_);
+      Perturbed velocity(*on_this_grid, settings_);
+      simulation_.start_from(velocity);
     });
   } else {
     simulation_.start();

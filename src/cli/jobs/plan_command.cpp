@@ -1,12 +1,12 @@
-#include <cmath>
-
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "case/expected_dt.hpp"
+#include "case/row.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/jobs/case_input.hpp"
 #include "cli/text.hpp"
+#include "planning/kept_data.hpp"
 #include "planning/resolution.hpp"
 
 namespace millrace::inline cli {
@@ -29,29 +29,31 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
       require_layout(settings, stepping_workers(settings, workers, machine), machine);
   Estimate cost = estimate(settings, layout, machine);
   cost.seconds_per_step *= slowest_machine_factor(workers);
-  const double steps = settings.time.steps
-                           ? static_cast<double>(settings.time.steps->value)
-                           : std::ceil(*settings.time.end_time / expected_dt(settings));
+  const double steps = expected_steps(settings);
   std::vector<std::string> warnings = resolution_warnings(settings);
   if (const auto warning = worker_count_warning(settings, machine)) warnings.push_back(*warning);
   Json plan = cost;
-  plan.update({{"name", settings.name},
-               {"cells", {settings.grid.nx, settings.grid.ny(), settings.grid.nz}},
-               {"points", settings.grid.points()},
-               {"workers", workers},
-               {"spares", workers - layout.ranks()},
-               {"min_workers", fewest_workers(settings, workers)},
-               {"layout", {layout.rows(), layout.columns()}},
-               {"layout_id", layout.id()},
-               {"pressure", layout.pressure},
-               {"scheme", layout.scheme},
-               {"resolution", resolution_of(settings)},
-               {"dt", expected_dt(settings)},
-               {"steps", steps},
-               {"seconds_to_finish", steps * cost.seconds_per_step},
-               {"days_to_finish", steps * cost.seconds_per_step / kSecondsInADay},
-               {"extrapolated", workers > kMostMeasuredWorkers},
-               {"warnings", warnings}});
+  plan.update(
+      {{"name", settings.name},
+       {"cells", {settings.grid.nx, settings.grid.ny(), settings.grid.nz}},
+       {"points", settings.grid.points()},
+       {"workers", workers},
+       {"spares", workers - layout.ranks()},
+       {"min_workers", fewest_workers(settings, workers)},
+       {"layout", {layout.rows(), layout.columns()}},
+       {"layout_id", layout.id()},
+       {"pressure", layout.pressure},
+       {"scheme", layout.scheme},
+       {"resolution", resolution_of(settings)},
+       {"dt", expected_dt(settings)},
+       {"steps", steps},
+       {"snapshot_bytes", count_snapshots(settings) * cost.state_bytes * layout.ranks()},
+       {"record_bytes", steps * recorded_bytes_per_step(settings.output, settings.grid.cells())},
+       {"row_bytes", steps * sizeof(Row)},
+       {"seconds_to_finish", steps * cost.seconds_per_step},
+       {"days_to_finish", steps * cost.seconds_per_step / kSecondsInADay},
+       {"extrapolated", workers > kMostMeasuredWorkers},
+       {"warnings", warnings}});
   return plan;
 }
 
@@ -75,6 +77,10 @@ Table plan_table(const Json& plan) {
                              text("pressure"), text("scheme"), text("layout_id"))},
       {"memory", bytes_text(number("memory_bytes")) + " a worker"},
       {"disk", bytes_text(number("disk_bytes")) + " a worker"},
+      {"it keeps",
+       fmt::format("{} of snapshots, {} of planes and probes, {} of rows",
+                   bytes_text(number("snapshot_bytes")), bytes_text(number("record_bytes")),
+                   bytes_text(number("row_bytes")))},
       {"sent a step", fmt::format("{} in {} messages, by each worker",
                                   bytes_text(number("bytes_per_step")), text("messages_per_step"))},
       {"a step takes", duration_text(number("seconds_per_step")) + mark},

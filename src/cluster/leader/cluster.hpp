@@ -121,6 +121,18 @@ struct CrewPlan {
   std::vector<NodeName> members;  // by rank
 };
 
+using BytesByHost = std::map<std::string, double, std::less<>>;
+
+// What a job takes on the workers' disks, as last counted.
+struct KeptBytes {
+  std::vector<DatasetId> counted;  // its snapshots and records, sorted
+  BytesByHost by_host;             // of those
+  double save_bytes = 0;           // of one copy of a save
+  BytesByHost save_by_host;
+  double looked_at = kLongAgo;
+  std::optional<std::string> complaint;
+};
+
 struct Job {
   JobId id;
   JobRecord next;
@@ -137,6 +149,7 @@ struct Job {
   Index fruitless = 0;  // and since the last new row, lost machines aside
   double seconds_per_step = 0;
   std::set<NodeName> damaged_on;
+  KeptBytes kept;
 
   std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
   std::optional<CrewPlan> move;                    // for the next attempt

@@ -87,6 +87,24 @@ TEST(Planner, AHundredBillionPointsFitOnFourThousandSmallMachines) {
   EXPECT_THAT(cost.disk_bytes, testing::AllOf(testing::Gt(4e9), testing::Lt(5e9)));
 }
 
+TEST(Planner, TheDiskItAsksForHoldsEveryPlaneProbeAndSnapshot) {
+  Case settings = case_of(64, 64, 64);
+  settings.time.steps = Step(1'000'000);
+  const Layout layout = choose_layout(settings, 4, {}).value();
+  const auto disks_for = [&](const OutputSettings& output) {
+    settings.output = output;
+    return static_cast<double>(layout.ranks() * estimate(settings, layout, {}).disk_bytes);
+  };
+  constexpr double kCopies = 4;  // on four workers
+  const double bare = disks_for({});
+  for (const char* normal : {"x", "y", "z"})
+    EXPECT_GT(disks_for({.planes = {{normal, 0, 1}}}), bare + kCopies * 1e6 * 64 * 64 * 32);
+  EXPECT_GT(disks_for({.probes = {100, {0, 0, 0}}}), bare + kCopies * 1e6 * 100 * 32);
+  EXPECT_GT(disks_for({.snapshot_times = {1, 2}}), bare + kCopies * 2 * 64 * 64 * 64 * 32);
+  settings.time = {.end_time = 0.5};
+  EXPECT_EQ(disks_for({.snapshot_times = {1, 2}}), bare);
+}
+
 TEST(Planner, WarnsOfACoarseGridOnly) {
   Case settings = case_of(256, 128, 128);
   settings.grid.lx = 12;

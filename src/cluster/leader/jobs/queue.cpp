@@ -5,6 +5,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/repair.hpp"
+#include "cluster/leader/data/shares.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/relief.hpp"
@@ -108,6 +109,10 @@ class Round {
   // Whether there is anything to wait for but workers. It never falls back to an earlier save.
   bool can_begin(Job& job) {
     if (job.retry_at > cluster_.now) return false;
+    if (const auto why = outgrown_share(cluster_, job)) {
+      show(cluster_, job, JobState::paused, *why);
+      return false;
+    }
     if (const auto why = why_stranded(cluster_, job)) {
       show(cluster_, job, JobState::paused, *why);
       return false;
@@ -306,6 +311,8 @@ class Round {
 
   // Moves a running job off drained, full or slow machines, or grows it back.
   void improve(Job& job) {
+    if (const auto why = outgrown_share(cluster_, job))
+      return stop_at_save(cluster_, job, Stop::restart, *why);
     const Workers members = members_of(job);
     if (members.size() < job.members().size())
       return stop_at_save(cluster_, job, Stop::restart, "a machine is being drained");

@@ -230,7 +230,9 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
 
   Job trial{.id = job.id, .next = job.next};
   trial.next.spec = std::make_shared<const JobSpec>(std::move(spec));
-  if (trial.spec().settings.resources != before.resources) require_room(cluster, trial);
+  // A later end or more output needs more disk. Machines that are away are no reason to refuse it.
+  if (trial.spec().settings.resources != before.resources || capacity_for(cluster, job) > 0)
+    require_room(cluster, trial);
   job.next.spec = trial.next.spec;
   job.layouts.clear();
   job.move.reset();

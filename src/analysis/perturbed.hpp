@@ -1,0 +1,24 @@
+// Noise on a start field, so that jobs which branch from one field become different flows.
+#pragma once
+
+#include "case/case.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline analysis {
+
+// "u", "v" and "w" on the case's grid, with noise if the case gives a seed. A cell's noise depends
+// only on the seed and its place, is at most a thousandth of the bulk velocity, and fades to
+// nothing at the walls.
+class Perturbed : public ArraySource {
+ public:
+  Perturbed(ArraySource& velocity, const Case& settings)
+      : velocity_(velocity), settings_(settings) {}
+
+  void read(std::string_view name, const View& into) override;
+
+ private:
+  ArraySource& velocity_;
+  const Case& settings_;
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,134 @@
+#include "cluster/leader/data/shares.hpp"
+
+#include <cmath>
+
+#include "cluster/leader/data/datasets.hpp"
+#include "planning/kept_data.hpp"
+#include "saving/copy.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// A job goes on recording for about this long between one look and its stop. To start again it
+// needs room for twice as long, so that it does not stop at once.
+constexpr double kLookAheadSeconds = 3;
+constexpr double kSecondsBetweenLooks = 0.5;
+// A job that holds less of a disk than this is not what has filled it.
+constexpr double kNoticeableShare = 0.1;
+constexpr double kFullDiskShare = 0.03;  // that is still free
+
+void add_copies(const Cluster& cluster, const Placement& placement, double shard_bytes,
+                BytesByHost& bytes) {
+  const auto add = [&](const NodeName& node, double amount) {
+    if (const Worker* const worker = find(cluster.workers, node))
+      bytes[std::string(worker->host())] += amount;
+  };
+  add(placement.owner, shard_bytes);
+  for (const NodeName& holder : placement.holders)
+    add(holder, shard_bytes / static_cast<double>(placement.data_fragments));
+}
+
+void count_dataset(const Cluster& cluster, const DatasetId& id, BytesByHost& bytes) {
+  for (const ShardRecord& shard : cluster.datasets.at(id).durable->manifest.shards) {
+    const Index parts = std::max<Index>(shard.placement.data_fragments, 1);
+    const Index padded =
+        parts * saving::Copy::whole(id, shard).fragment_copy(parts, 0).file_bytes();
+    add_copies(cluster, shard.placement, static_cast<double>(padded), bytes);
+  }
+}
+
+// Datasets are only added, unless a snapshot has been archived.
+void update_count(const Cluster& cluster, const JobId& job, KeptBytes& kept) {
+  std::vector<DatasetId> ids = kept_datasets(cluster, job, DatasetKind::save);
+  std::ranges::copy(kept_datasets(cluster, job, DatasetKind::records), std::back_inserter(ids));
+  std::ranges::sort(ids);
+  if (!std::ranges::includes(ids, kept.counted)) {
+    kept.counted.clear();
+    kept.by_host.clear();
+  }
+  for (const DatasetId& id : ids)
+    if (!std::ranges::binary_search(kept.counted, id)) count_dataset(cluster, id, kept.by_host);
+  kept.counted = std::move(ids);
+}
+
+BytesByHost spread_over(const Cluster& cluster, const Job& job, double bytes_of_all_ranks) {
+  BytesByHost bytes;
+  for (const Placement& placement : job.placements)
+    add_copies(cluster, placement, bytes_of_all_ranks / static_cast<double>(job.placements.size()),
+               bytes);
+  return bytes;
+}
+
+// The records that are not yet saved, and whatever the next moments will add.
+double coming_bytes(const Job& job, double save_bytes) {
+  const Case& settings = job.spec().settings;
+  const Row& last = job.log.last();
+  const double seconds = job.run ? kLookAheadSeconds : 2 * kLookAheadSeconds;
+  double ahead = job.seconds_per_step > 0 ? std::ceil(seconds / job.seconds_per_step) : 1;
+  if (settings.time.steps) ahead = std::min<double>(ahead, *settings.time.steps - last.step);
+  if (settings.time.end_time && last.dt > 0)
+    ahead = std::min(ahead, (*settings.time.end_time - last.time) / last.dt);
+  const double steps = static_cast<double>(last.step - job.progress().saved()) + ahead;
+  const auto snapshots = std::ranges::count_if(settings.output.snapshot_times, [&](double time) {
+    return job.progress().saved_row.time < time && time <= last.time + ahead * last.dt;
+  });
+  return steps * recorded_bytes_per_step(settings.output, settings.grid.cells()) +
+         static_cast<double>(snapshots) * save_bytes;
+}
+
+double on_host(const BytesByHost& bytes, std::string_view host) {
+  const double* const found = find(bytes, host);
+  return found != nullptr ? *found : 0;
+}
+
+// The room that other running jobs need for a further save, if none of them keeps more there.
+double owed_to_others(const Cluster& cluster, const Job& job, std::string_view host, double kept) {
+  double owed = 0;
+  for (const auto& [id, other] : cluster.jobs) {
+    if (!other.run || id == job.id || !other.progress().active) continue;
+    if (on_host(other.kept.by_host, host) > kept) return 0;
+    owed += on_host(other.kept.save_by_host, host);
+  }
+  return owed;
+}
+
+std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job& job) {
+  const double bytes = coming_bytes(job, job.kept.save_bytes);
+  if (bytes <= 0) return std::nullopt;
+  const BytesByHost coming = spread_over(cluster, job, bytes);
+  for (const auto& [name, worker] : cluster.workers) {
+    const double kept = on_host(job.kept.by_host, worker.host());
+    const double more = on_host(coming, worker.host());
+    if (!worker.up() || more <= 0) continue;
+    const auto free = static_cast<double>(worker.free_disk_bytes);
+    const auto whole = static_cast<double>(worker.info().disk_bytes);
+    // Saves themselves avoid, or report, a disk that something else has filled.
+    if (free < kFullDiskShare * whole && kept + more < kNoticeableShare * whole) continue;
+    if (kept + more <= kKeptShareOfDisk * (kept + free) &&
+        more + owed_to_others(cluster, job, worker.host(), kept + more) <= free)
+      continue;
+    return fmt::format(
+        "its snapshots, planes and probes would outgrow their share of the disk of {}; it goes on "
+        "once there is room, so archive its snapshots or delete old jobs, or else start a new job "
+        "from it that records less",
+        name);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> outgrown_share(Cluster& cluster, Job& job) {
+  KeptBytes& kept = job.kept;
+  if (!job.next.attempt) return std::nullopt;  // admission has judged it by its plan
+  if (cluster.now < kept.looked_at + kSecondsBetweenLooks) return kept.complaint;
+  update_count(cluster, job.id, kept);
+  kept.looked_at = cluster.now;
+  if (job.run)
+    kept.save_bytes =
+        static_cast<double>(job.run->estimate.state_bytes * std::ssize(job.placements));
+  kept.save_by_host = spread_over(cluster, job, kept.save_bytes);
+  return kept.complaint = find_outgrown_disk(cluster, job);
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,24 @@
+// What a job keeps until it is deleted, and so gathers as it runs.
+#pragma once
+
+#include "case/case.hpp"
+
+namespace millrace::inline planning {
+
+// Of the room on a disk, a job's snapshots, planes and probes may take this part.
+inline constexpr double kKeptShareOfDisk = 0.75;
+
+// The planes and probes of a step, on average, in one copy of these cells.
+double recorded_bytes_per_step(const OutputSettings& output, const Box& cells);
+
+// Those that come before the case's end.
+Index count_snapshots(const Case& settings);
+
+// What all copies of a rank's snapshots, planes and probes take on the disks by the case's end.
+double kept_bytes_of_rank(const Case& settings, const Layout& layout, double state_bytes,
+                          double seconds_per_step);
+
+// What all copies of a shard take, for each of its bytes, if the cluster has just these workers.
+double copies_among(Index workers);
+
+}  // namespace millrace::inline planning

@@ -1,0 +1,48 @@
+#include <gmock/gmock.h>
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+Case with_planes(Index steps) {
+  Case settings = small_case(2, steps);
+  settings.output.planes.assign(32, {"y", 0, 1});
+  settings.output.probes = {{0, 0, 0}};
+  return settings;
+}
+
+TEST(Shares, PlanesThatCouldNeverFitAreRefusedAtSubmissionAndOnExtension) {
+  World world(4, 1);
+  const Reply refusal =
+      world.ask("submit", "", world.submission(with_planes(1'000'000), "ada").body);
+  EXPECT_EQ(refusal.status, 409);
+  EXPECT_THAT(refusal.body.value("error", ""), HasSubstr("of disk"));
+  const JobId job = world.submit(with_planes(20));
+  EXPECT_EQ(world.ask("extend", job, {{"steps", 1'000'000}}).status, 409);
+  EXPECT_EQ(world.ask("extend", job, {{"steps", 40}}).status, 200);
+}
+
+TEST(Shares, AJobThatOutgrowsItsSharePausesAloneAndGoesOnOnceThereIsRoom) {
+  World world(4, 1);
+  const JobId recording = world.submit(with_planes(400));
+  const JobId other = world.submit(small_case(2, 200), "bo");
+  world.run_for(10);
+  const auto set_disks = [&](Index bytes) {
+    for (auto& [name, machine] : world.machines.all) machine.info.disk_bytes = bytes;
+  };
+  set_disks(Index{4} << 20);
+  world.run_until(recording, "paused", 20);
+  EXPECT_THAT(world.status(recording).value("reason", ""), HasSubstr("share of the disk"));
+  EXPECT_EQ(world.status(recording)["saved_step"], world.status(recording)["step"]);
+  world.run_until(other, "finished", 100);
+  EXPECT_EQ(world.status(other)["attempt"], 1);
+  EXPECT_EQ(world.status(recording)["state"], "paused");
+  set_disks(Index{16} << 30);
+  world.run_until(recording, "finished", 200);
+}
+
+}  // namespace
+}  // namespace millrace::model
