@@ -5,6 +5,7 @@
 #include "case/case_file.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/uploads.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 #include "cluster/leader/views.hpp"
@@ -156,11 +157,13 @@ void pause(Cluster& cluster, Job& job, const Request& /*request*/) {
     halt(cluster, job, JobState::paused, "paused on request");
 }
 
-void resume(Cluster& cluster, Job& job, const Request& /*request*/) {
+void resume(Cluster& cluster, Job& job, const Request& request) {
   require_resumable(job);
   job.retry_at = kLongAgo;
   if (!job.progress().active && job.progress().state != JobState::finished)
     enqueue(cluster, job, "it was resumed");
+  if (field<bool>(request.body, "new_realisation").value_or(false) && !job.run)
+    allow_new_realisation(cluster, job);
 }
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {
@@ -227,7 +230,9 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
 
   Job trial{.id = job.id, .next = job.next};
   trial.next.spec = std::make_shared<const JobSpec>(std::move(spec));
-  if (trial.spec().settings.resources != before.resources) require_room(cluster, trial);
+  // A later end or more output needs more disk. Machines that are away are no reason to refuse it.
+  if (trial.spec().settings.resources != before.resources || capacity_for(cluster, job) > 0)
+    require_room(cluster, trial);
   job.next.spec = trial.next.spec;
   job.layouts.clear();
   job.move.reset();
