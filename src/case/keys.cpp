@@ -324,8 +324,9 @@ void read_layout(const Entry& entry, Case& c) {
   const Index most_in_x = most_pencils_along(c.grid.nx);
   const Index most_in_z = most_pencils_along(c.grid.nz);
   if (in_x > most_in_x || in_z > most_in_z)
-    entry.reject(fmt::format("leaves a pencil under {} cells across; use at most [{}, {}], in x and in z",
-                             kThinnestBlock, most_in_x, most_in_z));
+    entry.reject(
+        fmt::format("leaves a pencil under {} cells across; use at most [{}, {}], in x and in z",
+                    kThinnestBlock, most_in_x, most_in_z));
   if (c.resources.workers.value_or(in_x * in_z) != in_x * in_z)
     entry.reject(fmt::format("makes {} pencils, but workers is {}; change one, or remove one",
                              in_x * in_z, *c.resources.workers));

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/statistics/windows.hpp"
 #include "planning/kept_data.hpp"
 #include "planning/planner.hpp"
 #include "planning/save_spread.hpp"
@@ -20,6 +21,16 @@ double seconds_of(const StepWork& work, const MachineFigures& machine) {
          work.exchanges * machine.exchange_seconds;
 }
 
+// Once the windows are full. Ranks keep them by height.
+double statistics_bytes(const Case& settings, const Layout& layout) {
+  Index values = 0;
+  for (const StatisticKind& kind : kStatisticKinds)
+    for (const StatisticArray& array : arrays_of(kind, settings))
+      values += array.heights.size() * most_slots(kind) * kind.width(settings.grid);
+  return sizeof(double) * static_cast<double>(values) /
+         static_cast<double>(std::min(layout.ranks(), settings.grid.ny()));
+}
+
 }  // namespace
 
 double slowest_machine_factor(Index workers) {
@@ -30,8 +41,9 @@ double slowest_machine_factor(Index workers) {
 
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine) {
   const StepWork work = step_work(settings, layout);
-  Estimate most{.memory_bytes = static_cast<Index>(work.memory_bytes + kProcessBytes),
-                .state_bytes = static_cast<Index>(work.state_bytes),
+  const double statistics = statistics_bytes(settings, layout);
+  Estimate most{.memory_bytes = static_cast<Index>(work.memory_bytes + statistics + kProcessBytes),
+                .state_bytes = static_cast<Index>(work.state_bytes + statistics),
                 .bytes_per_step = static_cast<Index>(work.bytes),
                 .messages_per_step = static_cast<Index>(work.messages),
                 .seconds_per_step = seconds_of(work, machine)};

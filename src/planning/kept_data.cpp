@@ -7,11 +7,24 @@
 namespace millrace::inline planning {
 namespace {
 
-constexpr double kBytesOfRecordedCell = 4 * sizeof(double);  // u, v, w and p
+constexpr double kValuesOfProbe = 4;  // u, v, w and p
 // Each save stores the records since the last one, in files of at least a header and a chunk.
 constexpr double kLeastFileBytes = 20 << 10;
 constexpr Index kMostCopies = 11;
 constexpr double kShortestSecondsBetweenSaves = 10;
+
+double probed_values_per_step(const OutputSettings& output) {
+  return kValuesOfProbe * static_cast<double>(output.probes.size()) /
+         static_cast<double>(output.probe_every_steps);
+}
+
+double values_per_step(const PlaneSettings& plane, const Box& cells, double dt) {
+  const Range across = plane.normal == "x" ? cells.x : plane.normal == "y" ? cells.y : cells.z;
+  const double records = plane.every_time ? std::min(dt / *plane.every_time, 1.0)
+                                          : 1 / static_cast<double>(plane.every_steps);
+  return records * static_cast<double>(cells.size() * plane.layers()) /
+         static_cast<double>(across.size());
+}
 
 double count_saves(const Case& settings, double seconds_per_step) {
   const CheckpointSettings& checkpoint = settings.checkpoint;
@@ -23,15 +36,21 @@ double count_saves(const Case& settings, double seconds_per_step) {
 
 }  // namespace
 
-double recorded_bytes_per_step(const OutputSettings& output, const Box& cells) {
-  double recorded =
-      static_cast<double>(output.probes.size()) / static_cast<double>(output.probe_every_steps);
-  for (const PlaneSettings& plane : output.planes) {
-    const Range across = plane.normal == "x" ? cells.x : plane.normal == "y" ? cells.y : cells.z;
-    recorded +=
-        static_cast<double>(cells.size()) / static_cast<double>(across.size() * plane.every_steps);
-  }
-  return kBytesOfRecordedCell * recorded;
+double recorded_bytes_per_step(const OutputSettings& output, const Box& cells, double time,
+                               double dt) {
+  double values = probed_values_per_step(output);
+  for (const PlaneSettings& plane : output.planes)
+    if (time >= plane.start_time) values += values_per_step(plane, cells, dt);
+  return sizeof(double) * values;
+}
+
+double recorded_bytes(const Case& settings, const Box& cells) {
+  const double steps = expected_steps(settings);
+  const double dt = expected_dt(settings);
+  double values = steps * probed_values_per_step(settings.output);
+  for (const PlaneSettings& plane : settings.output.planes)
+    values += std::max(steps - plane.start_time / dt, 0.0) * values_per_step(plane, cells, dt);
+  return sizeof(double) * values;
 }
 
 Index count_snapshots(const Case& settings) {
@@ -47,11 +66,9 @@ double copies_among(Index workers) {
 
 double kept_bytes_of_rank(const Case& settings, const Layout& layout, double state_bytes,
                           double seconds_per_step) {
-  const double per_step =
-      recorded_bytes_per_step(settings.output, layout.block(Rank(0), settings.grid.nx));
-  const double payload = static_cast<double>(count_snapshots(settings)) * state_bytes +
-                         expected_steps(settings) * per_step;
-  const double files = per_step == 0
+  const double records = recorded_bytes(settings, layout.block(Rank(0), settings.grid));
+  const double payload = static_cast<double>(count_snapshots(settings)) * state_bytes + records;
+  const double files = records == 0
                            ? 0
                            : count_saves(settings, seconds_per_step) *
                                  static_cast<double>(std::min(layout.ranks(), kMostCopies));

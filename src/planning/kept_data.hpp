@@ -8,8 +8,11 @@ namespace millrace::inline planning {
 // Of the room on a disk, a job's snapshots, planes and probes may take this part.
 inline constexpr double kKeptShareOfDisk = 0.75;
 
-// The planes and probes of a step, on average, in one copy of these cells.
-double recorded_bytes_per_step(const OutputSettings& output, const Box& cells);
+// One copy of the planes and probes in `cells`: on average for a step of `dt` at `time`, and by the
+// case's end.
+double recorded_bytes_per_step(const OutputSettings& output, const Box& cells, double time,
+                               double dt);
+double recorded_bytes(const Case& settings, const Box& cells);
 
 // Those that come before the case's end.
 Index count_snapshots(const Case& settings);

@@ -95,7 +95,8 @@ std::optional<std::string> worker_count_warning(const Case& settings,
       shapes_of(settings.grid, *asked).empty()
           ? fmt::format("since a pencil is at least {} cells across", kThinnestBlock)
           : fmt::format("which is faster because their pencils have less surface; to use them all, "
-                        "set min_workers = {} or a layout", *asked));
+                        "set min_workers = {} or a layout",
+                        *asked));
 }
 
 Index fewest_workers(const Case& settings, Index wanted) {

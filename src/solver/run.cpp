@@ -7,6 +7,7 @@
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
 #include "solver/new_realisation.hpp"
+#include "solver/whole_lines.hpp"
 
 namespace millrace::inline solver {
 namespace {
@@ -89,13 +90,15 @@ void Run::begin() {
   const Assignment& assignment = launch_.assignment;
   if (const std::optional<Manifest>& save = assignment.save) {
     read_beginning(*save, [&](ArraySource& arrays) {
-      simulation_.restore(save->header.scalars.at("simulation"), arrays);
+      WholeLines fields(arrays, *save, settings_.grid, team_);
+      simulation_.restore(save->header.scalars.at("simulation"), fields);
       observers_.restore(save->header.scalars.at("observers"), arrays);
     });
   } else if (const std::optional<Manifest>& start = assignment.start) {
     read_beginning(*start, [&](ArraySource& arrays) {
       const auto on_this_grid = regridded(start->header.field, arrays, settings_);
-      Perturbed velocity(*on_this_grid, settings_);
+      WholeLines field(*on_this_grid, *start, settings_.grid, team_);
+      Perturbed velocity(field, settings_);
       simulation_.start_from(velocity);
     });
   } else {

@@ -28,7 +28,8 @@ void WholeLines::read(std::string_view name, const View& into) {
   const Box block = team_.layout.block(team_.rank(), grid_);
   if (!along_x_ || into.box.x != block.x || into.box.z != block.z) return source_.read(name, into);
   const Index heights_each = ceil_div(into.box.y.size(), along_x_->size());
-  const Index heights_in_round = std::max<Index>(kMostValuesInRound / (block.z.size() * grid_.nx), 1);
+  const Index heights_in_round =
+      std::max<Index>(kMostValuesInRound / (block.z.size() * grid_.nx), 1);
   const Index rounds = ceil_div(heights_each, heights_in_round);
   for (Index round = 0; round < rounds; ++round) exchange(name, into, round, rounds);
 }

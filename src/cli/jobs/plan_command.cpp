@@ -33,27 +33,26 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
   std::vector<std::string> warnings = resolution_warnings(settings);
   if (const auto warning = worker_count_warning(settings, machine)) warnings.push_back(*warning);
   Json plan = cost;
-  plan.update(
-      {{"name", settings.name},
-       {"cells", {settings.grid.nx, settings.grid.ny(), settings.grid.nz}},
-       {"points", settings.grid.points()},
-       {"workers", workers},
-       {"spares", workers - layout.ranks()},
-       {"min_workers", fewest_workers(settings, workers)},
-       {"layout", {layout.in_x(), layout.in_z()}},
-       {"layout_id", layout.id()},
-       {"pressure", layout.pressure},
-       {"scheme", layout.scheme},
-       {"resolution", resolution_of(settings)},
-       {"dt", expected_dt(settings)},
-       {"steps", steps},
-       {"snapshot_bytes", count_snapshots(settings) * cost.state_bytes * layout.ranks()},
-       {"record_bytes", steps * recorded_bytes_per_step(settings.output, settings.grid.cells())},
-       {"row_bytes", steps * sizeof(Row)},
-       {"seconds_to_finish", steps * cost.seconds_per_step},
-       {"days_to_finish", steps * cost.seconds_per_step / kSecondsInADay},
-       {"extrapolated", workers > kMostMeasuredWorkers},
-       {"warnings", warnings}});
+  plan.update({{"name", settings.name},
+               {"cells", {settings.grid.nx, settings.grid.ny(), settings.grid.nz}},
+               {"points", settings.grid.points()},
+               {"workers", workers},
+               {"spares", workers - layout.ranks()},
+               {"min_workers", fewest_workers(settings, workers)},
+               {"layout", {layout.in_x(), layout.in_z()}},
+               {"layout_id", layout.id()},
+               {"pressure", layout.pressure},
+               {"scheme", layout.scheme},
+               {"resolution", resolution_of(settings)},
+               {"dt", expected_dt(settings)},
+               {"steps", steps},
+               {"snapshot_bytes", count_snapshots(settings) * cost.state_bytes * layout.ranks()},
+               {"record_bytes", recorded_bytes(settings, settings.grid.cells())},
+               {"row_bytes", steps * sizeof(Row)},
+               {"seconds_to_finish", steps * cost.seconds_per_step},
+               {"days_to_finish", steps * cost.seconds_per_step / kSecondsInADay},
+               {"extrapolated", workers > kMostMeasuredWorkers},
+               {"warnings", warnings}});
   return plan;
 }
 

@@ -39,8 +39,7 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
     const Grid& grid = assignment.settings.grid;
     const Box block = attempt.layout.block(rank, grid);
     if (record.progress.save)
-      assignment.save =
-          whole.part_for({block}, kept_heights(attempt.layout, rank, grid.ny()));
+      assignment.save = whole.part_for({block}, kept_heights(attempt.layout, rank, grid.ny()));
     else
       assignment.start = whole.part_for(source_cells(whole.header.field.grid, grid, block));
     assignment.directory =

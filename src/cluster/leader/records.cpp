@@ -80,10 +80,10 @@ T unpack(ByteView bytes) {
   if (const Index format = stored.at("format"); format > kFormat)
     fail("the cluster's records have format {}, and this millrace reads only {}: use a newer one",
          format, kFormat);
-  if (!is_sound(bytes))
-    fail("one of the cluster's records is damaged on this coordinator's disk");
+  if (!is_sound(bytes)) fail("one of the cluster's records is damaged on this coordinator's disk");
   T record = stored.at("record").get<T>();
-  if constexpr (std::is_same_v<T, JobSpec>) bring_up_to_date(record, stored.at("record").at("settings"));
+  if constexpr (std::is_same_v<T, JobSpec>)
+    bring_up_to_date(record, stored.at("record").at("settings"));
   return record;
 }
 

@@ -204,7 +204,9 @@ TEST(StoredCase, ThatWasPinnedInYAndZIsPinnedToTheSquarestUprightPencils) {
     Json stored = parse(text);
     stored.erase("version");
     stored["resources"] = {{"workers", in_y * in_z}, {"layout", {in_y, in_z}}};
-    return read_stored_case(stored, fmt::format("{}[resources]\nlayout = [{}, {}]", text, in_y, in_z)).resources;
+    return read_stored_case(stored,
+                            fmt::format("{}[resources]\nlayout = [{}, {}]", text, in_y, in_z))
+        .resources;
   };
   EXPECT_EQ(resources_of("3840, 512, 2160", 16, 60), (ResourceSettings{960, {}, {{40, 24}}}));
   EXPECT_EQ(resources_of("8, 64, 8", 8, 2), (ResourceSettings{4, {}, {{2, 2}}}));

@@ -72,7 +72,8 @@ double coming_bytes(const Job& job, double save_bytes) {
   const auto snapshots = std::ranges::count_if(settings.output.snapshot_times, [&](double time) {
     return job.progress().saved_row.time < time && time <= last.time + ahead * last.dt;
   });
-  return steps * recorded_bytes_per_step(settings.output, settings.grid.cells()) +
+  return steps * recorded_bytes_per_step(settings.output, settings.grid.cells(),
+                                         last.time + ahead * last.dt, last.dt) +
          static_cast<double>(snapshots) * save_bytes;
 }
 

@@ -67,8 +67,8 @@ void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
 std::vector<double> slowdowns_of(const Job& job) {
   std::vector<double> costs = job.run->busy;
   for (Rank rank; rank.value < std::ssize(costs); ++rank)
-    costs[rank.value] /= static_cast<double>(
-        job.next.attempt->layout.block(rank, job.spec().settings.grid).size());
+    costs[rank.value] /=
+        static_cast<double>(job.next.attempt->layout.block(rank, job.spec().settings.grid).size());
   const double usual = median(costs);
   for (double& cost : costs) cost /= usual;
   return costs;
