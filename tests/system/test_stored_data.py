@@ -58,7 +58,7 @@ def test_a_stored_job_exports_what_it_did(stored, lost_worker):
         shutil.rmtree(stored / "run" / "cluster" / "nodes" / lost_worker)
     old, new = stored / "run", start_as_ada(stored).export(RUN, stored / "exported")
     files = [path.relative_to(old) for path in old.rglob("*.h5")]
-    assert len(files) == 5
+    assert len(files) == 7
     for file in files:
         assert_holds(new / file, old / file, 1e-11 if file.name == "statistics.h5" else 0)
     assert [{name: row[name] for name in was} for row, was in zip(read_rows(new), read_rows(old))] \

@@ -78,7 +78,10 @@ std::vector<Slab> slabs_in(const Box& block, const Selection& selection, Index n
 std::vector<Slab> slabs_for(const StoredDataset& save, const Selection& selection) {
   constexpr Index kMachinesAtOnce = 16;
   const Grid& grid = save.header.field.grid;
-  const std::vector<Box> blocks = save.blocks.empty() ? std::vector{grid.cells()} : save.blocks;
+  // Blocks in line along x are joined, since the file is written in whole lines.
+  std::vector<Box> blocks;
+  for (const Box& block : save.blocks.empty() ? std::vector{grid.cells()} : save.blocks)
+    if (block.x.begin == 0) blocks.push_back({block.y, block.z, {0, grid.nx}});
   std::map<std::array<Index, 3>, Slab> ordered;  // by group, turn and block
   for (Index block = 0; block < std::ssize(blocks); ++block)
     for (Index turn = 0; const Slab& slab : slabs_in(blocks[block], selection, grid.ny()))
