@@ -17,7 +17,7 @@ WallNormalOperator::WallNormalOperator(const Grid& grid, std::span<const double>
   for (Index j = 1; j < grid.ny(); ++j) link_[j] = 1 / grid.gap(j);
 }
 
-double shift_of_wave(Index numerator, Index denominator, double spacing) {
+double shift_of_wavenumber(Index numerator, Index denominator, double spacing) {
   const double wavenumber = 2 * portable::sin_pi(numerator, denominator) / spacing;
   return wavenumber * wavenumber;
 }
@@ -25,7 +25,7 @@ double shift_of_wave(Index numerator, Index denominator, double spacing) {
 Buffer streamwise_shifts(const Grid& grid) {
   Buffer shifts(spectrum_bundles(grid.nx) * kLaneCount);
   for (Index k = 0; k < shifts.size(); ++k)
-    shifts[k] = shift_of_wave(std::min(k, grid.nx / 2), grid.nx, grid.dx());
+    shifts[k] = shift_of_wavenumber(std::min(k, grid.nx / 2), grid.nx, grid.dx());
   return shifts;
 }
 

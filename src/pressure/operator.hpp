@@ -30,7 +30,7 @@ class WallNormalOperator {
 
 // Minus the eigenvalue of a second difference, for a wave that turns by
 // 2 pi numerator / denominator from one cell to the next.
-double shift_of_wave(Index numerator, Index denominator, double spacing);
+double shift_of_wavenumber(Index numerator, Index denominator, double spacing);
 
 // The shift of each lane of a line's spectrum. Spare lanes repeat the last.
 Buffer streamwise_shifts(const Grid& grid);

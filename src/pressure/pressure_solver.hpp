@@ -24,7 +24,8 @@ class PressureSolver {
 
   // Replaces r by p. r has zero volume mean to round-off, and the constant in p is arbitrary but
   // repeatable. Afterwards the ghost cells just behind the block in x and in z, but not their
-  // corner, hold the neighbours' values to within a few roundings. Every rank calls it.
+  // corner, hold the neighbours' values to round-off, though not always their bits. Every rank
+  // calls it.
   virtual void solve() = 0;
 };
 

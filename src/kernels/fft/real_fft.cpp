@@ -9,59 +9,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "kernels/fft/complex-inl.hpp"
+#include "kernels/fft/squares-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE::lanes {
 namespace {
-
-// Transposes kWidth vectors, by exchanging ever larger off-diagonal blocks.
-HWY_INLINE void transpose([[maybe_unused]] Real* rows) {
-#if HWY_TARGET != HWY_SCALAR
-#pragma GCC unroll 4
-  for (Index i = 0; i < kWidth; i += 2) {
-    const Real a = rows[i], b = rows[i + 1];
-    rows[i] = hn::InterleaveLower(kTag, a, b);
-    rows[i + 1] = hn::InterleaveUpper(kTag, a, b);
-  }
-#if HWY_TARGET == HWY_AVX3
-#pragma GCC unroll 4
-  for (const Index i : {0, 1, 4, 5}) {
-    const Real a = rows[i], b = rows[i + 2];
-    rows[i] = hn::OddEvenBlocks(hn::SwapAdjacentBlocks(b), a);
-    rows[i + 2] = hn::OddEvenBlocks(b, hn::SwapAdjacentBlocks(a));
-  }
-#endif
-#if HWY_TARGET <= HWY_AVX2
-#pragma GCC unroll 4
-  for (Index i = 0; i < kWidth / 2; ++i) {
-    const Real a = rows[i], b = rows[i + kWidth / 2];
-    rows[i] = hn::ConcatLowerLower(kTag, b, a);
-    rows[i + kWidth / 2] = hn::ConcatUpperUpper(kTag, b, a);
-  }
-#endif
-#endif
-}
-
-template <bool kStreamed>
-HWY_INLINE void write(Real value, double* to) {
-  if (kStreamed) return hn::Stream(value, kTag, to);
-  store(value, to);
-}
-
-// to(i)[j] = from(j)[i] for i and j below kLaneCount.
-template <bool kStreamed = false, class From, class To>
-HWY_INLINE void transpose_square(const From& from, const To& to) {
-  for (Index i = 0; i < kLaneCount; i += kWidth)
-    for (Index j = 0; j < kLaneCount; j += kWidth) {
-      Real rows[kWidth];
-#pragma GCC unroll 8
-      for (Index n = 0; n < kWidth; ++n) rows[n] = load_real(from(j + n) + i);
-      transpose(rows);
-#pragma GCC unroll 8
-      for (Index n = 0; n < kWidth; ++n) write<kStreamed>(rows[n], to(i + n) + j);
-    }
-}
 
 // Eight lines, each in a lane of the complex transform's elements.
 struct Tile {

@@ -17,7 +17,7 @@ enum class Direction { forward, inverse };
 SpectralSystems systems_of(const Grid& grid, std::span<const double> weight, const Fft& z_fft) {
   std::vector<double> z_shifts(grid.nz);
   for (Index k = 0; k < grid.nz; ++k)
-    z_shifts[z_fft.place(k)] = shift_of_wave(k, grid.nz, grid.dz());
+    z_shifts[z_fft.place(k)] = shift_of_wavenumber(k, grid.nz, grid.dz());
   return {WallNormalOperator(grid, weight), streamwise_shifts(grid), z_shifts,
           1 / static_cast<double>(grid.nx * grid.nz)};
 }

@@ -1,0 +1,45 @@
+// The tridiagonal solves in y of a block's spectrum, a *tile* at a time: one group of eight
+// wavenumbers in z and one in x, through all the planes.
+//
+// The *traces* of a line are the sum of its first and last cells (even) and their difference (odd).
+// Its *sheets* are sources in those two cells, equal (even) or opposite (odd). A *face* holds one
+// or the other for a group of wavenumbers along it, as a quad for each cell in y. Vector 2 e + a of
+// that quad is the even (0) or odd (1) part e of the cosine (0) or sine (1) coefficient a.
+#pragma once
+
+#include "kernels/fft/plane_fft.hpp"
+#include "kernels/tridiagonal/tridiagonal.hpp"
+
+namespace millrace::inline kernels {
+
+// One group of wavenumbers of one direction.
+struct WavenumberGroup {
+  const double* shifts;  // a vector: minus the second difference's eigenvalues
+  // A quad, ordered like a face: the weight of each coefficient in each trace, and so too of each
+  // sheet in each coefficient.
+  const double* ends;
+};
+
+struct Tile {
+  Bundles quads;  // the first in each plane
+  Index count;    // of wavenumbers in x
+  WavenumberGroup x, z;
+  double scale;  // r is this times the stored value
+  // The faces at the ends in x, for the group in z, and those at the ends in z, for the group in
+  // x. Either is null where its direction is not cut.
+  double* x_face;
+  double* z_face;
+};
+
+constexpr Index tile_scratch_size(Index cells) {
+  return (cells + 1) * kLaneCount * (kQuad + kLaneCount);
+}
+
+// Solves, adds the solution's traces to the faces, and leaves the tile as it was.
+void trace_tile(const Tridiagonal& y, const Tile& tile, double* scratch);
+
+// Replaces r by p, with the faces' sheets added to the right-hand side of tridiagonal.hpp. Where
+// the shift is zero, the last p is pinned to zero.
+void solve_tile(const Tridiagonal& y, const Tile& tile, double* scratch);
+
+}  // namespace millrace::inline kernels

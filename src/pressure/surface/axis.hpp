@@ -1,0 +1,63 @@
+// One horizontal direction of a block, and its ring: the blocks in line with it along that way.
+#pragma once
+
+#include <vector>
+
+#include "grid/layout.hpp"
+#include "kernels/poisson/tile_sweep.hpp"
+
+namespace millrace::inline pressure {
+
+// A direction that is cut is closed anti-periodically, which is never singular. One that is not
+// keeps its true, periodic ends, and has no faces.
+inline Closure closure_of(Index cells, Index blocks) {
+  return blocks > 1 ? Closure::anti_periodic(cells) : Closure::periodic(cells);
+}
+
+class Axis {
+ public:
+  Axis(std::vector<Index> cuts, Index place, double spacing);
+
+  const std::vector<Index>& cuts() const { return cuts_; }
+  Index place() const { return place_; }
+  Index blocks() const { return std::ssize(cuts_) - 1; }
+  bool is_cut() const { return blocks() > 1; }
+  double spacing() const { return spacing_; }
+  const Closure& closure() const { return closure_; }
+
+  double shift(Index wavenumber) const { return shifts_[wavenumber]; }
+  WavenumberGroup group(Index index) const {
+    return {&shifts_[index * kLaneCount], &ends_[index * kQuad]};
+  }
+
+  // The kernels' traces are half of the true ones, and their sheets, in units of p, are the true
+  // ones over twice this.
+  double sheet_unit() const { return static_cast<double>(closure_.period) * spacing_ * spacing_; }
+
+ private:
+  std::vector<Index> cuts_;
+  Index place_;
+  double spacing_;
+  Closure closure_;
+  Buffer shifts_, ends_;
+};
+
+// The faces at the two ends of one direction, as traces or sheets, and in cells or modes of y.
+class Faces {
+ public:
+  // `groups` are those of the other direction, or 0 if there are no faces.
+  Faces(Index groups, Index ny) : groups_(groups), ny_(ny), values_(groups * stride()) {}
+
+  Index groups() const { return groups_; }
+  Index stride() const { return (ny_ * kQuad) | kLaneCount; }
+  // Null if there are no faces.
+  double* quad(Index group, Index j = 0) {
+    return groups_ > 0 ? &values_[group * stride() + j * kQuad] : nullptr;
+  }
+
+ private:
+  Index groups_, ny_;
+  Buffer values_;
+};
+
+}  // namespace millrace::inline pressure

@@ -1,0 +1,91 @@
+#include "pressure/surface/corner_terms.hpp"
+
+#include <numbers>
+#include <utility>
+
+#include "pressure/operator.hpp"
+#include "pressure/surface/decay.hpp"
+
+namespace millrace::inline pressure {
+namespace {
+
+constexpr Wide kPi = std::numbers::pi_v<Wide>;
+
+Wide arithmetic_geometric_mean(Wide b) {
+  Wide a = 1;
+  while (a - b > 1e-18L * a) b = std::sqrt(std::exchange(a, (a + b) / 2) * b);
+  return a;
+}
+
+Wide exponential(Wide x) {
+  Wide sum = 1, term = 1;
+  for (int power = 1; term > 1e-21L * sum; ++power) sum += term *= x / power;
+  return sum;
+}
+
+// The integral is a midpoint rule in v, where t / lowest = sc(2 K v / pi, k'), a Jacobi function.
+struct EllipticMap {
+  Wide modulus, complement;  // k and k'
+  Wide length;               // of the range of v, pi K' / (2 K)
+
+  EllipticMap(double lowest, double highest)
+      : modulus(std::min(Wide{lowest} / highest, 1 - 1e-9L)),
+        complement(std::sqrt((1 - modulus) * (1 + modulus))),
+        length(kPi / 2 * arithmetic_geometric_mean(complement) /
+               arithmetic_geometric_mean(modulus)) {}
+
+  // The rule's error is 4 exp(-pi^2 points / length), and this makes it 2^-53.
+  Index points() const {
+    return static_cast<Index>(55 * std::numbers::ln2_v<Wide> * length / (kPi * kPi)) + 1;
+  }
+};
+
+}  // namespace
+
+Index sign_quadrature_size(double lowest, double highest) {
+  return EllipticMap(lowest, highest).points();
+}
+
+// Landen's transformation takes the modulus to zero, where sc is sinh.
+std::vector<QuadraturePoint> sign_quadrature(double lowest, double highest) {
+  const EllipticMap map(lowest, highest);
+  std::vector<Wide> moduli;
+  for (Wide k = map.modulus, complement = map.complement; k > 1e-100L;) {
+    k = k * k / ((1 + complement) * (1 + complement));
+    complement = 2 * std::sqrt(complement) / (1 + complement);
+    moduli.insert(moduli.begin(), k);
+  }
+  const Wide step = map.length / map.points();
+  std::vector<QuadraturePoint> points;
+  for (Index n = 0; n < map.points(); ++n) {
+    const Wide growth = exponential((n + 0.5L) * step);
+    Wide t = (growth - 1 / growth) / 2, slope = (growth + 1 / growth) / 2;
+    for (const Wide k : moduli) {
+      const Wide square = k * t * t;
+      slope *= (1 + k) * (1 + square) / ((1 - square) * (1 - square));
+      t *= (1 + k) / (1 - square);
+    }
+    points.push_back(
+        {static_cast<double>(lowest * t), static_cast<double>(lowest * slope * step / kPi)});
+  }
+  return points;
+}
+
+CornerTerms::CornerTerms(std::span<const double> eigenvalues, const Axis& x, const Axis& z)
+    : shifts{{0, 0, 0}}, weights{1} {
+  const double finest = std::min(x.spacing(), z.spacing()), highest = 4 / (finest * finest);
+  // Half of a bound on the lowest shift in x but zero, of the ring and of any closed block in it.
+  const double aside =
+      shift_of_wavenumber(1, 2 * closure_of(x.cuts().back(), 2).period, x.spacing()) / 2;
+  for (const double eigenvalue : eigenvalues) {
+    const bool constant = of_mode.empty();
+    const double lowest = constant ? aside : eigenvalue / 2;
+    for (const QuadraturePoint& point : sign_quadrature(lowest, highest + lowest)) {
+      shifts.push_back({constant ? -lowest : lowest, lowest, point.t});
+      weights.push_back(point.weight);
+    }
+    of_mode.push_back({constant ? 0 : of_mode.back().end, size()});
+  }
+}
+
+}  // namespace millrace::inline pressure

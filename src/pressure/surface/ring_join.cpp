@@ -1,0 +1,192 @@
+// In units of a cell, let a block have m cells and period M, with g = M - m + 1, in a ring of n.
+// Let r be a channel's decay, and let F and B be the values at the block's last and first cell that
+// its sources would give on an endless line: the amplitudes that it emits. Then
+//
+//   B + F = (even trace) (1 + r^M) / (1 - r^g),     B - F = (odd trace) (1 + r^M) / (1 + r^g).
+//
+// The sheets must bring in what the other blocks emit, round the ring any number of times, and take
+// away the images of the block that its closure implies. If S is the ring's sum forwards, the first
+// cell needs the source
+//
+//   (1 - r^2) (S + r^(n-m) F) / (1 - r^n) + (1 - r^2) r^(g-1) F / (1 + r^M),
+//
+// and the last cell its mirror image. Sheets have images too, which the same two factors undo.
+#include "pressure/surface/ring_join.hpp"
+
+namespace millrace::inline pressure {
+namespace {
+
+Index gap_of(const Closure& closure) { return closure.period - closure.cells + 1; }
+
+// Its sheets are `scale` times the true ones. Amplitudes are twice those of the traces given.
+BlockResponse<Amplitude> response_of(const Axis& axis, const Decay& decay, Wide scale) {
+  const Closure& closure = axis.closure();
+  const WideComplex one{1};
+  const Decay padding = decay.over(closure.period - closure.cells),
+              gap = decay.over(gap_of(closure));
+  const WideComplex images = one + decay.over(closure.period).ratio;
+  const WideComplex source = (scale / 2) * decay.over(2).loss;
+  const WideComplex others = source / decay.over(axis.cuts().back()).loss;
+  const WideComplex rest = decay.over(axis.cuts().back() - closure.cells).ratio;
+  return {rounded(images / gap.loss), rounded(images / (one + gap.ratio)), rounded(others),
+          rounded(others * rest + source * padding.ratio / images)};
+}
+
+// A complex value whose two parts may lie apart.
+struct Place {
+  double &re, &im;
+
+  Amplitude get() const { return {re, im}; }
+  void set(Amplitude value) const {
+    re = value.re;
+    im = value.im;
+  }
+};
+
+}  // namespace
+
+RingJoin::RingJoin(Team& team, Along along, const Axis& axis, const Axis& other,
+                   std::span<const double> eigenvalues, const CornerTerms& corners)
+    : threads_(team.threads),
+      profile_(team.profile),
+      along_(along),
+      axis_(axis),
+      modes_(std::ssize(eigenvalues)),
+      wavenumbers_(other.closure().wavenumbers()),
+      sum_(team.mesh,
+           along == Along::x ? team.layout.along_x(team.rank()) : team.layout.along_z(team.rank()),
+           axis, make_channels(other, eigenvalues, corners)) {}
+
+std::vector<Decay> RingJoin::make_channels(const Axis& other, std::span<const double> eigenvalues,
+                                           const CornerTerms& corners) {
+  on_faces_.resize(modes_ * wavenumbers_);
+  at_corners_.resize(corners.size());
+  first_singular_ = std::ssize(on_faces_) + 2 * corners.size();
+  std::vector<Decay> decays(first_singular_, {{0}, {1}});
+  decays.resize(first_singular_ + axis_.blocks());
+  const auto respond = [&](Index channel, WideComplex shift, Wide weight) {
+    if (shift.norm() == 0) return BlockResponse<Amplitude>{};
+    decays[channel] = Decay::of_shift(Wide{axis_.spacing()} * axis_.spacing() * shift);
+    return response_of(axis_, decays[channel], weight / axis_.sheet_unit());
+  };
+  threads_.for_each(wavenumbers_, [&](Index l, int) {
+    const Index first = l - l % kLaneCount, lanes = std::min(kLaneCount, wavenumbers_ - first);
+    for (Index mode = 0; mode < modes_; ++mode) {
+      const Index channel = first * modes_ + mode * lanes + l - first;
+      const auto found = respond(channel, {Wide{eigenvalues[mode]} + other.shift(l)}, 1);
+      on_faces_[channel] = {found.even.re, found.odd.re, found.others.re, found.own.re};
+    }
+  });
+  for (Index n = 0, channel = std::ssize(on_faces_); n < corners.size(); ++n, channel += 2) {
+    const CornerShifts& shifts = corners.shifts[n];
+    at_corners_[n] = along_ == Along::x
+                         ? respond(channel, {shifts.x, shifts.imaginary}, 1)
+                         : respond(channel, {shifts.z, -shifts.imaginary}, corners.weights[n]);
+    decays[channel + 1] = decays[channel];
+  }
+  return decays;
+}
+
+// A face's cosine and sine have the same real factors, and travel as one complex amplitude.
+template <class Body>
+void RingJoin::for_each_channel(Faces& faces, std::span<CornerValues> corners, const Body& body) {
+  constexpr Index kCornerTasks = 8;
+  threads_.for_each(faces.groups() + kCornerTasks, [&](Index task, int) {
+    if (task < faces.groups()) {
+      const Index lanes = std::min(kLaneCount, wavenumbers_ - task * kLaneCount);
+      Index channel = task * kLaneCount * modes_;
+      double* quad = faces.quad(task);
+      for (Index mode = 0; mode < modes_; ++mode, quad += kQuad)
+        for (double* at = quad; at < quad + lanes; ++at, ++channel)
+          body(on_faces_[channel], sum_.slot(channel), Place{at[0], at[kLaneCount]},
+               Place{at[2 * kLaneCount], at[3 * kLaneCount]});
+      return;
+    }
+    const Range part = Range{0, std::ssize(corners)}.part(task - faces.groups(), kCornerTasks);
+    for (Index n = part.begin; n < part.end; ++n)
+      for (const Index other : {0, 1}) {
+        auto &even = corners[n].parts[corner_part(0, other)],
+             &odd = corners[n].parts[corner_part(1, other)];
+        body(at_corners_[n], sum_.slot(std::ssize(on_faces_) + 2 * n + other),
+             Place{even[0], even[1]}, Place{odd[0], odd[1]});
+      }
+  });
+}
+
+void RingJoin::join(Faces& faces, std::span<CornerValues> corners) {
+  const RingSum::BothWays emitted = sum_.begin();
+  const auto [first, second] = singular_values(faces, corners);
+  // A line's total source is 2 / g times its even trace.
+  const double to_total = 2 / static_cast<double>(gap_of(axis_.closure()));
+  const Amplitude own{to_total * *first, takes_mean(corners) ? to_total * *second : -*second};
+  for (Index place = 0; place < axis_.blocks(); ++place) {
+    emitted[0][singular_slot(place)] = place == axis_.place() ? own : Amplitude{};
+    emitted[1][singular_slot(place)] = {};
+  }
+  // Meanwhile the block keeps what it emitted in the places of the traces.
+  for_each_channel(faces, corners, [&](const auto& response, Index slot, Place even, Place odd) {
+    const Amplitude sum = response.even * even.get(), difference = response.odd * odd.get();
+    even.set(emitted[0][slot] = sum - difference);
+    odd.set(emitted[1][slot] = sum + difference);
+  });
+
+  const RingSum::BothWays arrived = [&] {
+    const Profile::Phase phase(profile_, "pressure: exchange");
+    return sum_.exchange();
+  }();
+
+  for_each_channel(faces, corners, [&](const auto& response, Index slot, Place even, Place odd) {
+    const Amplitude at_first = response.others * arrived[0][slot] + response.own * even.get();
+    const Amplitude at_last = response.others * arrived[1][slot] + response.own * odd.get();
+    even.set(response.even * (at_first + at_last));
+    odd.set(response.odd * (at_first - at_last));
+  });
+  arrived[0][singular_slot(axis_.place())] = own;
+  const auto sheets = takes_mean(corners) ? mean_sheets(arrived[0]) : laplace_sheets(arrived[0]);
+  *first = sheets[0];
+  *second = sheets[1];
+  sum_.end();
+}
+
+// The mean in x takes the even traces of two lines. Laplace's equation takes both traces of one.
+std::array<double*, 2> RingJoin::singular_values(Faces& faces,
+                                                 std::span<CornerValues> corners) const {
+  if (corners.empty()) return {faces.quad(0), faces.quad(0) + kBundle};
+  return {corners[0].parts[0].data(), corners[0].parts[1].data()};
+}
+
+// A constant c in the block comes from the even sheet 4 c / g.
+std::array<double, 2> RingJoin::mean_sheets(const Amplitude* told) const {
+  WideComplex total;
+  for (Index place = 0; place < axis_.blocks(); ++place)
+    total = total + WideComplex{told[singular_slot(place)].re, told[singular_slot(place)].im};
+  const Wide length = axis_.cuts().back() * Wide{axis_.spacing()} * axis_.spacing();
+  const Amplitude sheets =
+      rounded(4 / (length * gap_of(axis_.closure()) * axis_.sheet_unit()) * total);
+  return {sheets.re, sheets.im};
+}
+
+// Each block has told its total source, and that source's first moment about its centre. With no
+// net source, the ring's Green function -d (n - d) / (2 n) adds a straight line to the block.
+std::array<double, 2> RingJoin::laplace_sheets(const Amplitude* told) const {
+  const std::vector<Index>& cuts = axis_.cuts();
+  const Index own = axis_.place();
+  const Wide n = cuts.back();
+  Wide level = 0, slope = 0;
+  for (Index place = 0; place < axis_.blocks(); ++place) {
+    const auto [total, moment] = told[singular_slot(place)];
+    slope -= moment / n;
+    if (place == own) {
+      level -= Wide{total} * axis_.closure().period / 4;
+      continue;
+    }
+    const Wide d =
+        0.5L * wrap(cuts[own] + cuts[own + 1] - cuts[place] - cuts[place + 1], 2 * cuts.back());
+    level += (total * d * (d - n) - moment * (2 * d - n)) / (2 * n);
+    slope += total * (2 * d - n) / (2 * n);
+  }
+  return {static_cast<double>(4 * level / gap_of(axis_.closure()) / axis_.sheet_unit()),
+          static_cast<double>(-2 * slope / axis_.sheet_unit())};
+}
+
+}  // namespace millrace::inline pressure

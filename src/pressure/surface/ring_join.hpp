@@ -1,0 +1,61 @@
+// Joins the blocks of a ring: from the traces of each block's solution alone, to the sheets that
+// make it true along the ring.
+#pragma once
+
+#include "messages/team.hpp"
+#include "pressure/surface/corner_terms.hpp"
+#include "pressure/surface/ring_sum.hpp"
+
+namespace millrace::inline pressure {
+
+// A block's part in one channel. `Factor` is real on the faces, and complex at the corners.
+template <class Factor>
+struct BlockResponse {
+  Factor even, odd;    // from traces to amplitudes, and from amplitudes to sheets
+  Factor others, own;  // the weights of what arrives and of what the block itself emitted
+};
+
+class RingJoin {
+ public:
+  enum class Along { x, z };
+
+  // The channels are the pairs of a wall-normal mode and a wavenumber of `other`, and two for each
+  // corner term. Keeps `axis`. Every rank constructs it at the same point.
+  RingJoin(Team& team, Along along, const Axis& axis, const Axis& other,
+           std::span<const double> eigenvalues, const CornerTerms& corners);
+
+  // In place. The faces are in modes. The join along z also gives the corners their weights.
+  void join(Faces& faces, std::span<CornerValues> corners);
+
+ private:
+  std::vector<Decay> make_channels(const Axis& other, std::span<const double> eigenvalues,
+                                   const CornerTerms& corners);
+  // Calls body(response, slot, even, odd) for each channel but the singular one.
+  template <class Body>
+  void for_each_channel(Faces& faces, std::span<CornerValues> corners, const Body& body);
+  Index corner_part(Index own, Index other) const {
+    return along_ == Along::x ? 2 * own + other : 2 * other + own;
+  }
+
+  // The one problem whose shift is zero has no decay. Each block tells all the others two numbers,
+  // in a channel of its own.
+  std::array<double*, 2> singular_values(Faces& faces, std::span<CornerValues> corners) const;
+  bool takes_mean(std::span<CornerValues> corners) const {
+    return along_ == Along::x && !corners.empty();
+  }
+  Index singular_slot(Index place) const { return sum_.slot(first_singular_ + place); }
+  std::array<double, 2> mean_sheets(const Amplitude* told) const;
+  std::array<double, 2> laplace_sheets(const Amplitude* told) const;
+
+  ThreadPool& threads_;
+  Profile& profile_;
+  Along along_;
+  const Axis& axis_;
+  Index modes_, wavenumbers_;
+  std::vector<BlockResponse<double>> on_faces_;
+  std::vector<BlockResponse<Amplitude>> at_corners_;
+  Index first_singular_ = 0;
+  RingSum sum_;
+};
+
+}  // namespace millrace::inline pressure

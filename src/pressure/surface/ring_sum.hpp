@@ -1,0 +1,74 @@
+// The messages of the surface method: what the blocks of a ring emit, summed where it arrives.
+//
+// Each *channel* is one problem along the ring, with its own decay. A block emits an amplitude
+// forwards and one backwards in each. It gets the sum of the other blocks' amplitudes, each decayed
+// over the cells between the two. Those that fall below round-off on the way are not sent, so most
+// channels reach only the two neighbours.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "messages/mesh.hpp"
+#include "pressure/surface/axis.hpp"
+#include "pressure/surface/decay.hpp"
+
+namespace millrace::inline pressure {
+
+class RingSum {
+ public:
+  // Amplitudes that go forwards, then backwards. Each has one for each channel, at its slot.
+  using BothWays = std::array<Amplitude*, 2>;
+
+  // `ranks` are those of the axis's ring, and all give the same `decays`, each over one cell. Every
+  // rank constructs it at the same point.
+  RingSum(Mesh& mesh, const std::vector<Rank>& ranks, const Axis& axis,
+          std::span<const Decay> decays);
+
+  Index slot(Index channel) const { return slots_[channel]; }
+
+  // Gives the room in which to put what this block emits.
+  BothWays begin();
+  // Gives what arrives, until `end`.
+  BothWays exchange();
+  void end();
+
+ private:
+  // Channels are in the order of their reach, so a message has the first few of each way.
+  using Counts = std::array<Index, 2>;
+  struct Parcel {
+    Rank peer;
+    Counts counts{};
+    Message message;
+
+    Index size() const { return counts[0] + counts[1]; }
+    Amplitude* amplitudes(Index way) const {
+      return reinterpret_cast<Amplitude*>(message.doubles().data()) + way * counts[0];
+    }
+  };
+  // One source's part in a sum.
+  struct Term {
+    Index heard;  // its place in heard_
+    Index way;
+    std::vector<Amplitude> decays;
+  };
+  class Reach;
+
+  void plan(const std::vector<Rank>& ranks, Index place, const Reach& reach);
+  void allocate(Parcel& parcel) const;
+  void add(const std::vector<Term>& terms, const BothWays& sums) const;
+  void receive(Parcel& parcel, Tag tag) const;
+
+  Mesh& mesh_;
+  Tag first_tag_, second_tag_;
+  std::vector<std::int32_t> slots_;
+  // The first round, by distance. Distance 0 is what this block keeps for its own runs.
+  std::vector<Parcel> told_, heard_;
+  // The second round, by run.
+  std::vector<Parcel> sums_told_, sums_heard_;
+  std::vector<std::vector<Term>> terms_of_sums_;
+  std::vector<Term> own_terms_;
+  std::array<std::vector<Amplitude>, 2> from_afar_;
+};
+
+}  // namespace millrace::inline pressure

@@ -1,0 +1,118 @@
+// Each block solves alone, as if its own ends met. The traces of that solution tell the blocks
+// which sheets, or sources at their faces, make it the true one. docs/pressure.md has a drawing.
+#include "pressure/surface/surface_solver.hpp"
+
+#include <optional>
+
+#include "pressure/surface/block_solver.hpp"
+#include "pressure/surface/ring_join.hpp"
+#include "pressure/surface/wall_normal_modes.hpp"
+
+namespace millrace::inline pressure {
+namespace {
+
+class SurfaceSolver final : public PressureSolver {
+ public:
+  SurfaceSolver(const Grid& grid, std::span<const double> weight, Team& team)
+      : profile_(team.profile),
+        ny_(grid.ny()),
+        y_(grid, weight),
+        x_(team.layout.x_cuts, team.x_place(), grid.dx()),
+        z_(team.layout.z_cuts, team.z_place(), grid.dz()),
+        block_(team.layout.block(team.rank(), grid), y_, x_, z_, team.threads),
+        loops_(team.threads, std::max(ny_ * kQuad, corner_scratch_size(x_.closure().groups() +
+                                                                       z_.closure().groups()))) {
+    if (team.layout.ranks() == 1) return;
+    modes_.emplace(y_.whole());
+    const std::vector<double>& eigenvalues = modes_->eigenvalues();
+    if (x_.is_cut() && z_.is_cut()) corner_terms_ = CornerTerms(eigenvalues, x_, z_);
+    corners_.resize(corner_terms_.size());
+    if (x_.is_cut()) x_join_.emplace(team, RingJoin::Along::x, x_, z_, eigenvalues, corner_terms_);
+    if (z_.is_cut()) z_join_.emplace(team, RingJoin::Along::z, z_, x_, eigenvalues, corner_terms_);
+  }
+
+  View field() override { return block_.field(); }
+
+  void solve() override {
+    timed("pressure: transform", [&] { block_.transform(); });
+    if (modes_) {
+      timed("pressure: traces", [&] { block_.find_traces(); });
+      timed("pressure: modes", [&] { expand_faces(); });
+      timed("pressure: corners", [&] { gather_corner_traces(); });
+      if (x_join_) timed("pressure: join", [&] { x_join_->join(block_.x_faces(), corners_); });
+      if (z_join_) timed("pressure: join", [&] { z_join_->join(block_.z_faces(), corners_); });
+      timed("pressure: corners", [&] { spread_corner_sheets(); });
+      timed("pressure: modes", [&] { sum_modes(); });
+    }
+    timed("pressure: sweep", [&] { block_.solve_with_sheets(); });
+    timed("pressure: transform back", [&] { block_.transform_back(); });
+  }
+
+ private:
+  template <class Body>
+  void timed(std::string_view name, const Body& body) {
+    const Profile::Phase phase(profile_, name);
+    body();
+  }
+
+  // Calls body(the quads of one group of one pair of faces, scratch).
+  template <class Body>
+  void for_each_face(const Body& body) {
+    Faces &x_faces = block_.x_faces(), &z_faces = block_.z_faces();
+    loops_.for_each(x_faces.groups() + z_faces.groups(), [&](Index task, double* scratch) {
+      body(task < x_faces.groups() ? x_faces.quad(task) : z_faces.quad(task - x_faces.groups()),
+           scratch);
+    });
+  }
+  void expand_faces() {
+    for_each_face([&](double* quads, double* scratch) { modes_->to_modes(quads, scratch); });
+  }
+  void sum_modes() {
+    for_each_face([&](double* quads, double* scratch) { modes_->from_modes(quads, scratch); });
+  }
+
+  // Calls body(along x, along z, shifts, corners, scratch) for each mode that has corner terms.
+  template <class Body>
+  void for_each_mode(const Body& body) {
+    constexpr Index kModesPerTask = 8;
+    const Index modes = std::ssize(corner_terms_.of_mode);
+    loops_.for_each(ceil_div(modes, kModesPerTask), [&](Index task, double* scratch) {
+      for (Index mode = task * kModesPerTask; mode < std::min((task + 1) * kModesPerTask, modes);
+           ++mode) {
+        const auto along = [&](const Axis& axis, Faces& faces) {
+          return FacesAlong{faces.groups(), axis.group(0), {faces.quad(0, mode), faces.stride()}};
+        };
+        const Range terms = corner_terms_.of_mode[mode];
+        body(along(x_, block_.z_faces()), along(z_, block_.x_faces()),
+             std::span(corner_terms_.shifts).subspan(terms.begin, terms.size()),
+             &corners_[terms.begin], scratch);
+      }
+    });
+  }
+  void gather_corner_traces() { for_each_mode(gather_corners); }
+  void spread_corner_sheets() {
+    for_each_mode([](const auto& along_x, const auto& along_z, auto shifts, auto* corners,
+                     double*) { spread_corners(along_x, along_z, shifts, corners); });
+  }
+
+  Profile& profile_;
+  Index ny_;
+  WallNormalOperator y_;
+  Axis x_, z_;
+  BlockSolver block_;
+  ScratchLoops loops_;
+  // A lone block has none of the rest, and one that is cut one way has no corners.
+  std::optional<WallNormalModes> modes_;
+  CornerTerms corner_terms_;
+  std::vector<CornerValues> corners_;
+  std::optional<RingJoin> x_join_, z_join_;
+};
+
+}  // namespace
+
+std::unique_ptr<PressureSolver> make_surface_solver(const Grid& grid,
+                                                    std::span<const double> weight, Team& team) {
+  return std::make_unique<SurfaceSolver>(grid, weight, team);
+}
+
+}  // namespace millrace::inline pressure

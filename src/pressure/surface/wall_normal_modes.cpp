@@ -1,0 +1,73 @@
+#include "pressure/surface/wall_normal_modes.hpp"
+
+#include <algorithm>
+#include <numbers>
+
+#include "kernels/tridiagonal/eigenvectors.hpp"
+
+namespace millrace::inline pressure {
+
+WallNormalModes::WallNormalModes(const Tridiagonal& channel) : cells_(channel.cells) {
+  std::vector<double> mass(channel.mass, channel.mass + cells_);
+  std::vector<double> link(channel.link, channel.link + cells_ + 1);
+  if (!std::equal(mass.begin(), mass.end(), mass.rbegin()) ||
+      !std::equal(link.begin(), link.end(), link.rbegin())) {
+    add_family(channel, false, 1);
+    return;
+  }
+  // Even modes have no flux through the middle of the channel, and odd ones vanish there.
+  const Index half = cells_ / 2, even_cells = cells_ - half;
+  const double middle_link = even_cells == half ? 2 * link[half] : link[half];
+  if (even_cells > half) mass[half] /= 2;
+  link[even_cells] = 0;
+  add_family({even_cells, nullptr, mass.data(), link.data()}, false, 1 / std::numbers::sqrt2);
+  link[half] = middle_link;
+  add_family({half, nullptr, mass.data(), link.data()}, true, 1 / std::numbers::sqrt2);
+}
+
+void WallNormalModes::add_family(const Tridiagonal& part, bool mirrored, double scale) {
+  const Index size = part.cells, first = std::ssize(eigenvalues_);
+  Family& family = families_.emplace_back(Family{first, DenseMatrix(size), DenseMatrix(size)});
+  find_modes(part, [&](double eigenvalue, std::span<const double> v) {
+    const Index mode = std::ssize(eigenvalues_) - first;
+    eigenvalues_.push_back(eigenvalue);
+    for (Index j = 0; j < size; ++j) {
+      const Index cell = mirrored ? size - 1 - j : j;
+      // The family has only half of a middle cell, which folding leaves alone.
+      const bool halved = size < cells_ && 2 * j + 1 == cells_;
+      const double entry = (halved ? 2 : 1) * scale * part.mass[j] * v[j];
+      family.to_modes.set(mode, cell, entry);
+      family.from_modes.set(cell, mode, entry);
+    }
+  });
+}
+
+// Replaces each cell of the lower half by its sum with its mirror image, and the image by their
+// difference. It is its own transpose.
+void WallNormalModes::fold(const double* from, double* to) const {
+  const Index pairs = families_.size() == 1 ? 0 : cells_ / 2;
+  std::copy(from + pairs * kQuad, from + (cells_ - pairs) * kQuad, to + pairs * kQuad);
+  for (Index j = 0; j < pairs; ++j) {
+    const Index lower = j * kQuad, upper = (cells_ - 1 - j) * kQuad;
+#pragma GCC ivdep
+    for (Index n = 0; n < kQuad; ++n) {
+      const double a = from[lower + n], b = from[upper + n];
+      to[lower + n] = a + b;
+      to[upper + n] = a - b;
+    }
+  }
+}
+
+void WallNormalModes::to_modes(double* line, double* scratch) const {
+  fold(line, scratch);
+  for (const Family& family : families_)
+    family.to_modes.apply(scratch + family.first * kQuad, line + family.first * kQuad);
+}
+
+void WallNormalModes::from_modes(double* line, double* scratch) const {
+  for (const Family& family : families_)
+    family.from_modes.apply(line + family.first * kQuad, scratch + family.first * kQuad);
+  fold(scratch, line);
+}
+
+}  // namespace millrace::inline pressure

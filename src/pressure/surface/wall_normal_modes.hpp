@@ -1,0 +1,38 @@
+// Expands whole lines in y in the eigenvectors of the second difference.
+#pragma once
+
+#include <vector>
+
+#include "kernels/fft/plane_fft.hpp"
+#include "kernels/tridiagonal/dense_matrix.hpp"
+#include "kernels/tridiagonal/tridiagonal.hpp"
+
+namespace millrace::inline pressure {
+
+// A line has a quad for each cell, or for each mode. Mode 0 is the constant. On a symmetric
+// grid, even and odd modes are treated apart, which halves the work.
+class WallNormalModes {
+ public:
+  explicit WallNormalModes(const Tridiagonal& channel);
+
+  const std::vector<double>& eigenvalues() const { return eigenvalues_; }
+
+  // Both work in place, with a line of scratch. The second gives the mass times each cell's value.
+  void to_modes(double* line, double* scratch) const;
+  void from_modes(double* line, double* scratch) const;
+
+ private:
+  struct Family {
+    Index first;  // of its modes, and of its folded cells
+    DenseMatrix to_modes, from_modes;
+  };
+
+  void add_family(const Tridiagonal& part, bool mirrored, double scale);
+  void fold(const double* from, double* to) const;
+
+  Index cells_;
+  std::vector<Family> families_;
+  std::vector<double> eigenvalues_;
+};
+
+}  // namespace millrace::inline pressure
