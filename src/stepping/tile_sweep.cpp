@@ -7,6 +7,7 @@
 namespace millrace::inline stepping {
 namespace {
 
+const double kRelax = tune("RELAX", 1.5);
 constexpr int kLevels = kStages.size() + 1;
 // At worst the whole height is one system, and a stage holds its older, now, next and pressure.
 constexpr Index kMostSheetsAPlane = 5;
@@ -197,7 +198,7 @@ bool TileSweep::try_relaxation(int stage) {
   const auto pressure = [&](Index plane) { return pressure_[plane].line(stage, 0); };
   const auto solution = [&](Index plane) { return relaxation_[plane].line(0, 0); };
   const auto eliminate = [&](double* to, double weight, const double* from) {
-    add_divergence(to, weight, from, -row.pivot * task.stage.relaxation / task.dt,
+    add_divergence(to, weight, from, -row.pivot * kRelax / task.dt,
                    levels_[stage].sheets.around(j), tables_.spacings[j], patch);
   };
 

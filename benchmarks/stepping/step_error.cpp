@@ -1,0 +1,108 @@
+// step_error CASE THREADS [KEY=VALUE]... runs a case on one block, and prints the means from which
+// step_error.py finds the error of the time step. Each line is a JSON object for one window of the
+// case's `[statistics]`. It also serves for scans of many cases: it reports the shortest step, and
+// the turbulent energy at the window's end.
+#include <map>
+
+#include "base/file.hpp"
+#include "base/json.hpp"
+#include "case/case_file.hpp"
+#include "grid/velocity.hpp"
+#include "stepping/simulation.hpp"
+
+namespace millrace {
+namespace {
+
+// For each plane: the mean u, then for each component its mean square and fourth power, and the mean
+// squares of its three derivatives. All but the first are of departures from the plane's mean.
+constexpr Index kMoments = 1 + 5 * kComponents;
+
+void add_plane(const Flow& flow, const Grid& grid, Index j, double weight, double* moments) {
+  const std::array fields{flow.u, flow.v, flow.w};
+  const double share = 1 / static_cast<double>(grid.nx * grid.nz);
+  for (int c = 0; c < kComponents; ++c) {
+    const Index other = c == kV ? j + 1 : j - 1;
+    std::array<double, 7> sums{};
+    for (Index k = 0; k < grid.nz; ++k) {
+      const double* line = fields[c].line(j, k);
+      const double* beside = fields[c].line(other, k);
+      for (Index i = 0; i < grid.nx; ++i) {
+        const auto square = [](double value) { return value * value; };
+        const std::array terms{line[i], square(line[i]), square(square(line[i])), square(line[i + 1] - line[i]),
+                               square(beside[i] - line[i]), square(line[i + fields[c].stride_z] - line[i]), beside[i] - line[i]};
+#pragma GCC unroll 7
+        for (std::size_t n = 0; n < sums.size(); ++n) sums[n] += terms[n];
+      }
+    }
+    for (double& sum : sums) sum *= share;
+    const double dy = c == kV ? grid.dy(j) : grid.gap(j);
+    if (c == kU) moments[0] += weight * sums[0];
+    double* own = moments + 1 + 5 * c;
+    own[0] += weight * (sums[1] - sums[0] * sums[0]);
+    own[1] += weight * sums[2];
+    own[2] += weight * sums[3] / (grid.dx() * grid.dx());
+    own[3] += weight * (sums[4] - sums[6] * sums[6]) / (dy * dy);
+    own[4] += weight * sums[5] / (grid.dz() * grid.dz());
+  }
+}
+
+Json run_window(const Case& settings, Simulation& simulation, Team& team, double end) {
+  const Grid& grid = settings.grid;
+  std::vector<double> moments(kMoments * grid.ny());
+  std::map<std::string, double> sums;
+  const Flow first = simulation.flow();
+  double shortest = INFINITY;
+  double energy = 0;
+  double divergence = 0;
+  while (simulation.flow().time < end) {
+    const double before = simulation.flow().time;
+    for (Index step = 0; step < settings.statistics.every_steps && simulation.flow().time < end; ++step) simulation.advance();
+    const Flow flow = simulation.flow();
+    team.threads.for_each(grid.ny(), [&](Index j, int) { add_plane(flow, grid, j, flow.time - before, &moments[kMoments * j]); });
+    if (flow.time >= end) simulation.settle();
+    while (const std::optional<Row> row = simulation.take_row()) {
+      sums["wall_stress"] += row->dt * row->wall_stress;
+      sums["dissipation"] += row->dt * row->dissipation;
+      sums["energy_residual"] += row->dt * row->energy_residual;
+      sums["cfl"] += row->dt * row->cfl;
+      shortest = std::min(shortest, row->dt);
+      divergence = std::max(divergence, row->max_divergence);
+      energy = row->turbulent_energy;
+    }
+  }
+  const double span = simulation.flow().time - first.time;
+  for (double& moment : moments) moment /= span;
+  for (Index j = 0; j < grid.ny(); ++j) moments[kMoments * j] += settings.flow.frame_velocity;
+  Json window{{"begin", first.time}, {"span", span}, {"steps", simulation.flow().step - first.step},
+              {"shortest", shortest}, {"energy", energy}, {"max_divergence", divergence}, {"moments", moments}};
+  for (const auto& [name, sum] : sums) window[name] = sum / span;
+  return window;
+}
+
+void run(const Case& settings, Team& team) {
+  Simulation simulation(settings, team);
+  simulation.start();
+  fmt::print("{}\n", Json{{"viscosity", settings.flow.viscosity}, {"y_faces", settings.grid.y_faces}}.dump());
+  const double start = settings.statistics.start_time.value_or(0);
+  const double end = settings.time.end_time.value();
+  if (start > 0) run_window(settings, simulation, team, start);
+  while (simulation.flow().time < end) {
+    const double next = std::min(simulation.flow().time + settings.statistics.window.value_or(end), end);
+    fmt::print("{}\n", run_window(settings, simulation, team, next).dump());
+    std::fflush(stdout);
+  }
+}
+
+}  // namespace
+}  // namespace millrace
+
+int main(int count, char** arguments) {
+  using namespace millrace;
+  const std::vector<std::string> words(arguments + 1, arguments + count);
+  std::string text = read_file(words.at(0));
+  for (const std::string& word : std::span(words).subspan(2))
+    text = with_key(text, words[0], word.substr(0, word.find('=')), word.substr(word.find('=') + 1));
+  const Case settings = parse_case(text, words[0]);
+  run_in_process(Layout::even(settings.grid, 1, 1, PressureMethod::surface, settings.solver.scheme.value_or(Scheme::rk3_one_solve)),
+                 std::stoi(words.at(1)), [&](Team& team) { run(settings, team); });
+}
