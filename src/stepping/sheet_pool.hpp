@@ -1,4 +1,4 @@
-// One thread's sheets.
+// One thread's scratch sheets.
 #pragma once
 
 #include <vector>
@@ -15,7 +15,7 @@ class SheetPool {
 
   explicit SheetPool(Index sheets) : buffer_(sheets * kSheetDoubles) {
     free_.reserve(sheets);
-    while (sheets > 0) free_.push_back({buffer_.data() + --sheets * kSheetDoubles});
+    while (sheets > 0) free_.push_back(scratch_sheet(buffer_.data() + --sheets * kSheetDoubles));
   }
 
   Sheet take() {
@@ -46,7 +46,9 @@ class SheetQueue {
       pool_.give_back((*this)[held_.begin]);
   }
 
-  Index end() const { return held_.end; }
+  // For a velocity in main memory, which is never released.
+  void borrow(Index j, Sheet sheet) { sheets_[j + 1] = sheet; }
+
   const Sheet* by_plane() const { return sheets_.data() + 1; }
   Sheet operator[](Index j) const { return by_plane()[j]; }
   Stencil around(Index j) const { return {(*this)[j - 1], (*this)[j], (*this)[j + 1]}; }

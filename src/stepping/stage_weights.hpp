@@ -6,7 +6,7 @@
 #include "kernels/flow/implicit.hpp"
 #include "kernels/flow/measure.hpp"
 #include "kernels/flow/momentum.hpp"
-#include "kernels/flow/sheet_sums.hpp"
+
 #include "physics/band.hpp"
 #include "physics/scheme.hpp"
 

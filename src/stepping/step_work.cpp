@@ -24,7 +24,7 @@ Box largest_block(const Grid& grid, const Layout& layout) {
 Index cells_swept(const Box& block, Index stages) {
   Index cells = 0;
   for (const Tile& tile : Tiling(block, 1).tiles)
-    cells += (tile.z.size() + stages) * round_up(tile.x.size() + kMargin + stages, kVectorDoubles);
+    cells += (tile.z.size() + stages) * round_up(tile.x.size() + stages + (stages - 1) * kVectorDoubles / stages, kVectorDoubles);
   return cells;
 }
 

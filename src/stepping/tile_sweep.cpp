@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "case/step_size.hpp"
+#include "kernels/flow/sheet_sums.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 const double kRelax = tune("RELAX", 1.5);
 constexpr int kLevels = kStages.size() + 1;
 // At worst the whole height is one system, and a stage holds its older, now, next and pressure.
-constexpr Index kMostSheetsAPlane = 5;
+constexpr Index kMostSheetsAPlane = 4;
 
 }  // namespace
 
@@ -33,26 +34,25 @@ TileSweep::TileSweep(SweepTables& tables)
       levels_(kLevels, Level(pool_, ny_)),
       older_(pool_, ny_),
       pressure_(pool_, ny_),
-      relaxation_(pool_, ny_),
+      
       implicit_scratch_(kImplicitScratch * ny_),
       own_pivots_(ny_) {
   upcoming_lines_.reserve((2 * kComponents + 2) * kSheetRows);
 }
 
-// The latest work that is ready goes first, so that sheets are used up before new ones are loaded.
+// The latest work that is ready goes first, so that sheets are used up before new planes are read.
 void TileSweep::run(const Sweep& sweep, const Tile& tile) {
   sweep_ = &sweep;
   tile_ = tile;
-  own_ = {{kMargin, kMargin + tile.z.size()}, {kMargin, kMargin + tile.x.size()}};
+  own_ = {{0, tile.z.size()}, {0, tile.x.size()}};
   for (Level& level : levels_) {
     level.sheets.restart_at(-1);
     level.finished = level.used = 0;
     level.was_fast = false;
   }
-  older_.restart_at(-1);
+  
   pressure_.restart_at(0);
-  relaxed_ = 0;
-  relaxation_.restart_at(0);
+  relaxing_ = {};
 
   while (levels_[stages()].used < ny_) {
     bool moved = try_delivery();
@@ -61,7 +61,7 @@ void TileSweep::run(const Sweep& sweep, const Tile& tile) {
     if (moved)
       release_sheets();
     else
-      load_plane();
+      open_plane();
   }
   finish_deliveries();
 }
@@ -73,42 +73,30 @@ Patch TileSweep::patch_of(int level) const {
           {own_.cells.begin - margin, own_.cells.end + margin + 1}};
 }
 
-// A sheet's rows always begin at the same cell.
-Box TileSweep::loaded_box(Index j) const {
-  return {{j, j + 1},
-          {tile_.z.begin - stages(), tile_.z.end + stages() + 1},
-          {tile_.x.begin - kMargin, tile_.x.end + stages() + 1}};
+Sheet TileSweep::in_memory(std::span<const ConstView> fields, Index j) const {
+  Sheet sheet{.pitch = fields[0].stride_z};
+  for (std::size_t slot = 0; slot < fields.size(); ++slot)
+    sheet.slots[slot] = const_cast<double*>(&fields[slot](j, tile_.z.begin, tile_.x.begin));
+  return sheet;
 }
 
-void TileSweep::load_plane() {
-  const Index j = levels_[0].sheets.end();
-  const Box box = loaded_box(j);
-  const Index row = patch_of(0).rows.begin;
-  const auto load = [&](const Velocity& velocity, Sheet sheet) {
-    for (int c = 0; c < kComponents; ++c) load_slot(velocity[c].sub(box), sheet.line(c, row));
+// Lets the first stage go one plane further, in main memory.
+void TileSweep::open_plane() {
+  const Index j = levels_[0].finished++;
+  const auto borrow = [&](const Velocity& velocity, SheetQueue& sheets) {
+    const std::array<ConstView, kComponents> fields{velocity[kU], velocity[kV], velocity[kW]};
+    if (j == 0) sheets.borrow(-1, in_memory(fields, -1));
+    sheets.borrow(j, in_memory(fields, j));
   };
-  load(sweep_->now, levels_[0].sheets.add());
-  if (sweep_->older) load(*sweep_->older, older_.add());
-  levels_[0].finished = j + 1;
-  // The pressure is not needed above a stage's plane, so it comes a plane later.
-  if (j > 0 && stages() > 0) {
-    std::array<PressureGuess, kStages.size()> guesses;
-    for (int stage = 0; stage < stages(); ++stage) guesses[stage] = sweep_->stages[stage].pressure;
-    const Box below = loaded_box(j - 1);
-    load_guesses(sweep_->p.sub(below), sweep_->p_before.sub(below),
-                 std::span(guesses).first(stages()), pressure_.add(), row);
-  }
-  if (j > 0 && sweep_->measures)
-    measure_plane(levels_[0].sheets.around(j - 1), sweep_->means[j - 1], tables_.spacings[j - 1],
-                  j == 1, j == ny_, own_, tables_.measures.of(tile_, j - 1));
+  borrow(sweep_->now, levels_[0].sheets);
+  if (sweep_->older) borrow(*sweep_->older, older_);
   list_upcoming(j + 1);
 }
 
 void TileSweep::list_upcoming(Index j) {
   upcoming_lines_.clear();
   const auto list = [&](const ConstView& field, Index plane) {
-    const Box box = loaded_box(plane);
-    for (Index k = box.z.begin; k < box.z.end; ++k)
+    for (Index k = tile_.z.begin - stages(); k <= tile_.z.end + stages(); ++k)
       upcoming_lines_.push_back(&field(plane, k, tile_.x.begin));
   };
   static const bool ahead = tune("FETCH", 1) != 0;
@@ -125,15 +113,23 @@ bool TileSweep::try_stage(int stage) {
   Level& now = levels_[stage];
   Level& next = levels_[stage + 1];
   const Index j = now.used;
-  if (j + 1 >= now.finished || (weights.task.relaxes() && j >= relaxed_)) return false;
+  if (j + 1 >= now.finished || (weights.task.relaxes() && j >= relaxing_.begin)) return false;
   const Band& band = tables_.band;
   const Patch patch = patch_of(stage + 1);
 
   if (j == 0) next.sheets.add();  // for the lower wall's ghosts
   MomentumSheets sheets{.now = now.sheets.around(j),
-                        .pressure = {pressure_[std::max<Index>(j - 1, 0)], pressure_[j]},
-                        .pressure_slot = stage,
                         .next = next.sheets.add()};
+  const Index below = std::max<Index>(j - 1, 0);
+  if (stage == 0) {
+    const std::array pressures{sweep_->p, sweep_->p_before};
+    sheets.pressure = {in_memory(pressures, below), in_memory(pressures, j)};
+    sheets.guessed = pressure_.add();
+    for (int n = 0; n < stages(); ++n) sheets.guesses[n] = sweep_->stages[n].pressure;
+  } else {
+    sheets.pressure = {pressure_[below], pressure_[j]};
+    sheets.pressure_slot = stage - 1;
+  }
   if (weights.task.has_older()) {
     const SheetQueue& older = stage > 0 ? levels_[stage - 1].sheets : older_;
     sheets.older.here = older[j];
@@ -141,6 +137,7 @@ bool TileSweep::try_stage(int stage) {
       sheets.older = {older[band.joins(j) ? j - 1 : j], older[j], older[j + 1]};
   }
   advance_momentum(sheets, weights.momentum[j], patch, upcoming_);
+  if (stage == 0) measure(j);
   if (weights.task.drifts())
     sum_drift(sheets.now, tables_.spacings[j], own_, tables_.drift.of(tile_, j));
   ++now.used;
@@ -155,6 +152,11 @@ bool TileSweep::try_stage(int stage) {
   if (joined || next.finished < j || band.joins(j)) solve_system(stage, {next.finished, j + 1});
   finish_planes(stage + 1, j + 1);
   return true;
+}
+
+void TileSweep::measure(Index j) {
+  if (!sweep_->measures) return;
+  measure_plane(levels_[0].sheets.around(j), sweep_->means[j], tables_.spacings[j], j == 0, j + 1 == ny_, own_, tables_.measures.of(tile_, j));
 }
 
 void TileSweep::solve_system(int stage, Range planes) {
@@ -179,24 +181,24 @@ void TileSweep::finish_planes(int level, Index end) {
 
 void TileSweep::fill_ghosts(int level, const Wall& wall, bool constant_part_only) {
   const SheetQueue& sheets = levels_[level].sheets;
-  std::array<double, kSheetPitch> offsets{};
+  std::array<double, kScratchPitch> offsets{};
   for (int c = 0; c < kComponents; ++c) {
     offsets.fill(wall.ghosts[c].offset);
     mirror_slot(sheets[wall.beyond].line(c, 0), constant_part_only ? 0 : wall.ghosts[c].mirror,
-                sheets[wall.inside].line(c, 0), offsets.data(), patch_of(level));
+                sheets[wall.inside].line(c, 0), offsets.data() + kVectorDoubles, patch_of(level));
   }
 }
 
 // Adds -relaxation / dt times the solution for the divergence to the stage's pressure.
 bool TileSweep::try_relaxation(int stage) {
   const StageTask& task = tables_.weights[stage].task;
-  const Index j = relaxation_.end();
+  const Index j = relaxing_.end;
   if (!task.relaxes() || j + 1 >= levels_[stage].finished) return false;
-  const BandRow& row = tables_.relaxation[j];
+  const BandRow& row = tables_.relaxation[relaxing_.end++];
   Patch patch = patch_of(stage);
   --patch.rows.end;
-  const auto pressure = [&](Index plane) { return pressure_[plane].line(stage, 0); };
-  const auto solution = [&](Index plane) { return relaxation_[plane].line(0, 0); };
+  const auto pressure = [&](Index plane) { return pressure_[plane].slots[stage - 1]; };
+  const auto solution = [&](Index plane) { return pressure_[plane].slots.back(); };
   const auto eliminate = [&](double* to, double weight, const double* from) {
     add_divergence(to, weight, from, -row.pivot * kRelax / task.dt,
                    levels_[stage].sheets.around(j), tables_.spacings[j], patch);
@@ -205,15 +207,14 @@ bool TileSweep::try_relaxation(int stage) {
   if (row.lower == 0 && row.upper == 0) {
     eliminate(pressure(j), 1, pressure(j));
   } else {
-    relaxation_.add();
+    
     eliminate(solution(j), row.pivot * row.lower, row.lower != 0 ? solution(j - 1) : pressure(j));
     if (row.upper != 0) return true;
-    for (Index plane = j; plane >= relaxed_; --plane)
+    for (Index plane = j; plane >= relaxing_.begin; --plane)
       substitute_and_add(solution(plane), tables_.relaxation[plane].back,
                          solution(std::min(plane + 1, j)), pressure(plane), patch);
   }
-  relaxed_ = j + 1;
-  relaxation_.restart_at(relaxed_);
+  relaxing_.begin = j + 1;
   return true;
 }
 
@@ -221,6 +222,7 @@ bool TileSweep::try_delivery() {
   Level& last = levels_[stages()];
   const Index j = last.used;
   if (j + 1 >= last.finished) return false;
+  if (stages() == 0) measure(j);
   if (sweep_->delivery) {
     Delivery delivery = *sweep_->delivery;
     const Box box{{j, j + 1}, tile_.z, tile_.x};
@@ -239,14 +241,12 @@ void TileSweep::release_sheets() {
     const Index finished = levels_[result].finished;
     return finished > 0 ? finished : -1;
   };
-  for (int level = 0; level <= stages(); ++level) {
+  for (int level = 1; level <= stages(); ++level) {
     Index needed = (level < stages() ? levels_[level + 1].finished : levels_[level].used) - 1;
     if (level + 2 <= stages()) needed = std::min(needed, older_needed_from(level + 2));
     levels_[level].sheets.release_below(needed);
   }
-  if (stages() == 0) return;
-  older_.release_below(older_needed_from(1));
-  pressure_.release_below(levels_[stages() - 1].used - 1);
+  if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
 }
 
 }  // namespace millrace::inline stepping

@@ -66,14 +66,15 @@ class TileSweep {
   bool try_stage(int stage);
   bool try_relaxation(int stage);
   bool try_delivery();
-  void load_plane();
+  void open_plane();
   void list_upcoming(Index j);
+  void measure(Index j);
   void solve_system(int stage, Range planes);
   void finish_planes(int level, Index end);
   void fill_ghosts(int level, const Wall& wall, bool constant_part_only);
   void release_sheets();
   Patch patch_of(int level) const;
-  Box loaded_box(Index j) const;
+  Sheet in_memory(std::span<const ConstView> fields, Index j) const;
   int stages() const { return static_cast<int>(sweep_->stages.size()); }
 
   SweepTables& tables_;
@@ -81,8 +82,8 @@ class TileSweep {
   SheetPool pool_;
   std::vector<Level> levels_;
   SheetQueue older_;       // only if it comes from memory
-  SheetQueue pressure_;    // each stage's guess
-  SheetQueue relaxation_;  // of a system that is not yet solved
+  SheetQueue pressure_;    // the later stages' guesses, and the relaxation's solution
+  
   Buffer implicit_scratch_;
   std::vector<std::uint16_t> own_pivots_;
   std::vector<const double*> upcoming_lines_;
@@ -90,7 +91,7 @@ class TileSweep {
   const Sweep* sweep_ = nullptr;
   Tile tile_;
   Patch own_;
-  Index relaxed_ = 0;  // planes whose pressure is final
+  Range relaxing_;  // planes whose system is not yet solved; those below have their final pressure
   Upcoming upcoming_;
 };
 

@@ -14,6 +14,8 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
+constexpr Index bit_of(Index cell) { return (cell + kVectorDoubles) / kVectorDoubles; }
+
 HWY_FLATTEN bool flag_fast_cells(Sheet velocity, double limit, Patch patch, CellFlags& flags) {
   flags.fill(0);
   bool any = false;
@@ -25,17 +27,17 @@ HWY_FLATTEN bool flag_fast_cells(Sheet velocity, double limit, Patch patch, Cell
     for (Index i = first; i < last; i += kLanes) largest = hn::Max(largest, hn::Abs(load(v + i)));
     if (hn::AllFalse(Doubles(), largest > all(limit))) continue;
     unsigned found = 0;
-    for (Index i = 0; i < patch.cells.end; i += kLanes) {
+    for (Index i = -kVectorDoubles; i < patch.cells.end; i += kLanes) {
       const auto place = hn::Iota(Doubles(), static_cast<double>(i));
       const auto inside = hn::And(place >= all(first), place < all(patch.cells.end));
       const auto fast = hn::And(inside, hn::Abs(load(v + i)) > all(limit));
       const auto feeds_next = hn::And(fast, place == all(i | (kVectorDoubles - 1)));
       const unsigned bits = (hn::AllFalse(Doubles(), fast) ? 0U : 1U) |
                             (hn::AllFalse(Doubles(), feeds_next) ? 0U : 2U);
-      found |= bits << (i / kVectorDoubles);
+      found |= bits << bit_of(i);
     }
-    flags[row] |= found;
-    flags[row + 1] |= found;
+    flags[kMargin + row] |= found;
+ flags[kMargin + row + 1] |= found;
     any = any || found != 0;
   }
   return any;
@@ -45,8 +47,8 @@ HWY_FLATTEN bool flag_fast_cells(Sheet velocity, double limit, Patch patch, Cell
 // from there for as long as its cells stay joined. All others use the band's, or are left alone.
 class ImplicitLines {
  public:
-  HWY_INLINE ImplicitLines(const ImplicitSystem& system, Index row, Index cells)
-      : s_(system), row_(row), every_((1U << ceil_div(cells, kVectorDoubles)) - 1) {}
+  HWY_INLINE ImplicitLines(const ImplicitSystem& system, Index row, Range cells)
+      : s_(system), row_(row), every_((2U << bit_of(cells.end - 1)) - (1U << bit_of(cells.begin))) {}
 
   HWY_INLINE void solve() {
     unsigned own = 0;
@@ -70,22 +72,21 @@ class ImplicitLines {
   }
 
  private:
-  HWY_INLINE unsigned fast(Index face) const { return s_.fast[face][row_] & every_; }
+  HWY_INLINE unsigned fast(Index face) const { return s_.fast[face][kMargin + row_] & every_; }
   HWY_INLINE bool joined(Index j, bool above) const {
     const BandRow& band = s_.rows[j][kU].band;
     return (above ? band.upper : band.lower) != 0;
   }
   HWY_INLINE bool in_band(Index j) const { return joined(j, false) || joined(j, true); }
-  HWY_INLINE double* next(Index j, int c, Index i) const { return s_.next[j].line(c, row_) + i; }
+  HWY_INLINE double* next(Index j, int c, Index i) const { return s_.next[j].slots[0] + (c * kSlotDoubles + row_ * kScratchPitch + i); }
   HWY_INLINE double* back(Index j, int c, Index i) const {
-    return s_.scratch + ((j - s_.planes.begin) * kComponents + c) * kSheetPitch + i;
-  }
+    return s_.scratch + ((j - s_.planes.begin) * kComponents + c) * kScratchPitch + kVectorDoubles + i; }
 
   template <class Body>
   HWY_INLINE static void for_each(unsigned flags, const Body& body) {
     for (; flags != 0; flags &= flags - 1)
       for (Index lane = 0; lane < kVectorDoubles; lane += kLanes)
-        body(std::countr_zero(flags) * kVectorDoubles + lane);
+        body((std::countr_zero(flags) - 1) * kVectorDoubles + lane);
   }
 
   // The solution so far in the plane below, or zero where there is no link to it.
@@ -98,14 +99,14 @@ class ImplicitLines {
     for (int c = 0; c < kComponents; ++c) {
       const BandRow& band = s_.rows[j][c].band;
       double* x = next(j, c, i);
-      fetch(x + kSheetPitch);
+      fetch(x + kScratchPitch);
       store(all(band.pivot) * multiply_add(all(band.lower), solved_below(j, c, i), load(x)), x);
     }
   }
 
   template <bool kExcess>
   HWY_INLINE void eliminate_own(Index j, Index i, unsigned own_below) const {
-    const bool has_back = (own_below >> (i / kVectorDoubles) & 1) != 0;
+    const bool has_back = (own_below >> bit_of(i) & 1) != 0;
 #pragma GCC unroll 3
     for (int c = 0; c < kComponents; ++c) {
       const ImplicitRow& row = s_.rows[j][c];
@@ -113,10 +114,10 @@ class ImplicitLines {
       Vector upper = all(row.band.upper);
       Vector r = load(next(j, c, i));
       if constexpr (kExcess) {
-        const Index place = row_ * kSheetPitch + i;
-        const Cells now{{s_.now[j - 1], s_.now[j], s_.now[j + 1]}, place};
-        const Cells older{
-            {s_.older[std::max(j - 1, s_.planes.begin)], s_.older[j], s_.older[j + 1]}, place};
+        
+        const Cells<> now{{s_.now[j - 1], s_.now[j], s_.now[j + 1]}, row_, i};
+        const Cells<> older{
+            {s_.older[std::max(j - 1, s_.planes.begin)], s_.older[j], s_.older[j + 1]}, row_, i};
         const auto add_side = [&](Shift face, Shift side, double limit, Vector& weight) HWY_ATTR {
           const Vector v =
               all(side.y < 0 ? 0.5 : -0.5) * (now.at(kV, face - along(c)) + now.at(kV, face));
@@ -158,7 +159,7 @@ class ImplicitLines {
 
 HWY_FLATTEN void solve_implicit(const ImplicitSystem& system, Patch patch) {
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-    ImplicitLines(system, row, patch.cells.end).solve();
+    ImplicitLines(system, row, patch.cells).solve();
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE

@@ -34,8 +34,8 @@ struct ImplicitRow {
 
 using ImplicitRows = std::array<ImplicitRow, kComponents>;
 
-// For each row of a sheet, one bit for each eight cells.
-using CellFlags = std::array<std::uint16_t, kSheetRows>;
+// For each row of a sheet from -kMargin, one bit for each eight cells from -8.
+using CellFlags = std::array<std::uint16_t, kSheetRows + 1>;
 
 // Flags wherever a face of the patch, or one just behind it, has |v| above `limit`. Returns false
 // if there is none.
@@ -55,7 +55,7 @@ struct ImplicitSystem {
   std::uint16_t* own_pivots = nullptr;  // more scratch
 };
 
-inline constexpr Index kImplicitScratch = kComponents * kSheetPitch;
+inline constexpr Index kImplicitScratch = kComponents * kScratchPitch;
 
 // Replaces r, in `next`, by the solution.
 void solve_implicit(const ImplicitSystem& system, Patch patch);

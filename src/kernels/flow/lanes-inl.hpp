@@ -74,10 +74,13 @@ struct Shift {
 constexpr Shift along(int axis) { return {axis == kU, axis == kV, axis == kW}; }
 
 // A vector of cells of a plane, and what lies around them.
+template <bool kInScratch = false>
 struct Cells {
   HWY_INLINE Vector at(int slot, Shift shift = {}) const {
     const Sheet& sheet = shift.y < 0 ? planes.below : shift.y > 0 ? planes.above : planes.here;
-    return load(sheet.line(slot, shift.z) + (place + shift.x));
+    if constexpr (kInScratch)
+      return load(sheet.slots[0] + (row * kScratchPitch + i) + (slot * kSlotDoubles + shift.z * kScratchPitch + shift.x));
+    return load(sheet.slots[slot] + (row + shift.z) * planes.here.pitch + i + shift.x);
   }
   // A velocity component on the cells' far faces, and its change across them.
   HWY_INLINE Vector ahead(int component) const { return at(component, along(component)); }
@@ -89,18 +92,19 @@ struct Cells {
   }
 
   Stencil planes;
-  Index place = 0;  // of the first cell, in a slot
+  Index row = 0;
+  Index i = 0;
 };
 
 HWY_INLINE Triple per_cell_length(const Spacing& spacing, double scale = 1) {
   return {all(scale * spacing.per_dx), all(scale * spacing.per_dy), all(scale * spacing.per_dz)};
 }
 
-// Calls body(place) for each aligned vector that meets the patch.
+// Calls body(row, i) for each aligned vector that meets the patch.
 template <class Body>
 HWY_INLINE void for_each_vector(Patch patch, const Body& body) {
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-    for (Index i = 0; i < patch.cells.end; i += kLanes) body(row * kSheetPitch + i);
+    for (Index i = patch.first_cell(); i < patch.cells.end; i += kLanes) body(row, i);
 }
 
 // Calls body(i, inside) for each vector of a line of `count` cells, and a few more, so that there

@@ -35,7 +35,7 @@ HWY_FLATTEN void measure_groups(const Stencil& velocity, Horizontal plane_mean,
     Vector divergence = all(0);
     for (Index row = rows.begin; row < rows.end; ++row) {
       along_line(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const Cells cells{planes, row * kSheetPitch + own.cells.begin + i};
+        const Cells<> cells{planes, row, i};
         const auto change = [&](int c, Shift to) HWY_ATTR { return cells.at(c, to) - cells.at(c); };
         const auto with_v = [&](Vector sum, Vector v)
                                 HWY_ATTR { return multiply_add(v_height * v, v, sum); };
@@ -78,7 +78,7 @@ HWY_FLATTEN void sum_drift(const Stencil& velocity, const Spacing& spacing, Patc
     LineSum w;
     for (Index row = rows.begin; row < rows.end; ++row) {
       along_line(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const Cells cells{planes, row * kSheetPitch + own.cells.begin + i};
+        const Cells<true> cells{planes, row, i};
         const Vector half_divergence = cells.divergence(per_length);
         u.add(inside(half_divergence * (cells.at(kU) + cells.ahead(kU))));
         w.add(inside(half_divergence * (cells.at(kW) + cells.ahead(kW))));

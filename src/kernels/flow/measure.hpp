@@ -37,7 +37,7 @@ void measure_plane(const Stencil& velocity, Horizontal plane_mean, const Spacing
                    bool on_lower_wall, bool on_upper_wall, Patch own, CellMeasures* groups);
 
 // Sums the divergence times the velocity at the cells' centres: the momentum that advection makes
-// out of nothing while the velocity has a divergence.
+// out of nothing while the velocity has a divergence. It takes scratch sheets.
 void sum_drift(const Stencil& velocity, const Spacing& spacing, Patch own, Horizontal* groups);
 
 }  // namespace millrace::inline kernels

@@ -12,9 +12,10 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 using namespace flow;
 
 // Advection and viscosity of one vector of cells. The three components share most of their loads.
+template <class Now>
 class Transport {
  public:
-  HWY_INLINE Transport(const Cells& now, const MomentumWeights& weights) : now_(now), w_(weights) {
+  HWY_INLINE Transport(const Now& now, const MomentumWeights& weights) : now_(now), w_(weights) {
     along_itself<kU>();
     along_itself<kV>();
     along_itself<kW>();
@@ -80,43 +81,49 @@ class Transport {
     if constexpr (kOf == kU) inflow_of_u = multiply_add(rate, in - out, inflow_of_u);
   }
 
-  const Cells& now_;
+  const Now& now_;
   const MomentumWeights& w_;
 };
 
-template <bool kHasOlder, bool kInBand>
+template <bool kInScratch, bool kHasOlder, bool kInBand>
 HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeights& weights,
                                Patch patch, Upcoming& upcoming) {
   const MomentumWeights w = weights;
-  const Stencil pressure{{sheets.pressure.below.line(sheets.pressure_slot, 0)},
-                         {sheets.pressure.here.line(sheets.pressure_slot, 0)}};
+  const std::array guesses = sheets.guesses;
+  const Stencil pressure_planes =
+      kInScratch ? Stencil{{{sheets.pressure.below.slots[sheets.pressure_slot]}}, {{sheets.pressure.here.slots[sheets.pressure_slot]}}} : sheets.pressure;
+  double* const guessed = sheets.guessed.slots[0];
   const Stencil now_planes = sheets.now;
   const Stencil older_planes = sheets.older;
-  const Sheet next = sheets.next;
+  double* const next = sheets.next.slots[0];
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
-    const double* first = upcoming.take(next.line(0, row));
-    const double* second = upcoming.take(next.line(0, row));
-    for (Index i = 0; i < patch.cells.end; i += kLanes) {
+    const double* first = upcoming.take(next + row * kScratchPitch);
+    const double* second = upcoming.take(next + row * kScratchPitch);
+    for (Index i = patch.first_cell(); i < patch.cells.end; i += kLanes) {
       if (kLanes == kVectorDoubles || i % kVectorDoubles == 0) {  // once for each cache line
         fetch(first + i);
         fetch(second + i);
       }
-      const Index place = row * kSheetPitch + i;
-      const Cells now{now_planes, place};
-      const Cells older{older_planes, place};
-      const Cells q{pressure, place};
+      const Index place = row * kScratchPitch + i;
+      const Cells<kInScratch> now{now_planes, row, i};
+      const Cells<> older{older_planes, row, i};
+      const Cells<kInScratch> pressure{pressure_planes, row, i};
+      const auto q = [&](Shift shift) HWY_ATTR {
+        if constexpr (kInScratch) return pressure.at(0, shift);
+        return multiply_add(all(guesses[0].older / guesses[0].newer), pressure.at(1, shift), pressure.at(0, shift));
+      };
       const Transport transport(now, w);
       Triple result;
 #pragma GCC unroll 3
       for (int c = 0; c < kComponents; ++c) {
         Vector change = transport.sum[c];
-        change = multiply_add(all(w.gradient[c]), q.at(0, -along(c)) - q.at(0), change);
+        change = multiply_add(all(w.gradient[c] * guesses[0].newer), q(-along(c)) - q({}), change);
         if constexpr (kHasOlder) {
           change = multiply_add(all(w.carry), now.at(c) - older.at(c), change);
           if (c == kU) change = multiply_add(all(w.mean_flow), transport.inflow_of_u, change);
         }
         if constexpr (kInBand) {
-          const MomentumWeights::InY& in_y = transport.in_y(c);
+          const auto& in_y = transport.in_y(c);
           change =
               multiply_add(all(in_y.older_below), older.at(c, -along(kV)) - older.at(c), change);
           change =
@@ -125,18 +132,26 @@ HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeigh
         result[c] = now.at(c) + change;
       }
 #pragma GCC unroll 3
-      for (int c = 0; c < kComponents; ++c) store(result[c], next.line(c, 0) + place);
+      for (int c = 0; c < kComponents; ++c) store(result[c], next + place + c * kSlotDoubles);
+      if constexpr (!kHasOlder) {
+        const Vector newer = pressure.at(0);
+        const Vector older_p = pressure.at(1);
+#pragma GCC unroll 2
+        for (int later = 1; later < 3; ++later)
+          store(multiply_add(all(guesses[later].older), older_p, all(guesses[later].newer) * newer),
+                guessed + place + (later - 1) * kSlotDoubles);
+      }
     }
   }
 }
 
 void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch,
                       Upcoming& upcoming) {
-  if (sheets.older.here.data == nullptr)
-    return advance_patch<false, false>(sheets, weights, patch, upcoming);
-  if (sheets.older.below.data == nullptr)
-    return advance_patch<true, false>(sheets, weights, patch, upcoming);
-  advance_patch<true, true>(sheets, weights, patch, upcoming);
+  const bool in_scratch = sheets.guessed.empty();
+  const auto advance = sheets.older.here.empty() ? advance_patch<false, false, false>
+     : sheets.older.below.empty() ? (in_scratch ? advance_patch<true, true, false> : advance_patch<false, true, false>)
+     : (in_scratch ? advance_patch<true, true, true> : advance_patch<false, true, true>);
+  advance(sheets, weights, patch, upcoming);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE

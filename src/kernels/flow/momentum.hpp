@@ -5,6 +5,12 @@
 
 namespace millrace::inline kernels {
 
+// A pressure of newer p + older p_before.
+struct PressureGuess {
+  double newer = 1;
+  double older = 0;
+};
+
 // Each component c has a volume of its own, with a neighbour n beyond each of its six sides:
 //
 //   next = c + carry (c - older) + sum over n of (viscous + advect inflow) (n - c)
@@ -38,12 +44,17 @@ struct MomentumWeights {
   double mean_flow = 0;  // u gains this times the sum of advect inflow, which is -h div / 2
 };
 
+// The first stage of a sweep reads main memory. Its pressure has p and p_before in two slots, from
+// which it takes its own guess, and leaves those of the later stages in `guessed`. A later stage's
+// `now` and pressure are scratch sheets. So is `next`.
 struct MomentumSheets {
   Stencil now;
-  Stencil older;     // empty in a first stage; `below` and `above` are given only in the band
-  Stencil pressure;  // q; `above` is not read
-  int pressure_slot = 0;
+  Stencil older;     // empty in a step's first stage; `below` and `above` are given only in the band
+  Stencil pressure;  // `above` is not read
   Sheet next;
+  Sheet guessed;
+  std::array<PressureGuess, 3> guesses{};
+  int pressure_slot = 0;
 };
 
 // Reads `now` one cell each way, and on the edges between two of them.

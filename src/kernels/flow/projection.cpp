@@ -30,13 +30,13 @@ HWY_FLATTEN void deliver_plane(const Stencil& velocity, const Spacing& spacing, 
     Vector largest_divergence = all(0);
     for (Index row = rows.begin; row < rows.end; ++row) {
       const auto line = [&](const View& to) {
-        return to.first + (row - own.rows.begin) * to.stride_z;
+        return to.first + row * to.stride_z;
       };
       const std::array to{line(delivery.velocity[kU]), line(delivery.velocity[kV]),
                           line(delivery.velocity[kW])};
       double* const to_divergence = line(delivery.divergence);
       along_line(count, [&](Index i, auto inside) HWY_ATTR {
-        const Cells cells{planes, row * kSheetPitch + own.cells.begin + i};
+        const Cells<> cells{planes, row, i};
         const auto speed_of = [&](int c) HWY_ATTR {
           return hn::Abs(cells.at(c) + cells.ahead(c)) * per_two_lengths[c];
         };

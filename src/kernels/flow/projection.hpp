@@ -2,7 +2,7 @@
 #pragma once
 
 #include "kernels/flow/measure.hpp"
-#include "kernels/flow/sheet_sums.hpp"
+#include "kernels/flow/momentum.hpp"
 
 namespace millrace::inline kernels {
 
