@@ -13,8 +13,8 @@
 namespace millrace {
 namespace {
 
-// For each plane: the mean u, then for each component its mean square and fourth power, and the mean
-// squares of its three derivatives. All but the first are of departures from the plane's mean.
+// For each plane: the mean u, then for each component its mean square and fourth power, and the
+// mean squares of its three derivatives. All but the first are of departures from the plane's mean.
 constexpr Index kMoments = 1 + 5 * kComponents;
 
 void add_plane(const Flow& flow, const Grid& grid, Index j, double weight, double* moments) {
@@ -28,8 +28,13 @@ void add_plane(const Flow& flow, const Grid& grid, Index j, double weight, doubl
       const double* beside = fields[c].line(other, k);
       for (Index i = 0; i < grid.nx; ++i) {
         const auto square = [](double value) { return value * value; };
-        const std::array terms{line[i], square(line[i]), square(square(line[i])), square(line[i + 1] - line[i]),
-                               square(beside[i] - line[i]), square(line[i + fields[c].stride_z] - line[i]), beside[i] - line[i]};
+        const std::array terms{line[i],
+                               square(line[i]),
+                               square(square(line[i])),
+                               square(line[i + 1] - line[i]),
+                               square(beside[i] - line[i]),
+                               square(line[i + fields[c].stride_z] - line[i]),
+                               beside[i] - line[i]};
 #pragma GCC unroll 7
         for (std::size_t n = 0; n < sums.size(); ++n) sums[n] += terms[n];
       }
@@ -56,9 +61,13 @@ Json run_window(const Case& settings, Simulation& simulation, Team& team, double
   double divergence = 0;
   while (simulation.flow().time < end) {
     const double before = simulation.flow().time;
-    for (Index step = 0; step < settings.statistics.every_steps && simulation.flow().time < end; ++step) simulation.advance();
+    for (Index step = 0; step < settings.statistics.every_steps && simulation.flow().time < end;
+         ++step)
+      simulation.advance();
     const Flow flow = simulation.flow();
-    team.threads.for_each(grid.ny(), [&](Index j, int) { add_plane(flow, grid, j, flow.time - before, &moments[kMoments * j]); });
+    team.threads.for_each(grid.ny(), [&](Index j, int) {
+      add_plane(flow, grid, j, flow.time - before, &moments[kMoments * j]);
+    });
     if (flow.time >= end) simulation.settle();
     while (const std::optional<Row> row = simulation.take_row()) {
       sums["wall_stress"] += row->dt * row->wall_stress;
@@ -73,8 +82,10 @@ Json run_window(const Case& settings, Simulation& simulation, Team& team, double
   const double span = simulation.flow().time - first.time;
   for (double& moment : moments) moment /= span;
   for (Index j = 0; j < grid.ny(); ++j) moments[kMoments * j] += settings.flow.frame_velocity;
-  Json window{{"begin", first.time}, {"span", span}, {"steps", simulation.flow().step - first.step},
-              {"shortest", shortest}, {"energy", energy}, {"max_divergence", divergence}, {"moments", moments}};
+  Json window{
+      {"begin", first.time},  {"span", span},     {"steps", simulation.flow().step - first.step},
+      {"shortest", shortest}, {"energy", energy}, {"max_divergence", divergence},
+      {"moments", moments}};
   for (const auto& [name, sum] : sums) window[name] = sum / span;
   return window;
 }
@@ -82,12 +93,15 @@ Json run_window(const Case& settings, Simulation& simulation, Team& team, double
 void run(const Case& settings, Team& team) {
   Simulation simulation(settings, team);
   simulation.start();
-  fmt::print("{}\n", Json{{"viscosity", settings.flow.viscosity}, {"y_faces", settings.grid.y_faces}}.dump());
+  fmt::print(
+      "{}\n",
+      Json{{"viscosity", settings.flow.viscosity}, {"y_faces", settings.grid.y_faces}}.dump());
   const double start = settings.statistics.start_time.value_or(0);
   const double end = settings.time.end_time.value();
   if (start > 0) run_window(settings, simulation, team, start);
   while (simulation.flow().time < end) {
-    const double next = std::min(simulation.flow().time + settings.statistics.window.value_or(end), end);
+    const double next =
+        std::min(simulation.flow().time + settings.statistics.window.value_or(end), end);
     fmt::print("{}\n", run_window(settings, simulation, team, next).dump());
     std::fflush(stdout);
   }
@@ -101,8 +115,10 @@ int main(int count, char** arguments) {
   const std::vector<std::string> words(arguments + 1, arguments + count);
   std::string text = read_file(words.at(0));
   for (const std::string& word : std::span(words).subspan(2))
-    text = with_key(text, words[0], word.substr(0, word.find('=')), word.substr(word.find('=') + 1));
+    text =
+        with_key(text, words[0], word.substr(0, word.find('=')), word.substr(word.find('=') + 1));
   const Case settings = parse_case(text, words[0]);
-  run_in_process(Layout::even(settings.grid, 1, 1, PressureMethod::surface, settings.solver.scheme.value_or(Scheme::rk3_one_solve)),
+  run_in_process(Layout::even(settings.grid, 1, 1, PressureMethod::surface,
+                              settings.solver.scheme.value_or(Scheme::rk3_one_solve)),
                  std::stoi(words.at(1)), [&](Team& team) { run(settings, team); });
 }

@@ -22,7 +22,8 @@ Band::Band(const Case& settings, double longest_step)
     : grid_(settings.grid), viscosity_(settings.flow.viscosity), walls_(walls_of(settings)) {
   const Index ny = grid_.ny();
   for (Index j = 0; j <= ny; ++j) {
-    const double length = std::min(grid_.gap(j), grid_.dy(std::max<Index>(j - 1, 0)));
+    const double length =
+        std::min(grid_.dy(std::max<Index>(j - 1, 0)), grid_.dy(std::min(j, ny - 1)));
     joins_.push_back(4 * viscosity_ * longest_step > kExplicitInY * length * length);
   }
 
@@ -41,6 +42,13 @@ Band::Band(const Case& settings, double longest_step)
     back[j] = step * link.above / diagonal;
   }
   for (Index j = ny - 2; j >= 0; --j) weight_[j] += back[j] * weight_[j + 1];
+
+  // The pressure solve halves its work if the two halves agree to the bit.
+  const std::vector<double>& faces = grid_.y_faces;
+  if (walls_[0].ghosts[kU].mirror == walls_[1].ghosts[kU].mirror &&
+      std::equal(faces.begin(), faces.end(), faces.rbegin(),
+                 [](double a, double b) { return a == -b; }))
+    std::reverse_copy(weight_.begin(), weight_.begin() + ny / 2, weight_.end() - ny / 2);
 }
 
 Links Band::implicit_links(int component, Index j) const {

@@ -1,134 +1,154 @@
 #include "stepping/halo.hpp"
 
-#include "base/error.hpp"
+#include <cstring>
+
+#include "case/step_size.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
-constexpr Index kHeader = 2;
+// A message begins with the range of its planes.
+constexpr Index kHeaderBytes = sizeof(Range);
 
-Index far_depth(Index depth, const FieldKind& kind, int axis) {
+Range planes_of(const Message& message) {
+  Range y;
+  std::memcpy(static_cast<void*>(&y), message.bytes().data(), kHeaderBytes);
+  return y;
+}
+
+Index far_depth(Index depth, Index field, int axis) {
+  const FieldKind& kind = field < std::ssize(kAdvancedFields) ? kAdvancedFields[field] : kPressure;
   return depth + (kind.face == axis ? 1 : 0);
+}
+
+HaloFields plane_of(HaloFields fields, std::span<const Box> boxes, Index j) {
+  for (Index n = 0; n < kHaloFields; ++n)
+    fields[n] = fields[n].sub({{j, j + 1}, boxes[n].z, boxes[n].x});
+  return fields;
 }
 
 }  // namespace
 
-Halo::Halo(const Block& block, Index depth) : block_(block), depth_(depth) {
+Halo::Stream::Stream(Tag given_tag, const Boxes& given, std::span<const double> usual_sizes,
+                     int threads)
+    : tag(given_tag), boxes(given), plan(boxes), messages(threads) {
+  for (int thread = 0; thread < threads; ++thread) coders.emplace_back(plan, usual_sizes);
+}
+
+Halo::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
+    : rank(halo.block_.team.layout.rank(halo.block_.team.x_place() + x,
+                                        halo.block_.team.z_place() + z)),
+      out(to, halo.boxes_towards(x, z, false), halo.usual_sizes_, halo.block_.team.threads.size()),
+      in(from, halo.boxes_towards(x, z, true), halo.usual_sizes_, halo.block_.team.threads.size()) {
+}
+
+Halo::Halo(const Block& block, Index depth, double usual_speed)
+    : block_(block), depth_(depth), usual_sizes_{std::abs(usual_speed), usual_speed * usual_speed} {
   Team& team = block.team;
-  const Layout& layout = team.layout;
   const int threads = team.threads.size();
-  chunks_ = std::min<Index>(block.box.y.size(), threads > 1 ? 2 * threads : 2);
+  chunks_ = std::min<Index>(block.box.y.size(),
+                            threads > 1 ? 2 * threads : static_cast<Index>(tune("CHUNKS", 2)));
   // A message's tag tells the direction in which it goes.
   std::array<Tag, 9> tags;
   for (Tag& tag : tags) tag = team.mesh.new_tag();
   for (Index n = 0; n < 9; ++n) {
     const Index x = n % 3 - 1;
     const Index z = n / 3 - 1;
-    if ((x == 0 && z == 0) || (x != 0 && layout.in_x() == 1) || (z != 0 && layout.in_z() == 1))
+    if ((x == 0 && z == 0) || (x != 0 && team.layout.in_x() == 1) ||
+        (z != 0 && team.layout.in_z() == 1))
       continue;
-    neighbours_.push_back(
-        {x, z, layout.rank(team.x_place() + x, team.z_place() + z), tags[n], tags[8 - n]});
+    team.mesh.prepare(neighbours_.emplace_back(*this, x, z, tags[n], tags[8 - n]).rank, tags[n]);
   }
-  expected_.reserve(kMostNeighbours);
-  arrived_.reserve(kMostNeighbours * block.box.y.size());
+  expected_.reserve(neighbours_.size());
+  arrivals_.reserve(neighbours_.size() * block.box.y.size());
 }
 
-Box Halo::sent_to(const Neighbour& neighbour, const FieldKind& kind, Range y) const {
-  const auto part = [&](Range own, Index side, int axis) -> Range {
-    if (side > 0) return {own.end - depth_, own.end};
-    return side < 0 ? Range{own.begin, own.begin + far_depth(depth_, kind, axis)} : own;
-  };
-  return {y, part(block_.box.z, neighbour.z, kW), part(block_.box.x, neighbour.x, kU)};
-}
-
-Box Halo::received_from(const Neighbour& neighbour, const FieldKind& kind, Range y) const {
-  const auto part = [&](Range own, Index side, int axis) -> Range {
-    if (side > 0) return {own.end, own.end + far_depth(depth_, kind, axis)};
-    return side < 0 ? Range{own.begin - depth_, own.begin} : own;
-  };
-  return {y, part(block_.box.z, neighbour.z, kW), part(block_.box.x, neighbour.x, kU)};
-}
-
-Halo::Parcels Halo::begin_parcels(std::span<const HaloField> fields, Range y) {
-  Parcels parcels;
-  for (std::size_t n = 0; n < neighbours_.size(); ++n) {
-    Index values = kHeader;
-    for (const HaloField& field : fields) values += sent_to(neighbours_[n], field.kind, y).size();
-    parcels[n] = {block_.team.mesh.allocate_doubles(values), kHeader};
-    parcels[n].message.doubles()[0] = static_cast<double>(y.begin);
-    parcels[n].message.doubles()[1] = static_cast<double>(y.end);
+// The ghosts on one side, or else the cells that are ghosts of the neighbour there.
+Halo::Boxes Halo::boxes_towards(Index x, Index z, bool ghosts) const {
+  Boxes boxes;
+  for (Index field = 0; field < kHaloFields; ++field) {
+    const auto part = [&](Range own, Index side, int axis) -> Range {
+      if (side == 0) return own;
+      const Index cut = side > 0 ? own.end : own.begin;
+      if ((side > 0) == ghosts) return {cut, cut + far_depth(depth_, field, axis)};
+      return {cut - depth_, cut};
+    };
+    boxes[field] = {block_.box.y, part(block_.box.z, z, kW), part(block_.box.x, x, kU)};
   }
-  return parcels;
+  return boxes;
 }
 
-void Halo::add_plane(Parcels& parcels, std::span<const HaloField> fields, Index j) const {
-  for (const HaloField& field : fields) {
-    for (std::size_t n = 0; n < neighbours_.size(); ++n) {
-      const Box box = sent_to(neighbours_[n], field.kind, {j, j + 1});
-      copy_overlap(field.view.sub(box),
-                   View::packed(&parcels[n].message.doubles()[parcels[n].filled], box));
-      parcels[n].filled += box.size();
-    }
-    wrap_uncut(field, {{j, j + 1}, block_.box.z, block_.box.x});
+void Halo::begin_messages(Range y, int thread) {
+  for (Neighbour& neighbour : neighbours_) {
+    GhostCoder& coder = neighbour.out.coders[thread];
+    Message& message = neighbour.out.messages[thread];
+    message = block_.team.mesh.allocate(kHeaderBytes + coder.most_bytes(y.size()));
+    std::memcpy(message.bytes().data(), &y, kHeaderBytes);
+    coder.begin(message.bytes().subspan(kHeaderBytes), y.size());
   }
 }
 
-void Halo::send_parcels(Parcels& parcels) {
-  for (std::size_t n = 0; n < neighbours_.size(); ++n)
-    block_.team.mesh.send(neighbours_[n].rank, neighbours_[n].outgoing,
-                          std::move(parcels[n].message));
+void Halo::add_plane(const HaloFields& fields, Index j, int thread) {
+  const Spacing below = spacing_below(j);
+  for (Neighbour& neighbour : neighbours_)
+    neighbour.out.coders[thread].encode(plane_of(fields, neighbour.out.boxes, j), below);
+  for (Index field = 0; field < kHaloFields; ++field) wrap_uncut(fields, field, j, block_.box);
+}
+
+void Halo::send_messages(int thread) {
+  for (Neighbour& neighbour : neighbours_) {
+    Message& message = neighbour.out.messages[thread];
+    message.shrink(kHeaderBytes + neighbour.out.coders[thread].bytes());
+    block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
+  }
 }
 
 // A sender cuts its planes into chunks to suit its threads, and sends them in any order.
-void Halo::receive(std::span<const HaloField> fields) {
+void Halo::receive(const HaloFields& fields) {
   const Profile::Phase phase(block_.team.profile, "halo");
   Mesh& mesh = block_.team.mesh;
   for (Neighbour& neighbour : neighbours_) neighbour.planes_awaited = block_.box.y.size();
   for (;;) {
     expected_.clear();
     for (const Neighbour& neighbour : neighbours_)
-      if (neighbour.planes_awaited > 0) expected_.push_back({neighbour.rank, neighbour.incoming});
+      if (neighbour.planes_awaited > 0) expected_.push_back({neighbour.rank, neighbour.in.tag});
     if (expected_.empty()) return;
     mesh.wait_any(expected_);
     for (Neighbour& neighbour : neighbours_) {
       while (neighbour.planes_awaited > 0) {
-        std::optional<Message> message = mesh.try_receive(neighbour.rank, neighbour.incoming);
+        std::optional<Message> message = mesh.try_receive(neighbour.rank, neighbour.in.tag);
         if (!message) break;
-        neighbour.planes_awaited -=
-            static_cast<Index>(message->doubles()[1] - message->doubles()[0]);
-        arrived_.push_back({&neighbour, std::move(*message)});
+        neighbour.planes_awaited -= planes_of(*message).size();
+        arrivals_.push_back({&neighbour.in, std::move(*message)});
       }
     }
-    block_.team.threads.for_each(std::ssize(arrived_),
-                                 [&](Index n, int) { unpack(fields, arrived_[n]); });
-    arrived_.clear();
+    block_.team.threads.for_each(
+        std::ssize(arrivals_), [&](Index n, int thread) { unpack(fields, arrivals_[n], thread); });
+    arrivals_.clear();
   }
 }
 
-void Halo::unpack(std::span<const HaloField> fields, const Arrived& arrived) const {
-  const double* values = arrived.message.doubles().data();
-  const Range y{static_cast<Index>(values[0]), static_cast<Index>(values[1])};
-  values += kHeader;
+void Halo::unpack(const HaloFields& fields, const Arrival& arrival, int thread) const {
+  const Range y = planes_of(arrival.message);
+  const Boxes& boxes = arrival.stream->boxes;
+  GhostCoder& coder = arrival.stream->coders[thread];
+  coder.begin(arrival.message.bytes().subspan(kHeaderBytes), y.size());
   for (Index j = y.begin; j < y.end; ++j) {
-    for (const HaloField& field : fields) {
-      const Box box = received_from(*arrived.from, field.kind, {j, j + 1});
-      copy_overlap(ConstView::packed(values, box), field.view.sub(box));
-      values += box.size();
-      wrap_uncut(field, box);
-    }
+    coder.decode(plane_of(fields, boxes, j), spacing_below(j));
+    for (Index field = 0; field < kHaloFields; ++field) wrap_uncut(fields, field, j, boxes[field]);
   }
 }
 
 // Along an axis that is not cut, a block is its own neighbour, and may be thinner than its halo.
 // Each ghost is copied from one period nearer, which is a cell of the block or an earlier ghost.
-void Halo::wrap_uncut(const HaloField& field, Box filled) const {
+void Halo::wrap_uncut(const HaloFields& fields, Index field, Index j, Box filled) const {
   const Layout& layout = block_.team.layout;
-  const Index j = filled.y.begin;
+  const View& view = fields[field];
   if (layout.in_x() == 1) {
     const Index nx = block_.grid.nx;
-    const Index far = far_depth(depth_, field.kind, kU);
+    const Index far = far_depth(depth_, field, kU);
     for (Index k = filled.z.begin; k < filled.z.end; ++k) {
-      double* line = field.view.line(j, k);
+      double* line = view.line(j, k);
       for (Index i = 1; i <= depth_; ++i) line[-i] = line[nx - i];
       for (Index i = 0; i < far; ++i) line[nx + i] = line[i];
     }
@@ -137,11 +157,10 @@ void Halo::wrap_uncut(const HaloField& field, Box filled) const {
   if (layout.in_z() > 1) return;
   const Index nz = block_.grid.nz;
   const auto copy_row = [&](Index from, Index to) {
-    std::copy_n(&field.view(j, from, filled.x.begin), filled.x.size(),
-                &field.view(j, to, filled.x.begin));
+    std::copy_n(&view(j, from, filled.x.begin), filled.x.size(), &view(j, to, filled.x.begin));
   };
   for (Index k = 1; k <= depth_; ++k) copy_row(nz - k, -k);
-  for (Index k = 0; k < far_depth(depth_, field.kind, kW); ++k) copy_row(k, nz + k);
+  for (Index k = 0; k < far_depth(depth_, field, kW); ++k) copy_row(k, nz + k);
 }
 
 }  // namespace millrace::inline stepping

@@ -1,78 +1,87 @@
 // Fills the ghost cells of a block's fields in x and z, from its eight neighbours.
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <vector>
 
+#include "kernels/coding/ghost_coding.hpp"
 #include "physics/fields.hpp"
 #include "stepping/block.hpp"
 
 namespace millrace::inline stepping {
 
-struct HaloField {
-  FieldKind kind;
-  View view;
-};
+// The advanced fields, and then a pressure.
+inline constexpr Index kHaloFields = kAdvancedFields.size() + 1;
+using HaloFields = std::array<View, kHaloFields>;
 
 // A field gets `depth` layers of ghosts on every side, corners included, and one more on the far
-// side of the axis across which it sits on faces. Every rank makes the same calls.
+// side of the axis across which it sits on faces. Ghosts from another block are rounded, as
+// kernels/coding/ghost_coding.hpp says. Every rank makes the same calls.
 class Halo {
  public:
-  Halo(const Block& block, Index depth);
+  // `usual_speed` sets the scale below which values are rounded no more finely.
+  Halo(const Block& block, Index depth, double usual_speed);
 
-  // Calls prepare(j), from any thread, just before plane j is read, and so sends it from the cache.
+  // Calls prepare(j), from any thread, just before plane j is read, and so codes it from the cache.
   template <class Prepare>
-  void send(std::span<const HaloField> fields, const Prepare& prepare) {
-    block_.team.threads.for_each(chunks_, [&](Index chunk, int) {
+  void send(const HaloFields& fields, const Prepare& prepare) {
+    block_.team.threads.for_each(chunks_, [&](Index chunk, int thread) {
       const Range y = block_.box.y.part(chunk, chunks_);
-      Parcels parcels = begin_parcels(fields, y);
+      begin_messages(y, thread);
       for (Index j = y.begin; j < y.end; ++j) {
         prepare(j);
-        add_plane(parcels, fields, j);
+        add_plane(fields, j, thread);
       }
-      send_parcels(parcels);
+      send_messages(thread);
     });
   }
-  void receive(std::span<const HaloField> fields);
+  void receive(const HaloFields& fields);
 
-  void exchange(std::span<const HaloField> fields) {
+  void exchange(const HaloFields& fields) {
     send(fields, [](Index) {});
     receive(fields);
   }
 
  private:
-  static constexpr Index kMostNeighbours = 8;
+  using Boxes = std::array<Box, kHaloFields>;
+
+  // The messages in one direction.
+  struct Stream {
+    Stream(Tag tag, const Boxes& boxes, std::span<const double> usual_sizes, int threads);
+
+    Tag tag;
+    Boxes boxes;
+    GhostPlan plan;
+    std::vector<GhostCoder> coders;  // for each thread
+    std::vector<Message> messages;   // likewise, while they are written
+  };
   struct Neighbour {
-    Index x = 0;  // -1, 0 or 1
-    Index z = 0;
+    Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from);
+
     Rank rank;
-    Tag outgoing, incoming;
+    Stream out, in;
     Index planes_awaited = 0;
   };
-  struct Parcel {
-    Message message;
-    Index filled = 0;
-  };
-  using Parcels = std::array<Parcel, kMostNeighbours>;
-  struct Arrived {
-    const Neighbour* from = nullptr;
+  struct Arrival {
+    Stream* stream = nullptr;
     Message message;
   };
 
-  Parcels begin_parcels(std::span<const HaloField> fields, Range y);
-  void add_plane(Parcels& parcels, std::span<const HaloField> fields, Index j) const;
-  void send_parcels(Parcels& parcels);
-  void unpack(std::span<const HaloField> fields, const Arrived& arrived) const;
-  void wrap_uncut(const HaloField& field, Box filled) const;
-  Box sent_to(const Neighbour& neighbour, const FieldKind& kind, Range y) const;
-  Box received_from(const Neighbour& neighbour, const FieldKind& kind, Range y) const;
+  Boxes boxes_towards(Index x, Index z, bool ghosts) const;
+  void begin_messages(Range y, int thread);
+  void add_plane(const HaloFields& fields, Index j, int thread);
+  void send_messages(int thread);
+  void unpack(const HaloFields& fields, const Arrival& arrival, int thread) const;
+  void wrap_uncut(const HaloFields& fields, Index field, Index j, Box filled) const;
+  Spacing spacing_below(Index j) const { return {block_.grid, std::max<Index>(j - 1, 0)}; }
 
   const Block& block_;
   Index depth_;
   Index chunks_;
-  std::vector<Neighbour> neighbours_;
+  std::array<double, kHaloFields - kComponents + 1> usual_sizes_;
+  std::deque<Neighbour> neighbours_;
   std::vector<Expected> expected_;
-  std::vector<Arrived> arrived_;
+  std::vector<Arrival> arrivals_;
 };
 
 }  // namespace millrace::inline stepping

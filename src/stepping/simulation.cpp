@@ -165,7 +165,7 @@ void Simulation::State::begin() {
       if (j == 0) std::fill_n(now[kV].line(j, k), box.x.size(), 0.0);
     }
   });
-  stepper.fill_ghosts(now);
+  stepper.fill_ghosts(now, p);
   for (int pass = 0; pass < 2; ++pass) {
     predict({.now = now, .p = p}, {other, 1, p_before, kTakeP}, step_size.longest());
     if (!std::isfinite(peaks.speed) || step_size.is_runaway(peaks.speed)) blow_up();
@@ -190,7 +190,7 @@ void Simulation::State::find_first_pressure() {
   }
   history.force_before = history.force;
   copy_overlap(p, p_before);
-  stepper.fill_ghosts(p_before);
+  stepper.fill_ghosts(now, p_before);
 }
 
 // One rank reads them for all, so that their holder has few callers. Adding -0 changes no bit.
@@ -241,9 +241,8 @@ void Simulation::restore(ByteView scalars, ArraySource& arrays) {
   arrays.read(kPressure.name, s.p);
   arrays.read((saved.has_p_before ? kPressureBefore : kPressure).name, s.p_before);
   s.read_means(arrays);
-  s.stepper.fill_ghosts(s.now);
-  s.stepper.fill_ghosts(s.p);
-  s.stepper.fill_ghosts(s.p_before);
+  s.stepper.fill_ghosts(s.now, s.p);
+  s.stepper.fill_ghosts(s.now, s.p_before);
 }
 
 void Simulation::renumber(Step step, double time) {

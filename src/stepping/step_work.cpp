@@ -13,7 +13,7 @@ constexpr double kStageSeconds = 3.6e-9;
 constexpr double kBandSeconds = 2.5e-9;
 constexpr double kProjectionSeconds = 6e-9;
 constexpr double kGhostSeconds = 4e-9;
-constexpr double kGhostBytes = 8;
+constexpr double kGhostBytes = 4.2;
 
 Box largest_block(const Grid& grid, const Layout& layout) {
   return {
@@ -24,7 +24,9 @@ Box largest_block(const Grid& grid, const Layout& layout) {
 Index cells_swept(const Box& block, Index stages) {
   Index cells = 0;
   for (const Tile& tile : Tiling(block, 1).tiles)
-    cells += (tile.z.size() + stages) * round_up(tile.x.size() + stages + (stages - 1) * kVectorDoubles / stages, kVectorDoubles);
+    cells +=
+        (tile.z.size() + stages) *
+        round_up(tile.x.size() + stages + (stages - 1) * kVectorDoubles / stages, kVectorDoubles);
   return cells;
 }
 

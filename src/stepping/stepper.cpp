@@ -3,11 +3,8 @@
 namespace millrace::inline stepping {
 namespace {
 
-std::array<HaloField, kComponents + 1> halo_fields(const Velocity& velocity, const View& pressure) {
-  std::array<HaloField, kComponents + 1> fields;
-  for (int c = 0; c < kComponents; ++c) fields[c] = {kAdvancedFields[c], velocity[c]};
-  fields.back() = {kPressure, pressure};
-  return fields;
+HaloFields halo_fields(const Velocity& velocity, const View& pressure) {
+  return {velocity[kU], velocity[kV], velocity[kW], pressure};
 }
 
 }  // namespace
@@ -20,7 +17,7 @@ Stepper::Stepper(const Block& block, const Case& settings, const Band& band, Ind
       tables_(settings, band, tiling_),
       solver_(make_pressure_solver(block.grid, band.weight(), block.team)),
       totals_(block, settings),
-      halo_(block, depth),
+      halo_(block, depth, settings.flow.expected_bulk_velocity),
       shifts_(block.grid.ny()) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread) sweeps_.emplace_back(tables_);
 }
@@ -102,15 +99,9 @@ Measures Stepper::measure(const Velocity& velocity, std::span<const Horizontal> 
   return totals_.finish(sweep).measures;
 }
 
-void Stepper::fill_ghosts(const Velocity& velocity) {
-  const auto fields = halo_fields(velocity, {});
-  halo_.exchange(std::span(fields).first(kComponents));
+void Stepper::fill_ghosts(const Velocity& velocity, const View& pressure) {
+  halo_.exchange(halo_fields(velocity, pressure));
   mirror_at_walls(velocity);
-}
-
-void Stepper::fill_ghosts(const View& pressure) {
-  const HaloField field{kPressure, pressure};
-  halo_.exchange({&field, 1});
 }
 
 void Stepper::mirror_at_walls(const Velocity& velocity) const {

@@ -36,8 +36,7 @@ class Stepper {
 
   Measures measure(const Velocity& velocity, std::span<const Horizontal> means);
 
-  void fill_ghosts(const Velocity& velocity);
-  void fill_ghosts(const View& pressure);
+  void fill_ghosts(const Velocity& velocity, const View& pressure);
 
  private:
   void run(const Sweep& sweep);

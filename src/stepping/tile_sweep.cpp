@@ -34,7 +34,7 @@ TileSweep::TileSweep(SweepTables& tables)
       levels_(kLevels, Level(pool_, ny_)),
       older_(pool_, ny_),
       pressure_(pool_, ny_),
-      
+
       implicit_scratch_(kImplicitScratch * ny_),
       own_pivots_(ny_) {
   upcoming_lines_.reserve((2 * kComponents + 2) * kSheetRows);
@@ -50,7 +50,7 @@ void TileSweep::run(const Sweep& sweep, const Tile& tile) {
     level.finished = level.used = 0;
     level.was_fast = false;
   }
-  
+
   pressure_.restart_at(0);
   relaxing_ = {};
 
@@ -118,8 +118,7 @@ bool TileSweep::try_stage(int stage) {
   const Patch patch = patch_of(stage + 1);
 
   if (j == 0) next.sheets.add();  // for the lower wall's ghosts
-  MomentumSheets sheets{.now = now.sheets.around(j),
-                        .next = next.sheets.add()};
+  MomentumSheets sheets{.now = now.sheets.around(j), .next = next.sheets.add()};
   const Index below = std::max<Index>(j - 1, 0);
   if (stage == 0) {
     const std::array pressures{sweep_->p, sweep_->p_before};
@@ -156,7 +155,8 @@ bool TileSweep::try_stage(int stage) {
 
 void TileSweep::measure(Index j) {
   if (!sweep_->measures) return;
-  measure_plane(levels_[0].sheets.around(j), sweep_->means[j], tables_.spacings[j], j == 0, j + 1 == ny_, own_, tables_.measures.of(tile_, j));
+  measure_plane(levels_[0].sheets.around(j), sweep_->means[j], tables_.spacings[j], j == 0,
+                j + 1 == ny_, own_, tables_.measures.of(tile_, j));
 }
 
 void TileSweep::solve_system(int stage, Range planes) {
@@ -200,14 +200,13 @@ bool TileSweep::try_relaxation(int stage) {
   const auto pressure = [&](Index plane) { return pressure_[plane].slots[stage - 1]; };
   const auto solution = [&](Index plane) { return pressure_[plane].slots.back(); };
   const auto eliminate = [&](double* to, double weight, const double* from) {
-    add_divergence(to, weight, from, -row.pivot * kRelax / task.dt,
-                   levels_[stage].sheets.around(j), tables_.spacings[j], patch);
+    add_divergence(to, weight, from, -row.pivot * kRelax / task.dt, levels_[stage].sheets.around(j),
+                   tables_.spacings[j], patch);
   };
 
   if (row.lower == 0 && row.upper == 0) {
     eliminate(pressure(j), 1, pressure(j));
   } else {
-    
     eliminate(solution(j), row.pivot * row.lower, row.lower != 0 ? solution(j - 1) : pressure(j));
     if (row.upper != 0) return true;
     for (Index plane = j; plane >= relaxing_.begin; --plane)

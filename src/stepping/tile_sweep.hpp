@@ -81,9 +81,9 @@ class TileSweep {
   const Index ny_;
   SheetPool pool_;
   std::vector<Level> levels_;
-  SheetQueue older_;       // only if it comes from memory
-  SheetQueue pressure_;    // the later stages' guesses, and the relaxation's solution
-  
+  SheetQueue older_;     // only if it comes from memory
+  SheetQueue pressure_;  // the later stages' guesses, and the relaxation's solution
+
   Buffer implicit_scratch_;
   std::vector<std::uint16_t> own_pivots_;
   std::vector<const double*> upcoming_lines_;

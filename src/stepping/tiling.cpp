@@ -7,7 +7,8 @@ namespace {
 
 // Tiles begin on vector boundaries. The last may have a few cells more than its whole vectors.
 std::vector<Range> cuts_in_x(Range x) {
-  const Range vectors{0, std::max<Index>(ceil_div(x.size() - kWidestTile % kVectorDoubles, kVectorDoubles), 1)};
+  const Range vectors{
+      0, std::max<Index>(ceil_div(x.size() - kWidestTile % kVectorDoubles, kVectorDoubles), 1)};
   const Index count = ceil_div(vectors.size(), kWidestTile / kVectorDoubles);
   std::vector<Range> ranges;
   for (Index n = 0; n < count; ++n) {

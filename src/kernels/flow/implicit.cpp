@@ -37,7 +37,7 @@ HWY_FLATTEN bool flag_fast_cells(Sheet velocity, double limit, Patch patch, Cell
       found |= bits << bit_of(i);
     }
     flags[kMargin + row] |= found;
- flags[kMargin + row + 1] |= found;
+    flags[kMargin + row + 1] |= found;
     any = any || found != 0;
   }
   return any;
@@ -48,7 +48,9 @@ HWY_FLATTEN bool flag_fast_cells(Sheet velocity, double limit, Patch patch, Cell
 class ImplicitLines {
  public:
   HWY_INLINE ImplicitLines(const ImplicitSystem& system, Index row, Range cells)
-      : s_(system), row_(row), every_((2U << bit_of(cells.end - 1)) - (1U << bit_of(cells.begin))) {}
+      : s_(system),
+        row_(row),
+        every_((2U << bit_of(cells.end - 1)) - (1U << bit_of(cells.begin))) {}
 
   HWY_INLINE void solve() {
     unsigned own = 0;
@@ -78,9 +80,13 @@ class ImplicitLines {
     return (above ? band.upper : band.lower) != 0;
   }
   HWY_INLINE bool in_band(Index j) const { return joined(j, false) || joined(j, true); }
-  HWY_INLINE double* next(Index j, int c, Index i) const { return s_.next[j].slots[0] + (c * kSlotDoubles + row_ * kScratchPitch + i); }
+  HWY_INLINE double* next(Index j, int c, Index i) const {
+    return s_.next[j].slots[0] + (c * kSlotDoubles + row_ * kScratchPitch + i);
+  }
   HWY_INLINE double* back(Index j, int c, Index i) const {
-    return s_.scratch + ((j - s_.planes.begin) * kComponents + c) * kScratchPitch + kVectorDoubles + i; }
+    return s_.scratch + ((j - s_.planes.begin) * kComponents + c) * kScratchPitch + kVectorDoubles +
+           i;
+  }
 
   template <class Body>
   HWY_INLINE static void for_each(unsigned flags, const Body& body) {
@@ -114,7 +120,6 @@ class ImplicitLines {
       Vector upper = all(row.band.upper);
       Vector r = load(next(j, c, i));
       if constexpr (kExcess) {
-        
         const Cells<> now{{s_.now[j - 1], s_.now[j], s_.now[j + 1]}, row_, i};
         const Cells<> older{
             {s_.older[std::max(j - 1, s_.planes.begin)], s_.older[j], s_.older[j + 1]}, row_, i};

@@ -79,7 +79,8 @@ struct Cells {
   HWY_INLINE Vector at(int slot, Shift shift = {}) const {
     const Sheet& sheet = shift.y < 0 ? planes.below : shift.y > 0 ? planes.above : planes.here;
     if constexpr (kInScratch)
-      return load(sheet.slots[0] + (row * kScratchPitch + i) + (slot * kSlotDoubles + shift.z * kScratchPitch + shift.x));
+      return load(sheet.slots[0] + (row * kScratchPitch + i) +
+                  (slot * kSlotDoubles + shift.z * kScratchPitch + shift.x));
     return load(sheet.slots[slot] + (row + shift.z) * planes.here.pitch + i + shift.x);
   }
   // A velocity component on the cells' far faces, and its change across them.

@@ -91,7 +91,9 @@ HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeigh
   const MomentumWeights w = weights;
   const std::array guesses = sheets.guesses;
   const Stencil pressure_planes =
-      kInScratch ? Stencil{{{sheets.pressure.below.slots[sheets.pressure_slot]}}, {{sheets.pressure.here.slots[sheets.pressure_slot]}}} : sheets.pressure;
+      kInScratch ? Stencil{{{sheets.pressure.below.slots[sheets.pressure_slot]}},
+                           {{sheets.pressure.here.slots[sheets.pressure_slot]}}}
+                 : sheets.pressure;
   double* const guessed = sheets.guessed.slots[0];
   const Stencil now_planes = sheets.now;
   const Stencil older_planes = sheets.older;
@@ -110,7 +112,8 @@ HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeigh
       const Cells<kInScratch> pressure{pressure_planes, row, i};
       const auto q = [&](Shift shift) HWY_ATTR {
         if constexpr (kInScratch) return pressure.at(0, shift);
-        return multiply_add(all(guesses[0].older / guesses[0].newer), pressure.at(1, shift), pressure.at(0, shift));
+        return multiply_add(all(guesses[0].older / guesses[0].newer), pressure.at(1, shift),
+                            pressure.at(0, shift));
       };
       const Transport transport(now, w);
       Triple result;
@@ -148,9 +151,11 @@ HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeigh
 void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch,
                       Upcoming& upcoming) {
   const bool in_scratch = sheets.guessed.empty();
-  const auto advance = sheets.older.here.empty() ? advance_patch<false, false, false>
-     : sheets.older.below.empty() ? (in_scratch ? advance_patch<true, true, false> : advance_patch<false, true, false>)
-     : (in_scratch ? advance_patch<true, true, true> : advance_patch<false, true, true>);
+  const auto advance =
+      sheets.older.here.empty() ? advance_patch<false, false, false>
+      : sheets.older.below.empty()
+          ? (in_scratch ? advance_patch<true, true, false> : advance_patch<false, true, false>)
+          : (in_scratch ? advance_patch<true, true, true> : advance_patch<false, true, true>);
   advance(sheets, weights, patch, upcoming);
 }
 

@@ -49,7 +49,7 @@ struct MomentumWeights {
 // `now` and pressure are scratch sheets. So is `next`.
 struct MomentumSheets {
   Stencil now;
-  Stencil older;     // empty in a step's first stage; `below` and `above` are given only in the band
+  Stencil older;  // empty in a step's first stage; `below` and `above` are given only in the band
   Stencil pressure;  // `above` is not read
   Sheet next;
   Sheet guessed;

@@ -29,9 +29,7 @@ HWY_FLATTEN void deliver_plane(const Stencil& velocity, const Spacing& spacing, 
     Vector largest_speed = all(0);
     Vector largest_divergence = all(0);
     for (Index row = rows.begin; row < rows.end; ++row) {
-      const auto line = [&](const View& to) {
-        return to.first + row * to.stride_z;
-      };
+      const auto line = [&](const View& to) { return to.first + row * to.stride_z; };
       const std::array to{line(delivery.velocity[kU]), line(delivery.velocity[kV]),
                           line(delivery.velocity[kW])};
       double* const to_divergence = line(delivery.divergence);

@@ -23,7 +23,7 @@ HWY_FLATTEN void add_divergence(double* to, double weight, const double* from, d
   const Triple per_length = per_cell_length(spacing, scale);
   const Stencil planes = velocity;
   for_each_vector(patch, [&](Index row, Index i) HWY_ATTR {
- const Index place = row * kScratchPitch + i;
+    const Index place = row * kScratchPitch + i;
     const Vector divergence = Cells<true>{planes, row, i}.divergence(per_length);
     store(multiply_add(all(weight), load(from + place), divergence), to + place);
   });
@@ -32,7 +32,7 @@ HWY_FLATTEN void add_divergence(double* to, double weight, const double* from, d
 HWY_FLATTEN void substitute_and_add(double* x, double weight, const double* above, double* total,
                                     Patch patch) {
   for_each_vector(patch, [&](Index row, Index i) HWY_ATTR {
- const Index place = row * kScratchPitch + i;
+    const Index place = row * kScratchPitch + i;
     const Vector solved = multiply_add(all(weight), load(above + place), load(x + place));
     store(solved, x + place);
     store(load(total + place) + solved, total + place);

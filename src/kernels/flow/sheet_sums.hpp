@@ -2,12 +2,9 @@
 // pressure.
 #pragma once
 
-
-
 #include "kernels/flow/sheet.hpp"
 
 namespace millrace::inline kernels {
-
 
 // to = weight from + line, where `line` has a value for each cell of a row.
 void mirror_slot(double* to, double weight, const double* from, const double* line, Patch patch);

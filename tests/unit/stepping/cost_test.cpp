@@ -36,11 +36,13 @@ Traffic traffic_of_a_step(const Case& settings, const Layout& layout) {
   });
 }
 
-TEST(Traffic, DISABLED_UprightPencilsSendFewBytes) {
-  const Case settings = channel({1.5, 3, 64, 256, tanh_faces(256, 3)}, 1e-4);
+// The cells are those of Re_tau 1000. Prediction along y gains more on its 512 than on these 128.
+TEST(Traffic, UprightPencilsSendUnderFourBytesAPoint) {
+  Case settings = channel({1.26, 0.79, 192, 180, tanh_faces(128, 2)}, 5e-5);
+  settings.initial.kind = StartKind::synthetic;
   const Layout layout =
-      Layout::even(settings.grid, 4, 4, PressureMethod::surface, Scheme::rk3_one_solve);
-  EXPECT_LE(traffic_of_a_step(settings, layout).bytes_sent / (64.0 * 64 * 64), 8);
+      Layout::even(settings.grid, 2, 2, PressureMethod::surface, Scheme::rk3_one_solve);
+  EXPECT_LE(traffic_of_a_step(settings, layout).bytes_sent / (96.0 * 128 * 90), 4);
 }
 
 }  // namespace
