@@ -4,7 +4,7 @@ set -euo pipefail
 
 declare -A sets=(
   [build]="g++ make cmake ninja-build pkg-config patchelf etcd-server libasio-dev libcli11-dev
-           libcpp-httplib-dev libeigen3-dev libfmt-dev libhdf5-dev libhwy-dev
+           libboost-dev libcpp-httplib-dev libeigen3-dev libfmt-dev libhdf5-dev libhwy-dev
            libisal-dev liblzf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
            nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev libbrotli-dev"
   [test]="libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3 python3-pytest

@@ -22,7 +22,7 @@ ln -s bin/millrace "$root/millrace"
 cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs,cases,tools} "$root"
 
 # The terms of everything bundled or compiled in, and the Debian source package of each.
-packages=(libasio-dev libcli11-dev libeigen3-dev nlohmann-json3-dev)
+packages=(libasio-dev libboost1.74-dev libcli11-dev libeigen3-dev nlohmann-json3-dev)
 for file in "$etcd" "${libraries[@]}"; do
   # dpkg knows some files of /usr/lib only as /lib.
   file=$(realpath "$file")

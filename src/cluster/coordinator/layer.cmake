@@ -5,6 +5,10 @@ foreach(name index.html page.css page.js)
 endforeach()
 target_include_directories(coordinator PRIVATE ${CMAKE_BINARY_DIR}/generated)
 
+find_package(Boost REQUIRED)
+target_link_libraries(coordinator PRIVATE Boost::headers)
+target_compile_definitions(coordinator PRIVATE BOOST_BEAST_USE_STD_STRING_VIEW)
+
 if(MILLRACE_TESTS)
   target_include_directories(row_log_benchmark PRIVATE tests/unit)
   target_link_libraries(row_log_benchmark PRIVATE GTest::gtest)

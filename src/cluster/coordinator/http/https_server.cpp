@@ -1,11 +1,13 @@
-// cpp-httplib parses and formats the messages. The connections are ours, because its own server
-// has a fixed pool of threads, a backlog of 5, no limit on headers or chunked bodies, and wakes a
-// hundred times a second for each idle client.
+// Boost.Beast parses and formats the messages, over a blocking TLS stream on each connection's thread.
 #include "cluster/coordinator/http/https_server.hpp"
 
-#include <httplib.h>
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <charconv>
 #include <list>
 
 #include "cluster/coordinator/background.hpp"
@@ -13,11 +15,18 @@
 namespace millrace::coordinator {
 namespace {
 
+namespace http = boost::beast::http;
+using boost::system::error_code;
+
 constexpr std::size_t kMostConnections = 2000;
-constexpr Index kLargestHead = 16 << 10;
+constexpr std::uint32_t kLargestHead = 16 << 10;
+constexpr std::size_t kLongestAddress = 8 << 10;
 constexpr time_t kFirstRequestSeconds = 10;
 constexpr time_t kIdleSeconds = 60;
 constexpr double kDrainSeconds = 10;
+constexpr const char* kContentPolicy =
+    "default-src 'self'; img-src 'self' data:; style-src 'self' 'unsafe-inline'; "
+    "frame-ancestors 'none'";
 
 void set_patience(int socket, time_t seconds) {
   const timeval timeout{seconds, 0};
@@ -25,8 +34,8 @@ void set_patience(int socket, time_t seconds) {
   ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout);
 }
 
-// A TLS connection that reads no more than it has been allowed.
-class TlsStream : public httplib::Stream {
+// Beast's SyncReadStream and SyncWriteStream.
+class TlsStream {
  public:
   TlsStream(SSL_CTX* context, int socket) : session_(SSL_new(context), SSL_free), socket_(socket) {}
 
@@ -34,33 +43,37 @@ class TlsStream : public httplib::Stream {
     return session_ && SSL_set_fd(session_.get(), socket_) == 1 &&
            uninterrupted([&] { return SSL_accept(session_.get()); }) == 1;
   }
-  void allow(Index bytes) { allowance_ = bytes; }
-  Index allowance() const { return allowance_; }
+  int socket() const { return socket_; }
+  // Each record of 16 KiB would leave as a packet of its own, and a packet costs much.
+  void set_cork(int on) const { ::setsockopt(socket_, IPPROTO_TCP, TCP_CORK, &on, sizeof on); }
 
-  ssize_t read(char* into, size_t size) override {
-    const int wanted = static_cast<int>(std::min<Index>(size, allowance_));
-    if (wanted == 0) return -1;
-    const int count = uninterrupted([&] { return SSL_read(session_.get(), into, wanted); });
-    allowance_ -= std::max(count, 0);
-    return count;
+  template <class Buffers>
+  std::size_t read_some(const Buffers& buffers, error_code& error) {
+    return move_some(SSL_read, boost::beast::buffers_front(buffers), error);
   }
-  ssize_t write(const char* from, size_t size) override {
-    const int wanted = static_cast<int>(std::min<size_t>(size, 1 << 20));
-    // Each record of 16 KiB would leave as a packet of its own, and a packet costs much.
-    const bool is_long = wanted > SSL3_RT_MAX_PLAIN_LENGTH;
-    if (is_long) set_cork(1);
-    const int count = uninterrupted([&] { return SSL_write(session_.get(), from, wanted); });
-    if (is_long) set_cork(0);
-    return count > 0 ? count : -1;
+  template <class Buffers>
+  std::size_t write_some(const Buffers& buffers, error_code& error) {
+    // A head comes in dozens of pieces, which should share a record.
+    std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> gathered;
+    boost::asio::const_buffer next = boost::beast::buffers_front(buffers);
+    if (next.size() < gathered.size())
+      next = {gathered.data(), boost::asio::buffer_copy(boost::asio::buffer(gathered), buffers)};
+    return move_some(SSL_write, next, error);
   }
-  bool is_readable() const override { return true; }
-  bool is_writable() const override { return true; }
-  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  socket_t socket() const override { return socket_; }
+  // The concepts name these too, but only the forms above are called.
+  template <class Buffers>
+  std::size_t read_some(const Buffers& buffers);
+  template <class Buffers>
+  std::size_t write_some(const Buffers& buffers);
 
  private:
-  void set_cork(int on) const { ::setsockopt(socket_, IPPROTO_TCP, TCP_CORK, &on, sizeof on); }
+  template <class Call, class Buffer>
+  std::size_t move_some(Call call, Buffer buffer, error_code& error) {
+    const int wanted = static_cast<int>(std::min<std::size_t>(buffer.size(), 1 << 20));
+    const int count = uninterrupted([&] { return call(session_.get(), buffer.data(), wanted); });
+    error = count > 0 ? error_code() : boost::asio::error::connection_reset;
+    return std::max(count, 0);
+  }
 
   // A socket with a timeout fails with EINTR when its process is stopped and continued.
   static int uninterrupted(const std::function<int()>& call) {
@@ -72,7 +85,6 @@ class TlsStream : public httplib::Stream {
 
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
   int socket_;
-  Index allowance_ = 0;
 };
 
 // Closing a socket with unread input resets it, and the client may then never see the refusal.
@@ -84,95 +96,106 @@ void drain(int socket) {
   }
 }
 
-IncomingRequest head_of(const httplib::Request& request) {
-  constexpr std::string_view kScheme = "Bearer ";
-  const std::string authorization = request.get_header_value("Authorization");
-  return {.method = request.method,
-          .path = request.path,
-          .query = {request.params.begin(), request.params.end()},
-          .token = authorization.starts_with(kScheme) ? authorization.substr(kScheme.size()) : ""};
+std::string without_escapes(std::string_view text) {
+  std::string plain;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const std::string_view digits = text[at] == '%' ? text.substr(at + 1, 2) : "";
+    std::uint8_t byte = text[at];
+    if (text[at] == '%' && std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.begin() + 2)
+      throw BadInput("a % in the address must be followed by two hexadecimal digits");
+    plain.push_back(static_cast<char>(byte));
+    at += digits.size();
+  }
+  return plain;
 }
 
-// The exchanges of one connection.
-class Conversation : public httplib::Server {
+// Takes from `text` all before the first `separator`, and drops that.
+std::string_view take_until(char separator, std::string_view& text) {
+  const std::string_view taken = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(taken.size() + 1, text.size()));
+  return taken;
+}
+
+IncomingRequest head_of(const http::request_header<>& head) {
+  constexpr std::string_view kScheme = "Bearer ";
+  std::string_view target = head.target();
+  if (target.size() > kLongestAddress) throw HttpError(414, "the address is too long");
+  IncomingRequest request{.method = std::string(head.method_string()),
+                          .path = without_escapes(take_until('?', target))};
+  while (!target.empty()) {
+    std::string_view value = take_until('&', target);
+    const std::string_view name = take_until('=', value);
+    request.query.emplace(without_escapes(name), without_escapes(value));
+  }
+  if (const std::string_view given = head[http::field::authorization]; given.starts_with(kScheme))
+    request.token = given.substr(kScheme.size());
+  return request;
+}
+
+// One request and its answer.
+class Exchange {
  public:
-  Conversation(TlsStream& stream, const HttpHandlers& handlers)
-      : stream_(stream), handlers_(handlers) {
-    set_keep_alive_max_count(std::numeric_limits<int>::max());
-    set_keep_alive_timeout(kIdleSeconds);
-    set_default_headers({{"Cache-Control", "no-store"},
-                         {"X-Content-Type-Options", "nosniff"},
-                         {"Content-Security-Policy",
-                          "default-src 'self'; img-src 'self' data:; style-src 'self' "
-                          "'unsafe-inline'; frame-ancestors 'none'"}});
-    // Routing is the handlers' business, so every request ends here.
-    set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
-      HttpResponse made = respond(request);
-      response.status = made.status;
-      response.body = std::move(made.body);
-      response.set_header("Content-Type", made.content_type);
-      return HandlerResponse::Handled;
-    });
-    set_post_routing_handler([this](const httplib::Request&, httplib::Response& response) {
-      if (!body_read_) response.set_header("Connection", "close");
-    });
+  Exchange(TlsStream& stream, boost::beast::flat_buffer& input, const HttpHandlers& handlers)
+      : stream_(stream), input_(input), handlers_(handlers) {
+    parser_.header_limit(kLargestHead);
+    parser_.body_limit(std::numeric_limits<std::uint64_t>::max());  // the handlers decide
   }
 
-  void run() {
-    for (bool closed = false; !closed; set_patience(stream_.socket(), kIdleSeconds)) {
-      body_read_ = false;
-      stream_.allow(kLargestHead);
-      const bool answered = process_request(stream_, false, closed, [](httplib::Request& request) {
-        request.headers.erase("Accept-Encoding");  // its Brotli takes seconds for a large answer
-        request.ranges.clear();
-      });
-      admission_.reset();
-      if (!answered) return;
-      if (!body_read_) return drain(stream_.socket());
-    }
+  // Returns whether the connection can carry another.
+  bool run() {
+    http::read_header(stream_, input_, parser_, error_);
+    if (error_ == boost::asio::error::connection_reset) return false;
+    if (!send(respond())) return false;
+    admission_.reset();
+    if (!parser_.is_done()) drain(stream_.socket());
+    return goes_on();
   }
 
  private:
-  HttpResponse respond(const httplib::Request& parsed) {
+  bool goes_on() const { return parser_.is_done() && parser_.keep_alive(); }
+
+  HttpResponse respond() {
     try {
-      IncomingRequest request = head_of(parsed);
-      if (parsed.has_header("Transfer-Encoding") || parsed.has_header("Content-Encoding"))
+      if (error_) fail<BadInput>("the request's head cannot be read: {}", error_.message());
+      auto& message = parser_.get();
+      IncomingRequest request = head_of(message);
+      if (message.count(http::field::transfer_encoding) + message.count(http::field::content_encoding) > 0)
         throw HttpError(411, "send the body uncompressed, with a Content-Length");
-      const auto length = parsed.get_header_value<std::uint64_t>("Content-Length");
-      body_read_ = length == 0;
-      admission_ = handlers_.admit(request, length);
-      request.body = read_body(static_cast<Index>(length));
+      admission_ = handlers_.admit(request, parser_.content_length().value_or(0));
+      if (message[http::field::expect] == "100-continue")
+        http::write(stream_, http::response<http::empty_body>(http::status::continue_, 11), error_);
+      http::read(stream_, input_, parser_, error_);
+      if (error_) throw BadInput("the body ended early");
+      request.body = std::move(message.body());
       return handlers_.answer(request);
     } catch (...) {
       return error_response();
     }
   }
 
-  std::string read_body(Index length) {
-    std::string body(length, '\0');
-    stream_.allow(length);
-    while (const Index left = stream_.allowance())
-      if (stream_.read(&body[length - left], left) <= 0) fail<BadInput>("the body ended early");
-    body_read_ = true;
-    return body;
+  bool send(HttpResponse made) {
+    http::response<http::string_body> response(static_cast<http::status>(made.status), 11,
+                                               std::move(made.body));
+    response.set(http::field::content_type, made.content_type);
+    response.set(http::field::cache_control, "no-store");
+    response.set("X-Content-Type-Options", "nosniff");
+    response.set("Content-Security-Policy", kContentPolicy);
+    response.keep_alive(goes_on());
+    response.prepare_payload();
+    if (parser_.get().method() == http::verb::head) response.body().clear();
+    const bool is_long = response.body().size() > SSL3_RT_MAX_PLAIN_LENGTH;
+    if (is_long) stream_.set_cork(1);
+    http::write(stream_, response, error_);
+    if (is_long) stream_.set_cork(0);
+    return !error_;
   }
 
   TlsStream& stream_;
+  boost::beast::flat_buffer& input_;
   const HttpHandlers& handlers_;
-  bool body_read_ = false;
+  http::request_parser<http::string_body> parser_;
+  error_code error_;
   std::shared_ptr<void> admission_;
-};
-
-// Makes the library's static variables before there are threads. The thread sanitizer cannot see
-// their guards, and would report races.
-struct Rehearsal : httplib::Server {
-  Rehearsal() {
-    httplib::detail::BufferStream buffer;
-    httplib::Stream& stream = buffer;
-    stream.write("GET / HTTP/1.1\r\n\r\n");
-    bool closed = false;
-    process_request(stream, true, closed, nullptr);
-  }
 };
 
 struct Connection {
@@ -197,10 +220,12 @@ struct HttpsServer::State {
     ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     set_patience(socket, kFirstRequestSeconds);
     try {
+      boost::beast::flat_buffer input;
+      input.reserve(SSL3_RT_MAX_PLAIN_LENGTH);  // Beast reads no more than this has room for
       if (TlsStream stream(context.get(), socket); stream.handshake())
-        Conversation(stream, handlers).run();
+        while (Exchange(stream, input, handlers).run()) set_patience(socket, kIdleSeconds);
     } catch (const std::exception&) {
-      // The library could not parse the request, and the client loses only its connection.
+      // Memory ran out, and the client loses only its connection.
     }
     ::shutdown(socket, SHUT_RDWR);
     connection.finished = true;
@@ -234,7 +259,6 @@ HttpsServer::HttpsServer(Descriptor listener, const ClusterFolder& cluster, Http
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  const Rehearsal rehearsal;
   state_->listener = std::move(listener);
   state_->handlers = std::move(handlers);
   state_->acceptor.emplace("accepting a client", [this] { return state_->accept_one(); });
