@@ -35,7 +35,7 @@ class SimulatedWorker {
 
   void connect(Network& network, const Address& leader) {
     const std::lock_guard lock(mutex_);
-    link_ = network.connect(leader, Seconds(30));
+    link_ = network.connect(leader, Seconds(30), Network::Secrecy::tls);
     link_->start({[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },
                   [](const std::string& /*why*/) {}});
   }

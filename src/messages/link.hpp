@@ -41,10 +41,12 @@ class Network {
   explicit Network(ClusterKey key);
   ~Network();
 
-  // Calls `on_link` for each connection whose peer proves that it holds the key.
+  enum class Secrecy { plain, tls };
+
+  // Calls `on_link` for each connection, of either kind, whose peer proves that it holds the key.
   void accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link);
   // Returns at once. Frames may be sent straight away; a failure to connect goes to on_close.
-  std::shared_ptr<Link> connect(const Address& address, Seconds timeout);
+  std::shared_ptr<Link> connect(const Address& address, Seconds timeout, Secrecy secrecy = Secrecy::plain);
   // A link over one end of a socket pair shared with a parent or child, so without a handshake.
   std::shared_ptr<Link> adopt(Descriptor socket);
 

@@ -9,6 +9,8 @@ namespace millrace::inline messages {
 namespace {
 
 constexpr Index kStagingBytes = 2048;
+// At a time. A session keeps buffers as large as the most that it was ever given.
+constexpr std::size_t kTlsPieceBytes = 4096;
 // How long a closed link may go on sending what was queued.
 constexpr Seconds kLinger{2};
 
@@ -47,8 +49,9 @@ class SocketLink final : public Link,
 
   // The rest is for the network's thread.
 
-  void attach(Socket socket) {
+  void attach(Socket socket, std::optional<TlsSession> tls = {}) {
     if (ended_) return;
+    tls_ = std::move(tls);
     socket_ = std::move(socket);
     if (handlers_ || why_closed_) read();
     write();
@@ -109,6 +112,7 @@ class SocketLink final : public Link,
   }
 
   void read() {
+    if (tls_) return read_with_tls();
     socket_.async_read_some(buffers_of(reader_),
                             [this, self = shared_from_this()](std::error_code error, Index count) {
                               if (error) return end(describe(error));
@@ -119,6 +123,42 @@ class SocketLink final : public Link,
                               }
                               read();
                             });
+  }
+
+  // The end of the handshake may have brought the first frames with it.
+  void read_with_tls() {
+    try {
+      for (;;) {
+        const auto [unfilled, staging] = reader_.space();
+        const Index count = tls_->decrypt(unfilled.empty() ? staging : unfilled);
+        if (count == 0) break;
+        reader_.commit(count);
+      }
+    } catch (const std::exception& failure) {
+      return end(failure.what());
+    }
+    arrived_.resize(kTlsPieceBytes);
+    socket_.async_read_some(asio::buffer(arrived_),
+                            [this, self = shared_from_this()](std::error_code error, Index count) {
+                              if (error) return end(describe(error));
+                              tls_->feed(ByteView(arrived_).first(count));
+                              read_with_tls();
+                            });
+  }
+
+  // A short frame and its header make one record.
+  Bytes encrypted(std::vector<Outgoing>& frames) {
+    Bytes plain, secret;
+    for (Outgoing& frame : frames)
+      for (const ByteView part : {ByteView(frame.header.bytes()), ByteView(frame.contents)})
+        plain.insert(plain.end(), part.begin(), part.end());
+    for (std::size_t at = 0; at < plain.size(); at += kTlsPieceBytes) {
+      tls_->encrypt(ByteView(plain).subspan(at, std::min(kTlsPieceBytes, plain.size() - at)));
+      const ByteView output = tls_->output();
+      secret.insert(secret.end(), output.begin(), output.end());
+      tls_->clear_output();
+    }
+    return secret;
   }
 
   std::span<std::uint8_t> begin_frame(Index size) override { return incoming_ = Bytes(size); }
@@ -143,12 +183,22 @@ class SocketLink final : public Link,
       buffers.emplace_back(frame.header.bytes().data(), kFrameHeaderBytes);
       buffers.emplace_back(frame.contents.data(), frame.contents.size());
     }
+    const Index count = static_cast<Index>(asio::buffer_size(buffers));
+    if (tls_) {
+      try {
+        leaving_ = encrypted(writing_);
+      } catch (const LinkError& failure) {
+        return end(failure.what());
+      }
+      buffers = {asio::buffer(leaving_)};
+    }
     asio::async_write(socket_, buffers,
-                      [this, self = shared_from_this()](std::error_code error, Index count) {
+                      [this, self = shared_from_this(), count](std::error_code error, Index) {
                         // Reading reports the failure, after the last frames that the peer sent.
                         if (error || ended_) return;
                         backlog_ -= count;
                         writing_.clear();
+ leaving_ = Bytes();
                         write();
                       });
   }
@@ -158,6 +208,9 @@ class SocketLink final : public Link,
   asio::steady_timer linger_;
   FrameReader reader_{*this, kLargestFrame, kStagingBytes};
   Bytes incoming_;
+  std::optional<TlsSession> tls_;
+  Bytes arrived_;  // these two are encrypted
+  Bytes leaving_;
   std::vector<Outgoing> writing_;
   std::optional<Handlers> handlers_;
   std::optional<std::string> why_closed_;
@@ -212,23 +265,29 @@ Network::~Network() {
 
 void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link) {
   State& state = *state_;
-  auto on_answered = [&state, on_link = std::move(on_link)](Socket socket, const Purpose& purpose) {
-    if (purpose != Purpose{}) return;
+  const auto take = [&state, on_link = std::move(on_link)](Socket socket, std::optional<TlsSession> tls,
+                                                           const std::string& /*error*/) {
     auto link = std::make_shared<SocketLink>(state.switchboard.context());
     state.remember(link);
-    link->attach(std::move(socket));
+    link->attach(std::move(socket), std::move(tls));
     on_link(std::move(link));
   };
-  asio::post(*state.switchboard.context(),
-             [&state, listener = std::move(listener), on_answered]() mutable {
-               state.switchboard.answer(std::move(listener), std::move(on_answered));
-             });
+  const auto take_plain = [take](Socket socket, const Purpose& purpose) {
+    if (purpose == Purpose{}) take(std::move(socket), std::nullopt, "");
+  };
+  asio::post(*state.switchboard.context(), [=, &state, listener = std::move(listener)]() mutable {
+    state.switchboard.answer(std::move(listener), take_plain, take);
+  });
 }
 
-std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout) {
-  return state_->open([this, address, timeout](const std::shared_ptr<SocketLink>& link) {
-    state_->switchboard.call(address, {}, timeout, [link](Socket socket, const std::string& error) {
-      error.empty() ? link->attach(std::move(socket)) : link->end(error);
+std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout, Secrecy secrecy) {
+  return state_->open([=, this](const std::shared_ptr<SocketLink>& link) {
+    const auto done = [link](Socket socket, std::optional<TlsSession> tls, const std::string& error) {
+      error.empty() ? link->attach(std::move(socket), std::move(tls)) : link->end(error);
+    };
+    if (secrecy == Secrecy::tls) return state_->switchboard.call_with_tls(address, timeout, done);
+    state_->switchboard.call(address, {}, timeout, [done](Socket socket, const std::string& error) {
+      done(std::move(socket), std::nullopt, error);
     });
   });
 }

@@ -15,6 +15,13 @@ constexpr Seconds kCallersPatience{15};
 // After running out of descriptors, say.
 constexpr Seconds kAcceptAgainAfter{0.1};
 
+// Keys with other identities are handed to clients, and must not make them nodes.
+constexpr const char* kNodeIdentity = "node";
+
+std::string failure_to_reach(const Address& address, const std::string& error) {
+  return error.empty() ? "" : fmt::format("cannot connect to {}: {}", address.text(), error);
+}
+
 // Callers that have proved nothing may hold only a share of the process's descriptors.
 std::size_t most_unproven_callers() {
   rlimit descriptors{};
@@ -31,7 +38,7 @@ std::string describe(const std::error_code& error) {
 // One connection until its handshake ends. Its pending operations keep it alive.
 class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
  public:
-  using Done = std::function<void(Socket, const Purpose&, const std::string& error)>;
+  using Done = std::function<void(Socket, const Purpose&, std::optional<TlsSession>, const std::string& error)>;
 
   Greeting(Socket socket, Handshake handshake, Done done)
       : socket_(std::move(socket)),
@@ -57,9 +64,21 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
         then([this](const tcp::resolver::results_type& found) { connect(*found.begin()); }));
   }
 
+  // In place of the handshake that it was made with.
+  void use(TlsSession session) { tls_ = std::move(session); }
+
   void begin() {
     tune_connection(socket_.native_handle());
-    exchange();
+    tls_ ? greet_with_tls() : exchange();
+  }
+
+  // The caller's first byte says which handshake it speaks.
+  void begin_either(const ClusterKey& key) {
+    socket_.async_receive(asio::buffer(arrived_, 1), Socket::message_peek,
+                          then([this, &key](std::size_t) {
+                            if (is_tls_opening(arrived_[0])) use(TlsSession::answerer(key));
+                            begin();
+                          }));
   }
 
   void finish(const std::string& error) {
@@ -67,7 +86,7 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     const Done done = std::move(done_);
     Socket socket = std::move(socket_);
     abandon();
-    done(std::move(socket), handshake_.purpose(), error);
+    done(std::move(socket), handshake_.purpose(), std::move(tls_), error);
   }
 
   void abandon() {
@@ -121,10 +140,30 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     handshake_.done() ? finish("") : exchange();
   }
 
+  void greet_with_tls() {
+    bool is_done = false;
+    try {
+      is_done = tls_->greet();
+    } catch (const LinkError& error) {
+      return finish(error.what());
+    }
+    const ByteView output = tls_->output();
+    asio::async_write(socket_, asio::buffer(output.data(), output.size()), then([this, is_done](std::size_t) {
+      tls_->clear_output();
+      if (is_done) return finish(tls_->identity() == kNodeIdentity ? "" : "it is not a node");
+      socket_.async_read_some(asio::buffer(arrived_), then([this](std::size_t count) {
+        tls_->feed(ByteView(arrived_).first(count));
+        greet_with_tls();
+      }));
+    }));
+  }
+
   Socket socket_;
   tcp::resolver resolver_;
   asio::steady_timer deadline_;
   Handshake handshake_;
+  std::optional<TlsSession> tls_;
+  std::array<std::uint8_t, 1024> arrived_{};
   Done done_;
   Greetings* list_ = nullptr;  // null once it has ended
   Greetings::iterator entry_;
@@ -134,6 +173,7 @@ struct Switchboard::Listener {
   tcp::acceptor acceptor;
   asio::steady_timer pause;
   OnAnswered on_answered;
+  OnSecured on_secured;
 };
 
 Switchboard::Switchboard(ClusterKey key)
@@ -151,18 +191,29 @@ void Switchboard::call(const Address& address, const Purpose& purpose,
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), Handshake::caller(key_, purpose),
-      [done = std::move(done), address](Socket socket, const Purpose&, const std::string& error) {
-        done(std::move(socket),
-             error.empty() ? "" : fmt::format("cannot connect to {}: {}", address.text(), error));
+      [done = std::move(done), address](Socket socket, const Purpose&, const auto&, const std::string& error) {
+        done(std::move(socket), failure_to_reach(address, error));
       });
   greeting->enlist(outgoing_, timeout);
   greeting->connect(address);
 }
 
-void Switchboard::answer(Descriptor listener, OnAnswered on_answered) {
+void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecured done) {
+  if (stopped_) return;
+  const auto greeting = std::make_shared<Greeting>(
+      Socket(*context_), Handshake::caller(key_),
+      [done = std::move(done), address](Socket socket, const Purpose&, std::optional<TlsSession> tls, const std::string& error) {
+        done(std::move(socket), std::move(tls), failure_to_reach(address, error));
+      });
+  greeting->use(TlsSession::caller(derive_key(key_, kNodeIdentity)));
+  greeting->enlist(outgoing_, timeout);
+  greeting->connect(address);
+}
+
+void Switchboard::answer(Descriptor listener, OnAnswered on_answered, OnSecured on_secured) {
   if (stopped_) return;
   listeners_.push_back({tcp::acceptor(*context_, tcp::v4(), listener.release()),
-                        asio::steady_timer(*context_), std::move(on_answered)});
+                        asio::steady_timer(*context_), std::move(on_answered), std::move(on_secured)});
   accept_next(listeners_.back());
 }
 
@@ -177,11 +228,13 @@ void Switchboard::accept_next(Listener& listener) {
     if (incoming_.size() >= most_unproven_callers()) incoming_.front()->finish("crowded out");
     const auto greeting = std::make_shared<Greeting>(
         std::move(socket), Handshake::answerer(key_),
-        [&listener](Socket proven, const Purpose& purpose, const std::string& refusal) {
-          if (refusal.empty()) listener.on_answered(std::move(proven), purpose);
+        [&listener](Socket proven, const Purpose& purpose, std::optional<TlsSession> tls, const std::string& refusal) {
+          if (!refusal.empty()) return;
+          if (tls) return listener.on_secured(std::move(proven), std::move(tls), "");
+          listener.on_answered(std::move(proven), purpose);
         });
     greeting->enlist(incoming_, kCallersPatience);
-    greeting->begin();
+    listener.on_secured ? greeting->begin_either(key_) : greeting->begin();
     accept_next(listener);
   });
 }

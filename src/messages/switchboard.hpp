@@ -14,6 +14,7 @@
 
 #include "base/clock.hpp"
 #include "messages/frame.hpp"
+#include "messages/tls.hpp"
 
 namespace millrace::inline messages {
 
@@ -26,6 +27,9 @@ class Switchboard {
   using OnCalled = std::function<void(Socket socket, const std::string& error)>;
   using OnAnswered = std::function<void(Socket socket, const Purpose& purpose)>;
 
+  // The same for TLS, with the session whose handshake has ended.
+  using OnSecured = std::function<void(Socket socket, std::optional<TlsSession> session, const std::string& error)>;
+
   explicit Switchboard(ClusterKey key);
   Switchboard(const Switchboard&) = delete;
   Switchboard& operator=(const Switchboard&) = delete;
@@ -37,7 +41,9 @@ class Switchboard {
   // Without a `timeout`, it waits for as long as the connection stays open.
   void call(const Address& address, const Purpose& purpose, std::optional<Seconds> timeout,
             OnCalled done);
-  void answer(Descriptor listener, OnAnswered on_answered);
+  void call_with_tls(const Address& address, Seconds timeout, OnSecured done);
+  // Without `on_secured`, callers that speak TLS are refused.
+  void answer(Descriptor listener, OnAnswered on_answered, OnSecured on_secured = {});
 
   // Ends all calls silently, runs `cancel_io` on the thread, and waits for the thread to finish.
   void stop(const std::function<void()>& cancel_io);

@@ -23,6 +23,7 @@ SSL_CTX* shared_context() {
             SSL_CTX_set_ciphersuites(made, "TLS_AES_128_GCM_SHA256") == 1 &&
             SSL_CTX_set_num_tickets(made, 0) == 1);
     SSL_CTX_set_session_cache_mode(made, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);  // a leader has thousands of idle sessions
     return made;
   }();
   return context;

@@ -59,11 +59,28 @@ Transcript run_to_close(Link& link) {
 
 TEST_F(EchoServer, FramesSentBeforeConnectingOrClosingArriveWholeAndInOrder) {
   Network client(kKey);
-  const auto link = client.connect(address_, kPatience);
   std::vector<Bytes> frames;
   for (const int size : {1, 2040, 2041, 7, 3'000'000, 9, 0}) frames.push_back(random_bytes(size));
-  for (const Bytes& frame : frames) link->send(frame);
-  EXPECT_EQ(run_to_close(*link).frames, frames);
+  for (const auto secrecy : {Network::Secrecy::plain, Network::Secrecy::tls}) {
+    const auto link = client.connect(address_, kPatience, secrecy);
+    for (const Bytes& frame : frames) link->send(frame);
+    EXPECT_EQ(run_to_close(*link).frames, frames);
+  }
+}
+
+TEST_F(EchoServer, OverTlsNeitherAnotherKeyNorAClientsRightMakesANode) {
+  Network stranger(ClusterKey{"another key"});
+  EXPECT_THAT(run_to_close(*stranger.connect(address_, kPatience, Network::Secrecy::tls)).why,
+              HasSubstr("cannot connect"));
+  const auto echo_with = [&](const std::string& identity) {
+    BlockingLink link = BlockingLink::connect(address_, derive_key(kKey, identity), kPatience);
+    Bytes reply;
+    link.send(Bytes{1});
+    link.receive(reply);
+  };
+  EXPECT_THROW(echo_with("data 12"), LinkError);
+  EXPECT_EQ(accepted_, 0);
+  EXPECT_NO_THROW(echo_with("node"));
 }
 
 TEST_F(EchoServer, ABlockingLinkSpeaksTheSameProtocol) {
