@@ -61,6 +61,14 @@ std::optional<std::string> EtcdClient::get(const std::string& key, Seconds patie
   return only_value(call("kv/range", {{"key", to_base64(key)}}, patience));
 }
 
+// The put is in a branch that is never taken. It only keeps etcd from treating this as a read.
+std::optional<std::string> EtcdClient::get_latest(const std::string& key, Seconds patience) {
+  Json request;
+  request["success"].push_back(Json{{"request_range", {{"key", to_base64(key)}}}});
+  request["failure"].push_back(put("never", ""));
+  return only_value(call("kv/txn", request, patience).at("responses").at(0).at("response_range"));
+}
+
 std::map<std::string, std::string> EtcdClient::list(const std::string& prefix) {
   std::map<std::string, std::string> found;
   for (std::string first = prefix;;) {
@@ -104,7 +112,7 @@ void EtcdClient::require_serving() {
   call("kv/range", {{"key", to_base64("any")}, {"serializable", true}}, kProbePatience);
 }
 
-void EtcdClient::require_quorum() { get("any", kProbePatience); }
+void EtcdClient::require_quorum() { get_latest("any", kMemberPatience); }
 
 std::vector<EtcdMemberInfo> EtcdClient::members() {
   const Json answer = call("cluster/member/list", Json::object(), kMemberPatience);

@@ -22,13 +22,18 @@ struct EtcdMemberInfo {
   bool learner = false;
 };
 
-// Thread-safe. Every read is linearizable. Every call throws Unavailable if it gets no answer, and
-// a change may then have been made or not.
+// Thread-safe. Every call throws Unavailable if it gets no answer, and a change may then have been
+// made or not.
+//
+// `get` and `list` see all that this member has answered before. They may miss other members' latest
+// changes, because many versions of etcd answer reads wrongly just after a pause of their process.
 class EtcdClient {
  public:
   EtcdClient(const Address& address, const ClusterFolder& cluster) : https_(address, cluster) {}
 
   std::optional<std::string> get(const std::string& key, Seconds patience);
+  // Misses nothing, for it passes through etcd's log as a change does.
+  std::optional<std::string> get_latest(const std::string& key, Seconds patience);
   // The keys without `prefix`. Read in pages, each no older than the one before.
   std::map<std::string, std::string> list(const std::string& prefix);
   // If `key` holds `expected` (nothing: is absent), sets it to `next` and makes `changes`, all at

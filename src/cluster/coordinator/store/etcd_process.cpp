@@ -4,7 +4,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
 #include <regex>
 #include <sstream>
 
@@ -24,6 +23,9 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
   for (const auto& member : members)
     member_urls.push_back(member.name + "=" + url_of(member.etcd_peer));
 
+  // Asked at each start, since the package may have been upgraded under this process.
+  const Path program = find_etcd();
+  const EtcdVersion version = require_safe_etcd(program);
   std::vector<std::pair<std::string, std::string>> options{
       {"name", site.own.name},
       {"data-dir", etcd_folder(site)},
@@ -46,7 +48,6 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
       {"auto-compaction-mode", "periodic"},
       {"auto-compaction-retention", "10s"},
       {"snapshot-count", "2000"},
-      {"max-snapshots", "2"},
       {"max-wals", "2"},
       // At a quota etcd refuses the head too, so nobody could lead, or delete the jobs that fill
       // it.
@@ -54,7 +55,9 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
       {"max-txn-ops", "4096"},
       {"max-request-bytes", "10000000"},
       // The certificate is the proof. A machine with several interfaces may call from any of them.
-      {"experimental-peer-skip-client-san-verification", "true"},
+      {version < EtcdVersion{3, 6, 0} ? "experimental-peer-skip-client-san-verification"
+                                      : "peer-skip-client-san-verification",
+       "true"},
       {"logger", "zap"},
       // It warns about every request that reaches it through its JSON gateway.
       {"log-level", "error"},
@@ -66,7 +69,7 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
     options.emplace_back(side + "client-cert-auth", "true");
   }
 
-  Launch launch{.program = find_etcd(),
+  Launch launch{.program = program,
                 .environment = {"GOMAXPROCS=4", "NO_PROXY=*", "no_proxy=*"},
                 .log = etcd_log(site)};
   for (const auto& [name, value] : options)
@@ -92,7 +95,7 @@ Path find_etcd() {
        own_program().string());
 }
 
-void require_safe_etcd(const Path& program) {
+EtcdVersion require_safe_etcd(const Path& program) {
   const Descriptor memory(::memfd_create("etcd-version", MFD_CLOEXEC));
   if (!memory) fail_errno("cannot ask {} for its version", program.string());
   const Path output = fmt::format("/proc/self/fd/{}", memory.get());
@@ -103,11 +106,11 @@ void require_safe_etcd(const Path& program) {
   std::smatch parts;
   if (!std::regex_search(text, parts, std::regex(R"(etcd Version: (\d+)\.(\d+)\.(\d+))")))
     fail("{} does not give etcd's version: {}", program.string(), text);
-  using Version = std::array<int, 3>;
-  const Version version{std::stoi(parts[1]), std::stoi(parts[2]), std::stoi(parts[3])};
-  if (version < Version{3, 4, 22} || (version >= Version{3, 5, 0} && version < Version{3, 5, 6}))
+  const EtcdVersion version{std::stoi(parts[1]), std::stoi(parts[2]), std::stoi(parts[3])};
+  if (version < EtcdVersion{3, 4, 22} || (version >= EtcdVersion{3, 5, 0} && version < EtcdVersion{3, 5, 6}))
     fail("{} is etcd {}, which can lose data in a crash; use 3.4.22, 3.5.6 or a later one",
          program.string(), fmt::join(version, "."));
+  return version;
 }
 
 void forget_etcd_variables() {

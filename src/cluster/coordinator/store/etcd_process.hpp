@@ -1,6 +1,8 @@
 // A coordinator's etcd member as a child process.
 #pragma once
 
+#include <array>
+
 #include "base/process.hpp"
 #include "cluster/coordinator/site.hpp"
 
@@ -11,8 +13,10 @@ std::string url_of(const Address& address);
 // The one beside the millrace binary or in ../libexec, else the first on PATH. Throws if none.
 Path find_etcd();
 
+using EtcdVersion = std::array<int, 3>;
+
 // Throws if `program` is a version of etcd that can lose a write that it has acknowledged.
-void require_safe_etcd(const Path& program);
+EtcdVersion require_safe_etcd(const Path& program);
 
 // etcd takes options from ETCD_* variables, which are meant for some other etcd. Call this before
 // starting any thread.

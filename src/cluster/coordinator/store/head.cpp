@@ -19,15 +19,18 @@ std::string text_of_head(const Head& head) {
       .dump();
 }
 
-}  // namespace
-
-std::optional<Head> read_head(EtcdClient& etcd, Seconds patience) {
-  const auto text = etcd.get(kHeadKey, patience);
+std::optional<Head> head_in(const std::optional<std::string>& text) {
   if (!text) return std::nullopt;
   const Json stored = Json::parse(*text);
   if (stored.at("format").get<Index>() > kStoreFormat)
     fail<BadInput>("this cluster's records were written by a newer millrace");
   return Head{stored.at("leader"), stored.at("term"), stored.at("sequence")};
+}
+
+}  // namespace
+
+std::optional<Head> read_head(EtcdClient& etcd, Seconds patience) {
+  return head_in(etcd.get(kHeadKey, patience));
 }
 
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
@@ -77,7 +80,9 @@ void Term::commit(const Changes& changes) {
 void Term::confirm() {
   const bool has_quorum = check_.get([&] {
     try {
-      if (!over_ && read_head(etcd_, kCheckPatience).value_or(Head{}).term != number_) end();
+      const auto read = has_rivals_ ? &EtcdClient::get_latest : &EtcdClient::get;
+      if (!over_ && head_in((etcd_.*read)(kHeadKey, kCheckPatience)).value_or(Head{}).term != number_)
+        end();
       return true;
     } catch (const Unavailable&) {
       return false;

@@ -22,7 +22,7 @@ struct Head {
   bool operator==(const Head&) const = default;
 };
 
-// Nothing in a new cluster. Throws BadInput if the store has a newer format.
+// Perhaps a moment old. Nothing in a new cluster. Throws BadInput if the store has a newer format.
 std::optional<Head> read_head(EtcdClient& etcd, Seconds patience);
 
 // Begins the next term, unless the head is no longer `seen`.
@@ -33,8 +33,8 @@ std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen
 class Term {
  public:
   // A commit whose outcome stays unknown for `patience` ends the term.
-  Term(EtcdClient& etcd, Head claimed, Seconds patience)
-      : etcd_(etcd), patience_(patience), number_(claimed.term), head_(std::move(claimed)) {}
+  Term(EtcdClient& etcd, Head claimed, Seconds patience, bool has_rivals = true)
+      : etcd_(etcd), patience_(patience), has_rivals_(has_rivals), number_(claimed.term), head_(std::move(claimed)) {}
 
   Index number() const { return number_; }
   bool is_over() const { return over_; }
@@ -56,6 +56,7 @@ class Term {
 
   EtcdClient& etcd_;
   Seconds patience_;
+  bool has_rivals_;  // there are other coordinators
   Index number_;
   Head head_;
   std::atomic<bool> over_ = false;
