@@ -135,10 +135,14 @@ def test_a_lone_coordinator_is_restored_from_a_backup(start_cluster, case, tmp_p
     shutil.rmtree(data)
     shutil.copytree(tmp_path / "backup", data)
 
-    assert (cluster.up().export(kept, tmp_path / "after") / "final.h5").read_bytes() == field
+    assert "accept-loss" in cluster.up().command("status", kept, status=None).stderr
+    assert list(cluster.folder.glob(f"nodes/*/storage/save-{forgotten}-*"))
+    cluster.command("cluster", "accept-loss")
+    wait_until(lambda: not list(cluster.folder.glob(f"nodes/*/storage/save-{forgotten}-*")))
+    assert (cluster.export(kept, tmp_path / "after") / "final.h5").read_bytes() == field
     cluster.command("extend", moved_on, "--steps", 50)
     cluster.wait_for(moved_on, lambda s: s["state"] == "paused" and "save" in s["reason"])
     cluster.command("cancel", moved_on)
-    # A new job takes the forgotten one's number, and nothing of its data.
-    assert finished_job(cluster, case()) == (forgotten, rows)
-    assert (cluster.export(forgotten, tmp_path / "new") / "final.h5").read_bytes() == field
+    new = str(int(forgotten) + 1)
+    assert finished_job(cluster, case()) == (new, rows)
+    assert (cluster.export(new, tmp_path / "new") / "final.h5").read_bytes() == field

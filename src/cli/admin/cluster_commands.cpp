@@ -1,5 +1,8 @@
 #include "base/error.hpp"
+#include "base/json.hpp"
+#include "cli/client_command.hpp"
 #include "cli/commands.hpp"
+#include "cli/text.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "cluster/local/ports.hpp"
@@ -40,8 +43,9 @@ void up(const ClusterOptions& options) {
   cluster.set_shape(shape);
   const bool was_running = cluster.is_running();
   try {
-    cluster.start_coordinators();
-    cluster.start_workers();
+    cluster.start_all();
+  } catch (const Behind& error) {
+    return remark(fmt::format("The cluster's nodes are up, but {}", error.what()));
   } catch (const std::exception&) {
     if (!was_running) cluster.stop();
     throw;
@@ -115,6 +119,13 @@ void replace(const ClusterOptions& options) {
              settings.coordinators.size() == 1 ? "its old data folder" : "an empty data folder");
 }
 
+void accept_loss(Client& client) {
+  const bool accepted = client.post("/v1/accept-loss").at("accepted");
+  fmt::print("{}\n", accepted || client.may_have_repeated()
+                         ? "The cluster goes on from its older records"
+                         : "No worker has seen newer records, so there is no loss to accept");
+}
+
 }  // namespace
 
 std::vector<Command> cluster_commands() {
@@ -149,6 +160,9 @@ std::vector<Command> cluster_commands() {
         {"--host", &options->host, "HOST[:PORT] of the new machine", kRequired},
         {"--rack", &options->rack, "Its rack; by default the old one's"}},
        [options] { replace(*options); }},
+      client_command("cluster accept-loss",
+                     "Go on from older records, as from a backup, and delete all newer saves", {},
+                     accept_loss),
   };
 }
 

@@ -145,6 +145,7 @@ std::string Client::send(const HttpRequest& request) {
         answer.error() == httplib::Error::Read || answer.error() == httplib::Error::Write;
     timed_out = timed_out || (connected && monotonic_seconds() - sent >= kAnswerSeconds);
     const Json refusal = answer ? object_in(answer->body) : Json::object();
+    if (refusal.value("behind", false)) throw Behind(refusal.value("error", ""));
     may_have_repeated_ = may_have_repeated_ || connected || refusal.value("in_doubt", false);
     failures[current_] = fmt::format("{}: {}", connection.address().text(),
                                      refusal.value("error", describe(answer.error())));

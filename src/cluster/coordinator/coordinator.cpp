@@ -72,7 +72,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   FileStore files(site);
   Member member(site, etcd, peers, files);
   Election election(site, etcd, peers, files, member);
-  WorkerLinks links(std::move(node_listener), site.cluster.key(), election);
+  WorkerLinks links(std::move(node_listener), site.cluster.key(), election, peers);
   const Api api(site, election, peers, files);
   const HttpsServer server(
       std::move(api_listener), site.cluster,

@@ -20,7 +20,7 @@ Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, con
                        SendOrders send_orders)
     : site_(site),
       send_orders_(std::move(send_orders)),
-      term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience),
+      term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience, !site.alone()),
       store_(etcd, files, term_),
       decider_("deciding", [this] { return guarded(&Leadership::decide); }),
       committer_("committing", [this] { return guarded(&Leadership::commit); }) {
@@ -146,6 +146,13 @@ Reply Leadership::submit(const Request& request) {
   } catch (const std::future_error&) {
     fail<Unavailable>(
         "this coordinator lost its quorum or its leadership; the request may have taken effect");
+  }
+}
+
+void Leadership::await_workers() const {
+  while (view(std::mem_fn(&Leader::is_listening))) {
+    if (is_over()) fail<Unavailable>("this coordinator no longer leads");
+    std::this_thread::sleep_for(Seconds(0.01));
   }
 }
 

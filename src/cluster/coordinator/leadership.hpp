@@ -43,6 +43,10 @@ class Leadership {
   }
   void confirm() { term_.confirm(); }
 
+  // Returns once the leader has listened to the workers, which takes a second at most.
+  void await_workers() const;
+  std::optional<std::string> complaint() const { return view(std::mem_fn(&Leader::complaint)); }
+
   void set_user(const std::string& name, const std::optional<std::string>& token_digest);
 
   const Store& store() const { return store_; }

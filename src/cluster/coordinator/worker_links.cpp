@@ -38,8 +38,8 @@ struct WorkerLinks::Line {
   Index counted_in = -1;
 };
 
-WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election)
-    : election_(election), network_(std::move(key)) {
+WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election, Peers& peers)
+    : election_(election), peers_(peers), network_(std::move(key)) {
   network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
     const auto line = std::make_shared<Line>(Line{link});
     link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
@@ -58,9 +58,18 @@ WorkerLinks::~WorkerLinks() {
 void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame) {
   if (const Index period = period_; std::exchange(line->counted_in, period) != period) ++heard_now_;
   const auto leadership = election_.leadership();
+  // A line that has had no orders has carried only searches, which state everything. Keeping it
+  // spares a new leader thousands of handshakes.
+  if (leadership && line->term == 0) {
+    line->term.reset();
+    line->opened_at = monotonic_seconds();
+  }
   if (line->term && *line->term != term_of(leadership)) return line->link->close();
   if (!leadership) {
-    line->term = 0;
+    if (!std::exchange(line->term, 0)) {
+      const auto first = decode<Heartbeat>(frame);
+      peers_.hear_worker(first.info.name, first.testimony.value_or(Testimony{}).ages);
+    }
     return line->link->send(encode(CoordinatorReply{}));
   }
 
@@ -140,7 +149,7 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
   const std::shared_ptr<Link> link = line.link;
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();
-  link->send(encode(CoordinatorReply{.orders = std::move(orders)}));
+  link->send(encode(CoordinatorReply{.orders = std::move(orders), .ages = peers_.ages()}));
 }
 
 void WorkerLinks::poll() {

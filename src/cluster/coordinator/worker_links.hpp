@@ -9,7 +9,7 @@ namespace millrace::coordinator {
 // Thread-safe.
 class WorkerLinks {
  public:
-  WorkerLinks(Descriptor listener, ClusterKey key, const Election& election);
+  WorkerLinks(Descriptor listener, ClusterKey key, const Election& election, Peers& peers);
   ~WorkerLinks();
 
   void send(const NodeName& worker, Orders orders);
@@ -33,6 +33,7 @@ class WorkerLinks {
   void on_probe_closed(const Line& line, double deadline);
 
   const Election& election_;
+  Peers& peers_;
   std::mutex mutex_;
   std::map<NodeName, std::shared_ptr<Line>> lines_;  // each worker's newest
   std::deque<Probe> probes_;

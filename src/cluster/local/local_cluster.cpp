@@ -129,18 +129,40 @@ void LocalCluster::set_shape(LocalShape wanted) const {
 
 void LocalCluster::start_coordinators() const {
   const File held = lock();
+  await_coordinators(launch_coordinators());
+}
+
+void LocalCluster::start_workers() const {
+  const File held = lock();
+  await_workers(launch_workers());
+}
+
+void LocalCluster::start_all() const {
+  const File held = lock();
+  std::vector<Starting> coordinators = launch_coordinators();
+  std::vector<Starting> workers = launch_workers();
+  await_coordinators(std::move(coordinators));
+  await_workers(std::move(workers));
+}
+
+std::vector<LocalCluster::Starting> LocalCluster::launch_coordinators() const {
   const auto running = survivors(nodes_folder());
   PortClaims claims;
   if (running.empty()) settle_ports(folder_, shape().value(), claims);
 
-  const auto coordinators = folder_.settings().coordinators;
   std::vector<Starting> started;
+  for (const CoordinatorSettings& coordinator : folder_.settings().coordinators)
+    if (!running.contains(coordinator.name))
+      started.push_back(start_node("coordinator", coordinator.name, {}));
+  return started;
+}
+
+void LocalCluster::await_coordinators(std::vector<Starting> started) const {
+  const auto coordinators = folder_.settings().coordinators;
   std::vector<std::size_t> awaited;
-  for (std::size_t index = 0; index < coordinators.size(); ++index) {
-    if (running.contains(coordinators[index].name)) continue;
-    started.push_back(start_node("coordinator", coordinators[index].name, {}));
-    awaited.push_back(index);
-  }
+  for (std::size_t index = 0; index < coordinators.size(); ++index)
+    if (std::ranges::count(started, coordinators[index].name, &Starting::name) > 0)
+      awaited.push_back(index);
   Client client = Client(folder_).another(0);
   await(started, [&]() -> std::string {
     std::erase_if(awaited, [&](std::size_t index) { return client.is_ready(index); });
@@ -150,8 +172,7 @@ void LocalCluster::start_coordinators() const {
   });
 }
 
-void LocalCluster::start_workers() const {
-  const File held = lock();
+std::vector<LocalCluster::Starting> LocalCluster::launch_workers() const {
   const LocalShape wanted = shape().value();
   const Index threads =
       wanted.threads > 0 ? wanted.threads : std::max<Index>(available_cores() / wanted.workers, 1);
@@ -165,6 +186,10 @@ void LocalCluster::start_workers() const {
                                  {"--host", kLoopback, "--rack", rack_of(index, name, wanted),
                                   "--threads", std::to_string(threads)}));
   }
+  return started;
+}
+
+void LocalCluster::await_workers(std::vector<Starting> started) const {
   Client client = Client(folder_).another(0);
   await(started, [&] {
     std::set<pid_t> joined;
@@ -208,6 +233,8 @@ void LocalCluster::await(std::vector<Starting>& started,
     std::string reason;
     try {
       reason = obstacle();
+    } catch (const Behind&) {
+      throw;
     } catch (const Unreachable& error) {
       reason = error.what();
     }

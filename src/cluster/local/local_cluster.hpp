@@ -45,6 +45,8 @@ class LocalCluster {
   // Each starts the nodes that are down, and returns when they are ready.
   void start_coordinators() const;
   void start_workers() const;
+  // Both at once, since coordinators that start again first listen for their workers.
+  void start_all() const;
   // Returns when no process is left, with the number of nodes that there were.
   Index stop() const;
 
@@ -59,6 +61,10 @@ class LocalCluster {
   Path shape_file() const { return folder_.path / "local.json"; }
   Path log_file(const std::string& node) const { return folder_.path / "logs" / (node + ".log"); }
   File lock() const;
+  std::vector<Starting> launch_coordinators() const;
+  std::vector<Starting> launch_workers() const;
+  void await_coordinators(std::vector<Starting> started) const;
+  void await_workers(std::vector<Starting> started) const;
   Starting start_node(const std::string& role, const std::string& name,
                       const std::vector<std::string>& options) const;
   void await(std::vector<Starting>& started, const std::function<std::string()>& obstacle) const;

@@ -51,7 +51,7 @@ void LeaderLine::send(const Heartbeat& heartbeat) {
 }
 
 void LeaderLine::connect(Coordinator& coordinator) {
-  coordinator.link = network_.connect(coordinator.address, kConnectTimeout);
+  coordinator.link = network_.connect(coordinator.address, kConnectTimeout, Network::Secrecy::tls);
   const auto if_current = [this, &coordinator,
                            link = std::weak_ptr(coordinator.link)](std::function<void()> work) {
     inbox_.post([&coordinator, link, work = std::move(work)] {

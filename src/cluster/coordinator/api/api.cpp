@@ -10,6 +10,7 @@ namespace {
 constexpr Index kLargestBody = Index{1} << 20;
 constexpr Index kLargestUnknownBody = Index{64} << 10;
 constexpr std::string_view kReadPath = "/v1/datasets/read";
+constexpr std::string_view kAcceptLossPath = "/v1/accept-loss";
 constexpr std::chrono::seconds kTransferPatience(30);
 constexpr Index kLargestPeerFile = Index{1} << 30;
 
@@ -37,6 +38,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/nodes", show_nodes, Sharing::shared},
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"POST", "/v1/nodes/*/remove", remove_node},
+    {"POST", kAcceptLossPath, accept_loss},
     {"GET", "/v1/usage", show_usage, Sharing::shared},
     {"POST", "/v1/users", add_user},
     {"GET", "/v1/users", show_users},
@@ -124,6 +126,12 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
   if (!leadership && request.path == "/metrics") return follower_metrics(peers_.own().ready);
   if (!leadership || !peers_.own().ready) return unavailable(election_.excuse(), false);
   try {
+    leadership->await_workers();
+    if (const auto complaint = leadership->complaint(); complaint && request.path != kAcceptLossPath) {
+      leadership->confirm();  // a deposed leader is behind too
+      if (request.path == "/metrics") return follower_metrics(false);
+      return json_response({{"error", *complaint}, {"behind", true}, {"in_doubt", false}}, 503);
+    }
     HttpResponse response = answer_user(request, *leadership);
     // Whatever it says, even "no such job", is shown only if no later term had begun.
     leadership->confirm();

@@ -66,6 +66,7 @@ Json nodes_of(const Call& call);
 HttpResponse show_nodes(const Call& call);
 HttpResponse drain_node(const Call& call);
 HttpResponse remove_node(const Call& call);
+HttpResponse accept_loss(const Call& call);
 HttpResponse show_usage(const Call& call);
 HttpResponse show_users(const Call& call);
 HttpResponse add_user(const Call& call);

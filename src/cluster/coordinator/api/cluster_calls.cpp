@@ -50,6 +50,10 @@ HttpResponse remove_node(const Call& call) {
   return response_for(call.ask("remove", call.arguments.at(0), Json::object()));
 }
 
+HttpResponse accept_loss(const Call& call) {
+  return response_for(call.ask("accept-loss", "", Json::object()));
+}
+
 HttpResponse show_usage(const Call& call) {
   return json_response(call.leadership.view(std::mem_fn(&Leader::usage)));
 }

@@ -36,7 +36,7 @@ std::optional<Json> read_record(const Path& file) {
 
 }  // namespace
 
-MILLRACE_JSON(DiskRecord, owner, age, witnessed, joining)
+MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining)
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk)
 
 std::string peer_token(const ClusterFolder& cluster) {
@@ -116,8 +116,37 @@ std::optional<std::string> Peers::faster_peer() const {
   return std::nullopt;
 }
 
+DiskAges Peers::ages() const {
+  const std::lock_guard lock(mutex_);
+  DiskAges ages = disk_.witnessed;
+  ages[site_.own.name] = disk_.age;
+  return ages;
+}
+
+void Peers::hear_worker(const std::string& name, const DiskAges& ages) {
+  const auto own = ages.find(site_.own.name);
+  witnesses_.hear(name, own == ages.end() ? 0 : own->second);
+}
+
+// The last quorum that this disk was part of may have been with a coordinator that is now down.
+bool Peers::needs_workers() const {
+  const auto others = answering();
+  return others.size() + 1 < site_.settings.coordinators.size() &&
+         std::ranges::none_of(others, [](const auto& other) {
+           return other.second.ready || other.second.sole_survivor;
+         }) &&
+         !sole_survivor_;
+}
+
+bool Peers::has_witnesses() const {
+  Index workers = own().disk.workers;
+  for (const auto& [name, greeting] : answering())
+    workers = std::max(workers, greeting.disk.workers);
+  return !needs_workers() || witnesses_.suffice(workers);
+}
+
 Index Peers::age_witnessed() const {
-  Index age = 0;
+  Index age = needs_workers() ? witnesses_.age() : 0;
   for (auto& [name, greeting] : answering())
     age = std::max(age, greeting.disk.witnessed[site_.own.name]);
   return age;
@@ -125,10 +154,14 @@ Index Peers::age_witnessed() const {
 
 void Peers::grow_older() {
   DiskRecord record = own().disk;
-  record.age = std::max(record.age, age_witnessed()) + 1;
+  record.age = std::max({record.age, age_witnessed(), witnesses_.age()}) + 1;
   record.joining = false;
-  for (const auto& [name, greeting] : answering())
+  Index workers = workers_;
+  for (const auto& [name, greeting] : answering()) {
     record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
+    workers = std::max(workers, greeting.workers);
+  }
+  if (workers > 0) record.workers = workers;
   store(std::move(record));
 }
 

@@ -1,8 +1,7 @@
 // What the coordinators know of each other without etcd.
 //
 // Each disk has an *age*: a count that its coordinator raises, durably, about once a second while
-// its etcd member takes part. The others remember the highest age that they have seen. A disk that
-// is younger than a witness remembers has been replaced by an earlier copy, or emptied.
+// its etcd member takes part. The others, and the workers, remember the highest age that they have seen. A disk that is younger than a witness remembers has been replaced by an earlier copy, or emptied.
 #pragma once
 
 #include <atomic>
@@ -13,6 +12,8 @@
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/https_client.hpp"
 #include "cluster/coordinator/site.hpp"
+#include "cluster/coordinator/store/witnesses.hpp"
+#include "cluster/protocol/testimony.hpp"
 
 namespace millrace::coordinator {
 
@@ -20,7 +21,8 @@ namespace millrace::coordinator {
 struct DiskRecord {
   std::string owner;  // the coordinator and its cluster
   Index age = 0;
-  std::map<std::string, Index> witnessed;
+  DiskAges witnessed;
+  Index workers = 0;  // that the cluster had, when it last had any
   bool joining = false;  // its etcd data, if any, is of a learner that has not caught up
 };
 
@@ -63,7 +65,12 @@ class Peers {
   // If this coordinator's disk is slow, another whose disk is much faster.
   std::optional<std::string> faster_peer() const;
 
-  // The greatest age of this coordinator's disk that any of those remembers.
+  // Those that this coordinator has stored, its own included.
+  DiskAges ages() const;
+  void hear_worker(const std::string& name, const DiskAges& ages);
+  // Whether somebody has been heard who would know if this disk were an old copy.
+  bool has_witnesses() const;
+  // The greatest age of this coordinator's disk that a witness remembers.
   Index age_witnessed() const;
   // Raises the age beyond that, ends `joining`, and stores the others' ages.
   void grow_older();
@@ -71,6 +78,7 @@ class Peers {
 
  private:
   Seconds greet(const std::string& name, HttpsClient& client);
+  bool needs_workers() const;
   void store(DiskRecord record);
 
   const Site& site_;
@@ -82,6 +90,7 @@ class Peers {
   std::array<double, 3> write_seconds_{};
   DiskRecord disk_;
   std::map<std::string, std::optional<Greeting>> heard_;
+  Witnesses witnesses_;
   std::list<HttpsClient> clients_;
   std::list<Background> greeters_;
 };

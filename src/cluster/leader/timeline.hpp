@@ -1,0 +1,60 @@
+// Whether the records that this leader began with are the latest that any worker has seen. They are
+// not if they come from a backup, or from a quorum that an old disk helped to make.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/leader.hpp"
+
+namespace millrace::leader {
+
+class Timeline {
+ public:
+  enum class Standing {
+    current,
+    ahead,      // it has obeyed records that this leader lacks
+    abandoned,  // it has yet to hear that a loss was accepted
+  };
+
+  explicit Timeline(Cluster& cluster) : cluster_(cluster) {}
+
+  // After the cluster has been loaded.
+  void load(const StoredState& stored);
+
+  // Adds the batch's mark to it, in at most kEntries entries.
+  void stamp(Batch& batch);
+  static constexpr std::size_t kEntries = 2;
+  void on_committed() { durable_ = written_; }
+  const Mark& mark() const { return durable_; }
+
+  Standing hear(const Heartbeat& heartbeat);
+  // A new leader first listens for the workers. Until then, and while it is behind any of them, it
+  // must not answer, order or commit.
+  bool is_listening() const;
+  bool is_behind() const { return !ahead_.empty(); }
+  // A sentence for people, if it is behind.
+  std::string complaint() const;
+
+  // On the administrator's word: goes on from these records, and gives up whatever is newer.
+  void accept_loss();
+  // For an abandoned worker: to end its solver and delete all that the records do not name.
+  // Nothing until the word is durable.
+  std::optional<Orders> recall(const Heartbeat& heartbeat) const;
+
+ private:
+  bool has_passed(const Mark& mark) const;
+
+  Cluster& cluster_;
+  Index author_ = 0;
+  Index era_ = 0;
+  Mark written_;
+  Mark durable_;
+  std::vector<Mark> past_;  // the last mark of each recent term that committed anything
+
+  Index expected_ = 0;  // workers that were up under the last leader
+  std::set<NodeName> heard_;
+  std::set<NodeName> ahead_;
+  Index latest_era_ = 0;  // among those
+  Index latest_job_ = 0;
+};
+
+}  // namespace millrace::leader

@@ -1,0 +1,10 @@
+#include "cluster/protocol/testimony.hpp"
+
+#include "base/json.hpp"
+
+namespace millrace::inline protocol {
+
+MILLRACE_JSON(Mark, era, commit, author)
+MILLRACE_JSON(Testimony, mark, ages)
+
+}  // namespace millrace::inline protocol

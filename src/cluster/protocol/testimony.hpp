@@ -1,0 +1,34 @@
+// What a worker remembers of the coordinators' records, so that it can tell them if they have gone
+// back in time. journal/stale-records.md gives the reasoning.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/json_fwd.hpp"
+#include "base/numbers.hpp"
+
+namespace millrace::inline protocol {
+
+// One state of the leaders' records.
+struct Mark {
+  Index era = 0;     // rises each time that an administrator accepts a loss of records
+  Index commit = 0;  // how many batches have been committed
+  // The term that committed the last of them. It is named by the microsecond at which it began,
+  // because records that go back in time use the terms' numbers again.
+  Index author = 0;
+  auto operator<=>(const Mark&) const = default;
+};
+
+// Of each coordinator's disk, by name. coordinator/store/peers.hpp says what an age is.
+using DiskAges = std::map<std::string, Index>;
+
+struct Testimony {
+  Mark mark;  // the latest that any orders rested on
+  DiskAges ages;
+};
+
+MILLRACE_HAS_JSON(Mark);
+MILLRACE_HAS_JSON(Testimony);
+
+}  // namespace millrace::inline protocol

@@ -1,0 +1,82 @@
+#include "cluster/worker/witness.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "base/clock.hpp"
+#include "base/json.hpp"
+
+namespace millrace::inline worker {
+namespace {
+
+constexpr Index kFormat = 1;
+constexpr Seconds kWriteInterval{5};
+// The file is one sector, written in place. That is atomic, and works on a full disk.
+constexpr std::size_t kFileBytes = 512;
+
+Testimony read_testimony(const Path& file, std::uint64_t cluster) {
+  if (!std::filesystem::exists(file)) return {};
+  Json stored = Json::parse(read_file(file), nullptr, false);
+  if (!stored.is_object() || stored["sum"] != checksum(encode(stored["testimony"]), cluster))
+    return {};
+  if (stored["format"] > kFormat)
+    fail<BadInput>("{} was written by a newer millrace", file.string());
+  return stored["testimony"];
+}
+
+}  // namespace
+
+Witness::Witness(Path file, const ClusterKey& key)
+    : file_(std::move(file)),
+      cluster_(checksum(bytes_of(key.secret))),
+      latest_(read_testimony(file_, cluster_)),
+      stored_(latest_.mark),
+      writer_(std::bind_front(&Witness::keep_writing, this)) {}
+
+void Witness::note(const Mark& mark, const DiskAges& ages) {
+  const std::lock_guard lock(mutex_);
+  if (mark < latest_.mark) return;
+  if (latest_.mark == stored_ && mark != stored_) changed_.notify_one();
+  latest_ = {mark, ages};
+}
+
+void Witness::when_durable(std::function<void()> act) {
+  const std::lock_guard lock(mutex_);
+  waiting_.push_back(std::move(act));
+  changed_.notify_one();
+}
+
+void Witness::keep_writing(const std::stop_token& stop) {
+  const auto is_awaited = [&] { return !waiting_.empty(); };
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return is_awaited() || latest_.mark != stored_; })) {
+    const Testimony testimony = latest_;
+    const bool is_new = std::exchange(stored_, testimony.mark) != testimony.mark;
+    const auto acts = std::exchange(waiting_, {});
+    lock.unlock();
+    if (is_new) write(testimony);
+    for (const auto& act : acts) act();
+    lock.lock();
+    changed_.wait_for(lock, stop, kWriteInterval, is_awaited);
+  }
+}
+
+// A failure holds nothing up, for a full disk is cured only by the deletions that wait here.
+void Witness::write(const Testimony& testimony) const {
+  std::string text = Json{{"format", kFormat},
+                          {"testimony", testimony},
+                          {"sum", checksum(encode(testimony), cluster_)}}
+                         .dump();
+  text.resize(round_up(std::ssize(text), kFileBytes), ' ');
+  try {
+    const bool is_new = !std::filesystem::exists(file_);
+    File file(file_, O_WRONLY | O_CREAT);
+    file.write_at(0, bytes_of(text));
+    file.sync();
+    if (is_new) sync_folder(file_.parent_path());
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+}  // namespace millrace::inline worker

@@ -1,0 +1,43 @@
+// Keeps a worker's testimony on its disk.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/file.hpp"
+#include "cluster/protocol/testimony.hpp"
+#include "messages/address.hpp"
+
+namespace millrace::inline worker {
+
+// For one thread. Only the constructor waits for the disk.
+class Witness {
+ public:
+  // A file that is missing, damaged or another cluster's testifies to nothing.
+  Witness(Path file, const ClusterKey& key);
+
+  const Testimony& testimony() const { return latest_; }
+  // The disk has it within a few seconds.
+  void note(const Mark& mark, const DiskAges& ages);
+  // Calls `act`, from another thread, once the disk has all that was noted. So a worker that has
+  // deleted a save remembers why, even after a power cut.
+  void when_durable(std::function<void()> act);
+
+ private:
+  void keep_writing(const std::stop_token& stop);
+  void write(const Testimony& testimony) const;
+
+  Path file_;
+  std::uint64_t cluster_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Testimony latest_;
+  Mark stored_;
+  std::vector<std::function<void()>> waiting_;
+  std::jthread writer_;
+};
+
+}  // namespace millrace::inline worker

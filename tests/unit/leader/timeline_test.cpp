@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+// A job that has run on, and saved several times, since the store was copied.
+struct Timeline : testing::Test {
+  Timeline() {
+    world.run_until([&] { return world.seen[job].saved_step >= 10; }, 30);
+    backup = world.store;
+    world.run_until([&] { return world.seen[job].saved_step >= 100; }, 60);
+  }
+  void cut_power() {
+    for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
+    world.replace_leader(1);
+    latest = world.store;
+  }
+  void start_workers() {
+    for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
+  }
+  std::vector<std::set<CopyId>> disks() const {
+    std::vector<std::set<CopyId>> all;
+    for (const auto& [name, machine] : world.machines.all) all.push_back(machine.disk);
+    return all;
+  }
+  static auto ids_of(const std::vector<std::set<CopyId>>& disks) {
+    std::set<DatasetId> ids;
+    for (const auto& disk : disks)
+      for (const CopyId& copy : disk) ids.insert(copy.dataset);
+    return ids;
+  }
+
+  World world{4, 1};
+  JobId job = world.submit(small_case(4, 1'000'000));
+  Store backup, latest;
+};
+
+TEST_F(Timeline, ALeaderWithOldRecordsDoesNothingUntilTheLatestReturn) {
+  cut_power();
+  const auto before = disks();
+  const auto shown = std::exchange(world.seen, {});
+  world.store = backup;
+  start_workers();
+  world.run_for(120);
+  EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("older than those that w0000"));
+  EXPECT_EQ(world.ask("pause", job).status, 503);
+  EXPECT_EQ(world.store.batches, backup.batches);
+  EXPECT_TRUE(disks() == before);
+
+  world.replace_leader(1);
+  world.store = latest;
+  world.seen = shown;
+  world.run_until([&] { return world.seen[job].saved_step > shown.at(job).step; }, 60);
+}
+
+TEST_F(Timeline, OldRecordsAreKnownHoweverLongTheyHaveBeenLedWithoutTheWorkers) {
+  cut_power();
+  const auto before = disks();
+  world.seen.clear();
+  world.store = backup;
+  for (Index term = 0; world.store.batches < 2 * latest.batches; ++term) {
+    if (term % 20 == 0) world.replace_leader(0);
+    world.ask("drain", "w0000", {{"undo", true}});
+  }
+  start_workers();
+  world.run_for(60);
+  EXPECT_TRUE(world.leader().complaint());
+  EXPECT_TRUE(disks() == before);
+}
+
+TEST_F(Timeline, OnlyTheAdministratorsWordGivesUpWhatIsNewer) {
+  world.ask("cancel", job);
+  const JobId forgotten = world.submit(small_case(2, 1'000'000));
+  world.run_until([&] { return world.seen[forgotten].saved_step > 0; }, 60);
+  const auto newer = ids_of(disks());
+  Machine& late = world.machine(0);
+  world.machines.stop(late);
+  world.replace_leader(1);
+  world.seen.clear();
+  world.store = backup;
+  world.run_for(30);
+  EXPECT_EQ(world.ask("accept-loss", "", {}, "ada").status / 100, 4);
+  EXPECT_THAT(ids_of(disks()), testing::IsSupersetOf(newer));
+
+  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  world.replace_leader(1);
+  world.machines.start(late);
+  world.run_for(30);
+  EXPECT_FALSE(world.leader().complaint());
+  for (const DatasetId& id : ids_of(disks())) EXPECT_FALSE(newer.contains(id)) << id.text();
+
+  world.ask("cancel", job);
+  const JobId next = world.submit(small_case(4, 50));
+  EXPECT_GT(std::stoi(next), std::stoi(forgotten));
+  world.run_until(next, "finished", 60);
+  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], false);
+}
+
+}  // namespace
+}  // namespace millrace::model
