@@ -46,7 +46,8 @@ class Network {
   // Calls `on_link` for each connection, of either kind, whose peer proves that it holds the key.
   void accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link);
   // Returns at once. Frames may be sent straight away; a failure to connect goes to on_close.
-  std::shared_ptr<Link> connect(const Address& address, Seconds timeout, Secrecy secrecy = Secrecy::plain);
+  std::shared_ptr<Link> connect(const Address& address, Seconds timeout,
+                                Secrecy secrecy = Secrecy::plain);
   // A link over one end of a socket pair shared with a parent or child, so without a handshake.
   std::shared_ptr<Link> adopt(Descriptor socket);
 

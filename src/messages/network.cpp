@@ -198,7 +198,7 @@ class SocketLink final : public Link,
                         if (error || ended_) return;
                         backlog_ -= count;
                         writing_.clear();
- leaving_ = Bytes();
+                        leaving_ = Bytes();
                         write();
                       });
   }
@@ -265,7 +265,8 @@ Network::~Network() {
 
 void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link) {
   State& state = *state_;
-  const auto take = [&state, on_link = std::move(on_link)](Socket socket, std::optional<TlsSession> tls,
+  const auto take = [&state, on_link = std::move(on_link)](Socket socket,
+                                                           std::optional<TlsSession> tls,
                                                            const std::string& /*error*/) {
     auto link = std::make_shared<SocketLink>(state.switchboard.context());
     state.remember(link);
@@ -282,7 +283,8 @@ void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Lin
 
 std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout, Secrecy secrecy) {
   return state_->open([=, this](const std::shared_ptr<SocketLink>& link) {
-    const auto done = [link](Socket socket, std::optional<TlsSession> tls, const std::string& error) {
+    const auto done = [link](Socket socket, std::optional<TlsSession> tls,
+                             const std::string& error) {
       error.empty() ? link->attach(std::move(socket), std::move(tls)) : link->end(error);
     };
     if (secrecy == Secrecy::tls) return state_->switchboard.call_with_tls(address, timeout, done);

@@ -38,7 +38,8 @@ std::string describe(const std::error_code& error) {
 // One connection until its handshake ends. Its pending operations keep it alive.
 class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
  public:
-  using Done = std::function<void(Socket, const Purpose&, std::optional<TlsSession>, const std::string& error)>;
+  using Done = std::function<void(Socket, const Purpose&, std::optional<TlsSession>,
+                                  const std::string& error)>;
 
   Greeting(Socket socket, Handshake handshake, Done done)
       : socket_(std::move(socket)),
@@ -148,14 +149,15 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
       return finish(error.what());
     }
     const ByteView output = tls_->output();
-    asio::async_write(socket_, asio::buffer(output.data(), output.size()), then([this, is_done](std::size_t) {
-      tls_->clear_output();
-      if (is_done) return finish(tls_->identity() == kNodeIdentity ? "" : "it is not a node");
-      socket_.async_read_some(asio::buffer(arrived_), then([this](std::size_t count) {
-        tls_->feed(ByteView(arrived_).first(count));
-        greet_with_tls();
-      }));
-    }));
+    asio::async_write(
+        socket_, asio::buffer(output.data(), output.size()), then([this, is_done](std::size_t) {
+          tls_->clear_output();
+          if (is_done) return finish(tls_->identity() == kNodeIdentity ? "" : "it is not a node");
+          socket_.async_read_some(asio::buffer(arrived_), then([this](std::size_t count) {
+                                    tls_->feed(ByteView(arrived_).first(count));
+                                    greet_with_tls();
+                                  }));
+        }));
   }
 
   Socket socket_;
@@ -191,7 +193,8 @@ void Switchboard::call(const Address& address, const Purpose& purpose,
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), Handshake::caller(key_, purpose),
-      [done = std::move(done), address](Socket socket, const Purpose&, const auto&, const std::string& error) {
+      [done = std::move(done), address](Socket socket, const Purpose&, const auto&,
+                                        const std::string& error) {
         done(std::move(socket), failure_to_reach(address, error));
       });
   greeting->enlist(outgoing_, timeout);
@@ -202,7 +205,8 @@ void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecur
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), Handshake::caller(key_),
-      [done = std::move(done), address](Socket socket, const Purpose&, std::optional<TlsSession> tls, const std::string& error) {
+      [done = std::move(done), address](Socket socket, const Purpose&,
+                                        std::optional<TlsSession> tls, const std::string& error) {
         done(std::move(socket), std::move(tls), failure_to_reach(address, error));
       });
   greeting->use(TlsSession::caller(derive_key(key_, kNodeIdentity)));
@@ -213,7 +217,8 @@ void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecur
 void Switchboard::answer(Descriptor listener, OnAnswered on_answered, OnSecured on_secured) {
   if (stopped_) return;
   listeners_.push_back({tcp::acceptor(*context_, tcp::v4(), listener.release()),
-                        asio::steady_timer(*context_), std::move(on_answered), std::move(on_secured)});
+                        asio::steady_timer(*context_), std::move(on_answered),
+                        std::move(on_secured)});
   accept_next(listeners_.back());
 }
 
@@ -228,7 +233,8 @@ void Switchboard::accept_next(Listener& listener) {
     if (incoming_.size() >= most_unproven_callers()) incoming_.front()->finish("crowded out");
     const auto greeting = std::make_shared<Greeting>(
         std::move(socket), Handshake::answerer(key_),
-        [&listener](Socket proven, const Purpose& purpose, std::optional<TlsSession> tls, const std::string& refusal) {
+        [&listener](Socket proven, const Purpose& purpose, std::optional<TlsSession> tls,
+                    const std::string& refusal) {
           if (!refusal.empty()) return;
           if (tls) return listener.on_secured(std::move(proven), std::move(tls), "");
           listener.on_answered(std::move(proven), purpose);

@@ -28,7 +28,8 @@ class Switchboard {
   using OnAnswered = std::function<void(Socket socket, const Purpose& purpose)>;
 
   // The same for TLS, with the session whose handshake has ended.
-  using OnSecured = std::function<void(Socket socket, std::optional<TlsSession> session, const std::string& error)>;
+  using OnSecured = std::function<void(Socket socket, std::optional<TlsSession> session,
+                                       const std::string& error)>;
 
   explicit Switchboard(ClusterKey key);
   Switchboard(const Switchboard&) = delete;

@@ -38,7 +38,8 @@ struct WorkerLinks::Line {
   Index counted_in = -1;
 };
 
-WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election, Peers& peers)
+WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election,
+                         Peers& peers)
     : election_(election), peers_(peers), network_(std::move(key)) {
   network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
     const auto line = std::make_shared<Line>(Line{link});

@@ -51,9 +51,11 @@ struct Leader::State {
   };
 
   Cluster cluster;
-  Writer writer{cluster};
+  Timeline timeline{cluster};
+  Writer writer{cluster, timeline};
   Repairer repairer{cluster};
   std::deque<PendingReply> replies;
+  std::vector<std::pair<NodeName, Orders>> recalls;
   double unix_offset = 0;
   double called_at = 0;
   double charged_at = 0;
@@ -63,7 +65,7 @@ struct Leader::State {
 
   void advance(double now) {
     if (now <= called_at) return;
-    cluster.now += std::min(now - called_at, kLongestGapSeconds);
+    if (!timeline.is_behind()) cluster.now += std::min(now - called_at, kLongestGapSeconds);
     cluster.date = unix_offset + now;
     called_at = now;
   }
@@ -93,6 +95,23 @@ struct Leader::State {
     schedule(cluster);
   }
 
+  Reply accept_loss(const Request& request) {
+    if (!request.administrator)
+      return {403, {{"error", "only the administrator may accept a loss"}}};
+    const bool was_behind = timeline.is_behind();
+    if (was_behind) timeline.accept_loss();
+    return {200, {{"accepted", was_behind}}};
+  }
+
+  // Instead of any decision, while it is behind.
+  Output refuse_all() {
+    Output output{.notes = std::exchange(cluster.notes, {})};
+    for (const PendingReply& reply : std::exchange(replies, {}))
+      output.replies.emplace_back(
+          reply.request_id, Reply{503, {{"error", timeline.complaint()}, {"in_doubt", true}}});
+    return output;
+  }
+
   const Job* shown(const JobId& id) const {
     const Job* const job = find(cluster.jobs, id);
     return job != nullptr && job->durable ? job : nullptr;
@@ -109,6 +128,7 @@ Leader::Leader(Index term, const StoredState& stored, const MachineFigures& mach
   state_->unix_offset = unix_offset;
   state_->called_at = now;
   load(cluster, stored);
+  state_->timeline.load(stored);
   state_->repairer.on_tick();
 }
 
@@ -118,6 +138,12 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
   const WorkerInfo& info = heartbeat.info;
+  if (state_->timeline.hear(heartbeat) == Timeline::Standing::abandoned) {
+    if (auto orders = state_->timeline.recall(heartbeat))
+      state_->recalls.emplace_back(info.name, std::move(*orders));
+    return;
+  }
+  if (state_->timeline.is_behind()) return;
   if (heartbeat.term > cluster.term || info.name.empty() || namesake_of(cluster, info)) return;
 
   if (Worker* const known = find(cluster.workers, info.name)) {
@@ -152,7 +178,7 @@ void Leader::on_link_closed(double now, const NodeName& name) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
   Worker* const worker = find(cluster.workers, name);
-  if (worker == nullptr) return;
+  if (worker == nullptr || state_->timeline.is_behind()) return;
   mark_down(cluster, *worker, "its process ended");
   lose_member(cluster, *worker, worker->note);
 }
@@ -160,7 +186,13 @@ void Leader::on_link_closed(double now, const NodeName& name) {
 void Leader::on_request(double now, Index request_id, const Request& request) {
   state_->advance(now);
   if (request.action == "upload" || request.action == "slab_place") update_storage(state_->cluster);
-  Answer answer = handle(state_->cluster, request);
+  Answer answer;
+  if (request.action == "accept-loss")
+    answer = [reply = state_->accept_loss(request)] { return reply; };
+  else if (state_->timeline.is_behind())
+    answer = [reply = Reply{503, {{"error", state_->timeline.complaint()}}}] { return reply; };
+  else
+    answer = handle(state_->cluster, request);
   state_->replies.push_back({request_id, state_->cluster.touches, std::move(answer)});
 }
 
@@ -173,6 +205,7 @@ void Leader::on_committed(double now) {
 
 void Leader::on_tick(double now) {
   state_->advance(now);
+  if (state_->timeline.is_behind()) return;
   Cluster& cluster = state_->cluster;
   charge_usage(cluster, cluster.now - std::exchange(state_->charged_at, cluster.now));
   for (const Worker* worker : find_silent_workers(cluster))
@@ -192,14 +225,19 @@ void Leader::on_tick(double now) {
 Leader::Output Leader::take_output(double now) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
+  if (state_->timeline.is_behind()) return state_->refuse_all();
+  if (is_listening()) return {};
   state_->schedule_if_due();
-  Output output{.batch = state_->writer.next_batch(), .notes = std::exchange(cluster.notes, {})};
+  Output output{.batch = state_->writer.next_batch(),
+                .orders = std::exchange(state_->recalls, {}),
+                .notes = std::exchange(cluster.notes, {})};
   for (Index assignments = 0; !cluster.to_order.empty() && assignments < kMostAssignments;) {
     const Worker* const worker =
         find(cluster.workers, cluster.to_order.extract(cluster.to_order.begin()).value());
     if (worker == nullptr || !worker->up()) continue;
-    const Orders& orders =
+    Orders& orders =
         output.orders.emplace_back(worker->name(), orders_for(cluster, *worker)).second;
+    orders.mark = state_->timeline.mark();
     if (orders.duty && orders.duty->assignment) ++assignments;
   }
   auto& replies = state_->replies;
@@ -207,6 +245,12 @@ Leader::Output Leader::take_output(double now) {
        replies.pop_front())
     output.replies.emplace_back(replies.front().request_id, replies.front().answer());
   return output;
+}
+
+bool Leader::is_listening() const { return state_->timeline.is_listening(); }
+
+std::optional<std::string> Leader::complaint() const {
+  return state_->timeline.is_behind() ? std::optional(state_->timeline.complaint()) : std::nullopt;
 }
 
 std::optional<Json> Leader::status(const JobId& id) const {

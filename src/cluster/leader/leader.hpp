@@ -90,6 +90,12 @@ class Leader {
   // Call after any run of the above.
   Output take_output(double now);
 
+  // A new leader listens for a moment to the workers, who may have seen later records than it has.
+  bool is_listening() const;
+  // If any has, a sentence that says so. It then takes only the request "accept-loss". In neither
+  // state may its views be shown.
+  std::optional<std::string> complaint() const;
+
   // Views of durable state, as the HTTP API gives them.
   std::optional<Json> status(const JobId& job) const;
   std::optional<Json> position(const JobId& job) const;  // only state, step and saved_step

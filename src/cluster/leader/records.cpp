@@ -87,6 +87,8 @@ MILLRACE_STORED(JobSpec);
 MILLRACE_STORED(AttemptRecord);
 MILLRACE_STORED(DatasetRecord);
 MILLRACE_STORED(Ledger);
+MILLRACE_STORED(Mark);
+MILLRACE_STORED(std::vector<Mark>);
 MILLRACE_STORED(std::vector<WorkerRecord>);
 
 }  // namespace millrace::leader

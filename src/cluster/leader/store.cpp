@@ -8,7 +8,7 @@
 namespace millrace::leader {
 namespace {
 
-constexpr std::size_t kMostEntries = 40;
+constexpr std::size_t kMostEntries = 40 - Timeline::kEntries;
 constexpr std::size_t kMostEntriesOfOneJob = 6;  // progress, spec, attempt, two manifests, rows
 constexpr Index kMostRows = 5000;
 
@@ -77,13 +77,17 @@ std::optional<Batch> Writer::next_batch() {
     cluster_.touched.pop_front();
   }
   in_flight_ = entries() > 0;
-  if (in_flight_) return batch;
+  if (in_flight_) {
+    timeline_.stamp(batch);
+    return batch;
+  }
   on_committed();
   return next_batch();
 }
 
 void Writer::on_committed() {
   in_flight_ = false;
+  timeline_.on_committed();
   durable_through_ = written_through_;
   for (const auto& effect : std::exchange(effects_, {})) effect();
 }

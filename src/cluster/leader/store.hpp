@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "cluster/leader/cluster.hpp"
-#include "cluster/leader/leader.hpp"
+#include "cluster/leader/timeline.hpp"
 
 namespace millrace::leader {
 
@@ -15,7 +15,7 @@ void load(Cluster& cluster, const StoredState& stored);
 // manifests commit together.
 class Writer {
  public:
-  explicit Writer(Cluster& cluster) : cluster_(cluster) {}
+  Writer(Cluster& cluster, Timeline& timeline) : cluster_(cluster), timeline_(timeline) {}
 
   std::optional<Batch> next_batch();
   void on_committed();
@@ -31,6 +31,7 @@ class Writer {
   void erase(Job& job, Batch& batch);
 
   Cluster& cluster_;
+  Timeline& timeline_;
   bool in_flight_ = false;
   std::vector<std::function<void()>> effects_;  // of that batch
   Index rows_left_ = 0;

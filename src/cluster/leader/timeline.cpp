@@ -54,14 +54,16 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1)
     cluster_.notes.push_back(complaint());
   latest_era_ = std::max(latest_era_, mark.era);
-  if (heartbeat.inventory)
-    for (const DatasetId& id : *heartbeat.inventory)
-      latest_job_ = std::max(latest_job_, number_of(id.job));
+  const auto note = [&](const auto& id) {
+    latest_attempts_[id.job] = std::max(latest_attempts_[id.job], id.attempt);
+  };
+  if (heartbeat.inventory) std::ranges::for_each(*heartbeat.inventory, note);
+  if (heartbeat.attempt) note(heartbeat.attempt->id);
   return Standing::ahead;
 }
 
 bool Timeline::is_listening() const {
-  return cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_;
+  return !is_behind() && cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_;
 }
 
 std::string Timeline::complaint() const {
@@ -76,10 +78,18 @@ void Timeline::accept_loss() {
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   era_ = ++latest_era_;
   ahead_.clear();
-  // A forgotten job's id must not come to mean another job.
-  cluster_.ledger.next_job = std::max(cluster_.ledger.next_job, latest_job_ + 1);
   for (auto& [id, job] : cluster_.jobs)
     if (job.run) fail_attempt(cluster_, job, "the cluster went back to older records");
+  // Each worker is recalled before it is given anything.
+  for (auto& [name, worker] : cluster_.workers) worker.claim.reset();
+  // The number of a forgotten job or attempt must not come to mean another.
+  for (const auto& [id, attempt] : std::exchange(latest_attempts_, {})) {
+    cluster_.ledger.next_job = std::max(cluster_.ledger.next_job, number_of(id) + 1);
+    if (Job* const job = find(cluster_.jobs, id)) {
+      job->progress().attempt = std::max(job->progress().attempt, attempt);
+      cluster_.touch(id);
+    }
+  }
   cluster_.touch(Singleton::ledger);
 }
 

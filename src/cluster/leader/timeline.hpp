@@ -54,7 +54,7 @@ class Timeline {
   std::set<NodeName> heard_;
   std::set<NodeName> ahead_;
   Index latest_era_ = 0;  // among those
-  Index latest_job_ = 0;
+  std::map<JobId, Attempt> latest_attempts_;
 };
 
 }  // namespace millrace::leader

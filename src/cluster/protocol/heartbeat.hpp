@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/protocol/attempt.hpp"
+#include "cluster/protocol/testimony.hpp"
 #include "saving/keeper.hpp"
 
 namespace millrace::inline protocol {
@@ -64,6 +65,7 @@ struct Heartbeat {
   std::vector<RepairReport> repairs;  // finished, and still in the last Orders
   // On a new link, when it has changed, and every half minute.
   std::optional<std::vector<DatasetId>> inventory;
+  std::optional<Testimony> testimony;  // with the ages only while it has no leader
 };
 
 struct Duty {
@@ -74,13 +76,14 @@ struct Duty {
   Directory directory;  // of its holders
 };
 
-// The answer to each heartbeat, and sent unasked when it changes. A worker ignores Orders from a
-// term lower than one that it has obeyed.
+// The answer to each heartbeat, and sent unasked when it changes. A worker ignores Orders from an
+// era, or a term within it, lower than one that it has obeyed.
 struct Orders {
   Index term = 0;
   std::optional<Duty> duty;  // nothing: end any solver
   std::vector<Repair> repairs;
   std::vector<DatasetId> dead;  // from its inventory; durably marked as never to commit again
+  Mark mark;                    // of the records that these rest on
   std::vector<Duty> guests;     // its further ranks in the same attempt
 };
 
@@ -88,6 +91,7 @@ struct Orders {
 struct CoordinatorReply {
   std::optional<Orders> orders;  // only from the leader
   std::string refusal;           // why the worker may not join, and must end
+  DiskAges ages;                 // with orders
 };
 
 MILLRACE_HAS_JSON(WorkerInfo);

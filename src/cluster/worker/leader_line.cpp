@@ -16,8 +16,8 @@ constexpr double kSearchGapSeconds = 0.05;  // grows with each try, up to half a
 }  // namespace
 
 LeaderLine::LeaderLine(const ClusterSettings& cluster, Network& network, Inbox& inbox,
-                       OrdersHandler on_orders)
-    : network_(network), inbox_(inbox), on_orders_(std::move(on_orders)) {
+                       Witness& witness, OrdersHandler on_orders)
+    : network_(network), inbox_(inbox), witness_(witness), on_orders_(std::move(on_orders)) {
   for (const auto& coordinator : cluster.coordinators) coordinators_.push_back({coordinator.nodes});
 }
 
@@ -31,7 +31,7 @@ double LeaderLine::delay(bool has_news) const {
   return sent_at_ + gap - monotonic_seconds();
 }
 
-void LeaderLine::send(const Heartbeat& heartbeat) {
+void LeaderLine::send(Heartbeat heartbeat) {
   const double now = monotonic_seconds();
   const auto silence = [&](const Coordinator& other) {
     return now - other.unanswered_since.value_or(now);
@@ -40,6 +40,8 @@ void LeaderLine::send(const Heartbeat& heartbeat) {
   searches_ = leader_ == nullptr ? searches_ + 1 : 0;
   sent_at_ = now;
 
+  heartbeat.testimony = witness_.testimony();
+  if (leader_ != nullptr) heartbeat.testimony->ages.clear();
   const Bytes frame = encode(heartbeat);
   for (Coordinator& coordinator : coordinators_) {
     if (leader_ != nullptr && leader_ != &coordinator) continue;
@@ -85,13 +87,15 @@ void LeaderLine::disconnect(Coordinator& coordinator) {
 void LeaderLine::on_reply(Coordinator& coordinator, const CoordinatorReply& reply) {
   if (!reply.refusal.empty()) fail<BadInput>("{}", reply.refusal);
   coordinator.unanswered_since.reset();
-  if (!reply.orders || reply.orders->term < term_) {
+  const std::pair obeyed(witness_.testimony().mark.era, term_);
+  if (!reply.orders || std::pair(reply.orders->mark.era, reply.orders->term) < obeyed) {
     if (leader_ == &coordinator) leader_ = nullptr;
     return;
   }
   const bool fresh = leader_ != &coordinator || reply.orders->term != term_;
   leader_ = &coordinator;
   term_ = reply.orders->term;
+  witness_.note(reply.orders->mark, reply.ages);
   if (fresh) spdlog::info("following {} in term {}", coordinator.address.text(), term_);
   on_orders_(*reply.orders, fresh);
 }

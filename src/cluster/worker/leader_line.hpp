@@ -9,6 +9,7 @@
 #include "base/inbox.hpp"
 #include "cluster/protocol/cluster_settings.hpp"
 #include "cluster/protocol/heartbeat.hpp"
+#include "cluster/worker/witness.hpp"
 #include "messages/link.hpp"
 
 namespace millrace::inline worker {
@@ -21,7 +22,7 @@ class LeaderLine {
   using OrdersHandler = std::function<void(const Orders& orders, bool fresh)>;
 
   // `on_orders` runs from `inbox`, and never for a term lower than an earlier one.
-  LeaderLine(const ClusterSettings& cluster, Network& network, Inbox& inbox,
+  LeaderLine(const ClusterSettings& cluster, Network& network, Inbox& inbox, Witness& witness,
              OrdersHandler on_orders);
 
   Index term() const { return term_; }
@@ -29,7 +30,8 @@ class LeaderLine {
 
   // Seconds until the next heartbeat should go.
   double delay(bool has_news) const;
-  void send(const Heartbeat& heartbeat);
+  // Adds the testimony.
+  void send(Heartbeat heartbeat);
 
  private:
   struct Coordinator {
@@ -44,6 +46,7 @@ class LeaderLine {
 
   Network& network_;
   Inbox& inbox_;
+  Witness& witness_;
   OrdersHandler on_orders_;
   std::vector<Coordinator> coordinators_;
   Coordinator* leader_ = nullptr;

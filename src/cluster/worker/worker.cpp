@@ -67,8 +67,9 @@ class Worker {
               .memory_bytes = available_memory(),
               .takes_guests = true},
         keeper_(options.name, storage_, std::move(storage_listener), key_),
+        witness_(options.data / "testimony.json", key_),
         network_(key_),
-        line_(options.cluster.settings(), network_, inbox_,
+        line_(options.cluster.settings(), network_, inbox_, witness_,
               [this](const Orders& orders, bool fresh) { obey(orders, fresh); }) {
     info_.disk_id = keeper_.disk_id();
     info_.disk_bytes = keeper_.total_bytes();
@@ -94,8 +95,11 @@ class Worker {
       inventory_due_ = 0;
     }
     follow(orders.duty, orders.guests);
-    for (const DatasetId& dataset : orders.dead) keeper_.remove(dataset);
-    if (!orders.dead.empty()) has_news_ = true;
+    if (!orders.dead.empty())
+      witness_.when_durable([this, dead = orders.dead] {
+        for (const DatasetId& dataset : dead) keeper_.remove(dataset);
+        inbox_.post([this] { has_news_ = true; });
+      });
     follow(orders.term, orders.repairs);
   }
 
@@ -179,6 +183,7 @@ class Worker {
   WorkerInfo info_;
   Inbox inbox_;  // outlives the threads that post to it
   Keeper keeper_;
+  Witness witness_;
   Network network_;
   LeaderLine line_;
   std::list<AttemptRun> ranks_;  // its own, then its guests

@@ -76,6 +76,7 @@ void Machines::start(Machine& machine) {
 void Machines::wipe(Machine& machine) {
   stop(machine);
   machine.disk.clear();
+  machine.mark = {};
   machine.info.disk_id = std::to_string(++boots_);
 }
 
@@ -190,8 +191,10 @@ void Machines::end_solvers(Machine& machine) {
 }
 
 void Machines::obey(Machine& machine, const Orders& orders) {
-  if (!machine.up || orders.term < machine.term) return;
-  if (orders.term > machine.term) {
+  const std::pair given(orders.mark.era, orders.term), obeyed(machine.mark.era, machine.term);
+  if (!machine.up || given < obeyed) return;
+  machine.mark = std::max(machine.mark, orders.mark);
+  if (given > obeyed) {
     machine.term = orders.term;
     machine.repairs.clear();
     machine.has_news = machine.inventory_changed = true;
@@ -240,6 +243,7 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   machine.has_news = false;
   machine.beat_at = now_ + kHeartbeatSeconds;
   Heartbeat beat{machine.info, machine.term, machine.info.disk_bytes, machine.leaving};
+  beat.testimony = {machine.mark};
   for (const Solver& solver : machine.solvers) {
     if (beat.attempt)
       beat.guests.push_back(solver.report);
@@ -248,7 +252,8 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   }
   for (const auto& [id, repair] : machine.repairs)
     if (repair.second) beat.repairs.push_back({id, *repair.second});
-  if (std::exchange(machine.inventory_changed, false) || now_ >= machine.inventory_at) {
+  if (std::exchange(machine.inventory_changed, false) || machine.searches ||
+      now_ >= machine.inventory_at) {
     machine.inventory_at = now_ + 30;
     std::vector<DatasetId>& inventory = beat.inventory.emplace();
     for (const CopyId& copy : machine.disk)

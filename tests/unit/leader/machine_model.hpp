@@ -57,10 +57,12 @@ struct Machine {
   bool crashes_solvers = false;
   bool flips_a_bit = false;
 
+  Mark mark;  // on its disk
   Index term = 0;
   bool leaving = false;
   std::list<Solver> solvers;  // its own rank, then its guests
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
+  bool searches = false;  // no leader answers it
   bool has_news = true;
   bool inventory_changed = true;
   double beat_at = 0;

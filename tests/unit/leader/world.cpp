@@ -33,7 +33,7 @@ void World::tick() {
   exchange_messages();
   for (Seat& seat : seats_)
     if (seat.frozen_until <= now) serve(seat);
-  if (has_leader()) poll();
+  if (has_leader() && !leader().is_listening() && !leader().complaint()) poll();
 }
 
 void World::run_for(double seconds) {
@@ -98,8 +98,10 @@ void World::exchange_messages() {
     Link& link = links_[name];
     if (link.term != term_ && now >= link.search_until && has_leader()) {
       link.term = term_;
+      link.is_unanswered = true;
       machine.has_news = machine.inventory_changed = true;
     }
+    machine.searches = link.is_unanswered;
     std::optional<Heartbeat> beat = machines.heartbeat(machine);
     if (!beat || machine.mute_until > now) continue;
     link.up_at = std::max(link.up_at, now + uniform(-1, 1) * longest_message_seconds);
@@ -155,6 +157,7 @@ void World::take_output(Seat& seat) {
     }
     Link& link = links_[name];
     if (link.term != seat.term) continue;
+    link.is_unanswered = false;
     link.down_at = std::max(link.down_at, now + uniform(-1, 1) * longest_message_seconds);
     orders_.emplace(link.down_at, std::tuple(name, seat.boots[name], std::move(orders)));
   }

@@ -79,6 +79,7 @@ class World {
   struct Link {
     Index term = 0;  // of the leader that the worker talks to
     double search_until = 0;
+    bool is_unanswered = false;
     double up_at = 0;  // when its last message arrives, in each direction
     double down_at = 0;
   };

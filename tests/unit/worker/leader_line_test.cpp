@@ -24,9 +24,12 @@ class LeaderLineTest : public testing::Test {
   std::vector<Index> terms;  // of all orders obeyed
   Inbox inbox;
   Network network{kKey};
+  TemporaryFolder folder;
+  Witness witness{folder.path() / "testimony", kKey};
   LeaderLine line{{{{.nodes = coordinators[0].address}, {.nodes = coordinators[1].address}}},
                   network,
                   inbox,
+                  witness,
                   [this](const Orders& orders, bool /*fresh*/) { terms.push_back(orders.term); }};
 };
 

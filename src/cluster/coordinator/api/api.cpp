@@ -127,7 +127,8 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
   if (!leadership || !peers_.own().ready) return unavailable(election_.excuse(), false);
   try {
     leadership->await_workers();
-    if (const auto complaint = leadership->complaint(); complaint && request.path != kAcceptLossPath) {
+    if (const auto complaint = leadership->complaint();
+        complaint && request.path != kAcceptLossPath) {
       leadership->confirm();  // a deposed leader is behind too
       if (request.path == "/metrics") return follower_metrics(false);
       return json_response({{"error", *complaint}, {"behind", true}, {"in_doubt", false}}, 503);

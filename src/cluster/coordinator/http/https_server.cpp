@@ -1,4 +1,5 @@
-// Boost.Beast parses and formats the messages, over a blocking TLS stream on each connection's thread.
+// Boost.Beast parses and formats the messages, over a blocking TLS stream on each connection's
+// thread.
 #include "cluster/coordinator/http/https_server.hpp"
 
 #include <netinet/tcp.h>
@@ -43,13 +44,22 @@ class TlsStream {
     return session_ && SSL_set_fd(session_.get(), socket_) == 1 &&
            uninterrupted([&] { return SSL_accept(session_.get()); }) == 1;
   }
+  // Reads fail once they have brought this much.
+  void allow(std::uint64_t bytes) { allowance_ = bytes; }
   int socket() const { return socket_; }
   // Each record of 16 KiB would leave as a packet of its own, and a packet costs much.
   void set_cork(int on) const { ::setsockopt(socket_, IPPROTO_TCP, TCP_CORK, &on, sizeof on); }
 
   template <class Buffers>
   std::size_t read_some(const Buffers& buffers, error_code& error) {
-    return move_some(SSL_read, boost::beast::buffers_front(buffers), error);
+    if (allowance_ == 0) {
+      error = http::error::header_limit;
+      return 0;
+    }
+    const auto room = boost::asio::buffer(boost::beast::buffers_front(buffers), allowance_);
+    const std::size_t count = move_some(SSL_read, room, error);
+    allowance_ -= count;
+    return count;
   }
   template <class Buffers>
   std::size_t write_some(const Buffers& buffers, error_code& error) {
@@ -85,6 +95,7 @@ class TlsStream {
 
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
   int socket_;
+  std::uint64_t allowance_ = 0;
 };
 
 // Closing a socket with unread input resets it, and the client may then never see the refusal.
@@ -101,7 +112,8 @@ std::string without_escapes(std::string_view text) {
   for (std::size_t at = 0; at < text.size(); ++at) {
     const std::string_view digits = text[at] == '%' ? text.substr(at + 1, 2) : "";
     std::uint8_t byte = text[at];
-    if (text[at] == '%' && std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.begin() + 2)
+    if (text[at] == '%' &&
+        std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.begin() + 2)
       throw BadInput("a % in the address must be followed by two hexadecimal digits");
     plain.push_back(static_cast<char>(byte));
     at += digits.size();
@@ -143,6 +155,8 @@ class Exchange {
 
   // Returns whether the connection can carry another.
   bool run() {
+    stream_.allow(
+        kLargestHead);  // the parser's limit counts only the lines that it has yet to take
     http::read_header(stream_, input_, parser_, error_);
     if (error_ == boost::asio::error::connection_reset) return false;
     if (!send(respond())) return false;
@@ -159,11 +173,14 @@ class Exchange {
       if (error_) fail<BadInput>("the request's head cannot be read: {}", error_.message());
       auto& message = parser_.get();
       IncomingRequest request = head_of(message);
-      if (message.count(http::field::transfer_encoding) + message.count(http::field::content_encoding) > 0)
+      if (message.count(http::field::transfer_encoding) +
+              message.count(http::field::content_encoding) >
+          0)
         throw HttpError(411, "send the body uncompressed, with a Content-Length");
       admission_ = handlers_.admit(request, parser_.content_length().value_or(0));
       if (message[http::field::expect] == "100-continue")
         http::write(stream_, http::response<http::empty_body>(http::status::continue_, 11), error_);
+      stream_.allow(parser_.content_length().value_or(0));
       http::read(stream_, input_, parser_, error_);
       if (error_) throw BadInput("the body ended early");
       request.body = std::move(message.body());

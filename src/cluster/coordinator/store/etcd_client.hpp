@@ -25,8 +25,9 @@ struct EtcdMemberInfo {
 // Thread-safe. Every call throws Unavailable if it gets no answer, and a change may then have been
 // made or not.
 //
-// `get` and `list` see all that this member has answered before. They may miss other members' latest
-// changes, because many versions of etcd answer reads wrongly just after a pause of their process.
+// `get` and `list` see all that this member has answered before. They may miss other members'
+// latest changes, because many versions of etcd answer reads wrongly just after a pause of their
+// process.
 class EtcdClient {
  public:
   EtcdClient(const Address& address, const ClusterFolder& cluster) : https_(address, cluster) {}

@@ -107,7 +107,8 @@ EtcdVersion require_safe_etcd(const Path& program) {
   if (!std::regex_search(text, parts, std::regex(R"(etcd Version: (\d+)\.(\d+)\.(\d+))")))
     fail("{} does not give etcd's version: {}", program.string(), text);
   const EtcdVersion version{std::stoi(parts[1]), std::stoi(parts[2]), std::stoi(parts[3])};
-  if (version < EtcdVersion{3, 4, 22} || (version >= EtcdVersion{3, 5, 0} && version < EtcdVersion{3, 5, 6}))
+  if (version < EtcdVersion{3, 4, 22} ||
+      (version >= EtcdVersion{3, 5, 0} && version < EtcdVersion{3, 5, 6}))
     fail("{} is etcd {}, which can lose data in a crash; use 3.4.22, 3.5.6 or a later one",
          program.string(), fmt::join(version, "."));
   return version;

@@ -81,7 +81,8 @@ void Term::confirm() {
   const bool has_quorum = check_.get([&] {
     try {
       const auto read = has_rivals_ ? &EtcdClient::get_latest : &EtcdClient::get;
-      if (!over_ && head_in((etcd_.*read)(kHeadKey, kCheckPatience)).value_or(Head{}).term != number_)
+      if (!over_ &&
+          head_in((etcd_.*read)(kHeadKey, kCheckPatience)).value_or(Head{}).term != number_)
         end();
       return true;
     } catch (const Unavailable&) {

@@ -34,7 +34,11 @@ class Term {
  public:
   // A commit whose outcome stays unknown for `patience` ends the term.
   Term(EtcdClient& etcd, Head claimed, Seconds patience, bool has_rivals = true)
-      : etcd_(etcd), patience_(patience), has_rivals_(has_rivals), number_(claimed.term), head_(std::move(claimed)) {}
+      : etcd_(etcd),
+        patience_(patience),
+        has_rivals_(has_rivals),
+        number_(claimed.term),
+        head_(std::move(claimed)) {}
 
   Index number() const { return number_; }
   bool is_over() const { return over_; }

@@ -132,9 +132,9 @@ void Peers::hear_worker(const std::string& name, const DiskAges& ages) {
 bool Peers::needs_workers() const {
   const auto others = answering();
   return others.size() + 1 < site_.settings.coordinators.size() &&
-         std::ranges::none_of(others, [](const auto& other) {
-           return other.second.ready || other.second.sole_survivor;
-         }) &&
+         std::ranges::none_of(
+             others,
+             [](const auto& other) { return other.second.ready || other.second.sole_survivor; }) &&
          !sole_survivor_;
 }
 

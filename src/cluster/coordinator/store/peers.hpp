@@ -1,7 +1,9 @@
 // What the coordinators know of each other without etcd.
 //
 // Each disk has an *age*: a count that its coordinator raises, durably, about once a second while
-// its etcd member takes part. The others, and the workers, remember the highest age that they have seen. A disk that is younger than a witness remembers has been replaced by an earlier copy, or emptied.
+// its etcd member takes part. The others, and the workers, remember the highest age that they have
+// seen. A disk that is younger than a witness remembers has been replaced by an earlier copy, or
+// emptied.
 #pragma once
 
 #include <atomic>
@@ -22,7 +24,7 @@ struct DiskRecord {
   std::string owner;  // the coordinator and its cluster
   Index age = 0;
   DiskAges witnessed;
-  Index workers = 0;  // that the cluster had, when it last had any
+  Index workers = 0;     // that the cluster had, when it last had any
   bool joining = false;  // its etcd data, if any, is of a learner that has not caught up
 };
 

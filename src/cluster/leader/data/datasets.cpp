@@ -29,8 +29,7 @@ bool is_dead(const Cluster& cluster, const DatasetId& id) {
 
   const Job* const job = find(cluster.jobs, id.job);
   if (job == nullptr) {
-    Index number = 0;
-    std::from_chars(id.job.data(), id.job.data() + id.job.size(), number);
+    const Index number = number_of(id.job);
     return number > 0 && number < cluster.durable_next_job;
   }
   if (!job->durable) return false;
@@ -70,6 +69,12 @@ void cancel_repairs(Cluster& cluster, Dataset& dataset) {
 }
 
 }  // namespace
+
+Index number_of(const JobId& job) {
+  Index number = 0;
+  std::from_chars(job.data(), job.data() + job.size(), number);
+  return number;
+}
 
 Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
   Dataset& dataset = cluster.datasets[record.manifest.id];

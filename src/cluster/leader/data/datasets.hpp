@@ -7,6 +7,9 @@ namespace millrace::leader {
 
 inline constexpr double kHoldSeconds = 60;
 
+// 0 for the id of an upload.
+Index number_of(const JobId& job);
+
 // The caller sees that it is written.
 Dataset& add_dataset(Cluster& cluster, DatasetRecord record);
 // One that an earlier leader committed.

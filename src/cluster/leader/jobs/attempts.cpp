@@ -252,7 +252,7 @@ void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
       cluster.to_order.insert(member.name);
       if (same_attempt) break;  // only rank 0 acts on directives
     }
-  } else if (before.progress.live || !same_attempt) {
+  } else if (after.attempt && (before.progress.live || !same_attempt)) {
     release_members(cluster, job, after);
     reserve_members(cluster, job);
   }
