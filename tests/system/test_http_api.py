@@ -52,7 +52,7 @@ def test_users_see_every_job_and_change_only_their_own(cluster, api, case):
     for action in "pause", "resume", "cancel", "delete", "extend", "resize":
         assert bob.post(f"/v1/jobs/{job}/{action}")[0] == 403
     assert bob.post("/v1/users", {"name": "ada"})[0] == 403
-    assert bob.post("/v1/nodes/worker-1/drain")[0] == 403
+    assert bob.post("/v1/nodes/worker-1/drain")[0] == bob.post("/v1/accept-loss")[0] == 403
     assert bob.post("/peer/hello")[0] == api.post("/peer/hello")[0] == 401
     assert ada.post(f"/v1/jobs/{job}/cancel")[0] == 200
 

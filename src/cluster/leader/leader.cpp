@@ -95,9 +95,7 @@ struct Leader::State {
     schedule(cluster);
   }
 
-  Reply accept_loss(const Request& request) {
-    if (!request.administrator)
-      return {403, {{"error", "only the administrator may accept a loss"}}};
+  Reply accept_loss() {
     const bool was_behind = timeline.is_behind();
     if (was_behind) timeline.accept_loss();
     return {200, {{"accepted", was_behind}}};
@@ -188,7 +186,7 @@ void Leader::on_request(double now, Index request_id, const Request& request) {
   if (request.action == "upload" || request.action == "slab_place") update_storage(state_->cluster);
   Answer answer;
   if (request.action == "accept-loss")
-    answer = [reply = state_->accept_loss(request)] { return reply; };
+    answer = [reply = state_->accept_loss()] { return reply; };
   else if (state_->timeline.is_behind())
     answer = [reply = Reply{503, {{"error", state_->timeline.complaint()}}}] { return reply; };
   else

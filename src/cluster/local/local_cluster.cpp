@@ -16,7 +16,6 @@
 #include "base/stop_signals.hpp"
 #include "cluster/client/client.hpp"
 #include "cluster/coordinator/credentials.hpp"
-#include "cluster/local/ports.hpp"
 #include "cluster/local/versioned_json.hpp"
 
 namespace millrace::inline local {
@@ -129,7 +128,8 @@ void LocalCluster::set_shape(LocalShape wanted) const {
 
 void LocalCluster::start_coordinators() const {
   const File held = lock();
-  await_coordinators(launch_coordinators());
+  PortClaims claims;
+  await_coordinators(launch_coordinators(claims));
 }
 
 void LocalCluster::start_workers() const {
@@ -139,15 +139,15 @@ void LocalCluster::start_workers() const {
 
 void LocalCluster::start_all() const {
   const File held = lock();
-  std::vector<Starting> coordinators = launch_coordinators();
+  PortClaims claims;
+  std::vector<Starting> coordinators = launch_coordinators(claims);
   std::vector<Starting> workers = launch_workers();
   await_coordinators(std::move(coordinators));
   await_workers(std::move(workers));
 }
 
-std::vector<LocalCluster::Starting> LocalCluster::launch_coordinators() const {
+std::vector<LocalCluster::Starting> LocalCluster::launch_coordinators(PortClaims& claims) const {
   const auto running = survivors(nodes_folder());
-  PortClaims claims;
   if (running.empty()) settle_ports(folder_, shape().value(), claims);
 
   std::vector<Starting> started;

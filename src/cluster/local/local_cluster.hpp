@@ -8,6 +8,7 @@
 
 #include "base/process.hpp"
 #include "cluster/local/node_processes.hpp"
+#include "cluster/local/ports.hpp"
 #include "cluster/protocol/cluster_settings.hpp"
 
 namespace millrace::inline local {
@@ -61,7 +62,7 @@ class LocalCluster {
   Path shape_file() const { return folder_.path / "local.json"; }
   Path log_file(const std::string& node) const { return folder_.path / "logs" / (node + ".log"); }
   File lock() const;
-  std::vector<Starting> launch_coordinators() const;
+  std::vector<Starting> launch_coordinators(PortClaims& claims) const;
   std::vector<Starting> launch_workers() const;
   void await_coordinators(std::vector<Starting> started) const;
   void await_workers(std::vector<Starting> started) const;

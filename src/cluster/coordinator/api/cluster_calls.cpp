@@ -51,6 +51,7 @@ HttpResponse remove_node(const Call& call) {
 }
 
 HttpResponse accept_loss(const Call& call) {
+  if (!call.administrator) throw HttpError(403, "only the administrator may accept a loss");
   return response_for(call.ask("accept-loss", "", Json::object()));
 }
 
