@@ -27,13 +27,14 @@ def finished(cluster, path):
 def test_a_folder_holds_the_results_of_one_job(start_cluster, case, tmp_path):
     cluster, other = start_cluster(workers=1), start_cluster(workers=1, folder="other")
     path = case(time={"steps": 3}, output=OUTPUT)
-    first, second, namesake = finished(cluster, path), finished(cluster, path), finished(other, path)
-    assert namesake == first
+    first, second = finished(cluster, path), finished(cluster, path)
+    assert finished(other, path) == first
     out = cluster.export(first, tmp_path / "out")
 
     def only_the_first_may_use_it():
         before = contents(out)
-        assert f"of job {first}," in cluster.command("export", second, "--out", out, status=2).stderr
+        refusal = cluster.command("export", second, "--out", out, status=2).stderr
+        assert f"of job {first}," in refusal
         assert "another cluster" in other.command("export", first, "--out", out, status=2).stderr
         assert contents(out) == before
         cluster.export(first, out)

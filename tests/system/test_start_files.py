@@ -1,4 +1,4 @@
-"""A start field, saved as users really save it, gives the right flow or a refusal with its cause."""
+"""A start field, saved as users really save it, gives the right flow or a clear refusal."""
 
 import re
 
@@ -115,7 +115,8 @@ READ = {
     "packed": netcdf(labelled, **packed()),
     "lzf": plain(compression="lzf", shuffle=True, fletcher32=True),
     "one chunk": one_chunk_each,
-    "matlab": plain(lambda f: {"x": f["x"][None], "z": f["z"][:, None], "y_face": f["y_face"][None]}),
+    "matlab": plain(
+        lambda f: {"x": f["x"][None], "z": f["z"][:, None], "y_face": f["y_face"][None]}),
     "single-precision cans": cans("f4"),
 }
 

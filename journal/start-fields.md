@@ -1,0 +1,63 @@
+# Telling a start field from a misread one
+
+## The problem
+
+Ten copies of one 16 x 24 x 16 field, each saved as some user's tool saves it, were run for one step
+of 1e-6. The clean one starts at Re_tau 136.5. Release 0.1.0 ran five of the others without a word
+(axes in another order, packed integers, a fill value, wall units, a CaNS half channel), and refused
+four. The reader took a dataset for a bare array, and the solver's projection and flow-rate
+correction turn any array into a flow.
+
+## Two layers
+
+What a file says about itself is honoured in `Hdf5Variable` and `StoredComponent`: names, packing,
+marks of missing values, unwritten chunks. What it does not say can be seen only in the values, so
+the client surveys them before it uploads.
+
+| Where to check the values | Why not, or why |
+| --- | --- |
+| In the solver, after the first projection | Exact, but the job has then been uploaded and has queued, and `submit` cannot exit with 2 |
+| During the upload | No second read, but the refusal comes after hours |
+| In a pass before the upload (chosen) | One more read, of at most 67 million points. Compressed fields that fit the tile cache are expanded only once |
+
+## How much would the projection change?
+
+None of the rejected measures was built; each was ruled out on paper.
+
+- **The largest divergence** has no scale. Noise in v next to a wall cell of height 1e-4 gives a huge
+  divergence and a change no larger than the noise.
+- **The largest change** would refuse a parabola with 30% Gaussian noise, whose worst point is 4.5
+  standard deviations out.
+- **A Poisson solve on the client** needs the whole field in memory. But only the correction's energy
+  is wanted, d' inverse(A) d for each mode, and forward elimination gives that while holding one
+  plane. Averaging the divergence onto 32 x 32 cells keeps each flux exact and needs no FFT. It gives
+  0.85 for a wave of amplitude 1.2 in u, where the exact value is 1.2 / sqrt(2). Finer scales are
+  covered by a Gershgorin bound, which is at most 30% low for white noise.
+
+A lone -999 barely moves a root mean square on a large grid, so spikes have their own rule.
+
+An unnamed (y, x, z) file with nx = nz changes by only the level of the fluctuations, and passes all
+of that. It gives itself away by being divergence-free with the axes exchanged. The first version of
+this rule also refused any hand-made u(x) with v = w = 0, which is trivially divergence-free once
+exchanged; now dv/dy must take part in the balance. The tests' own field was symmetric in x and z, so
+it could not have shown a wrong order of axes until a term was added.
+
+## Speed
+
+768 x 64 x 512, one gzip chunk for each component, on three cores of a busy machine. Each of the 96
+slabs used to expand the whole chunk, since HDF5's cache holds 1 MB.
+
+| File | h5py reads it | `submit`, with the check and the upload |
+| --- | --- | --- |
+| Plain | 0.5 s | 2.0 s |
+| One gzip chunk | 3.6 s | 6.1 s (reported for 0.1.0: over 130 s, where h5py took 1.4 s) |
+| Plain, stored as (x, z, y) | 0.5 s | 4.3 s |
+
+A larger HDF5 chunk cache would have cured the second row only. In the third, every plane is
+scattered over the whole file, so the same cache of tiles serves both.
+
+## Left out
+
+HDF5 2 writes compressed data with a layout message of version 5, which Debian's 1.10 cannot open.
+Reading it would take a parser of our own for five kinds of chunk index, so it is refused with the
+cause and two remedies.
