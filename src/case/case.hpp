@@ -80,6 +80,8 @@ struct OutputSettings {
   std::vector<PlaneSettings> planes;
   std::vector<std::array<double, 3>> probes;  // x, y, z in the walls' frame
   Index probe_every_steps = 1;
+  std::optional<double> snapshot_interval;
+  std::optional<double> snapshot_start;  // the first regular one; by default after one interval
   bool operator==(const OutputSettings&) const = default;
 };
 

@@ -268,10 +268,15 @@ void read_probes(const Entry& entry, Case& c) {
 
 Table output_table() {
   const Effect probed{[](const Case& c) { return !c.output.probes.empty(); }, "with probes"};
+  const Effect regular{[](const Case& c) { return c.output.snapshot_interval.has_value(); },
+                       "with snapshot_interval"};
   return {.name = "output",
           .keys = {
               {"final_field", PLAIN(output.final_field, boolean()), kMayChange},
               {"snapshot_times", {SETTING(output.snapshot_times)}, read_snapshot_times, kMayChange},
+              {"snapshot_interval", PLAIN(output.snapshot_interval, number(kPositive)), kMayChange},
+              {"snapshot_start", PLAIN(output.snapshot_start, number(kNotNegative)), kMayChange,
+               regular},
               {"planes",
                {SETTING(output.planes)},
                read_planes,

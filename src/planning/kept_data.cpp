@@ -1,8 +1,10 @@
 #include "planning/kept_data.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "case/expected_dt.hpp"
+#include "case/snapshot_times.hpp"
 
 namespace millrace::inline planning {
 namespace {
@@ -35,9 +37,15 @@ double recorded_bytes_per_step(const OutputSettings& output, const Box& cells) {
 }
 
 Index count_snapshots(const Case& settings) {
-  return std::ranges::count_if(settings.output.snapshot_times, [&](double time) {
-    return time <= settings.time.end_time.value_or(time);
-  });
+  constexpr double kBeyondAnyDisk = 1e6;  // and few enough that their bytes fit an Index
+  const double steps = expected_steps(settings);
+  const OutputSettings& output = settings.output;
+  // Where the end is only an estimate, every listed time counts.
+  const double last_listed = output.snapshot_times.empty() ? 0 : output.snapshot_times.back();
+  const double end =
+      settings.time.end_time.value_or(std::max(steps * expected_dt(settings), last_listed));
+  return static_cast<Index>(
+      std::min({count_snapshot_times(output, -1, end), std::ceil(steps), kBeyondAnyDisk}));
 }
 
 double copies_among(Index workers) {

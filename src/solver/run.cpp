@@ -4,6 +4,7 @@
 
 #include "analysis/perturbed.hpp"
 #include "analysis/regrid.hpp"
+#include "case/snapshot_times.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
 #include "solver/new_realisation.hpp"
@@ -139,8 +140,7 @@ bool Run::at_end() const {
 bool Run::pass_snapshot_times() {
   const double now = simulation_.flow().time;
   const double before = std::exchange(passed_time_, now);
-  return std::ranges::any_of(settings_.output.snapshot_times,
-                             [&](double time) { return before < time && time <= now; });
+  return count_snapshot_times(settings_.output, before, now) > 0;
 }
 
 bool Run::at_periodic_save() const {

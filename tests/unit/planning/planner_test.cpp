@@ -103,6 +103,7 @@ TEST(Planner, TheDiskItAsksForHoldsEveryPlaneProbeAndSnapshot) {
   EXPECT_GT(disks_for({.snapshot_times = {1, 2}}), bare + kCopies * 2 * 64 * 64 * 64 * 32);
   settings.time = {.end_time = 0.5};
   EXPECT_EQ(disks_for({.snapshot_times = {1, 2}}), bare);
+  EXPECT_EQ(disks_for({.snapshot_interval = 0.2}), disks_for({.snapshot_times = {0.2, 0.4}}));
 }
 
 TEST(Planner, WarnsOfACoarseGridOnly) {

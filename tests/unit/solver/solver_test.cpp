@@ -115,6 +115,13 @@ TEST_F(Solver, EachSnapshotIsTakenAtTheFirstStepAtOrPastItsTime) {
   EXPECT_FALSE(workers->notices[2].snapshot);
 }
 
+TEST_F(Solver, RegularSnapshotsJoinTheListedOnesAndSurviveRounding) {
+  settings().time.dt = 0.01;
+  settings().output = {.snapshot_times = {0.045}, .snapshot_interval = 0.06, .snapshot_start = 0};
+  settings().checkpoint.every_steps = 1000;
+  EXPECT_THAT(saved_steps(*run()), ElementsAre(1, 5, 6, 12, 18, 20));
+}
+
 TEST_F(Solver, SavesByTheClockAndStopsWhenTold) {
   settings().time.steps = Step(1'000'000'000);
   settings().checkpoint.every_seconds = 0.01;

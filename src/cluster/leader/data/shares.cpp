@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "case/snapshot_times.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "planning/kept_data.hpp"
 #include "saving/copy.hpp"
@@ -69,11 +70,11 @@ double coming_bytes(const Job& job, double save_bytes) {
   if (settings.time.end_time && last.dt > 0)
     ahead = std::min(ahead, (*settings.time.end_time - last.time) / last.dt);
   const double steps = static_cast<double>(last.step - job.progress().saved()) + ahead;
-  const auto snapshots = std::ranges::count_if(settings.output.snapshot_times, [&](double time) {
-    return job.progress().saved_row.time < time && time <= last.time + ahead * last.dt;
-  });
+  const double snapshots =
+      std::min(steps, count_snapshot_times(settings.output, job.progress().saved_row.time,
+                                           last.time + ahead * last.dt));
   return steps * recorded_bytes_per_step(settings.output, settings.grid.cells()) +
-         static_cast<double>(snapshots) * save_bytes;
+         snapshots * save_bytes;
 }
 
 double on_host(const BytesByHost& bytes, std::string_view host) {
