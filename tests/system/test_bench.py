@@ -87,7 +87,8 @@ def test_a_start_file_is_repeated_to_fill_a_larger_box(case, tmp_path):
 
 
 def test_two_levels_send_fewer_messages_for_the_same_bits(case):
-    options = (case(), "--layout", "1x7", "--pressure", "transpose4", "--exchange")
+    wide = {"size": [6.283, 2.0, 3.142], "cells": [16, 24, 28]}
+    options = (case(grid=wide), "--layout", "1x7", "--pressure", "transpose4", "--exchange")
     direct, two_level = bench(*options, "direct"), bench(*options, "two-level")
     assert two_level["last_row"] == direct["last_row"]
     assert two_level["messages_sent"]["mean"] < direct["messages_sent"]["mean"]

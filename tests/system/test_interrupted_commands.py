@@ -135,6 +135,7 @@ def write_large_start(path, phase):
         for name in "uvw":
             file.create_dataset(name, (ny + (name == "v"), nz, nx), "f4")
         file["u"][:] = np.broadcast_to(1.5 * (1 - y**2)[:, None, None], (ny, nz, nx))
+        file["v"][:] = 0
         file["w"][:] = np.broadcast_to(np.sin(9 * y[:, None, None] + x + phase), (ny, nz, nx))
 
 

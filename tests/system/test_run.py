@@ -96,11 +96,16 @@ def test_running_a_finished_case_again_restores_its_results(case, out):
 
 
 def test_a_second_run_may_use_fewer_workers_or_more(case, out, tmp_path):
-    for steps, workers in ((10, 4), (20, 1), (40, 5)):
+    for steps, workers in ((10, 4), (20, 1), (40, 6)):
         millrace("run", case(time={"steps": steps}), "--out", out, "--workers", workers)
         assert np.prod(read_summary(out)["layout"]) == workers
     millrace("run", case(), "--out", tmp_path / "whole")
     assert np.abs(field(out) - field(tmp_path / "whole")).max() < 1e-10
+
+
+def test_a_grid_too_small_for_all_its_workers_steps_on_fewer(case, out):
+    millrace("run", case(), "--out", out, "--workers", 5)
+    assert np.prod(read_summary(out)["layout"]) == 4
 
 
 def test_a_second_run_may_not_change_the_flow(case, out):

@@ -37,7 +37,7 @@ TEST(Queue, SmallJobsFillTheGapButGiveItBackWithoutLosingSteps) {
 TEST(Queue, ALargeJobWithAPrimeCountLeavesASpareAndUsesIt) {
   World world(17, 1);
   Case settings = small_case(17, 1'000'000);
-  settings.grid = {6, 3, 1024, 256, tanh_faces(256, 0)};
+  settings.grid = {6, 3, 512, 512, tanh_faces(256, 0)};
   world.machines.seconds_per_cell = 4.0 / settings.grid.points();
   const JobId job = world.submit(settings);
   world.run_for(60);

@@ -523,7 +523,7 @@ TEST(Scale, OrdersGrowOnlyWithARowAndAColumn) {
   const auto largest_orders = [](Index side) {
     World world(side * side, 1);
     Case settings = small_case(side * side, 1000);
-    settings.grid = {6, 3, 16, 16 * side, tanh_faces(16 * side, 0)};
+    settings.grid = {6, 3, 16 * side, 16 * side, tanh_faces(16, 0)};
     settings.resources.layout = {side, side};
     const JobId job = world.submit(settings);
     world.run_until([&] { return world.seen[job].saved_step > 0; }, 30);

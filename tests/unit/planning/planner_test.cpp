@@ -44,7 +44,7 @@ TEST(Planner, KeepsWhatTheCasePins) {
 }
 
 TEST(Planner, PrefersFewerWorkersToAPrimeCount) {
-  Case settings = case_of(1088, 256, 256);
+  Case settings = case_of(544, 256, 512);
   EXPECT_EQ(wanted_workers(settings, 17), 16);
   settings.resources.workers = 17;
   EXPECT_EQ(wanted_workers(settings, 17), 17);
