@@ -17,6 +17,7 @@ from cluster import Cluster, millrace, wait_until, write_case
 
 STORED = Path(__file__).parent / "stored"
 LEFT_OUT = {"coordinator.key", "coordinator.pem", "administrator.sha256", "logs", "etcd.log"}
+KEPT_OF_REFERENCE = {"diagnostics.csv", "final.h5", "statistics.h5", "probes.h5", "planes"}
 GRID = {"size": [6.283, 2.0, 3.142], "cells": [12, 16, 8], "stretch": 1.8}
 
 
@@ -25,7 +26,8 @@ def write_run_case(path, steps):
         path, grid=GRID, time={"steps": steps, "dt": 0.02}, statistics={"every_steps": 2},
         resources={"layout": [2, 2]},
         output={"snapshot_times": [0.3], "probes": [[1.0, -0.5, 0.5], [5.0, 0.7, 2.5]],
-                "planes": [{"normal": axis, "position": 0.5, "every_steps": 20} for axis in "xyz"]})
+                "planes": [{"normal": axis, "position": 0.5, "every_steps": 20}
+                           for axis in "xyz"]})
 
 
 def store(folder):
@@ -38,7 +40,7 @@ def store(folder):
         # Job 1 is a finished `run`. The reference says where twice as many steps lead.
         millrace("run", write_run_case(folder / "long.toml", 80), "--out", folder / "reference")
         for path in (folder / "reference").iterdir():
-            if path.name not in ("diagnostics.csv", "final.h5", "statistics.h5"):
+            if path.name not in KEPT_OF_REFERENCE:
                 subprocess.run(["rm", "-r", path], check=True)
         millrace("run", write_run_case(folder / "short.toml", 40), "--out", folder / "run")
 

@@ -146,7 +146,7 @@ def test_statistics_agree_with_the_diagnostics_and_across_units_and_formats(resu
                                load(path, "budgets/k").production)
     with open(results / "statistics.csv") as file:
         rows = list(csv.DictReader(file))
-    assert [float(row["uu_error"]) for row in rows] == list(load(path, "errors").uu.values)
+    np.testing.assert_array_equal([float(row["uu_error"]) for row in rows], load(path, "errors").uu)
     assert [float(row["flatness_w"]) for row in rows] == list(load(path, "flatness").w.values)
 
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import shutil
 import tarfile
 
@@ -15,6 +16,8 @@ from store_a_release import STORED
 RUN, PAUSED, CUT_OFF, QUEUED = "1", "2", "3", "4"
 # These are round-off, or a small difference of large terms, so another build need not repeat them.
 NOISY_COLUMNS = "max_divergence", "energy_residual"
+# 0.1.0 formed these wrongly from the stored sums, or gave errors for runs too short to have any.
+CORRECTED = re.compile(r"errors/|(flatness|skewness)/v$|/(dissipation|viscous_diffusion)$")
 
 
 @pytest.fixture(params=sorted(STORED.iterdir()), ids=lambda path: path.name)
@@ -40,7 +43,7 @@ def datasets(path):
 def assert_holds(path, old_path, tolerance, names=None):
     new, old = datasets(path), datasets(old_path)
     assert old
-    for name in names or old:
+    for name in names or [name for name in old if not CORRECTED.search(name)]:
         scale = np.nanmax(np.abs(old[name]), initial=1)
         np.testing.assert_allclose(new[name], old[name], 0, tolerance * scale, err_msg=name)
 
@@ -61,6 +64,9 @@ def test_a_stored_job_exports_what_it_did(stored, lost_worker):
     assert len(files) == 7
     for file in files:
         assert_holds(new / file, old / file, 1e-11 if file.name == "statistics.h5" else 0)
+    viscous = [sum(datasets(folder / "statistics.h5")[f"budgets/k/{term}"]
+                   for term in ("dissipation", "viscous_diffusion")) for folder in (new, old)]
+    np.testing.assert_allclose(*viscous, 0, 1e-12)
     assert [{name: row[name] for name in was} for row, was in zip(read_rows(new), read_rows(old))] \
         == read_rows(old)
     for key in "state", "steps", "time", "case", "layout":
@@ -79,11 +85,16 @@ def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
     for name in reference[0]:
         assert [row[name] for row in rows[:40]] == [row[name] for row in before]
         if name not in NOISY_COLUMNS:
-            assert [row[name] for row in rows] == pytest.approx([row[name] for row in reference])
-    assert_holds(stored / "run" / "final.h5", stored / "reference" / "final.h5", 1e-9)
-    assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 1e-9,
+            assert [row[name] for row in rows] == pytest.approx(
+                [row[name] for row in reference], rel=1e-4)
+    # The two releases' steps differ by their errors in time.
+    assert_holds(stored / "run" / "final.h5", stored / "reference" / "final.h5", 1e-5)
+    assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 1e-6,
                  ["u_mean", "uu", "vv", "ww", "uv", "spectra/x/uu", "budgets/k/production"])
-    assert len(datasets(stored / "run" / "probes.h5")["step"]) == 80
+    for file in "probes.h5", "planes/x_1.h5", "planes/y_1.h5", "planes/z_1.h5":
+        assert_holds(stored / "run" / file, stored / "reference" / file, 1e-5)
+    assert [path.name for path in (stored / "run" / "snapshots").glob("*.h5")] == [
+        "step_000000015.h5"]
 
 
 def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored):
@@ -95,6 +106,9 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored):
     assert ada.status(CUT_OFF)["step"] >= was[CUT_OFF]["step"]
     ada.command("resume", PAUSED, status=2)  # it is not hers
     Cluster(stored / "run" / "cluster").command("resume", PAUSED)
+    # Only its own release could compute the steps that were shown after its save.
+    assert "--new-realisation" in ada.wait_for(CUT_OFF, "paused")["reason"]
+    ada.command("resume", CUT_OFF, "--new-realisation")
 
     for job, steps in (PAUSED, 600), (CUT_OFF, 1500), (QUEUED, 10):
         rows = ada.watch(job)
@@ -106,6 +120,10 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored):
         stress = [row["wall_stress"] for row in rows]
         assert stress[51:] == pytest.approx(stress[50:-1], rel=0.05)
 
+    # It was pinned to 1 x 4 pencils in y and z, and 8 cells in z are too few for 4 upright ones.
+    assert ada.status(QUEUED)["layout"] == [2, 2]
+    text = (stored / "queued.toml").read_text()
+    (stored / "queued.toml").write_text(text.replace("[1, 4]", "[2, 2]"))
     # The stored upload, and a new one of the file that it came from, are the same field.
     assert ada.submit(stored / "queued.toml") == "5"
     assert [row["turbulent_energy"] for row in ada.watch("5")] == pytest.approx(
