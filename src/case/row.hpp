@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -24,13 +26,22 @@ struct Row {
   double max_divergence = 0;
   double dissipation = 0;
   double energy_residual = 0;  // of the kinetic energy's budget over the step
+  // The columns that only some cases have, such as a scalar's. They follow the others, by name.
+  std::map<std::string, double, std::less<>> extra;
+
+  // Any column but `step`. One that the row lacks is added to `extra`.
+  double& operator[](std::string_view name);
+  // These two leave out `step`.
+  Index columns() const;
+  template <class Visit>
+  void for_each_column(const Visit& visit) const;
 
   // Equal for rows with the same bits.
-  std::uint64_t hash() const { return checksum(bytes_of(std::span(this, 1))); }
+  std::uint64_t hash() const;
   bool operator==(const Row&) const = default;
 };
 
-// The columns after `step`, in the order in which they are stored and shown.
+// The columns that every row has after `step`, in the order in which they are shown.
 inline constexpr std::array<std::pair<std::string_view, double Row::*>, 11> kRowColumns{{
     {"time", &Row::time},
     {"dt", &Row::dt},
@@ -44,6 +55,14 @@ inline constexpr std::array<std::pair<std::string_view, double Row::*>, 11> kRow
     {"dissipation", &Row::dissipation},
     {"energy_residual", &Row::energy_residual},
 }};
+
+inline Index Row::columns() const { return std::ssize(kRowColumns) + std::ssize(extra); }
+
+template <class Visit>
+void Row::for_each_column(const Visit& visit) const {
+  for (const auto& [name, column] : kRowColumns) visit(name, this->*column);
+  for (const auto& [name, value] : extra) visit(std::string_view(name), value);
+}
 
 MILLRACE_HAS_JSON(Row);
 

@@ -15,11 +15,11 @@ struct WatchOptions {
 // `step` first, and every other value written so that it reads back as the same double.
 std::string json_line(const Row& row) {
   std::string line = fmt::format("{{\"step\":{}", row.step);
-  for (const auto& [name, column] : kRowColumns) {
-    const std::string number = fmt::to_string(row.*column);
+  row.for_each_column([&](std::string_view name, double value) {
+    const std::string number = fmt::to_string(value);
     line.append(",\"").append(name).append("\":").append(number);
     if (number.find_first_of(".e") == std::string::npos) line += ".0";
-  }
+  });
   return line + "}\n";
 }
 

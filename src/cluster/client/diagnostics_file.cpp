@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
+#include <fstream>
 
 #include "base/error.hpp"
 #include "files/export/breaks.hpp"
@@ -14,6 +16,13 @@ namespace {
 
 constexpr std::size_t kFlushBytes = 1 << 20;
 constexpr int kDecimals = 16;  // after the first of 17 significant digits
+
+void append_number(std::string& line, double number) {
+  std::array<char, 32> text{','};
+  const auto written = std::to_chars(text.data() + 1, text.data() + text.size(), number,
+                                     std::chars_format::scientific, kDecimals);
+  line.append(text.data(), written.ptr);
+}
 
 }  // namespace
 
@@ -28,17 +37,36 @@ DiagnosticsFile::DiagnosticsFile(const Path& path, std::vector<Break> breaks)
 }
 
 void DiagnosticsFile::add(const Row& row) {
+  for (const auto& [name, value] : row.extra)
+    if (std::ranges::find(extra_, name) == extra_.end()) add_column(name);
+  has_rows_ = true;
   pending_ += std::to_string(row.step.value);
-  for (const auto& column : kRowColumns) {
-    std::array<char, 32> text{','};
-    const auto written =
-        std::to_chars(text.data() + 1, text.data() + text.size(), row.*column.second,
-                      std::chars_format::scientific, kDecimals);
-    pending_.append(text.data(), written.ptr);
-  }
+  for (const auto& column : kRowColumns) append_number(pending_, row.*column.second);
   if (!breaks_.empty()) pending_ += fmt::format(",{}", realisation_at(breaks_, row.step));
+  for (const std::string& name : extra_) {
+    const auto found = row.extra.find(name);
+    append_number(pending_, found != row.extra.end() ? found->second : NAN);
+  }
   pending_ += '\n';
   if (pending_.size() >= kFlushBytes) flush();
+}
+
+// After the first row this means writing the file again, as when a newer build takes a job over.
+void DiagnosticsFile::add_column(const std::string& name) {
+  extra_.push_back(name);
+  if (!has_rows_) return void(pending_.insert(pending_.size() - 1, "," + name));
+  trim();
+  const Path path = file_.path(), wider = Path(path) += ".part";
+  std::ifstream from(path);
+  std::ofstream to(wider);
+  std::string added = name;
+  for (std::string line; std::getline(from, line); added = "nan")
+    to << line << ',' << added << '\n';
+  to.close();
+  if (!from.eof() || !to) fail("cannot add the column {} to {}", name, path.string());
+  std::filesystem::rename(wider, path);
+  file_ = File(path, O_RDWR);
+  right_ = size_ = file_.size();
 }
 
 void DiagnosticsFile::flush() {

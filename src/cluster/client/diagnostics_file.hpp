@@ -11,6 +11,7 @@ namespace millrace::inline client {
 
 // Given a job's rows from step 1, makes the file say exactly those. Whatever it already says
 // rightly is left untouched, so a torn file is mended without its readers seeing rows vanish.
+// A row has `nan` in any column that it lacks.
 class DiagnosticsFile {
  public:
   // With `breaks`, each row also says which realisation it is of.
@@ -23,9 +24,12 @@ class DiagnosticsFile {
   void sync() { file_.sync(); }
 
  private:
+  void add_column(const std::string& name);
   void cut_at(Index size);
 
   std::vector<Break> breaks_;
+  std::vector<std::string> extra_;  // in the order in which they first appeared
+  bool has_rows_ = false;
   File file_;
   Index size_;
   Index right_ = 0;  // bytes known to be right

@@ -1,6 +1,7 @@
 #include "cluster/client/row_stream.hpp"
 
 #include "base/json.hpp"
+#include "case/packed_rows.hpp"
 
 namespace millrace::inline client {
 namespace {
@@ -17,14 +18,12 @@ RowStream::RowStream(Client& client, const std::string& job, Step first)
     : client_(client), path_(job_path(job)), wanted_(std::max(first, Step(1))) {}
 
 std::span<const Row> RowStream::next(double wait_seconds) {
-  const std::string path = fmt::format("{}/rows?format=binary&from={}&limit={}&wait={}", path_,
-                                       wanted_, kRowsInAnAnswer, wait_seconds);
+  const std::string path = fmt::format("{}/rows?format=binary&columns=all&from={}&limit={}&wait={}",
+                                       path_, wanted_, kRowsInAnAnswer, wait_seconds);
   const Json answer = parse_cbor(
       bytes_of(client_.send({.method = "GET", .path = path, .work_seconds = wait_seconds})));
-  const Bytes& packed = answer.at("rows").get_binary();
-  rows_.resize(packed.size() / sizeof(Row));
-  const auto into = writable_bytes_of(std::span(rows_));
-  std::copy_n(packed.begin(), into.size(), into.begin());
+  rows_.clear();
+  unpack_rows(answer.at("rows").get_binary(), rows_);
   for (const Row& row : rows_) {
     if (row.step != wanted_) fail("the cluster sent step {} in place of {}", row.step, wanted_);
     ++wanted_;

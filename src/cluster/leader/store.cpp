@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMostEntries = 40 - Timeline::kEntries;
 constexpr std::size_t kMostEntriesOfOneJob = 6;  // progress, spec, attempt, two manifests, rows
-constexpr Index kMostRows = 5000;
+constexpr Index kMostValues = 55'000;            // in rows
 
 std::string key(std::string_view prefix, const JobId& job) { return std::string(prefix) + job; }
 
@@ -65,7 +65,7 @@ void load(Cluster& cluster, const StoredState& stored) {
 std::optional<Batch> Writer::next_batch() {
   if (in_flight_ || cluster_.touched.empty()) return std::nullopt;
   Batch batch;
-  rows_left_ = kMostRows;
+  values_left_ = kMostValues;
   const auto entries = [&] {
     return batch.records.size() + batch.files.size() + batch.logs.size();
   };
@@ -111,8 +111,7 @@ bool Writer::write(const JobId& id, Batch& batch) {
   if (job == nullptr) return true;
   if (job->deleted) return erase(*job, batch), true;
 
-  LogChange change{.job = id, .append = job->log.unwritten(rows_left_)};
-  rows_left_ -= std::ssize(change.append);
+  LogChange change{.job = id, .append = job->log.unwritten(values_left_)};
   const Step logged = job->log.durable() + std::ssize(change.append);
   const JobRecord before = job->durable.value_or(JobRecord{});
   // A save, or the job's end, must never be durable before the rows that lead up to it.

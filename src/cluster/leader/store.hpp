@@ -34,7 +34,7 @@ class Writer {
   Timeline& timeline_;
   bool in_flight_ = false;
   std::vector<std::function<void()>> effects_;  // of that batch
-  Index rows_left_ = 0;
+  Index values_left_ = 0;
   Index written_through_ = 0;
   Index durable_through_ = 0;
 };

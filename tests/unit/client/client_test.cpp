@@ -19,6 +19,19 @@ void write_rows(const Path& path, Index count) {
   file.trim();
 }
 
+TEST(DiagnosticsFile, RowsThatLackAColumnHaveNanInIt) {
+  const TemporaryFolder folder;
+  DiagnosticsFile file(folder.path() / "rows.csv");
+  file.add({.step = Step(1), .extra = {{"top", 1}}});
+  file.flush();
+  file.add({.step = Step(2), .extra = {{"heat", 2}}});
+  file.trim();
+  const std::string text = read_file(folder.path() / "rows.csv");
+  EXPECT_NE(text.find(",energy_residual,top,heat\n1,"), std::string::npos);
+  EXPECT_NE(text.find(",1.0000000000000000e+00,nan\n2,"), std::string::npos);
+  EXPECT_TRUE(text.ends_with(",nan,2.0000000000000000e+00\n"));
+}
+
 TEST(DiagnosticsFile, AnyDamageIsMended) {
   const TemporaryFolder folder;
   const Path path = folder.path() / "diagnostics.csv";

@@ -16,6 +16,9 @@ std::vector<Row> rows_between(Index first, Index last) {
   std::vector<Row> rows;
   for (Index step = first; step <= last; ++step)
     rows.push_back({.step = Step(step), .time = 0.1 * static_cast<double>(step)});
+  // A job may gain a column.
+  for (Row& row : rows)
+    if (row.step > Step(3)) row["heat"] = row.time + 1;
   return rows;
 }
 

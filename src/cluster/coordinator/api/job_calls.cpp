@@ -1,4 +1,5 @@
 #include "case/case_file.hpp"
+#include "case/packed_rows.hpp"
 #include "cluster/coordinator/api/call.hpp"
 
 namespace millrace::coordinator {
@@ -107,8 +108,10 @@ HttpResponse show_rows(const Call& call) {
     answer["rows"] = rows;
     return json_response(answer);
   }
-  const ByteView packed = bytes_of(std::span(rows));
-  answer["rows"] = Json::binary(Bytes(packed.begin(), packed.end()));
+  const bool has_all = call.request.query.contains("columns");
+  if (has_all && call.request.query.find("columns")->second != "all")
+    throw HttpError(400, "columns can only be all");
+  answer["rows"] = Json::binary(has_all ? pack_rows(rows) : pack_plain_rows(rows));
   return cbor_response(answer);
 }
 

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
-#include <cstring>
+#include "case/packed_rows.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -18,18 +17,7 @@ const std::string kSegments = std::string(kReferencePrefix) + "rows/";
 const std::string kTails = "tail/";
 const std::string kSaved = "saved/";
 
-// Rows are stored as they lie in memory, so another column means another store format.
-static_assert(sizeof(Row) == 96 && std::endian::native == std::endian::little);
-
-std::string pack(const std::vector<Row>& rows) {
-  return std::string(text_of(bytes_of(std::span(rows))));
-}
-
-void append_unpacked(std::vector<Row>& rows, std::string_view packed) {
-  const std::size_t count = packed.size() / sizeof(Row);
-  rows.resize(rows.size() + count);
-  std::memcpy(std::span(rows).last(count).data(), packed.data(), count * sizeof(Row));
-}
+std::string pack(const std::vector<Row>& rows) { return std::string(text_of(pack_rows(rows))); }
 
 std::string key_for(const std::string& prefix, const JobId& job, Step step) {
   return fmt::format("{}{}/{:018}", prefix, job, step.value);
@@ -50,7 +38,7 @@ std::map<JobId, std::vector<Row>> RowLog::load(EtcdClient& etcd) {
   for (const auto& [key, packed] : etcd.list(kTails)) {
     const JobId job = split_key(key).first;
     Log& log = logs_[job];
-    append_unpacked(log.tail, packed);
+    unpack_rows(bytes_of(packed), log.tail);
     ++log.tail_keys;
     log.appended = monotonic_seconds();
     with_tails_.insert(job);
@@ -157,7 +145,7 @@ std::vector<Row> RowLog::run_around(const JobId& job, Step step) const {
     lock.unlock();
     try {
       std::vector<Row> rows;
-      append_unpacked(rows, files_.read(name));
+      unpack_rows(bytes_of(files_.read(name)), rows);
       return rows;
     } catch (const FileLost&) {
       // A longer segment may have replaced it meanwhile.

@@ -11,9 +11,11 @@ Log::Log(const Row& saved, std::span<const Row> rows) : rows_{saved} {
   durable_ = end();
 }
 
-std::vector<Row> Log::unwritten(Index most) const {
-  const auto first = rows_.end() - (end() - durable_);
-  return {first, first + std::min(most, end() - durable_)};
+std::vector<Row> Log::unwritten(Index& values_left) const {
+  std::vector<Row> rows;
+  for (Step step = durable_ + 1; step <= end() && values_left > 0; ++step)
+    values_left -= rows.emplace_back(at(step)).columns();
+  return rows;
 }
 
 void Log::on_durable(Step logged, Step saved) {
@@ -22,8 +24,9 @@ void Log::on_durable(Step logged, Step saved) {
 }
 
 bool is_finite(const Row& row) {
-  return std::all_of(kRowColumns.begin(), kRowColumns.end(),
-                     [&](const auto& column) { return std::isfinite(row.*column.second); });
+  bool finite = true;
+  row.for_each_column([&](std::string_view, double value) { finite &= std::isfinite(value); });
+  return finite;
 }
 
 }  // namespace millrace::leader

@@ -22,8 +22,8 @@ class Log {
   Step durable() const { return durable_; }
 
   void append(const Row& row) { rows_.push_back(row); }
-  // The first rows that are not durable.
-  std::vector<Row> unwritten(Index most) const;
+  // The first rows that are not durable. Their values count against `values_left`.
+  std::vector<Row> unwritten(Index& values_left) const;
   void on_durable(Step logged, Step saved);
 
  private:

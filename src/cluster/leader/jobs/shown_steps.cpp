@@ -14,6 +14,9 @@ bool is_close(const Row& a, const Row& b, double bulk_velocity) {
   const auto close = [floor = kSmallValue * bulk_velocity * bulk_velocity](double x, double y) {
     return std::abs(x - y) <= kRowTolerance * std::max({std::abs(x), std::abs(y), floor});
   };
+  for (const auto& [name, value] : a.extra)
+    if (const double* const other = find(b.extra, name); other && !close(value, *other))
+      return false;
   return std::ranges::all_of(kRowColumns, [&](const auto& column) {
     // These two are differences of nearly equal sums, in which round-off is magnified.
     return column.second == &Row::max_divergence || column.second == &Row::energy_residual ||
