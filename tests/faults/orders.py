@@ -82,7 +82,8 @@ def a_worker_serves_one_job(history: History) -> Findings:
         for status in job.statuses:
             # Each client's record leaves out the names while they stay the same.
             names = machines[status["via"]] = status.get("nodes", machines.get(status["via"], []))
-            if len(set(names)) < len(names):
+            # Only a job that is catching up has several ranks on a machine, and it says how few.
+            if len(set(names)) < min(len(names), status["workers"]):
                 yield f"{job.name} has a worker twice: {names}"
             for name in names if status["state"] == "running" else []:
                 seen[name, status["attempt"]].append(status)

@@ -1,5 +1,6 @@
 #include "leader/store_model.hpp"
 
+#include "case/packed_rows.hpp"
 #include "cluster/leader/jobs/log.hpp"
 #include "cluster/leader/records.hpp"
 
@@ -94,7 +95,7 @@ Index Store::bytes() const {
   Index total = 0;
   for (const auto* entries : {&state.records, &state.files})
     for (const auto& [key, value] : *entries) total += std::ssize(key) + std::ssize(value);
-  for (const auto& [job, rows] : state.unsaved_rows) total += std::ssize(bytes_of(std::span(rows)));
+  for (const auto& [job, rows] : state.unsaved_rows) total += std::ssize(pack_rows(rows));
   return total;
 }
 
