@@ -66,7 +66,7 @@ struct Worker {
 
 struct PendingSave {
   double since = 0;
-  double begun_after = 0;  // a date
+  double begun_after = 0;  // a steady date
   std::optional<SaveNotice> notice;
   std::map<Rank, ShardRecord> shards;  // those whose every copy is durable
   std::map<Rank, ShardRecord> records;
@@ -214,8 +214,9 @@ struct NumericOrder {
 struct Cluster {
   Index term = 0;
   MachineFigures machine;
-  double now = 0;   // seconds for which this leader has been awake
-  double date = 0;  // seconds since 1970
+  double now = 0;        // seconds for which this leader has been awake
+  double date = 0;       // seconds since 1970, by this leader's clock
+  double clock_lag = 0;  // behind the latest steady date that an earlier leader stored
 
   std::map<NodeName, Worker> workers;
   std::map<JobId, Job, NumericOrder> jobs;
@@ -242,6 +243,9 @@ struct Cluster {
   std::set<RecordId> is_touched;
   Index touches = 0;
   std::set<NodeName> to_order;
+
+  // Unlike `date` it never falls, whatever is done to the coordinators' clocks.
+  double steady_date() const { return date + clock_lag; }
 
   // For changes that are frequent on a large cluster, and of little harm if they are lost.
   void touch_roster_within(double seconds) { roster_due = std::min(roster_due, now + seconds); }

@@ -8,6 +8,7 @@
 #include "cluster/leader/jobs/failures.hpp"
 #include "cluster/leader/jobs/queue.hpp"
 #include "cluster/leader/jobs/requests.hpp"
+#include "cluster/leader/jobs/usage.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 #include "cluster/leader/orders.hpp"
@@ -24,7 +25,7 @@ namespace {
 constexpr double kLongestGapSeconds = 1;
 constexpr double kRoundSeconds = 1;
 constexpr double kScheduleGapSeconds = 50e-6;  // for each worker and job
-constexpr double kLedgerSeconds = 10;
+constexpr double kLedgerSeconds = 2;
 // In one output. Each takes time in proportion to its job, and nobody else is served meanwhile.
 constexpr Index kMostAssignments = 500;
 
@@ -35,6 +36,7 @@ void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& re
     take_damage(cluster, report.status.damage);
   if (report.rank == Rank(0) && report.status.seconds_per_step > 0)
     job->seconds_per_step = report.status.seconds_per_step;
+  if (report.rank == Rank(0)) charge_up_to(cluster, *job, report.seconds);
   if (report.rank == Rank(0)) take_rows(cluster, *job, report.rows);
   if (job->run) take_save_report(cluster, *job, report);
   commit_ready_save(cluster, *job);

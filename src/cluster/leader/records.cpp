@@ -7,15 +7,15 @@ namespace millrace::leader {
 
 constexpr Index kFormat = 1;
 
-MILLRACE_JSON(JobSpec, user, request_id, file_name, case_text, settings, wanted, fewest, start,
-              submitted, revision, left_over)
+MILLRACE_JSON(JobSpec, user, request_id, request_sum, file_name, case_text, settings, wanted,
+              fewest, start, submitted, revision, left_over)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
 MILLRACE_JSON(Member, name, boot_id, mesh)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
-MILLRACE_JSON(AttemptRecord, layout, members, arithmetic, revision, from, replay_to, overtook,
-              lineages, history, shown_by)
+MILLRACE_JSON(AttemptRecord, began, layout, members, arithmetic, revision, from, replay_to,
+              overtook, lineages, history, shown_by)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -28,7 +28,8 @@ MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad)
 MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_until, times_slow, damaged,
               speed, down_since)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
-MILLRACE_JSON(Ledger, next_job, usage, deletions)
+MILLRACE_JSON(Charge, attempt, seconds)
+MILLRACE_JSON(Ledger, next_job, usage, charges, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,
@@ -75,6 +76,8 @@ T unpack(ByteView bytes) {
   T record = stored.at("record").get<T>();
   if constexpr (std::is_same_v<T, JobSpec>)
     record.settings = read_stored_case(stored.at("record").at("settings"), record.case_text);
+  if constexpr (std::is_same_v<T, AttemptRecord>)
+    if (record.began == 0 && !record.history.empty()) record.began = record.history.back().date;
   return record;
 }
 

@@ -13,10 +13,14 @@
 
 namespace millrace::leader {
 
+// In bytes, of a file's name, or of an id that a client chooses.
+inline constexpr std::size_t kLongestLabel = 256;
+
 // What the user asked for.
 struct JobSpec {
   std::string user;
   std::string request_id;
+  std::optional<std::uint64_t> request_sum;  // of what was first submitted under that id
   std::string file_name;
   std::string case_text;
   Case settings;
@@ -72,6 +76,7 @@ struct AttemptRecord {
   std::vector<Member> members;  // by rank; a machine has several only while the job catches up
   Arithmetic arithmetic;
   Index revision = 0;  // of the spec that it was started with
+  double began = 0;    // a steady date
   Step from;           // the save that it began at
   Step replay_to;      // the end of the log when it began
   JobId overtook;      // the waiting job that it was backfilled past
@@ -144,9 +149,9 @@ struct DatasetRecord {
 struct WorkerRecord {
   WorkerInfo info;
   bool down = false;
-  double down_since = 0;  // a date
+  double down_since = 0;  // a steady date
   bool drained = false;
-  double restarted = 0;   // the date when it was last found with a new process or disk
+  double restarted = 0;   // the steady date when it was last found with a new process or disk
   std::string slow;       // the resource by which it last held a job back
   double slow_until = 0;  // the date when it is to be tried again
   Index times_slow = 0;
@@ -159,9 +164,16 @@ struct Usage {
   double recent_seconds = 0;  // the same, fading with age
 };
 
+// How much of a live attempt's time its user has been charged for.
+struct Charge {
+  Attempt attempt;
+  double seconds = 0;
+};
+
 struct Ledger {
   Index next_job = 1;
   std::map<std::string, Usage> usage;
+  std::map<JobId, Charge> charges;
   std::vector<std::uint64_t> deletions;  // checksums of the latest requests that deleted a job
 };
 

@@ -45,6 +45,18 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, Byte
   adopt(cluster, job);
 }
 
+// Such dates decide whether a worker restarted before a save or after it, so order matters most.
+void outrun_stored_dates(Cluster& cluster) {
+  const auto outrun = [&](double date) {
+    constexpr double kMarginSeconds = 1e-3;
+    if (date > cluster.steady_date()) cluster.clock_lag = date - cluster.date + kMarginSeconds;
+  };
+  for (const auto& [name, worker] : cluster.workers)
+    outrun(std::max(worker.record.restarted, worker.record.down_since));
+  for (const auto& [id, job] : cluster.jobs)
+    if (job.next.attempt) outrun(job.next.attempt->began);
+}
+
 }  // namespace
 
 void load(Cluster& cluster, const StoredState& stored) {
@@ -60,6 +72,7 @@ void load(Cluster& cluster, const StoredState& stored) {
   for (const auto& [name, bytes] : stored.records)
     if (name.starts_with(kProgressPrefix))
       load_job(cluster, stored, name.substr(kProgressPrefix.size()), bytes);
+  outrun_stored_dates(cluster);
 }
 
 std::optional<Batch> Writer::next_batch() {

@@ -27,7 +27,7 @@ Json summary_view(const Job& job) {
   view["job"] = job.id;
   view["name"] = spec->settings.name;
   view["user"] = spec->user;
-  view["file_name"] = spec->file_name;
+  view["file_name"] = spec->file_name.substr(0, kLongestLabel);
   view["reason"] = progress.reason;
   view["place"] = progress.state == JobState::queued && job.place > 0 ? Json(job.place) : Json();
   view["waits"] = progress.state == JobState::paused && progress.active;

@@ -35,6 +35,7 @@ struct WorkerInfo {
 struct AttemptReport {
   AttemptId id;
   Rank rank;
+  double seconds = 0;  // since the worker took up the attempt
   SolverStatus status;
   // Consecutive. On a new link they start again after the last Directive::logged.
   std::vector<Row> rows;

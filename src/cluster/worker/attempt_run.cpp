@@ -92,7 +92,11 @@ void AttemptRun::retry_failures() {
 }
 
 AttemptReport AttemptRun::report() const {
-  AttemptReport report{.id = id_, .rank = rank_, .status = status_, .notices = notices_};
+  AttemptReport report{.id = id_,
+                       .rank = rank_,
+                       .seconds = monotonic_seconds() - started_at_,
+                       .status = status_,
+                       .notices = notices_};
   const Index rows = std::min(std::ssize(rows_), kRowsPerHeartbeat);
   report.rows.assign(rows_.begin(), rows_.begin() + rows);
   // News of a blow-up must not overtake the rows that lead up to it.

@@ -171,7 +171,7 @@ void Machines::launch(Machine& machine, const Duty& duty) {
   require(!team->started[assignment.rank.value], "a rank of job {} started twice", duty.id.job);
   team->started[assignment.rank.value] = true;
   Solver& solver = machine.solvers.emplace_back(
-      Solver{&machine, team, {.id = duty.id, .rank = assignment.rank}, duty});
+      Solver{&machine, team, {.id = duty.id, .rank = assignment.rank}, duty, now_});
   team->ranks[assignment.rank.value] = &solver;
   machine.has_news = true;
 
@@ -250,6 +250,7 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
     else
       beat.attempt = solver.report;
   }
+  if (beat.attempt) beat.attempt->seconds = now_ - machine.solvers.front().began;
   for (const auto& [id, repair] : machine.repairs)
     if (repair.second) beat.repairs.push_back({id, *repair.second});
   if (std::exchange(machine.inventory_changed, false) || machine.searches ||

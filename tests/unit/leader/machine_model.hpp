@@ -37,6 +37,7 @@ struct Solver {
   std::shared_ptr<Team> team;
   AttemptReport report;
   Duty duty;
+  double began = 0;
   std::map<DatasetId, double> unprotected;  // when to try each shard
 };
 

@@ -82,7 +82,8 @@ void World::freeze_leader(double seconds) {
 }
 
 void World::elect() {
-  seats_.push_back({term_, std::make_unique<Leader>(term_, store.state, MachineFigures{}, now, 0)});
+  seats_.push_back(
+      {term_, std::make_unique<Leader>(term_, store.state, MachineFigures{}, now, clock_offset)});
   polled_batches_ = -1;
 }
 

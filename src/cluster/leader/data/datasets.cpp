@@ -199,7 +199,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
 }
 
 void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk) {
-  worker.record.restarted = cluster.date;
+  worker.record.restarted = cluster.steady_date();
   worker.inventory.clear();
   worker.unlisted.clear();
   worker.checked_at = kLongAgo;

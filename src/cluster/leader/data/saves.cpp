@@ -94,7 +94,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
-  run.committed = {run.committed[1], cluster.date};
+  run.committed = {run.committed[1], cluster.steady_date()};
   cluster.touch(job.id);
   if (save.notice->last || is_complete(job))
     end_attempt(cluster, job, progress.stop == Stop::none ? "it reached its end" : progress.cause);

@@ -25,7 +25,7 @@ void open_run(Cluster& cluster, Job& job) {
   Run& run = job.run.emplace();
   run.estimate = estimate(job.spec().settings, attempt.layout, cluster.machine);
   run.began = run.advanced_at = run.heeded_at = cluster.now;
-  run.committed.fill(attempt.history.back().date);
+  run.committed.fill(attempt.began);
   run.statuses.resize(attempt.members.size());
   for (Rank rank; rank.value < attempt.layout.ranks(); ++rank) {
     const NodeName& name = attempt.members[rank.value].name;
@@ -104,6 +104,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
   attempt.members.clear();
   for (const Worker* worker : crew.workers)
     attempt.members.push_back({worker->name(), worker->info().boot_id, worker->info().mesh});
+  attempt.began = cluster.steady_date();
   attempt.revision = job.spec().revision;
   attempt.from = progress.saved();
   attempt.replay_to = job.log.end();

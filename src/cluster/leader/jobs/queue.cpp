@@ -17,7 +17,6 @@ namespace {
 
 // For the survivors of an attempt to say that they are ready, before spares take their ranks.
 constexpr double kRollCallSeconds = 2.5;
-constexpr double kUsageHalfLifeSeconds = 7 * 24 * 3600;
 // Holding a worker now weighs as much as having used it for this long.
 constexpr double kHeldSeconds = 3600;
 // A second in the queue makes up for this many of having used the whole cluster.
@@ -391,19 +390,6 @@ class Round {
 void schedule(Cluster& cluster) {
   cluster.reschedule = false;
   Round(cluster).run();
-}
-
-void charge_usage(Cluster& cluster, double seconds) {
-  const double fading = std::exp2(-seconds / kUsageHalfLifeSeconds);
-  for (auto& [user, usage] : cluster.ledger.usage) usage.recent_seconds *= fading;
-  for (const auto& [id, job] : cluster.jobs) {
-    if (!job.run) continue;
-    Usage& usage = cluster.ledger.usage[job.spec().user];
-    const double used = seconds * static_cast<double>(job.next.attempt->machines());
-    usage.seconds += used;
-    usage.recent_seconds += used;
-    cluster.usage_unwritten = true;
-  }
 }
 
 void retry_soon(Cluster& cluster) {

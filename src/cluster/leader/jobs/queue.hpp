@@ -9,9 +9,6 @@ namespace millrace::leader {
 // what is left to running jobs that could use it.
 void schedule(Cluster& cluster);
 
-// Charges each user for the workers that their jobs have held for the last `seconds`.
-void charge_usage(Cluster& cluster, double seconds);
-
 // A machine's return may be what a job that keeps failing was waiting for.
 void retry_soon(Cluster& cluster);
 

@@ -65,7 +65,7 @@ Worker& greet(Cluster& cluster, const WorkerInfo& info) {
 void mark_down(Cluster& cluster, Worker& worker, const std::string& why) {
   if (worker.record.down) return;
   worker.record.down = true;
-  worker.record.down_since = cluster.date;
+  worker.record.down_since = cluster.steady_date();
   worker.down_at = cluster.now;
   worker.idle = false;
   worker.note = why;
@@ -105,8 +105,10 @@ void forget_dead_workers(Cluster& cluster) {
   for (auto& [name, worker] : cluster.workers) {
     WorkerRecord& record = worker.record;
     if (!record.down || record.drained) continue;
-    if (record.down_since == 0) record.down_since = cluster.date;  // an older build stored none
-    if (cluster.date - record.down_since > kForgetAfterSeconds && !reason_to_keep(cluster, worker))
+    if (record.down_since == 0)
+      record.down_since = cluster.steady_date();  // an older build stored none
+    if (cluster.steady_date() - record.down_since > kForgetAfterSeconds &&
+        !reason_to_keep(cluster, worker))
       dead.push_back(name);
   }
   for (const NodeName& name : dead) forget_worker(cluster, name);

@@ -55,11 +55,11 @@ bool has_slower_peer(const Job& job, std::size_t rank) {
 void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
   WorkerRecord& record = worker.record;
   if (record.slow == resource && (resource.empty() || is_slow(cluster, worker))) return;
-  if (!resource.empty() && record.slow_until < cluster.date) ++record.times_slow;
+  if (!resource.empty() && record.slow_until < cluster.steady_date()) ++record.times_slow;
   record.slow = resource;
   if (!resource.empty())
-    record.slow_until =
-        cluster.date + std::ldexp(kFirstRetrySeconds, static_cast<int>(record.times_slow) - 1);
+    record.slow_until = cluster.steady_date() +
+                        std::ldexp(kFirstRetrySeconds, static_cast<int>(record.times_slow) - 1);
   cluster.touch_roster_within(kStoreMarksSeconds);
 }
 
@@ -221,7 +221,7 @@ std::vector<Straggler> stragglers_of(const Job& job) {
 }
 
 bool is_slow(const Cluster& cluster, const Worker& worker) {
-  return !worker.record.slow.empty() && cluster.date < worker.record.slow_until;
+  return !worker.record.slow.empty() && cluster.steady_date() < worker.record.slow_until;
 }
 
 std::optional<double> known_speed(const Cluster& cluster, const Worker& worker) {
