@@ -1,10 +1,22 @@
-"""Fails if a source file includes a layer that its own does not depend on in CMakeLists.txt."""
+"""Holds the sources to the layers of CMakeLists.txt.
+
+A file may include only the layers that its own depends on, and must be in its layer's namespace. No
+two files may define one name in one namespace: the linker would silently keep one of the two.
+The sources are read as clang-format lays them out, which takes a moment and needs no build.
+"""
 
 import re
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+NAMESPACE_OF = {"case": "cases"}  # where the folder's name is a keyword
+OPENING = re.compile(r"namespace ?([\w: ]*?) ?\{$")
+DEFINITION = re.compile(
+    r"(?:struct|class|union|enum(?: class)?) (\w+)(?: final)?(?: :[^:].*| \{.*)$"
+    r"|inline (?:const|constexpr) [^(=]*?\b(k[A-Z]\w*)\b"
+)
 
 
 def visible_layers() -> dict[str, set[str]]:
@@ -18,15 +30,48 @@ def visible_layers() -> dict[str, set[str]]:
     return visible
 
 
+def scoped_lines(text: str) -> Iterator[tuple[list[str], str]]:
+    """Gives each line with the namespaces that are open at it. An unnamed one is ""."""
+    scope: list[str] = []
+    for line in text.splitlines():
+        if opening := OPENING.match(line):
+            scope = [*scope, opening[1].replace("inline ", "")]
+        elif line.startswith("}  // namespace"):
+            scope = scope[:-1]
+        yield scope, line
+
+
+def faults_of(sources: dict[str, dict[str, str]], visible: dict[str, set[str]]) -> Iterator[str]:
+    """`sources` holds each layer's files: their texts, by name."""
+    defined: dict[str, str] = {}
+    for layer, files in sources.items():
+        folder = Path(layer).name
+        own = f"millrace::{NAMESPACE_OF.get(folder, folder)}"
+        for name, text in files.items():
+            for included in re.findall(r'^#include "((?:cluster/)?\w+)/', text, re.M):
+                if included in visible and included not in visible[layer]:
+                    yield f"{name} includes {included}/, which {layer} does not depend on"
+            for scope, line in scoped_lines(text):
+                place = "::".join(scope)
+                is_ours = place.startswith("millrace") and OPENING.match(line)
+                if is_ours and not f"{place}::".startswith(f"{own}::"):
+                    yield f"{name} opens {place}, and its layer's namespace is {own}"
+                if (found := DEFINITION.match(line)) and "" not in scope:
+                    full_name = f"{place}::{found[1] or found[2]}"
+                    if defined.setdefault(full_name, name) != name:
+                        yield f"{name} and {defined[full_name]} both define {full_name}"
+
+
 def main() -> int:
     visible = visible_layers()
-    faults = [
-        f"{path.relative_to(ROOT)} includes {included}/, which {layer} does not depend on"
+    sources = {
+        layer: {
+            str(path.relative_to(ROOT)): path.read_text()
+            for path in sorted((ROOT / "src" / layer).rglob("*.[ch]pp"))
+        }
         for layer in visible
-        for path in sorted((ROOT / "src" / layer).rglob("*.[ch]pp"))
-        for included in re.findall(r'^#include "((?:cluster/)?\w+)/', path.read_text(), re.M)
-        if included in visible and included not in visible[layer]
-    ]
+    }
+    faults = list(faults_of(sources, visible))
     for fault in faults:
         print(fault, file=sys.stderr)
     return 1 if faults else 0

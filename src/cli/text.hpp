@@ -15,8 +15,8 @@ std::string date_text(double unix_seconds);
 // A string as it is, null as "-", and anything else as JSON.
 std::string plain_text(const Json& value);
 
-using Table = std::vector<std::vector<std::string>>;
-void print_table(const Table& rows);
+using TextTable = std::vector<std::vector<std::string>>;
+void print_table(const TextTable& rows);
 void print_json(const Json& value);
 
 // Never throws: a run goes on when its terminal has gone.

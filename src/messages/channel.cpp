@@ -106,7 +106,8 @@ std::span<std::uint8_t> Channel::begin_frame(Index size) {
 
 void Channel::end_frame(Index tag) {
   sealed_ = !sealed_;
-  if (sealed_ ? tag != 0 : Seal::of(tag, incoming_.bytes()) != seal_) throw LinkError(kDamaged);
+  if (sealed_ ? tag != 0 : MessageSeal::of(tag, incoming_.bytes()) != seal_)
+    throw LinkError(kDamaged);
   if (!sealed_ && owner_ != nullptr) owner_->on_message(Tag(tag), std::move(incoming_));
 }
 

@@ -51,7 +51,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
   std::shared_ptr<MessagePool> pool_;
   Socket socket_;
   FrameReader reader_;
-  Seal seal_;
+  MessageSeal seal_;
   bool sealed_ = false;  // whether the next frame is the seal's message
   Message incoming_;
   Index low_water_mark_ = 1;

@@ -8,11 +8,11 @@ namespace millrace::inline messages {
 
 // Travels as a frame of its own, just before its message. So a damaged size is found at once, and
 // no reader waits for bytes that were never sent.
-struct Seal {
-  static Seal of(Index tag, ByteView contents) {
+struct MessageSeal {
+  static MessageSeal of(Index tag, ByteView contents) {
     return {std::ssize(contents), checksum(contents, tag)};
   }
-  bool operator==(const Seal&) const = default;
+  bool operator==(const MessageSeal&) const = default;
 
   Index size = 0;
   std::uint64_t sum = 0;
@@ -21,10 +21,10 @@ struct Seal {
 // All that goes before a message's contents.
 struct SealedHeader {
   SealedHeader(Index tag, ByteView contents)
-      : seal(Seal::of(tag, contents)), of_message(seal.size, tag) {}
+      : seal(MessageSeal::of(tag, contents)), of_message(seal.size, tag) {}
 
-  FrameHeader of_seal{sizeof(Seal)};
-  Seal seal;
+  FrameHeader of_seal{sizeof(MessageSeal)};
+  MessageSeal seal;
   FrameHeader of_message;
 };
 

@@ -83,7 +83,7 @@ void init(const ClusterOptions& options) {
     settings.coordinators.push_back(
         coordinator_at(name, options.rack_names.empty() ? name : options.rack_names[index], first));
   }
-  init_cluster({options.folder}, settings);
+  coordinator::init_cluster({options.folder}, settings);
   fmt::print("Made the cluster folder {}. Copy it to each machine, and start:\n",
              options.folder.string());
   for (const CoordinatorSettings& coordinator : settings.coordinators)
@@ -96,7 +96,7 @@ void renew(const ClusterOptions& options, const ClusterSettings& settings) {
   if (LocalCluster(options.folder).is_running())
     fail<BadInput>("the cluster is running; stop it first with `millrace cluster down --dir {}`",
                    options.folder.string());
-  renew_cluster({options.folder}, settings);
+  coordinator::renew_cluster({options.folder}, settings);
   fmt::print(
       "{} has new certificates. Stop the coordinators, copy it to each, and start them.\n"
       "Give every user the new ca.pem and cluster.json.\n",

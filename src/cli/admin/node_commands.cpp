@@ -87,7 +87,8 @@ std::vector<Command> node_commands() {
        "Run one coordinator of a cluster",
        {cluster, data, {"--name", &options->name, "As cluster init printed it", kRequired}},
        [options] {
-         run_coordinator({cluster_folder(options->cluster), options->name, options->data});
+         coordinator::run_coordinator(
+             {cluster_folder(options->cluster), options->name, options->data});
        }},
       {"worker",
        "Run one worker of a cluster",

@@ -28,7 +28,7 @@ void archive(Client& client, const ArchiveOptions& options) {
                                                 first.at("submitted").get<double>());
   const File claim = claim_output_folder(folder, first, Unmarked::adopt);
   SnapshotDrain drain(client, options.job, folder, {});
-  Progress progress;
+  ProgressLine progress;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     try {
       const Json status = client.get(path);

@@ -20,13 +20,13 @@ class JobFollower {
   bool is_paused() const { return rows_.caught_up() && rows_.state() == "paused"; }
   bool caught_up() const { return rows_.caught_up(); }
 
-  Progress& progress() { return progress_; }
+  ProgressLine& progress() { return progress_; }
 
  private:
   Client client_;
   std::string job_;
   RowStream rows_;
-  Progress progress_;
+  ProgressLine progress_;
   std::optional<Row> latest_;
   double polled_at_ = 0;
 };

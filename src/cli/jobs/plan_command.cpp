@@ -57,7 +57,7 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
   return plan;
 }
 
-Table plan_table(const Json& plan) {
+TextTable plan_table(const Json& plan) {
   const auto number = [&](const char* name) { return plan.at(name).get<double>(); };
   const auto text = [&](const char* name) { return plain_text(plan.at(name)); };
   const auto wall = plan.at("resolution").get<Resolution>();

@@ -44,11 +44,12 @@ std::string without_digits(std::string text) {
 
 }  // namespace
 
-Progress::Progress() : on_terminal_(::isatty(STDERR_FILENO)), began_at_(monotonic_seconds()) {}
+ProgressLine::ProgressLine()
+    : on_terminal_(::isatty(STDERR_FILENO)), began_at_(monotonic_seconds()) {}
 
-bool Progress::is_due() const { return monotonic_seconds() >= shown_at_ + kRedrawSeconds; }
+bool ProgressLine::is_due() const { return monotonic_seconds() >= shown_at_ + kRedrawSeconds; }
 
-void Progress::show(const Json& status, const std::optional<Row>& latest) {
+void ProgressLine::show(const Json& status, const std::optional<Row>& latest) {
   const double now = shown_at_ = monotonic_seconds();
   std::vector<std::string> warnings = status.at("warnings");
   for (const Json& straggler : status.at("stragglers"))
@@ -77,14 +78,14 @@ void Progress::show(const Json& status, const std::optional<Row>& latest) {
   }
 }
 
-void Progress::announce(const std::string& news) {
+void ProgressLine::announce(const std::string& news) {
   if (without_digits(news) == news_) return;
   news_ = without_digits(news);
   clear();
   remark(news);
 }
 
-void Progress::redraw() {
+void ProgressLine::redraw() {
   if (!on_terminal_) return;
   // A line that wrapped could not be drawn over, so it loses its last parts.
   const std::size_t width = terminal_width();
@@ -94,7 +95,7 @@ void Progress::redraw() {
   drawn_ = true;
 }
 
-void Progress::clear() {
+void ProgressLine::clear() {
   if (std::exchange(drawn_, false)) std::fputs("\r\033[K", stderr);
 }
 

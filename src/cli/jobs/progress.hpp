@@ -10,12 +10,12 @@
 
 namespace millrace::inline cli {
 
-class Progress {
+class ProgressLine {
  public:
-  Progress();
-  Progress(const Progress&) = delete;
-  Progress& operator=(const Progress&) = delete;
-  ~Progress() { clear(); }
+  ProgressLine();
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ~ProgressLine() { clear(); }
 
   // Whether it is time for another call of `show`.
   bool is_due() const;

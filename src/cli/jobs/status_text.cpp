@@ -69,8 +69,8 @@ std::string straggler_text(const Json& straggler) {
                      straggler.at("slowdown").get<double>());
 }
 
-Table status_table(const Json& status) {
-  Table table{
+TextTable status_table(const Json& status) {
+  TextTable table{
       {"job", fmt::format("{} ({}), of {}", member(status, "job"), member(status, "name"),
                           member(status, "user"))},
       {"state", state_text(status)},
@@ -99,8 +99,8 @@ Table status_table(const Json& status) {
   return table;
 }
 
-Table queue_table(const Json& jobs) {
-  Table table{{"JOB", "NAME", "USER", "STATE", "WORKERS", "STEP", "DONE", "LEFT", "REASON"}};
+TextTable queue_table(const Json& jobs) {
+  TextTable table{{"JOB", "NAME", "USER", "STATE", "WORKERS", "STEP", "DONE", "LEFT", "REASON"}};
   for (const Json& job : jobs)
     table.push_back(
         {member(job, "job"), member(job, "name"), member(job, "user"), member(job, "state"),
@@ -109,8 +109,8 @@ Table queue_table(const Json& jobs) {
   return table;
 }
 
-Table nodes_table(const Json& nodes) {
-  Table table{{"NAME", "ROLE", "STATE", "RACK", "JOB", "PID", "FREE DISK", "NOTE"}};
+TextTable nodes_table(const Json& nodes) {
+  TextTable table{{"NAME", "ROLE", "STATE", "RACK", "JOB", "PID", "FREE DISK", "NOTE"}};
   for (const Json& node : nodes)
     table.push_back({member(node, "name"), member(node, "role"), member(node, "state"),
                      member(node, "rack"), member(node, "job"), member(node, "pid"),
@@ -118,8 +118,8 @@ Table nodes_table(const Json& nodes) {
   return table;
 }
 
-Table usage_table(const Json& users) {
-  Table table{{"USER", "MACHINE-HOURS", "RECENT", "WORKERS", "RUNNING", "QUEUED", "JOBS"}};
+TextTable usage_table(const Json& users) {
+  TextTable table{{"USER", "MACHINE-HOURS", "RECENT", "WORKERS", "RUNNING", "QUEUED", "JOBS"}};
   for (const Json& user : users)
     table.push_back({member(user, "user"), member(user, "machine_hours", hours_text),
                      member(user, "recent_machine_hours", hours_text), member(user, "workers"),

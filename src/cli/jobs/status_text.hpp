@@ -9,9 +9,9 @@ std::string state_text(const Json& status);  // with the reason, if there is one
 std::string percent_text(const Json& status);
 std::string straggler_text(const Json& straggler);
 
-Table status_table(const Json& status);
-Table queue_table(const Json& jobs);
-Table nodes_table(const Json& nodes);
-Table usage_table(const Json& users);
+TextTable status_table(const Json& status);
+TextTable queue_table(const Json& jobs);
+TextTable nodes_table(const Json& nodes);
+TextTable usage_table(const Json& users);
 
 }  // namespace millrace::inline cli

@@ -13,7 +13,7 @@ struct ViewOptions {
 
 // With an empty `path` it shows a job.
 Command view(std::string name, std::string summary, const std::string& path,
-             Table (*tabulate)(const Json&)) {
+             TextTable (*tabulate)(const Json&)) {
   const auto options = std::make_shared<ViewOptions>();
   std::vector<Option> accepted{{"--json", &options->json, "Print JSON in place of a table"}};
   if (path.empty()) accepted.push_back(job_option(options->job));

@@ -10,10 +10,8 @@
 #include "cluster/coordinator/http/https_server.hpp"
 #include "cluster/coordinator/worker_links.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
-
-using namespace coordinator;
 
 Site site_of(const CoordinatorOptions& options) {
   Site site{.cluster = {std::filesystem::absolute(options.cluster.path)},
@@ -70,7 +68,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   EtcdClient etcd(site.own.etcd_client, site.cluster);
   Peers peers(site);
   FileStore files(site);
-  Member member(site, etcd, peers, files);
+  EtcdMember member(site, etcd, peers, files);
   Election election(site, etcd, peers, files, member);
   WorkerLinks links(std::move(node_listener), site.cluster.key(), election, peers);
   const Api api(site, election, peers, files);
@@ -96,4 +94,4 @@ void run_coordinator(const CoordinatorOptions& options) {
   spdlog::info("coordinator {} stops", site.own.name);
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

@@ -5,7 +5,7 @@
 
 #include "cluster/protocol/cluster_settings.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 struct CoordinatorOptions {
   ClusterFolder cluster;
@@ -17,4 +17,4 @@ struct CoordinatorOptions {
 // thread. Throws BadInput if the options are wrong or the data folder is in use.
 void run_coordinator(const CoordinatorOptions& options);
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

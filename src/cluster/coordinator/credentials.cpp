@@ -11,7 +11,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 constexpr mode_t kOwnerOnly = 0600;
@@ -187,4 +187,4 @@ bool is_numeric_host(const std::string& host) {
   return ::inet_pton(AF_INET, host.c_str(), &parsed) == 1;
 }
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

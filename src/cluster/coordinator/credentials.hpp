@@ -6,7 +6,7 @@
 
 #include "cluster/protocol/cluster_settings.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 
 // Writes every file of a cluster folder, the settings last, with the secrets readable by their
 // owner only. Throws BadInput if the folder already has settings, or if these are inconsistent.
@@ -29,4 +29,4 @@ bool is_plain_name(std::string_view text);
 
 bool is_numeric_host(const std::string& host);
 
-}  // namespace millrace
+}  // namespace millrace::coordinator

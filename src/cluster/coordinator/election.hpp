@@ -12,7 +12,8 @@ namespace millrace::coordinator {
 // Thread-safe.
 class Election {
  public:
-  Election(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files, const Member& member)
+  Election(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files,
+           const EtcdMember& member)
       : site_(site), etcd_(etcd), peers_(peers), files_(files), member_(member) {}
 
   // For one thread, several times a second. Throws BadInput if the store is of a newer format.
@@ -35,7 +36,7 @@ class Election {
   EtcdClient& etcd_;
   Peers& peers_;
   FileStore& files_;
-  const Member& member_;
+  const EtcdMember& member_;
 
   std::optional<Head> head_;
   double head_moved_ = 0;

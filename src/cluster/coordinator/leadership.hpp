@@ -9,6 +9,8 @@
 
 namespace millrace::coordinator {
 
+using leader::DatasetAccess, leader::Leader, leader::Namesake, leader::Reply, leader::Request;
+
 // Thread-safe. After any failure it is over, and a new term starts again from the store.
 class Leadership {
  public:
@@ -49,7 +51,7 @@ class Leadership {
 
   void set_user(const std::string& name, const std::optional<std::string>& token_digest);
 
-  const Store& store() const { return store_; }
+  const RecordStore& store() const { return store_; }
   const RowLog& rows() const { return store_.rows(); }
   // Returns once `ready`, which is tried after each commit, or after `patience`.
   void await_commit(Seconds patience, const std::function<bool()>& ready);
@@ -67,7 +69,7 @@ class Leadership {
   const Site& site_;
   SendOrders send_orders_;
   Term term_;
-  Store store_;
+  RecordStore store_;
   std::mutex store_mutex_;             // for changes
   std::atomic<bool> started_ = false;  // both threads exist
   std::atomic<bool> loaded_ = false;

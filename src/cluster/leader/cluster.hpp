@@ -90,7 +90,7 @@ struct Straggler {
 };
 
 // What has been heard of a live attempt.
-struct Run {
+struct LiveAttempt {
   Estimate estimate;
   std::vector<Worker*> members;  // by rank
   double began = 0;
@@ -140,7 +140,7 @@ struct Job {
   std::vector<DatasetId> new_datasets;  // to commit together with `next`
   bool deleted = false;
   Log log;
-  std::optional<Run> run;             // while next.progress.live
+  std::optional<LiveAttempt> run;     // while next.progress.live
   std::vector<Placement> placements;  // of each rank's new shards
 
   double stopped_at = kLongAgo;

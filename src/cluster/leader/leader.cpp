@@ -15,9 +15,7 @@
 #include "cluster/leader/store.hpp"
 #include "cluster/leader/views.hpp"
 
-namespace millrace {
-
-using namespace leader;
+namespace millrace::leader {
 
 namespace {
 
@@ -289,4 +287,4 @@ std::optional<DatasetAccess> Leader::dataset(const DatasetId& id) const {
   return DatasetAccess{{dataset->durable, &manifest}, addresses_of(state_->cluster, manifest)};
 }
 
-}  // namespace millrace
+}  // namespace millrace::leader

@@ -11,7 +11,7 @@
 #include "cluster/protocol/heartbeat.hpp"
 #include "planning/planner.hpp"
 
-namespace millrace {
+namespace millrace::leader {
 
 // What a new leader starts from: the effect of every batch that was ever committed.
 struct StoredState {
@@ -113,4 +113,4 @@ class Leader {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace millrace
+}  // namespace millrace::leader

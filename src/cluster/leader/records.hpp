@@ -137,13 +137,13 @@ struct JobRecord {
   Progress progress;
 };
 
-using Copy = std::pair<Rank, NodeName>;
+using ShardCopy = std::pair<Rank, NodeName>;
 
 struct DatasetRecord {
   Manifest manifest;
-  bool kept = false;   // for as long as its job exists: a snapshot, or records
-  std::string user;    // of an upload
-  std::set<Copy> bad;  // missing or damaged, and not yet rebuilt
+  bool kept = false;        // for as long as its job exists: a snapshot, or records
+  std::string user;         // of an upload
+  std::set<ShardCopy> bad;  // missing or damaged, and not yet rebuilt
 };
 
 struct WorkerRecord {

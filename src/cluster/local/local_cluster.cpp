@@ -82,7 +82,7 @@ void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClai
         coordinator_at(name, rack_of(index, name, shape), {kLoopback, claims.claim_any()});
     if (!is_new) folder.write_settings(settings);
   }
-  if (is_new) init_cluster(folder, settings);
+  if (is_new) coordinator::init_cluster(folder, settings);
 }
 
 }  // namespace

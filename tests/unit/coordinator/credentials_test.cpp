@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 
-namespace millrace {
+namespace millrace::coordinator {
 namespace {
 
 ClusterSettings settings_for(const std::string& host) {
@@ -37,4 +37,4 @@ TEST(ClusterFolder, ReadsATokenSavedOnWindowsAndRefusesANewerFormat) {
 }
 
 }  // namespace
-}  // namespace millrace
+}  // namespace millrace::coordinator

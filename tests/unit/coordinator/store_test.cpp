@@ -28,7 +28,7 @@ std::vector<Path> files_of(const TestCluster& cluster, int index) {
 
 void damage(const Path& file) { File(file, O_WRONLY).write_at(1000, bytes_of("damage")); }
 
-TEST(Store, TheNextLeaderLoadsEveryCommittedBatchAfterARestart) {
+TEST(RecordStore, TheNextLeaderLoadsEveryCommittedBatchAfterARestart) {
   TestCluster cluster(1);
   cluster.start_all();
   const Bytes binary{0, 255, 0};
@@ -54,7 +54,7 @@ TEST(Store, TheNextLeaderLoadsEveryCommittedBatchAfterARestart) {
   EXPECT_TRUE(eventually([&] { return files_of(cluster, 0).size() == 1; }));
 }
 
-TEST(Store, ADeposedLeaderCanNeitherCommitNorConfirm) {
+TEST(RecordStore, ADeposedLeaderCanNeitherCommitNorConfirm) {
   TestCluster cluster(1);
   cluster.start_all();
   TestLeader first(cluster[0]);
@@ -65,7 +65,7 @@ TEST(Store, ADeposedLeaderCanNeitherCommitNorConfirm) {
   EXPECT_TRUE(third.loaded.records.empty());
 }
 
-TEST(Store, ATransactionSentTwiceHappensOnce) {
+TEST(RecordStore, ATransactionSentTwiceHappensOnce) {
   TestCluster cluster(1);
   cluster.start_all();
   EtcdClient& etcd = cluster[0].etcd;
@@ -75,7 +75,7 @@ TEST(Store, ATransactionSentTwiceHappensOnce) {
   EXPECT_EQ(etcd.get("key", Seconds(5)), "first");
 }
 
-TEST(Store, AnyRangeOfALongLogReadsBackWhileEtcdHoldsFewKeys) {
+TEST(RecordStore, AnyRangeOfALongLogReadsBackWhileEtcdHoldsFewKeys) {
   TestCluster cluster(1);
   cluster.start_all();
   std::mt19937 random(1);
@@ -96,7 +96,7 @@ TEST(Store, AnyRangeOfALongLogReadsBackWhileEtcdHoldsFewKeys) {
   EXPECT_LE(std::ssize(cluster[0].etcd.list(kReferencePrefix)), last / 8192 + 1);
 }
 
-TEST(Store, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {
+TEST(RecordStore, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {
   TestCluster cluster(1);
   cluster.start_all();
   TestLeader(cluster[0]).store.commit({.records = {{"a", Bytes{1}}}, .files = {{"b", kLarge}}});
@@ -106,7 +106,7 @@ TEST(Store, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {
   EXPECT_TRUE(next.loaded.files.empty());
 }
 
-TEST(Store, ADamagedDiskRecordIsNotBelieved) {
+TEST(RecordStore, ADamagedDiskRecordIsNotBelieved) {
   TestCluster cluster(1);
   cluster.start_all();
   const Site site = cluster[0].site;
@@ -123,7 +123,7 @@ TEST(Store, ADamagedDiskRecordIsNotBelieved) {
   }
 }
 
-TEST(Store, EtcdIsClosedToAClientWithoutTheCoordinatorsKey) {
+TEST(RecordStore, EtcdIsClosedToAClientWithoutTheCoordinatorsKey) {
   TestCluster cluster(1);
   cluster.start_all();
   for (const Address& address : {cluster.settings(0).etcd_client, cluster.settings(0).etcd_peer}) {

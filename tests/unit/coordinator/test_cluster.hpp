@@ -41,7 +41,7 @@ struct TestNode {
   EtcdClient etcd{site.own.etcd_client, site.cluster};
   Peers peers{site};
   FileStore files{site};
-  Member member{site, etcd, peers, files};
+  EtcdMember member{site, etcd, peers, files};
   HttpsServer server{listen_on(site.own.api),
                      site.cluster,
                      {[](const IncomingRequest&, std::uint64_t) { return nullptr; },
@@ -66,7 +66,7 @@ struct TestLeader {
   }
 
   Term term;
-  Store store;
+  RecordStore store;
   StoredState loaded;
 };
 

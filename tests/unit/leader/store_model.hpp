@@ -7,6 +7,9 @@
 
 namespace millrace::model {
 
+using leader::Batch, leader::Leader, leader::LogChange, leader::Reply, leader::Request,
+    leader::StoredState;
+
 // A broken promise.
 struct Violation : std::runtime_error {
   using std::runtime_error::runtime_error;

@@ -34,7 +34,7 @@ Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"
 
 }  // namespace
 
-Member::Member(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files)
+EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files)
     : site_(site),
       etcd_(etcd),
       peers_(peers),
@@ -50,31 +50,31 @@ Member::Member(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& file
         return Seconds(std::clamp(20 * (monotonic_seconds() - began), 2.0, 10.0));
       }) {}
 
-Member::~Member() { stop(); }
+EtcdMember::~EtcdMember() { stop(); }
 
-void Member::stop() {
+void EtcdMember::stop() {
   janitor_.stop();
   supervisor_.join();
   process_.reset();
 }
 
-std::string Member::obstacle() const {
+std::string EtcdMember::obstacle() const {
   const std::lock_guard lock(mutex_);
   return obstacle_;
 }
 
-void Member::set_obstacle(std::string text) {
+void EtcdMember::set_obstacle(std::string text) {
   const std::lock_guard lock(mutex_);
   if (text != obstacle_) spdlog::info("{}", text.empty() ? "etcd is running" : text);
   obstacle_ = std::move(text);
 }
 
-void Member::require_viable() const {
+void EtcdMember::require_viable() const {
   if (site_.alone() && early_exits_ >= kExitsBeforeFailing)
     fail("etcd keeps stopping; {} says why", etcd_log(site_).string());
 }
 
-Seconds Member::supervise() {
+Seconds EtcdMember::supervise() {
   if (peers_.own().ready) std::filesystem::remove(survivor_file(site_));
   peers_.set_sole_survivor(std::filesystem::exists(survivor_file(site_)));
   const double now = monotonic_seconds();
@@ -102,7 +102,7 @@ Seconds Member::supervise() {
   return Seconds(0.1);
 }
 
-void Member::start() {
+void EtcdMember::start() {
   const auto resume_or_found = [&] {
     process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found);
     voting_ = site_.alone();
@@ -143,19 +143,19 @@ void Member::start() {
 
 // Every commit and every read waits for the disk of etcd's leader, but only for the faster of its
 // two followers.
-void Member::spare_a_slow_disk() {
+void EtcdMember::spare_a_slow_disk() {
   const auto faster = peers_.faster_peer();
   if (!faster || !etcd_.leads()) return;
   spdlog::warn("this coordinator's disk is slow, so etcd's leadership goes to {}", *faster);
   if (const auto entry = entry_for(site_.find(*faster).value(), etcd_)) etcd_.hand_over(entry->id);
 }
 
-bool Member::has_helper() const {
+bool EtcdMember::has_helper() const {
   return std::ranges::any_of(peers_.answering(),
                              [](const auto& other) { return other.second.ready; });
 }
 
-EtcdClient& Member::helper() {
+EtcdClient& EtcdMember::helper() {
   for (const auto& [name, greeting] : peers_.answering())
     if (greeting.ready) return others_.at(name);
   fail<Unavailable>("the other coordinators have no quorum");
@@ -163,7 +163,7 @@ EtcdClient& Member::helper() {
 
 // As a new member, and at first as a learner, which has no vote. The old data goes only after the
 // others have shown that they have a quorum without it.
-void Member::join() {
+void EtcdMember::join() {
   set_obstacle(
       "this coordinator's disk is empty or out of date; it is catching up, for which the others "
       "need a quorum");
@@ -192,7 +192,7 @@ void Member::join() {
 
 // Just enough empty members take their old places to elect a sole survivor, and too few to elect
 // one of themselves. etcd's own --force-new-cluster would drop the survivor's last commits.
-bool Member::is_called_by_survivor() const {
+bool EtcdMember::is_called_by_survivor() const {
   const auto others = peers_.answering();
   const auto survivor = std::ranges::find_if(others, has_taken_part);
   if (survivor == others.end() || !survivor->second.sole_survivor || survivor->second.ready)
@@ -204,7 +204,7 @@ bool Member::is_called_by_survivor() const {
   return false;
 }
 
-void Member::catch_up() {
+void EtcdMember::catch_up() {
   if (peers_.own().disk.joining) {
     etcd_.require_serving();
     const std::lock_guard lock(reconciling_);

@@ -8,11 +8,11 @@
 
 namespace millrace::coordinator {
 
-class Member {
+class EtcdMember {
  public:
-  Member(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files);
+  EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files);
 
-  ~Member();
+  ~EtcdMember();
 
   // Ends etcd, and with it every call that waits for etcd.
   void stop();

@@ -7,6 +7,8 @@
 
 namespace millrace::coordinator {
 
+using leader::LogChange;
+
 // One leader's view. It runs ahead of etcd by the transaction in flight, so read only the rows
 // that the leader has been told are durable. One thread changes it; any may read.
 class RowLog {

@@ -25,7 +25,7 @@ std::optional<std::string> as_text(const std::optional<Bytes>& bytes) {
 
 }  // namespace
 
-std::map<std::string, Bytes> Store::load_records(const std::string& prefix) {
+std::map<std::string, Bytes> RecordStore::load_records(const std::string& prefix) {
   std::map<std::string, Bytes> records;
   const auto spares = etcd_.list(kSpares + prefix);
   for (const auto& [key, value] : etcd_.list(prefix)) {
@@ -37,14 +37,14 @@ std::map<std::string, Bytes> Store::load_records(const std::string& prefix) {
   return records;
 }
 
-void Store::put_record(const std::string& key, const std::optional<Bytes>& record,
-                       Changes& into) const {
+void RecordStore::put_record(const std::string& key, const std::optional<Bytes>& record,
+                             Changes& into) const {
   into.values[key] = as_text(record);
   if (files_.is_alone()) into.values[kSpares + key] = as_text(record);
 }
 
 // Only this term can change these keys, so the pages are consistent while it lasts.
-StoredState Store::load() {
+StoredState RecordStore::load() {
   StoredState stored;
   stored.records = load_records(kRecords);
   stored.files = load_records(kInlineFiles);
@@ -61,7 +61,7 @@ StoredState Store::load() {
   return stored;
 }
 
-void Store::commit(const Batch& batch) {
+void RecordStore::commit(const Batch& batch) {
   Changes changes;
   for (const auto& [key, value] : batch.records) put_record(kRecords + key, value, changes);
   for (const auto& [key, contents] : batch.files) {
@@ -74,28 +74,29 @@ void Store::commit(const Batch& batch) {
   term_.commit(changes);
 }
 
-void Store::set_user(const std::string& name, const std::optional<std::string>& token_digest) {
+void RecordStore::set_user(const std::string& name,
+                           const std::optional<std::string>& token_digest) {
   term_.commit({{{kUsers + name, token_digest}}});
   const std::lock_guard lock(users_mutex_);
   users_.erase(name);
   if (token_digest) users_.emplace(name, *token_digest);
 }
 
-std::vector<std::string> Store::users() const {
+std::vector<std::string> RecordStore::users() const {
   const std::lock_guard lock(users_mutex_);
   std::vector<std::string> names;
   for (const auto& [name, digest] : users_) names.push_back(name);
   return names;
 }
 
-std::optional<std::string> Store::user_with(const std::string& token_digest) const {
+std::optional<std::string> RecordStore::user_with(const std::string& token_digest) const {
   const std::lock_guard lock(users_mutex_);
   for (const auto& [name, digest] : users_)
     if (digest == token_digest) return name;
   return std::nullopt;
 }
 
-void Store::tidy() {
+void RecordStore::tidy() {
   if (const auto changes = rows_.seal(term_.next_head())) term_.commit(*changes);
 }
 

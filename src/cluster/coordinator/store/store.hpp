@@ -5,9 +5,11 @@
 
 namespace millrace::coordinator {
 
-class Store {
+using leader::Batch, leader::StoredState;
+
+class RecordStore {
  public:
-  Store(EtcdClient& etcd, FileStore& files, Term& term)
+  RecordStore(EtcdClient& etcd, FileStore& files, Term& term)
       : etcd_(etcd), files_(files), term_(term), rows_(files) {}
 
   // Call once, before any change.

@@ -226,8 +226,8 @@ void Repairer::take_report(Worker& worker, const RepairReport& report) {
   if (dataset.unverified.erase(rebuilt.rank) > 0 && dataset.unverified.empty())
     dataset.inspect_at = cluster_.now;
   ShardRecord& shard = dataset.next.manifest.shards[rebuilt.rank.value];
-  const auto mended =
-      std::erase_if(dataset.next.bad, [&](const Copy& copy) { return copy.first == rebuilt.rank; });
+  const auto mended = std::erase_if(
+      dataset.next.bad, [&](const ShardCopy& copy) { return copy.first == rebuilt.rank; });
   if (mended == 0 && shard == rebuilt) return;
   shard = rebuilt;
   dataset.mended = true;

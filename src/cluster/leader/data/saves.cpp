@@ -70,7 +70,7 @@ void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind
 }
 
 void commit(Cluster& cluster, Job& job, Step step) {
-  Run& run = *job.run;
+  LiveAttempt& run = *job.run;
   const PendingSave save = std::move(run.saves.at(step));
   run.saves.erase(run.saves.begin(), run.saves.upper_bound(step));
   run.save_trouble.clear();
@@ -107,7 +107,7 @@ std::string trouble_of(const Job& job, Rank rank, const std::string& error) {
 }  // namespace
 
 void place_saves(Cluster& cluster, Job& job) {
-  Run& run = *job.run;
+  LiveAttempt& run = *job.run;
   const bool in_flight = !run.saves.empty();
   if (run.placed_as_of == cluster.storage_changes && (!run.patched || in_flight)) return;
   std::vector<NodeName> owners;
@@ -168,7 +168,7 @@ void commit_ready_save(Cluster& cluster, Job& job) {
 }
 
 void watch_saves(Cluster& cluster, Job& job) {
-  Run& run = *job.run;
+  LiveAttempt& run = *job.run;
   if (run.saves.empty()) return;
   const auto& [step, save] = *run.saves.begin();
   if (!save.notice || save.errors.empty()) return;
@@ -194,7 +194,7 @@ void watch_saves(Cluster& cluster, Job& job) {
 }
 
 std::optional<std::string> save_delay(const Cluster& cluster, const Job& job) {
-  const Run& run = *job.run;
+  const LiveAttempt& run = *job.run;
   if (!run.save_trouble.empty()) return run.save_trouble;
   if (run.saves.empty()) return std::nullopt;
   const auto& [step, save] = *run.saves.begin();

@@ -22,7 +22,7 @@ void append_bounded(std::vector<T>& list, T entry, std::size_t most) {
 
 void open_run(Cluster& cluster, Job& job) {
   const AttemptRecord& attempt = *job.next.attempt;
-  Run& run = job.run.emplace();
+  LiveAttempt& run = job.run.emplace();
   run.estimate = estimate(job.spec().settings, attempt.layout, cluster.machine);
   run.began = run.advanced_at = run.heeded_at = cluster.now;
   run.committed.fill(attempt.began);

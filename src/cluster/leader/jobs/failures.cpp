@@ -21,7 +21,7 @@ Worker& worker_at(Cluster& cluster, const Job& job, Rank rank) {
   return cluster.workers.at(job.members()[rank.value].name);
 }
 
-std::optional<Rank> first_in(const Run& run, SolverPhase phase) {
+std::optional<Rank> first_in(const LiveAttempt& run, SolverPhase phase) {
   for (Rank rank; rank.value < std::ssize(run.statuses); ++rank)
     if (run.statuses[rank.value].phase == phase) return rank;
   return std::nullopt;
@@ -103,7 +103,7 @@ void end_broken(Cluster& cluster, Job& job, Rank witness) {
 }
 
 void judge(Cluster& cluster, Job& job) {
-  const Run& run = *job.run;
+  const LiveAttempt& run = *job.run;
   const double waited = cluster.now - *run.trouble_since;
   if (const auto rank = first_in(run, SolverPhase::blown_up)) {
     if (waited > kLastRowsSeconds) end_in_blow_up(cluster, job, *rank);
@@ -118,7 +118,7 @@ void judge(Cluster& cluster, Job& job) {
 
 // One whose heartbeats arrive, but show that it has not had its orders for a long time.
 Worker* find_deaf_member(Cluster& cluster, Job& job) {
-  Run& run = *job.run;
+  LiveAttempt& run = *job.run;
   Worker& first = worker_at(cluster, job, Rank(0));
   if (first.heard_at - run.heeded_at > kDeafSeconds) return &first;
   if (run.all_started || cluster.now - run.began < kDeafSeconds) return nullptr;
@@ -155,7 +155,7 @@ void lose_member(Cluster& cluster, const Worker& worker, const std::string& how)
 }
 
 void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& status) {
-  Run& run = *job.run;
+  LiveAttempt& run = *job.run;
   SolverStatus& known = run.statuses[rank.value];
   // A new realisation takes steps before it shows any.
   if (status.phase != known.phase ||
@@ -183,7 +183,7 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
 }
 
 void watch_attempt(Cluster& cluster, Job& job) {
-  const Run& run = *job.run;
+  const LiveAttempt& run = *job.run;
   if (run.trouble_since) return judge(cluster, job);
   if (Worker* const deaf = find_deaf_member(cluster, job)) {
     blame(cluster, *deaf, "it did not follow its orders");

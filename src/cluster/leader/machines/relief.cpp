@@ -48,7 +48,7 @@ std::optional<Relief> replace(Cluster& cluster, Job& job, std::span<const Stragg
 }
 
 std::optional<Relief> shrink(Cluster& cluster, Job& job, std::span<const Straggler> culprits) {
-  const Run& run = *job.run;
+  const LiveAttempt& run = *job.run;
   std::set<NodeName> leaving;
   for (const Straggler& slow : culprits)
     if (cluster.now - slow.gross_since.value_or(cluster.now) >= kShrinkAfterSeconds)

@@ -56,7 +56,7 @@ std::map<std::string_view, Room> room_taken(const Cluster& cluster, const Job& j
   std::map<std::string_view, Room> taken;
   for (const auto& [name, worker] : cluster.workers)
     if (worker.claim && worker.claim->id.job != job.id)
-      if (const std::optional<Run>& run = cluster.jobs.at(worker.claim->id.job).run)
+      if (const std::optional<LiveAttempt>& run = cluster.jobs.at(worker.claim->id.job).run)
         taken[worker.host()].memory += run->estimate.memory_bytes;
   return taken;
 }

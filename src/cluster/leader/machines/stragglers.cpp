@@ -41,7 +41,7 @@ void smooth(double& average, double sample) {
 
 // Messages are also held up by a receiver that is slow, or whose own link is.
 bool has_slower_peer(const Job& job, std::size_t rank) {
-  const Run& run = *job.run;
+  const LiveAttempt& run = *job.run;
   const std::vector<Rank> peers =
       job.next.attempt->layout.reachable(Rank(static_cast<Index>(rank)));
   return std::any_of(peers.begin(), peers.end(), [&](Rank peer) {
@@ -81,7 +81,7 @@ void learn_speed(Worker& worker, double speed) {
 }
 
 // The time of the slowest rank that has not been a suspect for long: what the job must bear anyway.
-double pace_of_the_rest(const Cluster& cluster, const Run& run) {
+double pace_of_the_rest(const Cluster& cluster, const LiveAttempt& run) {
   double pace = 0;
   for (std::size_t rank = 0; rank < run.members.size(); ++rank) {
     const Straggler* const suspect = find(run.stragglers, run.members[rank]->name());
@@ -116,7 +116,7 @@ bool has_been_misled(Cluster& cluster, Job& job) {
 }  // namespace
 
 void measure_speeds(Cluster& cluster, Job& job) {
-  Run& run = *job.run;
+  LiveAttempt& run = *job.run;
   const std::size_t ranks = run.statuses.size();
   if (ranks < 2 || job.seconds_per_step <= 0 ||
       !std::all_of(run.statuses.begin(), run.statuses.end(), [](const SolverStatus& status) {
@@ -177,7 +177,7 @@ void measure_speeds(Cluster& cluster, Job& job) {
 }
 
 void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
-  Run& run = *job.run;
+  LiveAttempt& run = *job.run;
   const double expected = run.estimate.seconds_per_last_save;  // shards' times leave out pauses
   std::map<std::string_view, Index> shards_on;
   for (const auto& [rank, shard] : save.shards) {
