@@ -5,6 +5,7 @@
 #include <hdf5_hl.h>
 
 #include <functional>
+#include <limits>
 #include <numeric>
 
 #include "base/error.hpp"
@@ -62,16 +63,37 @@ struct Selection {
   Object in_memory, in_file;
 };
 
-Selection select(const Dataset& dataset, const std::vector<Range>& part) {
+Selection select(const Object& in_file, const std::vector<Range>& part) {
   std::vector<hsize_t> starts, counts;
   for (const Range range : part) {
     starts.push_back(range.begin);
     counts.push_back(range.size());
   }
-  const Object in_file(H5Dget_space(dataset.id()));
   checked(H5Sselect_hyperslab(in_file.id(), H5S_SELECT_SET, starts.data(), nullptr, counts.data(),
                               nullptr));
   return {space_of({counts.begin(), counts.end()}), in_file};
+}
+
+Selection select(const Dataset& dataset, const std::vector<Range>& part) {
+  return select(Object(H5Dget_space(dataset.id())), part);
+}
+
+Object link_with_groups() {
+  Object link(H5Pcreate(H5P_LINK_CREATE));
+  checked(H5Pset_create_intermediate_group(link.id(), 1));
+  return link;
+}
+
+Shape shape_of(const std::vector<Dataset>& axes) {
+  Shape shape;
+  for (const Dataset& axis : axes) shape.push_back(axis.shape().front());
+  return shape;
+}
+
+Dataset with_axes(Dataset dataset, const std::vector<Dataset>& axes) {
+  for (unsigned axis = 0; axis < axes.size(); ++axis)
+    checked(H5DSattach_scale(dataset.id(), axes[axis].id(), axis));
+  return dataset;
 }
 
 void set_attribute(const Object& owner, const std::string& name, hid_t type, const void* value) {
@@ -172,17 +194,27 @@ Index Dataset::offset() const { return checked(static_cast<Index>(H5Dget_offset(
 Reader::Reader(const Path& path) : Object(open_file(path)) {}
 
 std::optional<Dataset> Reader::find(const std::string& name) const {
-  const hid_t dataset = H5Dopen2(id(), name.c_str(), H5P_DEFAULT);
+  // A link may lead back into this file, which cannot be opened both with locks and without.
+  const Object access(H5Pcreate(H5P_DATASET_ACCESS));
+  checked(H5Pset_elink_fapl(access.id(), access_without_locks().id()));
+  const hid_t dataset = H5Dopen2(id(), name.c_str(), access.id());
   return dataset < 0 ? std::nullopt : std::optional<Dataset>(dataset);
 }
 
 Writer::Writer(const Path& path) : PendingFile(path), Object(create_file(temporary())) {}
 
-Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers) const {
-  const Object link(H5Pcreate(H5P_LINK_CREATE));
-  checked(H5Pset_create_intermediate_group(link.id(), 1));
+Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers,
+                             const std::vector<Source>& sources) const {
+  const Object link = link_with_groups();
   const Object creation(H5Pcreate(H5P_DATASET_CREATE));
   checked(H5Pset_obj_track_times(creation.id(), false));
+  for (const auto& [file, dataset, part] : sources) {
+    const auto [whole_source, filled] = select(space_of(shape), part);
+    checked(H5Pset_virtual(creation.id(), filled.id(), file.c_str(), dataset.c_str(),
+                           whole_source.id()));
+  }
+  const double unknown = std::numeric_limits<double>::quiet_NaN();
+  if (!sources.empty()) checked(H5Pset_fill_value(creation.id(), H5T_NATIVE_DOUBLE, &unknown));
   const hid_t type = numbers == Numbers::whole ? H5T_STD_I64LE : H5T_IEEE_F64LE;
   return Dataset(H5Dcreate2(id(), name.c_str(), type, space_of(shape).id(), link.id(),
                             creation.id(), H5P_DEFAULT));
@@ -198,12 +230,17 @@ Dataset Writer::axis(const std::string& name, std::span<const double> values,
 
 Dataset Writer::create(const std::string& name, const std::vector<Dataset>& axes,
                        Numbers numbers) const {
-  Shape shape;
-  for (const Dataset& axis : axes) shape.push_back(axis.shape().front());
-  Dataset dataset = create_plain(name, shape, numbers);
-  for (unsigned axis = 0; axis < axes.size(); ++axis)
-    checked(H5DSattach_scale(dataset.id(), axes[axis].id(), axis));
-  return dataset;
+  return with_axes(create_plain(name, shape_of(axes), numbers), axes);
+}
+
+void Writer::create_virtual(const std::string& name, const std::vector<Dataset>& axes,
+                            const std::vector<Source>& sources) const {
+  with_axes(create_plain(name, shape_of(axes), Numbers::real, sources), axes);
+}
+
+void Writer::link(const std::string& name, const Path& file, const std::string& target) const {
+  checked(H5Lcreate_external(file.c_str(), target.c_str(), id(), name.c_str(),
+                             link_with_groups().id(), H5P_DEFAULT));
 }
 
 void Writer::add(const std::string& name, const std::vector<Dataset>& axes,

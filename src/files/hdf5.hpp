@@ -54,6 +54,13 @@ class Reader : public Object {
   std::optional<Dataset> find(const std::string& name) const;
 };
 
+// A dataset of another file, and the part of a virtual dataset that it fills.
+struct Source {
+  Path file;  // from the folder of the virtual dataset's
+  std::string dataset;
+  std::vector<Range> part;
+};
+
 // Writes no dates, so that the same values give the same bytes. Groups are made as names need them.
 class Writer : private PendingFile, public Object {
  public:
@@ -68,12 +75,18 @@ class Writer : private PendingFile, public Object {
                  Numbers numbers = Numbers::real) const;
   void add(const std::string& name, const std::vector<Dataset>& axes,
            std::span<const double> values, Numbers numbers = Numbers::real) const;
+  // It reads as NaN wherever a source cannot be opened.
+  void create_virtual(const std::string& name, const std::vector<Dataset>& axes,
+                      const std::vector<Source>& sources) const;
+  // An external link, to `file` from this one's folder.
+  void link(const std::string& name, const Path& file, const std::string& target) const;
 
   // The file appears under its name only now.
   void commit();
 
  private:
-  Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers) const;
+  Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers,
+                       const std::vector<Source>& sources = {}) const;
 };
 
 }  // namespace millrace::inline files::hdf5

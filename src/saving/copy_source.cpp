@@ -35,7 +35,7 @@ void Fetch::want(Index chunk) {
   ++runs.back().end;
 }
 
-CopySource::CopySource(Directory directory, ClusterKey key, NodeName here, Path folder,
+CopySource::CopySource(Directory directory, LinkKey key, NodeName here, Path folder,
                        std::stop_token stop)
     : directory_(std::move(directory)),
       key_(std::move(key)),

@@ -29,7 +29,7 @@ struct Fetch {
 class CopySource {
  public:
   // With `here` and `folder`, it reads that node's copies from the disk.
-  CopySource(Directory directory, ClusterKey key, NodeName here, Path folder,
+  CopySource(Directory directory, LinkKey key, NodeName here, Path folder,
              std::stop_token stop = {});
 
   // Asks all the nodes, which must differ, before it reads any answer.
@@ -51,7 +51,7 @@ class CopySource {
   void read_local(Fetch& fetch);
 
   Directory directory_;
-  ClusterKey key_;
+  LinkKey key_;
   NodeName here_;
   Path folder_;
   std::stop_token stop_;

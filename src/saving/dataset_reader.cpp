@@ -74,16 +74,29 @@ void read_part(Gather gather, Index start, const Box& piece, const Box& part, co
 }  // namespace
 
 struct DatasetReader::State {
+  State(Manifest index, ShardFetcher source)
+      : manifest(std::move(index)), fetcher(std::move(source)) {}
+
   Manifest manifest;
   ShardFetcher fetcher;
 };
 
+DatasetReader::DatasetReader(std::unique_ptr<State> state) : state_(std::move(state)) {
+  for (const ShardRecord& shard : state_->manifest.shards) validate(shard);
+}
+
 DatasetReader::DatasetReader(Manifest manifest, Directory directory, ClusterKey key, NodeName here,
                              Path folder)
-    : state_(new State{std::move(manifest),
-                       ShardFetcher(CopySource(std::move(directory), std::move(key),
-                                               std::move(here), std::move(folder)))}) {
-  for (const ShardRecord& shard : state_->manifest.shards) validate(shard);
+    : DatasetReader(std::make_unique<State>(
+          std::move(manifest), ShardFetcher(CopySource(std::move(directory), std::move(key),
+                                                       std::move(here), std::move(folder))))) {}
+
+std::unique_ptr<DatasetReader> DatasetReader::with_right(Manifest manifest, Directory directory,
+                                                         TlsKey right) {
+  ShardFetcher fetcher(CopySource(std::move(directory), std::move(right), {}, {}),
+                       ShardFetcher::Silence::give_up);
+  return std::unique_ptr<DatasetReader>(
+      new DatasetReader(std::make_unique<State>(std::move(manifest), std::move(fetcher))));
 }
 
 DatasetReader::~DatasetReader() = default;

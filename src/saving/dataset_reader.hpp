@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "grid/view.hpp"
+#include "messages/tls.hpp"
 #include "saving/dataset.hpp"
 
 namespace millrace::inline saving {
@@ -22,6 +23,9 @@ class DatasetReader : public ArraySource {
   // With `here` and `folder`, it reads that node's copies from its disk directly.
   DatasetReader(Manifest manifest, Directory directory, ClusterKey key, NodeName here = {},
                 Path folder = {});
+  // For a client, which has a coordinator to turn to, and so soon gives up on silent nodes.
+  static std::unique_ptr<DatasetReader> with_right(Manifest manifest, Directory directory,
+                                                   TlsKey right);
   ~DatasetReader() override;
 
   // Throws Unreadable.
@@ -32,6 +36,8 @@ class DatasetReader : public ArraySource {
 
  private:
   struct State;
+  explicit DatasetReader(std::unique_ptr<State> state);
+
   std::unique_ptr<State> state_;
 };
 

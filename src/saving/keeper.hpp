@@ -16,12 +16,6 @@ namespace millrace::inline saving {
 // without waiting for the disk. The record has no placement yet.
 ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays);
 
-// For a coordinator: sends an uploaded shard to `placement.owner`, and returns once it and all its
-// fragments are durable.
-ShardRecord upload_shard(const ShardId& id, std::span<const NamedArray> arrays,
-                         const Placement& placement, const Directory& directory,
-                         const ClusterKey& key);
-
 // Makes every copy that `record.placement` names durable. It runs on that placement's owner, which
 // first rebuilds its own copy from the places in `source` if that is missing or damaged. It serves
 // for a new save, for repair after a loss, and for scrubbing.

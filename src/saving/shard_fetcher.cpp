@@ -12,6 +12,8 @@ namespace {
 // A silent node is soon passed over for the other copies, and waited for only if they fail.
 constexpr Seconds kFirstPatience{2};
 
+constexpr std::size_t kMostEdges = 16;
+
 // One stripe with chunks that are still wanted.
 struct Stripe {
   std::map<Index, Index> wanted;  // by data fragment, its place in the batch
@@ -77,6 +79,7 @@ Chunks ShardFetcher::fetch(const Copy& whole, const Placement& placement,
   chunks_.resize(std::max(chunks_.size(), numbers.size() * kChunkBytes));
   Batch batch{whole, numbers, chunks_at(Chunks(chunks_), 0, std::ssize(numbers)),
               std::vector<bool>(numbers.size())};
+  take_edges(batch);
 
   std::vector<NodeName> with_whole{placement.owner};
   if (placement.data_fragments == 1)
@@ -95,9 +98,28 @@ Chunks ShardFetcher::fetch(const Copy& whole, const Placement& placement,
     }
     for (const NodeName& node : with_whole) fetch_whole(batch, node);
     if (patience == kFirstPatience && has_fragments) fetch_fragments(batch, placement);
-    if (batch.is_complete()) return batch.chunks;
+    if (batch.is_complete() || silence_ == Silence::give_up) break;
   }
-  give_up(batch, placement);
+  if (!batch.is_complete()) give_up(batch, placement);
+  keep_edges(batch);
+  return batch.chunks;
+}
+
+void ShardFetcher::take_edges(Batch& batch) {
+  if (batch.numbers.empty()) return;
+  for (const Edge& edge : edges_)
+    for (const Index place : {Index{0}, std::ssize(batch.numbers) - 1})
+      if (edge.number == batch.numbers[place] && edge.shard == batch.whole.shard)
+        batch.set(place, edge.chunk);
+}
+
+void ShardFetcher::keep_edges(const Batch& batch) {
+  if (batch.numbers.empty()) return;
+  for (const Index place : {Index{0}, std::ssize(batch.numbers) - 1}) {
+    const ByteView chunk = chunks_at(batch.chunks, place);
+    edges_.push_back({batch.whole.shard, batch.numbers[place], {chunk.begin(), chunk.end()}});
+    if (edges_.size() > kMostEdges) edges_.pop_front();
+  }
 }
 
 void ShardFetcher::fetch_whole(Batch& batch, const NodeName& node) {

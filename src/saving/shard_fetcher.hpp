@@ -1,6 +1,7 @@
 // Sound chunks of a shard, from its owner, or else from its fragments.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -15,7 +16,11 @@ class ShardFetcher {
   // More chunks at once would only take more memory.
   static constexpr Index kBatchChunks = 256;
 
-  explicit ShardFetcher(CopySource source) : source_(std::move(source)) {}
+  // A caller that has another way to the data need not wait for nodes that are silent.
+  enum class Silence { wait, give_up };
+
+  explicit ShardFetcher(CopySource source, Silence silence = Silence::wait)
+      : source_(std::move(source)), silence_(silence) {}
 
   // The shard's chunks with these rising numbers, one after another; their seals may be anything.
   // Valid until the next call. Throws Unreadable.
@@ -25,7 +30,15 @@ class ShardFetcher {
 
  private:
   struct Batch;
+  // The first or last chunk of an earlier batch, which a neighbouring box will need too.
+  struct Edge {
+    ShardId shard;
+    Index number;
+    Bytes chunk;
+  };
 
+  void take_edges(Batch& batch);
+  void keep_edges(const Batch& batch);
   void fetch_whole(Batch& batch, const NodeName& node);
   void fetch_fragments(Batch& batch, const Placement& placement);
   bool is_worth_asking(const NodeName& node, const Copy& copy) const;
@@ -33,7 +46,9 @@ class ShardFetcher {
   [[noreturn]] void give_up(const Batch& batch, const Placement& placement) const;
 
   CopySource source_;
+  Silence silence_;
   Bytes chunks_;
+  std::deque<Edge> edges_;                                           // the newest last
   std::map<NodeName, std::string> silent_;                           // and the error
   std::map<std::pair<NodeName, std::string>, std::string> refused_;  // by node and copy
   std::set<std::pair<NodeName, ShardId>> damaged_;

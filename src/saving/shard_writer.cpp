@@ -1,4 +1,4 @@
-// write_shard and upload_shard: from arrays in memory to a shard.
+// write_shard and shard_upload.hpp: from arrays to a shard.
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/keeper.hpp"
+#include "saving/shard_upload.hpp"
 #include "saving/storage_link.hpp"
 
 namespace millrace::inline saving {
@@ -44,7 +45,7 @@ class Chunker {
   }
 
  private:
-  static constexpr Index kBatchChunks = 16;
+  static constexpr Index kBatchChunks = kChunksInFrame;
 
   void flush() {
     const Chunks chunks = chunks_at(Chunks(buffer_), 0, full_);
@@ -63,16 +64,22 @@ class Chunker {
   std::uint64_t checksum_ = 0;
 };
 
-std::uint64_t pack(const Copy& copy, std::span<const NamedArray> arrays, Chunker::Sink sink) {
+std::uint64_t pack(const Copy& copy, const Payload& payload, Chunker::Sink sink) {
   Chunker chunker(copy, std::move(sink));
-  for (const NamedArray& array : arrays) {
-    const Box& box = array.view.box;
-    if (box.empty()) continue;
-    for (Index j = box.y.begin; j < box.y.end; ++j)
-      for (Index k = box.z.begin; k < box.z.end; ++k)
-        chunker.add(bytes_of(std::span(array.view.line(j, k), box.x.size())));
-  }
+  payload([&](ByteView bytes) { chunker.add(bytes); });
   return chunker.finish();
+}
+
+Payload payload_of(std::span<const NamedArray> arrays) {
+  return [arrays](const std::function<void(ByteView)>& add) {
+    for (const NamedArray& array : arrays) {
+      const Box& box = array.view.box;
+      if (box.empty()) continue;
+      for (Index j = box.y.begin; j < box.y.end; ++j)
+        for (Index k = box.z.begin; k < box.z.end; ++k)
+          add(bytes_of(std::span(array.view.line(j, k), box.x.size())));
+    }
+  };
 }
 
 ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
@@ -93,7 +100,7 @@ ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const N
   const double start = monotonic_seconds();
   File file = create_shard_file(folder, copy);
   try {
-    record.checksum = pack(copy, arrays, [&](Index first, ByteView chunks) {
+    record.checksum = pack(copy, payload_of(arrays), [&](Index first, ByteView chunks) {
       file.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);
     });
     file.write_at(0, Copy::whole(id.dataset, record).header());
@@ -107,29 +114,35 @@ ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const N
   return record;
 }
 
-ShardRecord upload_shard(const ShardId& id, std::span<const NamedArray> arrays,
-                         const Placement& placement, const Directory& directory,
-                         const ClusterKey& key) {
-  ShardRecord record = describe(id.rank, arrays);
-  record.placement = placement;
-  record.checksum = pack(Copy::whole(id.dataset, record), arrays, [](Index, ByteView) {});
-  const Copy copy = Copy::whole(id.dataset, record);
-  try {
-    BlockingLink link = connect_to_keeper(placement.owner, directory, key, kStoragePatience, {});
-    send(link, StorageRequest{StorageVerb::store, copy});
-    if (await_reply(link).outcome == StorageOutcome::ready) {
-      pack(copy, arrays, [&](Index, ByteView chunks) { link.send(chunks); });
-      await_reply(link);
-    }
-    ProtectTask task{id.dataset, record};
-    for (const NodeName& holder : placement.holders)
-      if (directory.contains(holder)) task.directory.emplace(holder, directory.at(holder));
-    send(link, StorageRequest{StorageVerb::protect, copy, {}, task});
-    await_reply(link);
-  } catch (const std::runtime_error& error) {
-    fail("cannot store the upload on {}: {}", placement.owner, error.what());
-  }
-  return record;
+std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payload) {
+  return pack({id, bytes}, payload, [](Index, ByteView) {});
+}
+
+void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,
+                const Directory& directory, const LinkKey& key) {
+  BlockingLink link = connect_to_keeper(owner, directory, key, kStoragePatience, {});
+  send(link, StorageRequest{StorageVerb::store, copy});
+  if (await_reply(link).outcome != StorageOutcome::ready) return;
+  // The keeper cannot tell a payload that has changed, so it must not get the end of one.
+  std::uint64_t sent = 0;
+  pack(copy, payload, [&](Index first, ByteView chunks) {
+    sent = add_to_shard_checksum(sent, chunks);
+    if (first + chunk_count(chunks) == copy.chunks() && sent != copy.shard_checksum)
+      fail("the data of {} changed while it was being sent", copy.name());
+    link.send(chunks);
+  });
+  await_reply(link);
+}
+
+void protect_sent_shard(const DatasetId& dataset, const ShardRecord& record,
+                        const Directory& directory, const ClusterKey& key) {
+  BlockingLink link =
+      connect_to_keeper(record.placement.owner, directory, key, kStoragePatience, {});
+  send(link, StorageRequest{StorageVerb::protect,
+                            Copy::whole(dataset, record),
+                            {},
+                            ProtectTask{dataset, record, {}, directory}});
+  await_reply(link);
 }
 
 }  // namespace millrace::inline saving

@@ -16,9 +16,8 @@ MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::failed, "failed"})
 MILLRACE_JSON(StorageReply, outcome, error, damage, missing)
 
-BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
-                               const ClusterKey& key, Seconds patience,
-                               const std::stop_token& stop) {
+BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory, const LinkKey& key,
+                               Seconds patience, const std::stop_token& stop) {
   const auto found = directory.find(node);
   if (found == directory.end()) throw LinkError("it is down");
   BlockingLink link = BlockingLink::connect(found->second, key, patience, stop);
@@ -60,7 +59,7 @@ StorageReply await_reply(BlockingLink& link) {
 }
 
 void receive_chunks(BlockingLink& link, Index most, Bytes& frame) {
-  link.receive(frame);
+  link.receive(frame, link.identity() != nullptr ? kLargestClientFrame : kLargestFrame);
   if (frame.empty() || frame.size() % kChunkBytes != 0 || chunk_count(frame) > most)
     fail<LinkError>("it sent {} bytes in place of up to {} chunks", frame.size(), most);
 }

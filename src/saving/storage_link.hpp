@@ -6,6 +6,7 @@
 //   protect   reply `done` once the task has succeeded.
 //
 // Any reply may be `failed` instead. Any number of `working` replies may come first, to show life.
+// A client's link is encrypted, and carries only the requests that its right allows (rights.hpp).
 #pragma once
 
 #include <optional>
@@ -22,6 +23,8 @@ namespace millrace::inline saving::storage {
 inline constexpr Seconds kStoragePatience{20};
 
 inline constexpr Index kChunksInFrame = 16;
+// Of any frame that a client may send.
+inline constexpr Index kLargestClientFrame = kChunksInFrame * kChunkBytes;
 
 enum class StorageVerb { read, store, protect };
 
@@ -49,9 +52,8 @@ struct StorageRefusal : std::runtime_error {
 };
 
 // Throws LinkError, also for a node that is not in the directory.
-BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory,
-                               const ClusterKey& key, Seconds patience,
-                               const std::stop_token& stop);
+BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory, const LinkKey& key,
+                               Seconds patience, const std::stop_token& stop);
 
 // Marks its packets as bulk traffic, for networks that put such traffic last.
 void lower_link_priority(const BlockingLink& link);

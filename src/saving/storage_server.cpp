@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
+#include "saving/rights.hpp"
 #include "saving/storage_link.hpp"
 
 namespace millrace::inline saving::storage {
@@ -27,13 +28,16 @@ class Conversation {
  public:
   Conversation(BlockingLink link, Store& store, const StorageServer::Protect& protect,
                std::stop_source stop)
-      : link_(std::move(link)), store_(store), protect_(protect), stop_(std::move(stop)) {}
+      : link_(std::move(link)), store_(store), protect_(protect), stop_(std::move(stop)) {
+    if (is_client()) lower_link_priority(link_);
+  }
 
-  void await_request() { link_.receive(frame_); }
+  void await_request() { link_.receive(frame_, is_client() ? kLargestClientFrame : kLargestFrame); }
 
   void answer() {
     try {
       const StorageRequest request = parse_storage_request(frame_);
+      if (is_client()) require_right(*link_.identity(), request, unix_seconds());
       const Store::Use use(store_, request.copy.shard.dataset, stop_);
       last_sign_ = monotonic_seconds();
       switch (request.verb) {
@@ -54,6 +58,8 @@ class Conversation {
   }
 
  private:
+  bool is_client() const { return link_.identity() != nullptr; }
+
   void show_life() {
     if (stop_.stop_requested()) throw LinkError("stopped");
     if (monotonic_seconds() - last_sign_ < kSignOfLifeInterval.count()) return;

@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import re
 import shutil
+import socket
 import ssl
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -16,10 +18,11 @@ class Hangup(Exception):
 
 
 @contextlib.contextmanager
-def relayed(cluster, folder, hook):
+def relayed(cluster, folder, hook, direct=False):
     """Gives a Cluster whose every request goes to hook(path, forward), on a thread of its own.
 
     forward() passes the request to the leader and gives the answer, which the hook returns.
+    Unless `direct`, the commands are told that every worker is at a port which refuses them.
     """
     settings = json.loads((cluster.folder / "cluster.json").read_text())
     apis = [Api(cluster, coordinator["name"]) for coordinator in settings["coordinators"]]
@@ -29,7 +32,10 @@ def relayed(cluster, folder, hook):
             with contextlib.suppress(OSError), contextlib.closing(api.connect()) as connection:
                 response = api.send(method, path, body, connection=connection).getresponse()
                 if response.status != 503:
-                    return response.status, response.read()
+                    answer = response.read()
+                    if b"directory" in answer and not direct:
+                        answer = re.sub(rb"127\.0\.0\.1:\d{5}", b"%s:%05d" % refusing, answer)
+                    return response.status, answer
         raise Hangup
 
     class Handler(BaseHTTPRequestHandler):
@@ -47,7 +53,10 @@ def relayed(cluster, folder, hook):
 
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(cluster.folder / "coordinator.pem", cluster.folder / "coordinator.key")
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler, bind_and_activate=False) as server:
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler, bind_and_activate=False) as server, \
+            socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        refusing = b"127.0.0.1", closed.getsockname()[1]
         server.request_queue_size = 64
         server.server_bind()
         server.server_activate()

@@ -75,6 +75,7 @@ def test_an_export_waits_for_machines_that_are_down(cluster, job, relay, tmp_pat
     with relay(at_read(12, lambda: [cluster.kill(node) for node in nodes])) as user, background(
             "export", job, "--out", tmp_path / "out", "--cluster", user.folder,
             stderr=subprocess.PIPE) as export:
+        assert "out of reach" in export.stderr.readline()
         assert export.stderr.readline().startswith("Waiting: ")
         cluster.up()
         assert export.wait() == 0, export.stderr.read()
@@ -105,7 +106,7 @@ def test_an_export_that_was_killed_goes_on_where_it_was(cluster, job, relay, tmp
     out = tmp_path / "out"
     parts = kill_export_at(out / "snapshots" / ".unfinished" / f"{snapshot}.json", job, relay, out)
     assert not (out / "snapshots" / snapshot).exists()
-    final_parts = json.loads((out / ".unfinished" / "final.h5.json").read_text())["parts"]
+    final_parts = 4 * 4 + 2  # each variable of each pencil, and v on the upper wall
     for name in "statistics.h5.0123abcd.partial", "mine.partial":
         (out / name).write_bytes(b"half")
 
@@ -134,6 +135,7 @@ def write_large_start(path, phase):
         file.update(x=x, y_face=y_face, z=(np.arange(nz) + 0.5) * 3.142 / nz)
         for name in "uvw":
             file.create_dataset(name, (ny + (name == "v"), nz, nx), "f4")
+        file["v"][:] = 0
         file["u"][:] = np.broadcast_to(1.5 * (1 - y**2)[:, None, None], (ny, nz, nx))
         file["w"][:] = np.broadcast_to(np.sin(9 * y[:, None, None] + x + phase), (ny, nz, nx))
 
@@ -146,7 +148,7 @@ def test_an_interrupted_upload_goes_on_where_it_was(cluster, case, relay, tmp_pa
 
     # Until the fault, half of the slabs pass, and the last of them late enough to be recorded.
     def hook(request, forward):
-        if not request.startswith("/v1/uploads/"):
+        if not request.startswith("/v1/uploads/") or request.endswith("/place"):
             return forward()
         slab = int(request.rpartition("/")[2])
         if not interrupted.is_set() and slab >= SLABS // 2:

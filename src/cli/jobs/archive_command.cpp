@@ -6,6 +6,7 @@
 #include "cli/commands.hpp"
 #include "cli/jobs/output_folder.hpp"
 #include "cli/jobs/progress.hpp"
+#include "cluster/client/held_job.hpp"
 #include "cluster/client/row_stream.hpp"
 #include "cluster/client/snapshot_drain.hpp"
 
@@ -20,6 +21,37 @@ struct ArchiveOptions {
   bool keep = false;
 };
 
+// Planes and probes join files that are written anew each time. So the longer that takes, the less
+// often it is done.
+class RecordsDrain {
+ public:
+  RecordsDrain(Client& client, const ArchiveOptions& options, Path folder)
+      : client_(client), options_(options), folder_(std::move(folder)) {}
+
+  void catch_up(Step saved, bool is_last) {
+    constexpr double kRestToWork = 4;
+    const double began = monotonic_seconds();
+    if (saved == looked_at_ || (began < due_ && !is_last)) return;
+    HeldJob job(client_, options_.job);
+    if (const std::vector<DatasetId> records = job.records(); !records.empty()) {
+      export_records(job, folder_);
+      const Step last = records.back().step;
+      if (!options_.keep) client_.post(job_path(options_.job) + "/forget", {{"records_to", last}});
+      fmt::print("The planes and probes up to step {} are in {}\n", last, folder_.string());
+      std::fflush(stdout);
+    }
+    looked_at_ = saved;
+    due_ = monotonic_seconds() + kRestToWork * (monotonic_seconds() - began);
+  }
+
+ private:
+  Client& client_;
+  const ArchiveOptions& options_;
+  Path folder_;
+  Step looked_at_;
+  double due_ = 0;
+};
+
 void archive(Client& client, const ArchiveOptions& options) {
   const std::string path = job_path(options.job);
   const Json first = client.get(path);
@@ -29,6 +61,7 @@ void archive(Client& client, const ArchiveOptions& options) {
   const File claim = claim_output_folder(folder, first, Unmarked::adopt);
   SnapshotDrain drain(client, options.job, folder, {});
   ProgressLine progress;
+  RecordsDrain records(client, options, folder);
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     try {
       const Json status = client.get(path);
@@ -37,7 +70,9 @@ void archive(Client& client, const ArchiveOptions& options) {
         fmt::print("The snapshot of step {} is in {}\n", step, folder.string());
         std::fflush(stdout);
       });
-      if (has_ended(status.at("state").get<std::string>())) return;
+      const bool is_last = has_ended(status.at("state").get<std::string>());
+      records.catch_up(status.at("saved_step"), is_last);
+      if (is_last) return;
     } catch (const Unreachable& error) {
       progress.announce(fmt::format("Waiting: {}", error.what()));
     }
@@ -48,10 +83,11 @@ void archive(Client& client, const ArchiveOptions& options) {
 
 Command archive_command() {
   const auto options = std::make_shared<ArchiveOptions>();
-  return client_command("archive", "Follow a job, and move each snapshot into a folder",
+  return client_command("archive",
+                        "Follow a job, and move its snapshots, planes and probes into a folder",
                         {job_option(options->job),
                          {"--out", &options->out, "Gets a folder for each job", kRequired},
-                         {"--keep", &options->keep, "Leave the snapshots on the cluster too"}},
+                         {"--keep", &options->keep, "Leave them on the cluster too"}},
                         [options](Client& client) { archive(client, *options); });
 }
 

@@ -17,6 +17,7 @@ struct ExportRequest {
   std::optional<double> from_time;
   std::optional<double> to_time;
   bool no_fields = false;
+  std::string part;
 };
 
 // "BEGIN:END" as in Python, where either may be left out.
@@ -58,12 +59,17 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
 }
 
 void export_job(Client& client, const ExportRequest& request) {
-  HeldJob job(client, request.job);
-  const ExportOptions options = options_for(request, job.settings().grid);
+  const auto part = request.part.empty() ? std::nullopt : std::optional(Part::parse(request.part));
+  if (part && request.no_fields)
+    throw BadInput("--part cuts the fields, so it rules out --no-fields");
+  HeldJob job(client, request.job, part);
+  ExportOptions options = options_for(request, job.settings().grid);
+  options.part = part;
   const File claim = claim_output_folder(request.out, job.status());
-  write_diagnostics(job, request.out);
+  if (options.has_all_files()) write_diagnostics(job, request.out);
   export_results(job, request.out, options);
-  fmt::print("Exported job {} as of step {}\n", request.job,
+  fmt::print("Exported {}job {} as of step {}\n",
+             part ? fmt::format("part {} of ", request.part) : "", request.job,
              job.status().at("saved_step").get<Index>());
   point_to_results(request.out);
 }
@@ -78,6 +84,7 @@ Command export_command() {
        {"--out", &request->out, "The folder to write into", kRequired},
        {"--box", &request->box, "Only these cells of each field: x, y, z ranges, as in 0:64,:,32:"},
        {"--stride", &request->stride, "Every Nth cell of each field: N, or NX,NY,NZ"},
+       {"--part", &request->part, "K/N: only part K of N of each field, and an index of them all"},
        {"--no-fields", &request->no_fields, "Leave out fields, planes and probes"},
        {"--from-time", &request->from_time, "Average only the statistics windows after this time"},
        {"--to-time", &request->to_time, "Average only the statistics windows before this time"}},

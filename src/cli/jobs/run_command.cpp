@@ -35,9 +35,6 @@ struct RunOptions {
   bool new_realisation = false;
 };
 
-// An output folder holds one job, so a snapshot that is there already is the right one.
-const ExportOptions kExportOptions{.keep_snapshots = true};
-
 // Stops the cluster however the run ends.
 class ClusterStopper {
  public:
@@ -219,7 +216,7 @@ class Run {
   void write_snapshots(const Client& model, const std::stop_token& stop) const {
     if (input_.settings.output.snapshot_times.empty()) return;
     Client client = model.another(0);
-    SnapshotDrain drain(client, record_.job, options_.out, kExportOptions);
+    SnapshotDrain drain(client, record_.job, options_.out, {});
     while (pause_unless_stopped(stop, kSnapshotPollInterval)) {
       try {
         drain.catch_up(client.get(job()), [](Step) {});
@@ -234,7 +231,7 @@ class Run {
     const Json& status = results.status();
     if (!input_.settings.output.final_field) set_final_field_aside(options_.out);
     if (!breaks_in(status).empty()) write_diagnostics(results, options_.out);
-    export_results(results, options_.out, kExportOptions);
+    export_results(results, options_.out, {});
     require_success(status);
     fmt::print("{} at step {}, time {:.6g}{}\n",
                status.at("state") == "finished" ? "Finished" : "Saved",

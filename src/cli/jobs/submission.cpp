@@ -8,7 +8,7 @@
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "cli/text.hpp"
-#include "cluster/client/transfer.hpp"
+#include "cluster/client/upload.hpp"
 #include "files/import/start_checks.hpp"
 
 namespace millrace::inline cli {

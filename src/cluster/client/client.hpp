@@ -61,6 +61,9 @@ class Client {
   void set_announcer(std::function<void(std::string_view)> announcer);
   void announce(std::string_view line) const { announcer_(line); }
 
+  // Throws if the command has been told to give up.
+  void check() const { check_(); }
+
   // The answer's body. Throws BadInput or Refused as the leader says, or Unreachable.
   std::string send(const HttpRequest& request);
   Json get(const std::string& path);

@@ -1,6 +1,7 @@
 #include "cluster/client/held_job.hpp"
 
 #include "cluster/client/pause.hpp"
+#include "cluster/client/remote_dataset.hpp"
 #include "cluster/client/row_stream.hpp"
 
 namespace millrace::inline client {
@@ -11,11 +12,12 @@ constexpr Seconds kRenewalInterval{10};
 
 }  // namespace
 
-HeldJob::HeldJob(const Client& client, std::string job)
+HeldJob::HeldJob(const Client& client, std::string job, const std::optional<Part>& part)
     : job_(std::move(job)),
       transfer_(std::make_shared<Transfer>(client)),
       renewer_(client.another(0)),
-      held_(client.another().post(job_path(job_) + "/hold")),
+      request_(part ? Json{{"part", part->number}, {"parts", part->count}} : Json::object()),
+      held_(client.another().post(job_path(job_) + "/hold", request_)),
       settings_(held_.at("settings").get<Case>()),
       holder_([this](const std::stop_token& stop) { keep_holding(stop); }) {}
 
@@ -23,7 +25,9 @@ void HeldJob::keep_holding(const std::stop_token& stop) {
   for (bool release = false; !release;) {
     release = !pause_unless_stopped(stop, kRenewalInterval);
     try {
-      renewer_.post(job_path(job_) + "/hold", {{"hold", held_.at("hold")}, {"release", release}});
+      request_.update(
+          {{"hold", held_.at("hold")}, {"release", release}, {"done", release && !has_failed_}});
+      renewer_.post(job_path(job_) + "/hold", request_);
     } catch (const std::exception&) {
       // If the hold lapses and a dataset goes, the read of it fails and says so.
     }

@@ -2,6 +2,7 @@
 // however many saves follow.
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "base/json.hpp"
@@ -12,7 +13,9 @@ namespace millrace::inline client {
 
 class HeldJob : public JobResults {
  public:
-  HeldJob(const Client& client, std::string job);
+  // The clients that hold the parts of one transfer get the same save, if they overlap in time.
+  HeldJob(const Client& client, std::string job, const std::optional<Part>& part = {});
+  ~HeldJob() override { has_failed_ = std::uncaught_exceptions() > 0; }
 
   const Case& settings() const override { return settings_; }
   const Json& status() const override { return held_.at("status"); }
@@ -28,6 +31,8 @@ class HeldJob : public JobResults {
   std::string job_;
   std::shared_ptr<Transfer> transfer_;
   Client renewer_;
+  Json request_;
+  std::atomic<bool> has_failed_ = false;
   Json held_;
   Case settings_;
   std::jthread holder_;

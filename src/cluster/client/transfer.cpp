@@ -1,13 +1,8 @@
 #include "cluster/client/transfer.hpp"
 
-#include <fcntl.h>
-
-#include <thread>
-
 #include "base/clock.hpp"
-#include "base/json.hpp"
 #include "base/lanes.hpp"
-#include "files/slabs.hpp"
+#include "messages/link.hpp"
 
 namespace millrace::inline client {
 namespace {
@@ -18,86 +13,18 @@ constexpr double kSlowestStoringBytesPerSecond = 5e6;
 constexpr double kLongestStallSeconds = 600;
 constexpr double kRoundSeconds = 2;
 constexpr Seconds kRetryPause{0.5};
-constexpr int kMostFreshStarts = 4;
 
-class RemoteArrays : public ArraySource {
- public:
-  RemoteArrays(std::shared_ptr<Transfer> transfer, DatasetId id)
-      : transfer_(std::move(transfer)), id_(std::move(id)) {}
-
-  void read(std::string_view name, const View& into) override {
-    const std::vector<Box> slabs = slabs_of(into.box, kSlabPoints);
-    for_each_in_lanes(0, std::ssize(slabs), Transfer::kLanes, [&](Index index) {
-      const Box& slab = slabs[index];
-      const Json wanted{{"dataset", id_}, {"array", name}, {"box", slab}};
-      const std::string bytes = transfer_->carry({"POST", "/v1/datasets/read", wanted.dump()});
-      if (bytes.size() != slab.size() * sizeof(double))
-        fail("the cluster sent {} bytes for {} values of {}", bytes.size(), slab.size(), name);
-      copy_overlap(ConstView::packed(reinterpret_cast<const double*>(bytes.data()), slab), into);
-    });
-  }
-
- private:
-  std::shared_ptr<Transfer> transfer_;
-  DatasetId id_;
-};
-
-// Tells a later command of an upload that this one leaves unfinished. It is only a saving, so the
-// folder may be read-only, or another command may be sending the same field.
-class UploadNote {
- public:
-  UploadNote(const ClusterFolder& folder, std::uint64_t fingerprint) {
-    try {
-      File file(folder.path / fmt::format(".upload-{:016x}", fingerprint), O_RDWR | O_CREAT);
-      if (!file.try_lock()) return;
-      earlier_ = read_file(file.path());
-      earlier_.resize(std::min(earlier_.size(), earlier_.find('\n')));
-      file_ = std::move(file);
-    } catch (const std::system_error&) {
-      earlier_.clear();
-    }
-  }
-
-  const std::string& earlier() const { return earlier_; }
-
-  void keep(const std::string& upload) {
-    try {
-      if (file_) file_->write_at(0, bytes_of(upload + '\n'));
-    } catch (const std::system_error&) {
-      discard();
-    }
-  }
-
-  void discard() {
-    std::error_code ignored;
-    if (file_) std::filesystem::remove(file_->path(), ignored);
-    file_.reset();
-  }
-
- private:
-  std::optional<File> file_;
-  std::string earlier_;
-};
-
-// The cluster keeps an index entry for each slab, so a large grid has the largest that may be sent.
-Index points_in_an_upload(const Grid& grid) {
-  return std::clamp<Index>(grid.points() / 1000, 1 << 18, 1 << 21);
-}
-
-std::string velocity_over(const Box& slab, ArraySource& velocity, std::mutex& reading) {
-  std::string bytes(3 * slab.size() * sizeof(double), '\0');
-  auto* next = reinterpret_cast<double*>(bytes.data());
-  const std::lock_guard lock(reading);
-  for (const char* name : {"u", "v", "w"}) {
-    velocity.read(name, View::packed(next, slab));
-    next += slab.size();
-  }
-  return bytes;
-}
+// A firewall may drop calls without a word, and a route may take seconds to wake. So after this
+// long the transfer begins through a coordinator, and changes over if a worker answers later.
+constexpr double kFirstCallSeconds = 0.5;
+constexpr Seconds kCallPatience{10};
+constexpr Index kWorkersToCall = 3;
 
 }  // namespace
 
 Transfer::Transfer(const Client& model) : model_(model.another()) {}
+
+Transfer::~Transfer() { stop_calling_.request_stop(); }
 
 void Transfer::persist(const std::function<void(Client&)>& requests) {
   std::list<Client> own;
@@ -140,56 +67,53 @@ std::string Transfer::carry(HttpRequest request) {
       }
     }
   });
-  const std::lock_guard lock(mutex_);
-  carried_at_ = monotonic_seconds();
-  is_waiting_ = false;
+  note_progress();
   return answer;
 }
 
-StoredDataset open_dataset(const std::shared_ptr<Transfer>& transfer, const DatasetId& id) {
-  Json header;
-  transfer->persist([&](Client& client) {
-    header = parse_cbor(
-        bytes_of(client.send({"POST", "/v1/datasets/header", Json{{"dataset", id}}.dump()})));
-  });
-  return {header.get<DatasetHeader>(), std::make_shared<RemoteArrays>(transfer, id),
-          header.value("blocks", std::vector<Box>()), Transfer::kLanes};
+void Transfer::note_progress() {
+  model_.check();
+  const std::lock_guard lock(mutex_);
+  carried_at_ = monotonic_seconds();
+  is_waiting_ = false;
 }
 
-std::string upload_velocity(const Client& client, const Grid& grid, ArraySource& velocity,
-                            std::uint64_t fingerprint) {
-  const std::vector<Box> slabs = slabs_of(grid.cells(), points_in_an_upload(grid));
-  Transfer transfer(client);
-  UploadNote note(client.folder(), fingerprint);
-  std::string upload = note.earlier();
-  std::mutex reading;
-  for (int fresh_starts = 0;;) {
-    Json begun;
-    transfer.persist([&](Client& lane) {
-      begun = lane.post("/v1/uploads", {{"grid", grid}, {"slabs", slabs}, {"resume", upload}});
-    });
-    if (begun.at("upload") != upload) ++fresh_starts;
-    note.keep(upload = begun.at("upload"));
-    const Index stored = begun.value("stored", 0);
-    if (stored > 0)
-      client.announce(fmt::format("The upload goes on from {}%", 100 * stored / std::ssize(slabs)));
-    try {
-      for_each_in_lanes(stored, std::ssize(slabs), Transfer::kLanes, [&](Index index) {
-        transfer.carry({"PUT", fmt::format("/v1/uploads/{}/{}", upload, index),
-                        velocity_over(slabs[index], velocity, reading),
-                        "application/octet-stream"});
-      });
-      note.discard();
-      return upload;
-    } catch (const NotFound& lost) {
-      // A new leader must be told of the upload.
-      if (fresh_starts == kMostFreshStarts)
-        fail("the initial field could not be sent: {}", lost.what());
-    } catch (const BadInput&) {
-      note.discard();
-      throw;
-    }
+bool Transfer::reaches_workers(const Directory& directory, const TlsKey& right) {
+  std::unique_lock lock(mutex_);
+  if (!is_direct_ && !is_calling_ && !directory.empty() && monotonic_seconds() >= call_again_at_) {
+    is_calling_ = true;
+    if (!caller_.joinable()) relay_after_ = monotonic_seconds() + kFirstCallSeconds;
+    caller_ = std::jthread(std::bind_front(&Transfer::call_workers, this, directory, right,
+                                           stop_calling_.get_token()));
   }
+  called_.wait_for(lock, Seconds(std::max(relay_after_ - monotonic_seconds(), 0.0)),
+                   [&] { return is_direct_ || !is_calling_; });
+  return is_direct_;
+}
+
+void Transfer::call_workers(const Directory& directory, const TlsKey& right,
+                            const std::stop_token& stop) {
+  const Index count = std::min(kWorkersToCall, std::ssize(directory));
+  std::string failure;
+  for_each_in_lanes(0, count, count, [&](Index number) {
+    const auto worker = std::next(directory.begin(), number * std::ssize(directory) / count);
+    try {
+      BlockingLink::connect(worker->second, right, kCallPatience, stop);
+      const std::lock_guard lock(mutex_);
+      is_direct_ = true;
+      called_.notify_all();
+    } catch (const LinkError& error) {
+      const std::lock_guard lock(mutex_);
+      failure = error.what();
+    }
+  });
+  const std::lock_guard lock(mutex_);
+  if (!is_direct_ && call_again_at_ == 0 && !stop.stop_requested())
+    model_.announce(fmt::format(
+        "The workers are out of reach, so data passes through a coordinator ({})", failure));
+  is_calling_ = false;
+  call_again_at_ = monotonic_seconds() + kCallPatience.count();
+  called_.notify_all();
 }
 
 }  // namespace millrace::inline client

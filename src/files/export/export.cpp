@@ -94,41 +94,42 @@ void export_snapshot(JobResults& job, const DatasetId& snapshot, const Path& fol
                      const ExportOptions& options) {
   check(options, job.settings().grid);
   const Path path = snapshot_path(folder, snapshot);
-  const UnfinishedFolder unfinished(path.parent_path());
-  write_field(job, job.open(snapshot), path, options, unfinished);
-  unfinished.finish();
+  write_field(job, job.open(snapshot), path, options,
+              UnfinishedFolder(path.parent_path(), options.part));
+}
+
+void export_records(JobResults& job, const Path& folder) {
+  const UnfinishedFolder unfinished(folder);
+  write_planes_and_probes(job, folder);
 }
 
 void export_results(JobResults& job, const Path& folder, const ExportOptions& options) {
   const Case& settings = job.settings();
   check(options, settings.grid);
-  const UnfinishedFolder unfinished(folder);
-  // One of their own, as their folder may be a link to another file system.
-  std::optional<UnfinishedFolder> unfinished_snapshots;
+  const UnfinishedFolder unfinished(folder, options.part);
   const std::optional<DatasetId> id = job.save();
+  if (!id && options.part)
+    fail<BadInput>("the job has not saved yet, so it has no field to export by parts");
   if (!id) return write_overview(job, nullptr, nullptr, folder);
 
   const StoredDataset save = job.open(*id);
+  const auto write_fields = [&] {
+    if (!options.fields) return;
+    if (settings.output.final_field)
+      write_field(job, save, folder / "final.h5", options, unfinished);
+    for (const DatasetId& snapshot : job.snapshots())
+      export_snapshot(job, snapshot, folder, options);
+  };
+  if (!options.has_all_files()) return write_fields();
+
   const Windows windows = observed_in(save).windows;
   const Statistics statistics(settings, windows, *save.arrays, options.statistics_from,
                               options.statistics_to);
   require_samples(statistics, windows);
   write_statistics(job, statistics, folder);
-  if (options.fields) {
-    if (settings.output.final_field)
-      write_field(job, save, folder / "final.h5", options, unfinished);
-    for (const DatasetId& snapshot : job.snapshots()) {
-      const Path path = snapshot_path(folder, snapshot);
-      if (!unfinished_snapshots) unfinished_snapshots.emplace(path.parent_path());
-      const Path last = Path(path).replace_extension(".xdmf");  // is written last
-      if (!options.keep_snapshots || !std::filesystem::exists(last))
-        write_field(job, job.open(snapshot), path, options, *unfinished_snapshots);
-    }
-    write_planes_and_probes(job, folder);
-  }
+  write_fields();
+  if (options.fields) write_planes_and_probes(job, folder);
   write_overview(job, &save, &statistics, folder);
-  if (unfinished_snapshots) unfinished_snapshots->finish();
-  unfinished.finish();
 }
 
 }  // namespace millrace::inline files

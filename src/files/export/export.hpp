@@ -10,6 +10,7 @@
 #include "base/file.hpp"
 #include "case/case.hpp"
 #include "case/row.hpp"
+#include "files/part.hpp"
 #include "grid/view.hpp"
 #include "saving/dataset.hpp"
 
@@ -44,13 +45,18 @@ struct ExportOptions {
   std::optional<double> statistics_from;  // drops the windows that end before this time
   std::optional<double> statistics_to;    // drops those that begin after this time
   bool fields = true;                     // false: no final field, snapshots, planes or probes
-  bool keep_snapshots = false;            // leaves alone those that are already in the folder
+  std::optional<Part> part;               // of each field; the first has all the other files too
+
+  bool has_all_files() const { return !part || part->number == 1; }
 };
 
 // Writes summary.json, the fields, the statistics, planes, probes and the report. The caller writes
 // diagnostics.csv. Each file appears whole or not at all, and no whole field is held in memory.
-// It goes on with the fields that an interrupted export of the same data left in the folder.
+// It keeps the fields that the folder has already, and goes on with those that were interrupted.
 void export_results(JobResults& job, const Path& folder, const ExportOptions& options);
+
+// Brings the folder's planes and probes up to date, as export_results would.
+void export_records(JobResults& job, const Path& folder);
 
 // Writes one snapshot, as export_results would.
 void export_snapshot(JobResults& job, const DatasetId& snapshot, const Path& folder,

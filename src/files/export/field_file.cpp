@@ -1,110 +1,47 @@
 // A field as HDF5, with XDMF for ParaView.
 #include <bit>
 
-#include "analysis/variables.hpp"
 #include "base/build.hpp"
 #include "base/json.hpp"
+#include "files/export/field_parts.hpp"
+#include "files/export/field_plan.hpp"
 #include "files/export/writers.hpp"
-#include "files/slabs.hpp"
 
 namespace millrace::inline files {
 namespace {
 
-// The cells that are written.
-struct Selection {
-  Box box;
-  Index x_stride, y_stride, z_stride;
+namespace fs = std::filesystem;
 
-  // Counted in the file.
-  Box written() const {
-    return {{0, ceil_div(box.y.size(), y_stride)},
-            {0, ceil_div(box.z.size(), z_stride)},
-            {0, ceil_div(box.x.size(), x_stride)}};
-  }
-  // The face above the last cell.
-  Index top_face() const { return box.y.begin + (written().y.end - 1) * y_stride + 1; }
-
-  // The least box of the grid that holds `part` of the file.
-  Box source_of(const Box& part) const {
-    const auto along = [](Range range, Index first, Index stride) {
-      return Range{first + range.begin * stride, first + (range.end - 1) * stride + 1};
-    };
-    return {along(part.y, box.y.begin, y_stride), along(part.z, box.z.begin, z_stride),
-            along(part.x, box.x.begin, x_stride)};
-  }
-
-  // The part of the file that comes from `block` of the grid.
-  Box part_from(const Box& block) const {
-    const Box shared = block.intersect(box);
-    const auto along = [](Range range, Index first, Index stride) {
-      return Range{ceil_div(range.begin - first, stride), ceil_div(range.end - first, stride)};
-    };
-    if (shared.empty()) return {};
-    return {along(shared.y, box.y.begin, y_stride), along(shared.z, box.z.begin, z_stride),
-            along(shared.x, box.x.begin, x_stride)};
-  }
+// Where a variable's region lies in the file that is being filled.
+struct Target {
+  Box places;
+  Index offset;
 };
 
-// One read from the save.
-struct Slab {
-  Variable variable;
-  Box source;
-  Box part;  // of the variable in the file
-};
-
-// Each is one run of bytes on the block's machine.
-std::vector<Slab> slabs_in(const Box& block, const Selection& selection, Index ny) {
-  std::vector<Slab> slabs;
-  const auto add = [&](Variable variable, const Selection& from, Index first_plane) {
-    const Box all = from.part_from(block);
-    Index points = kSlabPoints / from.x_stride / from.z_stride;
-    if (from.y_stride > 1) points = std::min(points, all.z.size() * all.x.size());
-    for (const Box& part : slabs_of(all, points))
-      slabs.push_back({variable,
-                       from.source_of(part),
-                       {{first_plane + part.y.begin, first_plane + part.y.end}, part.z, part.x}});
-  };
-  for (const Variable variable : kVariables) add(variable, selection, 0);
-  Selection top = selection;
-  top.box.y = {selection.top_face(), selection.top_face() + 1};
-  // The upper wall is not stored, but the lower one has the same zeros.
-  if (top.box.y.begin == ny) top.box.y = {0, 1};
-  add(Variable::v, top, selection.written().y.end);
-  return slabs;
-}
-
-// A few machines take turns until their blocks are done. So none gives much of its time, which a
-// running job would feel, and no route lies idle between two of its slabs.
-std::vector<Slab> slabs_for(const StoredDataset& save, const Selection& selection) {
-  constexpr Index kMachinesAtOnce = 16;
-  const Grid& grid = save.header.field.grid;
-  const std::vector<Box> blocks = save.blocks.empty() ? std::vector{grid.cells()} : save.blocks;
-  std::map<std::array<Index, 3>, Slab> ordered;  // by group, turn and block
-  for (Index block = 0; block < std::ssize(blocks); ++block)
-    for (Index turn = 0; const Slab& slab : slabs_in(blocks[block], selection, grid.ny()))
-      ordered[{block / kMachinesAtOnce, turn++, block}] = slab;
-  std::vector<Slab> slabs;
-  slabs.reserve(ordered.size());
-  for (const auto& [place, slab] : ordered) slabs.push_back(slab);
-  return slabs;
-}
-
-// Copies the slab, plus `added`, into the variable that begins at byte `offset` of the file.
-void copy_slab(ArraySource& arrays, const Slab& slab, const Selection& selection, double added,
-               File& file, Index offset) {
+// Copies the tile, plus `added`, in runs that are as long as the target allows.
+void copy_tile(ArraySource& arrays, const Tile& tile, const Selection& selection, double added,
+               File& file, const Target& target) {
   static_assert(std::endian::native == std::endian::little);
-  const auto& [variable, source, part] = slab;
-  std::vector<double> values(source.size());
+  const auto& [variable, region, source, places] = tile;
+  // New pages for each tile would cost more than its copying.
+  thread_local std::vector<double> values;
+  values.resize(std::max<std::size_t>(values.size(), source.size()));
   const View read = View::packed(values.data(), source);
   arrays.read(name_of(variable), read);
-  const Box all = selection.written();
-  for (Index j = 0; j < part.y.size(); ++j) {
-    double* kept = values.data();
-    for (Index z = source.z.begin; z < source.z.end; z += selection.z_stride)
-      for (Index x = source.x.begin; x < source.x.end; x += selection.x_stride)
-        *kept++ = read(source.y.begin + j, z, x) + added;
-    const Index cell = ((part.y.begin + j) * all.z.size() + part.z.begin) * all.x.size();
-    file.write_at(offset + cell * Index{sizeof(double)}, bytes_of(std::span(values.data(), kept)));
+  double* kept = values.data();
+  for (Index j = source.y.begin; j < source.y.end; ++j)
+    for (Index k = source.z.begin; k < source.z.end; k += selection.z_stride)
+      for (Index i = 0; i < source.x.size(); i += selection.x_stride)
+        *kept++ = read.line(j, k)[i] + added;
+
+  const Box& all = target.places;
+  const Index planes = places.z == all.z ? places.y.size() : 1;
+  const Index run = planes * places.z.size() * places.x.size();
+  for (Index j = 0; j < places.y.size(); j += planes) {
+    const Index line =
+        (places.y.begin + j - all.y.begin) * all.z.size() + places.z.begin - all.z.begin;
+    file.write_at(target.offset + line * all.x.size() * Index{sizeof(double)},
+                  bytes_of(std::span(values).subspan(j / planes * run, run)));
   }
 }
 
@@ -150,71 +87,175 @@ std::string xdmf_of(const std::string& file_name, const Box& cells, double time)
                      time, blocks);
 }
 
-// Everything but the values of the variables, for which it leaves room.
-void lay_out(const JobResults& job, const FieldInfo& field, const Selection& selection,
-             const Path& path) {
-  const Grid& grid = field.grid;
-  const auto& [box, x_stride, y_stride, z_stride] = selection;
-  hdf5::Writer file(path);
-  describe(file, job);
-  file.set("step", field.step.value);
-  file.set("time", field.time);
-  file.set("whole_field", Index{selection.written() == grid.cells()});
+// One field's export, whole or as one of its parts.
+class FieldExport {
+ public:
+  FieldExport(const JobResults& job, const StoredDataset& save, const Path& path,
+              const ExportOptions& options)
+      : job_(job),
+        save_(save),
+        field_(save.header.field),
+        path_(path),
+        part_(options.part),
+        selection_{options.box.value_or(field_.grid.cells()), options.stride[0], options.stride[1],
+                   options.stride[2]},
+        facts_{kFileFormat, field_, save.header.scalars.at("simulation"), selection_.box,
+               options.stride} {
+    if (!part_) return;
+    facts_.insert(facts_.end(), {save.blocks, part_->count});
+    parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()));
+  }
 
-  const double moved = field.frame_velocity * field.time;
-  std::vector<double> faces;
-  for (Index j = box.y.begin; j < box.y.end; j += y_stride) faces.push_back(grid.y_faces[j]);
-  faces.push_back(grid.y_faces[selection.top_face()]);
-  const auto x = file.axis("x", evenly_spaced(moved + grid.dx() / 2, grid.dx(), box.x, x_stride));
-  const auto y = file.axis("y", centre_heights(grid, box.y, y_stride));
-  const auto z = file.axis("z", evenly_spaced(grid.dz() / 2, grid.dz(), box.z, z_stride));
-  const auto x_face = file.axis("x_face", evenly_spaced(moved, grid.dx(), box.x, x_stride));
-  const auto y_face = file.axis("y_face", faces);
-  const auto z_face = file.axis("z_face", evenly_spaced(0, grid.dz(), box.z, z_stride));
+  void write(const UnfinishedFolder& unfinished) const {
+    const Path path = part_ ? parts_->path_of(part_->number) : path_;
+    const Path xdmf = Path(path_).replace_extension(".xdmf");
+    FieldParts::remove_others(path_, part_ ? part_->count : 0);
+    if (!is_current(path, xdmf)) write_values(path, unfinished);
+    if (part_) write_index(unfinished);
+    const Path written = unfinished.path() / xdmf.filename();
+    write_file_durably(written,
+                       bytes_of(xdmf_of(path_.filename(), selection_.written(), field_.time)));
+    move_into_place(written, xdmf);
+  }
 
-  const double zero = 0;
-  for (const hdf5::Dataset& variable :
-       {file.create("u", {y, z, x_face}), file.create("v", {y_face, z, x}),
-        file.create("w", {y, z_face, x}), file.create("p", {y, z, x})})
-    variable.write({{0, 1}, {0, 1}, {0, 1}}, &zero);
-  file.commit();
-}
+ private:
+  using Axes = std::map<Variable, std::vector<hdf5::Dataset>>;
 
-std::uint64_t identity_of(const JobResults& job, const StoredDataset& save, const Box& box,
-                          const ExportOptions& options) {
-  Json facts{build_id(), save.header, save.blocks, box, options.stride};
-  for (const char* key : {"job", "submitted", "case", "build"})
-    facts.push_back(job.status().value(key, Json()));
-  return checksum(Json::to_cbor(facts));
-}
+  // It depends on no date or job number, so that the same results give the same bytes. A double
+  // holds it exactly.
+  Index identity() const { return static_cast<Index>(checksum(Json::to_cbor(facts_)) >> 11); }
+
+  // The XDMF file is written last, so a file that is newer has been changed since.
+  bool is_current(const Path& path, const Path& xdmf) const {
+    try {
+      const hdf5::Reader file(path);
+      return fs::last_write_time(path) <= fs::last_write_time(xdmf) &&
+             file.number("identity") == static_cast<double>(identity()) &&
+             (!part_ || file.number("part") == static_cast<double>(part_->number));
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }
+
+  // Several parts may share the folder, so each makes the files that all write in its own.
+  static void move_into_place(const Path& written, const Path& path) {
+    fs::rename(written, path);
+    sync_folder(fs::absolute(path).parent_path());
+  }
+
+  void set_attributes(const hdf5::Writer& file) const {
+    describe(file, job_);
+    file.set("step", field_.step.value);
+    file.set("time", field_.time);
+    file.set("whole_field", Index{selection_.written() == field_.grid.cells()});
+    file.set("identity", identity());
+    if (part_) file.set("parts", part_->count);
+  }
+
+  Axes add_axes(const hdf5::Writer& file, const std::string& group, const Box& region) const {
+    const Grid& grid = field_.grid;
+    const Box box = selection_.source_of(region);
+    const double moved = field_.frame_velocity * field_.time;
+    std::vector<double> faces;
+    for (Index j = box.y.begin; j < box.y.end; j += selection_.y_stride)
+      faces.push_back(grid.y_faces[j]);
+    if (selection_.places_of(Variable::v, region) != region)
+      faces.push_back(grid.y_faces[selection_.top_face()]);
+    const auto along_x = [&](const char* name, double origin) {
+      return file.axis(group + name, evenly_spaced(origin, grid.dx(), box.x, selection_.x_stride));
+    };
+    const auto along_z = [&](const char* name, double origin) {
+      return file.axis(group + name, evenly_spaced(origin, grid.dz(), box.z, selection_.z_stride));
+    };
+    const auto x = along_x("x", moved + grid.dx() / 2);
+    const auto y = file.axis(group + "y", centre_heights(grid, box.y, selection_.y_stride));
+    const auto z = along_z("z", grid.dz() / 2);
+    const auto x_face = along_x("x_face", moved);
+    const auto y_face = file.axis(group + "y_face", faces);
+    const auto z_face = along_z("z_face", 0);
+    return {{Variable::u, {y, z, x_face}},
+            {Variable::v, {y_face, z, x}},
+            {Variable::w, {y, z_face, x}},
+            {Variable::p, {y, z, x}}};
+  }
+
+  std::string group_of(Index region) const { return part_ ? FieldParts::group_of(region) : ""; }
+
+  // Everything but the values of the variables, for which it leaves room.
+  void lay_out(const Path& path, const std::vector<Box>& regions) const {
+    hdf5::Writer file(path);
+    set_attributes(file);
+    if (part_) {
+      file.set("part", part_->number);
+      parts_->link_part(file, part_->number);
+    }
+    const double zero = 0;
+    for (Index region = 0; region < std::ssize(regions); ++region)
+      for (const auto& [variable, axes] : add_axes(file, group_of(region), regions[region]))
+        file.create(group_of(region) + name_of(variable), axes)
+            .write({{0, 1}, {0, 1}, {0, 1}}, &zero);
+    file.commit();
+  }
+
+  // The library is for one thread, so the values are written past it, several tiles at once.
+  void write_values(const Path& path, const UnfinishedFolder& unfinished) const {
+    const std::vector<Box> regions = regions_of(part_.value_or(Part{}), selection_, save_.blocks);
+    Json facts{identity(), build_id(), save_.blocks};
+    for (const char* key : {"job", "submitted", "case", "build"})
+      facts.push_back(job_.status().value(key, Json()));
+    ResumableFile file(unfinished, path_.filename(), path, checksum(Json::to_cbor(facts)),
+                       [&](const Path& partial) { lay_out(partial, regions); });
+
+    std::map<std::pair<Variable, Index>, Target> targets;
+    for (Index region = 0; region < std::ssize(regions); ++region)
+      for (const hdf5::Reader laid_out(file.partial_path()); const Variable variable : kVariables)
+        targets[{variable, region}] = {
+            selection_.places_of(variable, regions[region]),
+            laid_out.find(group_of(region) + name_of(variable)).value().offset()};
+    const double mean_pressure = observed_in(save_).mean_pressure;
+    const std::vector<Tile> tiles = tiles_of(regions, selection_, save_.blocks, field_.grid.ny());
+    file.fill(std::ssize(tiles), save_.readers, [&](Index index, File& partial) {
+      const Tile& tile = tiles[index];
+      const double added = tile.variable == Variable::u   ? field_.frame_velocity
+                           : tile.variable == Variable::p ? -mean_pressure
+                                                          : 0;
+      copy_tile(*save_.arrays, tile, selection_, added, partial,
+                targets.at({tile.variable, tile.region}));
+    });
+  }
+
+  void write_index(const UnfinishedFolder& unfinished) const {
+    std::vector<std::vector<Box>> regions;
+    for (Index number = 1; number <= part_->count; ++number)
+      regions.push_back(regions_of({number, part_->count}, selection_, save_.blocks));
+    const Path written = unfinished.path() / path_.filename();
+    hdf5::Writer file(written);
+    set_attributes(file);
+    for (const auto& [variable, axes] : add_axes(file, "", selection_.written())) {
+      std::vector<std::vector<Box>> boxes = regions;
+      for (std::vector<Box>& of_part : boxes)
+        for (Box& box : of_part) box = selection_.places_of(variable, box);
+      parts_->add_variable(file, name_of(variable), axes, boxes);
+    }
+    file.commit();
+    move_into_place(written, path_);
+  }
+
+  const JobResults& job_;
+  const StoredDataset& save_;
+  const FieldInfo& field_;
+  Path path_;
+  std::optional<Part> part_;
+  Selection selection_;
+  Json facts_;  // that decide the values, and how they are cut
+  std::optional<FieldParts> parts_;
+};
 
 }  // namespace
 
-// The library is for one thread, so the values are written past it, several slabs at once.
 void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
                  const ExportOptions& options, const UnfinishedFolder& unfinished) {
-  const FieldInfo& field = save.header.field;
-  const auto [x_stride, y_stride, z_stride] = options.stride;
-  const Selection selection{options.box.value_or(field.grid.cells()), x_stride, y_stride, z_stride};
-  ResumableFile file(unfinished, path, identity_of(job, save, selection.box, options),
-                     [&](const Path& partial) { lay_out(job, field, selection, partial); });
-
-  std::map<Variable, Index> offsets;
-  for (const Variable variable : kVariables)
-    offsets[variable] =
-        hdf5::Reader(file.current_path()).find(std::string(name_of(variable))).value().offset();
-  const double mean_pressure = observed_in(save).mean_pressure;
-  const std::vector<Slab> slabs = slabs_for(save, selection);
-  file.fill(std::ssize(slabs), save.readers, [&](Index index, File& partial) {
-    const Variable variable = slabs[index].variable;
-    const double added = variable == Variable::u   ? field.frame_velocity
-                         : variable == Variable::p ? -mean_pressure
-                                                   : 0;
-    copy_slab(*save.arrays, slabs[index], selection, added, partial, offsets.at(variable));
-  });
-
-  write_file_durably(Path(path).replace_extension(".xdmf"),
-                     bytes_of(xdmf_of(path.filename(), selection.written(), field.time)));
+  FieldExport(job, save, path, options).write(unfinished);
 }
 
 }  // namespace millrace::inline files

@@ -1,8 +1,10 @@
-// Planes and probes, joined from all of a job's records into one file each.
+// Planes and probes, joined from all of a job's records into one file each. The records that a
+// file has already are copied from it, for the cluster may have let them go.
 #include <numeric>
 
 #include "analysis/records/records.hpp"
 #include "analysis/variables.hpp"
+#include "base/error.hpp"
 #include "files/export/writers.hpp"
 
 namespace millrace::inline files {
@@ -26,7 +28,12 @@ struct Stretch {
 template <class What>
 struct Series {
   What what;
-  std::vector<Stretch> stretches;
+  std::optional<hdf5::Reader> earlier;  // the file as it is in the folder
+  std::vector<Instant> kept;            // its records
+  std::vector<Stretch> stretches;       // that follow them
+  Path path;
+
+  Step last_kept() const { return kept.empty() ? Step(-1) : kept.back().step; }
 };
 
 using Places = std::vector<std::array<double, 3>>;
@@ -60,34 +67,65 @@ std::vector<Instant> instants_of(const RecordsIndex& index, ArraySource& arrays)
   return instants;
 }
 
-template <class What>
-void extend(std::vector<Series<What>>& all, const What& what, Stretch stretch, Index every_steps) {
-  std::erase_if(stretch.instants,
-                [&](const Instant& instant) { return instant.step.value % every_steps != 0; });
+// `instants` gives those of the stretch's dataset, and is called only if any may be new.
+template <class What, class Instants>
+void extend(std::vector<Series<What>>& all, const What& what, Stretch stretch, Index every_steps,
+            const Instants& instants) {
+  auto series = std::ranges::find(all, what, &Series<What>::what);
+  const Step known = series == all.end() ? Step(-1) : series->last_kept();
+  if (known >= Step(0) && known.value / every_steps >= stretch.dataset.step.value / every_steps)
+    return;
+  for (const Instant& instant : instants())
+    if (instant.step > known && instant.step.value % every_steps == 0)
+      stretch.instants.push_back(instant);
   if (stretch.instants.empty()) return;
-  auto series = std::find_if(all.begin(), all.end(),
-                             [&](const Series<What>& known) { return known.what == what; });
   if (series == all.end()) series = all.insert(all.end(), {what});
   // Two planes of a case may fall in the same cells.
   if (series->stretches.empty() || series->stretches.back().dataset != stretch.dataset)
     series->stretches.push_back(std::move(stretch));
 }
 
-template <class Value>
-std::vector<double> of_instants(const std::vector<Stretch>& stretches, const Value& value) {
+template <class What, class Value>
+std::vector<double> of_instants(const Series<What>& series, const Value& value) {
   std::vector<double> values;
-  for (const Stretch& stretch : stretches)
+  for (const Instant& instant : series.kept) values.push_back(value(instant));
+  for (const Stretch& stretch : series.stretches)
     for (const Instant& instant : stretch.instants) values.push_back(value(instant));
   return values;
 }
 
-hdf5::Dataset add_time_axis(const hdf5::Writer& file, const std::vector<Stretch>& stretches) {
-  auto time = file.axis("time", of_instants(stretches, [](const Instant& at) { return at.time; }));
+template <class What>
+hdf5::Dataset add_time_axis(const hdf5::Writer& file, const Series<What>& series) {
+  auto time = file.axis("time", of_instants(series, [](const Instant& at) { return at.time; }));
+  file.set("records", time.shape().front());
   file.add(
       "step", {time},
-      of_instants(stretches, [](const Instant& at) { return static_cast<double>(at.step.value); }),
+      of_instants(series, [](const Instant& at) { return static_cast<double>(at.step.value); }),
       hdf5::Writer::Numbers::whole);
   return time;
+}
+
+hdf5::Dataset dataset_in(const hdf5::Reader& file, const std::string& name) {
+  if (auto dataset = file.find(name)) return std::move(*dataset);
+  fail("it has no dataset {}", name);
+}
+
+// Adds the file's series to the list, where `what_in` says what it records. It leaves out a file of
+// version 0.1.0, all of whose records are still on the cluster.
+template <class What, class WhatIn>
+void add_earlier(std::vector<Series<What>>& all, const Path& path, const WhatIn& what_in) {
+  try {
+    const hdf5::Reader file(path);
+    if (!file.number("records")) return;
+    Series<What> series{what_in(file), file, {}, {}, path};
+    const std::vector<double> times = dataset_in(file, "time").read_all();
+    for (const double step : dataset_in(file, "step").read_all())
+      series.kept.push_back({Step(static_cast<Index>(step)), times.at(series.kept.size()), 0});
+    all.push_back(std::move(series));
+  } catch (const std::exception& error) {
+    fail<BadInput>("cannot add to {}: {}. It may be the only copy, so move it away yourself",
+                   path.string(), error.what());
+  }
 }
 
 std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const Grid& grid,
@@ -119,16 +157,17 @@ std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const
   return datasets;
 }
 
-void write_plane(JobResults& job, const Series<PlanePlace>& series, const Path& path) {
+void write_plane(JobResults& job, const Series<PlanePlace>& series) {
   const RecordedPlane& plane = series.what.plane;
   const Case& settings = job.settings();
-  hdf5::Writer file(path);
+  hdf5::Writer file(series.path);
   describe(file, job);
   file.set("normal", plane.normal);
   file.set("position", plane.position);
-  const hdf5::Dataset time = add_time_axis(file, series.stretches);
+  file.set("every_steps", plane.every_steps);
+  const hdf5::Dataset time = add_time_axis(file, series);
   if (plane.normal != "x")
-    file.add("x_shift", {time}, of_instants(series.stretches, [&](const Instant& at) {
+    file.add("x_shift", {time}, of_instants(series, [&](const Instant& at) {
                return settings.flow.frame_velocity * at.time;
              }));
   const auto datasets = create_plane_datasets(file, settings.grid, plane.normal, time);
@@ -136,7 +175,16 @@ void write_plane(JobResults& job, const Series<PlanePlace>& series, const Path& 
   const auto [first_axis, second_axis] = plane.axes_of(settings.grid.cells());
   const Index size = first_axis.size() * second_axis.size();
   const Index at_once = std::max<Index>(kValuesAtOnce / size, 1);
-  Index written = 0;
+  Index written = std::ssize(series.kept);
+  for (Index first = 0; first < written; first += at_once) {
+    const Range some{first, std::min(first + at_once, written)};
+    std::vector<double> values(some.size() * size);
+    for (const Variable variable : kVariables) {
+      dataset_in(*series.earlier, name_of(variable))
+          .read({some, first_axis, second_axis}, values.data());
+      datasets[index_of(variable)].write({some, first_axis, second_axis}, values.data());
+    }
+  }
   for (const Stretch& stretch : series.stretches) {
     const StoredDataset stored = job.open(stretch.dataset);
     const Index layers = kVariableCount * std::ssize(stretch.instants);
@@ -178,11 +226,11 @@ void read_probes(ArraySource& arrays, const Stretch& stretch, const View& into) 
   }
 }
 
-void add_probe_rows(CsvFile& table, const Stretch& stretch, const ConstView& values) {
+void add_probe_rows(CsvFile& table, std::span<const Instant> instants, const ConstView& values) {
   for (Index record = 0; record < values.box.z.end; ++record)
     for (Index probe = 0; probe < values.box.x.end; ++probe) {
-      table.cell(fmt::to_string(stretch.instants[record].step));
-      table.cell(stretch.instants[record].time);
+      table.cell(fmt::to_string(instants[record].step));
+      table.cell(instants[record].time);
       table.cell(fmt::to_string(probe));
       for (const Variable variable : kVariables)
         table.cell(values(index_of(variable), record, probe));
@@ -190,18 +238,18 @@ void add_probe_rows(CsvFile& table, const Stretch& stretch, const ConstView& val
     }
 }
 
-void write_probes(JobResults& job, const Series<Places>& series, const Path& stem) {
+void write_probes(JobResults& job, const Series<Places>& series) {
   const Range probes{0, std::ssize(series.what)};
-  hdf5::Writer file(Path(stem).replace_extension(".h5"));
+  hdf5::Writer file(series.path);
   describe(file, job);
-  const hdf5::Dataset time = add_time_axis(file, series.stretches);
+  const hdf5::Dataset time = add_time_axis(file, series);
   const auto probe = file.axis("probe", evenly_spaced(0, 1, probes), hdf5::Writer::Numbers::whole);
   for (const int axis : {0, 1, 2}) {
     std::vector<double> places;
     for (const auto& place : series.what) places.push_back(place[axis]);
     file.add(std::string(1, "xyz"[axis]), {probe}, places);
   }
-  CsvFile table(Path(stem).replace_extension(".csv"));
+  CsvFile table(Path(series.path).replace_extension(".csv"));
   for (const char* heading : {"step", "time", "probe"}) table.cell(heading);
   std::vector<hdf5::Dataset> datasets;
   for (const Variable variable : kVariables) {
@@ -211,19 +259,83 @@ void write_probes(JobResults& job, const Series<Places>& series, const Path& ste
   table.end_row();
 
   Index written = 0;
-  for (const Stretch& stretch : series.stretches) {
-    // A stretch of probes is no larger than a solver's buffer.
-    const Box box{{0, kVariableCount}, {0, std::ssize(stretch.instants)}, probes};
+  const auto add = [&](std::span<const Instant> instants, const auto& read) {
+    const Box box{{0, kVariableCount}, {0, std::ssize(instants)}, probes};
     std::vector<double> buffer(box.size());
     const View values = View::packed(buffer.data(), box);
-    read_probes(*job.open(stretch.dataset).arrays, stretch, values);
+    const std::vector<Range> part{{written, written + box.z.end}, probes};
+    read(part, values);
     for (Index variable = 0; variable < kVariableCount; ++variable)
-      datasets[variable].write({{written, written + box.z.end}, probes}, values.line(variable, 0));
-    add_probe_rows(table, stretch, values);
+      datasets[variable].write(part, values.line(variable, 0));
+    add_probe_rows(table, instants, values);
     written += box.z.end;
-  }
-  file.commit();
+  };
+  const Index at_once = std::max<Index>(kValuesAtOnce / kVariableCount / probes.size(), 1);
+  for (const Index kept = std::ssize(series.kept); written < kept;)
+    add(std::span(series.kept).subspan(written, std::min(at_once, kept - written)),
+        [&](const std::vector<Range>& part, const View& into) {
+          for (const Variable variable : kVariables)
+            dataset_in(*series.earlier, name_of(variable))
+                .read(part, into.line(index_of(variable), 0));
+        });
+  // A stretch of probes is no larger than a solver's buffer.
+  for (const Stretch& stretch : series.stretches)
+    add(stretch.instants, [&](const std::vector<Range>& /*part*/, const View& into) {
+      read_probes(*job.open(stretch.dataset).arrays, stretch, into);
+    });
   table.commit();
+  file.commit();
+}
+
+Path plane_path(const Path& folder, const std::string& normal, Index number) {
+  return folder / "planes" / fmt::format("{}_{}.h5", normal, number);
+}
+
+Path probes_path(const Path& folder, Index number) {
+  return folder / (number == 1 ? "probes.h5" : fmt::format("probes_{}.h5", number));
+}
+
+// The files of the folder that are named as `path_of` names them, by their numbers.
+template <class PathOf>
+std::vector<Path> numbered_files(const PathOf& path_of) {
+  constexpr Index kLongestGap = 64;
+  std::vector<Path> found;
+  for (Index number = 1, last = 0; number <= last + kLongestGap; ++number) {
+    if (!std::filesystem::exists(path_of(number))) continue;
+    found.push_back(path_of(last = number));
+  }
+  return found;
+}
+
+// The first name that no series has.
+template <class What, class PathOf>
+Path free_path(const std::vector<Series<What>>& all, const PathOf& path_of) {
+  for (Index number = 1;; ++number)
+    if (std::ranges::count(all, path_of(number), &Series<What>::path) == 0) return path_of(number);
+}
+
+std::vector<Series<PlanePlace>> earlier_planes(const Path& folder) {
+  std::vector<Series<PlanePlace>> planes;
+  for (const std::string normal : {"x", "y", "z"})
+    for (const Path& path : numbered_files(std::bind_front(plane_path, folder, normal)))
+      add_earlier(planes, path, [&](const hdf5::Reader& file) {
+        return PlanePlace{{normal, file.number("position").value(),
+                           static_cast<Index>(file.number("every_steps").value())}};
+      });
+  return planes;
+}
+
+std::vector<Series<Places>> earlier_probes(const Path& folder) {
+  std::vector<Series<Places>> probes;
+  for (const Path& path : numbered_files(std::bind_front(probes_path, folder)))
+    add_earlier(probes, path, [&](const hdf5::Reader& file) {
+      Places places(dataset_in(file, "probe").shape().at(0));
+      for (const int axis : {0, 1, 2})
+        for (Index probe = 0; const double at : dataset_in(file, {"xyz"[axis]}).read_all())
+          places.at(probe++)[axis] = at;
+      return places;
+    });
+  return probes;
 }
 
 }  // namespace
@@ -231,33 +343,39 @@ void write_probes(JobResults& job, const Series<Places>& series, const Path& ste
 void write_planes_and_probes(JobResults& job, const Path& folder) {
   std::vector<DatasetId> ids = job.records();
   std::sort(ids.begin(), ids.end(), [](const auto& a, const auto& b) { return a.step < b.step; });
-  std::vector<Series<PlanePlace>> planes;
-  std::vector<Series<Places>> probes;
+  std::vector<Series<PlanePlace>> planes = earlier_planes(folder);
+  std::vector<Series<Places>> probes = earlier_probes(folder);
   for (const DatasetId& id : ids) {
     const StoredDataset stored = job.open(id);
     const RecordsIndex index = RecordsIndex::decoded(stored.header.scalars.at("records"));
-    const std::vector<Instant> instants = instants_of(index, *stored.arrays);
+    const auto instants = [&, read = std::make_shared<std::vector<Instant>>() ]() -> const auto& {
+      if (read->empty()) *read = instants_of(index, *stored.arrays);
+      return *read;
+    };
     for (Index number = 0; number < std::ssize(index.planes); ++number)
-      extend(planes, {index.planes[number]}, {id, instants, number},
-             index.planes[number].every_steps);
+      extend(planes, {index.planes[number]}, {id, {}, number}, index.planes[number].every_steps,
+             instants);
     if (index.probes.empty()) continue;
     Places places;
-    Stretch stretch{id, instants};
+    Stretch stretch{id};
     for (const RecordedProbe& probe : index.probes) {
       places.push_back({probe.x, probe.y, probe.z});
       stretch.owners.push_back(probe.owner);
     }
-    extend(probes, places, std::move(stretch), index.probe_every_steps);
+    extend(probes, places, std::move(stretch), index.probe_every_steps, instants);
   }
 
-  std::map<std::string, Index> counts;
-  for (const auto& series : planes) {
-    const std::string& normal = series.what.plane.normal;
-    write_plane(job, series, folder / "planes" / fmt::format("{}_{}.h5", normal, ++counts[normal]));
+  for (auto& series : planes) {
+    if (series.path.empty())
+      series.path =
+          free_path(planes, std::bind_front(plane_path, folder, series.what.plane.normal));
+    if (!series.stretches.empty()) write_plane(job, series);
   }
-  for (std::size_t list = 0; list < probes.size(); ++list)
-    write_probes(job, probes[list],
-                 folder / (list == 0 ? "probes" : fmt::format("probes_{}", list + 1)));
+  for (auto& series : probes) {
+    if (series.path.empty()) series.path = free_path(probes, std::bind_front(probes_path, folder));
+    const bool has_table = std::filesystem::exists(Path(series.path).replace_extension(".csv"));
+    if (!series.stretches.empty() || !has_table) write_probes(job, series);
+  }
 }
 
 }  // namespace millrace::inline files

@@ -25,19 +25,17 @@ std::vector<Path> files_in(const Path& folder, std::string_view extension) {
   return found;
 }
 
-// A rename keeps it, and any other file that takes the name has another.
-Index written_at(const Path& file) { return fs::last_write_time(file).time_since_epoch().count(); }
-
 }  // namespace
 
-UnfinishedFolder::UnfinishedFolder(const Path& results) : path_(results / ".unfinished") {
+UnfinishedFolder::UnfinishedFolder(const Path& results, const std::optional<Part>& part)
+    : path_(results / (part ? ".unfinished-" + part->name() : ".unfinished")) {
   const bool was_interrupted = fs::exists(path_);
   create_folders(path_);
   lock_.emplace(path_ / "lock", O_RDWR | O_CREAT);
   if (!lock_->try_lock())
     fail<BadInput>("another export is writing into {}; wait for it, or name another folder",
                    results.string());
-  if (!was_interrupted) return;
+  if (!was_interrupted || (part && part->number > 1)) return;
   for (const Path& folder : {results, results / "planes"})
     for (const Path& file : files_in(folder, ".partial"))
       if (is_partial_path(file)) fs::remove(file);
@@ -45,32 +43,23 @@ UnfinishedFolder::UnfinishedFolder(const Path& results) : path_(results / ".unfi
 
 UnfinishedFolder::~UnfinishedFolder() {
   std::error_code ignored;
-  if (!files_in(path_, ".json").empty()) return;
+  if (!files_in(path_, ".part").empty()) return;
   lock_.reset();  // NFS keeps a folder while a file in it is open
   fs::remove_all(path_, ignored);
 }
 
-void UnfinishedFolder::finish() const {
-  for (const Path& note : files_in(path_, ".json"))
-    if (!fs::exists(Path(note).replace_extension(".part"))) fs::remove(note);
-}
-
-ResumableFile::ResumableFile(const UnfinishedFolder& folder, const Path& path,
+ResumableFile::ResumableFile(const UnfinishedFolder& folder, const Path& name, Path path,
                              std::uint64_t identity,
                              const std::function<void(const Path&)>& lay_out)
-    : path_(path),
-      partial_(folder.path() / path.filename().concat(".part")),
+    : path_(std::move(path)),
+      partial_((folder.path() / name).concat(".part")),
       note_(Path(partial_).replace_extension(".json")),
       identity_(identity) {
   // Another build has another identity, so a note needs no format number.
   const Json note = fs::exists(note_) ? Json::parse(read_file(note_), nullptr, false) : Json();
-  if (note.is_object() && note.value("identity", Json()) == identity) {
-    if (fs::exists(partial_))
-      written_ = noted_ = note.value("parts", Index{0});
-    else
-      is_whole_ = fs::exists(path_) && note.value("written_at", Json()) == written_at(path_);
-  }
-  if (is_whole_ || noted_ > 0) return;
+  if (note.is_object() && note.value("identity", Json()) == identity && fs::exists(partial_))
+    written_ = noted_ = note.value("parts", Index{0});
+  if (noted_ > 0) return;
   if (fs::remove(note_)) sync_folder(folder.path());
   lay_out(partial_);
 }
@@ -82,7 +71,6 @@ ResumableFile::~ResumableFile() {
 
 void ResumableFile::fill(Index parts, Index lanes,
                          const std::function<void(Index part, File&)>& write) {
-  if (is_whole_) return;
   File file(partial_, O_WRONLY);
   note_due_ = monotonic_seconds() + kNoteSeconds;
   for_each_in_lanes(noted_, parts, lanes, [&](Index part) {
@@ -90,11 +78,10 @@ void ResumableFile::fill(Index parts, Index lanes,
     on_written(part, file);
   });
   file.sync();
-  write_note(parts);
   const Path folder = fs::absolute(path_).parent_path();
+  create_folders(folder);
   fs::rename(partial_, path_);
   sync_folder(folder);
-  is_whole_ = true;
 }
 
 // One lane at a time makes a note, and none does after a sync has failed.
@@ -113,7 +100,7 @@ void ResumableFile::on_written(Index part, File& file) {
 }
 
 void ResumableFile::write_note(Index parts) {
-  const Json note{{"identity", identity_}, {"parts", parts}, {"written_at", written_at(partial_)}};
+  const Json note{{"identity", identity_}, {"parts", parts}};
   write_file_durably(note_, bytes_of(note.dump()));
   const std::lock_guard lock(mutex_);
   noted_ = parts;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/file.hpp"
+#include "files/part.hpp"
 
 namespace millrace::inline files {
 
@@ -14,17 +15,15 @@ namespace millrace::inline files {
 // It belongs to this object while that lives, and is removed once the export is whole.
 class UnfinishedFolder {
  public:
-  // Throws BadInput if another export is writing into `results`. Removes the small files that
-  // an export left half written when it was killed.
-  explicit UnfinishedFolder(const Path& results);
+  // Throws BadInput if another export is writing that part into `results`. Removes the small files
+  // that an export left half written when it was killed.
+  explicit UnfinishedFolder(const Path& results, const std::optional<Part>& part = {});
   UnfinishedFolder(const UnfinishedFolder&) = delete;
   UnfinishedFolder& operator=(const UnfinishedFolder&) = delete;
   // Leaves the folder only if it has something to go on with.
   ~UnfinishedFolder();
 
   const Path& path() const { return path_; }
-  // Forgets the notes of files that are whole.
-  void finish() const;
 
  private:
   Path path_;
@@ -34,17 +33,17 @@ class UnfinishedFolder {
 // A file that is laid out once, and then filled in numbered parts. It appears whole or not at all.
 class ResumableFile {
  public:
-  // `folder` lies beside `path`. `identity` must differ whenever the contents or the parts do.
-  // Unless an earlier try had the same, `lay_out` is called to make the file, durably, at the path
-  // that it is given.
-  ResumableFile(const UnfinishedFolder& folder, const Path& path, std::uint64_t identity,
+  // It has that `name` in `folder` until it is whole. `identity` must differ whenever the contents
+  // or the parts do. Unless an earlier try had the same, `lay_out` is called to make the file,
+  // durably, at the path that it is given.
+  ResumableFile(const UnfinishedFolder& folder, const Path& name, Path path, std::uint64_t identity,
                 const std::function<void(const Path&)>& lay_out);
   ResumableFile(const ResumableFile&) = delete;
   ResumableFile& operator=(const ResumableFile&) = delete;
   ~ResumableFile();
 
   // Where it lies until `fill` has returned.
-  const Path& current_path() const { return is_whole_ ? path_ : partial_; }
+  const Path& partial_path() const { return partial_; }
   // Calls `write` for each part that is still missing, on `lanes` threads, and then renames it.
   void fill(Index parts, Index lanes, const std::function<void(Index part, File&)>& write);
 
@@ -54,7 +53,6 @@ class ResumableFile {
 
   Path path_, partial_, note_;
   std::uint64_t identity_;
-  bool is_whole_ = false;
   Index noted_ = 0;  // parts before this are durable
 
   std::mutex mutex_;

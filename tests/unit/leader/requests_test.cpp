@@ -207,7 +207,7 @@ TEST(Datasets, AForgottenSnapshotIsDeletedAndNoJobCanStartFromIt) {
 
 void send_slab(World& world, const JobId& upload, Index slab) {
   const Json place = world.ask("slab_place", upload, {{"slab", slab}}).body;
-  const ShardRecord record{Rank(slab), {{"u", place["box"]}}, 8, 0, place["placement"]};
+  const ShardRecord record = place["record"];
   world.machines.protect(world.machines.all.at(record.placement.owner),
                          {place["shard"]["dataset"], record});
   world.ask("slab_done", upload, {{"record", record}});

@@ -347,23 +347,6 @@ TEST(Keeper, NoDamageToItsDiskIdKeepsItFromStarting) {
   }
 }
 
-TEST(Keeper, AnUploadSurvivesTheLossOfItsOwnerAndCanBeRepeated) {
-  StorageCluster cluster(6);
-  const DatasetId id{"upload1", Attempt(0), Step(0), DatasetKind::upload};
-  const Placement placement = place_shards(std::array{NodeName("node02")}, cluster.nodes).front();
-  const KnownArray u("u", kBlock);
-  const auto upload = [&] {
-    return upload_shard({id, Rank(0)}, std::array{u.named()}, placement, cluster.directory,
-                        cluster.key);
-  };
-  const ShardRecord record = upload();
-  EXPECT_EQ(upload(), record);
-  cluster.destroy("node02");
-  DatasetReader reader = cluster.reader({id, {}, {record}});
-  EXPECT_TRUE(reads_known_values(reader, "u", kBlock));
-  EXPECT_THAT(upload, testing::ThrowsMessage<std::runtime_error>(HasSubstr("node02")));
-}
-
 TEST(Keeper, AShardWithNoArraysIsSaved) {
   StorageCluster cluster(5);
   ShardRecord record = write_shard(cluster.folder("node00"), {kSave, Rank(0)}, {});

@@ -35,6 +35,8 @@ constexpr Route kRoutes[] = {
     {"POST", kReadPath, read_box},
     {"POST", "/v1/uploads", begin_upload},
     {"PUT", "/v1/uploads/*/*", upload_slab},
+    {"POST", "/v1/uploads/*/*/place", place_slab},
+    {"POST", "/v1/uploads/*/*/sent", accept_slab},
     {"GET", "/v1/nodes", show_nodes, Sharing::shared},
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"POST", "/v1/nodes/*/remove", remove_node},

@@ -60,6 +60,8 @@ HttpResponse show_header(const Call& call);
 HttpResponse read_box(const Call& call);
 HttpResponse begin_upload(const Call& call);
 HttpResponse upload_slab(const Call& call);
+HttpResponse place_slab(const Call& call);
+HttpResponse accept_slab(const Call& call);
 
 // cluster_calls.cpp
 Json nodes_of(const Call& call);

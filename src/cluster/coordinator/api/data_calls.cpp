@@ -1,6 +1,7 @@
 #include "cluster/coordinator/api/call.hpp"
 #include "saving/dataset_reader.hpp"
-#include "saving/keeper.hpp"
+#include "saving/rights.hpp"
+#include "saving/shard_upload.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -62,6 +63,37 @@ HttpResponse temporary_failure(const std::exception& error) {
   return json_response({{"error", error.what()}, {"temporary", true}}, 500);
 }
 
+// Where the leader wants the slab that a request's path names.
+struct SlabPlace {
+  ShardId shard;
+  ShardRecord record;  // without its checksum
+  Directory directory;
+};
+
+HttpResponse with_place(const Call& call, const std::function<HttpResponse(SlabPlace&)>& answer) {
+  const auto index = parse_number<Index>("the slab", call.arguments.at(1), 0, kLargestExtent);
+  const Reply reply = call.ask("slab_place", call.arguments.at(0), {{"slab", index}});
+  if (reply.status == 409) return temporary_failure(Refused(reply.body.value("error", "")));
+  if (reply.status != 200) return response_for(reply);
+  SlabPlace place{reply.body.at("shard"), reply.body.at("record"), reply.body.at("directory")};
+  return answer(place);
+}
+
+// Without a payload, the client must have sent the shard to its owner.
+HttpResponse store_slab(const Call& call, const SlabPlace& place, const Payload& payload) {
+  const auto& [shard, record, directory] = place;
+  try {
+    if (payload)
+      send_shard(Copy::whole(shard.dataset, record), payload, record.placement.owner, directory,
+                 call.key);
+    protect_sent_shard(shard.dataset, record, directory, call.key);
+  } catch (const std::runtime_error& error) {
+    return temporary_failure(std::runtime_error(
+        fmt::format("cannot store the upload on {}: {}", record.placement.owner, error.what())));
+  }
+  return response_for(call.ask("slab_done", call.arguments.at(0), {{"record", record}}));
+}
+
 }  // namespace
 
 DatasetAccess access_to(const Call& call, const DatasetId& id) {
@@ -71,9 +103,15 @@ DatasetAccess access_to(const Call& call, const DatasetId& id) {
 }
 
 HttpResponse show_header(const Call& call) {
-  const DatasetAccess access = access_to(call, dataset_in(json_body(call.request)));
+  const Json body = json_body(call.request);
+  const DatasetAccess access = access_to(call, dataset_in(body));
   Json header = access.manifest->header;
   header["blocks"] = blocks_of(*access.manifest);
+  if (body.value("direct", false)) {
+    header["shards"] = access.manifest->shards;
+    header["directory"] = access.directory;
+    header["right"] = right_to_read(call.key, access.manifest->id.job, unix_seconds());
+  }
   return cbor_response(header);
 }
 
@@ -107,31 +145,34 @@ HttpResponse begin_upload(const Call& call) {
 }
 
 HttpResponse upload_slab(const Call& call) {
-  const std::string& upload = call.arguments.at(0);
-  const auto index = parse_number<Index>("the slab", call.arguments.at(1), 0, kLargestExtent);
-  const Reply place = call.ask("slab_place", upload, {{"slab", index}});
-  if (place.status == 409) return temporary_failure(Refused(place.body.value("error", "")));
-  if (place.status != 200) return response_for(place);
-  const auto box = place.body.at("box").get<Box>();
+  return with_place(call, [&](SlabPlace& place) {
+    const ByteView body = bytes_of(call.request.body);
+    ShardRecord& record = place.record;
+    if (std::ssize(body) != record.bytes)
+      fail<BadInput>("slab {} needs {} bytes, not {}", record.rank, record.bytes, body.size());
+    const Payload payload = [body](const auto& add) { add(body); };
+    record.checksum = shard_checksum(place.shard, record.bytes, payload);
+    return store_slab(call, place, payload);
+  });
+}
 
-  const std::string& body = call.request.body;
-  const Index cells = box.size();
-  if (const std::size_t expected = 3 * cells * sizeof(double); body.size() != expected)
-    fail<BadInput>("slab {} needs {} bytes, not {}", index, expected, body.size());
-  const auto* values = reinterpret_cast<const double*>(body.data());
-  std::vector<NamedArray> arrays;
-  for (const char* name : {"u", "v", "w"})
-    arrays.push_back({name, ConstView::packed(&values[arrays.size() * cells], box)});
+HttpResponse place_slab(const Call& call) {
+  return with_place(call, [&](const SlabPlace& place) {
+    const NodeName& owner = place.record.placement.owner;
+    return json_response(
+        {{"shard", place.shard},
+         {"owner", owner},
+         {"directory", place.directory},
+         {"right", right_to_store(call.key, place.shard, place.record.bytes, unix_seconds())}});
+  });
+}
 
-  ShardRecord record;
-  try {
-    record = upload_shard(place.body.at("shard").get<ShardId>(), arrays,
-                          place.body.at("placement").get<Placement>(),
-                          place.body.at("directory").get<Directory>(), call.key);
-  } catch (const std::runtime_error& error) {
-    return temporary_failure(error);
-  }
-  return response_for(call.ask("slab_done", upload, {{"record", record}}));
+HttpResponse accept_slab(const Call& call) {
+  const std::uint64_t checksum = json_body(call.request).at("checksum");
+  return with_place(call, [&](SlabPlace& place) {
+    place.record.checksum = checksum;
+    return store_slab(call, place, {});
+  });
 }
 
 }  // namespace millrace::coordinator

@@ -128,13 +128,14 @@ Json place_slab(Cluster& cluster, const Request& request) {
   require_slab(upload, slab);
   require_storage(cluster);
   const NodeName& owner = cluster.storage[slab.value % cluster.storage.size()].name;
-  const Placement placement = place_shards({&owner, 1}, cluster.storage).front();
+  ShardRecord record{.rank = slab, .placement = place_shards({&owner, 1}, cluster.storage).front()};
+  for (const char* name : {"u", "v", "w"}) {
+    record.pieces.push_back({name, upload.slabs[slab.value]});
+    record.bytes += record.pieces.back().box.size() * Index{sizeof(double)};
+  }
   Directory directory;
-  add_addresses(cluster, placement, directory);
-  return {{"shard", ShardId{upload.id, slab}},
-          {"box", upload.slabs[slab.value]},
-          {"placement", placement},
-          {"directory", directory}};
+  add_addresses(cluster, record.placement, directory);
+  return {{"shard", ShardId{upload.id, slab}}, {"record", record}, {"directory", directory}};
 }
 
 Json take_slab(Cluster& cluster, const Request& request) {

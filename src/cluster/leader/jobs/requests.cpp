@@ -4,6 +4,7 @@
 
 #include "case/case_file.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/holds.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -23,15 +24,6 @@ Answer answer(Json body, int status = 200) {
 }
 
 Answer refusal(int status, const std::string& why) { return answer({{"error", why}}, status); }
-
-template <class T>
-std::optional<T> field(const Json& body, const char* name) {
-  if (!body.contains(name) || body[name].is_null()) return std::nullopt;
-  const Json& value = body[name];
-  if constexpr (std::is_same_v<T, Index>)
-    if (!value.is_number_integer()) fail<BadInput>("{} must be a whole number", name);
-  return value.get<T>();
-}
 
 Job& find_job(Cluster& cluster, const JobId& id) {
   Job* const job = find(cluster.jobs, id);
@@ -196,12 +188,15 @@ void erase(Cluster& cluster, Job& job, const Request& request) {
   cluster.touch(job.id);
 }
 
-// Lets a snapshot go, once it has been archived.
-void forget_snapshot(Cluster& cluster, Job& job, const Request& request) {
+// Lets a snapshot go, or the planes and probes up to a step, once they have been archived.
+void forget_data(Cluster& cluster, Job& job, const Request& request) {
   const auto step = field<Index>(request.body, "step");
-  if (!step) fail<BadInput>("give the step of the snapshot to forget");
-  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save)) {
-    if (id.step != Step(*step)) continue;
+  const auto last = field<Index>(request.body, "records_to");
+  if (step.has_value() == last.has_value())
+    fail<BadInput>("give either the step of the snapshot to forget, or records_to");
+  for (const DatasetId& id :
+       kept_datasets(cluster, job.id, step ? DatasetKind::save : DatasetKind::records)) {
+    if (step ? id.step != Step(*step) : id.step > Step(*last)) continue;
     cluster.datasets.at(id).next.kept = false;
     cluster.touch(id);
     cluster.loose.insert(id);
@@ -284,47 +279,6 @@ void resize(Cluster& cluster, Job& job, const Request& request) {
   change(cluster, job, std::move(spec));
 }
 
-// A hold's id names the save that it keeps, so any later leader can renew it.
-Answer hold(Cluster& cluster, const Request& request) {
-  const Job& job = find_job(cluster, request.target);
-  std::optional<DatasetId> save = job.durable->progress.save;
-  const std::optional<std::string> renewed = field<std::string>(request.body, "hold");
-  const auto prefix = [](const std::optional<DatasetId>& id) {
-    return id ? fmt::format("{}.{}.", id->attempt, id->step) : "0.0.";
-  };
-  if (renewed) {
-    if (renewed->size() > kLongestName) fail<BadInput>("that is not a hold's id");
-    save.reset();
-    for (const auto& [id, dataset] : cluster.datasets)
-      if (id.job == job.id && id.kind == DatasetKind::save && renewed->starts_with(prefix(id)) &&
-          find_committed(cluster, id) != nullptr)
-        save = id;
-  }
-  const bool release = field<bool>(request.body, "release").value_or(false);
-  if (renewed && !release && !renewed->starts_with(prefix(save)))
-    throw Rejection(404, "that hold has expired, and its save has been replaced by a later one");
-  const std::string name =
-      renewed.value_or(fmt::format("{}{}.{}", prefix(save), cluster.term, ++cluster.serial));
-
-  const auto keep = [&](std::vector<DatasetId> ids) {
-    std::erase_if(ids, [&](const DatasetId& id) { return !save || id.step > save->step; });
-    for (const DatasetId& id : ids) {
-      Dataset* const dataset = find_committed(cluster, id);
-      if (dataset == nullptr) continue;
-      std::erase_if(dataset->holds, [&](const auto& other) { return other.second < cluster.now; });
-      dataset->holds[name] = release ? kLongAgo : cluster.now + kHoldSeconds;
-    }
-    return ids;
-  };
-  if (save) keep({*save});
-  return answer({{"hold", name},
-                 {"status", status_view(cluster, job)},
-                 {"settings", job.durable->spec->settings},
-                 {"save", save},
-                 {"snapshots", keep(kept_datasets(cluster, job.id, DatasetKind::save))},
-                 {"records", keep(kept_datasets(cluster, job.id, DatasetKind::records))}});
-}
-
 Worker& find_worker(Cluster& cluster, const NodeName& name) {
   Worker* const worker = find(cluster.workers, name);
   if (worker == nullptr) throw Rejection(404, fmt::format("there is no worker {}", name));
@@ -351,7 +305,7 @@ Answer remove(Cluster& cluster, const Request& request) {
 Answer dispatch(Cluster& cluster, const Request& request) {
   static const std::map<std::string, void (*)(Cluster&, Job&, const Request&)> kJobActions{
       {"pause", pause}, {"resume", resume}, {"cancel", cancel}, {"delete", erase},
-      {"amend", amend}, {"extend", extend}, {"resize", resize}, {"forget", forget_snapshot}};
+      {"amend", amend}, {"extend", extend}, {"resize", resize}, {"forget", forget_data}};
   const std::string& action = request.action;
   if (is_repeated_deletion(cluster, request)) return answer(deleted_view(request.target));
   if (const auto* const act = find(kJobActions, action)) {
@@ -362,7 +316,7 @@ Answer dispatch(Cluster& cluster, const Request& request) {
     return status_when_durable(cluster, job);
   }
   if (action == "submit") return submit(cluster, request);
-  if (action == "hold") return hold(cluster, request);
+  if (action == "hold") return answer(hold(cluster, find_job(cluster, request.target), request));
   if (action == "drain") return drain(cluster, request);
   if (action == "remove") return remove(cluster, request);
   if (action == "upload") return answer(begin_upload(cluster, request));

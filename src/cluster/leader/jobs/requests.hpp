@@ -14,6 +14,16 @@ using Answer = std::function<Reply()>;
 // A request that is refused changes nothing.
 Answer handle(Cluster& cluster, const Request& request);
 
+// A member of a request's body, unless it is absent or null.
+template <class T>
+std::optional<T> field(const Json& body, const char* name) {
+  if (!body.contains(name) || body[name].is_null()) return std::nullopt;
+  const Json& value = body[name];
+  if constexpr (std::is_same_v<T, Index>)
+    if (!value.is_number_integer()) fail<BadInput>("{} must be a whole number", name);
+  return value.get<T>();
+}
+
 // A refusal with its HTTP status. BadInput stands for 400, and Refused for 409.
 struct Rejection : std::runtime_error {
   Rejection(int code, const std::string& why) : std::runtime_error(why), status(code) {}

@@ -1,0 +1,190 @@
+#include "cluster/client/remote_dataset.hpp"
+
+#include <atomic>
+#include <deque>
+
+#include "base/clock.hpp"
+#include "base/json.hpp"
+#include "base/lanes.hpp"
+#include "files/slabs.hpp"
+#include "saving/dataset_reader.hpp"
+#include "saving/rights.hpp"
+
+namespace millrace::inline client {
+namespace {
+
+constexpr Index kReaders = 6;
+constexpr Index kLanesOfARead = 3;
+// New links are made side by side, since each may have to wait for its route to wake.
+constexpr Index kLanesOfAFirstRead = 48;
+constexpr std::size_t kMostOpenShards = 128;
+constexpr double kRenewalSeconds = kRightSeconds / 5;
+// After a failure, by when the leader may know where the copies have gone.
+constexpr double kDetourSeconds = 20;
+
+Json fetch_header(Transfer& transfer, const DatasetId& id, bool direct) {
+  const Json wanted{{"dataset", id}, {"direct", direct}};
+  Json header;
+  transfer.persist([&](Client& client) {
+    header = parse_cbor(bytes_of(client.send({"POST", "/v1/datasets/header", wanted.dump()})));
+  });
+  return header;
+}
+
+// The links to a dataset's workers, under one right. Each shard is read by one thread at a time, so
+// a worker never has more than one request of this client to answer.
+class Access {
+ public:
+  struct Part {
+    Index shard;
+    Box box;
+  };
+
+  // An older coordinator names no shards.
+  Access(DatasetId id, const Json& header)
+      : id_(std::move(id)),
+        shards_(header.value("shards", std::vector<ShardRecord>())),
+        directory_(header.value("directory", Directory())),
+        right_(header.value("right", TlsKey())),
+        slots_(shards_.size()) {}
+
+  bool is_stale() const {
+    return monotonic_seconds() - made_at_ > (has_failed_ ? kDetourSeconds : kRenewalSeconds);
+  }
+  bool is_direct(Transfer& transfer) const { return transfer.reaches_workers(directory_, right_); }
+  bool is_open(const Part& part) const { return slots_[part.shard].is_open; }
+
+  // Empty unless the shards hold all of the box.
+  std::vector<Part> parts_of(std::string_view name, const Box& box) const {
+    std::vector<Part> parts;
+    Index cells = 0;
+    for (Index shard = 0; shard < std::ssize(shards_); ++shard)
+      for (const Piece& piece : shards_[shard].pieces)
+        if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name) {
+          parts.push_back({shard, part});
+          cells += part.size();
+        }
+    return cells < box.size() ? std::vector<Part>() : parts;
+  }
+
+  // False if a coordinator must read it. That includes any new damage, since the leader takes no
+  // client's word for that.
+  bool read(Index shard, std::string_view name, const View& into) {
+    Slot& slot = slots_[shard];
+    const std::lock_guard lock(slot.mutex);
+    if (slot.has_failed) return false;
+    if (!slot.reader) open(shard);
+    const std::size_t known_damage = slot.reader->damage().size();
+    try {
+      slot.reader->read(name, into);
+      return slot.reader->damage().size() == known_damage;
+    } catch (const Unreadable&) {
+      has_failed_ = slot.has_failed = true;
+      return false;
+    }
+  }
+
+ private:
+  struct Slot {
+    std::mutex mutex;
+    std::unique_ptr<DatasetReader> reader;
+    std::atomic<bool> is_open = false;
+    bool has_failed = false;
+  };
+
+  void open(Index shard) {
+    const Placement& placement = shards_[shard].placement;
+    Directory own;
+    for (const auto& nodes : {std::vector{placement.owner}, placement.holders})
+      for (const NodeName& node : nodes)
+        if (const auto found = directory_.find(node); found != directory_.end()) own.insert(*found);
+    slots_[shard].reader = DatasetReader::with_right({id_, {}, {shards_[shard]}}, own, right_);
+    slots_[shard].is_open = true;
+
+    const std::lock_guard lock(mutex_);
+    opened_.push_back(shard);
+    if (opened_.size() <= kMostOpenShards) return;
+    Slot& oldest = slots_[opened_.front()];
+    if (const std::unique_lock unused(oldest.mutex, std::try_to_lock); unused) {
+      oldest.reader.reset();
+      oldest.is_open = false;
+    } else {
+      opened_.push_back(opened_.front());
+    }
+    opened_.pop_front();
+  }
+
+  const DatasetId id_;
+  const std::vector<ShardRecord> shards_;
+  const Directory directory_;
+  const TlsKey right_;
+  const double made_at_ = monotonic_seconds();
+  std::vector<Slot> slots_;
+  std::atomic<bool> has_failed_ = false;
+  std::mutex mutex_;
+  std::deque<Index> opened_;
+};
+
+class RemoteArrays : public ArraySource {
+ public:
+  RemoteArrays(std::shared_ptr<Transfer> transfer, DatasetId id)
+      : transfer_(std::move(transfer)), id_(std::move(id)) {}
+
+  void read(std::string_view name, const View& into) override {
+    const std::shared_ptr<Access> access = fresh_access();
+    const std::vector<Access::Part> parts = access->parts_of(name, into.box);
+    const bool is_direct = access->is_direct(*transfer_);
+    if (parts.empty() || (!is_direct && into.box.size() <= kSlabPoints)) return relay(name, into);
+
+    // Reads that began at the same shard would march through the workers together, and each
+    // worker's job would feel them all in one step.
+    const Index count = std::ssize(parts);
+    const Index first = count * (reads_++ % kReaders) / kReaders;
+    const bool is_first = is_direct && !std::ranges::all_of(parts, [&](const Access::Part& part) {
+                            return access->is_open(part);
+                          });
+    for_each_in_lanes(0, count, is_first ? kLanesOfAFirstRead : kLanesOfARead, [&](Index number) {
+      const Access::Part& part = parts[(first + number) % count];
+      if (is_direct && access->read(part.shard, name, into.sub(part.box)))
+        transfer_->note_progress();
+      else
+        relay(name, into.sub(part.box));
+    });
+  }
+
+ private:
+  std::shared_ptr<Access> fresh_access() {
+    const std::lock_guard lock(mutex_);
+    if (!access_ || access_->is_stale())
+      access_ = std::make_shared<Access>(id_, fetch_header(*transfer_, id_, true));
+    return access_;
+  }
+
+  void relay(std::string_view name, const View& into) {
+    const std::vector<Box> slabs = slabs_of(into.box, kSlabPoints);
+    for_each_in_lanes(0, std::ssize(slabs), kLanesOfARead, [&](Index index) {
+      const Box& slab = slabs[index];
+      const Json wanted{{"dataset", id_}, {"array", name}, {"box", slab}};
+      const std::string bytes = transfer_->carry({"POST", "/v1/datasets/read", wanted.dump()});
+      if (bytes.size() != slab.size() * sizeof(double))
+        fail("the cluster sent {} bytes for {} values of {}", bytes.size(), slab.size(), name);
+      copy_overlap(ConstView::packed(reinterpret_cast<const double*>(bytes.data()), slab), into);
+    });
+  }
+
+  std::shared_ptr<Transfer> transfer_;
+  DatasetId id_;
+  std::atomic<Index> reads_ = 0;
+  std::mutex mutex_;
+  std::shared_ptr<Access> access_;
+};
+
+}  // namespace
+
+StoredDataset open_dataset(const std::shared_ptr<Transfer>& transfer, const DatasetId& id) {
+  const Json header = fetch_header(*transfer, id, false);
+  return {header.get<DatasetHeader>(), std::make_shared<RemoteArrays>(transfer, id),
+          header.value("blocks", std::vector<Box>()), kReaders};
+}
+
+}  // namespace millrace::inline client

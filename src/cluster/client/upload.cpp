@@ -1,0 +1,183 @@
+#include "cluster/client/upload.hpp"
+
+#include <fcntl.h>
+
+#include <atomic>
+#include <semaphore>
+
+#include "base/json.hpp"
+#include "base/lanes.hpp"
+#include "files/slabs.hpp"
+
+namespace millrace::inline client {
+namespace {
+
+constexpr int kMostFreshStarts = 4;
+// A slab waits longer for its fragments than it takes to send, and is not held meanwhile.
+constexpr Index kLanes = 16;
+constexpr Index kSlabsInMemory = 6;
+// A worker paces the fragments while its job steps, and may first have its own save to protect.
+constexpr double kSlowestProtectingBytesPerSecond = 5e6;
+
+// Tells a later command of an upload that this one leaves unfinished. It is only a saving, so the
+// folder may be read-only, or another command may be sending the same field.
+class UploadNote {
+ public:
+  UploadNote(const ClusterFolder& folder, std::uint64_t fingerprint) {
+    try {
+      File file(folder.path / fmt::format(".upload-{:016x}", fingerprint), O_RDWR | O_CREAT);
+      if (!file.try_lock()) return;
+      earlier_ = read_file(file.path());
+      earlier_.resize(std::min(earlier_.size(), earlier_.find('\n')));
+      file_ = std::move(file);
+    } catch (const std::system_error&) {
+      earlier_.clear();
+    }
+  }
+
+  const std::string& earlier() const { return earlier_; }
+
+  void keep(const std::string& upload) {
+    try {
+      if (file_) file_->write_at(0, bytes_of(upload + '\n'));
+    } catch (const std::system_error&) {
+      discard();
+    }
+  }
+
+  void discard() {
+    std::error_code ignored;
+    if (file_) std::filesystem::remove(file_->path(), ignored);
+    file_.reset();
+  }
+
+ private:
+  std::optional<File> file_;
+  std::string earlier_;
+};
+
+// The cluster keeps an index entry for each slab, so a large grid has the largest that may be sent.
+Index points_in_an_upload(const Grid& grid) {
+  return std::clamp<Index>(grid.points() / 1000, 1 << 18, 1 << 21);
+}
+
+// Reads the slab when it is first wanted, under the lock.
+Payload velocity_over(const Box& slab, ArraySource& velocity, std::mutex& reading) {
+  return [&, values = std::vector<double>()](const auto& add) mutable {
+    if (values.empty()) {
+      values.resize(3 * slab.size());
+      const std::lock_guard lock(reading);
+      for (double* next = values.data(); const char* name : {"u", "v", "w"})
+        velocity.read(name, View::packed(std::exchange(next, next + slab.size()), slab));
+    }
+    add(bytes_of(std::span(values)));
+  };
+}
+
+// Gives the shard's checksum if it is now on its owner.
+std::optional<std::uint64_t> send_directly(Transfer& transfer, const Json& place, Index bytes,
+                                           const Payload& payload) {
+  const auto shard = place.at("shard").get<ShardId>();
+  const Copy copy{shard, bytes, shard_checksum(shard, bytes, payload)};
+  try {
+    send_shard(copy, payload, place.at("owner"), place.at("directory"),
+               place.at("right").get<TlsKey>());
+  } catch (const BadInput&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+  transfer.note_progress();
+  return copy.shard_checksum;
+}
+
+// Null if the workers are out of reach.
+Json direct_place(Transfer& transfer, const std::string& path) {
+  Json place;
+  try {
+    transfer.persist([&](Client& client) { place = client.post(path + "/place"); });
+  } catch (const NotFound&) {
+    return {};  // the coordinator is an older one, or will say what is wrong
+  }
+  return transfer.reaches_workers(place.at("directory"), place.at("right")) ? place : Json();
+}
+
+bool is_accepted(Transfer& transfer, const std::string& path, Index bytes, std::uint64_t checksum) {
+  bool accepted = true;
+  transfer.persist([&](Client& client) {
+    try {
+      client.send({.method = "POST",
+                   .path = path + "/sent",
+                   .body = Json{{"checksum", checksum}}.dump(),
+                   .work_seconds = static_cast<double>(bytes) / kSlowestProtectingBytesPerSecond});
+    } catch (const Unreachable&) {
+      accepted = false;
+    }
+  });
+  return accepted;
+}
+
+}  // namespace
+
+void send_slabs(Transfer& transfer, const std::string& upload, std::span<const Slab> slabs,
+                const std::function<Payload(Index number)>& open) {
+  std::counting_semaphore<> turns(kSlabsInMemory);
+  const auto take_turn = [&] {
+    turns.acquire();
+    return std::shared_ptr<void>(&turns, [](auto* held) { held->release(); });
+  };
+  std::atomic<Index> next = 0;
+  for_each_in_lanes(0, std::ssize(slabs), kLanes, [&](Index /*task*/) {
+    auto turn = take_turn();
+    const auto [number, bytes] = slabs[next++];
+    const std::string path = fmt::format("/v1/uploads/{}/{}", upload, number);
+    if (const Json place = direct_place(transfer, path); !place.is_null()) {
+      const auto sent = send_directly(transfer, place, bytes, open(number));
+      turn.reset();
+      if (sent && is_accepted(transfer, path, bytes, *sent)) return;
+      turn = take_turn();
+    }
+    std::string body;
+    body.reserve(bytes);
+    open(number)([&](ByteView run) { body.append(text_of(run)); });
+    transfer.carry({"PUT", path, std::move(body), "application/octet-stream"});
+  });
+}
+
+std::string upload_velocity(const Client& client, const Grid& grid, ArraySource& velocity,
+                            std::uint64_t fingerprint) {
+  const std::vector<Box> slabs = slabs_of(grid.cells(), points_in_an_upload(grid));
+  Transfer transfer(client);
+  UploadNote note(client.folder(), fingerprint);
+  std::string upload = note.earlier();
+  std::mutex reading;
+  for (int fresh_starts = 0;;) {
+    Json begun;
+    transfer.persist([&](Client& lane) {
+      begun = lane.post("/v1/uploads", {{"grid", grid}, {"slabs", slabs}, {"resume", upload}});
+    });
+    if (begun.at("upload") != upload) ++fresh_starts;
+    note.keep(upload = begun.at("upload"));
+    const Index stored = begun.value("stored", 0);
+    if (stored > 0)
+      client.announce(fmt::format("The upload goes on from {}%", 100 * stored / std::ssize(slabs)));
+    try {
+      std::vector<Slab> missing;
+      for (Index number = stored; number < std::ssize(slabs); ++number)
+        missing.push_back({number, 3 * slabs[number].size() * Index{sizeof(double)}});
+      send_slabs(transfer, upload, missing,
+                 [&](Index number) { return velocity_over(slabs[number], velocity, reading); });
+      note.discard();
+      return upload;
+    } catch (const NotFound& lost) {
+      // A new leader must be told of the upload.
+      if (fresh_starts == kMostFreshStarts)
+        fail("the initial field could not be sent: {}", lost.what());
+    } catch (const BadInput&) {
+      note.discard();
+      throw;
+    }
+  }
+}
+
+}  // namespace millrace::inline client

@@ -1,0 +1,97 @@
+#include "files/export/field_check.hpp"
+
+#include <cmath>
+#include <numeric>
+
+#include "base/error.hpp"
+#include "files/export/field_parts.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+class BoxCheck {
+ public:
+  BoxCheck(const hdf5::Reader& file, std::string group, FieldCheck& sums)
+      : file_(file), group_(std::move(group)), sums_(sums) {}
+
+  void run() {
+    const hdf5::Dataset u = open("u"), v = open("v"), w = open("w"), p = open("p");
+    const std::vector<double> y = open("y").read_all(), y_face = open("y_face").read_all();
+    nz_ = u.shape().at(1);
+    nx_ = u.shape().at(2);
+    dx_ = file_.number("lx").value() / static_cast<double>(nx_);
+    dz_ = 2 * (open("z").read_all().at(0) - open("z_face").read_all().at(0));
+    read(v, 0, above_);
+    for (Index j = 0; j < std::ssize(y); ++j) {
+      const double dy = 2 * (y[j] - y_face.at(j));
+      below_.swap(above_);
+      read(p, j, u_);
+      read(w, j, w_);
+      sums_.u_integral += read(u, j, u_) * dx_ * dy * dz_;
+      sums_.volume += static_cast<double>(nz_ * nx_) * dx_ * dy * dz_;
+      sums_.cells += nz_ * nx_;
+      if (j + 1 == std::ssize(y_face)) break;
+      read(v, j + 1, above_);
+      add_divergence(dy);
+    }
+  }
+
+ private:
+  hdf5::Dataset open(const std::string& name) const {
+    if (auto dataset = file_.find(group_ + name)) return std::move(*dataset);
+    if (file_.number("parts") && !file_.number("part"))
+      fail("one of its parts is missing, cut short, or of another step");
+    fail("it has no dataset {}", group_ + name);
+  }
+
+  // Returns the plane's sum.
+  double read(const hdf5::Dataset& variable, Index j, std::vector<double>& plane) {
+    plane.resize(nz_ * nx_);
+    variable.read({{j, j + 1}, {0, nz_}, {0, nx_}}, plane.data());
+    const double sum = std::reduce(plane.begin(), plane.end());
+    sums_.is_finite = sums_.is_finite && std::isfinite(sum);
+    return sum;
+  }
+
+  void add_divergence(double dy) {
+    double divergence = sums_.max_divergence;
+    double gradient = sums_.max_gradient;
+    const double per_x = 1 / dx_, per_y = 1 / dy, per_z = 1 / dz_;
+    for (Index line = 0; line < (nz_ - 1) * nx_; line += nx_) {
+      for (Index at = line; at < line + nx_; ++at) {
+        const double along_x = (u_[at + 1 < line + nx_ ? at + 1 : line] - u_[at]) * per_x;
+        const double across = (above_[at] - below_[at]) * per_y + (w_[at + nx_] - w_[at]) * per_z;
+        divergence = std::max(divergence, std::abs(along_x + across));
+        gradient = std::max(gradient, std::abs(along_x));
+      }
+    }
+    sums_.max_divergence = divergence;
+    sums_.max_gradient = gradient;
+  }
+
+  const hdf5::Reader& file_;
+  std::string group_;
+  FieldCheck& sums_;
+  Index nz_ = 0, nx_ = 0;
+  double dx_ = 0, dz_ = 0;
+  std::vector<double> u_, w_, below_, above_;  // planes; the last two are of v
+};
+
+}  // namespace
+
+FieldCheck check_field(const Path& path) {
+  try {
+    const hdf5::Reader file(path);
+    if (file.number("whole_field") != 1.0)
+      fail("it is not a field that millrace exported without --box or --stride");
+    FieldCheck sums;
+    if (!file.number("part")) BoxCheck(file, "", sums).run();
+    for (Index region = 0; file.find(FieldParts::group_of(region) + "u"); ++region)
+      BoxCheck(file, FieldParts::group_of(region), sums).run();
+    return sums;
+  } catch (const std::runtime_error& error) {
+    fail<BadInput>("cannot check {}: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace millrace::inline files

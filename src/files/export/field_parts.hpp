@@ -1,0 +1,44 @@
+// The files of a field that is exported by parts: `final.h5`, an index, and `final.parts/`.
+//
+// The index has a virtual dataset for each variable. HDF5 gives such a dataset's fill value
+// wherever a source file is missing, and says nothing. So the variable's name is an external link
+// that leads through every part and only then back to the virtual dataset, and opening it fails
+// unless all the parts are there. The links lie in a group that is named after the field, so a part
+// of another step is missing too.
+#pragma once
+
+#include "files/hdf5.hpp"
+#include "files/part.hpp"
+
+namespace millrace::inline files {
+
+class FieldParts {
+ public:
+  // `field` must differ whenever the values or the cuts do.
+  FieldParts(Path index, Index count, std::string field)
+      : index_(std::move(index)), count_(count), field_(std::move(field)) {}
+
+  static Path folder_of(const Path& index) { return Path(index).replace_extension(".parts"); }
+  // Removes the parts of an earlier export that had another count; with 0, all of them.
+  static void remove_others(const Path& index, Index count);
+  // The group of a part's file that holds its region with that number.
+  static std::string group_of(Index region) { return fmt::format("box_{}/", region); }
+
+  Path path_of(Index number) const { return index_.parent_path() / relative_path(number); }
+
+  void link_part(const hdf5::Writer& file, Index number) const;
+  // `boxes[part][region]` gives the variable's places, with the parts from 0.
+  void add_variable(const hdf5::Writer& index, const std::string& name,
+                    const std::vector<hdf5::Dataset>& axes,
+                    const std::vector<std::vector<Box>>& boxes) const;
+
+ private:
+  Path relative_path(Index number) const;
+  std::string route_past(Index parts) const;
+
+  Path index_;
+  Index count_;
+  std::string field_;
+};
+
+}  // namespace millrace::inline files

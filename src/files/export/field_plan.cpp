@@ -1,0 +1,132 @@
+#include "files/export/field_plan.hpp"
+
+#include <map>
+#include <set>
+
+#include "files/slabs.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+// A machine sends a tile's share at once, and a job that runs on it waits meanwhile.
+constexpr Index kPointsFromAMachine = 1 << 17;
+constexpr Index kMostPointsInATile = 3 << 20;
+// So many machines take turns until their blocks are done. With fewer, each would give much of its
+// time. With all of them, each route would lie idle between two tiles, and be slow to wake.
+constexpr Index kMachinesAtOnce = 32;
+
+// The stretches of `whole` along one axis in which no block begins or ends.
+std::vector<Range> stretches_of(Range whole, const std::vector<Box>& blocks, Range Box::*axis) {
+  std::set<Index> edges{whole.end};
+  for (const Box& block : blocks)
+    for (const Index edge : {(block.*axis).begin, (block.*axis).end})
+      if (whole.begin < edge && edge < whole.end) edges.insert(edge);
+  std::vector<Range> stretches;
+  for (Index begin = whole.begin; const Index end : edges)
+    stretches.push_back({std::exchange(begin, end), end});
+  return stretches;
+}
+
+std::vector<Box> places_in(const std::vector<Box>& blocks, const Selection& selection) {
+  std::vector<Box> places;
+  for (const Box& block : blocks)
+    if (const Box own = selection.places_in(block); !own.empty()) places.push_back(own);
+  return places;
+}
+
+// The tiles of one variable over a row of blocks along x.
+std::vector<Tile> tiles_in(const Box& row, Index machines, Variable variable, Index region,
+                           const Selection& selection, Index ny) {
+  Index points = std::min(machines * kPointsFromAMachine, kMostPointsInATile) / selection.x_stride /
+                 selection.z_stride;
+  const Index plane = row.z.size() * row.x.size();
+  if (plane <= 4 * points) points = std::max(points, plane);
+  if (selection.y_stride > 1) points = std::min(points, plane);
+  std::vector<Tile> tiles;
+  for (const Box& places : slabs_of(row, points))
+    tiles.push_back({variable, region, selection.source_of(places), places});
+
+  const Range top{row.y.end, selection.places_of(variable, row).y.end};
+  // The upper wall is not stored, but the lower one has the same zeros.
+  const Index face = selection.top_face() == ny ? 0 : selection.top_face();
+  for (const Box& places : slabs_of({top, row.z, row.x}, points)) {
+    tiles.push_back({variable, region, selection.source_of(places), places});
+    tiles.back().source.y = {face, face + 1};
+  }
+  return tiles;
+}
+
+}  // namespace
+
+Box Selection::written() const { return places_in(box); }
+
+Box Selection::source_of(const Box& places) const {
+  const auto along = [](Range range, Index first, Index stride) {
+    return Range{first + range.begin * stride, first + (range.end - 1) * stride + 1};
+  };
+  return {along(places.y, box.y.begin, y_stride), along(places.z, box.z.begin, z_stride),
+          along(places.x, box.x.begin, x_stride)};
+}
+
+Box Selection::places_in(const Box& cells) const {
+  const Box shared = cells.intersect(box);
+  const auto along = [](Range range, Index first, Index stride) {
+    return Range{ceil_div(range.begin - first, stride), ceil_div(range.end - first, stride)};
+  };
+  if (shared.empty()) return {};
+  return {along(shared.y, box.y.begin, y_stride), along(shared.z, box.z.begin, z_stride),
+          along(shared.x, box.x.begin, x_stride)};
+}
+
+Box Selection::places_of(Variable variable, const Box& region) const {
+  Box places = region;
+  if (variable == Variable::v && region.y.end == written().y.end) ++places.y.end;
+  return places;
+}
+
+std::vector<Box> regions_of(const Part& part, const Selection& selection,
+                            const std::vector<Box>& blocks) {
+  const Box all = selection.written();
+  const Range lines = part.of({0, all.y.size() * all.z.size()});
+  std::vector<Box> regions;
+  for (const Range strip : stretches_of(all.z, places_in(blocks, selection), &Box::z)) {
+    const auto plane_at = [&](Index line) {
+      return ceil_div(std::max<Index>(line - strip.begin * all.y.size(), 0), strip.size());
+    };
+    const Box region{all.y.intersect({plane_at(lines.begin), plane_at(lines.end)}), strip, all.x};
+    if (region.empty()) continue;
+    if (!regions.empty() && regions.back().y == region.y && regions.back().z.end == strip.begin)
+      regions.back().z.end = strip.end;
+    else
+      regions.push_back(region);
+  }
+  return regions;
+}
+
+std::vector<Tile> tiles_of(const std::vector<Box>& regions, const Selection& selection,
+                           const std::vector<Box>& blocks, Index ny) {
+  const std::vector<Box> held = places_in(blocks, selection);
+  std::map<std::array<Index, 4>, Tile> ordered;  // by group, turn, variable and row
+  Index machines_before = 0;
+  for (Index region = 0; region < std::ssize(regions); ++region) {
+    for (const Range z : stretches_of(regions[region].z, held, &Box::z)) {
+      for (const Range y : stretches_of(regions[region].y, held, &Box::y)) {
+        const Box row{y, z, regions[region].x};
+        const auto is_in_row = [&](const Box& block) { return !block.intersect(row).empty(); };
+        const Index machines = std::max<Index>(std::ranges::count_if(held, is_in_row), 1);
+        const Index group = machines_before / kMachinesAtOnce;
+        for (const Variable variable : kVariables)
+          for (Index turn = 0;
+               const Tile& tile : tiles_in(row, machines, variable, region, selection, ny))
+            ordered[{group, turn++, index_of(variable), machines_before}] = tile;
+        machines_before += machines;
+      }
+    }
+  }
+  std::vector<Tile> tiles;
+  tiles.reserve(ordered.size());
+  for (const auto& [place, tile] : ordered) tiles.push_back(tile);
+  return tiles;
+}
+
+}  // namespace millrace::inline files

@@ -1,0 +1,25 @@
+// Storing a shard that comes from outside the cluster. Each function throws if it fails.
+#pragma once
+
+#include <functional>
+
+#include "messages/link.hpp"
+#include "saving/copy.hpp"
+
+namespace millrace::inline saving {
+
+// Gives the bytes of a shard's arrays to `add`, in order and in runs of any length.
+using Payload = std::function<void(const std::function<void(ByteView)>& add)>;
+
+// ShardRecord::checksum, which depends on the shard's name.
+std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payload);
+
+// Returns once the whole copy is durable on its owner.
+void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,
+                const Directory& directory, const LinkKey& key);
+
+// Has the owner check such a copy, and returns once all its fragments are durable too.
+void protect_sent_shard(const DatasetId& dataset, const ShardRecord& record,
+                        const Directory& directory, const ClusterKey& key);
+
+}  // namespace millrace::inline saving

@@ -1,0 +1,194 @@
+"""Data that goes straight between a client and the workers, whole or by parts."""
+
+import itertools
+import shutil
+import subprocess
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+
+from cluster import BINARY, background, millrace, read_rows, read_summary
+from relay import relayed
+
+GRID = {"size": [6.0, 2.0, 3.0], "cells": [20, 18, 14], "stretch": 1.3}
+OUTPUT = {"planes": [{"normal": "y", "position": -0.8, "every_steps": 3},
+                     {"normal": "x", "position": 1.0, "every_steps": 7}],
+          "probes": [[1.0, -0.8, 0.3], [5.9, 0.5, 2.9]], "snapshot_times": [0.49]}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(workers=6)
+
+
+@pytest.fixture
+def job(cluster, case):
+    job = cluster.submit(case(grid=GRID, time={"steps": 30, "dt": 0.05}, output=OUTPUT,
+                              checkpoint={"every_steps": 8}, resources={"layout": [2, 2]}))
+    cluster.wait_for(job)
+    return job
+
+
+@pytest.fixture
+def relay(cluster, tmp_path):
+    """Its Cluster lists the paths of its requests in `asked`."""
+    numbers = itertools.count()
+
+    def relay(asked, direct):
+        return relayed(cluster, tmp_path / f"relay-{next(numbers)}",
+                       lambda path, forward: asked.append(path) or forward(), direct)
+
+    return relay
+
+
+def data_in(folder):
+    return {str(path.relative_to(folder)): path.read_bytes()
+            for kind in ("*.h5", "*.csv") for path in folder.rglob(kind)}
+
+
+def load(path):
+    return xr.load_dataset(path, engine="h5netcdf")
+
+
+def checked(path):
+    return {name: float(value) for name, value in
+            map(str.split, millrace("check", path).stdout.splitlines())}
+
+
+def test_fields_pass_no_coordinator_unless_the_workers_are_out_of_reach(
+        cluster, job, relay, case, tmp_path):
+    start = case("start.toml", grid=GRID, time={"steps": 2},
+                 initial={"kind": "file", "path": "True/final.h5"})
+    rows = []
+    for direct in True, False:
+        with relay(asked := [], direct) as user:
+            user.export(job, tmp_path / str(direct))
+            rows.append(cluster.watch(user.submit(start)))
+        assert ("/v1/datasets/read" in asked) != direct
+        assert any(path.endswith("/0") for path in asked) != direct
+    assert data_in(tmp_path / "True") == data_in(tmp_path / "False")
+    assert rows[0] == rows[1]
+
+
+def test_a_client_rebuilds_the_shard_of_a_worker_that_is_down(cluster, job, relay, tmp_path):
+    calm = data_in(cluster.export(job, tmp_path / "calm"))
+    cluster.kill(next(node for node in cluster.nodes(role="worker")
+                      if any(Path(node["data_dir"]).rglob("save-*-30/1.shard"))))
+    with relay(asked := [], True) as user:
+        assert data_in(user.export(job, tmp_path / "out")) == calm
+    assert "/v1/datasets/read" not in asked
+
+
+@pytest.mark.parametrize("count, options", [(1, []), (3, []), (19, ["--box", "3:17,2:,1:"]),
+                                            (7, ["--stride", "2,7,3"])])
+def test_parts_from_separate_folders_open_as_the_whole_field(
+        cluster, job, tmp_path, count, options):
+    whole = cluster.export(job, tmp_path / "whole", *options)
+    for part in range(count, 0, -1):
+        shutil.copytree(cluster.export(job, tmp_path / str(part), "--part", f"{part}/{count}",
+                                       *options), tmp_path / "all", dirs_exist_ok=True)
+    for name in "final.h5", "snapshots/step_000000010.h5":
+        assert load(tmp_path / "all" / name).equals(load(whole / name))
+    for name in "final.xdmf", "statistics.h5", "diagnostics.csv", "planes/y_1.h5":
+        assert (tmp_path / "all" / name).read_bytes() == (whole / name).read_bytes()
+
+
+@pytest.mark.parametrize("fault", ["missing", "cut short", "of another step"])
+def test_a_field_does_not_open_without_each_of_its_parts(cluster, job, tmp_path, fault):
+    out = tmp_path / "out"
+    exports = [subprocess.Popen([BINARY, "export", job, "--out", out, "--part", f"{k}/5",
+                                 "--cluster", cluster.folder])
+               for k in range(1, 6)]
+    assert [export.wait() for export in exports] == [0] * 5
+    parts = [checked(path) for path in sorted(out.glob("final.parts/*"))]
+    assert sum(part["cells"] for part in parts) == checked(out / "final.h5")["cells"] == 5040
+    assert np.average([part["bulk_velocity"] for part in parts],
+                      weights=[part["volume"] for part in parts]) == pytest.approx(
+        read_rows(out)[-1]["bulk_velocity"], rel=1e-12)
+
+    part = out / "final.parts" / "4-of-5.h5"
+    if fault == "missing":
+        part.unlink()
+    elif fault == "cut short":
+        part.write_bytes(part.read_bytes()[:-5000])
+    else:
+        shutil.copy(out / "snapshots" / "step_000000010.parts" / part.name, part)
+    for name in "uvwp":
+        with h5py.File(out / "final.h5") as file, pytest.raises((KeyError, RuntimeError)):
+            file[name]
+    with pytest.raises((AttributeError, KeyError, RuntimeError)):
+        load(out / "final.h5")
+    assert "parts is missing" in millrace("check", out / "final.h5", status=2).stderr
+    cluster.export(job, out, "--part", "4/5")
+    assert checked(out / "final.h5")["max_divergence"] < 1e-12
+
+
+def test_check_finds_a_changed_value_and_an_export_puts_it_right(cluster, job, tmp_path):
+    path = cluster.export(job, tmp_path / "out") / "final.h5"
+    with h5py.File(path, "r+") as file:
+        file["w"][9, 7, 5] += 1e-4
+    assert "divergence" in millrace("check", path, status=1).stderr
+    assert checked(cluster.export(job, tmp_path / "out") / "final.h5")["max_divergence"] < 1e-12
+
+
+def test_the_parts_of_a_running_job_are_of_one_save(cluster, case, tmp_path):
+    job = cluster.submit(case(time={"steps": 10**8}, checkpoint={"every_steps": 20}))
+    steps = [0]
+    for _ in range(2):
+        for part in "1/2", "2/2":
+            saved = cluster.status(job)["saved_step"]
+            cluster.wait_for(job, lambda status: status["saved_step"] > saved)
+            cluster.export(job, tmp_path / "out", "--part", part)
+        steps.append(load(tmp_path / "out" / "final.h5").step)
+        assert steps[-2] < steps[-1] == read_summary(tmp_path / "out")["steps"]
+        assert len(read_rows(tmp_path / "out")) == steps[-1]
+
+
+@pytest.mark.parametrize("part", ["0/4", "5/4", "1/1001", "3", "1/2/3", "a/b", "/", "-1/2"])
+def test_a_part_that_cannot_be_is_refused(tmp_path, cluster, part):
+    done = cluster.command("export", 1, "--out", tmp_path / "out", f"--part={part}", status=2)
+    assert "write K/N" in done.stderr
+
+
+def test_an_export_fetches_only_what_is_new(cluster, job, relay, tmp_path):
+    def reads_of_export(folder):
+        with relay(asked := [], False) as user:
+            user.export(job, tmp_path / folder)
+        return asked.count("/v1/datasets/read")
+
+    first = reads_of_export("out")
+    with relay(asked := [], False) as user:
+        user.export(job, tmp_path / "overview", "--no-fields")
+    overview = asked.count("/v1/datasets/read")
+    assert reads_of_export("out") == overview < first
+    cluster.command("extend", job, "--steps", 43)
+    cluster.wait_for(job, lambda status: status["state"] == "finished" and status["step"] == 43)
+    assert reads_of_export("out") <= reads_of_export("fresh") - (first - overview) / 2
+    assert data_in(tmp_path / "out") == data_in(tmp_path / "fresh")
+
+
+def test_archive_moves_planes_and_probes_as_the_job_goes(cluster, job, tmp_path):
+    def archive():
+        cluster.command("archive", job, "--out", tmp_path / "archive")
+        return next((tmp_path / "archive").iterdir())
+
+    kept = cluster.export(job, tmp_path / "kept")
+    archive()
+    cluster.command("extend", job, "--steps", 400)
+    with background("archive", job, "--out", tmp_path / "copy", "--keep",
+                    "--cluster", cluster.folder) as following:
+        assert following.wait() == 0
+    cluster.export(job, kept)
+    moved = data_in(archive())
+    assert moved.keys() == {"planes/x_1.h5", "planes/y_1.h5", "probes.h5", "probes.csv",
+                            "snapshots/step_000000010.h5"}
+    assert moved.items() <= data_in(kept).items()
+    assert list(load(kept / "planes" / "y_1.h5").step) == list(range(3, 401, 3))
+    assert list(load(next(tmp_path.glob("copy/*/probes.h5"))).step) == list(range(31, 401))
+    assert not moved.keys() & data_in(cluster.export(job, tmp_path / "left")).keys()
+
+    (kept / "probes.h5").write_bytes(b"damaged")
+    assert "only copy" in cluster.command("export", job, "--out", kept, status=2).stderr
