@@ -41,7 +41,7 @@ struct Row {
   bool operator==(const Row&) const = default;
   // The step and kRowColumns of a single row, without the pointers in `extra`.
   friend ByteView bytes_of(std::span<const Row> row) {
-    return base::bytes_of(row.first(1)).first(offsetof(Row, extra));
+    return base::bytes_of(row.first(1)).first(sizeof(Row) - sizeof(Row::extra));
   }
 };
 

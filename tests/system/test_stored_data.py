@@ -95,6 +95,11 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored):
     assert ada.status(CUT_OFF)["step"] >= was[CUT_OFF]["step"]
     ada.command("resume", PAUSED, status=2)  # it is not hers
     Cluster(stored / "run" / "cluster").command("resume", PAUSED)
+    # It was cut off with steps unsaved, which only its own build could compute again.
+    stranded = ada.wait_for(CUT_OFF, lambda status: "--new-realisation" in status["reason"])
+    assert was[CUT_OFF]["build"] in stranded["reason"]
+    assert stranded["saved_step"] == was[CUT_OFF]["saved_step"]
+    Cluster(stored / "run" / "cluster").command("resume", CUT_OFF, "--new-realisation")
 
     for job, steps in (PAUSED, 600), (CUT_OFF, 1500), (QUEUED, 10):
         rows = ada.watch(job)
