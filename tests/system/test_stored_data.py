@@ -106,9 +106,11 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored):
     assert ada.status(CUT_OFF)["step"] >= was[CUT_OFF]["step"]
     ada.command("resume", PAUSED, status=2)  # it is not hers
     Cluster(stored / "run" / "cluster").command("resume", PAUSED)
-    # Only its own release could compute the steps that were shown after its save.
-    assert "--new-realisation" in ada.wait_for(CUT_OFF, "paused")["reason"]
-    ada.command("resume", CUT_OFF, "--new-realisation")
+    # It was cut off with steps unsaved, which only its own build could compute again.
+    stranded = ada.wait_for(CUT_OFF, lambda status: "--new-realisation" in status["reason"])
+    assert was[CUT_OFF]["build"] in stranded["reason"]
+    assert stranded["saved_step"] == was[CUT_OFF]["saved_step"]
+    Cluster(stored / "run" / "cluster").command("resume", CUT_OFF, "--new-realisation")
 
     for job, steps in (PAUSED, 600), (CUT_OFF, 1500), (QUEUED, 10):
         rows = ada.watch(job)
