@@ -13,12 +13,12 @@
 namespace millrace {
 namespace {
 
-constexpr int kSolves = 11;
+constexpr int kSolves = 31;
 
 struct Measured {
   double set_up_seconds = 0;
   std::vector<double> seconds;
-  std::vector<Profile::Total> phases;
+  std::vector<Profile::Total> phases;  // the best time of each
   Traffic traffic;
 };
 
@@ -56,18 +56,21 @@ Measured measure(const Grid& grid, Team& team) {
   measured.set_up_seconds = monotonic_seconds() - start;
   const View field = solver->field();
   solver->solve();  // touches the memory
-  team.profile.reset();
   for (int solve = 0; solve < kSolves; ++solve) {
     team.threads.for_each(box.y.size(), [&](Index j, int) {
       for (Index k = 0; k < box.z.size(); ++k)
         std::copy_n(&noise[j * box.z.size() + k], box.x.size(), field.line(j, box.z.begin + k));
     });
+    team.profile.reset();
     const double before = monotonic_seconds();
     solver->solve();
     measured.seconds.push_back(monotonic_seconds() - before);
+    const auto totals = team.profile.totals();
+    if (solve == 0) measured.phases.assign(totals.begin(), totals.end());
+    for (std::size_t n = 0; n < totals.size(); ++n)
+      measured.phases[n].seconds = std::min(measured.phases[n].seconds, totals[n].seconds);
   }
   std::sort(measured.seconds.begin(), measured.seconds.end());
-  measured.phases.assign(team.profile.totals().begin(), team.profile.totals().end());
   measured.traffic = team.mesh.traffic();
   return measured;
 }
@@ -95,11 +98,11 @@ void report(const Grid& grid, const Layout& layout, int threads, bool alone) {
   const double points = static_cast<double>(grid.points()) / static_cast<double>(layout.ranks());
   const double core_ns = 1e9 * threads / points;
   const Measured& first = ranks.front();
-  fmt::print("set-up {:.2f} s; core-ns a point: median {:.2f}, best {:.2f}, worst {:.2f}\n",
+  fmt::print("set-up {:.2f} s; core-ns a point: median {:.2f}, best {:.2f}, worst {:.2f}; best by phase:\n",
              first.set_up_seconds, first.seconds[kSolves / 2] * core_ns,
              first.seconds.front() * core_ns, first.seconds.back() * core_ns);
   for (const Profile::Total& phase : first.phases)
-    fmt::print("  {:28}{:6.2f}\n", phase.phase, phase.seconds / kSolves * core_ns);
+    fmt::print("  {:28}{:6.2f}\n", phase.phase, phase.seconds * core_ns);
   Traffic most;
   for (const Measured& rank : ranks)
     most = {std::max(most.bytes_sent, rank.traffic.bytes_sent),

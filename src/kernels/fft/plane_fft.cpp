@@ -69,7 +69,7 @@ class Lookahead {
         transforms_(transforms) {}
 
   Prefetch next() {
-    const Range part = bundles_.part(done_++, transforms_);
+    const Range part = bundles_.part(done_++, transforms_).intersect(bundles_);
     return {&lines_, part.begin, part.size()};
   }
 
@@ -95,7 +95,7 @@ class Plane {
         tile_(scratch + stride_),
         cached_(shape.plane_stride() <= kLargestCachedPlane),
         next_plane_(cached_ ? next : nullptr, shape.plane_stride() - stride_,
-                    ceil_div(shape.x.cells, kBundle) + shape.z.groups() + 1) {}
+                    ceil_div(shape.x.cells, kBundle) + shape.z.groups()) {}
 
   void forward() {
     const Index cells = shape_.x.cells, width = round_up(cells, kLaneCount);

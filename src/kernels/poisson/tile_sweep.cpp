@@ -17,17 +17,10 @@ namespace {
 
 using namespace lanes;
 
-#ifndef QUADS
-#define QUADS 4
-#endif
-#ifndef AHEAD
-#define AHEAD 6
-#endif
-// This many quads of each plane are swept together, and stay in cache from the way up to the way
-// down.
-constexpr Index kQuads = QUADS;
 // Planes are far apart in memory, which the processor's own prefetching does not follow.
-constexpr Index kPlanesAhead = AHEAD;
+constexpr Index kPlanesAhead = 6;
+// A vector for each quad of a tile's plane.
+constexpr Index kSquare = kLaneCount * kLaneCount;
 
 struct Quad {
   Real part[4];
@@ -56,8 +49,8 @@ HWY_INLINE void store_quad(const Quad& quad, double* to) {
 
 template <bool kXSheets, bool kZSheets>
 HWY_INLINE void eliminate(const Tridiagonal y, const Tile tile, Bundles partials, double* gains) {
-  HWY_ALIGN static constexpr double kZeros[kQuads * kQuad] = {};
-  HWY_ALIGN double leaks[kQuads * kLaneCount] = {};
+  HWY_ALIGN static constexpr double kZeros[kLaneCount * kQuad] = {};
+  HWY_ALIGN double leaks[kSquare] = {};
   for (Index j = 0; j < y.cells; ++j) {
     const Real mass = all(y.mass[j]), weight = all(-tile.scale * y.dy[j]);
     const Real below = all(y.link[j]), above = all(y.link[j + 1]);
@@ -79,7 +72,7 @@ HWY_INLINE void eliminate(const Tridiagonal y, const Tile tile, Bundles partials
         Real inverse = all(1) / (leak + above);
         if (HWY_UNLIKELY(may_be_zero)) inverse = hn::IfThenZeroElse(leak == all(0), inverse);
         const Real gain = above * inverse;
-        store(gain, gains + j * kQuads * kLaneCount + single);
+        store(gain, gains + j * kSquare + single);
         store(gain * leak, leaks + single);
 
         Quad sum = load_quad(source + at);
@@ -124,23 +117,23 @@ HWY_NOINLINE void solve_quads(const Tridiagonal& y, const Tile tile, double* gai
       for (Index lane = 0; lane < kLaneCount; lane += kWidth) {
         double* const p = tile.quads[j] + n * kQuad + lane;
         store_quad(
-            substitute(p, gains + (j * kQuads + n) * kLaneCount + lane, p + tile.quads.stride), p);
+            substitute(p, gains + j * kSquare + n * kLaneCount + lane, p + tile.quads.stride), p);
       }
 }
 
 template <bool kXTraces, bool kZTraces>
 HWY_NOINLINE void trace_quads(const Tridiagonal& y, const Tile tile, double* gains) {
-  const Bundles partials{gains + y.cells * kQuads * kLaneCount, kQuads * kQuad};
+  const Bundles partials{gains + y.cells * kSquare, kLaneCount * kQuad};
   eliminate<false, false>(y, tile, partials, gains);
-  HWY_ALIGN double solution[kQuads * kQuad] = {};
+  HWY_ALIGN double solution[kLaneCount * kQuad] = {};
   // For each vector of the face at the ends in z, and each quad, the terms of a sum across lanes.
-  HWY_ALIGN double terms[4 * kQuads * kLaneCount] = {}, sums[4 * kQuads];
+  HWY_ALIGN double terms[4 * kSquare] = {}, sums[kQuad];
   for (Index j = y.cells - 1; j >= 0; --j) {
     for (Index lane = 0; lane < kLaneCount; lane += kWidth) {
       Quad traces{{all(0), all(0), all(0), all(0)}};
       for (Index n = tile.count - 1; n >= 0; --n) {
         const Index at = n * kQuad + lane;
-        const Quad p = substitute(partials[j] + at, gains + (j * kQuads + n) * kLaneCount + lane,
+        const Quad p = substitute(partials[j] + at, gains + j * kSquare + n * kLaneCount + lane,
                                   solution + at);
         store_quad(p, solution + at);
         if constexpr (kXTraces) {
@@ -153,7 +146,7 @@ HWY_NOINLINE void trace_quads(const Tridiagonal& y, const Tile tile, double* gai
           const Quad ends = load_quad(tile.z.ends + lane);
           MILLRACE_FOR_EACH_PART(e, b)
           store(multiply_add(ends(e, 1), p(1, b), ends(e, 0) * p(0, b)),
-                terms + ((2 * e + b) * kQuads + n) * kLaneCount + lane);
+                terms + (2 * e + b) * kSquare + n * kLaneCount + lane);
         }
       }
       if constexpr (kXTraces) {
@@ -164,50 +157,25 @@ HWY_NOINLINE void trace_quads(const Tridiagonal& y, const Tile tile, double* gai
     }
     if constexpr (kZTraces) {
 #pragma GCC unroll 4
-      for (Index row = 0; row < 4 * kQuads; row += kLaneCount)
-        sum_rows(terms + row * kLaneCount, sums + row);
-      constexpr hn::CappedTag<double, kQuads> kPiece;
-#pragma GCC unroll 4
-      for (Index part = 0; part < 4; ++part)
-        for (Index n = 0; n < kQuads; n += hn::MaxLanes(kPiece)) {
-          double* const face = tile.z_face + j * kQuad + part * kLaneCount + n;
-          hn::Store(hn::Load(kPiece, face) + hn::Load(kPiece, sums + part * kQuads + n), kPiece,
-                    face);
-        }
+      for (Index part = 0; part < 4; ++part) sum_rows(terms + part * kSquare, sums + part * kLaneCount);
+      double* const face = tile.z_face + j * kQuad;
+      for (Index n = 0; n < kQuad; n += kWidth) store(load_real(face + n) + load_real(sums + n), face + n);
     }
   }
 }
 
 #undef MILLRACE_FOR_EACH_PART
 
-using Sweep = void (*)(const Tridiagonal&, Tile, double*);
-
-// `sweeps` are for no face, x alone, z alone and both.
-void sweep_in_pieces(const std::array<Sweep, 4>& sweeps, const Tridiagonal& y, const Tile& tile,
-                     double* scratch) {
-  const Sweep sweep = sweeps[(tile.x_face != nullptr ? 1 : 0) + (tile.z_face != nullptr ? 2 : 0)];
-  for (Index first = (tile.count - 1) / kQuads * kQuads; first >= 0; first -= kQuads) {
-    Tile piece = tile;
-    piece.quads.first += first * kQuad;
-    piece.count = std::min(kQuads, tile.count - first);
-    piece.x = {tile.x.shifts + first, tile.x.ends + first};
-    if (tile.z_face != nullptr) piece.z_face += first;
-    sweep(y, piece, scratch);
-  }
-}
-
 }  // namespace
 
-void trace_pieces(const Tridiagonal& y, const Tile& tile, double* scratch) {
-  sweep_in_pieces(
-      {nullptr, trace_quads<true, false>, trace_quads<false, true>, trace_quads<true, true>}, y,
-      tile, scratch);
+void trace_lanes(const Tridiagonal& y, const Tile& tile, double* scratch) {
+  if (tile.z_face == nullptr) return trace_quads<true, false>(y, tile, scratch);
+  (tile.x_face == nullptr ? trace_quads<false, true> : trace_quads<true, true>)(y, tile, scratch);
 }
 
-void solve_pieces(const Tridiagonal& y, const Tile& tile, double* scratch) {
-  sweep_in_pieces({solve_quads<false, false>, solve_quads<true, false>, solve_quads<false, true>,
-                   solve_quads<true, true>},
-                  y, tile, scratch);
+void solve_tile_lanes(const Tridiagonal& y, const Tile& tile, double* scratch) {
+  if (tile.z_face == nullptr) return (tile.x_face == nullptr ? solve_quads<false, false> : solve_quads<true, false>)(y, tile, scratch);
+  (tile.x_face == nullptr ? solve_quads<false, true> : solve_quads<true, true>)(y, tile, scratch);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -216,15 +184,15 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace millrace::inline kernels {
 
-HWY_EXPORT(trace_pieces);
-HWY_EXPORT(solve_pieces);
+HWY_EXPORT(trace_lanes);
+HWY_EXPORT(solve_tile_lanes);
 
 void trace_tile(const Tridiagonal& y, const Tile& tile, double* scratch) {
-  HWY_DYNAMIC_DISPATCH(trace_pieces)(y, tile, scratch);
+  HWY_DYNAMIC_DISPATCH(trace_lanes)(y, tile, scratch);
 }
 
 void solve_tile(const Tridiagonal& y, const Tile& tile, double* scratch) {
-  HWY_DYNAMIC_DISPATCH(solve_pieces)(y, tile, scratch);
+  HWY_DYNAMIC_DISPATCH(solve_tile_lanes)(y, tile, scratch);
 }
 
 }  // namespace millrace::inline kernels

@@ -32,7 +32,7 @@ struct Tile {
 };
 
 constexpr Index tile_scratch_size(Index cells) {
-  return (cells + 1) * kLaneCount * (kQuad + kLaneCount);
+  return cells * kLaneCount * (kQuad + kLaneCount);
 }
 
 // Solves, adds the solution's traces to the faces, and leaves the tile as it was.
