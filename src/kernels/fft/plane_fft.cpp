@@ -156,11 +156,15 @@ class Plane {
     return {quads + part * kBundle, kQuad, kLaneCount};
   }
 
-  // What to fetch during the strip at i: part of the next plane, or else the next strip.
+  // What to fetch during the strip at i: part of the next plane, or else of the next strips.
   Prefetch ahead_of_strip(Index i) {
     if (cached_) return next_plane_.next();
-    next_strip_ = BundleLines::dealt({first_ + i + kBundle, stride_});
-    return {&next_strip_, 0, shape_.z.period};
+    // Memory gives longer runs faster, so each strip fetches half the lines of the next two.
+    const Index turn = i / kBundle % 2;
+    for (Index n = 0; n < kLaneCount; ++n)
+      next_strips_.first[n] = line(n / 2) + i + (2 - turn + n % 2) * kBundle;
+    next_strips_.stride = kLaneCount / 2 * stride_;
+    return {&next_strips_, turn * shape_.z.period, shape_.z.period};
   }
 
   // A strip that is not `whole` is eight cells wide.
@@ -229,7 +233,7 @@ class Plane {
   double* const tile_;
   const bool cached_;
   Lookahead next_plane_;
-  BundleLines next_strip_;
+  BundleLines next_strips_;
 };
 
 }  // namespace
