@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "messages/packing.hpp"
 #include "pressure/operator.hpp"
 #include "pressure/received.hpp"
 #include "pressure/surface/ring_route.hpp"
@@ -122,7 +123,7 @@ void RingSum::allocate(Parcel& parcel) const {
 
 void RingSum::receive(Parcel& parcel, Tag tag) const {
   if (parcel.size() > 0)
-    parcel.message = first_doubles(mesh_.receive(parcel.peer, tag), 2 * parcel.size());
+    parcel.message = first_doubles(unpacked(mesh_, mesh_.receive(parcel.peer, tag)), 2 * parcel.size());
 }
 
 void RingSum::add(const std::vector<Term>& terms, const BothWays& sums) const {
@@ -151,7 +152,7 @@ RingSum::BothWays RingSum::exchange() {
   // The short messages go first, so that they do not wait behind the neighbours'.
   for (Index turn = 0; turn < blocks - 1; ++turn) {
     Parcel& parcel = told_[1 + (turn + 1) % (blocks - 1)];
-    if (parcel.size() > 0) mesh_.send(parcel.peer, first_tag_, std::move(parcel.message));
+    if (parcel.size() > 0) mesh_.send(parcel.peer, first_tag_, packed(mesh_, std::move(parcel.message)));
   }
   heard_[0].message = std::move(told_[0].message);
   for (Index distance = 1; distance < blocks; ++distance) receive(heard_[distance], first_tag_);
@@ -162,7 +163,7 @@ RingSum::BothWays RingSum::exchange() {
     allocate(parcel);
     std::fill_n(parcel.amplitudes(0), parcel.size(), Amplitude{});
     add(terms_of_sums_[run], {parcel.amplitudes(0), parcel.amplitudes(1)});
-    mesh_.send(parcel.peer, second_tag_, std::move(parcel.message));
+    mesh_.send(parcel.peer, second_tag_, packed(mesh_, std::move(parcel.message)));
   }
 
   const auto add_to = [](const Amplitude* terms, Index count, Amplitude* sums) {
