@@ -42,7 +42,7 @@ class EchoMesh final : public Mesh {
 
 Measured measure(const Grid& grid, Team& team) {
   const Box box = team.layout.block(team.rank(), grid);
-  std::vector<double> noise(box.x.size() + box.y.size() * box.z.size());
+  std::vector<double> noise(box.size());
   std::mt19937_64 random(team.rank().value);
   for (double& value : noise) value = std::uniform_real_distribution<double>(-1, 1)(random);
 
@@ -58,8 +58,7 @@ Measured measure(const Grid& grid, Team& team) {
   solver->solve();  // touches the memory
   for (int solve = 0; solve < kSolves; ++solve) {
     team.threads.for_each(box.y.size(), [&](Index j, int) {
-      for (Index k = 0; k < box.z.size(); ++k)
-        std::copy_n(&noise[j * box.z.size() + k], box.x.size(), field.line(j, box.z.begin + k));
+      copy_overlap(ConstView::packed(noise.data(), box), field.sub({{j, j + 1}, box.z, box.x}));
     });
     team.profile.reset();
     const double before = monotonic_seconds();
@@ -98,9 +97,11 @@ void report(const Grid& grid, const Layout& layout, int threads, bool alone) {
   const double points = static_cast<double>(grid.points()) / static_cast<double>(layout.ranks());
   const double core_ns = 1e9 * threads / points;
   const Measured& first = ranks.front();
-  fmt::print("set-up {:.2f} s; core-ns a point: median {:.2f}, best {:.2f}, worst {:.2f}; best by phase:\n",
-             first.set_up_seconds, first.seconds[kSolves / 2] * core_ns,
-             first.seconds.front() * core_ns, first.seconds.back() * core_ns);
+  fmt::print(
+      "set-up {:.2f} s; core-ns a point: median {:.2f}, best {:.2f}, worst {:.2f}; best by "
+      "phase:\n",
+      first.set_up_seconds, first.seconds[kSolves / 2] * core_ns, first.seconds.front() * core_ns,
+      first.seconds.back() * core_ns);
   for (const Profile::Total& phase : first.phases)
     fmt::print("  {:28}{:6.2f}\n", phase.phase, phase.seconds * core_ns);
   Traffic most;

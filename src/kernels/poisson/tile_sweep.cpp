@@ -157,9 +157,11 @@ HWY_NOINLINE void trace_quads(const Tridiagonal& y, const Tile tile, double* gai
     }
     if constexpr (kZTraces) {
 #pragma GCC unroll 4
-      for (Index part = 0; part < 4; ++part) sum_rows(terms + part * kSquare, sums + part * kLaneCount);
+      for (Index part = 0; part < 4; ++part)
+        sum_rows(terms + part * kSquare, sums + part * kLaneCount);
       double* const face = tile.z_face + j * kQuad;
-      for (Index n = 0; n < kQuad; n += kWidth) store(load_real(face + n) + load_real(sums + n), face + n);
+      for (Index n = 0; n < kQuad; n += kWidth)
+        store(load_real(face + n) + load_real(sums + n), face + n);
     }
   }
 }
@@ -174,7 +176,9 @@ void trace_lanes(const Tridiagonal& y, const Tile& tile, double* scratch) {
 }
 
 void solve_tile_lanes(const Tridiagonal& y, const Tile& tile, double* scratch) {
-  if (tile.z_face == nullptr) return (tile.x_face == nullptr ? solve_quads<false, false> : solve_quads<true, false>)(y, tile, scratch);
+  if (tile.z_face == nullptr)
+    return (tile.x_face == nullptr ? solve_quads<false, false> : solve_quads<true, false>)(y, tile,
+                                                                                           scratch);
   (tile.x_face == nullptr ? solve_quads<false, true> : solve_quads<true, true>)(y, tile, scratch);
 }
 

@@ -31,9 +31,7 @@ struct Tile {
   double* z_face;
 };
 
-constexpr Index tile_scratch_size(Index cells) {
-  return cells * kLaneCount * (kQuad + kLaneCount);
-}
+constexpr Index tile_scratch_size(Index cells) { return cells * kLaneCount * (kQuad + kLaneCount); }
 
 // Solves, adds the solution's traces to the faces, and leaves the tile as it was.
 void trace_tile(const Tridiagonal& y, const Tile& tile, double* scratch);

@@ -18,19 +18,39 @@ namespace {
 
 Index gap_of(const Closure& closure) { return closure.period - closure.cells + 1; }
 
-// Its sheets are `scale` times the true ones. Amplitudes are twice those of the traces given.
-BlockResponse<Amplitude> response_of(const Axis& axis, const Decay& decay, Wide scale) {
-  const Closure& closure = axis.closure();
-  const WideComplex one{1};
-  const Decay padding = decay.over(closure.period - closure.cells),
-              gap = decay.over(gap_of(closure));
-  const WideComplex images = one + decay.over(closure.period).ratio;
-  const WideComplex source = (scale / 2) * decay.over(2).loss;
-  const WideComplex others = source / decay.over(axis.cuts().back()).loss;
-  const WideComplex rest = decay.over(axis.cuts().back() - closure.cells).ratio;
-  return {rounded(images / gap.loss), rounded(images / (one + gap.ratio)), rounded(others),
-          rounded(others * rest + source * padding.ratio / images)};
-}
+Wide magnitude(WideComplex value) { return std::sqrt(value.norm()); }
+
+// One problem along a ring.
+struct Channel {
+  Decay decay;
+  BlockResponse<WideComplex> response;  // in the kernels' units
+  Wide ring_gain;                       // from going round any number of times
+  Wide sheet_gain;                      // from a sheet to the larger of its amplitudes
+
+  Channel(const Axis& axis, WideComplex shift)
+      : decay(Decay::of_shift(Wide{axis.spacing()} * axis.spacing() * shift)) {
+    const Closure& closure = axis.closure();
+    const WideComplex one{1};
+    const Decay padding = decay.over(closure.period - closure.cells),
+                gap = decay.over(gap_of(closure));
+    const WideComplex images = one + decay.over(closure.period).ratio;
+    const WideComplex source = (Wide{0.5} / axis.sheet_unit()) * decay.over(2).loss;
+    const WideComplex round_trip = decay.over(axis.cuts().back()).loss;
+    const WideComplex rest = decay.over(axis.cuts().back() - closure.cells).ratio;
+    response = {images / gap.loss, images / (one + gap.ratio), source / round_trip,
+                source * (rest / round_trip + padding.ratio / images)};
+    ring_gain = 1 / magnitude(round_trip);
+    sheet_gain =
+        1 / (2 * magnitude(source) * std::min(magnitude(response.even), magnitude(response.odd)));
+  }
+
+  // With amplitudes that are `importance` times the true ones, and sheets `weight` times.
+  BlockResponse<Amplitude> scaled(Wide importance, Wide weight) const {
+    const Wide undo = weight / (importance * importance);
+    return {rounded(importance * response.even), rounded(importance * response.odd),
+            rounded(undo * response.others), rounded(undo * response.own)};
+  }
+};
 
 // A complex value whose two parts may lie apart.
 struct Place {
@@ -64,25 +84,32 @@ std::vector<Decay> RingJoin::make_channels(const Axis& other, std::span<const do
   first_singular_ = std::ssize(on_faces_) + 2 * corners.size();
   std::vector<Decay> decays(first_singular_, {{0}, {1}});
   decays.resize(first_singular_ + axis_.blocks());
-  const auto respond = [&](Index channel, WideComplex shift, Wide weight) {
-    if (shift.norm() == 0) return BlockResponse<Amplitude>{};
-    decays[channel] = Decay::of_shift(Wide{axis_.spacing()} * axis_.spacing() * shift);
-    return response_of(axis_, decays[channel], weight / axis_.sheet_unit());
-  };
   threads_.for_each(wavenumbers_, [&](Index l, int) {
     const Index first = l - l % kLaneCount, lanes = std::min(kLaneCount, wavenumbers_ - first);
     for (Index mode = 0; mode < modes_; ++mode) {
       const Index channel = first * modes_ + mode * lanes + l - first;
-      const auto found = respond(channel, {Wide{eigenvalues[mode]} + other.shift(l)}, 1);
+      const Wide shift = Wide{eigenvalues[mode]} + other.shift(l);
+      if (shift == 0) continue;
+      const Channel own(axis_, {shift});
+      decays[channel] = own.decay;
+      const auto found = own.scaled(1, 1);
       on_faces_[channel] = {found.even.re, found.odd.re, found.others.re, found.own.re};
     }
   });
-  for (Index n = 0, channel = std::ssize(on_faces_); n < corners.size(); ++n, channel += 2) {
+  // A corner's values are still traces in z during the join along x, and already sheets in x during
+  // that along z. Their effect on p has the other direction's factors, and the weight.
+  for (Index n = 1; n < corners.size(); ++n) {
     const CornerShifts& shifts = corners.shifts[n];
-    at_corners_[n] = along_ == Along::x
-                         ? respond(channel, {shifts.x, shifts.imaginary}, 1)
-                         : respond(channel, {shifts.z, -shifts.imaginary}, corners.weights[n]);
-    decays[channel + 1] = decays[channel];
+    const bool along_x = along_ == Along::x;
+    const Channel x(along_x ? axis_ : other, {shifts.x, shifts.imaginary});
+    const Channel z(along_x ? other : axis_, {shifts.z, -shifts.imaginary});
+    const Wide weight = corners.weights[n];
+    at_corners_[n] =
+        along_x ? x.scaled(weight * z.ring_gain *
+                               std::max(magnitude(z.response.even), magnitude(z.response.odd)),
+                           1)
+                : z.scaled(weight * x.sheet_gain, weight);
+    std::fill_n(&decays[on_faces_.size() + 2 * n], 2, along_x ? x.decay : z.decay);
   }
   return decays;
 }
@@ -114,7 +141,7 @@ void RingJoin::for_each_channel(Faces& faces, std::span<CornerValues> corners, c
 }
 
 void RingJoin::join(Faces& faces, std::span<CornerValues> corners) {
-  const RingSum::BothWays emitted = sum_.begin();
+  const RingSum::BothWays emitted = sum_.amplitudes();
   const auto [first, second] = singular_values(faces, corners);
   // A line's total source is 2 / g times its even trace.
   const double to_total = 2 / static_cast<double>(gap_of(axis_.closure()));
@@ -130,11 +157,12 @@ void RingJoin::join(Faces& faces, std::span<CornerValues> corners) {
     odd.set(emitted[1][slot] = sum + difference);
   });
 
-  const RingSum::BothWays arrived = [&] {
+  {
     const Profile::Phase phase(profile_, "pressure: exchange");
-    return sum_.exchange();
-  }();
+    sum_.exchange();
+  }
 
+  const RingSum::BothWays arrived = sum_.amplitudes();
   for_each_channel(faces, corners, [&](const auto& response, Index slot, Place even, Place odd) {
     const Amplitude at_first = response.others * arrived[0][slot] + response.own * even.get();
     const Amplitude at_last = response.others * arrived[1][slot] + response.own * odd.get();
@@ -145,7 +173,6 @@ void RingJoin::join(Faces& faces, std::span<CornerValues> corners) {
   const auto sheets = takes_mean(corners) ? mean_sheets(arrived[0]) : laplace_sheets(arrived[0]);
   *first = sheets[0];
   *second = sheets[1];
-  sum_.end();
 }
 
 // The mean in x takes the even traces of two lines. Laplace's equation takes both traces of one.

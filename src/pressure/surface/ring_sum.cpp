@@ -3,12 +3,27 @@
 #include <algorithm>
 #include <numeric>
 
-#include "messages/packing.hpp"
 #include "pressure/operator.hpp"
-#include "pressure/received.hpp"
+#include "pressure/surface/fixed_point.hpp"
 #include "pressure/surface/ring_route.hpp"
 
 namespace millrace::inline pressure {
+
+namespace {
+
+// The distance from the block whose amplitudes reach this one undecayed.
+Index neighbour_behind(Index way, Index blocks) { return way == 0 ? 1 : blocks - 1; }
+
+std::span<double> doubles_of(Amplitude* amplitudes, Range slots) {
+  return {reinterpret_cast<double*>(amplitudes + slots.begin),
+          static_cast<std::size_t>(2 * slots.size())};
+}
+
+void add_to(Amplitude* sums, const Amplitude* terms, Index count) {
+  std::transform(terms, terms + count, sums, sums, std::plus{});
+}
+
+}  // namespace
 
 // Which channels get how far.
 class RingSum::Reach {
@@ -20,7 +35,7 @@ class RingSum::Reach {
       thinnest = std::min(thinnest, cuts[place + 1] - cuts[place]);
     std::iota(order_.begin(), order_.end(), 0);
     const auto others = std::ranges::stable_partition(
-        order_, [&](Index channel) { return blocks_ > 2 && survives(channel, thinnest); });
+        order_, [&](Index channel) { return survives(channel, thinnest); });
     far_ = {order_.begin(), others.begin()};
     std::ranges::stable_sort(far_, std::greater{},
                              [&](Index channel) { return decays[channel].ratio.norm(); });
@@ -68,18 +83,31 @@ class RingSum::Reach {
 
 RingSum::RingSum(Mesh& mesh, const std::vector<Rank>& ranks, const Axis& axis,
                  std::span<const Decay> decays)
-    : mesh_(mesh), first_tag_(mesh.new_tag()), second_tag_(mesh.new_tag()), slots_(decays.size()) {
+    : mesh_(mesh),
+      first_tag_(mesh.new_tag()),
+      second_tag_(mesh.new_tag()),
+      slots_(decays.size()),
+      undecayed_(std::ranges::count_if(decays,
+                                       [](const Decay& decay) { return decay.loss.norm() == 0; })) {
   const Reach reach(axis.cuts(), decays);
   for (std::size_t slot = 0; slot < slots_.size(); ++slot)
     slots_[reach.order()[slot]] = static_cast<std::int32_t>(slot);
-  for (std::vector<Amplitude>& sums : from_afar_) sums.resize(reach.far_channels());
   plan(ranks, axis.place(), reach);
+  heard_values_.resize(heard_.size());
+  for (const Index way : {0, 1}) {
+    amplitudes_[way].resize(decays.size());
+    one_sum_[way].resize(reach.far_channels());
+    from_afar_[way].resize(reach.far_channels());
+    for (Index hop = 0; hop < axis.blocks(); ++hop)
+      if (hop != neighbour_behind(way, axis.blocks()))
+        heard_values_[hop][way].resize(heard_[hop].counts[way]);
+  }
   for (const auto& [parcels, tag] : {std::pair{&told_, first_tag_},
                                      {&heard_, first_tag_},
                                      {&sums_told_, second_tag_},
                                      {&sums_heard_, second_tag_}})
     for (const Parcel& parcel : *parcels)
-      if (parcel.size() > 0 && parcel.peer != mesh.rank()) mesh.prepare(parcel.peer, tag);
+      if (!parcel.empty() && parcel.peer != mesh.rank()) mesh.prepare(parcel.peer, tag);
 }
 
 void RingSum::plan(const std::vector<Rank>& ranks, Index place, const Reach& reach) {
@@ -117,74 +145,86 @@ void RingSum::plan(const std::vector<Rank>& ranks, Index place, const Reach& rea
   }
 }
 
-void RingSum::allocate(Parcel& parcel) const {
-  parcel.message = mesh_.allocate_doubles(2 * parcel.size());
+RingSum::BothWays RingSum::heard_from(Index hop) {
+  BothWays values = amplitudes();
+  for (const Index way : {0, 1})
+    if (hop != neighbour_behind(way, std::ssize(heard_)))
+      values[way] = heard_values_[hop][way].data();
+  return values;
 }
 
-void RingSum::receive(Parcel& parcel, Tag tag) const {
-  if (parcel.size() > 0)
-    parcel.message = first_doubles(unpacked(mesh_, mesh_.receive(parcel.peer, tag)), 2 * parcel.size());
+// The errors of all the channels then add up to about one rounding of p on the face.
+double RingSum::step_of_round_off() const {
+  constexpr double kStepOverTypical = 0x1p-50;
+  std::array<double, 4> squares{};
+  for (std::size_t slot = undecayed_; slot < slots_.size(); ++slot) {
+    const Amplitude a = amplitudes_[0][slot], b = amplitudes_[1][slot];
+    squares = {squares[0] + a.re * a.re, squares[1] + a.im * a.im, squares[2] + b.re * b.re,
+               squares[3] + b.im * b.im};
+  }
+  const double mean =
+      (squares[0] + squares[1] + squares[2] + squares[3]) / static_cast<double>(4 * slots_.size());
+  return std::isnormal(mean) ? std::ldexp(kStepOverTypical, std::ilogb(std::sqrt(mean))) : 0;
 }
 
-void RingSum::add(const std::vector<Term>& terms, const BothWays& sums) const {
+void RingSum::send(const Parcel& parcel, Tag tag, const BothWays& values, double step) {
+  if (parcel.empty()) return;
+  Message message = mesh_.allocate(fixed_point_room(2 * (parcel.counts[0] + parcel.counts[1])) +
+                                   3 * fixed_point_room(0));
+  std::uint8_t* end = message.bytes().data();
+  for (const Index way : {0, 1}) {
+    end = write_fixed_point(doubles_of(values[way], {0, undecayed_}), 0, end);
+    end = write_fixed_point(doubles_of(values[way], {undecayed_, parcel.counts[way]}), step, end);
+  }
+  message.shrink(end - message.bytes().data());
+  mesh_.send(parcel.peer, tag, std::move(message));
+}
+
+void RingSum::receive(const Parcel& parcel, Tag tag, const BothWays& values) {
+  if (parcel.empty()) return;
+  const Message message = mesh_.receive(parcel.peer, tag);
+  ByteView rest = message.bytes();
+  for (const Index way : {0, 1}) {
+    rest = read_fixed_point(rest, doubles_of(values[way], {0, undecayed_}));
+    rest = read_fixed_point(rest, doubles_of(values[way], {undecayed_, parcel.counts[way]}));
+  }
+}
+
+void RingSum::add(const std::vector<Term>& terms, const BothWays& sums) {
   for (const Term& term : terms) {
-    const Amplitude* const emitted = heard_[term.heard].amplitudes(term.way);
+    const Amplitude* const emitted = heard_from(term.hop)[term.way];
     Amplitude* const sum = sums[term.way];
     for (std::size_t n = 0; n < term.decays.size(); ++n)
       sum[n] = sum[n] + term.decays[n] * emitted[n];
   }
 }
 
-// The neighbours' messages have every channel, so the block writes and reads them in place.
-RingSum::BothWays RingSum::begin() {
-  for (Parcel& parcel : told_)
-    if (parcel.size() > 0) allocate(parcel);
-  return {told_[1].amplitudes(0), told_.back().amplitudes(1)};
-}
-
-RingSum::BothWays RingSum::exchange() {
+void RingSum::exchange() {
   const Index blocks = std::ssize(told_);
-  const BothWays emitted{told_[1].amplitudes(0), told_.back().amplitudes(1)};
-  for (Parcel& parcel : told_)
-    for (const Index way : {0, 1})
-      if (parcel.counts[way] > 0 && parcel.amplitudes(way) != emitted[way])
-        std::copy_n(emitted[way], parcel.counts[way], parcel.amplitudes(way));
+  const double step = step_of_round_off();
   // The short messages go first, so that they do not wait behind the neighbours'.
-  for (Index turn = 0; turn < blocks - 1; ++turn) {
-    Parcel& parcel = told_[1 + (turn + 1) % (blocks - 1)];
-    if (parcel.size() > 0) mesh_.send(parcel.peer, first_tag_, packed(mesh_, std::move(parcel.message)));
-  }
-  heard_[0].message = std::move(told_[0].message);
-  for (Index distance = 1; distance < blocks; ++distance) receive(heard_[distance], first_tag_);
-
-  for (std::size_t run = 0; run < sums_told_.size(); ++run) {
-    Parcel& parcel = sums_told_[run];
-    if (parcel.size() == 0) continue;
-    allocate(parcel);
-    std::fill_n(parcel.amplitudes(0), parcel.size(), Amplitude{});
-    add(terms_of_sums_[run], {parcel.amplitudes(0), parcel.amplitudes(1)});
-    mesh_.send(parcel.peer, second_tag_, packed(mesh_, std::move(parcel.message)));
-  }
-
-  const auto add_to = [](const Amplitude* terms, Index count, Amplitude* sums) {
-    std::transform(terms, terms + count, sums, sums, std::plus{});
-  };
-  for (std::vector<Amplitude>& sums : from_afar_) std::ranges::fill(sums, Amplitude{});
-  for (Parcel& parcel : sums_heard_) {
-    receive(parcel, second_tag_);
-    for (const Index way : {0, 1})
-      add_to(parcel.amplitudes(way), parcel.counts[way], from_afar_[way].data());
-  }
-  add(own_terms_, {from_afar_[0].data(), from_afar_[1].data()});
-  const BothWays arrived{heard_[1].amplitudes(0), heard_.back().amplitudes(1)};
+  for (Index turn = 0; turn < blocks - 1; ++turn)
+    send(told_[1 + (turn + 1) % (blocks - 1)], first_tag_, amplitudes(), step);
   for (const Index way : {0, 1})
-    add_to(from_afar_[way].data(), std::ssize(from_afar_[way]), arrived[way]);
-  return arrived;
-}
+    std::copy_n(amplitudes()[way], heard_[0].counts[way], heard_from(0)[way]);
+  for (Index hop = 1; hop < blocks; ++hop) receive(heard_[hop], first_tag_, heard_from(hop));
 
-void RingSum::end() {
-  for (Parcel& parcel : heard_) parcel.message = {};
-  for (Parcel& parcel : sums_heard_) parcel.message = {};
+  const BothWays sum{one_sum_[0].data(), one_sum_[1].data()};
+  for (std::size_t run = 0; run < sums_told_.size(); ++run) {
+    for (const Index way : {0, 1}) std::fill_n(sum[way], sums_told_[run].counts[way], Amplitude{});
+    add(terms_of_sums_[run], sum);
+    send(sums_told_[run], second_tag_, sum, step);
+  }
+
+  // The small terms are summed apart from the neighbours'.
+  const BothWays afar{from_afar_[0].data(), from_afar_[1].data()};
+  for (std::vector<Amplitude>& sums : from_afar_) std::ranges::fill(sums, Amplitude{});
+  for (const Parcel& parcel : sums_heard_) {
+    receive(parcel, second_tag_, sum);
+    for (const Index way : {0, 1}) add_to(afar[way], sum[way], parcel.counts[way]);
+  }
+  add(own_terms_, afar);
+  for (const Index way : {0, 1}) add_to(amplitudes()[way], afar[way], std::ssize(from_afar_[way]));
 }
 
 }  // namespace millrace::inline pressure

@@ -14,13 +14,11 @@
 namespace millrace {
 namespace {
 
-// A residual's unit is what moving p by one rounding against all six neighbours would cause, so
-// the same error in one neighbour, a ghost, counts several times as many.
 constexpr double kMostRoundings = 15;
 
 struct Outcome {
   Field p;
-  double ghost_roundings = 0;  // the largest gap between a ghost and its owner's value
+  double ghost_roundings = 0;  // the most that a ghost, for its owner, changes a residual
   // The most on any rank, in its second solve.
   Index bytes = 0, messages = 0, peers = 0, allocations = 0;
 };
@@ -41,7 +39,12 @@ Outcome run(const Grid& grid, const Layout& layout, const Field& source, int thr
   const Field spoilt(source.size(), std::nan(""));
   const Weight weight = weight_of(grid);
   std::mutex mutex;
-  std::vector<std::pair<const double*, double>> ghosts;  // each with its owner's value
+  struct Ghost {
+    const double* owners;
+    double value;
+    double share;  // of its neighbour's diagonal
+  };
+  std::vector<Ghost> ghosts;
   run_in_process(layout, threads, [&](Team& team) {
     team.routing = routing;
     const auto solver = make_pressure_solver(grid, weight, team);
@@ -58,12 +61,13 @@ Outcome run(const Grid& grid, const Layout& layout, const Field& source, int thr
     }
     copy_overlap(field, whole);
     const std::lock_guard lock(mutex);
-    const auto note_ghost = [&](Index j, Index k, Index i) {
-      ghosts.emplace_back(&whole(j, wrap(k, grid.nz), wrap(i, grid.nx)), field(j, k, i));
+    const auto note_ghost = [&](Index j, Index k, Index i, double spacing) {
+      ghosts.push_back({&whole(j, wrap(k, grid.nz), wrap(i, grid.nx)), field(j, k, i),
+                        weight[j] / (spacing * spacing * diagonal_of(grid, weight, j))});
     };
     for (Index j = 0; j < grid.ny(); ++j) {
-      for (Index k = box.z.begin; k < box.z.end; ++k) note_ghost(j, k, box.x.begin - 1);
-      for (Index i = box.x.begin; i < box.x.end; ++i) note_ghost(j, box.z.begin - 1, i);
+      for (Index k = box.z.begin; k < box.z.end; ++k) note_ghost(j, k, box.x.begin - 1, grid.dx());
+      for (Index i = box.x.begin; i < box.x.end; ++i) note_ghost(j, box.z.begin - 1, i, grid.dz());
     }
     const Traffic traffic = team.mesh.traffic();
     outcome.bytes = std::max(outcome.bytes, traffic.bytes_sent / 2);
@@ -73,8 +77,8 @@ Outcome run(const Grid& grid, const Layout& layout, const Field& source, int thr
   });
   double largest = 0;
   for (const double value : outcome.p) largest = std::max(largest, std::abs(value));
-  for (const auto& [owners, ghost] : ghosts) {
-    const double gap = std::abs(*owners - ghost) / (largest * 0x1p-52);
+  for (const auto& [owners, ghost, share] : ghosts) {
+    const double gap = share * std::abs(*owners - ghost) / (largest * 0x1p-52);
     if (!(gap <= outcome.ghost_roundings)) outcome.ghost_roundings = gap;
   }
   return outcome;
@@ -95,7 +99,7 @@ Outcome expect_round_off(const Grid& grid, const Layout& layout, bool compare = 
     fmt::print("{} {} {} L {} {} {}: {:.1f} {:.1f}\n", grid.nx, grid.ny(), grid.nz, grid.lx,
                grid.lz, layout.id(), residual, outcome.ghost_roundings);
   EXPECT_LT(residual, kMostRoundings);
-  EXPECT_LT(outcome.ghost_roundings, 4 * kMostRoundings);
+  EXPECT_LT(outcome.ghost_roundings, kMostRoundings);
   if (compare) {
     EXPECT_LT(relative_difference(grid, outcome.p, reference_solution(grid, weight, source)),
               1e-11);

@@ -96,6 +96,11 @@ double relative_difference(const Grid& grid, const Field& found, const Field& ex
   return largest_of(gap) / largest_of(centred);
 }
 
+double diagonal_of(const Grid& grid, const Weight& weight, Index j) {
+  const double across = 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz());
+  return static_cast<double>(weight[j] * across + lower(grid, j) + upper(grid, j));
+}
+
 double residual_in_roundings(const Grid& grid, const Weight& weight, const Field& field,
                              const Field& source) {
   const auto p = ConstView::packed(field.data(), grid.cells());
@@ -105,6 +110,7 @@ double residual_in_roundings(const Grid& grid, const Weight& weight, const Field
   for (Index j = 0; j < grid.ny(); ++j) {
     const Wide xx = weight[j] / (Wide{grid.dx()} * grid.dx()),
                zz = weight[j] / (Wide{grid.dz()} * grid.dz());
+    const Wide diagonal = diagonal_of(grid, weight, j);
     const Wide down = lower(grid, j), up = upper(grid, j);
     for (Index k = 0; k < grid.nz; ++k)
       for (Index i = 0; i < grid.nx; ++i) {
@@ -115,8 +121,8 @@ double residual_in_roundings(const Grid& grid, const Weight& weight, const Field
         const Wide laplacian = xx * (rise(0, 0, 1) + rise(0, 0, -1)) +
                                zz * (rise(0, 1, 0) + rise(0, -1, 0)) + up * rise(1, 0, 0) +
                                down * rise(-1, 0, 0);
-        raise(largest, static_cast<double>(std::abs(laplacian - r(j, k, i)) /
-                                           (rounding * (2 * xx + 2 * zz + down + up))));
+        raise(largest,
+              static_cast<double>(std::abs(laplacian - r(j, k, i)) / (rounding * diagonal)));
       }
   }
   return largest;

@@ -22,6 +22,9 @@ Field reference_solution(const Grid& grid, const Weight& weight, const Field& so
 // The largest difference once volume means are removed, relative to the largest of `expected`.
 double relative_difference(const Grid& grid, const Field& found, const Field& expected);
 
+// The sum of the six neighbours' coefficients in the equation of a cell.
+double diagonal_of(const Grid& grid, const Weight& weight, Index j);
+
 // The largest residual, each in units of what rounding p's largest value would cause
 // in that cell.
 double residual_in_roundings(const Grid& grid, const Weight& weight, const Field& p,
