@@ -13,24 +13,25 @@ class DenseMatrix {
   // Rows are stored interleaved, this many at a time.
   static constexpr Index kPanelRows = 6;
 
+  enum class Form { plain, transposed };
+
   // Of zeros.
   explicit DenseMatrix(Index size)
-      : size_(size),
-        panels_(round_up(size, kPanelRows) * size),
-        used_(ceil_div(size, kPanelRows)) {}
+      : size_(size), panels_(round_up(size, kPanelRows) * round_up(size, kPanelRows)) {
+    used_.fill(std::vector<Range>(ceil_div(size, kPanelRows)));
+  }
 
-  Index size() const { return size_; }
-  // Zeros at either end of a panel's rows cost nothing.
+  // Zeros at either end of a panel's rows or columns cost nothing.
   void set(Index row, Index column, double value);
 
-  // to(row) = sum over rising columns of this(row, column) from(column). An element of either is
+  // to(row) = sum over rising columns of form(row, column) from(column). An element of either is
   // two adjacent bundles. They may not overlap.
-  void apply(const double* from, double* to) const;
+  void apply(Form form, const double* from, double* to) const;
 
  private:
   Index size_;
   Buffer panels_;
-  std::vector<Range> used_;  // the columns of each panel
+  std::array<std::vector<Range>, 2> used_;  // the columns of each panel, in each form
 };
 
 }  // namespace millrace::inline kernels

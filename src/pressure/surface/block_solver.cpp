@@ -82,10 +82,13 @@ void BlockSolver::put_jumps_in_ghost_lines() {
     std::fill_n(quads, shape_.quad_at(0, 1), 0.0);
     for (Index n = 0, j = task * kBundle; n < kBundle && j < y_.cells; ++n, ++j) {
       lines[n] = plane(j) - field_.stride_z;
-      for (Index l = 0; l < shape_.x.wavenumbers(); ++l)
+      const double factor = jump_per_sheet(z_, j);
+      double* const jumps = quads + n % 2 * kBundle + n / 2;
+      for (Index l = 0, count = shape_.x.wavenumbers(); l < count; ++l) {
+        const double* const sheets = z_faces_.quad(l / kLaneCount, j) + l % kLaneCount;
         for (const Index part : {Index{0}, kLaneCount})
-          quads[l * kQuad + n % 2 * kBundle + part + n / 2] =
-              jump(z_, z_faces_.quad(l / kLaneCount, j) + part + l % kLaneCount, j);
+          jumps[l * kQuad + part] = factor * (sheets[part] + sheets[kBundle + part]);
+      }
     }
     fft_.inverse_in_x(quads, lines, quads + shape_.quad_at(0, 1));
   });
@@ -94,9 +97,13 @@ void BlockSolver::put_jumps_in_ghost_lines() {
 void BlockSolver::transform_back() {
   if (z_.is_cut()) put_jumps_in_ghost_lines();
   for_each_plane([&](Index j, const double* next, double* x_jumps) {
-    for (Index group = 0; group < x_faces_.groups(); ++group)
-      for (Index n = 0; n < kBundle; ++n)
-        x_jumps[group * kBundle + n] = jump(x_, x_faces_.quad(group, j) + n, j);
+    const double factor = jump_per_sheet(x_, j);
+    for (Index group = 0; group < x_faces_.groups(); ++group) {
+      const double* const sheets = x_faces_.quad(group, j);
+      for_each_double([&](Index at, Index) {
+        x_jumps[group * kBundle + at] = factor * (sheets[at] + sheets[kBundle + at]);
+      });
+    }
     fft_.inverse(plane(j), x_jumps, x_jumps + x_faces_.groups() * kBundle, next);
   });
 }

@@ -34,10 +34,8 @@ class BlockSolver {
   // Calls body(j, the next plane that the same thread will take or null, scratch) for each plane.
   template <class Body>
   void for_each_plane(const Body& body);
-  // In a quad of sheets: how far the true ghost cell is from the closure's, for one coefficient.
-  double jump(const Axis& axis, const double* sheets, Index j) const {
-    return (sheets[0] + sheets[kBundle]) * (axis.sheet_unit() / y_.mass[j]);
-  }
+  // The true ghost cell less the closure's, its *jump*, is this times the sum of the two sheets.
+  double jump_per_sheet(const Axis& axis, Index j) const { return axis.sheet_unit() / y_.mass[j]; }
   void put_jumps_in_ghost_lines();
 
   Tridiagonal y_;

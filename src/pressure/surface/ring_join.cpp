@@ -20,12 +20,20 @@ Index gap_of(const Closure& closure) { return closure.period - closure.cells + 1
 
 Wide magnitude(WideComplex value) { return std::sqrt(value.norm()); }
 
+// The same response, with amplitudes that are `factor` times as large.
+template <class T>
+BlockResponse<ComplexOf<T>> rescaled(const BlockResponse<ComplexOf<T>>& response, T factor) {
+  const T undo = 1 / (factor * factor);
+  return {factor * response.even, factor * response.odd, undo * response.others,
+          undo * response.own};
+}
+
 // One problem along a ring.
 struct Channel {
   Decay decay;
   BlockResponse<WideComplex> response;  // in the kernels' units
   Wide ring_gain;                       // from going round any number of times
-  Wide sheet_gain;                      // from a sheet to the larger of its amplitudes
+  Wide sheet_gain;                      // from an even sheet to its amplitude
 
   Channel(const Axis& axis, WideComplex shift)
       : decay(Decay::of_shift(Wide{axis.spacing()} * axis.spacing() * shift)) {
@@ -40,15 +48,13 @@ struct Channel {
     response = {images / gap.loss, images / (one + gap.ratio), source / round_trip,
                 source * (rest / round_trip + padding.ratio / images)};
     ring_gain = 1 / magnitude(round_trip);
-    sheet_gain =
-        1 / (2 * magnitude(source) * std::min(magnitude(response.even), magnitude(response.odd)));
+    sheet_gain = 1 / (2 * magnitude(source * response.even));
   }
 
   // With amplitudes that are `importance` times the true ones, and sheets `weight` times.
   BlockResponse<Amplitude> scaled(Wide importance, Wide weight) const {
-    const Wide undo = weight / (importance * importance);
-    return {rounded(importance * response.even), rounded(importance * response.odd),
-            rounded(undo * response.others), rounded(undo * response.own)};
+    const auto [even, odd, others, own] = rescaled(response, importance);
+    return {rounded(even), rounded(odd), rounded(weight * others), rounded(weight * own)};
   }
 };
 
@@ -104,11 +110,11 @@ std::vector<Decay> RingJoin::make_channels(const Axis& other, std::span<const do
     const Channel x(along_x ? axis_ : other, {shifts.x, shifts.imaginary});
     const Channel z(along_x ? other : axis_, {shifts.z, -shifts.imaginary});
     const Wide weight = corners.weights[n];
-    at_corners_[n] =
-        along_x ? x.scaled(weight * z.ring_gain *
-                               std::max(magnitude(z.response.even), magnitude(z.response.odd)),
-                           1)
-                : z.scaled(weight * x.sheet_gain, weight);
+    const Wide odd_over_even =
+        magnitude(along_x ? z.response.odd / z.response.even : x.response.even / x.response.odd);
+    at_corners_[n] = {along_x ? x.scaled(weight * z.ring_gain * magnitude(z.response.even), 1)
+                              : z.scaled(weight * x.sheet_gain, weight),
+                      static_cast<double>(odd_over_even)};
     std::fill_n(&decays[on_faces_.size() + 2 * n], 2, along_x ? x.decay : z.decay);
   }
   return decays;
@@ -134,8 +140,10 @@ void RingJoin::for_each_channel(Faces& faces, std::span<CornerValues> corners, c
       for (const Index other : {0, 1}) {
         auto &even = corners[n].parts[corner_part(0, other)],
              &odd = corners[n].parts[corner_part(1, other)];
-        body(at_corners_[n], sum_.slot(std::ssize(on_faces_) + 2 * n + other),
-             Place{even[0], even[1]}, Place{odd[0], odd[1]});
+        body(other == 0 ? at_corners_[n].of_even
+                        : rescaled(at_corners_[n].of_even, at_corners_[n].odd_importance),
+             sum_.slot(std::ssize(on_faces_) + 2 * n + other), Place{even[0], even[1]},
+             Place{odd[0], odd[1]});
       }
   });
 }

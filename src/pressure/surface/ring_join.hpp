@@ -53,7 +53,12 @@ class RingJoin {
   const Axis& axis_;
   Index modes_, wavenumbers_;
   std::vector<BlockResponse<double>> on_faces_;
-  std::vector<BlockResponse<Amplitude>> at_corners_;
+  // A corner term has two channels: its even and its odd part in the other direction.
+  struct CornerResponse {
+    BlockResponse<Amplitude> of_even;
+    double odd_importance = 1;  // relative to the even part's
+  };
+  std::vector<CornerResponse> at_corners_;
   Index first_singular_ = 0;
   RingSum sum_;
 };

@@ -155,7 +155,7 @@ RingSum::BothWays RingSum::heard_from(Index hop) {
 
 // The errors of all the channels then add up to about one rounding of p on the face.
 double RingSum::step_of_round_off() const {
-  constexpr double kStepOverTypical = 0x1p-50;
+  constexpr double kStepOverTypical = 0x1p-48;
   std::array<double, 4> squares{};
   for (std::size_t slot = undecayed_; slot < slots_.size(); ++slot) {
     const Amplitude a = amplitudes_[0][slot], b = amplitudes_[1][slot];

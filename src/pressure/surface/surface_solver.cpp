@@ -23,7 +23,7 @@ class SurfaceSolver final : public PressureSolver {
         loops_(team.threads, std::max(ny_ * kQuad, corner_scratch_size(x_.closure().groups() +
                                                                        z_.closure().groups()))) {
     if (team.layout.ranks() == 1) return;
-    modes_.emplace(y_.whole());
+    modes_ = WallNormalModes::shared(y_.whole());
     const std::vector<double>& eigenvalues = modes_->eigenvalues();
     if (x_.is_cut() && z_.is_cut()) corner_terms_ = CornerTerms(eigenvalues, x_, z_);
     corners_.resize(corner_terms_.size());
@@ -102,7 +102,7 @@ class SurfaceSolver final : public PressureSolver {
   BlockSolver block_;
   ScratchLoops loops_;
   // A lone block has none of the rest, and one that is cut one way has no corners.
-  std::optional<WallNormalModes> modes_;
+  std::shared_ptr<const WallNormalModes> modes_;
   CornerTerms corner_terms_;
   std::vector<CornerValues> corners_;
   std::optional<RingJoin> x_join_, z_join_;

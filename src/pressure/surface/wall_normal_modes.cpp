@@ -1,6 +1,7 @@
 #include "pressure/surface/wall_normal_modes.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <numbers>
 
 #include "kernels/tridiagonal/eigenvectors.hpp"
@@ -25,9 +26,23 @@ WallNormalModes::WallNormalModes(const Tridiagonal& channel) : cells_(channel.ce
   add_family({half, nullptr, mass.data(), link.data()}, true, 1 / std::numbers::sqrt2);
 }
 
+std::shared_ptr<const WallNormalModes> WallNormalModes::shared(const Tridiagonal& channel) {
+  static std::mutex mutex;
+  static std::vector<double> last_key;
+  static std::shared_ptr<const WallNormalModes> last;
+  std::vector<double> key(channel.mass, channel.mass + channel.cells);
+  key.insert(key.end(), channel.link, channel.link + channel.cells + 1);
+  const std::lock_guard lock(mutex);
+  if (key != last_key) {
+    last = std::make_shared<const WallNormalModes>(channel);
+    last_key = std::move(key);
+  }
+  return last;
+}
+
 void WallNormalModes::add_family(const Tridiagonal& part, bool mirrored, double scale) {
   const Index size = part.cells, first = std::ssize(eigenvalues_);
-  Family& family = families_.emplace_back(Family{first, DenseMatrix(size), DenseMatrix(size)});
+  Family& family = families_.emplace_back(Family{first, DenseMatrix(size)});
   find_modes(part, [&](double eigenvalue, std::span<const double> v) {
     const Index mode = std::ssize(eigenvalues_) - first;
     eigenvalues_.push_back(eigenvalue);
@@ -36,8 +51,7 @@ void WallNormalModes::add_family(const Tridiagonal& part, bool mirrored, double 
       // The family has only half of a middle cell, which folding leaves alone.
       const bool halved = size < cells_ && 2 * j + 1 == cells_;
       const double entry = (halved ? 2 : 1) * scale * part.mass[j] * v[j];
-      family.to_modes.set(mode, cell, entry);
-      family.from_modes.set(cell, mode, entry);
+      family.modes.set(mode, cell, entry);
     }
   });
 }
@@ -61,12 +75,14 @@ void WallNormalModes::fold(const double* from, double* to) const {
 void WallNormalModes::to_modes(double* line, double* scratch) const {
   fold(line, scratch);
   for (const Family& family : families_)
-    family.to_modes.apply(scratch + family.first * kQuad, line + family.first * kQuad);
+    family.modes.apply(DenseMatrix::Form::plain, scratch + family.first * kQuad,
+                       line + family.first * kQuad);
 }
 
 void WallNormalModes::from_modes(double* line, double* scratch) const {
   for (const Family& family : families_)
-    family.from_modes.apply(line + family.first * kQuad, scratch + family.first * kQuad);
+    family.modes.apply(DenseMatrix::Form::transposed, line + family.first * kQuad,
+                       scratch + family.first * kQuad);
   fold(scratch, line);
 }
 

@@ -1,6 +1,7 @@
 // Expands whole lines in y in the eigenvectors of the second difference.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "kernels/fft/plane_fft.hpp"
@@ -15,6 +16,9 @@ class WallNormalModes {
  public:
   explicit WallNormalModes(const Tridiagonal& channel);
 
+  // The same, from the last call if that was for the same operator. For any thread.
+  static std::shared_ptr<const WallNormalModes> shared(const Tridiagonal& channel);
+
   const std::vector<double>& eigenvalues() const { return eigenvalues_; }
 
   // Both work in place, with a line of scratch. The second gives the mass times each cell's value.
@@ -23,8 +27,8 @@ class WallNormalModes {
 
  private:
   struct Family {
-    Index first;  // of its modes, and of its folded cells
-    DenseMatrix to_modes, from_modes;
+    Index first;        // of its modes, and of its folded cells
+    DenseMatrix modes;  // one in each row, times the mass
   };
 
   void add_family(const Tridiagonal& part, bool mirrored, double scale);

@@ -88,18 +88,19 @@ Grid make_grid(Index nx, Index ny, Index nz, double stretch = 2, double lx = 6, 
   return {lx, lz, nx, nz, tanh_faces(ny, stretch)};
 }
 
-Outcome expect_round_off(const Grid& grid, const Layout& layout, bool compare = false) {
+Outcome expect_round_off(const Grid& grid, const Layout& layout, bool compare = false,
+                         Field source = {}, double most = kMostRoundings) {
   SCOPED_TRACE(fmt::format("{} x {} x {} in {} x {}, first cell {}, {}", grid.nx, grid.ny(),
                            grid.nz, grid.lx, grid.lz, grid.dy(0), layout.id()));
-  const Field source = random_source(grid, 1);
+  if (source.empty()) source = random_source(grid, 1);
   const Weight weight = weight_of(grid);
   Outcome outcome = run(grid, layout, source);
   const double residual = residual_in_roundings(grid, weight, outcome.p, source);
   if (getenv("SHOW"))
     fmt::print("{} {} {} L {} {} {}: {:.1f} {:.1f}\n", grid.nx, grid.ny(), grid.nz, grid.lx,
                grid.lz, layout.id(), residual, outcome.ghost_roundings);
-  EXPECT_LT(residual, kMostRoundings);
-  EXPECT_LT(outcome.ghost_roundings, kMostRoundings);
+  EXPECT_LT(residual, most);
+  EXPECT_LT(outcome.ghost_roundings, most);
   if (compare) {
     EXPECT_LT(relative_difference(grid, outcome.p, reference_solution(grid, weight, source)),
               1e-11);
@@ -168,6 +169,39 @@ TEST_P(EveryMethod, LeavesOnlyRoundOffOnANearlySymmetricGrid) {
   expect_round_off(grid, even(grid, 3, 2), true);
 }
 
+// Noise makes a p whose longest waves dwarf the rest. These sources do not.
+TEST_P(EveryMethod, LeavesOnlyRoundOffWhateverTheShapeOfTheSolution) {
+  const Grid grid = make_grid(190, 96, 92, 2.6, 4, 1.5);
+  const Field noise = random_source(grid, 5);
+  const std::function<double(Index j, Index k, Index i, double noise)> shapes[] = {
+      [](Index, Index, Index, double value) { return value; },
+      [](Index j, Index, Index, double value) { return j < 6 ? value : 0; },
+      [](Index j, Index k, Index i, double) { return j == 40 && k == 45 && i == 47 ? 1e-200 : 0; },
+      [](Index j, Index, Index, double) { return std::cos(0.1 * j); },
+  };
+  const auto source_for = [&](const auto& shape) {
+    Field p(noise.size());
+    for (Index n = 0; n < grid.points(); ++n)
+      p[n] = shape(n / (grid.nx * grid.nz), n / grid.nx % grid.nz, n % grid.nx, noise[n]);
+    return source_of(grid, weight_of(grid), p);
+  };
+  for (const auto& shape : shapes)
+    for (const Layout& layout : {even(grid, 4, 2), even(grid, 2, 1)})
+      expect_round_off(grid, layout, false, source_for(shape));
+  // A short wave that crosses a whole face in step gives each block a large net source. Its
+  // solution alone, and so its round-off, is then several times the true one.
+  const auto in_step = [](Index, Index k, Index i, double) {
+    return 1e200 * std::sin(0.4 * k + 0.02 * i);
+  };
+  expect_round_off(grid, even(grid, 4, 2), false, source_for(in_step), 2 * kMostRoundings);
+}
+
+TEST_P(EveryMethod, GivesZeroForNoSource) {
+  const Grid grid = make_grid(40, 12, 36);
+  const Field zero(grid.points());
+  EXPECT_EQ(run(grid, even(grid, 3, 2), zero).p, zero);
+}
+
 TEST_P(EveryMethod, HandlesLengthsWithLargePrimeFactors) {
   const Grid grid = make_grid(262, 6, 274);
   for (const Index in_x : {1, 2})
@@ -203,6 +237,41 @@ TEST_P(EveryMethod, AllocatesNothingAfterItsFirstSolve) {
   const Grid grid = make_grid(40, 30, 36);
   for (const Layout& layout : {even(grid, 1, 1), even(grid, 3, 4)})
     EXPECT_EQ(run(grid, layout, random_source(grid, 3)).allocations, 0) << layout.id();
+}
+
+Layout surface_layout(const Grid& grid, Index in_x, Index in_z) {
+  return Layout::even(grid, in_x, in_z, PressureMethod::surface, Scheme::rk3);
+}
+
+TEST(SurfaceMethod, SendsUnderHalfAByteAPointFromBlocksOf96By90) {
+  const Grid grid = make_grid(288, 192, 180, 2.2, 5, 2.1);
+  const Outcome outcome = expect_round_off(grid, surface_layout(grid, 3, 2));
+  EXPECT_LT(outcome.bytes, 0.5 * 96 * 192 * 90);
+}
+
+TEST(SurfaceMethod, SendsFewMessagesRoundALongRing) {
+  const Grid lengthwise = make_grid(400, 8, 8), crosswise = make_grid(8, 8, 404);
+  EXPECT_LE(expect_round_off(lengthwise, surface_layout(lengthwise, 100, 2)).peers, 20);
+  EXPECT_LE(expect_round_off(crosswise, surface_layout(crosswise, 1, 101)).messages, 19);
+}
+
+TEST(SurfaceMethod, LeavesOnlyRoundOffInRingsOfEveryLength) {
+  for (Index blocks = 6; blocks <= 31; ++blocks) {
+    const Grid grid = make_grid(5 * blocks + 3, 4, 9, 1, 2, 0.3);
+    expect_round_off(grid, surface_layout(grid, blocks, 2));
+  }
+}
+
+TEST(SurfaceMethod, LeavesOnlyRoundOffAtEveryWidth) {
+  for (Index width = kThinnestBlock; width <= 80; width += 2) {
+    const Grid grid = make_grid(2 * width + 1, 5, 2 * width + 1);
+    expect_round_off(grid, surface_layout(grid, 2, 2));
+  }
+}
+
+TEST(SurfaceMethod, SolvesPlanesTooLargeForTheCache) {
+  const Grid grid = make_grid(500, 3, 420);
+  for (const Index blocks : {1, 2}) expect_round_off(grid, surface_layout(grid, blocks, blocks));
 }
 
 INSTANTIATE_TEST_SUITE_P(Pressure, EveryMethod,

@@ -50,6 +50,29 @@ double largest_of(const Field& field) {
   return largest;
 }
 
+// Calls take(the cell's place in a field, the left-hand side of its equation).
+template <class Take>
+void for_each_laplacian(const Grid& grid, const Weight& weight, const Field& field,
+                        const Take& take) {
+  const auto p = ConstView::packed(field.data(), grid.cells());
+  const auto after = [](Index n, Index size) { return n + 1 < size ? n + 1 : 0; };
+  const auto before = [](Index n, Index size) { return (n > 0 ? n : size) - 1; };
+  for (Index j = 0, n = 0; j < grid.ny(); ++j) {
+    const Wide xx = weight[j] / (Wide{grid.dx()} * grid.dx()),
+               zz = weight[j] / (Wide{grid.dz()} * grid.dz());
+    const Wide down = lower(grid, j), up = upper(grid, j);
+    for (Index k = 0; k < grid.nz; ++k)
+      for (Index i = 0; i < grid.nx; ++i) {
+        const Wide own = p(j, k, i);
+        take(n++,
+             xx * ((p(j, k, after(i, grid.nx)) - own) + (p(j, k, before(i, grid.nx)) - own)) +
+                 zz * ((p(j, after(k, grid.nz), i) - own) + (p(j, before(k, grid.nz), i) - own)) +
+                 up * (p(after(j, grid.ny()), k, i) - own) +
+                 down * (p(before(j, grid.ny()), k, i) - own));
+      }
+  }
+}
+
 }  // namespace
 
 Field random_source(const Grid& grid, unsigned seed) {
@@ -101,30 +124,23 @@ double diagonal_of(const Grid& grid, const Weight& weight, Index j) {
   return static_cast<double>(weight[j] * across + lower(grid, j) + upper(grid, j));
 }
 
-double residual_in_roundings(const Grid& grid, const Weight& weight, const Field& field,
+Field source_of(const Grid& grid, const Weight& weight, const Field& p) {
+  Field source(p.size());
+  for_each_laplacian(grid, weight, p,
+                     [&](Index n, Wide value) { source[n] = static_cast<double>(value); });
+  return source;
+}
+
+double residual_in_roundings(const Grid& grid, const Weight& weight, const Field& p,
                              const Field& source) {
-  const auto p = ConstView::packed(field.data(), grid.cells());
-  const auto r = ConstView::packed(source.data(), grid.cells());
-  const Wide rounding = largest_of(field) * std::numeric_limits<double>::epsilon();
+  std::vector<Wide> units;
+  const Wide rounding = largest_of(p) * std::numeric_limits<double>::epsilon();
+  for (Index j = 0; j < grid.ny(); ++j) units.push_back(rounding * diagonal_of(grid, weight, j));
   double largest = 0;
-  for (Index j = 0; j < grid.ny(); ++j) {
-    const Wide xx = weight[j] / (Wide{grid.dx()} * grid.dx()),
-               zz = weight[j] / (Wide{grid.dz()} * grid.dz());
-    const Wide diagonal = diagonal_of(grid, weight, j);
-    const Wide down = lower(grid, j), up = upper(grid, j);
-    for (Index k = 0; k < grid.nz; ++k)
-      for (Index i = 0; i < grid.nx; ++i) {
-        const auto rise = [&](Index dj, Index dk, Index di) {
-          return Wide{p(wrap(j + dj, grid.ny()), wrap(k + dk, grid.nz), wrap(i + di, grid.nx))} -
-                 p(j, k, i);
-        };
-        const Wide laplacian = xx * (rise(0, 0, 1) + rise(0, 0, -1)) +
-                               zz * (rise(0, 1, 0) + rise(0, -1, 0)) + up * rise(1, 0, 0) +
-                               down * rise(-1, 0, 0);
-        raise(largest,
-              static_cast<double>(std::abs(laplacian - r(j, k, i)) / (rounding * diagonal)));
-      }
-  }
+  for_each_laplacian(grid, weight, p, [&](Index n, Wide value) {
+    raise(largest,
+          static_cast<double>(std::abs(value - source[n]) / units[n / (grid.nx * grid.nz)]));
+  });
   return largest;
 }
 

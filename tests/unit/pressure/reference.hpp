@@ -16,6 +16,9 @@ using Weight = std::vector<double>;
 // Seeded noise, with its volume mean removed.
 Field random_source(const Grid& grid, unsigned seed);
 
+// The source whose solution is p.
+Field source_of(const Grid& grid, const Weight& weight, const Field& p);
+
 // By plain Fourier sums and Gaussian elimination, in extended precision.
 Field reference_solution(const Grid& grid, const Weight& weight, const Field& source);
 
