@@ -19,6 +19,7 @@ struct ArchiveOptions {
   std::string job;
   Path out;
   bool keep = false;
+  bool aligned = false;
 };
 
 // Planes and probes join files that are written anew each time. So the longer that takes, the less
@@ -59,7 +60,7 @@ void archive(Client& client, const ArchiveOptions& options) {
   const Path folder = options.out / fmt::format("job-{}-{:.0f}", first.at("job").get<std::string>(),
                                                 first.at("submitted").get<double>());
   const File claim = claim_output_folder(folder, first, Unmarked::adopt);
-  SnapshotDrain drain(client, options.job, folder, {});
+  SnapshotDrain drain(client, options.job, folder, {.aligned = options.aligned});
   ProgressLine progress;
   RecordsDrain records(client, options, folder);
   for (;; std::this_thread::sleep_for(kPollInterval)) {
@@ -87,7 +88,8 @@ Command archive_command() {
                         "Follow a job, and move its snapshots, planes and probes into a folder",
                         {job_option(options->job),
                          {"--out", &options->out, "Gets a folder for each job", kRequired},
-                         {"--keep", &options->keep, "Leave them on the cluster too"}},
+                         {"--keep", &options->keep, "Leave them on the cluster too"},
+                         {"--aligned", &options->aligned, "Write snapshots on the walls' grid"}},
                         [options](Client& client) { archive(client, *options); });
 }
 

@@ -3,6 +3,7 @@
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/jobs/output_folder.hpp"
+#include "cli/jobs/run_folder.hpp"
 #include "cluster/client/diagnostics_file.hpp"
 #include "cluster/client/held_job.hpp"
 
@@ -11,12 +12,14 @@ namespace {
 
 struct ExportRequest {
   std::string job;
+  Path cluster;
   Path out;
   std::vector<std::string> box;
   std::vector<Index> stride;
   std::optional<double> from_time;
   std::optional<double> to_time;
   bool no_fields = false;
+  bool aligned = false;
   std::string part;
 };
 
@@ -58,18 +61,19 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
   return options;
 }
 
-void export_job(Client& client, const ExportRequest& request) {
+void export_job(const ExportRequest& request, Client& client, const std::string& id) {
   const auto part = request.part.empty() ? std::nullopt : std::optional(Part::parse(request.part));
   if (part && request.no_fields)
     throw BadInput("--part cuts the fields, so it rules out --no-fields");
-  HeldJob job(client, request.job, part);
+  HeldJob job(client, id, part);
   ExportOptions options = options_for(request, job.settings().grid);
   options.part = part;
+  options.aligned = request.aligned;
   const File claim = claim_output_folder(request.out, job.status());
   if (options.has_all_files()) write_diagnostics(job, request.out);
   export_results(job, request.out, options);
   fmt::print("Exported {}job {} as of step {}\n",
-             part ? fmt::format("part {} of ", request.part) : "", request.job,
+             part ? fmt::format("part {} of ", request.part) : "", id,
              job.status().at("saved_step").get<Index>());
   point_to_results(request.out);
 }
@@ -78,17 +82,23 @@ void export_job(Client& client, const ExportRequest& request) {
 
 Command export_command() {
   const auto request = std::make_shared<ExportRequest>();
-  return client_command(
-      "export", "Write a job's results as of its latest saved step",
-      {job_option(request->job),
+  return {
+      "export",
+      "Write a job's results as of its latest saved step",
+      {{"JOB", &request->job, "The id that submit printed, or the folder of a run", kRequired},
        {"--out", &request->out, "The folder to write into", kRequired},
        {"--box", &request->box, "Only these cells of each field: x, y, z ranges, as in 0:64,:,32:"},
        {"--stride", &request->stride, "Every Nth cell of each field: N, or NX,NY,NZ"},
        {"--part", &request->part, "K/N: only part K of N of each field, and an index of them all"},
+       {"--aligned", &request->aligned,
+        "Write fields on the walls' grid, as a series for ParaView"},
        {"--no-fields", &request->no_fields, "Leave out fields, planes and probes"},
        {"--from-time", &request->from_time, "Average only the statistics windows after this time"},
-       {"--to-time", &request->to_time, "Average only the statistics windows before this time"}},
-      [request](Client& client) { export_job(client, *request); });
+       {"--to-time", &request->to_time, "Average only the statistics windows before this time"},
+       cluster_option(request->cluster)},
+      [request] {
+        reach_job(request->job, request->cluster, std::bind_front(export_job, *request));
+      }};
 }
 
 }  // namespace millrace::inline cli

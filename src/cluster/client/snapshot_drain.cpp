@@ -1,6 +1,7 @@
 #include "cluster/client/snapshot_drain.hpp"
 
 #include "cluster/client/held_job.hpp"
+#include "files/export/xdmf.hpp"
 
 namespace millrace::inline client {
 
@@ -19,6 +20,7 @@ void SnapshotDrain::catch_up(const Json& status, const std::function<void(Step)>
     written(snapshot.step);
     written_.insert(snapshot.step);
   }
+  if (options_.aligned) write_series(folder_);
 }
 
 }  // namespace millrace::inline client

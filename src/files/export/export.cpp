@@ -3,6 +3,7 @@
 #include "base/json.hpp"
 #include "files/export/breaks.hpp"
 #include "files/export/writers.hpp"
+#include "files/export/xdmf.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -119,6 +120,7 @@ void export_results(JobResults& job, const Path& folder, const ExportOptions& op
       write_field(job, save, folder / "final.h5", options, unfinished);
     for (const DatasetId& snapshot : job.snapshots())
       export_snapshot(job, snapshot, folder, options);
+    if (options.has_all_files()) write_series(folder);
   };
   if (!options.has_all_files()) return write_fields();
 

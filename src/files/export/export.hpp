@@ -46,6 +46,7 @@ struct ExportOptions {
   std::optional<double> statistics_to;    // drops those that begin after this time
   bool fields = true;                     // false: no final field, snapshots, planes or probes
   std::optional<Part> part;               // of each field; the first has all the other files too
+  bool aligned = false;  // fields on the walls' grid, with the velocity at the centres too
 
   bool has_all_files() const { return !part || part->number == 1; }
 };

@@ -3,9 +3,11 @@
 
 #include "base/build.hpp"
 #include "base/json.hpp"
+#include "files/export/aligned_cells.hpp"
 #include "files/export/field_parts.hpp"
 #include "files/export/field_plan.hpp"
 #include "files/export/writers.hpp"
+#include "files/export/xdmf.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -45,46 +47,54 @@ void copy_tile(ArraySource& arrays, const Tile& tile, const Selection& selection
   }
 }
 
-// Each variable is its own block, on its own points. XDMF's second axis is z, and its third is y.
-std::string xdmf_of(const std::string& file_name, const Box& cells, double time) {
-  const auto item = [&](const std::string& shape, std::string_view name) {
-    return fmt::format(
-        R"(<DataItem Dimensions="{}" NumberType="Float" Precision="8" Format="HDF">{}:/{}</DataItem>)",
-        shape, file_name, name);
-  };
-  std::string blocks;
-  for (const Variable variable : kVariables) {
-    const Index ny = cells.y.size() + (variable == Variable::v ? 1 : 0);
-    const std::string shape = fmt::format("{} {} {}", ny, cells.z.size(), cells.x.size());
-    blocks += fmt::format(
-        R"(      <Grid Name="{0}" GridType="Uniform">
-        <Topology TopologyType="3DRectMesh" Dimensions="{1}"/>
-        <Geometry GeometryType="VXVYVZ">
-          {2}
-          {3}
-          {4}
-        </Geometry>
-        <Attribute Name="{0}" AttributeType="Scalar" Center="Node">
-          {5}
-        </Attribute>
-      </Grid>
-)",
-        name_of(variable), shape,
-        item(fmt::to_string(cells.x.size()), variable == Variable::u ? "x_face" : "x"),
-        item(fmt::to_string(cells.z.size()), variable == Variable::w ? "z_face" : "z"),
-        item(fmt::to_string(ny), variable == Variable::v ? "y_face" : "y"),
-        item(shape, name_of(variable)));
+// A dataset of the file. Those at the centres are in the order (z, y, x), which gives ParaView the
+// channel's own axes; with y and z exchanged, it would show the flow's mirror image.
+struct Array {
+  std::string name;
+  std::vector<Variable> variables;  // several make a last axis
+  bool is_centred = false;
+
+  Box places(const Selection& selection, const Box& region) const {
+    return is_centred ? region : selection.places_of(variables.front(), region);
   }
-  return fmt::format(R"(<?xml version="1.0"?>
-<Xdmf Version="3.0">
-  <Domain>
-    <Grid Name="channel" GridType="Collection" CollectionType="Spatial">
-      <Time Value="{}"/>
-{}    </Grid>
-  </Domain>
-</Xdmf>
-)",
-                     time, blocks);
+  std::vector<Range> ranges(const Box& places) const {
+    if (!is_centred) return {places.y, places.z, places.x};
+    if (variables.size() == 1) return {places.z, places.y, places.x};
+    return {places.z, places.y, places.x, {0, std::ssize(variables)}};
+  }
+};
+
+// The staggered ones come first, in the order of their variables.
+std::vector<Array> arrays_in_a_field(bool aligned) {
+  std::vector<Array> arrays;
+  for (const Variable variable : kVariables) arrays.push_back({name_of(variable), {variable}});
+  if (!aligned) return arrays;
+  arrays.push_back({"velocity", {Variable::u, Variable::v, Variable::w}, true});
+  arrays.push_back({"pressure", {Variable::p}, true});
+  return arrays;
+}
+
+// What takes each stored variable to the walls' frame, and p to a mean of zero.
+using Offsets = std::array<double, kVariableCount>;
+
+void copy_centres(AlignedCells& cells, const Array& array, const Tile& tile,
+                  const Selection& selection, const Offsets& added, File& file,
+                  const Target& target) {
+  const auto& [variable, region, source, places] = tile;
+  const Box& all = target.places;
+  const Index width = std::ssize(array.variables);
+  std::vector<double> run(places.y.size() * places.x.size() * width);
+  for (Index place = places.z.begin; place < places.z.end; ++place) {
+    const Index k = source.z.begin + (place - places.z.begin) * selection.z_stride;
+    double* next = run.data();
+    for (Index j = source.y.begin; j < source.y.end; j += selection.y_stride)
+      for (Index i = source.x.begin; i < source.x.end; i += selection.x_stride)
+        for (const Variable own : array.variables)
+          *next++ = cells.at_centre(own, j, k, i) + added[index_of(own)];
+    const Index line = (place - all.z.begin) * all.y.size() + places.y.begin - all.y.begin;
+    file.write_at(target.offset + line * all.x.size() * width * Index{sizeof(double)},
+                  bytes_of(std::span(run)));
+  }
 }
 
 // One field's export, whole or as one of its parts.
@@ -97,10 +107,13 @@ class FieldExport {
         field_(save.header.field),
         path_(path),
         part_(options.part),
+        aligned_(options.aligned),
+        arrays_(arrays_in_a_field(aligned_)),
         selection_{options.box.value_or(field_.grid.cells()), options.stride[0], options.stride[1],
                    options.stride[2]},
         facts_{kFileFormat, field_, save.header.scalars.at("simulation"), selection_.box,
                options.stride} {
+    if (aligned_) facts_.push_back("aligned");
     if (!part_) return;
     facts_.insert(facts_.end(), {save.blocks, part_->count});
     parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()));
@@ -113,13 +126,14 @@ class FieldExport {
     if (!is_current(path, xdmf)) write_values(path, unfinished);
     if (part_) write_index(unfinished);
     const Path written = unfinished.path() / xdmf.filename();
-    write_file_durably(written,
-                       bytes_of(xdmf_of(path_.filename(), selection_.written(), field_.time)));
+    write_file_durably(
+        written, bytes_of(xdmf_of(path_.filename(), selection_.written(), field_.time, aligned_)));
     move_into_place(written, xdmf);
   }
 
  private:
-  using Axes = std::map<Variable, std::vector<hdf5::Dataset>>;
+  using Axes = std::map<std::string, std::vector<hdf5::Dataset>>;  // by array
+  using Targets = std::vector<Target>;                             // by array
 
   // It depends on no date or job number, so that the same results give the same bytes. A double
   // holds it exactly.
@@ -148,6 +162,7 @@ class FieldExport {
     file.set("step", field_.step.value);
     file.set("time", field_.time);
     file.set("whole_field", Index{selection_.written() == field_.grid.cells()});
+    file.set("aligned", Index{aligned_});
     file.set("identity", identity());
     if (part_) file.set("parts", part_->count);
   }
@@ -155,7 +170,7 @@ class FieldExport {
   Axes add_axes(const hdf5::Writer& file, const std::string& group, const Box& region) const {
     const Grid& grid = field_.grid;
     const Box box = selection_.source_of(region);
-    const double moved = field_.frame_velocity * field_.time;
+    const double moved = aligned_ ? 0 : field_.frame_velocity * field_.time;
     std::vector<double> faces;
     for (Index j = box.y.begin; j < box.y.end; j += selection_.y_stride)
       faces.push_back(grid.y_faces[j]);
@@ -173,10 +188,14 @@ class FieldExport {
     const auto x_face = along_x("x_face", moved);
     const auto y_face = file.axis(group + "y_face", faces);
     const auto z_face = along_z("z_face", 0);
-    return {{Variable::u, {y, z, x_face}},
-            {Variable::v, {y_face, z, x}},
-            {Variable::w, {y, z_face, x}},
-            {Variable::p, {y, z, x}}};
+    Axes axes{
+        {"u", {y, z, x_face}}, {"v", {y_face, z, x}}, {"w", {y, z_face, x}}, {"p", {y, z, x}}};
+    if (!aligned_) return axes;
+    const std::array components{0.0, 1.0, 2.0};
+    axes["velocity"] = {z, y, x,
+                        file.axis(group + "component", components, hdf5::Writer::Numbers::whole)};
+    axes["pressure"] = {z, y, x};
+    return axes;
   }
 
   std::string group_of(Index region) const { return part_ ? FieldParts::group_of(region) : ""; }
@@ -191,9 +210,8 @@ class FieldExport {
     }
     const double zero = 0;
     for (Index region = 0; region < std::ssize(regions); ++region)
-      for (const auto& [variable, axes] : add_axes(file, group_of(region), regions[region]))
-        file.create(group_of(region) + name_of(variable), axes)
-            .write({{0, 1}, {0, 1}, {0, 1}}, &zero);
+      for (const auto& [name, axes] : add_axes(file, group_of(region), regions[region]))
+        file.create(group_of(region) + name, axes).write({axes.size(), Range{0, 1}}, &zero);
     file.commit();
   }
 
@@ -206,22 +224,37 @@ class FieldExport {
     ResumableFile file(unfinished, path_.filename(), path, checksum(Json::to_cbor(facts)),
                        [&](const Path& partial) { lay_out(partial, regions); });
 
-    std::map<std::pair<Variable, Index>, Target> targets;
+    std::vector<Targets> targets(regions.size());
     for (Index region = 0; region < std::ssize(regions); ++region)
-      for (const hdf5::Reader laid_out(file.partial_path()); const Variable variable : kVariables)
-        targets[{variable, region}] = {
-            selection_.places_of(variable, regions[region]),
-            laid_out.find(group_of(region) + name_of(variable)).value().offset()};
-    const double mean_pressure = observed_in(save_).mean_pressure;
-    const std::vector<Tile> tiles = tiles_of(regions, selection_, save_.blocks, field_.grid.ny());
+      for (const hdf5::Reader laid_out(file.partial_path()); const Array& array : arrays_)
+        targets[region].push_back({array.places(selection_, regions[region]),
+                                   laid_out.find(group_of(region) + array.name).value().offset()});
+    Offsets added{};
+    added[index_of(Variable::u)] = field_.frame_velocity;
+    added[index_of(Variable::p)] = -observed_in(save_).mean_pressure;
+    std::vector<Tile> tiles = tiles_of(regions, selection_, save_.blocks, field_.grid.ny());
+    // A tile of p then stands for all the arrays in its cells, so that each is fetched once.
+    if (aligned_)
+      std::erase_if(tiles, [&](const Tile& tile) {
+        return tile.variable != Variable::p && tile.places.y.begin < regions[tile.region].y.end;
+      });
     file.fill(std::ssize(tiles), save_.readers, [&](Index index, File& partial) {
-      const Tile& tile = tiles[index];
-      const double added = tile.variable == Variable::u   ? field_.frame_velocity
-                           : tile.variable == Variable::p ? -mean_pressure
-                                                          : 0;
-      copy_tile(*save_.arrays, tile, selection_, added, partial,
-                targets.at({tile.variable, tile.region}));
+      write_tile(tiles[index], added, partial, targets[tiles[index].region]);
     });
+  }
+
+  void write_tile(const Tile& tile, const Offsets& added, File& file,
+                  const Targets& targets) const {
+    const auto copy = [&](ArraySource& from, Variable variable) {
+      copy_tile(from, {variable, tile.region, tile.source, tile.places}, selection_,
+                added[index_of(variable)], file, targets[index_of(variable)]);
+    };
+    if (!aligned_) return copy(*save_.arrays, tile.variable);
+    AlignedCells cells(*save_.arrays, field_, tile.source);
+    if (tile.variable != Variable::p) return copy(cells, tile.variable);
+    for (const Variable variable : kVariables) copy(cells, variable);
+    for (Index array = kVariableCount; array < std::ssize(arrays_); ++array)
+      copy_centres(cells, arrays_[array], tile, selection_, added, file, targets[array]);
   }
 
   void write_index(const UnfinishedFolder& unfinished) const {
@@ -231,11 +264,13 @@ class FieldExport {
     const Path written = unfinished.path() / path_.filename();
     hdf5::Writer file(written);
     set_attributes(file);
-    for (const auto& [variable, axes] : add_axes(file, "", selection_.written())) {
-      std::vector<std::vector<Box>> boxes = regions;
-      for (std::vector<Box>& of_part : boxes)
-        for (Box& box : of_part) box = selection_.places_of(variable, box);
-      parts_->add_variable(file, name_of(variable), axes, boxes);
+    const Axes axes = add_axes(file, "", selection_.written());
+    for (const Array& array : arrays_) {
+      std::vector<std::vector<std::vector<Range>>> boxes(regions.size());
+      for (std::size_t part = 0; part < regions.size(); ++part)
+        for (const Box& region : regions[part])
+          boxes[part].push_back(array.ranges(array.places(selection_, region)));
+      parts_->add_variable(file, array.name, axes.at(array.name), boxes);
     }
     file.commit();
     move_into_place(written, path_);
@@ -246,6 +281,8 @@ class FieldExport {
   const FieldInfo& field_;
   Path path_;
   std::optional<Part> part_;
+  bool aligned_;
+  std::vector<Array> arrays_;
   Selection selection_;
   Json facts_;  // that decide the values, and how they are cut
   std::optional<FieldParts> parts_;

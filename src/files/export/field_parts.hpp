@@ -27,10 +27,10 @@ class FieldParts {
   Path path_of(Index number) const { return index_.parent_path() / relative_path(number); }
 
   void link_part(const hdf5::Writer& file, Index number) const;
-  // `boxes[part][region]` gives the variable's places, with the parts from 0.
+  // `boxes[part][region]` gives the variable's places along each axis, with the parts from 0.
   void add_variable(const hdf5::Writer& index, const std::string& name,
                     const std::vector<hdf5::Dataset>& axes,
-                    const std::vector<std::vector<Box>>& boxes) const;
+                    const std::vector<std::vector<std::vector<Range>>>& boxes) const;
 
  private:
   Path relative_path(Index number) const;

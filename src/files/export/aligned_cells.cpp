@@ -1,0 +1,68 @@
+#include "files/export/aligned_cells.hpp"
+
+#include <cmath>
+#include <numbers>
+#include <span>
+#include <unsupported/Eigen/FFT>
+
+namespace millrace::inline files {
+namespace {
+
+// Moves the values of each line of `count` cells by `cells` towards higher x.
+void shift_lines(std::span<double> lines, Index count, double cells) {
+  const auto length = static_cast<double>(count);
+  std::vector<std::complex<double>> turns(count / 2 + 1), modes(turns.size());
+  for (Index mode = 0; mode < std::ssize(turns); ++mode) {
+    const double angle = -2 * std::numbers::pi * static_cast<double>(mode) * cells / length;
+    turns[mode] = {std::cos(angle) / length, 2 * mode == count ? 0 : std::sin(angle) / length};
+  }
+  using Transform = Eigen::FFT<double>;
+  Transform transform({}, Transform::Flag(Transform::Unscaled | Transform::HalfSpectrum));
+  for (Index first = 0; first < std::ssize(lines); first += count) {
+    transform.fwd(modes.data(), &lines[first], count);
+    for (Index mode = 0; mode < std::ssize(modes); ++mode) modes[mode] *= turns[mode];
+    transform.inv(&lines[first], modes.data(), count);
+  }
+}
+
+}  // namespace
+
+AlignedCells::AlignedCells(ArraySource& stored, const FieldInfo& field, const Box& cells)
+    : stored_(stored), field_(field), cells_{cells.y, cells.z, field.grid.cells().x} {}
+
+const View& AlignedCells::values_of(Variable variable) {
+  View& view = views_[index_of(variable)];
+  if (view.first != nullptr) return view;
+  const Grid& grid = field_.grid;
+  Box box = cells_;
+  if (variable == Variable::v) ++box.y.end;
+  if (variable == Variable::w) ++box.z.end;
+  std::vector<double>& values = storage_[index_of(variable)];
+  values.resize(box.size());  // which leaves v at the upper wall 0
+  const View all = View::packed(values.data(), box);
+  stored_.read(name_of(variable), all.sub(box.intersect(grid.cells())));
+  if (box.z.end > grid.nz) {
+    View first_lines = all.sub({box.y, {grid.nz, grid.nz + 1}, box.x});
+    first_lines.box.z = {0, 1};
+    stored_.read(name_of(variable), first_lines);
+  }
+  if (const double moved = std::fmod(field_.frame_velocity * field_.time, grid.lx); moved != 0)
+    shift_lines(values, grid.nx, moved / grid.dx());
+  return view = all;
+}
+
+void AlignedCells::read(std::string_view name, const View& into) {
+  for (const Variable variable : kVariables)
+    if (name == name_of(variable)) copy_overlap(values_of(variable), into);
+}
+
+double AlignedCells::at_centre(Variable variable, Index j, Index k, Index i) {
+  const View& values = values_of(variable);
+  const Index next_i = i + 1 == cells_.x.end ? 0 : i + 1;
+  return (values(j, k, i) + values(variable == Variable::v ? j + 1 : j,
+                                   variable == Variable::w ? k + 1 : k,
+                                   variable == Variable::u ? next_i : i)) /
+         2;
+}
+
+}  // namespace millrace::inline files

@@ -1,0 +1,34 @@
+// A part of a save, moved from the computing frame's grid to that of the walls.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "analysis/variables.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline files {
+
+// Each line along x is shifted through its Fourier series, so the field stays free of divergence
+// and keeps its spectrum. Only the shortest wave, of two cells, cannot be shifted, and is weakened.
+// Values are as stored: u is still relative to the frame. Each variable is fetched once, if needed.
+class AlignedCells : public ArraySource {
+ public:
+  // It serves every x at the heights and spanwise places of `cells`.
+  AlignedCells(ArraySource& stored, const FieldInfo& field, const Box& cells);
+
+  void read(std::string_view name, const View& into) override;
+  // The mean of the values on the cell's two faces, or p itself.
+  double at_centre(Variable variable, Index j, Index k, Index i);
+
+ private:
+  const View& values_of(Variable variable);
+
+  ArraySource& stored_;
+  const FieldInfo& field_;
+  Box cells_;
+  std::array<std::vector<double>, kVariableCount> storage_;
+  std::array<View, kVariableCount> views_;
+};
+
+}  // namespace millrace::inline files

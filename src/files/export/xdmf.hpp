@@ -1,0 +1,18 @@
+// The XDMF files through which ParaView opens fields.
+#pragma once
+
+#include <string>
+
+#include "base/file.hpp"
+#include "grid/box.hpp"
+
+namespace millrace::inline files {
+
+// For the field in `file`, which is named from the XDMF file's folder and has those cells.
+std::string xdmf_of(const Path& file, const Box& cells, double time, bool aligned);
+
+// Writes series.xdmf, which has each aligned field in the results as a time. Removes it if there
+// are none.
+void write_series(const Path& folder);
+
+}  // namespace millrace::inline files
