@@ -25,6 +25,10 @@ CLI::Option* add(CLI::App& app, const Option& option, std::vector<T>* target) {
   return app.add_option(option.name, *target, option.help)->delimiter(',');
 }
 
+CLI::Option* add(CLI::App& app, const Option& option, Repeated* target) {
+  return app.add_option(option.name, target->words, option.help)->allow_extra_args(false);
+}
+
 CLI::Option* add(CLI::App& app, const Option& option, Path* target) {
   const auto set = [target](const std::string& value) { *target = value; };
   return app.add_option_function<std::string>(option.name, set, option.help)->type_name("PATH");

@@ -12,12 +12,17 @@
 
 namespace millrace::inline cli {
 
+// The values of an option that may be given several times. Unlike a list, they may hold commas.
+struct Repeated {
+  std::vector<std::string> words;
+};
+
 struct Option {
   // "--name" is an option, or a flag if its target is a bool. Any other name is positional.
   std::string name;
   // What it holds before parsing is the default.
   std::variant<bool*, Index*, double*, std::string*, Path*, std::optional<Index>*,
-               std::optional<double>*, std::vector<Index>*, std::vector<std::string>*>
+               std::optional<double>*, std::vector<Index>*, std::vector<std::string>*, Repeated*>
       target;
   std::string help;
   bool required = false;

@@ -17,6 +17,7 @@ Command calibrate_command();
 Command solver_command();
 Command plan_command();
 Command submit_command();
+Command amend_command();
 Command watch_command();
 Command export_command();
 Command archive_command();

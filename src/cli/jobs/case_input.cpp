@@ -15,7 +15,7 @@ Path CaseInput::initial_file() const {
   return !exists(beside) && exists(given) ? given : beside;
 }
 
-CaseInput read_case(const Path& path, std::optional<Index> workers) {
+std::string read_case_text(const Path& path) {
   // One byte past the limit is enough for the parser to refuse, however large the file.
   std::string text(kLargestCaseBytes + 1, '\0');
   std::ifstream file(path, std::ios::binary);
@@ -23,9 +23,17 @@ CaseInput read_case(const Path& path, std::optional<Index> workers) {
   if (!file.is_open() || file.bad())
     fail<BadInput>("cannot read the case file {}: {}", path.string(), std::strerror(errno));
   text.resize(file.gcount());
+  return text;
+}
+
+CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers) {
   CaseInput input{path, text, workers, parse_case(text, path.string())};
   if (workers) override_workers(input.settings, *workers);
   return input;
+}
+
+CaseInput read_case(const Path& path, std::optional<Index> workers) {
+  return case_of_text(path, read_case_text(path), workers);
 }
 
 Layout require_layout(const Case& settings, Index workers, const MachineFigures& machine) {

@@ -21,7 +21,9 @@ struct CaseInput {
   Path initial_file() const;
 };
 
-// Throws BadInput.
+// These throw BadInput.
+std::string read_case_text(const Path& path);
+CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers);
 CaseInput read_case(const Path& path, std::optional<Index> workers);
 
 // As choose_layout, but throws BadInput if the grid cannot be cut into that many pencils.

@@ -1,13 +1,12 @@
-#include <fcntl.h>
-#include <sys/prctl.h>
-
 #include "base/machine.hpp"
 #include "case/case_file.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/interrupts.hpp"
+#include "cli/jobs/case_variants.hpp"
 #include "cli/jobs/job_follower.hpp"
 #include "cli/jobs/output_folder.hpp"
+#include "cli/jobs/run_folder.hpp"
 #include "cli/jobs/run_record.hpp"
 #include "cli/jobs/submission.hpp"
 #include "cli/text.hpp"
@@ -33,24 +32,7 @@ struct RunOptions {
   Index spares = 0;
   std::optional<Index> threads;
   bool new_realisation = false;
-};
-
-// Stops the cluster however the run ends.
-class ClusterStopper {
- public:
-  explicit ClusterStopper(const LocalCluster& cluster) : cluster_(cluster) {}
-  ClusterStopper(const ClusterStopper&) = delete;
-  ClusterStopper& operator=(const ClusterStopper&) = delete;
-  ~ClusterStopper() {
-    try {
-      cluster_.stop();
-    } catch (const std::exception& error) {
-      remark(fmt::format("Warning: {}", error.what()));
-    }
-  }
-
- private:
-  const LocalCluster& cluster_;
+  Repeated sets;
 };
 
 class Run {
@@ -58,9 +40,10 @@ class Run {
   // Checks all that can be checked before anything is made or started.
   explicit Run(const RunOptions& options)
       : options_(options),
-        input_(read_case(options.case_file, options.workers)),
-        cluster_(options.out / "cluster", give_up_if_interrupted),
-        record_file_(cluster_.folder().path / "run.json") {
+        input_(case_with(options.case_file, read_case_text(options.case_file), options.workers,
+                         options.sets)),
+        cluster_(RunCluster::folder_in(options.out), give_up_if_interrupted),
+        record_file_(RunCluster::record_in(cluster_.folder().path)) {
     load_record();
     require_range("--workers and --spares together", record_.workers + options.spares,
                   record_.workers, kMostLocalWorkers);
@@ -71,14 +54,9 @@ class Run {
 
   void carry_out() {
     create_output_folder(options_.out);
-    const File lock = lock_folder();
+    const RunCluster own(cluster_);
     load_record();
-    count_interrupts();
-    // Solvers and etcd that lose their parents then come to this process, which reaps them.
-    ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-    cluster_.shelter_nodes();
-    const ClusterStopper stopper(cluster_);
-    start();
+    start(own);
     Client client(cluster_.folder(), give_up_if_interrupted_twice);
     client.set_announcer(remark);
     const File claim = claim_output_folder(options_.out, client.get(job()), Unmarked::adopt);
@@ -121,17 +99,7 @@ class Run {
       throw BadInput(
           "initial.kind = \"job\" needs the cluster that holds that job, so use submit; or use "
           "kind = \"file\" with the path of its final.h5");
-    field_ = open_initial_file(input_);
-    if (field_) field_->check_values();
-  }
-
-  File lock_folder() const {
-    cluster_.create_folder();
-    File lock(cluster_.folder().path / "run.lock", O_RDWR | O_CREAT);
-    if (!lock.try_lock())
-      fail<BadInput>("another run is using {}; wait for it, or name another --out",
-                     options_.out.string());
-    return lock;
+    if (input_.settings.initial.kind == StartKind::file) files_.check(input_);
   }
 
   LocalShape shape() const {
@@ -143,15 +111,13 @@ class Run {
     return shape;
   }
 
-  void start() {
+  void start(const RunCluster& own) {
     // A run that was killed leaves its nodes behind, perhaps of another build or thread count.
     cluster_.stop();
     cluster_.set_shape(shape());
-    cluster_.start_coordinators();
-    Client client(cluster_.folder(), give_up_if_interrupted);
     // The job must not take a step before it knows its new end and size.
-    if (!record_.job.empty()) client.post(job() + "/pause");
-    cluster_.start_workers();
+    own.start(record_.job, give_up_if_interrupted);
+    Client client(cluster_.folder(), give_up_if_interrupted);
     const bool is_new = !std::filesystem::exists(record_file_);
     record_.write(record_file_);
     if (record_.job.empty()) submit(client);
@@ -160,7 +126,7 @@ class Run {
 
   void submit(Client& client) {
     try {
-      record_.job = submit_case(client, input_, std::exchange(field_, {}), record_.request_id);
+      record_.job = Submitter(client, std::exchange(files_, {})).submit(input_, record_.request_id);
     } catch (const BadInput&) {
       forget_and_rethrow();
     } catch (const Refused&) {
@@ -214,7 +180,8 @@ class Run {
   }
 
   void write_snapshots(const Client& model, const std::stop_token& stop) const {
-    if (input_.settings.output.snapshot_times.empty()) return;
+    const OutputSettings& output = input_.settings.output;
+    if (output.snapshot_times.empty() && !output.snapshot_interval) return;
     Client client = model.another(0);
     SnapshotDrain drain(client, record_.job, options_.out, {});
     while (pause_unless_stopped(stop, kSnapshotPollInterval)) {
@@ -247,7 +214,7 @@ class Run {
   LocalCluster cluster_;
   Path record_file_;
   RunRecord record_;
-  std::optional<StartField> field_;  // until it is submitted
+  StartFiles files_;  // until the job is submitted
 };
 
 }  // namespace
@@ -259,6 +226,7 @@ Command run_command() {
           {{"CASE", &options->case_file, "The case file", kRequired},
            {"--out", &options->out, "The folder for the results and the saves", kRequired},
            workers_option(options->workers),
+           set_option(options->sets),
            {"--spares", &options->spares, "Idle workers that take over from any that fail"},
            {"--threads", &options->threads, "For each worker; by default its share of the cores"},
            {"--new-realisation", &options->new_realisation,

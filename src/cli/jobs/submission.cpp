@@ -28,19 +28,12 @@ std::uint64_t start_fingerprint(const CaseInput& input) {
   return checksum(bytes_of(facts));
 }
 
-// An upload may take hours. This throws if the job would be refused after it, and is false if the
-// request has already made its job.
-bool needs_upload(Client& client, Json request) {
-  request["dry_run"] = true;
-  return !client.post("/v1/jobs", request).contains("job");
-}
-
 // Without a scale, a job's field is brought to the case's units.
 void check_scaled_parent(Client& client, const Case& settings) {
   const InitialSettings& initial = settings.initial;
   if (initial.kind != StartKind::job || !initial.scale) return;
   const std::string text = client.get(job_path(initial.job)).at("case");
-  const Case parent = parse_case(text, "the case of job " + initial.job);
+  const Case parent = parse_begun_case(text, "the case of job " + initial.job);
   try {
     require_right_units(parent.flow.expected_bulk_velocity, settings);
   } catch (const std::runtime_error& error) {
@@ -58,23 +51,54 @@ Json case_request(const CaseInput& input) {
   return request;
 }
 
-std::optional<StartField> open_initial_file(const CaseInput& input) {
-  if (input.settings.initial.kind != StartKind::file) return std::nullopt;
-  return open_start_field(input.initial_file(), input.settings);
-}
+Submitter::Submitter(Client& client, StartFiles files, std::string after)
+    : client_(client), files_(std::move(files)), after_(std::move(after)) {}
 
-std::string submit_case(Client& client, const CaseInput& input,
-                        const std::optional<StartField>& field, const std::string& request_id) {
+Json Submitter::request_for(const CaseInput& input, const std::string& request_id) const {
   Json request = case_request(input);
   request["request_id"] = request_id;
-  check_scaled_parent(client, input.settings);
-  if (field && needs_upload(client, request)) {
-    const std::uint64_t fingerprint = start_fingerprint(input);
-    field->check_values();
-    request["upload"] = upload_velocity(client, field->grid, *field->arrays, fingerprint);
+  if (!after_.empty()) request["after"] = after_;
+  return request;
+}
+
+// The cheapest checks come first: a large field takes a while to read, and hours to upload.
+bool Submitter::try_out(const CaseInput& input, const std::string& request_id) {
+  Json request = request_for(input, request_id);
+  request["dry_run"] = true;
+  if (client_.post("/v1/jobs", request).contains("job")) return false;
+  check_scaled_parent(client_, input.settings);
+  if (input.settings.initial.kind == StartKind::file) files_.check(input);
+  return true;
+}
+
+std::string Submitter::submit(const CaseInput& input, const std::string& request_id) {
+  const InitialSettings& initial = input.settings.initial;
+  const Json request = request_for(input, request_id);
+  const bool is_new = initial.is_stored() && try_out(input, request_id);
+  return is_new && initial.kind == StartKind::file ? send_with_field(input, request)
+                                                   : send(request);
+}
+
+std::string Submitter::send_with_field(const CaseInput& input, Json request) {
+  std::string& upload = files_.upload(input);
+  try {
+    request["upload"] = upload;
+    if (!upload.empty()) return send(request);
+  } catch (const NotFound&) {
+    // The cluster drops an upload once every job that starts from it has saved.
   }
-  const Json answer = client.post("/v1/jobs", request);
-  remark_warnings(answer.at("warnings"));
+  const std::uint64_t fingerprint = start_fingerprint(input);
+  const StartField& field = files_.open(input);
+  request["upload"] = upload = upload_velocity(client_, field.grid, *field.arrays, fingerprint);
+  return send(request);
+}
+
+std::string Submitter::send(const Json& request) {
+  const Json answer = client_.post("/v1/jobs", request);
+  Json fresh = Json::array();
+  for (const Json& warning : answer.at("warnings"))
+    if (warned_.insert(warning.dump()).second) fresh.push_back(warning);
+  remark_warnings(fresh);
   return answer.at("job");
 }
 

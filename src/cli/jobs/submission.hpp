@@ -1,9 +1,10 @@
 // Handing a case, and its initial field, to a cluster.
 #pragma once
 
-#include "cli/jobs/case_input.hpp"
+#include <set>
+
+#include "cli/jobs/start_files.hpp"
 #include "cluster/client/client.hpp"
-#include "files/import/start_field.hpp"
 
 namespace millrace::inline cli {
 
@@ -12,11 +13,27 @@ std::string new_request_id();
 // The body that `submit` and `amend` share.
 Json case_request(const CaseInput& input);
 
-// The case's initial file, if it starts from one. Throws BadInput.
-std::optional<StartField> open_initial_file(const CaseInput& input);
+// Submits one or more cases, and tells the user of each different warning once.
+class Submitter {
+ public:
+  // Its jobs wait for the job `after`, unless that is empty.
+  Submitter(Client& client, StartFiles files, std::string after = "");
 
-// Gives the job's id. The same `request_id` gives the same job. `field` is from open_initial_file.
-std::string submit_case(Client& client, const CaseInput& input,
-                        const std::optional<StartField>& field, const std::string& request_id);
+  // Throws what `submit` would, but uploads nothing and makes no job. False if the request has
+  // already made its job.
+  bool try_out(const CaseInput& input, const std::string& request_id);
+  // Gives the job's id. The same `request_id` gives the same job.
+  std::string submit(const CaseInput& input, const std::string& request_id);
+
+ private:
+  Json request_for(const CaseInput& input, const std::string& request_id) const;
+  std::string send(const Json& request);
+  std::string send_with_field(const CaseInput& input, Json request);
+
+  Client& client_;
+  StartFiles files_;
+  std::string after_;
+  std::set<std::string> warned_;
+};
 
 }  // namespace millrace::inline cli

@@ -1,7 +1,9 @@
 #include "base/error.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
+#include "cli/jobs/case_variants.hpp"
 #include "cli/jobs/submission.hpp"
+#include "cli/text.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -11,14 +13,36 @@ struct SubmitOptions {
   Path cluster;
   std::optional<Index> workers;
   std::string request_id;
+  Repeated sets, sweeps, after;
 };
 
+// An empty id is what `--after $(millrace submit ...)` gives when that command has failed.
+std::string predecessor_in(const Repeated& after) {
+  if (after.words.empty()) return "";
+  const std::string& job = after.words.front();
+  if (after.words.size() > 1 || job.empty()) throw BadInput("--after needs the id of one job");
+  return job;
+}
+
 void submit(const SubmitOptions& options) {
-  const CaseInput input = read_case(options.case_file, options.workers);
+  const std::vector<CaseInput> cases =
+      sweep_cases(options.case_file, options.workers, options.sets, options.sweeps);
   Client client(cluster_folder(options.cluster));
+  client.set_announcer(remark);
+  Submitter submitter(client, {}, predecessor_in(options.after));
   const std::string id = options.request_id.empty() ? new_request_id() : options.request_id;
+  const bool is_sweep = !options.sweeps.words.empty();
+  const auto id_of = [&](Index index) {
+    return is_sweep ? fmt::format("{}/{}", id, index + 1) : id;
+  };
   try {
-    fmt::print("{}\n", submit_case(client, input, open_initial_file(input), id));
+    // So that a member that is refused does not leave half a sweep in the queue.
+    for (Index index = 0; is_sweep && index < std::ssize(cases); ++index)
+      submitter.try_out(cases[index], id_of(index));
+    for (Index index = 0; index < std::ssize(cases); ++index) {
+      fmt::print("{}\n", submitter.submit(cases[index], id_of(index)));
+      std::fflush(stdout);
+    }
   } catch (const Unreachable& error) {
     fail(
         "{}\nThe job may have been accepted. To try again without running it twice, add "
@@ -35,6 +59,9 @@ Command submit_command() {
           "Queue a case, and print its job's id",
           {{"CASE", &options->case_file, "The case file", kRequired},
            workers_option(options->workers),
+           set_option(options->sets),
+           sweep_option(options->sweeps),
+           {"--after", &options->after, "Wait until this job has finished"},
            {"--request-id", &options->request_id, "Submissions with the same id make one job"},
            cluster_option(options->cluster)},
           [options] { submit(*options); }};

@@ -8,7 +8,7 @@ namespace millrace::leader {
 constexpr Index kFormat = 1;
 
 MILLRACE_JSON(JobSpec, user, request_id, request_sum, file_name, case_text, settings, wanted,
-              fewest, start, submitted, revision, left_over)
+              fewest, start, submitted, revision, left_over, after)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
 MILLRACE_JSON(Member, name, boot_id, mesh)

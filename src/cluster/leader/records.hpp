@@ -30,6 +30,7 @@ struct JobSpec {
   std::optional<DatasetId> start;  // an upload, or a parent's save
   double submitted = 0;
   Index revision = 0;  // rises with each change that a running solver would have to know
+  JobId after;         // the job that must finish first; cleared once it has
 };
 
 // Machines with the same arithmetic give the same bits.

@@ -44,6 +44,7 @@ Json summary_view(const Job& job) {
   view["submitted"] = spec->submitted;
   view["started"] = progress.started;
   view["ended"] = progress.ended;
+  view["after"] = spec->after.empty() ? Json() : Json(spec->after);
   view["parent"] = spec->start && spec->start->kind == DatasetKind::save
                        ? Json{{"job", spec->start->job}, {"step", spec->start->step}}
                        : Json();

@@ -88,7 +88,9 @@ bool is_bare_dimension(const Object& dataset) {
 }
 
 hdf5::Dataset open_dataset(const hdf5::Reader& file, const std::string& name) {
-  try {
+  if (const auto dataset = file.find(name)) return *dataset;
+  if (file.number("parts")) fail("one of its parts is missing, cut short, or of another step");
+  try {  // again, for the cause
     return hdf5::Dataset(H5Dopen2(file.id(), name.c_str(), H5P_DEFAULT));
   } catch (const std::runtime_error& error) {
     if (std::string_view(error.what()).find("bad version number") == std::string_view::npos)

@@ -29,7 +29,6 @@ class CheckedField : public ArraySource {
         factor_(settings.initial.scale ? 1 : velocity_factor(found.bulk_velocity, settings)) {}
 
   void check_values() {
-    if (is_checked_) return;
     try {
       arrays_->require_whole();
       require_plausible(survey_of(grid_, *this), settings_);
@@ -38,7 +37,6 @@ class CheckedField : public ArraySource {
     } catch (const std::runtime_error& error) {
       refuse(path_, error);
     }
-    is_checked_ = true;
   }
 
   void read(std::string_view name, const View& into) override {
@@ -66,7 +64,6 @@ class CheckedField : public ArraySource {
   Path path_;
   Case settings_;
   double factor_;
-  bool is_checked_ = false;
 };
 
 void check_grid(const Grid& grid) {

@@ -15,7 +15,7 @@ struct StartField {
   // "u", "v" (without the upper wall) and "w" over grid.cells(), in the walls' frame and before
   // initial.scale. A read throws BadInput if it meets a value that is missing or not finite.
   std::shared_ptr<ArraySource> arrays;
-  // Reads the values, the first time, and throws BadInput if they cannot be a flow of the case.
+  // Reads the values, and throws BadInput if they cannot be a flow of the case.
   std::function<void()> check_values;
 };
 

@@ -6,6 +6,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/shares.hpp"
+#include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/relief.hpp"
@@ -46,7 +47,7 @@ class Round {
     }
     for (auto& [id, job] : cluster.jobs) {
       if (job.run) running_.push_back(&job);
-      if (job.waiting()) waiting_.push_back(&job);
+      if (job.waiting() && job.spec().after.empty()) waiting_.push_back(&job);
     }
     for (const Job* job : running_) {
       held_[job->spec().user] += job->next.attempt->machines();
@@ -389,6 +390,7 @@ class Round {
 
 void schedule(Cluster& cluster) {
   cluster.reschedule = false;
+  follow_predecessors(cluster);
   Round(cluster).run();
 }
 

@@ -1,4 +1,5 @@
 #include "cluster/leader/jobs/requests.hpp"
+#include "cluster/leader/jobs/predecessors.hpp"
 
 #include <cmath>
 
@@ -58,22 +59,6 @@ void count_workers(const Cluster& cluster, JobSpec& spec) {
   spec.left_over = spec.wanted - stepping_workers(spec.settings, spec.wanted, cluster.machine);
 }
 
-DatasetId parent_save(Cluster& cluster, const InitialSettings& initial) {
-  const Job* const parent = find(cluster.jobs, initial.job);
-  if (parent == nullptr || !parent->durable || parent->deleted)
-    fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
-  const std::optional<DatasetId>& latest = parent->durable->progress.save;
-  if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
-  if (initial.step.value_or(latest->step) == latest->step) return *latest;
-  std::string steps;
-  for (const DatasetId& snapshot : kept_datasets(cluster, initial.job, DatasetKind::save)) {
-    if (snapshot.step == *initial.step) return snapshot;
-    if (snapshot != *latest) steps += fmt::format("{}, ", snapshot.step);
-  }
-  fail<BadInput>("job {} has no snapshot at step {}; its fields are at steps {}{}", initial.job,
-                 *initial.step, steps, latest->step);
-}
-
 std::optional<DatasetId> start_of(Cluster& cluster, const Request& request, const Case& settings) {
   if (settings.initial.kind == StartKind::job) return parent_save(cluster, settings.initial);
   if (settings.initial.kind != StartKind::file) return std::nullopt;
@@ -88,7 +73,8 @@ Answer submit(Cluster& cluster, const Request& request) {
                .file_name = field<std::string>(request.body, "file_name").value_or(""),
                .case_text = field<std::string>(request.body, "case").value_or(""),
                .settings = request.body.at("settings"),
-               .submitted = cluster.date};
+               .submitted = cluster.date,
+               .after = field<std::string>(request.body, "after").value_or("")};
   if (spec.request_id.size() > kLongestName)
     fail<BadInput>("request_id may have at most {} bytes", kLongestName);
   const auto accepted = [](const JobId& id) { return answer({{"job", id}}); };
@@ -101,7 +87,8 @@ Answer submit(Cluster& cluster, const Request& request) {
     fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
   // A dry run tells a client whether its start field is worth uploading.
   const bool dry_run = field<bool>(request.body, "dry_run").value_or(false);
-  if (!dry_run || spec.settings.initial.kind != StartKind::file)
+  require_predecessor(cluster, spec);
+  if (!starts_from_predecessor(spec) && (!dry_run || spec.settings.initial.kind != StartKind::file))
     spec.start = start_of(cluster, request, spec.settings);
   spec.wanted = wanted_workers(spec.settings, std::ssize(healthy_workers(cluster)));
   count_workers(cluster, spec);

@@ -1,0 +1,33 @@
+// The initial files of a command's cases. Cases that make the same field of one file, as the
+// members of an ensemble do, share its check and its upload.
+#pragma once
+
+#include <map>
+
+#include "cli/jobs/case_input.hpp"
+#include "files/import/start_field.hpp"
+
+namespace millrace::inline cli {
+
+// Each method is for a case that starts from a file, and throws BadInput if that cannot be used.
+class StartFiles {
+ public:
+  // Valid until another field is opened. Reads no values.
+  const StartField& open(const CaseInput& input);
+  void check(const CaseInput& input);
+  // The id of the field's upload, for the caller to keep up to date; empty at first.
+  std::string& upload(const CaseInput& input) { return known_[key_of(input)].upload; }
+
+ private:
+  struct Known {
+    bool is_checked = false;
+    std::string upload;
+  };
+  static std::string key_of(const CaseInput& input);
+
+  std::map<std::string, Known> known_;
+  std::string open_key_;
+  StartField open_;  // only one, since it may hold gigabytes of expanded chunks
+};
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,81 @@
+#include "cluster/leader/jobs/predecessors.hpp"
+
+#include "base/error.hpp"
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+
+namespace millrace::leader {
+namespace {
+
+const Job* existing_job(Cluster& cluster, const JobId& id) {
+  const Job* const job = find(cluster.jobs, id);
+  return job != nullptr && job->durable && !job->deleted ? job : nullptr;
+}
+
+// The save that a finished job ended with must be durable too.
+bool has_finished(const Job& job) {
+  return job.progress().state == JobState::finished &&
+         job.durable->progress.state == JobState::finished;
+}
+
+void release(Cluster& cluster, Job& job) {
+  JobSpec spec = job.spec();
+  if (starts_from_predecessor(spec)) spec.start = parent_save(cluster, spec.settings.initial);
+  spec.after.clear();
+  job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
+  cluster.touch(job.id);
+}
+
+}  // namespace
+
+DatasetId parent_save(Cluster& cluster, const InitialSettings& initial) {
+  const Job* const parent = existing_job(cluster, initial.job);
+  if (parent == nullptr)
+    fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
+  const std::optional<DatasetId>& latest = parent->durable->progress.save;
+  if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
+  if (initial.step.value_or(latest->step) == latest->step) return *latest;
+  std::string steps;
+  for (const DatasetId& snapshot : kept_datasets(cluster, initial.job, DatasetKind::save)) {
+    if (snapshot.step == *initial.step) return snapshot;
+    if (snapshot != *latest) steps += fmt::format("{}, ", snapshot.step);
+  }
+  fail<BadInput>("job {} has no snapshot at step {}; its fields are at steps {}{}", initial.job,
+                 *initial.step, steps, latest->step);
+}
+
+bool starts_from_predecessor(const JobSpec& spec) {
+  return spec.settings.initial.kind == StartKind::job && spec.settings.initial.job == spec.after;
+}
+
+void require_predecessor(Cluster& cluster, const JobSpec& spec) {
+  if (spec.after.empty()) return;
+  const Job* const other = existing_job(cluster, spec.after);
+  if (other == nullptr) fail<BadInput>("there is no job {:.100} to wait for", spec.after);
+  const JobState state = other->progress().state;
+  if (state == JobState::failed || state == JobState::cancelled)
+    fail<BadInput>("it is to wait for job {}, which {}", spec.after,
+                   state == JobState::failed ? "has failed" : "was cancelled");
+}
+
+void follow_predecessors(Cluster& cluster) {
+  for (auto& [id, job] : cluster.jobs) {
+    if (job.spec().after.empty() || job.deleted) continue;
+    const bool active = job.progress().active;
+    const Job* const other = existing_job(cluster, job.spec().after);
+    const bool finished = other != nullptr && has_finished(*other);
+    if (!active && (!finished || job.progress().state == JobState::cancelled)) continue;
+    try {
+      require_predecessor(cluster, job.spec());
+      if (finished)
+        release(cluster, job);
+      else
+        show(cluster, job, JobState::queued,
+             fmt::format("waiting for job {} to finish", other->id));
+    } catch (const BadInput& error) {
+      if (active) halt(cluster, job, JobState::failed, error.what());
+    }
+  }
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,20 @@
+// Jobs that depend on another: they start from its save, or wait until it has finished.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// The save that a case of kind "job" starts from. Throws BadInput if there is none.
+DatasetId parent_save(Cluster& cluster, const InitialSettings& initial);
+
+// Whether the job starts from the one that it waits for, whose save is then chosen only at its end.
+bool starts_from_predecessor(const JobSpec& spec);
+
+// Throws BadInput unless JobSpec::after is empty, or names a job that has finished or still may.
+void require_predecessor(Cluster& cluster, const JobSpec& spec);
+
+// Clears JobSpec::after wherever that job has finished, and fails the jobs that would wait in vain.
+void follow_predecessors(Cluster& cluster);
+
+}  // namespace millrace::leader
