@@ -8,7 +8,7 @@ find src tests benchmarks -name '*.[ch]pp' -print0 | xargs -0 clang-format --dry
 find scripts benchmarks tests -name '*.sh' -print0 | xargs -0 shellcheck .ci/run
 $python scripts/check_layers.py
 $python -m flake8
-find scripts tools benchmarks tests/faults -name '*.py' ! -name 'test_*' ! -name conftest.py \
+find python scripts tools benchmarks tests/faults -name '*.py' ! -name 'test_*' ! -name conftest.py \
   -print0 | xargs -0 $python -m mypy
 find src tests benchmarks -name '*.cpp' -print0 |
   xargs -0 -n 1 -P "$2" clang-tidy -p "$1" --quiet --extra-arg=-Wno-error \

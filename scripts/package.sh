@@ -20,6 +20,8 @@ cp -L -t "$root/lib" "${libraries[@]}"
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root/bin/millrace"
 ln -s bin/millrace "$root/millrace"
 cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs,cases,tools} "$root"
+install -D -m 644 -t "$root/python" "$source/python/pyproject.toml"
+install -D -m 644 -t "$root/python/millrace" "$source"/python/millrace/{*.py,py.typed}
 
 # The terms of everything bundled or compiled in, and the Debian source package of each.
 packages=(libasio-dev libboost1.74-dev libcli11-dev libeigen3-dev nlohmann-json3-dev)

@@ -1,0 +1,12 @@
+"""Submit cases to millrace, wait for them, and open their results in xarray.
+
+    cluster = millrace.Cluster("cluster")
+    job = cluster.submit("case.toml", set={"flow.re_bulk": 5600})
+    job.wait().export("results").statistics().u_mean.plot()
+"""
+
+from .cluster import Cluster, Job, run
+from .program import BadInput, Error, JobFailed, Refused
+from .results import Results
+
+__all__ = ["BadInput", "Cluster", "Error", "Job", "JobFailed", "Refused", "Results", "run"]

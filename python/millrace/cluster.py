@@ -1,0 +1,168 @@
+"""Clusters and their jobs."""
+
+from __future__ import annotations
+
+import itertools
+import json
+import math
+import os
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from .program import BadInput, Error, JobFailed, StrPath, assignments, call, options, toml
+from .results import Results
+
+# Long enough for coordinators to start again after a power cut.
+LONGEST_OUTAGE_SECONDS = 600
+LONGEST_POLL_SECONDS = 2
+
+
+def run(
+    case: StrPath,
+    out: StrPath,
+    *,
+    set: Mapping[str, object] | None = None,
+    workers: int | None = None,
+    threads: int | None = None,
+) -> Results:
+    """Runs a case on this machine, or resumes it, as `millrace run` does."""
+    call("run", assignments(set) + options(out=out, workers=workers, threads=threads), case)
+    return Results(out)
+
+
+class Cluster:
+    """The cluster of a folder, by default that of $MILLRACE_CLUSTER."""
+
+    def __init__(self, folder: StrPath | None = None) -> None:
+        self.folder = None if folder is None else os.path.abspath(folder)
+
+    def __repr__(self) -> str:
+        return f"Cluster({self.folder!r})"
+
+    def submit(
+        self,
+        case: StrPath,
+        *,
+        set: Mapping[str, object] | None = None,
+        workers: int | None = None,
+        after: Job | str | None = None,
+        request_id: str | None = None,
+    ) -> Job:
+        """Queues a case file. `set` overrides keys, as in {"flow.re_bulk": 5600}."""
+        return self.sweep(case, {}, set=set, workers=workers, after=after, request_id=request_id)[0]
+
+    def sweep(
+        self,
+        case: StrPath,
+        values: Mapping[str, Iterable[object]],
+        *,
+        set: Mapping[str, object] | None = None,
+        workers: int | None = None,
+        after: Job | str | None = None,
+        request_id: str | None = None,
+    ) -> list[Job]:
+        """Queues a job for each combination of the keys' values. The last key varies fastest."""
+        if any(isinstance(some, str) for some in values.values()):
+            raise TypeError("give a list of values for each key")
+        lists = {key: list(some) for key, some in values.items()}
+        flags = [f"--sweep={key}=" + ",".join(map(toml, some)) for key, some in lists.items()]
+        after_id = after.id if isinstance(after, Job) else after
+        flags += assignments(set) + options(workers=workers, after=after_id, request_id=request_id)
+        ids = self._call("submit", flags, case).split()
+        combinations = itertools.product(*lists.values())
+        return [Job(self, id, dict(zip(lists, own))) for id, own in zip(ids, combinations)]
+
+    def job(self, id: str | int) -> Job:
+        return Job(self, str(id))
+
+    def queue(self) -> list[dict[str, Any]]:
+        """A short status for each job, as `millrace queue --json` gives."""
+        return list(json.loads(self._call("queue", ["--json"])))
+
+    def wait(self, jobs: Sequence[Job], timeout: float = math.inf) -> None:
+        """Returns once all have finished, waiting through pauses and the loss of coordinators.
+
+        Raises JobFailed as soon as one has failed or been cancelled, and TimeoutError after
+        `timeout` seconds. The other jobs go on.
+        """
+        began = heard = time.monotonic()
+        left = list(jobs)
+        while True:
+            try:
+                known = {status["job"]: status for status in self.queue()} if left[1:] else {}
+                left = [job for job in left if not has_finished(known.get(job.id) or job.status())]
+                heard = time.monotonic()
+            except (BadInput, JobFailed):
+                raise
+            except Error:
+                if heard == began or time.monotonic() - heard > LONGEST_OUTAGE_SECONDS:
+                    raise
+            waited = time.monotonic() - began
+            if not left:
+                return
+            if waited >= timeout:
+                raise TimeoutError(f"job {left[0].id} has not finished after {timeout} s")
+            time.sleep(min(0.02 + waited / 20, LONGEST_POLL_SECONDS, timeout - waited))
+
+    def _call(self, command: str, flags: list[str], *operands: StrPath) -> str:
+        return call(command, flags + options(cluster=self.folder), *operands)
+
+
+def has_finished(status: Mapping[str, Any]) -> bool:
+    if status["state"] in ("failed", "cancelled"):
+        raise JobFailed(f"job {status['job']} is {status['state']}: {status['reason']}")
+    return bool(status["state"] == "finished")
+
+
+@dataclass(frozen=True)
+class Job:
+    """A job of a cluster. Each method does what the command of its name does."""
+
+    cluster: Cluster = field(repr=False, compare=False)
+    id: str
+    values: Mapping[str, object] = field(default_factory=dict, compare=False)
+    """Those of the keys that a sweep varied."""
+
+    def status(self) -> dict[str, Any]:
+        return dict(json.loads(self._call("status", ["--json"])))
+
+    def wait(self, timeout: float = math.inf) -> Job:
+        """See Cluster.wait."""
+        self.cluster.wait([self], timeout)
+        return self
+
+    def export(
+        self,
+        out: StrPath,
+        *,
+        fields: bool = True,
+        aligned: bool = False,
+        from_time: float | None = None,
+        to_time: float | None = None,
+    ) -> Results:
+        self._call("export", options(
+            out=out, no_fields=not fields, aligned=aligned, from_time=from_time, to_time=to_time))
+        return Results(out)
+
+    def pause(self) -> None:
+        self._call("pause", [])
+
+    def resume(self) -> None:
+        self._call("resume", [])
+
+    def extend(self, *, end_time: float | None = None, steps: int | None = None) -> None:
+        self._call("extend", options(end_time=end_time, steps=steps))
+
+    def amend(self, set: Mapping[str, object]) -> None:
+        self._call("amend", assignments(set))
+
+    def cancel(self) -> None:
+        self._call("cancel", [])
+
+    def delete(self) -> None:
+        self._call("delete", [])
+
+    def _call(self, command: str, flags: list[str]) -> str:
+        return self.cluster._call(command, flags, self.id)

@@ -1,0 +1,75 @@
+"""The folder that `run` or `export` wrote. Arrays are read only when their values are needed."""
+
+from __future__ import annotations
+
+import json
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from .program import StrPath
+
+# Importing xarray takes most of a second, which a script that only submits should not pay.
+if TYPE_CHECKING:
+    import xarray as xr
+
+
+class Results:
+    def __init__(self, folder: StrPath) -> None:
+        self.folder = Path(folder).absolute()
+        if not self.folder.is_dir():
+            raise FileNotFoundError(f"there is no folder {folder}")
+
+    def __repr__(self) -> str:
+        return f"Results({str(self.folder)!r})"
+
+    def summary(self) -> dict[str, Any]:
+        return dict(json.loads((self.folder / "summary.json").read_bytes()))
+
+    def diagnostics(self) -> xr.Dataset:
+        """Each step's row, against `time`."""
+        import pandas as pd
+
+        rows = pd.read_csv(self.folder / "diagnostics.csv", float_precision="round_trip")
+        dataset: xr.Dataset = rows.set_index("time").to_xarray().set_coords("step")
+        return dataset
+
+    def statistics(self, group: str | None = None) -> xr.Dataset:
+        """The mean profiles, or a group such as "wall_units", "budgets/k" or "spectra/x"."""
+        return open_file(self.folder / "statistics.h5", group)
+
+    def field(self, step: int | None = None) -> xr.Dataset:
+        """The last field, or the snapshot of that step."""
+        name = "final.h5" if step is None else f"snapshots/step_{step:09}.h5"
+        return open_field(self.folder / name)
+
+    def snapshots(self) -> list[xr.Dataset]:
+        """In order of time. Export them aligned to compare them or to join them along `time`."""
+        paths = self.folder.glob("snapshots/step_*.h5")
+        return [open_field(path) for path in sorted(paths, key=lambda path: int(path.stem[5:]))]
+
+    def planes(self, name: str) -> xr.Dataset:
+        """`name` is a file's in the folder `planes`, such as "y_1"."""
+        return with_coordinates(open_file(self.folder / "planes" / f"{name}.h5"), "step", "x_shift")
+
+    def probes(self) -> xr.Dataset:
+        return with_coordinates(open_file(self.folder / "probes.h5"), "step", "x", "y", "z")
+
+
+def open_file(path: Path, group: str | None = None) -> xr.Dataset:
+    import xarray as xr
+
+    if not path.exists():
+        raise FileNotFoundError(f"the results have no {path}")
+    return xr.open_dataset(path, group=group, engine="h5netcdf")
+
+
+def open_field(path: Path) -> xr.Dataset:
+    field = open_file(path)
+    field.coords.update({name: field.attrs[name] for name in ("time", "step")})
+    return field
+
+
+def with_coordinates(dataset: xr.Dataset, *names: str) -> xr.Dataset:
+    marked = dataset.set_coords([name for name in names if name in dataset])
+    marked.set_close(dataset.close)
+    return marked
