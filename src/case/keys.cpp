@@ -23,7 +23,7 @@ constexpr bool kMayChange = true;
 constexpr Index kFewestCells = 2;
 constexpr Index kMostCellsAlong = 1 << 17;
 constexpr Index kMostCellsAcross = 1 << 14;
-constexpr double kFrameShareOfBulk = 0.8;
+constexpr double kFrameShareOfBulk = 0.72;
 // In thinner cells, the pressure's rounding errors leave a divergence that is far from negligible.
 constexpr double kThinnestCell = 1e-6;
 

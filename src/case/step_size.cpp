@@ -6,8 +6,8 @@ namespace millrace::inline cases {
 namespace {
 
 const double kBroadCfl = tune("BROAD", 1.45);
-const double kMostShear = tune("SHEAR", 0.6);
-const double kMostDivergence = tune("DIV", 0.4);
+const double kMostShear = tune("SHEAR", 0.55);
+const double kMostDivergence = tune("DIV", 0.5);
 constexpr double kFastestGrowth = 1.1;
 // The largest step times viscous eigenvalue in x and z together.
 constexpr double kExplicitInPlane = 0.9;
@@ -36,7 +36,7 @@ double in_plane_eigenvalue(const Case& settings) {
 StepSize::StepSize(const Case& settings)
     : fixed_(settings.time.dt.has_value()),
       cfl_(settings.time.cfl.value_or(kDefaultCfl)),
-      viscous_rate_(in_plane_eigenvalue(settings) / kExplicitInPlane),
+      viscous_rate_(in_plane_eigenvalue(settings) / (kExplicitInPlane * std::min(cfl_ / kDefaultCfl, 1.0))),
       longest_(settings.time.dt.value_or(
           longest_step(settings, kBroadCfl * cfl_ / kDefaultCfl, viscous_rate_))) {}
 

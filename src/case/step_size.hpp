@@ -12,7 +12,7 @@ inline double tune(const char* name, double usual) {
   return text != nullptr ? std::atof(text) : usual;
 }
 
-inline const double kDefaultCfl = tune("CFL", 2.2);
+inline const double kDefaultCfl = tune("CFL", 2.6);
 // Advection in y is explicit up to this CFL number. The rest of v, its *excess*, is implicit.
 inline const double kExplicitCflInY = tune("CAP", 1);
 
