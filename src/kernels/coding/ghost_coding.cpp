@@ -19,6 +19,7 @@ using Word = std::uint64_t;
 using Words =
     Word __attribute__((vector_size(sizeof(Word) * kVectorDoubles), aligned(sizeof(Word))));
 constexpr Index kWordBits = 64;
+constexpr Index kRowsAhead = 32;
 constexpr int kKeptBits = 51;
 constexpr int kExponentRange = 900;
 
@@ -86,6 +87,18 @@ HWY_INLINE void for_each_cell(GhostCoder& coder, std::span<const View> fields, c
   }
 }
 
+// Ghosts are cold when they arrive, and those of a face across x lie a line apart.
+void fetch_cells(const GhostPlan& plan, std::span<const View> fields) {
+  for (const View& field : fields) {
+    const Index last = field.box.x.size() - 1;
+    for (Index k = 0; k < field.box.z.size(); ++k) {
+      const double* line = field.first + k * field.stride_z;
+      for (Index i = 0; i < last && !plan.along_z; i += kVectorDoubles) __builtin_prefetch(line + i, 1, 2);
+      __builtin_prefetch(line + last, 1, 2);
+    }
+  }
+}
+
 class BitWriter {
  public:
   HWY_INLINE explicit BitWriter(const GhostCoder& coder)
@@ -103,6 +116,7 @@ class BitWriter {
     const Index used = bits_ % kWordBits;
     const Words word = open_ | folded << used;
     row() = word;
+ __builtin_prefetch(&row() + kRowsAhead, 1);
     bits_ += width;
     const Word still_open = used + width < kWordBits ? ~Word{0} : 0;
     open_ = (word & still_open) | folded >> 1 >> (kWordBits - 1 - used);
@@ -136,6 +150,7 @@ class BitReader {
     const Index width = *widths_++;
     const Index used = bits_ % kWordBits;
     const Words low = row();
+ __builtin_prefetch(streams_ + (bits_ / kWordBits + kRowsAhead) * kVectorDoubles);
     bits_ += width;
     // The same words again if the numbers end within them; the mask drops what they add.
     const Word mask = width >= kWordBits ? ~Word{0} : (Word{1} << width) - 1;
@@ -202,6 +217,7 @@ HWY_FLATTEN void encode_plane(GhostCoder& coder, std::span<const View> fields,
 HWY_FLATTEN void decode_plane(GhostCoder& coder, std::span<const View> fields,
                               const Spacing& below) {
   const GhostPlan& plan = coder.plan;
+  fetch_cells(plan, fields);
   for (double& quantum : coder.quanta) {
     std::int16_t exponent = 0;
     std::memcpy(&exponent, coder.next_byte, sizeof exponent);
