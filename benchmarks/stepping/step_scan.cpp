@@ -12,10 +12,12 @@ namespace millrace {
 namespace {
 
 enum Kind { kLaminar, kTransition, kSpot, kBand, kRelaminarising, kStretched, kKinds };
-constexpr std::array kKindNames{"laminar", "transition", "spot", "band", "relaminarising", "stretched"};
+constexpr std::array kKindNames{"laminar", "transition",     "spot",
+                                "band",    "relaminarising", "stretched"};
 constexpr Index kSteps = 1200;
 
-// A parabola with faint noise, and for a spot or an oblique band, strong eddies in a part of the box.
+// A parabola with faint noise, and for a spot or an oblique band, strong eddies in a part of the
+// box.
 class Start : public ArraySource {
  public:
   Start(const Grid& grid, Kind kind) : grid_(grid), kind_(kind) {}
@@ -24,15 +26,19 @@ class Start : public ArraySource {
     for (Index j = 0; j < grid_.ny(); ++j)
       for (Index k = 0; k < grid_.nz; ++k)
         for (Index i = 0; i < grid_.nx; ++i)
-          into(j, k, i) = (1 - grid_.y(j) * grid_.y(j)) * value(name, double(i) / grid_.nx, grid_.y(j), double(k) / grid_.nz);
+          into(j, k, i) = (1 - grid_.y(j) * grid_.y(j)) *
+                          value(name, double(i) / grid_.nx, grid_.y(j), double(k) / grid_.nz);
   }
 
  private:
   double value(std::string_view name, double x, double y, double z) {
-    const double across = kind_ == kSpot ? std::hypot(x - 0.5, z - 0.5) : std::remainder(x - z, 1.0);
+    const double across =
+        kind_ == kSpot ? std::hypot(x - 0.5, z - 0.5) : std::remainder(x - z, 1.0);
     const double envelope = kind_ == kLaminar ? 0 : std::exp(-across * across / 0.02);
-    const double eddies = std::sin(3 * z * grid_.lz + 2 * y + name[0]) * std::cos(2 * x * grid_.lx + name[0]);
-    return (name == "u" ? 1.5 : 0) + 0.4 * envelope * eddies + (1e-8 + 0.02 * envelope) * noise_(random_);
+    const double eddies =
+        std::sin(3 * z * grid_.lz + 2 * y + name[0]) * std::cos(2 * x * grid_.lx + name[0]);
+    return (name == "u" ? 1.5 : 0) + 0.4 * envelope * eddies +
+           (1e-8 + 0.02 * envelope) * noise_(random_);
   }
 
   const Grid& grid_;
@@ -43,21 +49,31 @@ class Start : public ArraySource {
 
 Case draw_case(int seed, Kind kind) {
   std::mt19937 random(seed);
-  const auto draw = [&](double least, double most) { return least * std::pow(most / least, random() / 4294967296.0); };
-  const double reynolds = kind == kRelaminarising ? draw(300, 900) : kind == kLaminar ? draw(100, 3700) : draw(1000, 10000);
+  const auto draw = [&](double least, double most) {
+    return least * std::pow(most / least, random() / 4294967296.0);
+  };
+  const double reynolds = kind == kRelaminarising ? draw(300, 900)
+                          : kind == kLaminar      ? draw(100, 3700)
+                                                  : draw(1000, 10000);
   const double wall_unit = 1 / (0.09 * std::pow(2 * reynolds, 0.88));
   const bool local = kind == kSpot || kind == kBand;
   const int nx = static_cast<int>(local ? draw(40, 72) : draw(12, 48));
   const int nz = static_cast<int>(local ? draw(24, 48) : draw(6, 32));
-  const int ny = static_cast<int>(kind == kLaminar || kind == kStretched ? draw(32, 256) : draw(32, 96));
+  const int ny =
+      static_cast<int>(kind == kLaminar || kind == kStretched ? draw(32, 256) : draw(32, 96));
   const double dx = kind == kLaminar ? draw(0.02, 1.5) : draw(4, 28) * wall_unit;
   const double dz = kind == kLaminar ? draw(0.02, 10) : draw(3, 14) * wall_unit;
-  const std::string stretch = seed % 5 == 0 ? "\"natural\"" : fmt::format("{:.3f}", kind == kStretched ? draw(3, 5) : draw(1.2, 2.8));
-  const std::array<std::string, 4> frames{"\"auto\"", "\"auto\"", "0.0", fmt::format("{:.3f}", draw(1, 3) - 1.5)};
-  return parse_case(fmt::format("[grid]\nsize = [{:.4f}, 2.0, {:.4f}]\ncells = [{}, {}, {}]\nstretch = {}\n[flow]\nre_bulk = {:.1f}\n"
-                                "frame_velocity = {}\n[initial]\nseed = {}\n[time]\nsteps = 1\n",
-                                nx * dx, nz * dz, nx, ny, nz, stretch, reynolds, frames[random() % 4], seed),
-                    "scan");
+  const std::string stretch =
+      seed % 5 == 0 ? "\"natural\""
+                    : fmt::format("{:.3f}", kind == kStretched ? draw(3, 5) : draw(1.2, 2.8));
+  const std::array<std::string, 4> frames{"\"auto\"", "\"auto\"", "0.0",
+                                          fmt::format("{:.3f}", draw(1, 3) - 1.5)};
+  return parse_case(
+      fmt::format("[grid]\nsize = [{:.4f}, 2.0, {:.4f}]\ncells = [{}, {}, {}]\nstretch = "
+                  "{}\n[flow]\nre_bulk = {:.1f}\n"
+                  "frame_velocity = {}\n[initial]\nseed = {}\n[time]\nsteps = 1\n",
+                  nx * dx, nz * dz, nx, ny, nz, stretch, reynolds, frames[random() % 4], seed),
+      "scan");
 }
 
 // Over the last quarter of a run.
@@ -73,15 +89,18 @@ struct Ending {
 Ending run(const Case& settings, Kind kind, Scheme scheme, std::optional<double> end) {
   std::vector<Row> rows;
   try {
-    run_in_process(Layout::even(settings.grid, 1, 1, PressureMethod::surface, scheme), 1, [&](Team& team) {
-      Simulation simulation(settings, team);
-      Start start(settings.grid, kind);
-      kind == kLaminar || kind == kSpot || kind == kBand ? simulation.start_from(start) : simulation.start();
-      while (end ? simulation.flow().time < *end && rows.size() < 20 * kSteps : rows.size() < kSteps) {
-        simulation.advance();
-        while (const std::optional<Row> row = simulation.take_row()) rows.push_back(*row);
-      }
-    });
+    run_in_process(
+        Layout::even(settings.grid, 1, 1, PressureMethod::surface, scheme), 1, [&](Team& team) {
+          Simulation simulation(settings, team);
+          Start start(settings.grid, kind);
+          kind == kLaminar || kind == kSpot || kind == kBand ? simulation.start_from(start)
+                                                             : simulation.start();
+          while (end ? simulation.flow().time < *end && rows.size() < 20 * kSteps
+                     : rows.size() < kSteps) {
+            simulation.advance();
+            while (const std::optional<Row> row = simulation.take_row()) rows.push_back(*row);
+          }
+        });
   } catch (const BlowUp&) {
     return {.blew_up = true};
   }
@@ -99,7 +118,8 @@ Ending run(const Case& settings, Kind kind, Scheme scheme, std::optional<double>
 // steps made it.
 std::string_view verdict(const Ending& run, const Ending& truth, Kind kind) {
   if (run.blew_up) return "BLEW-UP";
-  if (kind == kLaminar ? run.energy > 10 * truth.energy + 1e-24 : run.made_energy > 0.005) return "GREW";
+  if (kind == kLaminar ? run.energy > 10 * truth.energy + 1e-24 : run.made_energy > 0.005)
+    return "GREW";
   if (run.dt < truth.dt && run.energy < 3 * truth.energy + 1e-6) return "COLLAPSED";
   return "sound";
 }
@@ -113,12 +133,16 @@ bool try_case(int seed) {
   const Ending one = run(settings, kind, Scheme::rk3_one_solve, three.time);
   const Ending truth = run(careful, kind, Scheme::rk3, three.time);
   const Grid& grid = settings.grid;
-  fmt::print("{} {} {}x{}x{} dx {:.3f} dz {:.3f} wall {:.1e} re {:.0f} frame {:.2f} time {:.1f}; truth dt {:.4f} energy {:.1e}",
-             seed, kKindNames[kind], grid.nx, grid.ny(), grid.nz, grid.dx(), grid.dz(), grid.dy(0), 1 / settings.flow.viscosity,
-             settings.flow.frame_velocity, three.time, truth.dt, truth.energy);
+  fmt::print(
+      "{} {} {}x{}x{} dx {:.3f} dz {:.3f} wall {:.1e} re {:.0f} frame {:.2f} time {:.1f}; truth dt "
+      "{:.4f} energy {:.1e}",
+      seed, kKindNames[kind], grid.nx, grid.ny(), grid.nz, grid.dx(), grid.dz(), grid.dy(0),
+      1 / settings.flow.viscosity, settings.flow.frame_velocity, three.time, truth.dt,
+      truth.energy);
   bool sound = true;
   for (const auto& [name, ending] : {std::pair{"rk3", three}, {"one solve", one}}) {
-    fmt::print("; {} {} dt {:.4f} energy {:.1e} made {:.4f}", name, verdict(ending, truth, kind), ending.dt, ending.energy, ending.made_energy);
+    fmt::print("; {} {} dt {:.4f} energy {:.1e} made {:.4f}", name, verdict(ending, truth, kind),
+               ending.dt, ending.energy, ending.made_energy);
     sound = sound && verdict(ending, truth, kind) == "sound";
   }
   fmt::print("\n");

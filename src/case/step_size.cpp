@@ -36,7 +36,8 @@ double in_plane_eigenvalue(const Case& settings) {
 StepSize::StepSize(const Case& settings)
     : fixed_(settings.time.dt.has_value()),
       cfl_(settings.time.cfl.value_or(kDefaultCfl)),
-      viscous_rate_(in_plane_eigenvalue(settings) / (kExplicitInPlane * std::min(cfl_ / kDefaultCfl, 1.0))),
+      viscous_rate_(in_plane_eigenvalue(settings) /
+                    (kExplicitInPlane * std::min(cfl_ / kDefaultCfl, 1.0))),
       longest_(settings.time.dt.value_or(
           longest_step(settings, kBroadCfl * cfl_ / kDefaultCfl, viscous_rate_))) {}
 

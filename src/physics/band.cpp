@@ -43,6 +43,7 @@ Band::Band(const Case& settings, double longest_step)
   }
   for (Index j = ny - 2; j >= 0; --j) weight_[j] += back[j] * weight_[j + 1];
 
+  if (tune("WEIGHT", 1) == 0) weight_.assign(ny, 1.0);
   // The pressure solve halves its work if the two halves agree to the bit.
   const std::vector<double>& faces = grid_.y_faces;
   if (walls_[0].ghosts[kU].mirror == walls_[1].ghosts[kU].mirror &&

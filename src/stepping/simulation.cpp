@@ -265,8 +265,10 @@ int Simulation::advance(int signal, std::optional<double> size) {
                s.history.time, dt, dt * s.peaks.speed, dt * s.peaks.broad_speed, dt * s.peaks.shear,
                dt * s.peaks.divergence, s.history.next_dt / dt);
   if (static const bool trace = tune("TRACE", 0) != 0; trace) {
-    std::string line = fmt::format("T {} {} {:.4f}", s.block.team.rank(), s.history.step, s.block.team.mesh.seconds_waiting());
-    for (const auto& total : s.block.team.profile.totals()) line += fmt::format(";{}={:.4f}", total.phase, total.seconds);
+    std::string line = fmt::format("T {} {} {:.4f}", s.block.team.rank(), s.history.step,
+                                   s.block.team.mesh.seconds_waiting());
+    for (const auto& total : s.block.team.profile.totals())
+      line += fmt::format(";{}={:.4f}", total.phase, total.seconds);
     fmt::print(stderr, "{}\n", line);
   }
   s.history.record_step(dt, s.step_size.choose(s.peaks, dt));

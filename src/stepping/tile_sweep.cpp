@@ -36,9 +36,7 @@ TileSweep::TileSweep(SweepTables& tables)
       pressure_(pool_, ny_),
 
       implicit_scratch_(kImplicitScratch * ny_),
-      own_pivots_(ny_) {
-  upcoming_lines_.reserve((2 * kComponents + 2) * kSheetRows);
-}
+      own_pivots_(ny_) {}
 
 // The latest work that is ready goes first, so that sheets are used up before new planes are read.
 void TileSweep::run(const Sweep& sweep, const Tile& tile) {
@@ -90,22 +88,6 @@ void TileSweep::open_plane() {
   };
   borrow(sweep_->now, levels_[0].sheets);
   if (sweep_->older) borrow(*sweep_->older, older_);
-  list_upcoming(j + 1);
-}
-
-void TileSweep::list_upcoming(Index j) {
-  upcoming_lines_.clear();
-  const auto list = [&](const ConstView& field, Index plane) {
-    for (Index k = tile_.z.begin - stages(); k <= tile_.z.end + stages(); ++k)
-      upcoming_lines_.push_back(&field(plane, k, tile_.x.begin));
-  };
-  static const bool ahead = tune("FETCH", 1) != 0;
-  if (j > 0 && j < ny_ && stages() > 0 && ahead) {
-    for (const View& field : sweep_->now) list(field, j);
-    list(sweep_->p, j - 1);
-    list(sweep_->p_before, j - 1);
-  }
-  upcoming_ = {upcoming_lines_.data(), upcoming_lines_.data() + upcoming_lines_.size()};
 }
 
 bool TileSweep::try_stage(int stage) {
@@ -135,7 +117,7 @@ bool TileSweep::try_stage(int stage) {
     if (band.joins(j) || band.joins(j + 1))
       sheets.older = {older[band.joins(j) ? j - 1 : j], older[j], older[j + 1]};
   }
-  advance_momentum(sheets, weights.momentum[j], patch, upcoming_);
+  advance_momentum(sheets, weights.momentum[j], patch);
   if (stage == 0) measure(j);
   if (weights.task.drifts())
     sum_drift(sheets.now, tables_.spacings[j], own_, tables_.drift.of(tile_, j));

@@ -67,7 +67,7 @@ class TileSweep {
   bool try_relaxation(int stage);
   bool try_delivery();
   void open_plane();
-  void list_upcoming(Index j);
+
   void measure(Index j);
   void solve_system(int stage, Range planes);
   void finish_planes(int level, Index end);
@@ -86,13 +86,11 @@ class TileSweep {
 
   Buffer implicit_scratch_;
   std::vector<std::uint16_t> own_pivots_;
-  std::vector<const double*> upcoming_lines_;
 
   const Sweep* sweep_ = nullptr;
   Tile tile_;
   Patch own_;
   Range relaxing_;  // planes whose system is not yet solved; those below have their final pressure
-  Upcoming upcoming_;
 };
 
 }  // namespace millrace::inline stepping

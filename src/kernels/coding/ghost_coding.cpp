@@ -93,7 +93,8 @@ void fetch_cells(const GhostPlan& plan, std::span<const View> fields) {
     const Index last = field.box.x.size() - 1;
     for (Index k = 0; k < field.box.z.size(); ++k) {
       const double* line = field.first + k * field.stride_z;
-      for (Index i = 0; i < last && !plan.along_z; i += kVectorDoubles) __builtin_prefetch(line + i, 1, 2);
+      for (Index i = 0; i < last && !plan.along_z; i += kVectorDoubles)
+        __builtin_prefetch(line + i, 1, 2);
       __builtin_prefetch(line + last, 1, 2);
     }
   }
@@ -116,7 +117,7 @@ class BitWriter {
     const Index used = bits_ % kWordBits;
     const Words word = open_ | folded << used;
     row() = word;
- __builtin_prefetch(&row() + kRowsAhead, 1);
+    __builtin_prefetch(&row() + kRowsAhead, 1);
     bits_ += width;
     const Word still_open = used + width < kWordBits ? ~Word{0} : 0;
     open_ = (word & still_open) | folded >> 1 >> (kWordBits - 1 - used);
@@ -150,7 +151,7 @@ class BitReader {
     const Index width = *widths_++;
     const Index used = bits_ % kWordBits;
     const Words low = row();
- __builtin_prefetch(streams_ + (bits_ / kWordBits + kRowsAhead) * kVectorDoubles);
+    __builtin_prefetch(streams_ + (bits_ / kWordBits + kRowsAhead) * kVectorDoubles);
     bits_ += width;
     // The same words again if the numbers end within them; the mask drops what they add.
     const Word mask = width >= kWordBits ? ~Word{0} : (Word{1} << width) - 1;

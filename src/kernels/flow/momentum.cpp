@@ -85,9 +85,18 @@ class Transport {
   const MomentumWeights& w_;
 };
 
+// What the first stage will be the first to read, a plane from now.
+HWY_INLINE void fetch_next_plane(const Stencil& now, const Sheet& pressures, Index row, Index i) {
+  const Index place = (now.above.slots[0] - now.here.slots[0]) + row * now.here.pitch + i;
+#pragma GCC unroll 3
+  for (int c = 0; c < kComponents; ++c) fetch(now.above.slots[c] + place);
+  fetch(pressures.slots[0] + place);
+  fetch(pressures.slots[1] + place);
+}
+
 template <bool kInScratch, bool kHasOlder, bool kInBand>
 HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeights& weights,
-                               Patch patch, Upcoming& upcoming) {
+                               Patch patch) {
   const MomentumWeights w = weights;
   const std::array guesses = sheets.guesses;
   const Stencil pressure_planes =
@@ -99,13 +108,9 @@ HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeigh
   const Stencil older_planes = sheets.older;
   double* const next = sheets.next.slots[0];
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
-    const double* first = upcoming.take(next + row * kScratchPitch);
-    const double* second = upcoming.take(next + row * kScratchPitch);
     for (Index i = patch.first_cell(); i < patch.cells.end; i += kLanes) {
-      if (kLanes == kVectorDoubles || i % kVectorDoubles == 0) {  // once for each cache line
-        fetch(first + i);
-        fetch(second + i);
-      }
+      if (!kInScratch && (kLanes == kVectorDoubles || i % kVectorDoubles == 0))
+        fetch_next_plane(now_planes, pressure_planes.here, row, i);
       const Index place = row * kScratchPitch + i;
       const Cells<kInScratch> now{now_planes, row, i};
       const Cells<> older{older_planes, row, i};
@@ -148,15 +153,14 @@ HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeigh
   }
 }
 
-void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch,
-                      Upcoming& upcoming) {
+void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch) {
   const bool in_scratch = sheets.guessed.empty();
   const auto advance =
       sheets.older.here.empty() ? advance_patch<false, false, false>
       : sheets.older.below.empty()
           ? (in_scratch ? advance_patch<true, true, false> : advance_patch<false, true, false>)
           : (in_scratch ? advance_patch<true, true, true> : advance_patch<false, true, true>);
-  advance(sheets, weights, patch, upcoming);
+  advance(sheets, weights, patch);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -167,9 +171,8 @@ namespace millrace::inline kernels {
 
 HWY_EXPORT(advance_momentum);
 
-void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch,
-                      Upcoming& upcoming) {
-  HWY_DYNAMIC_DISPATCH(advance_momentum)(sheets, weights, patch, upcoming);
+void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch) {
+  HWY_DYNAMIC_DISPATCH(advance_momentum)(sheets, weights, patch);
 }
 
 }  // namespace millrace::inline kernels

@@ -58,7 +58,6 @@ struct MomentumSheets {
 };
 
 // Reads `now` one cell each way, and on the edges between two of them.
-void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch,
-                      Upcoming& upcoming);
+void advance_momentum(const MomentumSheets& sheets, const MomentumWeights& weights, Patch patch);
 
 }  // namespace millrace::inline kernels

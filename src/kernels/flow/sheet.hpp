@@ -54,14 +54,4 @@ inline Sheet scratch_sheet(double* space) {
 // depend on where tiles are cut in z.
 inline constexpr Index kRowsInGroup = 2;
 
-// Lines of main memory for a kernel to bring into the cache as it goes, two for each of its rows.
-// Each is as long as the kernel's rows.
-struct Upcoming {
-  const double* const* next = nullptr;
-  const double* const* end = nullptr;
-
-  // `otherwise` must be in the cache already.
-  const double* take(const double* otherwise) { return next != end ? *next++ : otherwise; }
-};
-
 }  // namespace millrace::inline kernels
