@@ -96,6 +96,7 @@ void run(const Case& settings, Team& team) {
   fmt::print(
       "{}\n",
       Json{{"viscosity", settings.flow.viscosity}, {"y_faces", settings.grid.y_faces}}.dump());
+  std::fflush(stdout);
   const double start = settings.statistics.start_time.value_or(0);
   const double end = settings.time.end_time.value();
   if (start > 0) run_window(settings, simulation, team, start);

@@ -57,6 +57,11 @@ Links Band::implicit_links(int component, Index j) const {
   return {joins(j) ? viscosity_ * all.below : 0, joins(j + 1) ? viscosity_ * all.above : 0};
 }
 
+Links Band::pressure_links(Index j) const {
+  const Links link = implicit_links(kU, j);
+  return {j > 0 ? link.below : 0, j + 1 < grid_.ny() ? link.above : 0};
+}
+
 double Band::link_to_walls(int component, Index j) const {
   const Links link = implicit_links(component, j);
   double sum = 0;

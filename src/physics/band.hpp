@@ -25,7 +25,9 @@ class Band {
   bool joins(Index j) const { return joins_[j]; }
   // nu times the links that are implicit.
   Links implicit_links(int component, Index j) const;
-  // What the walls' ghosts add to the weight of the cell itself in an implicit solve.
+  // Likewise for the pressure, which has no flux through the walls.
+ Links pressure_links(Index j) const;
+ // What the walls' ghosts add to the weight of the cell itself in an implicit solve.
   double link_to_walls(int component, Index j) const;
 
   // W(y), the band's response to a uniform force at the longest step: 1 outside the band, and

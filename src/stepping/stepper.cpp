@@ -55,7 +55,9 @@ const SweepTotals& Stepper::predict(Sweep sweep, const Projection& projection, d
                  projection.p_before,
                  guess,
                  -predicted_->corner_pressure};
-  drift_time_ = sweep.stages.empty() ? 0 : sweep.stages.back().stage.rate * dt;
+  const Stage last = sweep.stages.empty() ? Stage{} : sweep.stages.back().stage;
+  drift_time_ = last.rate * dt;
+  implicit_time_ = last.viscous.next * dt * tune("ROT", 1);
   return *predicted_;
 }
 
@@ -64,7 +66,8 @@ double Stepper::correct(std::span<Horizontal> new_means) {
   const double added = find_shifts(new_means);
   const auto fields = halo_fields(correction_.velocity, correction_.p_before);
   halo_.send(fields, [&](Index j) {
-    correct_plane(correction_, j, band_.weight()[j], shifts_[j], tables_.spacings[j]);
+    const Links link = band_.pressure_links(j);
+    correct_plane(correction_, j, {band_.weight()[j], shifts_[j], implicit_time_ * link.below, implicit_time_ * link.above}, tables_.spacings[j]);
   });
   halo_.receive(fields);
   mirror_at_walls(correction_.velocity);

@@ -12,7 +12,10 @@ namespace millrace::inline stepping {
 // What follows the stages of a sweep. With phi from div(next) = step (W d2/dx2 + d2/dy2 + W d2/dz2)
 // phi,
 //
-//   next -= step (W dphi/dx, dphi/dy, W dphi/dz),      p_before = guess + phi.
+//   next -= step (W dphi/dx, dphi/dy, W dphi/dz),      p_before = guess + phi - b h L phi,
+//
+// where L is the viscosity of the band, and b its weight on the last stage's result. The band damps
+// the velocity's response to an error in the pressure, so phi alone would correct too little of it.
 //
 // Then each plane of u and w is shifted, by a multiple of W, to restore momentum and the flow rate.
 struct Projection {
@@ -57,6 +60,7 @@ class Stepper {
   Correction correction_;
   const SweepTotals* predicted_ = nullptr;
   double drift_time_ = 0;
+ double implicit_time_ = 0;
   std::vector<Horizontal> shifts_;
 };
 

@@ -64,10 +64,10 @@ HWY_FLATTEN void deliver_plane(const Stencil& velocity, const Spacing& spacing, 
   });
 }
 
-HWY_FLATTEN void correct_plane(const Correction& correction, Index j, double weight,
-                               Horizontal shift, const Spacing& spacing) {
+HWY_FLATTEN void correct_plane(const Correction& correction, Index j, const PlaneCorrection& plane, const Spacing& spacing) {
   const Correction c = correction;
   const Box& box = c.phi.box;
+ const auto [weight, shift, to_below, to_above] = plane;
   const Vector in_x = all(c.step * weight * spacing.per_dx);
   const Vector in_y = all(c.step * spacing.per_gap);
   const Vector in_z = all(c.step * weight * spacing.per_dz);
@@ -77,7 +77,8 @@ HWY_FLATTEN void correct_plane(const Correction& correction, Index j, double wei
     double* w = c.velocity[kW].line(j, k);
     const double* phi = c.phi.line(j, k);
     const double* below = c.phi.line(std::max<Index>(j - 1, 0), k);  // v stays zero on the wall
-    const double* behind = c.phi.line(j, k - 1);
+    const double* above = to_above != 0 ? c.phi.line(j + 1, k) : phi;
+ const double* behind = c.phi.line(j, k - 1);
     const double* p = c.p.line(j, k);
     double* p_before = c.p_before.line(j, k);
     for (Index i = 0; i < box.x.size(); i += kLanes) {
@@ -87,7 +88,8 @@ HWY_FLATTEN void correct_plane(const Correction& correction, Index j, double wei
       store(load(w + i) + multiply_add(in_z, load(behind + i) - here, all(shift.w)), w + i);
       const Vector guess =
           multiply_add(all(c.guess.older), load(p_before + i), all(c.guess.newer) * load(p + i));
-      store(guess + (here + all(c.constant)), p_before + i);
+      const Vector bend = multiply_add(all(to_below), load(below + i) - here, all(to_above) * (load(above + i) - here));
+ store(guess + ((here - bend) + all(c.constant)), p_before + i);
     }
   }
 }
@@ -108,9 +110,9 @@ void deliver_plane(const Stencil& velocity, const Spacing& spacing, Patch own,
   HWY_DYNAMIC_DISPATCH(deliver_plane)(velocity, spacing, own, delivery, groups);
 }
 
-void correct_plane(const Correction& correction, Index j, double weight, Horizontal shift,
+void correct_plane(const Correction& correction, Index j, const PlaneCorrection& plane,
                    const Spacing& spacing) {
-  HWY_DYNAMIC_DISPATCH(correct_plane)(correction, j, weight, shift, spacing);
+  HWY_DYNAMIC_DISPATCH(correct_plane)(correction, j, plane, spacing);
 }
 
 }  // namespace millrace::inline kernels

@@ -39,10 +39,10 @@ void deliver_plane(const Stencil& velocity, const Spacing& spacing, Patch own,
 void finish_deliveries();
 
 // velocity += shift - step (weight dphi/dx, dphi/dy, weight dphi/dz), and
-// p_before = guess + phi + constant.
+// p_before = guess + phi + constant - below (phi below - phi) - above (phi above - phi).
 struct Correction {
   Velocity velocity;
-  ConstView phi;  // read one cell back each way
+  ConstView phi;  // read one cell back each way, and above where that has a weight
   double step = 0;
   ConstView p;
   View p_before;
@@ -50,8 +50,14 @@ struct Correction {
   double constant = 0;
 };
 
+struct PlaneCorrection {
+  double weight = 1;
+  Horizontal shift;
+  double below = 0;
+  double above = 0;
+};
+
 // A whole vector past the end of a line may be overwritten.
-void correct_plane(const Correction& correction, Index j, double weight, Horizontal shift,
-                   const Spacing& spacing);
+void correct_plane(const Correction& correction, Index j, const PlaneCorrection& plane, const Spacing& spacing);
 
 }  // namespace millrace::inline kernels

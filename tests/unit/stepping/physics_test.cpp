@@ -195,6 +195,35 @@ TEST_P(EachScheme, TheAdaptiveStepIsSafeFromRest) {
   for (const Row& row : simulate(settings, {GetParam(), 200}).rows) EXPECT_LT(row.cfl, 2.5);
 }
 
+// Steps eight times too long would end any run within a few of them.
+TEST_P(EachScheme, AStepThatGoesWrongIsTakenAgainShorter) {
+  Case settings = channel({4, 2, 32, 32, tanh_faces(48, 2)}, 1.0 / 2800);
+  settings.initial.kind = StartKind::synthetic;
+  settings.time.cfl = 30;
+  Plan plan{GetParam(), 60, 2, 2};
+  plan.sizes.assign(60, 0.8);
+  const Outcome whole = simulate(settings, plan);
+  for (const Row& row : whole.rows) {
+    EXPECT_LT(row.dt, 0.3);
+    EXPECT_LT(row.max_divergence, 1e-12);
+    EXPECT_NEAR(row.re_tau, 178, 25);
+    EXPECT_LT(row.turbulent_energy, 0.015);
+  }
+  plan.steps = 30;
+  Outcome half = simulate(settings, plan);
+  plan.saved = &half;
+  EXPECT_TRUE(same_bits(whole, simulate(settings, plan)));
+}
+
+TEST_P(EachScheme, TheStepDoesNotShrinkWithTheWallNormalGrid) {
+  const auto time_reached = [&](Index ny, double stretch) {
+    Case settings = channel({2, 1, 32, 32, tanh_faces(ny, stretch)}, 1.0 / 2800);
+    settings.initial.kind = StartKind::synthetic;
+    return simulate(settings, {GetParam(), 60}).rows.back().time;
+  };
+  EXPECT_GT(time_reached(1024, 2.5), 0.9 * time_reached(96, 1.5));
+}
+
 TEST_P(EachScheme, ABlowUpNamesItsStepAndCause) {
   Case settings = channel(small_grid(1.5), 1e-4);
   settings.time.dt = 2;
