@@ -6,9 +6,6 @@
 
 namespace millrace::inline cases {
 
-// Between bursts, as in a small box.
-double expected_calm_dt(const Case& settings);
-
 // On average, in the case's own box.
 double expected_dt(const Case& settings);
 

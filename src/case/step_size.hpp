@@ -1,27 +1,20 @@
-// How long a step may be.
+// How long a step may be. docs/numerics.md states the rule.
 #pragma once
-
-#include <cstdlib>
 
 #include "case/case.hpp"
 
 namespace millrace::inline cases {
 
-inline double tune(const char* name, double usual) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atof(text) : usual;
-}
-
-inline const double kDefaultCfl = tune("CFL", 2.6);
+inline constexpr double kDefaultCfl = 2.6;
 // Advection in y is explicit up to this CFL number. The rest of v, its *excess*, is implicit.
-inline const double kExplicitCflInY = tune("CAP", 1);
+inline constexpr double kExplicitCflInY = 1;
 
 // What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus the explicit part of
 // |v|/dy.
 struct Peaks {
   double speed = 0;        // in any cell
   double broad_speed = 0;  // the mean plus two standard deviations, in any plane
-  double shear = 0;        // of the mean flow, between any two planes or at a wall
+  double shear = 0;        // of the mean flow, between any two planes
   double divergence = 0;   // that a whole step without projections gathered, or 0
 };
 
@@ -38,13 +31,12 @@ class StepSize {
   // False if a step of this size, which left these peaks, must be taken again at half the size.
   bool accepts(Peaks peaks, double step) const;
 
-  // True if no sound flow of this case comes near this speed.
+  // True if no sound flow of this case comes near this speed, or if it is not a number.
   bool is_runaway(double speed) const;
 
  private:
   bool fixed_;
-  double cfl_;
-  double viscous_rate_;  // 1 / the longest step that viscosity in x and z allows
+  double scale_;  // of every limit: the case's cfl over the default
   double longest_;
 };
 

@@ -1,6 +1,5 @@
 #include "physics/band.hpp"
 
-#include "case/step_size.hpp"
 #include "physics/scheme.hpp"
 
 namespace millrace::inline physics {
@@ -43,7 +42,6 @@ Band::Band(const Case& settings, double longest_step)
   }
   for (Index j = ny - 2; j >= 0; --j) weight_[j] += back[j] * weight_[j + 1];
 
-  if (tune("WEIGHT", 1) == 0) weight_.assign(ny, 1.0);
   // The pressure solve halves its work if the two halves agree to the bit.
   const std::vector<double>& faces = grid_.y_faces;
   if (walls_[0].ghosts[kU].mirror == walls_[1].ghosts[kU].mirror &&
@@ -73,8 +71,8 @@ double Band::link_to_walls(int component, Index j) const {
 
 bool relaxation_joins(const Grid& grid, Index j) {
   const double in_plane = 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz());
-  static const double kFlat = tune("FLAT", 1);
-  return j > 0 && j < grid.ny() && grid.gap(j) * grid.gap(j) * in_plane < kFlat * kFlat;
+
+  return j > 0 && j < grid.ny() && grid.gap(j) * grid.gap(j) * in_plane < 1;
 }
 
 }  // namespace millrace::inline physics

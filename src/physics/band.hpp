@@ -26,8 +26,8 @@ class Band {
   // nu times the links that are implicit.
   Links implicit_links(int component, Index j) const;
   // Likewise for the pressure, which has no flux through the walls.
- Links pressure_links(Index j) const;
- // What the walls' ghosts add to the weight of the cell itself in an implicit solve.
+  Links pressure_links(Index j) const;
+  // What the walls' ghosts add to the weight of the cell itself in an implicit solve.
   double link_to_walls(int component, Index j) const;
 
   // W(y), the band's response to a uniform force at the longest step: 1 outside the band, and

@@ -209,11 +209,13 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
       return op.at(now, c, cell) +
              (c == kV ? 1 : weight[cell[1]]) * ((c == kU ? added : 0) - h * op.grad(phi, c, cell));
     });
-  const WholeField p =
-      op.field([&](Cell cell) {
-    const auto rise = [&](Index side, double link) { return link != 0 ? link * (op.at(phi, moved(cell, kV, side)) - op.at(phi, cell)) : 0; };
+  const WholeField p = op.field([&](Cell cell) {
+    const auto rise = [&](Index side, double link) {
+      return link != 0 ? link * (op.at(phi, moved(cell, kV, side)) - op.at(phi, cell)) : 0;
+    };
     const Links link = band.pressure_links(cell[1]);
-    return pressure_at(h / 2, cell) + op.at(phi, cell) - kStages.back().viscous.next * h * (rise(-1, link.below) + rise(1, link.above));
+    return pressure_at(h / 2, cell) + op.at(phi, cell) -
+           kStages.back().viscous.next * h * (rise(-1, link.below) + rise(1, link.above));
   });
   const double force = extrapolated(flow.force, flow.force_before, h / 2) + added / h;
   flow.p_before = std::exchange(flow.p, p);

@@ -21,8 +21,7 @@ std::uint64_t hash_of_run(const Case& settings, const Layout& layout, std::uint6
     for (int step = 0; step < 2; ++step) simulation.advance();
     simulation.settle();
     if (team.rank() != Rank(0)) return;
-    while (const std::optional<Row> row = simulation.take_row())
-      hash = checksum(bytes_of(std::span(&*row, 1)), hash);
+    while (const std::optional<Row> row = simulation.take_row()) hash ^= row->hash();
     const ConstView p = simulation.flow().p;
     hash = checksum(bytes_of(std::span(p.first, p.box.x.size())), hash);
   });

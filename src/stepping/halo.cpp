@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "case/step_size.hpp"
-
 namespace millrace::inline stepping {
 namespace {
 
@@ -46,8 +44,7 @@ Halo::Halo(const Block& block, Index depth, double usual_speed)
     : block_(block), depth_(depth), usual_sizes_{std::abs(usual_speed), usual_speed * usual_speed} {
   Team& team = block.team;
   const int threads = team.threads.size();
-  chunks_ = std::min<Index>(block.box.y.size(),
-                            threads > 1 ? 2 * threads : static_cast<Index>(tune("CHUNKS", 2)));
+  chunks_ = std::min<Index>(block.box.y.size(), 2 * threads);
   // A message's tag tells the direction in which it goes.
   std::array<Tag, 9> tags;
   for (Tag& tag : tags) tag = team.mesh.new_tag();

@@ -168,7 +168,7 @@ void Simulation::State::begin() {
   stepper.fill_ghosts(now, p);
   for (int pass = 0; pass < 2; ++pass) {
     predict({.now = now, .p = p}, {other, 1, p_before, kTakeP}, step_size.longest());
-    if (!std::isfinite(peaks.speed) || step_size.is_runaway(peaks.speed)) blow_up();
+    if (step_size.is_runaway(peaks.speed)) blow_up();
     stepper.correct(means);
     std::swap(now, other);
   }
@@ -257,20 +257,8 @@ int Simulation::advance(int signal, std::optional<double> size) {
   double dt = std::min(size.value_or(s.history.next_dt), s.step_size.longest());
   for (int halvings = 0; !(s.one_solve ? s.step_one_solve(dt) : s.step_rk3(dt)); dt /= 2)
     if (++halvings > kMostHalvings) s.blow_up();
-  if (!std::isfinite(s.peaks.speed) || s.step_size.is_runaway(s.peaks.speed)) s.blow_up();
+  if (s.step_size.is_runaway(s.peaks.speed)) s.blow_up();
   s.peaks.shear = s.steepest_shear();
-  if (static const bool show = tune("SHOW", 0) != 0; show && s.block.team.rank() == Rank(0))
-    fmt::print(stderr,
-               "P {:.3f} dt {:.5f} cfl {:.3f} broad {:.3f} shear {:.3f} div {:.3f} halved {}\n",
-               s.history.time, dt, dt * s.peaks.speed, dt * s.peaks.broad_speed, dt * s.peaks.shear,
-               dt * s.peaks.divergence, s.history.next_dt / dt);
-  if (static const bool trace = tune("TRACE", 0) != 0; trace) {
-    std::string line = fmt::format("T {} {} {:.4f}", s.block.team.rank(), s.history.step,
-                                   s.block.team.mesh.seconds_waiting());
-    for (const auto& total : s.block.team.profile.totals())
-      line += fmt::format(";{}={:.4f}", total.phase, total.seconds);
-    fmt::print(stderr, "{}\n", line);
-  }
   s.history.record_step(dt, s.step_size.choose(s.peaks, dt));
   s.measured = false;
   return s.signal_in;

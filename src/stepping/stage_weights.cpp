@@ -4,7 +4,6 @@
 
 namespace millrace::inline stepping {
 
-static const double kMean = tune("MEAN", kMeanFlowShare);
 StageWeights::StageWeights(const Case& settings, const Band& band)
     : momentum(settings.grid.ny()),
       implicit(settings.grid.ny()),
@@ -31,7 +30,7 @@ void StageWeights::prepare(const StageTask& given, std::span<const Horizontal> m
                    .share_above = grid_.dy(j) * s.per_gap,
                    .gradient = {step * s.per_dx, j > 0 ? step * s.per_gap : 0, step * s.per_dz},
                    .force = step * task.force,
-                   .mean_flow = task.divergent ? -2 * kMean * means[j].u : 0};
+                   .mean_flow = task.divergent ? -2 * kMeanFlowShare * means[j].u : 0};
     for (int c = 0; c < kComponents; ++c) implicit[j][c] = weigh_implicit(c, j);
     fastest_explicit_v[j] = kExplicitCflInY * std::min(dy_below, grid_.dy(j)) / task.dt;
   }

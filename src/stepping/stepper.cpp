@@ -57,7 +57,7 @@ const SweepTotals& Stepper::predict(Sweep sweep, const Projection& projection, d
                  -predicted_->corner_pressure};
   const Stage last = sweep.stages.empty() ? Stage{} : sweep.stages.back().stage;
   drift_time_ = last.rate * dt;
-  implicit_time_ = last.viscous.next * dt * tune("ROT", 1);
+  implicit_time_ = last.viscous.next * dt;
   return *predicted_;
 }
 
@@ -67,7 +67,10 @@ double Stepper::correct(std::span<Horizontal> new_means) {
   const auto fields = halo_fields(correction_.velocity, correction_.p_before);
   halo_.send(fields, [&](Index j) {
     const Links link = band_.pressure_links(j);
-    correct_plane(correction_, j, {band_.weight()[j], shifts_[j], implicit_time_ * link.below, implicit_time_ * link.above}, tables_.spacings[j]);
+    correct_plane(
+        correction_, j,
+        {band_.weight()[j], shifts_[j], implicit_time_ * link.below, implicit_time_ * link.above},
+        tables_.spacings[j]);
   });
   halo_.receive(fields);
   mirror_at_walls(correction_.velocity);

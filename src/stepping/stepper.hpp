@@ -60,7 +60,7 @@ class Stepper {
   Correction correction_;
   const SweepTotals* predicted_ = nullptr;
   double drift_time_ = 0;
- double implicit_time_ = 0;
+  double implicit_time_ = 0;
   std::vector<Horizontal> shifts_;
 };
 

@@ -2,13 +2,11 @@
 
 #include <utility>
 
-#include "case/step_size.hpp"
 #include "kernels/flow/sheet_sums.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
-const double kRelax = tune("RELAX", 1.5);
 constexpr int kLevels = kStages.size() + 1;
 // At worst the whole height is one system, and a stage holds its older, now, next and pressure.
 constexpr Index kMostSheetsAPlane = 4;
@@ -182,8 +180,8 @@ bool TileSweep::try_relaxation(int stage) {
   const auto pressure = [&](Index plane) { return pressure_[plane].slots[stage - 1]; };
   const auto solution = [&](Index plane) { return pressure_[plane].slots.back(); };
   const auto eliminate = [&](double* to, double weight, const double* from) {
-    add_divergence(to, weight, from, -row.pivot * kRelax / task.dt, levels_[stage].sheets.around(j),
-                   tables_.spacings[j], patch);
+    add_divergence(to, weight, from, -row.pivot * task.stage.relaxation / task.dt,
+                   levels_[stage].sheets.around(j), tables_.spacings[j], patch);
   };
 
   if (row.lower == 0 && row.upper == 0) {

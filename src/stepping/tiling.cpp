@@ -1,7 +1,5 @@
 #include "stepping/tiling.hpp"
 
-#include "case/step_size.hpp"
-
 namespace millrace::inline stepping {
 namespace {
 
@@ -25,8 +23,8 @@ Index count_in_z(Index groups, Index count_in_x, int threads) {
   constexpr Index kRepeatedRows = 4;
   Index best = 0;
   Index least_rows = 0;
-  static const Index deepest = static_cast<Index>(tune("DEEP", kDeepestTile));
-  for (Index count = ceil_div(groups, deepest / kRowsInGroup); count <= groups; ++count) {
+
+  for (Index count = ceil_div(groups, kDeepestTile / kRowsInGroup); count <= groups; ++count) {
     const Index rows = ceil_div(count * count_in_x, threads) *
                        (ceil_div(groups, count) * kRowsInGroup + kRepeatedRows);
     if (best != 0 && rows >= least_rows) continue;

@@ -64,10 +64,11 @@ HWY_FLATTEN void deliver_plane(const Stencil& velocity, const Spacing& spacing, 
   });
 }
 
-HWY_FLATTEN void correct_plane(const Correction& correction, Index j, const PlaneCorrection& plane, const Spacing& spacing) {
+HWY_FLATTEN void correct_plane(const Correction& correction, Index j, const PlaneCorrection& plane,
+                               const Spacing& spacing) {
   const Correction c = correction;
   const Box& box = c.phi.box;
- const auto [weight, shift, to_below, to_above] = plane;
+  const auto [weight, shift, to_below, to_above] = plane;
   const Vector in_x = all(c.step * weight * spacing.per_dx);
   const Vector in_y = all(c.step * spacing.per_gap);
   const Vector in_z = all(c.step * weight * spacing.per_dz);
@@ -78,7 +79,7 @@ HWY_FLATTEN void correct_plane(const Correction& correction, Index j, const Plan
     const double* phi = c.phi.line(j, k);
     const double* below = c.phi.line(std::max<Index>(j - 1, 0), k);  // v stays zero on the wall
     const double* above = to_above != 0 ? c.phi.line(j + 1, k) : phi;
- const double* behind = c.phi.line(j, k - 1);
+    const double* behind = c.phi.line(j, k - 1);
     const double* p = c.p.line(j, k);
     double* p_before = c.p_before.line(j, k);
     for (Index i = 0; i < box.x.size(); i += kLanes) {
@@ -88,8 +89,9 @@ HWY_FLATTEN void correct_plane(const Correction& correction, Index j, const Plan
       store(load(w + i) + multiply_add(in_z, load(behind + i) - here, all(shift.w)), w + i);
       const Vector guess =
           multiply_add(all(c.guess.older), load(p_before + i), all(c.guess.newer) * load(p + i));
-      const Vector bend = multiply_add(all(to_below), load(below + i) - here, all(to_above) * (load(above + i) - here));
- store(guess + ((here - bend) + all(c.constant)), p_before + i);
+      const Vector bend = multiply_add(all(to_below), load(below + i) - here,
+                                       all(to_above) * (load(above + i) - here));
+      store(guess + ((here - bend) + all(c.constant)), p_before + i);
     }
   }
 }

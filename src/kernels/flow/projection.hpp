@@ -58,6 +58,7 @@ struct PlaneCorrection {
 };
 
 // A whole vector past the end of a line may be overwritten.
-void correct_plane(const Correction& correction, Index j, const PlaneCorrection& plane, const Spacing& spacing);
+void correct_plane(const Correction& correction, Index j, const PlaneCorrection& plane,
+                   const Spacing& spacing);
 
 }  // namespace millrace::inline kernels

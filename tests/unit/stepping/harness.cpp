@@ -93,6 +93,14 @@ double distance(const Arrays& a, const Arrays& b) {
   return largest;
 }
 
+double largest_cfl_in_y(const Grid& grid, const Arrays& arrays, double dt) {
+  const std::vector<double>& v = arrays.values().at("v");
+  double largest = 0;
+  for (Index n = 0; n < std::ssize(v); ++n)
+    largest = std::max(largest, std::abs(v[n]) * dt / grid.gap(n / (grid.nx * grid.nz)));
+  return largest;
+}
+
 bool same_bits(const Outcome& a, const Outcome& b) {
   const auto hash = [](const Outcome& outcome) {
     std::uint64_t sum = checksum(outcome.scalars, outcome.rows.back().hash());

@@ -54,6 +54,7 @@ Arrays sample(const Grid& grid, const std::function<double(int, double, double, 
 
 // The largest difference in u, v or w.
 double distance(const Arrays& a, const Arrays& b);
+double largest_cfl_in_y(const Grid& grid, const Arrays& arrays, double dt);
 bool same_bits(const Outcome& a, const Outcome& b);
 
 class EachScheme : public testing::TestWithParam<Scheme> {};

@@ -204,7 +204,7 @@ TEST_P(EachScheme, AStepThatGoesWrongIsTakenAgainShorter) {
   plan.sizes.assign(60, 0.8);
   const Outcome whole = simulate(settings, plan);
   for (const Row& row : whole.rows) {
-    EXPECT_LT(row.dt, 0.3);
+    EXPECT_LT(row.cfl, 3.7);
     EXPECT_LT(row.max_divergence, 1e-12);
     EXPECT_NEAR(row.re_tau, 178, 25);
     EXPECT_LT(row.turbulent_energy, 0.015);
@@ -216,12 +216,12 @@ TEST_P(EachScheme, AStepThatGoesWrongIsTakenAgainShorter) {
 }
 
 TEST_P(EachScheme, TheStepDoesNotShrinkWithTheWallNormalGrid) {
-  const auto time_reached = [&](Index ny, double stretch) {
-    Case settings = channel({2, 1, 32, 32, tanh_faces(ny, stretch)}, 1.0 / 2800);
-    settings.initial.kind = StartKind::synthetic;
-    return simulate(settings, {GetParam(), 60}).rows.back().time;
-  };
-  EXPECT_GT(time_reached(1024, 2.5), 0.9 * time_reached(96, 1.5));
+  Case settings = channel({2, 1, 24, 24, tanh_faces(768, 2.5)}, 1.0 / 2800);
+  settings.initial.kind = StartKind::synthetic;
+  Outcome outcome = simulate(settings, {GetParam(), 30});
+  const Row& last = outcome.rows.back();
+  EXPECT_GT(last.dt * last.wall_stress * 2800, 0.5);
+  EXPECT_GT(largest_cfl_in_y(settings.grid, outcome.arrays, last.dt), 3);
 }
 
 TEST_P(EachScheme, ABlowUpNamesItsStepAndCause) {

@@ -41,14 +41,6 @@ Arrays after_reference_steps(const Case& settings, const Outcome& start,
   return arrays;
 }
 
-double largest_cfl_in_y(const Grid& grid, const Arrays& arrays, double dt) {
-  const std::vector<double>& v = arrays.values().at("v");
-  double largest = 0;
-  for (Index n = 0; n < std::ssize(v); ++n)
-    largest = std::max(largest, std::abs(v[n]) * dt / grid.gap(n / (grid.nx * grid.nz)));
-  return largest;
-}
-
 // The cases range from no implicit term at all, to a band and an excess that fill the channel.
 TEST(FusedStep, AgreesWithThePlainReference) {
   std::mt19937 random(3);

@@ -29,15 +29,17 @@ TEST(OneSolve, DyingTurbulenceLeavesNoNoise) {
   EXPECT_LT(energy_after(channel({6, 1, 16, 8, tanh_faces(64, 1.6)}, 1.0 / 900), 4000), 1e-15);
 }
 
-// The band damps the response of v to the pressure in the first cells, so the projection hardly sees
-// an error that zigzags across them. If it lasted, the adaptive step would pump it up and collapse.
+// The band damps the response of v to the pressure in the first cells, so the projection hardly
+// sees an error that zigzags across them. If it lasted, the adaptive step would pump it up and
+// collapse.
 TEST_P(EachScheme, AZigzagOfThePressureInThinWallCellsDiesAway) {
   const Case settings = channel({2.4, 0.6, 16, 8, natural_faces(64)}, 1.0 / 2800);
   Outcome calm = simulate(settings, {GetParam(), 5});
   Outcome disturbed = calm;
   constexpr double kZigzag = 1e-6;
   for (Index j = 0; j < 3; ++j)
-    for (const char* name : {"p", "p_before"}) disturbed.arrays[name](j, 3, 3) += j == 1 ? -kZigzag : kZigzag / 2;
+    for (const char* name : {"p", "p_before"})
+      disturbed.arrays[name](j, 3, 3) += j == 1 ? -kZigzag : kZigzag / 2;
   const auto bend_after = [&](Outcome& start) {
     Outcome end = simulate(settings, {.scheme = GetParam(), .steps = 40, .saved = &start});
     const View p = end.arrays["p"];
@@ -55,12 +57,15 @@ TEST_P(EachScheme, TheProjectionLeavesNoSlipInTheFirstCells) {
   Outcome outcome = simulate(settings, {GetParam(), 100});
   const auto moment = [&](const char* name, Index j, int power) {
     double sum = 0;
-    for (const double value : std::span(outcome.arrays[name].line(j, 0), 40 * 32)) sum += std::pow(value, power);
+    for (const double value : std::span(outcome.arrays[name].line(j, 0), 40 * 32))
+      sum += std::pow(value, power);
     return sum;
   };
   const auto flatness = [&](Index j) { return moment("v", j, 4) / std::pow(moment("v", j, 2), 2); };
   EXPECT_NEAR(flatness(1) / flatness(3), 1, 0.1);
-  const auto slope = [&](Index j) { return moment("w", j, 2) / std::pow(1 + settings.grid.y(j), 2); };
+  const auto slope = [&](Index j) {
+    return moment("w", j, 2) / std::pow(1 + settings.grid.y(j), 2);
+  };
   EXPECT_NEAR(slope(0) / slope(1), 1.02, 0.02);
 }
 
