@@ -39,10 +39,6 @@ struct Row {
   // Equal for rows with the same bits.
   std::uint64_t hash() const;
   bool operator==(const Row&) const = default;
-  // The step and kRowColumns of a single row, without the pointers in `extra`.
-  friend ByteView bytes_of(std::span<const Row> row) {
-    return base::bytes_of(row.first(1)).first(sizeof(Row) - sizeof(Row::extra));
-  }
 };
 
 // The columns that every row has after `step`, in the order in which they are shown.
