@@ -17,7 +17,8 @@ from typing import Any
 
 MILLRACE = os.environ.get("MILLRACE", "build/millrace")
 ENDED = ("finished", "failed", "cancelled")
-TRACED = ("state", "reason", "attempt", "workers", "layout_id", "last_save", "warnings")
+TRACED = ("state", "reason", "attempt", "workers", "layout_id", "last_save", "warnings",
+          "stragglers", "takeovers")
 Arrival = tuple[float, dict[str, float]]
 
 
@@ -49,6 +50,32 @@ def follow(job: str, seconds: float) -> tuple[list[Arrival], list[dict[str, Any]
     return arrivals, statuses
 
 
+def gap_after(step: int, arrivals: list[Arrival]) -> float | None:
+    """The longest wait for any of the rows about that step."""
+    near = [seen for seen, row in arrivals if step - 2 <= row["step"] <= step + 2]
+    return round(max(b - a for a, b in zip(near, near[1:])), 2) if len(near) > 1 else None
+
+
+def saved_rate(statuses: list[dict[str, Any]]) -> float | None:
+    """Simulated time an hour between the first save and the last."""
+    saves = [status["last_save"] for status in statuses if status["last_save"]]
+    if not saves or saves[0] == saves[-1]:
+        return None
+    hours = (saves[-1]["date"] - saves[0]["date"]) / 3600
+    return float(round((saves[-1]["time"] - saves[0]["time"]) / hours, 2))
+
+
+def restarts(statuses: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    return [{key: attempt[key] for key in ("attempt", "date", "from_step", "cause")}
+            for attempt in statuses[-1]["history"][1:]]
+
+
+def typical_breakdown(statuses: list[dict[str, Any]]) -> dict[str, Any] | None:
+    """Of all that were seen, the one with the median step."""
+    seen = [status["step_breakdown"] for status in statuses if status.get("step_breakdown")]
+    return sorted(seen, key=lambda each: each["seconds"])[len(seen) // 2] if seen else None
+
+
 def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str, Any]],
               warm_up: int) -> dict[str, Any]:
     timed = arrivals[warm_up:]
@@ -66,11 +93,16 @@ def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str
         "p99_seconds_between_rows": round(gaps[int(0.99 * (len(gaps) - 1))], 4),
         "longest_seconds_between_rows": [round(gap, 2) for gap in gaps[-3:]],
         "simulated_time_per_hour": round((last["time"] - first["time"]) / hours, 2),
+        "saved_time_per_hour": saved_rate(statuses),
         "dt": last["dt"],
         "max_divergence": max(row["max_divergence"] for _, row in arrivals),
         "saves": [{"step": save["step"], "seconds": round(save["seconds"], 2),
                    "gigabytes": round(save["bytes"] / 1e9, 2)} for save in saves.values() if save],
-        "stragglers": len(statuses[-1]["stragglers"]),
+        "named_slow": sorted({each["node"] for status in statuses for each in status["stragglers"]}),
+        "takeovers": [{**takeover, "rows_stopped_for": gap_after(takeover["step"], arrivals)}
+                      for takeover in statuses[-1].get("takeovers", [])],
+        "restarts": restarts(statuses),
+        "step_breakdown": typical_breakdown(statuses),
     }
 
 
@@ -79,7 +111,7 @@ def write_trace(path: str, arrivals: list[Arrival], statuses: list[dict[str, Any
     events: list[dict[str, Any]] = [{"seen": seen, "row": row} for seen, row in arrivals]
     shown = None
     for status in statuses:
-        gist = {key: status[key] for key in TRACED}
+        gist = {key: status.get(key) for key in TRACED}
         if gist != shown:
             events.append({"seen": status["seen"], "status": gist})
         shown = gist
@@ -96,6 +128,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=3, help="steps left out of the rates")
     parser.add_argument("--keep", action="store_true", help="leave the job on the cluster")
     parser.add_argument("--trace", help="write each row and change of status to this file")
+    parser.add_argument("--logs", help="write what `millrace logs` says at the end to this file")
     options = parser.parse_args()
 
     submitted = time.time()
@@ -105,6 +138,9 @@ def main() -> None:
         arrivals, statuses = follow(job, options.seconds)
         if options.trace:
             write_trace(options.trace, arrivals, statuses)
+        if options.logs:
+            with open(options.logs, "w", encoding="utf-8") as logs:
+                logs.write(millrace("logs", job))
         if len(arrivals) < options.warm_up + 2:
             raise SystemExit(f"too few steps; the job is {statuses[-1]['state']}: "
                              f"{statuses[-1]['reason']}")

@@ -1,15 +1,20 @@
-"""Slows workers of a cluster on this machine, and reports how soon and how far a job recovers.
+"""Strikes one worker of a cluster on this machine, and reports how soon and how far a job recovers.
 
-processor  stops one worker's processes for two thirds of every 10 ms
-network    caps what one worker sends; each has a network namespace, which needs root
-disk       delays each of one worker's syncs, with strace
+processor  stops its processes for two thirds of the time
+network    caps what it sends at 120 Mbit/s
+disk       delays each of its syncs, with strace
+drain      drains it
+crash      kills it
+silence    stops its processes for good
 
-Give each worker a core.
+Each worker has a network namespace, which needs root, and a link of 800 Mbit/s. The first workers
+get a core each, and the spares share them.
 """
 
 import argparse
 import contextlib
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -20,11 +25,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "faults"))
+ROOT = Path(__file__).resolve().parents[2]
+sys.path += [str(ROOT / "tests" / "faults"), str(ROOT / "benchmarks" / "hiccups")]
 import hosts  # noqa: E402
-from network import isolate_this_program, run  # noqa: E402
+from freeze import throttle  # noqa: E402
+from network import isolate_this_program, link_of, run  # noqa: E402
 
-PERIOD_SECONDS = 0.01
 CASE = """
 [grid]
 size = [12.566, 2.0, 6.283]
@@ -36,20 +42,14 @@ re_bulk = 2800
 steps = 10000000
 dt = 0.002
 """
+LINK = link_of(800, "512k")
 
 
 @contextlib.contextmanager
-def slow_processor(node: hosts.Node, speed: float) -> Iterator[None]:
+def slow_processor(node: hosts.Node) -> Iterator[None]:
+    assert node.process
     done = threading.Event()
-
-    def throttle() -> None:
-        while speed < 1 and not done.is_set():
-            node.signal(signal.SIGSTOP)
-            time.sleep(PERIOD_SECONDS * (1 - speed))
-            node.signal(signal.SIGCONT)
-            time.sleep(PERIOD_SECONDS * speed)
-
-    thread = threading.Thread(target=throttle)
+    thread = threading.Thread(target=throttle, args=([-node.process.pid], 1 / 3, 1e9, done))
     thread.start()
     try:
         yield
@@ -69,10 +69,6 @@ def slow_disk(node: hosts.Node) -> Iterator[None]:
             tracer.terminate()
 
 
-def rate(seen: list[tuple[float, int]]) -> float:
-    return (seen[-1][1] - seen[0][1]) / (seen[-1][0] - seen[0][0])
-
-
 class Trial:
     def __init__(self, cluster: hosts.Hosts) -> None:
         self.cluster = cluster
@@ -89,72 +85,84 @@ class Trial:
         case = self.cluster.folder / "case.toml"
         case.write_text(CASE.format(nx=nx))
         self.command("submit", case, "--workers", workers)
-        while self.status()["step"] < 20:
+        while self.status()["saved_step"] == 0:
             time.sleep(1)
 
-    def watch(self, seconds: float, aloud: bool) -> float:
-        """Gives the steps a second in the last 30 s, saves included."""
+    def watch(self, seconds: float) -> float:
+        """Prints each change, and gives the steps a second in the last 15 s, saves included."""
         began, shown = time.monotonic(), ""
         seen: list[tuple[float, int]] = []
-        first_attempt: list[tuple[float, int]] = []
         while (now := time.monotonic() - began) < seconds:
             status = self.status()
             seen.append((now, status["step"]))
-            if status["attempt"] == 1 and not status["reason"]:
-                first_attempt.append(seen[-1])
             slow = " ".join(f"{each['node']} ({each['resource']})" for each in status["stragglers"])
-            line = (f"attempt {status['attempt']}, {status['layout_id']}, "
-                    f"slow: {slow or 'none'}; {status['reason']}")
-            if aloud and line != shown:
-                print(f"{now:4.0f} s  {line}", flush=True)
+            line = (f"{status['state']}, attempt {status['attempt']} on "
+                    f"{' '.join(status['nodes'])}, slow: {slow or 'none'}; {status['reason']}")
+            if line != shown:
+                print(f"{now:5.1f} s  {line}", flush=True)
             shown = line
-            time.sleep(0.25)
-        if aloud and len(first_attempt) > 1:
-            print(f"{rate(first_attempt):.1f} steps a second before any move")
+            time.sleep(0.1)
         rows = [now for (now, step), (_, before) in zip(seen[1:], seen) if step > before]
-        if aloud:
-            print(f"longest gap between rows: {max(b - a for a, b in zip(rows, rows[1:])):.1f} s")
-        return rate([each for each in seen if each[0] > seconds - 30])
+        gaps = (later - earlier for earlier, later in zip([0.0, *rows], rows))
+        print(f"longest gap between rows: {max(gaps, default=seconds):.1f} s")
+        (first_at, first), (last_at, last) = next(e for e in seen if e[0] > seconds - 15), seen[-1]
+        return (last - first) / (last_at - first_at)
 
-    def slow_down(self, fault: str, stack: contextlib.ExitStack) -> None:
-        members = [node for node in self.cluster.workers if node.name in self.status()["nodes"]]
-        print("slowing", members[1].name)
+    def strike(self, fault: str, node: hosts.Node, stack: contextlib.ExitStack) -> None:
+        print(f"{fault}: {node.name}")
         if fault == "processor":
-            stack.enter_context(slow_processor(members[1], 1 / 3))
+            stack.enter_context(slow_processor(node))
         elif fault == "disk":
-            stack.enter_context(slow_disk(members[1]))
+            stack.enter_context(slow_disk(node))
+        elif fault == "network":
+            self.cluster.set_links([node], link_of(120))
+            stack.callback(self.cluster.set_links, [node], LINK)
+        elif fault == "drain":
+            self.command("drain", node.name)
         else:
-            limit = "tbf rate 120mbit burst 128k latency 100ms"
-            run(*members[1].enter, "tc", *f"qdisc add dev eth0 root {limit}".split())
+            node.signal(signal.SIGKILL if fault == "crash" else signal.SIGSTOP)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("fault", choices=["processor", "network", "disk"])
+    parser.add_argument("fault",
+                        choices=["processor", "network", "disk", "drain", "crash", "silence"])
     parser.add_argument("--millrace", type=Path, default=Path("build/millrace"))
-    parser.add_argument("--workers", type=int, default=6)
-    parser.add_argument("--spares", type=int, default=0)
-    parser.add_argument("--seconds", type=float, default=180)
+    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--spares", type=int, default=1)
+    parser.add_argument("--nx", type=int, default=384, help="cells in x; 128 a worker give 176 MB")
+    parser.add_argument("--seconds", type=float, default=40)
+    parser.add_argument("--healed", type=float, default=0, help="seconds to watch after the fault")
     options = parser.parse_args()
-    isolated = options.fault == "network"
-    if isolated:
-        isolate_this_program()
+    isolate_this_program()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that it cleans up
 
     count = options.workers + options.spares
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
-        cluster = hosts.Hosts(options.millrace.resolve(), folder, count, count, isolated,
-                              slow_links=False)
+        cluster = hosts.Hosts(options.millrace.resolve(), folder, count, count, isolated=True)
+        for node in cluster.nodes:
+            run("umount", node.data)  # its own disk is too small
+        cluster.set_links(cluster.workers, LINK)
+        cores = sorted(os.sched_getaffinity(0))
+        for place, node in enumerate(cluster.workers):
+            node.enter += ("taskset", "-c", str(cores[place % len(cores)]))
         stack.callback(cluster.kill, cluster.nodes)
         cluster.start(cluster.nodes)
         trial = Trial(cluster)
-        trial.submit(128 if isolated else 512, options.workers)
-        clean = trial.watch(30, aloud=False)
+        trial.submit(options.nx, options.workers)
+        clean = trial.watch(15)
         print(f"{clean:.1f} steps a second while sound")
-        trial.slow_down(options.fault, stack)
-        print(f"{trial.watch(options.seconds, aloud=True) / clean:.2f} of that in the last 30 s")
+        victim = next(node for node in cluster.workers if node.name == trial.status()["nodes"][1])
+        with contextlib.ExitStack() as fault:
+            trial.strike(options.fault, victim, fault)
+            print(f"{trial.watch(options.seconds) / clean:.2f} of that in the last 15 s")
+        if options.healed:
+            print(f"{trial.watch(options.healed) / clean:.2f} of it once the fault had ended")
+        for log in sorted(folder.glob("logs/worker-*")):
+            lines = (line for line in log.open() if "took over" in line or "stepping from" in line)
+            print(*(f"{log.stem}: {line}" for line in lines), sep="", end="")
 
 
 if __name__ == "__main__":

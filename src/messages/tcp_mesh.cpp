@@ -65,6 +65,8 @@ class Links::Exchange {
   const Lines& joined() const { return joined_; }
 
   void join(Mesh& mesh, Index epoch, const std::map<Rank, Seat>& peers) {
+    leave(present_);
+    present_ = &mesh;
     run([&] {
       for (const auto& [peer, seat] : peers) {
         if (peer == rank()) continue;
@@ -81,7 +83,9 @@ class Links::Exchange {
     });
   }
 
-  void leave() {
+  void leave(const Mesh* mesh) {
+    if (mesh != present_) return;
+    present_ = nullptr;
     run([&] {
       for (const auto& [key, line] : std::exchange(joined_, {})) line->leave();
       drop_unused_lines();
@@ -161,6 +165,7 @@ class Links::Exchange {
   asio::posix::stream_descriptor passage_;  // a guest's
   std::map<Rank, Descriptor> guests_;
   std::map<std::pair<SeatId, Lane>, std::shared_ptr<Line>> lines_;
+  const Mesh* present_ = nullptr;
   Lines joined_;
   Index ticks_ = 0;
   bool stopped_ = false;
@@ -174,7 +179,7 @@ class TcpMesh final : public Mesh {
       : Mesh(exchange->rank(), exchange->pool()), exchange_(std::move(exchange)) {
     exchange_->join(*this, epoch, peers);
   }
-  ~TcpMesh() override { exchange_->leave(); }
+  ~TcpMesh() override { exchange_->leave(this); }
 
   void prepare(Rank peer, Tag tag) override {
     if (peer != rank()) line_for(peer, tag).want();

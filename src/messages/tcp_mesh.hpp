@@ -43,7 +43,7 @@ class Links {
         MeshPort port);
 
   // Returns at once. `epoch` tells this mesh from the job's others, and `peers` are by the ranks
-  // that the mesh knows them by. The last mesh must have been destroyed.
+  // that the mesh knows them by. The last mesh may outlive this call, but only to be destroyed.
   std::unique_ptr<Mesh> join(Index epoch, const std::map<Rank, Seat>& peers);
   // Whether every connection that the mesh has asked for is open, though its peer may not yet have
   // joined.

@@ -4,6 +4,7 @@
 
 #include "analysis/perturbed.hpp"
 #include "analysis/regrid.hpp"
+#include "base/json.hpp"
 #include "case/snapshot_times.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
@@ -16,45 +17,75 @@ namespace {
 constexpr Index kMostUnloggedRows = 100'000;
 constexpr Seconds kRetryWriteAfter{1};
 
+// Gives every rank the `bytes` of rank 0. For a few, and not during steps.
+Bytes broadcast(Team& team, const Bytes& bytes) {
+  const auto from_first = [&](std::vector<double> values) {
+    if (team.rank() != Rank(0)) std::ranges::fill(values, 0);
+    Reduction largest(team, Reduction::Over::job, Reduction::To::all, 0, std::ssize(values));
+    largest.start(values);
+    largest.finish(values);
+    return values;
+  };
+  std::vector<double> values(bytes.begin(), bytes.end());
+  values.resize(static_cast<std::size_t>(from_first({static_cast<double>(bytes.size())})[0]));
+  values = from_first(values);
+  return {values.begin(), values.end()};
+}
+
 }  // namespace
 
-Run::Run(const SolverLaunch& launch, Team& team, WorkerLine& worker)
+Run::Run(const SolverLaunch& launch, Index takeovers, Team& team, WorkerLine& worker)
     : launch_(launch),
       settings_(launch.assignment.settings),
+      takeovers_(takeovers),
       team_(team),
       worker_(worker),
       simulation_(settings_, team),
       observers_(settings_, team),
       verdict_(team, Reduction::Over::job, Reduction::To::all, 0, 1) {}
 
-void Run::to_the_end() {
-  begin();
-  try {
-    step_until_last_save();
-  } catch (const BlowUp&) {
-    collect_rows();
-    throw;
-  }
-}
-
-void Run::step_until_last_save() {
+std::optional<Takeover> Run::step_on() try {
   // The row before a break is of the lost flow, so a job never ends with it.
-  if (at_end() && !launch_.assignment.gap) return save({.last = true, .finished = true});
+  if (at_end() && !launch_.assignment.gap) {
+    save({.last = true, .finished = true});
+    return std::nullopt;
+  }
   for (bool last = false; !last;) {
     const Signal signal = step();
     report_progress();
 
     last = at_end() || signal == Signal::stop;
+    if (signal == Signal::takeover && !last) return agree_on_takeover();
     const bool snapshot = pass_snapshot_times();
     const bool required = last || snapshot || observers_.needs_save();
     const bool wanted = required || signal == Signal::save || at_periodic_save();
     if (wanted && agree_to_save(required))
       save({.snapshot = snapshot, .last = last, .finished = at_end()});
   }
+  return std::nullopt;
+} catch (const BlowUp&) {
+  collect_rows();
+  throw;
+}
+
+RankState Run::pause() try {
+  RankState state = announce_save({.snapshot = pass_snapshot_times(), .takeover = true});
+  collect_rows();
+  worker_.send();
+  barrier(team_);
+  return state;
+} catch (const BlowUp&) {
+  collect_rows();
+  throw;
+}
+
+Interval Run::set_aside(const Takeover& takeover, const RankState& state) {
+  return {takeover, state.notice.header, write(state), *schedule_};
 }
 
 Run::Signal Run::step() {
   const Signal sent = leads() ? choose_signal() : Signal::none;
+  const Profile::Phase phase(team_.profile, "other");
   meter_->begin_step();
   const auto received = static_cast<Signal>(simulation_.advance(static_cast<int>(sent)));
   observers_.observe(simulation_.flow());
@@ -65,6 +96,12 @@ Run::Signal Run::step() {
 Run::Signal Run::choose_signal() {
   const Directive directive = worker_.directive();
   if (directive.save_and_stop) return Signal::stop;
+  // Its save would otherwise have to wait, with no steps, for the one in flight.
+  if (directive.takeover && directive.takeover->number > takeovers_ &&
+      schedule_->settled(directive)) {
+    signalled_ = *directive.takeover;
+    return Signal::takeover;
+  }
   return schedule_->take_request(directive, monotonic_seconds()) ? Signal::save : Signal::none;
 }
 
@@ -89,10 +126,7 @@ void Run::collect_rows() {
 void Run::begin() {
   const Assignment& assignment = launch_.assignment;
   if (const std::optional<Manifest>& save = assignment.save) {
-    read_beginning(*save, [&](ArraySource& arrays) {
-      simulation_.restore(save->header.scalars.at("simulation"), arrays);
-      observers_.restore(save->header.scalars.at("observers"), arrays);
-    });
+    read_beginning(*save, [&](ArraySource& arrays) { restore(save->header, arrays); });
   } else if (const std::optional<Manifest>& start = assignment.start) {
     read_beginning(*start, [&](ArraySource& arrays) {
       const auto on_this_grid = regridded(start->header.field, arrays, settings_);
@@ -102,22 +136,58 @@ void Run::begin() {
   } else {
     simulation_.start();
   }
-  if (assignment.save && simulation_.flow().step > Step(0)) passed_time_ = simulation_.flow().time;
   if (assignment.gap)
     bridge(simulation_, *assignment.gap, [&] {
       status().step = simulation_.flow().step;
       if (worker_.due()) worker_.send();
     });
+  start_stepping({});
+  make_schedule(assignment.shown > first_step_ || assignment.gap);
+}
+
+void Run::resume(Interval& interval) {
+  WrittenShard own = interval.shards.front();
+  own.record.placement.owner = launch_.node;
+  read_beginning({own.dataset, interval.header, {own.record}},
+                 [&](ArraySource& arrays) { restore(interval.header, arrays); });
+  schedule_.emplace(interval.schedule);
+  start_stepping(std::move(interval.shards));
+}
+
+RankState Run::restore_handed(const SaveNotice& notice, HandedState& handed) {
+  restore(notice.header, handed);
+  return handed.whole(simulation_.state().arrays);
+}
+
+void Run::succeed(const RankState& state) {
+  status().step = state.notice.step;
+  make_schedule(false);
+  schedule_->on_save(state.notice.step, monotonic_seconds());
+  if (leads()) worker_.pending().notice = state.notice;
+  start_stepping(write(state));
+}
+
+void Run::restore(const DatasetHeader& header, ArraySource& arrays) {
+  simulation_.restore(header.scalars.at("simulation"), arrays);
+  observers_.restore(header.scalars.at("observers"), arrays);
+  if (simulation_.flow().step > Step(0)) passed_time_ = simulation_.flow().time;
+}
+
+void Run::start_stepping(std::vector<WrittenShard> shards) {
   // No rank claims to be stepping while another is still reading.
   barrier(team_);
-
   first_step_ = simulation_.flow().step;
-  schedule_.emplace(settings_.checkpoint, simulation_.flow().u.box.size(),
-                    assignment.shown > first_step_ || assignment.gap, monotonic_seconds());
-  meter_.emplace(team_.mesh);
+  meter_.emplace(team_);
   status().phase = SolverPhase::stepping;
   status().step = first_step_;
+  status().first_step = first_step_;
+  worker_.pending().shards = std::move(shards);
   worker_.send();
+}
+
+void Run::make_schedule(bool rolled_back) {
+  schedule_.emplace(settings_.checkpoint, simulation_.flow().u.box.size(), rolled_back,
+                    monotonic_seconds());
 }
 
 void Run::read_beginning(const Manifest& manifest, const std::function<void(ArraySource&)>& use) {
@@ -163,7 +233,18 @@ bool Run::agree_to_save(bool required) {
   return go_ahead[0] != 0;
 }
 
+Takeover Run::agree_on_takeover() {
+  agree_to_save(true);
+  return decode<Takeover>(broadcast(team_, encode(signalled_)));
+}
+
 void Run::save(SaveNotice notice) {
+  const Profile::Phase phase(team_.profile, "saving");
+  worker_.pending().shards = write(announce_save(std::move(notice)));
+  worker_.send();
+}
+
+RankState Run::announce_save(SaveNotice notice) {
   const Flow flow = simulation_.flow();
   schedule_->on_save(flow.step, monotonic_seconds());
   simulation_.settle();
@@ -184,27 +265,34 @@ void Run::save(SaveNotice notice) {
     worker_.pending().notice = notice;
     worker_.send();
   }
+  return {notice, state.arrays, observed.records};
+}
 
-  write(DatasetKind::save, state.arrays, notice.required());
-  if (notice.records) write(DatasetKind::records, observed.records, true);
+std::vector<WrittenShard> Run::write(const RankState& state) {
+  std::vector<WrittenShard> shards;
+  if (auto shard = write(DatasetKind::save, state.arrays, state.notice.required()))
+    shards.push_back(std::move(*shard));
+  if (state.notice.records) shards.push_back(*write(DatasetKind::records, state.records, true));
+  return shards;
 }
 
 // The leader abandons a save whose shard is missing. A required one is tried until it is written.
-void Run::write(DatasetKind kind, std::span<const NamedArray> arrays, bool required) {
+std::optional<WrittenShard> Run::write(DatasetKind kind, std::span<const NamedArray> arrays,
+                                       bool required) {
   const AttemptId& attempt = launch_.assignment.id;
   const DatasetId dataset{attempt.job, attempt.attempt, status().step, kind};
   for (;;) {
     try {
-      worker_.pending().shards.push_back(
-          {dataset, write_shard(launch_.storage_folder, {dataset, team_.rank()}, arrays)});
+      ShardRecord record = write_shard(launch_.storage_folder, {dataset, team_.rank()}, arrays);
       status().save_error.clear();
       status().save_error_step = {};
+      return WrittenShard{dataset, std::move(record)};
     } catch (const std::runtime_error& error) {
       status().save_error = error.what();
       status().save_error_step = dataset.step;
     }
     worker_.send();
-    if (status().save_error.empty() || !required) return;
+    if (!required) return std::nullopt;
     worker_.sleep_for(kRetryWriteAfter);
   }
 }

@@ -4,6 +4,7 @@
 #include "base/json.hpp"
 #include "messages/gather.hpp"
 #include "messages/reduction.hpp"
+#include "solver/phase_meter.hpp"
 
 namespace millrace::inline solver {
 namespace {
@@ -11,14 +12,7 @@ namespace {
 // Turns what a rank has used since its construction into means.
 class CostMeter {
  public:
-  explicit CostMeter(Team& team) : team_(team) {
-    team.profile.reset();
-    team.mesh.take_seconds_sending();
-    team.mesh.after_waits([this](double seconds) { waits_[team_.profile.current()] += seconds; });
-  }
-  CostMeter(const CostMeter&) = delete;
-  CostMeter& operator=(const CostMeter&) = delete;
-  ~CostMeter() { team_.mesh.after_waits({}); }
+  explicit CostMeter(Team& team) : team_(team) { team.mesh.take_seconds_sending(); }
 
   RankCost per_step(double steps, Index points) const {
     const Traffic after = team_.mesh.traffic();
@@ -39,9 +33,10 @@ class CostMeter {
                   .peers = after.peers,
                   .peak_memory_bytes = peak_memory_bytes(),
                   .peak_buffer_bytes = after.peak_buffer_bytes};
-    for (const Profile::Total& total : team_.profile.totals())
-      if (total.seconds > 0) cost.phases.emplace_back(total.phase, total.seconds / steps);
-    for (const auto& [phase, seconds] : waits_) cost.waits.emplace(phase, seconds / steps);
+    for (const auto& [phase, working, waiting] : phases_.per_step(steps)) {
+      cost.phases.emplace_back(phase, working + waiting);
+      if (waiting > 0) cost.waits.emplace(phase, waiting);
+    }
     return cost;
   }
 
@@ -50,7 +45,7 @@ class CostMeter {
   Traffic before_ = team_.mesh.traffic();
   Packets packets_before_ = team_.mesh.packets();
   Usage used_before_ = Usage::so_far();
-  std::map<std::string_view, double> waits_;
+  PhaseMeter phases_{team_};
 };
 
 }  // namespace

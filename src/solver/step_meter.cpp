@@ -15,9 +15,10 @@ constexpr std::size_t kMostDurations = 1024;
 
 }  // namespace
 
-StepMeter::StepMeter(Mesh& mesh) : mesh_(mesh), idle_before_(idle_seconds_of_sole_core()) {
+StepMeter::StepMeter(Team& team)
+    : mesh_(team.mesh), phases_(team), idle_before_(idle_seconds_of_sole_core()) {
   durations_.reserve(kMostDurations);
-  mesh.take_seconds_sending();
+  mesh_.take_seconds_sending();
 }
 
 void StepMeter::begin_step() {
@@ -44,7 +45,9 @@ void StepMeter::report(SolverStatus& status) {
   const double spare =
       idle && idle_before_ ? std::min(window_.waiting, *idle - *idle_before_) : window_.waiting;
   status.busy_seconds_per_step = (window_.seconds - spare) / steps;
+  status.phases = {phases_.per_step(steps)};
   if (!full) return;
+  phases_.reset();
   status.send_seconds_per_step = mesh_.take_seconds_sending() / steps;
   had_full_window_ = true;
   idle_before_ = idle;

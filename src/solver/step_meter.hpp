@@ -4,15 +4,15 @@
 #include <vector>
 
 #include "cluster/protocol/attempt.hpp"
-#include "messages/mesh.hpp"
+#include "solver/phase_meter.hpp"
 
 namespace millrace::inline solver {
 
 class StepMeter {
  public:
-  explicit StepMeter(Mesh& mesh);
+  explicit StepMeter(Team& team);
 
-  // Whatever happens between steps, such as a save, is not counted.
+  // Whatever happens between steps, such as a save, is counted only as a phase.
   void begin_step();
   void end_step();
 
@@ -27,6 +27,7 @@ class StepMeter {
   };
 
   Mesh& mesh_;
+  PhaseMeter phases_;
   std::optional<double> idle_before_;  // the window
   double began_ = 0;
   double waiting_before_ = 0;

@@ -13,23 +13,35 @@ constexpr double kStatusEverySeconds = 0.5;
 
 WorkerLine::WorkerLine(Descriptor socket) : link_(network_.adopt(std::move(socket))) {
   link_->start({.on_frame = [this](const Bytes& frame) { on_frame(frame); },
-                .on_close = [this](const std::string& /*why*/) { hung_up_.request_stop(); }});
+                .on_close =
+                    [this](const std::string& /*why*/) {
+                      const std::lock_guard lock(mutex_);
+                      has_hung_up_ = true;
+                      ended_.request_stop();
+                      changed_.notify_all();
+                    }});
 }
 
 void WorkerLine::on_frame(const Bytes& frame) {
+  const Json order = parse_cbor(frame);
   const std::lock_guard lock(mutex_);
-  if (launch_) {
-    directive_ = decode<Directive>(frame);
-  } else {
-    launch_ = decode<SolverLaunch>(frame);
-  }
+  const bool is_launch = order.contains("assignment");
+  if (is_launch) launch_ = order.get<SolverLaunch>();
+  directive_ = is_launch ? Directive{} : order.get<Directive>();
+  if (is_launch || directive_.is_over) ended_.request_stop();
   changed_.notify_all();
 }
 
-SolverLaunch WorkerLine::await_launch() {
+std::optional<SolverLaunch> WorkerLine::await_launch() {
   std::unique_lock lock(mutex_);
-  if (!changed_.wait(lock, hung_up(), [&] { return launch_.has_value(); })) require_worker();
-  return std::move(*launch_);
+  changed_.wait(lock, [&] { return has_hung_up_ || (launch_ && !directive_.is_over); });
+  if (has_hung_up_) return std::nullopt;
+  ended_ = {};
+  std::optional<SolverLaunch> launch = std::exchange(launch_, std::nullopt);
+  lock.unlock();
+  pending_ = {.attempt = launch->assignment.id.attempt};
+  send();
+  return launch;
 }
 
 Directive WorkerLine::directive() const {
@@ -41,12 +53,12 @@ void WorkerLine::await_directive(const std::function<bool(const Directive&)>& sa
   if (satisfies(directive())) return;
   send();
   std::unique_lock lock(mutex_);
-  if (!changed_.wait(lock, hung_up(), [&] { return satisfies(directive_); })) require_worker();
+  if (!changed_.wait(lock, ended(), [&] { return satisfies(directive_); })) require_worker();
 }
 
 void WorkerLine::sleep_for(Seconds delay) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, hung_up(), delay, [] { return false; });
+  changed_.wait_for(lock, ended(), delay, [] { return false; });
   require_worker();
 }
 
@@ -63,13 +75,13 @@ void WorkerLine::send() {
   pending_.notice.reset();
 }
 
-void WorkerLine::await_hang_up() {
+void WorkerLine::await_end() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, hung_up(), [] { return false; });
+  changed_.wait(lock, ended(), [] { return false; });
 }
 
 void WorkerLine::require_worker() const {
-  if (hung_up_.stop_requested()) throw LinkError("the worker has gone");
+  if (ended_.stop_requested()) throw LinkError("its worker has ended it");
 }
 
 }  // namespace millrace::inline solver

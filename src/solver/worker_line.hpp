@@ -11,12 +11,13 @@
 
 namespace millrace::inline solver {
 
-// For the stepping thread. Its waits throw LinkError if the worker hangs up.
+// For the stepping thread. Its waits throw LinkError if the worker ends the attempt.
 class WorkerLine {
  public:
   explicit WorkerLine(Descriptor socket);
 
-  SolverLaunch await_launch();
+  // The next attempt; nothing once the worker has hung up.
+  std::optional<SolverLaunch> await_launch();
   Directive directive() const;
   // Sends what is pending before it waits, since the leader may need that to go on.
   void await_directive(const std::function<bool(const Directive&)>& satisfies);
@@ -28,8 +29,8 @@ class WorkerLine {
   bool due() const;
   void send();
 
-  std::stop_token hung_up() const { return hung_up_.get_token(); }
-  void await_hang_up();
+  std::stop_token ended() const { return ended_.get_token(); }
+  void await_end();
 
  private:
   void on_frame(const Bytes& frame);
@@ -42,7 +43,8 @@ class WorkerLine {
   std::condition_variable_any changed_;
   std::optional<SolverLaunch> launch_;
   Directive directive_;
-  std::stop_source hung_up_;
+  bool has_hung_up_ = false;
+  std::stop_source ended_;  // the present attempt; only the stepping thread replaces it
 
   Network network_{ClusterKey{}};
   std::shared_ptr<Link> link_;

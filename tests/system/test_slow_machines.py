@@ -21,12 +21,13 @@ def test_a_slow_worker_is_named_and_a_spare_takes_its_rank(start_cluster, case):
     thread = threading.Thread(target=throttle)
     thread.start()
     try:
-        after = cluster.wait_for(job, lambda status: status["attempt"] > 1, timeout=300)
+        after = cluster.wait_for(job, lambda status: status["takeovers"], timeout=300)
     finally:
         done.set()
         thread.join()
-    assert f"replacing {slow['name']}" in after["history"][1]["cause"]
+    assert f"replacing {slow['name']}" in after["takeovers"][0]["cause"]
     assert slow["name"] not in after["nodes"] and after["layout_id"] == before["layout_id"]
+    assert after["attempt"] == 1
     listed = cluster.nodes(name=slow["name"])[0]
     assert listed["slow"] == "processor" and listed["speed"] < 0.5
     cluster.wait_for(job, lambda status: status["step"] > after["step"])

@@ -93,6 +93,10 @@ TextTable status_table(const Json& status) {
         {"parent", fmt::format("job {}, step {}", member(parent, "job"), member(parent, "step"))});
   if (const std::vector<Index> steps = status.at("snapshots"); !steps.empty())
     table.push_back({"snapshots", fmt::format("at steps {}", fmt::join(steps, ", "))});
+  if (const auto spares = status.value("spares", Json::array()); !spares.empty())
+    table.push_back({"spares", std::to_string(spares.size())});
+  if (const Json breakdown = status.value("step_breakdown", Json()); breakdown.is_object())
+    table.push_back({"its pace", member(breakdown, "verdict")});
   for (const Json& straggler : status.at("stragglers"))
     table.push_back({"slow machine", straggler_text(straggler)});
   for (const Json& warning : status.at("warnings")) table.push_back({"warning", warning});

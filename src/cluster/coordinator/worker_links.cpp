@@ -33,8 +33,8 @@ struct WorkerLinks::Line {
   std::optional<Index> term;
   NodeName worker;
   Address storage;
-  bool replaced = false;  // by a newer link from the same worker
-  std::optional<AttemptId> assigned;
+  bool replaced = false;                                // by a newer link from the same worker
+  std::optional<std::pair<AttemptId, Index>> assigned;  // and Duty::joined
   Index counted_in = -1;
 };
 
@@ -143,10 +143,10 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
   Line& line = *found->second;
   if (!orders.duty)
     line.assigned.reset();
-  else if (line.assigned == orders.duty->id)
+  else if (line.assigned == std::pair(orders.duty->id, orders.duty->joined))
     orders.duty->assignment.reset();
   else if (orders.duty->assignment)
-    line.assigned = orders.duty->id;
+    line.assigned = {orders.duty->id, orders.duty->joined};
   const std::shared_ptr<Link> link = line.link;
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();

@@ -35,6 +35,7 @@ struct Worker {
   std::optional<AttemptId> running;  // as it last reported
   bool idle = false;                 // has reported no solver since it was last claimed
   bool leaving = false;
+  JobId takeover_in;  // the last job in which it was to give or take a rank
   JobId reserved_for;
   double reserved_until = kLongAgo;
 
@@ -43,7 +44,9 @@ struct Worker {
   double unfit_until = kLongAgo;  // to be given fragments
   std::string note;               // the last thing that went wrong with it
 
-  Index speed_samples = 4;  // that WorkerRecord::speed rests on; a few, if it was stored
+  double sound_pace = 0;              // as in its heartbeats
+  std::optional<double> sound_since;  // though it is marked as slow
+  Index speed_samples = 4;            // that WorkerRecord::speed rests on; a few, if it was stored
 
   std::vector<DatasetId> inventory;  // sorted
   std::vector<DatasetId> unlisted;   // the part of it that has no manifest
@@ -100,6 +103,10 @@ struct LiveAttempt {
   std::vector<SolverStatus> statuses;  // by rank
   std::optional<double> trouble_since;
 
+  std::map<Rank, SolverStatus> successors;  // of the planned takeover
+  double successor_changed_at = 0;
+  std::vector<NodeName> spares;  // that the queue holds for it
+
   Index placed_as_of = -1;  // Cluster::storage_changes
   bool patched = false;     // the placements are not those that a fresh choice would give
   std::map<Step, PendingSave> saves;
@@ -142,6 +149,9 @@ struct Job {
   Log log;
   std::optional<LiveAttempt> run;     // while next.progress.live
   std::vector<Placement> placements;  // of each rank's new shards
+
+  std::vector<Event> events;
+  double events_due = std::numeric_limits<double>::infinity();  // to be stored
 
   double stopped_at = kLongAgo;
   double retry_at = kLongAgo;

@@ -5,12 +5,14 @@
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/failures.hpp"
 #include "cluster/leader/jobs/queue.hpp"
 #include "cluster/leader/jobs/requests.hpp"
 #include "cluster/leader/jobs/usage.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/machines/takeover.hpp"
 #include "cluster/leader/orders.hpp"
 #include "cluster/leader/store.hpp"
 #include "cluster/leader/views.hpp"
@@ -29,7 +31,10 @@ constexpr Index kMostAssignments = 500;
 
 void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
   Job* const job = job_of(cluster, worker);
-  if (job == nullptr || report.id != worker.claim->id || !worker.claim->has(report.rank)) return;
+  if (job == nullptr) return take_successor_report(cluster, worker, report);
+  if (report.id != worker.claim->id || !worker.claim->has(report.rank) ||
+      report.joined != job->members()[report.rank.value].joined)
+    return;
   if (report.status.damage.size() != job->run->statuses[report.rank.value].damage.size())
     take_damage(cluster, report.status.damage);
   if (report.rank == Rank(0) && report.status.seconds_per_step > 0)
@@ -77,6 +82,8 @@ struct Leader::State {
     for (auto& [id, job] : cluster.jobs)
       if (job.run && job.next.attempt->machines() == std::ssize(job.members()))
         measure_speeds(cluster, job);
+    for (auto& [id, job] : cluster.jobs)
+      if (job.events_due <= cluster.now) cluster.touch(id);
     expire_uploads(cluster);
     forget_dead_workers(cluster);
     if (cluster.now >= cluster.roster_due) cluster.touch(Singleton::roster);
@@ -159,10 +166,12 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   if (std::exchange(worker.leaving, heartbeat.leaving) != heartbeat.leaving)
     cluster.reschedule = true;
   worker.running = heartbeat.attempt ? std::optional(heartbeat.attempt->id) : std::nullopt;
-  const bool idle = !worker.claim && !worker.running;
+  const bool idle = !worker.claim && !worker.running && !is_in_takeover(cluster, worker);
   if (idle && !worker.idle) cluster.reschedule = true;
   worker.idle = idle;
 
+  worker.sound_pace = heartbeat.sound_pace;
+  if (heartbeat.pace) take_pace(cluster, worker, *heartbeat.pace);
   if (heartbeat.attempt) take_report(cluster, worker, *heartbeat.attempt);
   for (const AttemptReport& report : heartbeat.guests) take_report(cluster, worker, report);
   if (heartbeat.term == cluster.term)
@@ -210,6 +219,7 @@ void Leader::on_tick(double now) {
     lose_member(cluster, *worker, worker->note);
   update_storage(cluster);
   for (auto& [id, job] : cluster.jobs) {
+    if (job.run) watch_takeover(cluster, job);
     if (job.run) watch_attempt(cluster, job);
     if (job.run) watch_saves(cluster, job);
     if (job.run) place_saves(cluster, job);
@@ -259,6 +269,11 @@ std::optional<Json> Leader::status(const JobId& id) const {
 std::optional<Json> Leader::position(const JobId& id) const {
   const Job* const job = state_->shown(id);
   return job ? std::optional(position_view(*job)) : std::nullopt;
+}
+
+std::optional<Json> Leader::logs(const JobId& id) const {
+  const Job* const job = state_->shown(id);
+  return job ? std::optional(logs_view(*job)) : std::nullopt;
 }
 
 Json Leader::queue() const { return queue_view(state_->cluster); }

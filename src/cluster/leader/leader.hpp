@@ -99,6 +99,7 @@ class Leader {
   // Views of durable state, as the HTTP API gives them.
   std::optional<Json> status(const JobId& job) const;
   std::optional<Json> position(const JobId& job) const;  // only state, step and saved_step
+  std::optional<Json> logs(const JobId& job) const;
   Json queue() const;
   Json workers() const;
   Json usage() const;

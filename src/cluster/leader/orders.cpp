@@ -3,6 +3,8 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/machines/takeover.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -20,29 +22,37 @@ Box cells_around(const Grid& from, const Grid& to, const Box& block) {
   return cells;
 }
 
-// Nothing once the records have moved on, for every rank must be given the same beginning.
-std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job, Rank rank) {
+// Without its beginning.
+Assignment bare_assignment(const Job& job, Rank rank) {
   const JobRecord& record = *job.durable;
   const AttemptRecord& attempt = *record.attempt;
-  if (record.progress.saved() != attempt.from || record.spec->revision != attempt.revision)
-    return std::nullopt;
   Assignment assignment{.id = {job.id, record.progress.attempt},
                         .rank = rank,
                         .settings = record.spec->settings,
                         .layout = attempt.layout,
-                        .gap = record.progress.gap(),
                         .shown = attempt.replay_to};
   for (const Rank peer : attempt.layout.reachable(rank))
     assignment.peers[peer] = attempt.members[peer.value].mesh;
 
   // The end may have been moved to before the last row shown, which still needs its save.
   TimeSettings& time = assignment.settings.time;
-  if (attempt.replay_to > attempt.from &&
+  if (attempt.replay_to > record.progress.saved() &&
       time.reached(attempt.replay_to, job.log.at(attempt.replay_to).time)) {
     time.steps = attempt.replay_to;
     time.end_time.reset();
   }
+  return assignment;
+}
 
+// Nothing once the records have moved on, for every rank must be given the same beginning.
+std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job, Rank rank) {
+  const JobRecord& record = *job.durable;
+  const AttemptRecord& attempt = *record.attempt;
+  if (record.progress.saved() != attempt.from || record.spec->revision != attempt.revision ||
+      attempt.takeovers > 0)
+    return std::nullopt;
+  Assignment assignment = bare_assignment(job, rank);
+  assignment.gap = record.progress.gap();
   if (const std::optional<DatasetId>& id = beginning(record)) {
     const Dataset* const dataset = find(cluster.datasets, *id);
     if (dataset == nullptr) return std::nullopt;
@@ -59,34 +69,96 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
   return assignment;
 }
 
-std::optional<Duty> duty_for(const Cluster& cluster, const Worker& worker, Rank rank) {
-  const Claim& claim = *worker.claim;
-  const Job& job = cluster.jobs.at(claim.id.job);
+Takeover takeover_of(const AttemptRecord& attempt) {
+  Takeover takeover{attempt.takeovers};
+  for (const auto& [rank, successor] : attempt.takeover->successors)
+    takeover.successors[rank] = successor.mesh;
+  return takeover;
+}
+
+std::optional<Assignment> successors_assignment(const Job& job, Rank rank) {
+  const AttemptRecord& attempt = *job.durable->attempt;
+  if (job.durable->spec->revision != attempt.revision) return std::nullopt;
+  Assignment assignment = bare_assignment(job, rank);
+  assignment.joined = attempt.takeovers;
+  assignment.predecessor = attempt.members[rank.value].mesh;
+  for (const auto& [peer, address] : takeover_of(attempt).successors)
+    if (assignment.peers.contains(peer)) assignment.peers[peer] = address;
+  return assignment;
+}
+
+Duty bare_duty(const Cluster& cluster, const Job& job, const Worker& worker, Rank rank) {
   const JobRecord& record = *job.durable;
   const Progress& progress = record.progress;
-  if (!progress.live || progress.attempt != claim.id.attempt ||
-      record.attempt->members[rank.value].boot_id != worker.info().boot_id)
-    return std::nullopt;
-
-  Duty duty{.id = claim.id,
+  Duty duty{.id = {job.id, progress.attempt},
             .directive = {.logged = computed(record, job.log.durable()),
                           .saved = progress.saved(),
                           .abandoned = progress.abandoned,
                           .save_and_stop = is_due_to_stop(record)}};
-  if (worker.running != claim.id) duty.assignment = assignment_for(cluster, job, rank);
-  duty.placement = job.placements[rank.value];
-  add_addresses(cluster, duty.placement, duty.directory);
+  if (rank == Rank(0) && record.attempt->takeover && record.attempt->takeover->ordered)
+    duty.directive.takeover = takeover_of(*record.attempt);
+  if (job.placements[rank.value].owner == worker.name()) {
+    duty.placement = job.placements[rank.value];
+    add_addresses(cluster, duty.placement, duty.directory);
+  }
   return duty;
+}
+
+std::optional<Duty> members_duty(const Cluster& cluster, const Job& job, const Worker& worker,
+                                 Rank rank) {
+  const Member& member = job.durable->attempt->members[rank.value];
+  if (member.name != worker.name() || member.boot_id != worker.info().boot_id) return std::nullopt;
+  Duty duty = bare_duty(cluster, job, worker, rank);
+  duty.joined = member.joined;
+  if (worker.running != duty.id) duty.assignment = assignment_for(cluster, job, rank);
+  return duty;
+}
+
+std::optional<Duty> claimed_duty(const Cluster& cluster, const Worker& worker, Rank rank) {
+  const Job& job = cluster.jobs.at(worker.claim->id.job);
+  const Progress& progress = job.durable->progress;
+  if (!progress.live || progress.attempt != worker.claim->id.attempt) return std::nullopt;
+  return members_duty(cluster, job, worker, rank);
+}
+
+// For a successor, and for its predecessor until the change is durable.
+std::optional<Duty> duty_in_takeover(const Cluster& cluster, const Worker& worker) {
+  if (!is_in_takeover(cluster, worker)) return std::nullopt;
+  const Job& job = cluster.jobs.at(worker.takeover_in);
+  const JobRecord& record = *job.durable;
+  if (!record.progress.live || !record.attempt->takeover) return std::nullopt;
+  if (const std::optional<Rank> rank = rank_promised(record, worker)) {
+    Duty duty = bare_duty(cluster, job, worker, *rank);
+    duty.joined = record.attempt->takeovers;
+    if (worker.running != duty.id) duty.assignment = successors_assignment(job, *rank);
+    return duty;
+  }
+  for (const auto& [rank, successor] : record.attempt->takeover->successors)
+    if (auto duty = members_duty(cluster, job, worker, rank)) return duty;
+  return std::nullopt;
+}
+
+// Whether the job that it last worked for is about to start again.
+bool is_about_to_restart(const Cluster& cluster, const Worker& worker) {
+  if (!worker.claim && worker.reserved_until <= cluster.now) return false;
+  const Job* const job =
+      find(cluster.jobs, worker.claim ? worker.claim->id.job : worker.reserved_for);
+  return job != nullptr && (job->progress().state == JobState::running ||
+                            job->progress().state == JobState::recovering);
 }
 
 }  // namespace
 
 Orders orders_for(const Cluster& cluster, const Worker& worker) {
   Orders orders{.term = cluster.term, .dead = dead_on(cluster, worker)};
-  if (worker.claim) orders.duty = duty_for(cluster, worker, worker.claim->rank);
+  if (worker.claim) orders.duty = claimed_duty(cluster, worker, worker.claim->rank);
   if (orders.duty)
     for (const Rank guest : worker.claim->guests)
-      orders.guests.push_back(*duty_for(cluster, worker, guest));
+      orders.guests.push_back(*claimed_duty(cluster, worker, guest));
+  else
+    orders.duty = duty_in_takeover(cluster, worker);
+  orders.keeps_solver = !orders.duty && is_about_to_restart(cluster, worker);
+  orders.measures_speed = may_have_recovered(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
   return orders;
 }

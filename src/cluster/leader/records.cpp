@@ -11,11 +11,14 @@ MILLRACE_JSON(JobSpec, user, request_id, request_sum, file_name, case_text, sett
               fewest, start, submitted, revision, left_over, after)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
-MILLRACE_JSON(Member, name, boot_id, mesh)
+MILLRACE_JSON(Member, name, boot_id, mesh, joined)
+MILLRACE_JSON(PlannedTakeover, successors, cause, ordered)
+MILLRACE_JSON(TakeoverSummary, attempt, date, step, came, went, cause)
+MILLRACE_JSON(Event, date, step, kind, text)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(AttemptRecord, began, layout, members, arithmetic, revision, from, replay_to,
-              overtook, lineages, history, shown_by)
+              overtook, lineages, history, takeovers, takeover, past_takeovers, shown_by)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -92,6 +95,7 @@ MILLRACE_STORED(DatasetRecord);
 MILLRACE_STORED(Ledger);
 MILLRACE_STORED(Mark);
 MILLRACE_STORED(std::vector<Mark>);
+MILLRACE_STORED(std::vector<Event>);
 MILLRACE_STORED(std::vector<WorkerRecord>);
 
 }  // namespace millrace::leader

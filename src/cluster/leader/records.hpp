@@ -51,6 +51,22 @@ struct Member {
   NodeName name;
   std::string boot_id;
   Address mesh;
+  Index joined = 0;  // the takeover that brought it in, if one did
+};
+
+struct PlannedTakeover {
+  std::map<Rank, Member> successors;
+  std::string cause;
+  bool ordered = false;
+};
+
+struct TakeoverSummary {
+  Attempt attempt;
+  double date = 0;
+  Step step;
+  std::set<NodeName> came;
+  std::set<NodeName> went;
+  std::string cause;
 };
 
 // A stretch of the log that one layout and one build computed.
@@ -84,6 +100,9 @@ struct AttemptRecord {
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
+  Index takeovers = 0;             // planned so far; the number of the latest
+  std::optional<PlannedTakeover> takeover;
+  std::vector<TakeoverSummary> past_takeovers;  // of every attempt
 
   Index machines() const { return history.back().workers; }
 };
@@ -129,6 +148,13 @@ struct Progress {
   // The next attempt's first row follows this one.
   Step resumes_after() const { return gap() ? breaks.back().step : saved(); }
   bool operator==(const Progress&) const = default;
+};
+
+struct Event {
+  double date = 0;
+  Step step;  // the job's last row then
+  std::string kind;
+  std::string text;
 };
 
 // The large parts are shared between copies, and stored again only when they are replaced.
@@ -183,11 +209,13 @@ inline constexpr std::string_view kRosterKey = "roster";
 inline constexpr std::string_view kProgressPrefix = "job/";
 inline constexpr std::string_view kSpecPrefix = "spec/";
 inline constexpr std::string_view kAttemptPrefix = "attempt/";
+inline constexpr std::string_view kEventsPrefix = "events/";
 inline constexpr std::string_view kDatasetPrefix = "dataset/";
 
 std::string dataset_key(const DatasetId& id);
 
-// For Progress, JobSpec, AttemptRecord, DatasetRecord, Ledger and a vector of WorkerRecords.
+// For Progress, JobSpec, AttemptRecord, DatasetRecord, Ledger and vectors of WorkerRecords and
+// Events.
 template <class T>
 Bytes pack(const T& record);
 // Throws if it is damaged, or a newer millrace wrote it.
@@ -197,6 +225,8 @@ T unpack(ByteView bytes);
 bool is_sound(ByteView bytes);
 
 MILLRACE_HAS_JSON(JobState);
+MILLRACE_HAS_JSON(Event);
+MILLRACE_HAS_JSON(TakeoverSummary);
 MILLRACE_HAS_JSON(Lineage);
 MILLRACE_HAS_JSON(AttemptSummary);
 

@@ -3,13 +3,14 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
 namespace {
 
 constexpr std::size_t kMostEntries = 40 - Timeline::kEntries;
-constexpr std::size_t kMostEntriesOfOneJob = 6;  // progress, spec, attempt, two manifests, rows
+constexpr std::size_t kMostEntriesOfOneJob = 7;  // its four records, two manifests, and rows
 constexpr Index kMostValues = 55'000;            // in rows
 
 std::string key(std::string_view prefix, const JobId& job) { return std::string(prefix) + job; }
@@ -26,6 +27,8 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, Byte
   job.next = {load_file<JobSpec>(stored, key(kSpecPrefix, id)),
               load_file<AttemptRecord>(stored, key(kAttemptPrefix, id)),
               unpack<Progress>(progress)};
+  if (const auto events = load_file<std::vector<Event>>(stored, key(kEventsPrefix, id)))
+    job.events = *events;
   const std::vector<Row>* rows = find(stored.unsaved_rows, id);
   job.log = Log(job.progress().saved_row, rows ? std::span(*rows) : std::span<const Row>());
 
@@ -133,6 +136,10 @@ bool Writer::write(const JobId& id, Batch& batch) {
 
   if (after.spec != before.spec) batch.files[key(kSpecPrefix, id)] = pack(*after.spec);
   if (after.attempt != before.attempt) batch.files[key(kAttemptPrefix, id)] = pack(*after.attempt);
+  if (job->events_due <= cluster_.now) {
+    batch.files[key(kEventsPrefix, id)] = pack(job->events);
+    job->events_due = std::numeric_limits<double>::infinity();
+  }
   if (after.progress != before.progress)
     batch.records[key(kProgressPrefix, id)] = pack(after.progress);
   if (after.progress.save != before.progress.save) change.saved = after.progress.saved();
@@ -143,6 +150,7 @@ bool Writer::write(const JobId& id, Batch& batch) {
   effects_.emplace_back([this, job, before, after, logged] {
     job->durable = after;
     job->log.on_durable(logged, after.progress.saved());
+    tell_changes(cluster_, *job, before);
     on_durable(cluster_, *job, before);
     commit_ready_save(cluster_, *job);
   });
@@ -154,6 +162,7 @@ void Writer::erase(Job& job, Batch& batch) {
   batch.records[key(kProgressPrefix, job.id)] = std::nullopt;
   batch.files[key(kSpecPrefix, job.id)] = std::nullopt;
   batch.files[key(kAttemptPrefix, job.id)] = std::nullopt;
+  batch.files[key(kEventsPrefix, job.id)] = std::nullopt;
   batch.logs.push_back({.job = job.id, .erase = true});
   effects_.emplace_back([this, id = job.id] {
     const JobSpec& spec = cluster_.jobs.at(id).spec();

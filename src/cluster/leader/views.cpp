@@ -3,8 +3,10 @@
 #include "base/json.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/machines/breakdown.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/machines/takeover.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -171,10 +173,10 @@ std::string_view state_of(const Cluster& cluster, const Worker& worker) {
     const bool has_data =
         std::any_of(cluster.datasets.begin(), cluster.datasets.end(),
                     [&](const auto& entry) { return entry.second.nodes.contains(worker.name()); });
-    return worker.claim || has_data ? "draining" : "drained";
+    return worker.claim || is_in_takeover(cluster, worker) || has_data ? "draining" : "drained";
   }
   if (!is_responsive(cluster, worker)) return "suspect";
-  return shown_claim(cluster, worker) ? "busy" : "idle";
+  return shown_claim(cluster, worker) || is_in_takeover(cluster, worker) ? "busy" : "idle";
 }
 
 }  // namespace
@@ -193,6 +195,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["case"] = spec->case_text;
   view["warnings"] = warnings_of(cluster, job);
   view["history"] = attempt ? Json(attempt->history) : Json::array();
+  view["takeovers"] = attempt ? Json(attempt->past_takeovers) : Json::array();
   view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
   view["breaks"] = progress.breaks;
   view["departed_step"] = progress.departed;
@@ -202,6 +205,8 @@ Json status_view(const Cluster& cluster, const Job& job) {
   Json& nodes = view["nodes"] = Json::array();
   if (progress.live)
     for (const Member& member : attempt->members) nodes.push_back(member.name);
+  view["spares"] = job.run ? job.run->spares : std::vector<NodeName>();
+  view["step_breakdown"] = breakdown_view(job);
   Json& snapshots = view["snapshots"] = Json::array();
   for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))
     snapshots.push_back(id.step);

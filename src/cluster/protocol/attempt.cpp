@@ -6,17 +6,20 @@ namespace millrace::inline protocol {
 
 MILLRACE_JSON(AttemptId, job, attempt)
 MILLRACE_JSON(Break, saved_step, saved_time, step, time)
-MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, gap, shown)
-MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop)
+MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, gap, shown,
+              joined, predecessor)
+MILLRACE_JSON(Takeover, number, successors)
+MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop, takeover, is_over)
 MILLRACE_JSON(WrittenShard, dataset, record)
-MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished)
+MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished, takeover)
 MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
                    {SolverPhase::stepping, "stepping"}, {SolverPhase::done, "done"},
                    {SolverPhase::blown_up, "blown_up"}, {SolverPhase::unreadable, "unreadable"},
                    {SolverPhase::broken, "broken"}, {SolverPhase::crashed, "crashed"})
 MILLRACE_JSON(SolverStatus, phase, reason, suspect, step, seconds_per_step, busy_seconds_per_step,
-              send_seconds_per_step, save_error, save_error_step, damage)
-MILLRACE_JSON(SolverUpdate, status, rows, shards, notice)
-MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, is_guest, guests)
+              send_seconds_per_step, save_error, save_error_step, damage, is_ready, first_step,
+              phases)
+MILLRACE_JSON(SolverUpdate, status, rows, shards, notice, attempt)
+MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, is_guest, guests, mesh)
 
 }  // namespace millrace::inline protocol

@@ -8,6 +8,7 @@
 
 #include "case/case.hpp"
 #include "case/row.hpp"
+#include "cluster/protocol/phase_times.hpp"
 #include "saving/dataset.hpp"
 
 namespace millrace::inline protocol {
@@ -41,6 +42,15 @@ struct Assignment {
   Directory directory;            // of the nodes that those name
   std::optional<Break> gap;       // between that beginning and its first row
   Step shown;                     // the rows up to here are in the log already
+  // A successor joins a running attempt, at this takeover, and begins from its predecessor's state.
+  Index joined = 0;
+  std::optional<Address> predecessor;
+};
+
+// Spares that are ready to take over ranks of a running attempt.
+struct Takeover {
+  Index number = 0;                    // from 1 in each attempt
+  std::map<Rank, Address> successors;  // their mesh addresses
 };
 
 // The leader's present wishes for an attempt. Only rank 0 acts on them.
@@ -49,6 +59,8 @@ struct Directive {
   Step saved;      // the latest committed save
   Step abandoned;  // the latest save of this attempt that will never commit
   bool save_and_stop = false;
+  std::optional<Takeover> takeover;
+  bool is_over = false;  // the worker's own word, which every rank acts on
 };
 
 // A shard that the solver has written.
@@ -65,9 +77,10 @@ struct SaveNotice {
   bool snapshot = false;                 // keep it for good
   bool last = false;                     // the attempt ends with this save
   bool finished = false;                 // the job has reached its end
+  bool takeover = false;                 // the ranks go on from their shards
 
   // If it cannot commit, the attempt must end; any other save can be abandoned for a later one.
-  bool required() const { return snapshot || last || records.has_value(); }
+  bool required() const { return snapshot || last || takeover || records.has_value(); }
 };
 
 enum class SolverPhase {
@@ -85,11 +98,14 @@ struct SolverStatus {
   std::string reason;
   std::optional<Rank> suspect;  // when broken
   Step step;
+  bool is_ready = false;           // a successor has set itself up, and has its connections
+  std::optional<Step> first_step;  // since its beginning or the last takeover, once it steps
   // Over the last few seconds, or 0 before the first steps.
   double seconds_per_step = 0;       // the median
   double busy_seconds_per_step = 0;  // without waiting for other ranks
   double send_seconds_per_step = 0;  // for which its messages were held up leaving the machine
-  std::string save_error;            // why it could not write its latest shard
+  PhaseTimes phases;
+  std::string save_error;  // why it could not write its latest shard
   Step save_error_step;
   std::vector<Damage> damage;  // met while restoring
 };
@@ -100,13 +116,14 @@ struct SolverUpdate {
   std::vector<Row> rows;  // new since the last update, recomputed ones included; rank 0 only
   std::vector<WrittenShard> shards;
   std::optional<SaveNotice> notice;  // rank 0 only
+  Attempt attempt;
 };
 
 // A worker runs `millrace solver` with its end of a socket pair as descriptor 3, and the listening
 // mesh socket as 4. It sends this as the first frame, then Directives, and gets SolverUpdates. The
-// solver stays until it is killed, so that its links outlive its peers' need of them.
-// A guest's descriptor 4 is its passage from the solver that listens, which has the other ends as
-// 5, 6 and so on.
+// solver stays until it is killed, so that its links outlive its peers' need of them. It may be
+// sent another launch, for the same rank of a later attempt. A guest's descriptor 4 is its passage
+// from the solver that listens, which has the other ends as 5, 6 and so on.
 struct SolverLaunch {
   Assignment assignment;
   NodeName node;
@@ -115,11 +132,13 @@ struct SolverLaunch {
   int threads = 1;
   bool is_guest = false;
   std::vector<Rank> guests;
+  Address mesh;  // its own
 };
 
 MILLRACE_HAS_JSON(AttemptId);
 MILLRACE_HAS_JSON(Break);
 MILLRACE_HAS_JSON(Assignment);
+MILLRACE_HAS_JSON(Takeover);
 MILLRACE_HAS_JSON(Directive);
 MILLRACE_HAS_JSON(SaveNotice);
 MILLRACE_HAS_JSON(SolverStatus);

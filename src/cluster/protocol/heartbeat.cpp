@@ -5,14 +5,14 @@
 namespace millrace::inline protocol {
 
 MILLRACE_JSON(WorkerInfo, name, rack, boot_id, disk_id, storage, mesh, pid, data_dir, build,
-              fingerprint, threads, memory_bytes, disk_bytes, takes_guests)
-MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards)
+              fingerprint, threads, memory_bytes, disk_bytes, takes_guests, takes_over)
+MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards, joined)
 MILLRACE_JSON(Repair, id, task)
 MILLRACE_JSON(RepairReport, id, result)
 MILLRACE_JSON(Heartbeat, info, term, free_disk_bytes, leaving, attempt, guests, repairs, inventory,
-              testimony)
-MILLRACE_JSON(Duty, id, assignment, directive, placement, directory)
-MILLRACE_JSON(Orders, term, duty, repairs, dead, mark, guests)
+              testimony, sound_pace, pace)
+MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined)
+MILLRACE_JSON(Orders, term, duty, repairs, dead, mark, guests, keeps_solver, measures_speed)
 MILLRACE_JSON(CoordinatorReply, orders, refusal, ages)
 
 }  // namespace millrace::inline protocol

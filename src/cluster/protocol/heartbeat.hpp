@@ -29,6 +29,7 @@ struct WorkerInfo {
   Index memory_bytes = 0;
   Index disk_bytes = 0;
   bool takes_guests = false;  // can run further ranks of its attempt
+  bool takes_over = false;    // can give or take a rank of a running attempt
   bool operator==(const WorkerInfo&) const = default;
 };
 
@@ -43,6 +44,7 @@ struct AttemptReport {
   // shard is reported with its error while the worker tries again.
   std::vector<SaveNotice> notices;
   std::vector<ProtectResult> shards;
+  Index joined = 0;  // as in its Assignment
 };
 
 struct Repair {
@@ -63,6 +65,9 @@ struct Heartbeat {
   bool leaving = false;  // has been told to end, and stays only for its job to save
   std::optional<AttemptReport> attempt;
   std::vector<AttemptReport> guests;
+  double sound_pace = 0;  // at a fixed task, when it started, for each second of processor time
+  std::optional<double>
+      pace;  // at the same by the clock, if it has just been asked to measure that
   std::vector<RepairReport> repairs;  // finished, and still in the last Orders
   // On a new link, when it has changed, and every half minute.
   std::optional<std::vector<DatasetId>> inventory;
@@ -75,6 +80,7 @@ struct Duty {
   Directive directive;
   Placement placement;  // for this rank's new shards; a change applies to those in flight too
   Directory directory;  // of its holders
+  Index joined = 0;     // as in its Assignment
 };
 
 // The answer to each heartbeat, and sent unasked when it changes. A worker ignores Orders from an
@@ -86,6 +92,8 @@ struct Orders {
   std::vector<DatasetId> dead;  // from its inventory; durably marked as never to commit again
   Mark mark;                    // of the records that these rest on
   std::vector<Duty> guests;     // its further ranks in the same attempt
+  bool keeps_solver = false;    // with no duty: its job is about to start again
+  bool measures_speed = false;  // it was found slow, and may have recovered
 };
 
 // A coordinator's frame to a worker.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Index kRowsPerHeartbeat = 2000;
 constexpr double kRetrySeconds = 1;
+// A parked solver that takes longer to answer may be stuck, and a new process takes its place.
+constexpr double kWakingSeconds = 3;
 // A solver that says nothing for this long is waiting, perhaps for the save itself.
 constexpr double kIdleAfterSteps = 4;
 constexpr double kIdleAfterSeconds = 1;
@@ -26,18 +28,30 @@ bool is_running(SolverPhase phase) {
 
 }  // namespace
 
-AttemptRun::AttemptRun(const SolverLaunch& launch, std::vector<int> mesh, const WorkerParts& parts)
+AttemptRun::AttemptRun(const SolverLaunch& launch, std::vector<int> mesh, const WorkerParts& parts,
+                       std::unique_ptr<SolverChild> parked)
     : parts_(parts),
       id_(launch.assignment.id),
       rank_(launch.assignment.rank),
+      joined_(launch.assignment.joined),
+      mesh_(std::move(mesh)),
       shard_bytes_(guess_shard_bytes(launch.assignment)),
-      paths_(parts.network) {
-  spdlog::info("starting rank {} of job {}, attempt {}", rank_, id_.job, id_.attempt);
+      paths_(parts.network),
+      solver_(std::move(parked)) {
+  spdlog::info("starting rank {} of job {}, attempt {}{}", rank_, id_.job, id_.attempt,
+               solver_ ? ", in the same process" : "");
   parts_.has_news = true;
   parts_.keeper.make_way_for(foreground());
+  if (solver_) unanswered_ = launch;
+  wake_by_ = started_at_ + kWakingSeconds;
+  if (launch.assignment.predecessor) parts_.keeper.expect_shard(shard_bytes_);
+  start_solver(launch);
+}
+
+void AttemptRun::start_solver(const SolverLaunch& launch) {
   try {
-    solver_.emplace(launch, std::move(mesh), parts.network, parts.inbox,
-                    [this](const SolverUpdate& update) { on_update(update); });
+    if (!solver_) solver_ = std::make_unique<SolverChild>(mesh_, parts_.network, parts_.inbox);
+    solver_->launch(launch, [this](const SolverUpdate& update) { on_update(update); });
   } catch (const std::exception& error) {
     on_update({.status = {.phase = SolverPhase::crashed, .reason = error.what()}});
   }
@@ -46,6 +60,13 @@ AttemptRun::AttemptRun(const SolverLaunch& launch, std::vector<int> mesh, const 
 AttemptRun::~AttemptRun() {
   parts_.keeper.make_way_for({});
   parts_.keeper.expect_shard(0);
+}
+
+std::unique_ptr<SolverChild> AttemptRun::park() {
+  if (!solver_ || status_.phase == SolverPhase::crashed || status_.phase == SolverPhase::blown_up)
+    return nullptr;
+  solver_->park();
+  return std::move(solver_);
 }
 
 void AttemptRun::obey(const Duty& duty) {
@@ -66,6 +87,12 @@ void AttemptRun::obey(const Duty& duty) {
 }
 
 void AttemptRun::tend() {
+  if (unanswered_ && monotonic_seconds() > wake_by_) {
+    spdlog::warn("the solver of the last attempt does not answer, so a new one starts");
+    solver_.reset();
+    start_solver(*std::exchange(unanswered_, std::nullopt));
+    if (solver_) solver_->direct(directive_);
+  }
   retry_failures();
   parts_.keeper.make_way_for(foreground());
   if (status_.phase == SolverPhase::stepping && shard_bytes_ > kLargestLightShard)
@@ -96,7 +123,8 @@ AttemptReport AttemptRun::report() const {
                        .rank = rank_,
                        .seconds = monotonic_seconds() - started_at_,
                        .status = status_,
-                       .notices = notices_};
+                       .notices = notices_,
+                       .joined = joined_};
   const Index rows = std::min(std::ssize(rows_), kRowsPerHeartbeat);
   report.rows.assign(rows_.begin(), rows_.begin() + rows);
   // News of a blow-up must not overtake the rows that lead up to it.
@@ -109,9 +137,14 @@ AttemptReport AttemptRun::report() const {
 }
 
 void AttemptRun::on_update(const SolverUpdate& update) {
+  if (unanswered_ && !solver_->has_answered()) {
+    wake_by_ = 0;  // the parked process has died
+    return;
+  }
+  unanswered_.reset();
   const SolverStatus& next = update.status;
-  if (next.phase != status_.phase || next.save_error_step != status_.save_error_step ||
-      !update.rows.empty() || update.notice)
+  if (next.phase != status_.phase || next.is_ready != status_.is_ready ||
+      next.save_error_step != status_.save_error_step || !update.rows.empty() || update.notice)
     parts_.has_news = true;
   time_steps(update);
   if (status_.phase == SolverPhase::starting && next.phase == SolverPhase::stepping) {
@@ -147,6 +180,7 @@ void AttemptRun::time_steps(const SolverUpdate& update) {
 
 void AttemptRun::protect(const DatasetId& dataset, Shard& shard) {
   if (!shard.result) shard.result = std::make_shared<std::optional<ProtectResult>>();
+  if (placement_.owner.empty()) return;  // a successor is told only once it is a member
   shard.record.placement = placement_;
   shard.in_flight = true;
   const auto record = [this, wanted = std::weak_ptr(shard.result)](const ProtectResult& result) {

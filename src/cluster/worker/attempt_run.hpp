@@ -23,12 +23,18 @@ struct WorkerParts {
 
 class AttemptRun {
  public:
-  AttemptRun(const SolverLaunch& launch, std::vector<int> mesh, const WorkerParts& parts);
+  // `parked` is the solver of an earlier attempt, if there is one that suits.
+  AttemptRun(const SolverLaunch& launch, std::vector<int> mesh, const WorkerParts& parts,
+             std::unique_ptr<SolverChild> parked = nullptr);
   AttemptRun(const AttemptRun&) = delete;
   AttemptRun& operator=(const AttemptRun&) = delete;
   ~AttemptRun();
 
   const AttemptId& id() const { return id_; }
+
+  bool serves(const Duty& duty) const { return duty.id == id_ && duty.joined == joined_; }
+  // Ends the attempt. Gives its solver, if that is sound enough to serve another.
+  std::unique_ptr<SolverChild> park();
 
   void obey(const Duty& duty);
   // Does what the passing of time calls for. To be called a few times a second.
@@ -47,6 +53,7 @@ class AttemptRun {
     double longest_step = 0;
   };
 
+  void start_solver(const SolverLaunch& launch);
   void on_update(const SolverUpdate& update);
   void time_steps(const SolverUpdate& update);
   void retry_failures();
@@ -57,6 +64,10 @@ class AttemptRun {
   WorkerParts parts_;
   AttemptId id_;
   Rank rank_;
+  Index joined_;
+  std::vector<int> mesh_;
+  std::optional<SolverLaunch> unanswered_;  // by a parked solver
+  double wake_by_ = 0;
   Index shard_bytes_;  // a guess, until one is written
   double started_at_ = monotonic_seconds();
   Directive directive_;
@@ -69,7 +80,7 @@ class AttemptRun {
   std::vector<SaveNotice> notices_;
   std::map<DatasetId, Shard> shards_;
   HolderPaths paths_;
-  std::optional<SolverChild> solver_;
+  std::unique_ptr<SolverChild> solver_;
 };
 
 }  // namespace millrace::inline worker

@@ -8,9 +8,7 @@
 
 namespace millrace::inline worker {
 
-SolverChild::SolverChild(const SolverLaunch& launch, std::vector<int> mesh, Network& network,
-                         Inbox& inbox, std::function<void(const SolverUpdate&)> on_update)
-    : on_update_(std::make_shared<decltype(on_update)>(std::move(on_update))) {
+SolverChild::SolverChild(std::vector<int> mesh, Network& network, Inbox& inbox) {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
     fail_errno("cannot make a socket pair");
@@ -26,9 +24,9 @@ SolverChild::SolverChild(const SolverLaunch& launch, std::vector<int> mesh, Netw
   const std::weak_ptr alive = on_update_;
   link_ = network.adopt(std::move(ours));
   link_->start({.on_frame =
-                    [&inbox, alive](const Bytes& frame) {
-                      inbox.post([alive, update = decode<SolverUpdate>(frame)] {
-                        if (const auto handler = alive.lock()) (*handler)(update);
+                    [this, &inbox, alive](const Bytes& frame) {
+                      inbox.post([this, alive, update = decode<SolverUpdate>(frame)] {
+                        if (!alive.expired()) on_frame(update);
                       });
                     },
                 .on_close =
@@ -37,10 +35,31 @@ SolverChild::SolverChild(const SolverLaunch& launch, std::vector<int> mesh, Netw
                         if (!alive.expired()) on_closed();
                       });
                     }});
-  link_->send(encode(launch));
 }
 
 SolverChild::~SolverChild() { link_->close(); }
+
+void SolverChild::launch(const SolverLaunch& launch, OnUpdate on_update) {
+  *on_update_ = std::move(on_update);
+  id_ = launch.assignment.id;
+  rank_ = launch.assignment.rank;
+  layout_ = launch.assignment.layout;
+  is_alone_ = !launch.is_guest && launch.guests.empty();
+  has_answered_ = false;
+  last_directive_.clear();
+  link_->send(encode(launch));
+}
+
+void SolverChild::park() {
+  *on_update_ = nullptr;
+  direct({.is_over = true});
+}
+
+bool SolverChild::suits(const SolverLaunch& next) const {
+  const Assignment& wanted = next.assignment;
+  return !has_ended_ && is_alone_ && next.guests.empty() && wanted.id.job == id_.job &&
+         wanted.id.attempt > id_.attempt && wanted.rank == rank_ && wanted.layout == layout_;
+}
 
 void SolverChild::direct(const Directive& directive) {
   Bytes frame = encode(directive);
@@ -49,14 +68,21 @@ void SolverChild::direct(const Directive& directive) {
   link_->send(std::move(frame));
 }
 
+void SolverChild::on_frame(const SolverUpdate& update) {
+  if (update.attempt != id_.attempt || !*on_update_) return;
+  has_answered_ = true;
+  (*on_update_)(update);
+}
+
 void SolverChild::on_closed() {
+  has_ended_ = true;
   const int status = process_->end();
   SolverUpdate update;
   update.status.phase = SolverPhase::crashed;
   update.status.reason = status == 128 + SIGKILL ? "the solver was killed, or ran out of memory"
                          : status > 128 ? fmt::format("the solver died of signal {}", status - 128)
                                         : fmt::format("the solver ended with status {}", status);
-  (*on_update_)(update);
+  if (*on_update_) (*on_update_)(update);
 }
 
 }  // namespace millrace::inline worker

@@ -14,6 +14,7 @@
 #include "base/stop_signals.hpp"
 #include "cluster/worker/attempt_run.hpp"
 #include "cluster/worker/leader_line.hpp"
+#include "cluster/worker/speed_probe.hpp"
 #include "messages/shared_port.hpp"
 
 namespace millrace::inline worker {
@@ -65,7 +66,8 @@ class Worker {
               .fingerprint = options.fingerprint,
               .threads = options.threads,
               .memory_bytes = available_memory(),
-              .takes_guests = true},
+              .takes_guests = true,
+              .takes_over = true},
         keeper_(options.name, storage_, std::move(storage_listener), key_),
         witness_(options.data / "testimony.json", key_),
         network_(key_),
@@ -95,6 +97,8 @@ class Worker {
       inventory_due_ = 0;
     }
     follow(orders.duty, orders.guests);
+    if (!orders.keeps_solver && !orders.duty) parked_.reset();
+    if (orders.measures_speed) probe_.start_if_due();
     if (!orders.dead.empty())
       witness_.when_durable([this, dead = orders.dead] {
         for (const DatasetId& dataset : dead) keeper_.remove(dataset);
@@ -104,7 +108,8 @@ class Worker {
   }
 
   void follow(const std::optional<Duty>& duty, const std::vector<Duty>& guests) {
-    if (!ranks_.empty() && (!duty || duty->id != ranks_.front().id())) {
+    if (!ranks_.empty() && (!duty || !ranks_.front().serves(*duty))) {
+      parked_ = ranks_.front().park();
       ranks_.clear();
       has_news_ = true;
     }
@@ -121,17 +126,25 @@ class Worker {
     const WorkerParts parts{inbox_, network_, keeper_, has_news_};
     SolverLaunch launch{own, info_.name, storage_, key_.secret,
                         static_cast<int>(ceil_div(info_.threads, 1 + std::ssize(guests)))};
+    launch.mesh = info_.mesh;
+    for (const Duty& guest : guests) launch.guests.push_back(guest.assignment.value().rank);
+    if (parked_ && !parked_->suits(launch)) parked_.reset();
     std::vector<Descriptor> passages;
     std::vector<int> mesh{mesh_listener_.get()};
     for (const Duty& guest : guests) {
       auto [near_end, far_end] = make_passage();
-      ranks_.emplace_back(SolverLaunch{guest.assignment.value(), launch.node, launch.storage_folder,
-                                       launch.key, launch.threads, true},
+      ranks_.emplace_back(SolverLaunch{guest.assignment.value(),
+                                       launch.node,
+                                       launch.storage_folder,
+                                       launch.key,
+                                       launch.threads,
+                                       true,
+                                       {},
+                                       launch.mesh},
                           std::vector{far_end.get()}, parts);
-      launch.guests.push_back(guest.assignment->rank);
       mesh.push_back(passages.emplace_back(std::move(near_end)).get());
     }
-    ranks_.emplace_front(launch, mesh, parts);
+    ranks_.emplace_front(launch, mesh, parts, std::move(parked_));
   }
 
   void follow(Index term, const std::vector<Repair>& repairs) {
@@ -156,6 +169,8 @@ class Worker {
                    .term = line_.term(),
                    .free_disk_bytes = keeper_.free_bytes(),
                    .leaving = leaving_since_.has_value()};
+    beat.sound_pace = probe_.sound_pace();
+    beat.pace = probe_.take_pace();
     for (const AttemptRun& rank : ranks_) {
       if (beat.attempt)
         beat.guests.push_back(rank.report());
@@ -186,7 +201,9 @@ class Worker {
   Witness witness_;
   Network network_;
   LeaderLine line_;
-  std::list<AttemptRun> ranks_;  // its own, then its guests
+  std::list<AttemptRun> ranks_;          // its own, then its guests
+  std::unique_ptr<SolverChild> parked_;  // of the last attempt, for the next
+  SpeedProbe probe_;
   std::optional<double> leaving_since_;
   Repairs repairs_;
   std::vector<DatasetId> inventory_;  // as last sent

@@ -53,6 +53,7 @@ Machine& Machines::add(const std::string& rack) {
                   .memory_bytes = 4 * kGibibyte,
                   .disk_bytes = 16 * kGibibyte,
                   .takes_guests = true};
+  machine.info.takes_over = true;
   wipe(machine);
   start(machine);
   return machine;
@@ -149,6 +150,7 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
 
 void Machines::launch(Machine& machine, const Duty& duty) {
   const Assignment& assignment = *duty.assignment;
+  if (assignment.predecessor) return join(machine, duty);
   std::shared_ptr<Team>& team = teams_[duty.id];
   const std::uint64_t layout = hash_of(assignment.layout, machine.info.build);
   Field field;
@@ -182,10 +184,57 @@ void Machines::launch(Machine& machine, const Duty& duty) {
         set_phase(solver, SolverPhase::unreadable, "too few copies");
 }
 
+void Machines::join(Machine& machine, const Duty& duty) {
+  const Assignment& assignment = *duty.assignment;
+  const std::shared_ptr<Team>& team = teams_.at(duty.id);
+  require(team->layout == hash_of(assignment.layout, machine.info.build) &&
+              team->assignment->settings.time == assignment.settings.time,
+          "a successor in job {} was given another task", duty.id.job);
+  Solver& solver = machine.solvers.emplace_back(Solver{
+      &machine, team, {.id = duty.id, .rank = assignment.rank, .joined = assignment.joined}, duty});
+  solver.report.status.is_ready = machine.isolated_until <= now_;
+  team->successors.push_back(&solver);
+  machine.has_news = true;
+  if (machine.crashes_solvers) set_phase(solver, SolverPhase::crashed, "signal 11");
+  if (!solver.report.status.is_ready) set_phase(solver, SolverPhase::broken, "no peer answers");
+}
+
+// Returns whether the ranks can step again.
+bool Machines::hand_over(Team& team, double seconds) {
+  std::vector<Solver*> ranks = team.ranks;
+  for (const auto& [rank, address] : team.handover->successors) {
+    const auto found = std::ranges::find_if(team.successors, [&](const Solver* solver) {
+      return solver->report.joined == team.handover->number && solver->report.rank == rank &&
+             solver->machine->info.mesh == address &&
+             solver->report.status.phase == SolverPhase::starting &&
+             reaches(*team.ranks[rank.value]->machine, *solver->machine);
+    });
+    if (found == team.successors.end()) {
+      if (now_ > team.handover_ends + kMeshTimeoutSeconds)
+        set_phase(*team.ranks[rank.value], SolverPhase::broken, "lost its successor");
+      return false;
+    }
+    ranks[rank.value] = *found;
+  }
+  if (now_ + seconds / 2 < team.handover_ends) return false;
+  if (ranks[0] != team.ranks[0]) ranks[0]->report.notices.push_back(team.handover_notice);
+  team.ranks = ranks;
+  team.takeovers = std::exchange(team.handover, std::nullopt)->number;
+  ++handovers;
+  for (Solver* const solver : ranks) {
+    solver->report.status.first_step = solver->report.status.step = team.field.step;
+    set_phase(*solver, SolverPhase::stepping);
+  }
+  write_shards(team, team.handover_notice);
+  return true;
+}
+
 void Machines::end_solvers(Machine& machine) {
   if (machine.solvers.empty()) return;
-  for (const Solver& solver : machine.solvers)
-    solver.team->ranks[solver.report.rank.value] = nullptr;
+  for (Solver& solver : machine.solvers) {
+    std::ranges::replace(solver.team->ranks, &solver, nullptr);
+    std::erase(solver.team->successors, &solver);
+  }
   machine.solvers.clear();
   machine.has_news = true;
 }
@@ -212,8 +261,11 @@ void Machines::obey(Machine& machine, const Orders& orders) {
     machine.repairs.try_emplace(repair.id, repair.task, std::nullopt);
 
   if (!machine.solvers.empty() &&
-      (!orders.duty || orders.duty->id != machine.solvers.front().report.id))
+      (!orders.duty || orders.duty->id != machine.solvers.front().report.id ||
+       orders.duty->joined != machine.solvers.front().report.joined))
     end_solvers(machine);
+  machine.measures_speed = orders.measures_speed;
+  machine.keeps_solver = orders.keeps_solver;
   if (!orders.duty) return;
   std::vector<Duty> duties = orders.guests;
   duties.insert(duties.begin(), *orders.duty);
@@ -244,6 +296,8 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   machine.beat_at = now_ + kHeartbeatSeconds;
   Heartbeat beat{machine.info, machine.term, machine.info.disk_bytes, machine.leaving};
   beat.testimony = {machine.mark};
+  beat.sound_pace = 1;
+  if (machine.measures_speed) beat.pace = machine.speed;
   for (const Solver& solver : machine.solvers) {
     if (beat.attempt)
       beat.guests.push_back(solver.report);
@@ -275,7 +329,7 @@ void Machines::tend(Machine& machine) {
 void Machines::tend(Solver& solver) {
   Machine& machine = *solver.machine;
   for (auto shard = solver.unprotected.begin(); shard != solver.unprotected.end();) {
-    if (shard->second > now_) {
+    if (shard->second > now_ || solver.duty.placement.owner.empty()) {
       ++shard;
       continue;
     }
@@ -315,16 +369,26 @@ bool Machines::is_ready(Team& team, double seconds) {
   return false;
 }
 
-void Machines::save(Team& team, bool last) {
+void Machines::save(Team& team, bool last, bool takeover) {
   const Assignment& assignment = *team.assignment;
   const Step step = team.last_save = team.field.step;
   const ByteView field = bytes_of(std::span(&team.field, 1));
-  SaveNotice notice{.step = step, .last = last};
+  SaveNotice notice{.step = step, .last = last, .takeover = takeover};
   notice.header = {{assignment.settings.grid, step, team.field.time},
                    {{"field", {field.begin(), field.end()}}}};
   if (!assignment.settings.output.probes.empty()) notice.records = notice.header;
   for (const double time : assignment.settings.output.snapshot_times)
     if (step.value == std::lround(time)) notice.snapshot = true;
+  team.ranks[0]->report.notices.push_back(notice);
+  if (takeover)
+    team.handover_notice = notice;
+  else
+    write_shards(team, notice);
+}
+
+void Machines::write_shards(Team& team, const SaveNotice& notice) {
+  const Assignment& assignment = *team.assignment;
+  const Step step = notice.step;
   for (Solver* const rank : team.ranks) {
     Solver& solver = *rank;
     Machine* const machine = solver.machine;
@@ -340,7 +404,6 @@ void Machines::save(Team& team, bool last) {
     id.kind = DatasetKind::records;
     if (notice.records) solver.unprotected[id] = now_ + 2 * machine->protect_seconds;
   }
-  team.ranks[0]->report.notices.push_back(std::move(notice));
 }
 
 void Machines::step(Team& team) {
@@ -356,7 +419,14 @@ void Machines::step(Team& team) {
   const bool last =
       assignment.settings.time.reached(row.step, row.time) || first.duty.directive.save_and_stop;
   const Index every = assignment.settings.checkpoint.every_steps.value_or(1'000'000);
-  if (last || (row.step.value % every == 0 && first.report.notices.size() < 2)) save(team, last);
+  const std::optional<Takeover>& takeover = first.duty.directive.takeover;
+  if (!last && takeover && takeover->number > team.takeovers && first.report.notices.empty()) {
+    team.handover = takeover;
+    team.handover_ends = now_ + handover_seconds;
+    save(team, false, true);
+  } else if (last || (row.step.value % every == 0 && first.report.notices.size() < 2)) {
+    save(team, last);
+  }
   team.done = last;
   for (Solver* const solver : team.ranks) {
     solver->report.status.step = row.step;
@@ -373,6 +443,7 @@ void Machines::advance(double now, double seconds) {
       if (team.use_count() == 1 && team->blocked_seconds > 0) team->done = true;
       continue;
     }
+    if (team->handover && !hand_over(*team, seconds)) continue;
     double step_seconds = 0;
     for (Solver* const solver : team->ranks) {
       const Machine* const machine = solver->machine;
@@ -388,7 +459,8 @@ void Machines::advance(double now, double seconds) {
           std::max(step_seconds, status.busy_seconds_per_step + machine->sending_seconds);
     }
     for (Solver* const solver : team->ranks) solver->report.status.seconds_per_step = step_seconds;
-    for (team->owed_seconds += seconds; !team->done && team->owed_seconds >= step_seconds;
+    for (team->owed_seconds += seconds;
+         !team->done && !team->handover && team->owed_seconds >= step_seconds;
          team->owed_seconds -= step_seconds)
       step(*team);
   }

@@ -30,6 +30,11 @@ struct Team {
   double blocked_seconds = 0;
   Step last_save;
   bool done = false;
+  std::vector<struct Solver*> successors;
+  Index takeovers = 0;
+  std::optional<Takeover> handover;  // that the ranks have stopped for
+  double handover_ends = 0;
+  SaveNotice handover_notice;
 };
 
 struct Solver {
@@ -68,6 +73,8 @@ struct Machine {
   bool inventory_changed = true;
   double beat_at = 0;
   double inventory_at = 0;
+  bool measures_speed = false;
+  bool keeps_solver = false;
 };
 
 class Machines {
@@ -76,6 +83,8 @@ class Machines {
 
   std::map<NodeName, Machine> all;
   double seconds_per_cell = 0.25 / 4096;
+  double handover_seconds = 1;
+  Index handovers = 0;
   std::optional<Step> blow_up_at;
   double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
 
@@ -104,7 +113,10 @@ class Machines {
   void tend(Solver& solver);
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
-  void save(Team& team, bool last);
+  void save(Team& team, bool last, bool takeover = false);
+  void join(Machine& machine, const Duty& duty);
+  bool hand_over(Team& team, double seconds);
+  void write_shards(Team& team, const SaveNotice& notice);
 
   Store& store_;
   double now_ = 0;

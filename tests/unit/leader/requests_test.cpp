@@ -144,7 +144,7 @@ TEST(Commands, ADrainedWorkerGivesUpItsRankAndItsData) {
   world.machines.wipe(world.machines.all.at(name));
   world.run_for(5);
   EXPECT_EQ(world.status(job)["lineage"], 1);
-  EXPECT_EQ(world.status(job)["attempt"], 2);
+  EXPECT_EQ(world.status(job)["attempt"], 1);
   for (const auto& [key, manifest] : world.store.manifests)
     EXPECT_TRUE(world.machines.is_whole(manifest)) << key;
 }

@@ -24,11 +24,19 @@ class Schedule {
     world_.longest_message_seconds = world_.uniform(0, 0.8);
   }
 
+  // Drains a member again and again, so that most faults fall on some stage of a takeover.
+  void favour_takeovers() {
+    favours_takeovers_ = true;
+    world_.machines.handover_seconds = world_.uniform(0, 3);
+  }
+  Index handovers() const { return world_.machines.handovers; }
+
   // Returns whether every job finished; else more disks were lost than some save could survive.
   bool run() {
     submit();
     for (Index faults = 3 + world_.pick(8); faults > 0; --faults) {
       world_.run_for(world_.pick(3) == 0 ? world_.uniform(0, 1.5) : world_.uniform(2, 10));
+      if (favours_takeovers_) drain_a_member();
       if (world_.pick(5) == 0)
         command();
       else if (world_.pick(4) == 0)
@@ -57,7 +65,8 @@ class Schedule {
 
   void submit() {
     const Index workers = 1 + world_.pick(3);
-    Case settings = small_case(workers, 15 + world_.pick(30), 4 + world_.pick(12));
+    Case settings =
+        small_case(workers, (favours_takeovers_ ? 60 : 15) + world_.pick(30), 4 + world_.pick(12));
     if (world_.pick(4) == 0)
       settings.resources.layout = {1, workers};
     else
@@ -74,6 +83,15 @@ class Schedule {
 
   void send(const std::string& action, const std::string& target, Json body = Json::object()) {
     world_.send({"admin", true, action, target, std::move(body)});
+  }
+
+  void drain_a_member() {
+    for (const auto& [name, machine] : world_.machines.all)
+      if (machine.solvers.empty())
+        send("drain", name, {{"undo", true}});
+      else if (world_.pick(2) == 0)
+        send("drain", name);
+    world_.run_for(world_.uniform(0, 8));
   }
 
   void command() {
@@ -237,6 +255,7 @@ class Schedule {
   std::map<JobId, Case> jobs_;
   std::map<NodeName, std::set<CopyId>> old_disks_;
   std::size_t deleted_ = 0;
+  bool favours_takeovers_ = false;
 };
 
 Index from_environment(const char* name, Index otherwise) {
@@ -258,6 +277,23 @@ TEST_P(Schedules, KeepThePromisesAndFinish) {
     }
   }
   EXPECT_LE(unfinished, 1 + count / kShards / 100) << "too many saves were lost with their disks";
+}
+
+TEST_P(Schedules, KeepThePromisesThroughTakeovers) {
+  const Index count = from_environment("MILLRACE_SCHEDULES", 10'000) / 4;
+  const Index first = from_environment("MILLRACE_FIRST_SEED", 0);
+  Index handovers = 0;
+  for (Index seed = first + GetParam(); seed < first + count; seed += kShards) {
+    try {
+      Schedule schedule(seed);
+      schedule.favour_takeovers();
+      schedule.run();
+      handovers += schedule.handovers();
+    } catch (const std::exception& error) {
+      FAIL() << "seed " << seed << ": " << error.what();
+    }
+  }
+  EXPECT_GE(handovers, count / kShards / 4);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Schedules, testing::Range<Index>(0, kShards));

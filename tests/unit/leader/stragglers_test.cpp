@@ -22,6 +22,7 @@ struct Timed {
     if (!testing::Test::HasFailure()) return;
     for (const std::string& note : world.notes) fmt::print("{}\n", note);
   }
+  std::size_t changes() { return status()["history"].size() - 1 + status()["takeovers"].size(); }
   Json status() { return world.status(job); }
   // Relative to the same number of machines of speed 1.
   double speed() { return 0.25 / status()["seconds_per_step"].get<double>(); }
@@ -33,10 +34,10 @@ struct Timed {
     return seconds;
   }
   void expect_no_more_changes() {
-    const Json attempt = status()["attempt"];
+    const std::size_t before = changes();
     world.replace_leader(2);
     world.run_for(900);
-    EXPECT_EQ(status()["attempt"], attempt);
+    EXPECT_EQ(changes(), before);
   }
 
   World world;
@@ -58,8 +59,8 @@ TEST(Stragglers, SeveralSlowMachinesAreSwappedInOneMove) {
   for (const Index slow : {2, 7, 11}) run.world.machine(slow).speed = 0.5;
   run.world.run_for(70);
   EXPECT_GT(run.speed(), 0.99);
-  EXPECT_EQ(run.status()["attempt"], 2);
-  EXPECT_EQ(run.status()["lineage"], 1);
+  EXPECT_EQ(run.changes(), 1);
+  EXPECT_EQ(run.status()["attempt"], 1);
 }
 
 TEST(Stragglers, ALaterJobStartsOnTheMachinesThatWereFastestEvenUnderAnotherLeader) {
@@ -81,7 +82,7 @@ TEST(Stragglers, APauseOfFiveSecondsMovesNothing) {
   run.world.run_for(6);
   run.world.machine(3).speed = 1;
   run.world.run_for(900);
-  EXPECT_EQ(run.status()["attempt"], 1);
+  EXPECT_EQ(run.changes(), 0);
 }
 
 TEST(Stragglers, ASlowLinkIsNamedAndLeftOut) {
@@ -92,7 +93,8 @@ TEST(Stragglers, ASlowLinkIsNamedAndLeftOut) {
   run.world.machine(4).sending_seconds = 0;
   run.world.run_for(60);
   EXPECT_GT(run.speed(), 0.8);
-  run.expect_no_more_changes();
+  run.world.run_for(7200);
+  EXPECT_LE(run.changes(), 7);  // it is tried again, but ever more seldom
 }
 
 TEST(Stragglers, ASlowLinkGetsASpareIfThereIsOneButNotForABriefJam) {
@@ -101,7 +103,7 @@ TEST(Stragglers, ASlowLinkGetsASpareIfThereIsOneButNotForABriefJam) {
   run.world.run_for(15);
   run.world.machine(1).sending_seconds = 0;
   run.world.run_for(60);
-  EXPECT_EQ(run.status()["attempt"], 1);
+  EXPECT_EQ(run.changes(), 0);
   run.world.machine(1).sending_seconds = 0.5;
   run.world.run_for(70);
   EXPECT_GT(run.speed(), 0.99);
@@ -116,7 +118,7 @@ TEST(Stragglers, ALinkThatIsSlowWhicheverMachineHasTheRankCostsOneSwap) {
       machine.sending_seconds = !nodes.empty() && nodes[0] == name ? 1 : 0;
     run.world.run_for(1);
   }
-  EXPECT_EQ(run.status()["attempt"], 2);
+  EXPECT_EQ(run.changes(), 1);
   EXPECT_EQ(run.status()["lineage"], 1);
 }
 
@@ -146,7 +148,7 @@ TEST(Stragglers, SpeedsSpreadOverTwofoldNeverChangeTheBits) {
     for (Index i = 0; i < workers; ++i)
       run.world.machine(i * 7 % workers).speed = 0.5 + 0.5 * i / (workers - 1);
     run.world.run_for(600);
-    EXPECT_EQ(run.status()["attempt"], 1);
+    EXPECT_EQ(run.changes(), 0);
   }
 }
 
@@ -158,7 +160,91 @@ TEST(Stragglers, MachinesThatWanderByTwofoldAreNeverNamed) {
     run.world.run_for(3);
     ASSERT_TRUE(run.status()["stragglers"].empty());
   }
+  EXPECT_EQ(run.changes(), 0);
+}
+
+TEST(Stragglers, AJobThatShrankGrowsBackSoonAfterTheMachineRecovers) {
+  Timed run(8, 0);
+  run.world.machine(3).speed = 1.0 / 3;
+  run.world.run_for(600);
+  EXPECT_EQ(run.status()["workers"], 7);
+  EXPECT_EQ(run.changes(), 1);
+  run.world.machine(3).speed = 1;
+  run.world.run_for(30);
+  EXPECT_GT(run.speed(), 0.95);
+}
+
+TEST(Stragglers, AJobThatShrankForALinkTriesItAgain) {
+  Timed run(8, 0);
+  run.world.machine(3).sending_seconds = 0.5;
+  run.world.run_until([&] { return run.status()["workers"] == 7; }, 100);
+  run.world.machine(3).sending_seconds = 0;
+  run.world.run_for(150);
+  EXPECT_GT(run.speed(), 0.95);
+}
+
+TEST(Stragglers, TheLogNamesTheMachineAndItsSuccessorAndOutlivesTheLeader) {
+  Timed run(8, 1);
+  run.world.machine(3).speed = 1.0 / 3;
+  run.world.run_for(40);
+  run.world.replace_leader(1);
+  run.world.run_for(3);
+  const std::string log = run.world.leader().logs(run.job)->at("events").dump();
+  for (const char* text : {"submitted by ada", "attempt 1 starts", "w0003 holds the job back",
+                           "w0008 took over from w0003", "saved step"})
+    EXPECT_NE(log.find(text), std::string::npos) << text << " is not in " << log;
+}
+
+TEST(Takeovers, ASpareThatFailsBeforeItIsReadyCostsNothing) {
+  Timed run(8, 2);
+  run.world.machine(8).crashes_solvers = true;
+  run.world.ask("drain", "w0000");
+  run.world.run_until([&] { return run.status()["nodes"][0] == "w0009"; }, 10);
   EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+TEST(Takeovers, WorkersOfAnOlderBuildAreReplacedByWayOfAStop) {
+  Timed run(8, 1);
+  for (auto& [name, machine] : run.world.machines.all) machine.info.takes_over = false;
+  run.world.run_for(2);
+  run.world.ask("drain", "w0002");
+  run.world.run_until([&] { return run.status()["attempt"] == 2; }, 10);
+  EXPECT_EQ(run.status()["nodes"][2], "w0008");
+}
+
+TEST(Takeovers, SurvivorsOfACrashKeepTheirSolversOnlyWhileTheJobIsAboutToStartAgain) {
+  Timed run(8, 0);
+  run.world.crash(run.world.machine(2));
+  run.world.run_for(3);
+  EXPECT_TRUE(run.world.machine(1).keeps_solver);
+  run.world.ask("cancel", run.job);
+  run.world.run_for(2);
+  EXPECT_FALSE(run.world.machine(1).keeps_solver);
+}
+
+TEST(Spares, ALargeJobKeepsThemFromTheQueueForAWhile) {
+  Timed run(32, 3);
+  EXPECT_EQ(run.status()["spares"].size(), 2);
+  const JobId first = run.world.submit(small_case(1, 1'000'000));
+  const JobId second = run.world.submit(small_case(1, 1'000'000));
+  run.world.run_until(first, "running", 10);
+  run.world.run_for(300);
+  EXPECT_EQ(run.world.status(second)["state"], "queued");
+  run.world.run_until(second, "running", 320);
+}
+
+TEST(Spares, ALargeJobThatAsksForTheWholeClusterLeavesSomeUnlessItNeedsThemAll) {
+  for (const bool needs_all : {false, true}) {
+    World world(50, 1);
+    Case settings = small_case(50, 1000);
+    settings.grid = {6, 3, 512, 512, tanh_faces(128, 0)};
+    if (needs_all) settings.resources.min_workers = 50;
+    const JobId job = world.submit(settings);
+    world.run_until(job, "running", 10);
+    world.run_for(2);
+    EXPECT_EQ(world.status(job)["workers"], needs_all ? 50 : 48);
+    EXPECT_EQ(world.status(job)["spares"].size(), needs_all ? 0 : 2);
+  }
 }
 
 TEST(Stragglers, APinnedLayoutNeverChanges) {

@@ -175,6 +175,7 @@ void World::take_output(Seat& seat) {
 }
 
 void World::check_assignment(const Assignment& assignment) {
+  if (assignment.predecessor) return;
   const JobId& job = assignment.id.job;
   const Index from = assignment.save ? assignment.save->id.step.value : 0;
   require(from >= seen[job].saved_step, "job {} resumes from step {}, but step {} was saved", job,

@@ -33,7 +33,7 @@ class StandInWorkers {
       link->start({.on_frame = [this, rank = assignment.rank](const Bytes& frame) {
         inbox_.post([this, rank, update = decode<SolverUpdate>(frame)] { take(rank, update); });
       }});
-      link->send(encode(SolverLaunch{assignment, "here", folder, "key"}));
+      link->send(encode(launch_of(assignment)));
     }
   }
 
@@ -61,6 +61,12 @@ class StandInWorkers {
   std::vector<SaveNotice> notices;
 
  private:
+  SolverLaunch launch_of(const Assignment& assignment) const {
+    SolverLaunch launch{assignment, "here", folder_, "key"};
+    launch.mesh = assignment.peers.at(assignment.rank);
+    return launch;
+  }
+
   void take(Rank rank, const SolverUpdate& update) {
     statuses[rank.value] = update.status;
     rows.insert(rows.end(), update.rows.begin(), update.rows.end());

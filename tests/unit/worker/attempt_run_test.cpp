@@ -16,7 +16,7 @@ constexpr Index kManyRows = 4500;
 void play_solver(const SolverLaunch& launch, Link& worker) {
   const AttemptId& id = launch.assignment.id;
   if (id.job == "dies") std::raise(SIGKILL);
-  SolverUpdate update{.status = {.phase = SolverPhase::stepping}};
+  SolverUpdate update{.status = {.phase = SolverPhase::stepping}, .attempt = id.attempt};
   if (id.job == "blows-up") {
     update.status.phase = SolverPhase::blown_up;
     for (Index step = 1; step <= kManyRows; ++step) update.rows.push_back({.step = Step(step)});

@@ -29,6 +29,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/jobs", show_queue, Sharing::shared},
     {"GET", "/v1/jobs/*", show_job, Sharing::shared},
     {"GET", "/v1/jobs/*/rows", show_rows},
+    {"GET", "/v1/jobs/*/logs", show_logs, Sharing::shared},
     {"GET", "/v1/jobs/*/plots", show_plots, Sharing::shared},
     {"POST", "/v1/jobs/*/*", change_job},
     {"POST", "/v1/datasets/header", show_header},

@@ -49,6 +49,7 @@ HttpResponse submit_job(const Call& call);
 HttpResponse change_job(const Call& call);
 HttpResponse show_queue(const Call& call);
 HttpResponse show_job(const Call& call);
+HttpResponse show_logs(const Call& call);
 HttpResponse show_rows(const Call& call);
 
 // plot_call.cpp

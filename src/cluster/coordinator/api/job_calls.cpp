@@ -91,6 +91,8 @@ HttpResponse show_queue(const Call& call) {
 
 HttpResponse show_job(const Call& call) { return json_response(job_view(call, &Leader::status)); }
 
+HttpResponse show_logs(const Call& call) { return json_response(job_view(call, &Leader::logs)); }
+
 HttpResponse show_rows(const Call& call) {
   const auto format = call.request.query.find("format");
   const bool binary = format != call.request.query.end() && format->second == "binary";

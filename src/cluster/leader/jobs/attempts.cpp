@@ -4,6 +4,7 @@
 
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
+#include "cluster/leader/machines/takeover.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -42,6 +43,7 @@ void open_run(Cluster& cluster, Job& job) {
     worker.reserved_until = kLongAgo;
     run.members.push_back(&worker);
   }
+  adopt_takeover(cluster, job);
   job.placements.clear();
   place_saves(cluster, job);
 }
@@ -109,6 +111,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
   attempt.from = progress.saved();
   attempt.replay_to = job.log.end();
   attempt.overtook = overtook;
+  attempt.takeovers = 0;
+  attempt.takeover.reset();
 
   ++progress.attempt;
   progress.live = true;
@@ -257,6 +261,7 @@ void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
     release_members(cluster, job, after);
     reserve_members(cluster, job);
   }
+  order_takeover(cluster, job, before);
   if (!after.progress.live) cluster.reschedule = true;
   if (after.progress.save != before.progress.save)
     if (const auto& old = before.progress.save ? before.progress.save : after.spec->start)

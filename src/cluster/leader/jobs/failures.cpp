@@ -102,6 +102,13 @@ void end_broken(Cluster& cluster, Job& job, Rank witness) {
                               : fmt::format("its workers lost touch with {}", list_of(blamed)));
 }
 
+bool accuses_a_silent_worker(Cluster& cluster, const Job& job, Rank witness) {
+  const std::optional<Rank>& suspect = job.run->statuses[witness.value].suspect;
+  if (!suspect || !Range{0, std::ssize(job.members())}.contains(suspect->value)) return false;
+  const Worker& accused = worker_at(cluster, job, *suspect);
+  return accused.heard && !is_responsive(cluster, accused);
+}
+
 void judge(Cluster& cluster, Job& job) {
   const LiveAttempt& run = *job.run;
   const double waited = cluster.now - *run.trouble_since;
@@ -112,7 +119,8 @@ void judge(Cluster& cluster, Job& job) {
   } else if (const auto rank = first_in(run, SolverPhase::crashed)) {
     end_in_crash(cluster, job, *rank);
   } else if (const auto rank = first_in(run, SolverPhase::broken)) {
-    if (waited > kHearingSeconds) end_broken(cluster, job, *rank);
+    if (waited > kHearingSeconds || accuses_a_silent_worker(cluster, job, *rank))
+      end_broken(cluster, job, *rank);
   }
 }
 

@@ -6,12 +6,14 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/shares.hpp"
+#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/relief.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/machines/takeover.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -26,6 +28,8 @@ constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped for bett
 constexpr double kNearlyDoneSeconds = 10;
 constexpr Index kMostEachRound = 50;
 constexpr double kReserveSeconds = 60;
+// A job that has waited this long, and lacks only other jobs' spares, takes them.
+constexpr double kRespectSparesSeconds = 600;
 
 using Workers = std::vector<Worker*>;
 
@@ -42,7 +46,7 @@ class Round {
       if (worker.record.drained || worker.leaving || !is_responsive(cluster, worker)) continue;
       if (worker.idle)
         free_.push_back(&worker);
-      else if (job_of(cluster, worker) == nullptr)
+      else if (job_of(cluster, worker) == nullptr && !is_in_takeover(cluster, worker))
         coming_.push_back(&worker);
     }
     for (auto& [id, job] : cluster.jobs) {
@@ -58,9 +62,11 @@ class Round {
   void run() {
     std::erase_if(waiting_, [&](Job* job) { return !can_begin(*job) || restart(*job); });
     hold_back_spares();
+    keep_spares();
     serve_queue();
     for (Job* job : running_)
-      if (job->run && job->progress().stop == Stop::none) improve(*job);
+      if (job->run && job->progress().stop == Stop::none && !job->next.attempt->takeover)
+        improve(*job);
   }
 
  private:
@@ -103,7 +109,39 @@ class Round {
     start_attempt(cluster_, job, crew, overtook);
     ++starts_;
     held_[job.spec().user] += job.next.attempt->machines();
-    std::erase_if(free_, [](const Worker* worker) { return !worker->idle; });
+    drop_busy_workers();
+    if (job.run) keep_spares_for(job);
+  }
+
+  void drop_busy_workers() {
+    for (Workers* workers : {&free_, &kept_})
+      std::erase_if(*workers, [](const Worker* worker) { return !worker->idle; });
+  }
+
+  // Large jobs keep some idle workers from the queue. Any running job may use them.
+  void keep_spares() {
+    for (Job* job : running_)
+      if (job->run) keep_spares_for(*job);
+  }
+
+  void keep_spares_for(Job& job) {
+    std::vector<NodeName>& spares = job.run->spares;
+    spares.clear();
+    const Index wanted = spares_wanted(job.next.attempt->layout.ranks());
+    if (wanted == 0) return;
+    for (Worker* const worker : only_sound(open_to(job, free_))) {
+      if (std::ssize(spares) == wanted) break;
+      if (!worker->has(job.next.attempt->arithmetic)) continue;
+      spares.push_back(worker->name());
+      kept_.push_back(worker);
+      std::erase(free_, worker);
+    }
+  }
+
+  Workers all_idle() const {
+    Workers idle = free_;
+    idle.insert(idle.end(), kept_.begin(), kept_.end());
+    return idle;
   }
 
   // Whether there is anything to wait for but workers. It never falls back to an earlier save.
@@ -247,8 +285,12 @@ class Round {
       if (capacity < full_count(job) && !has_settled()) continue;
       const bool takes_fewer = is_displaced(job) && has_settled();
       const Index least = takes_fewer ? job.spec().fewest : capacity;
-      auto crew = choose_crew(cluster_, job, open_to(job, free_), least);
-      if (crew) crew = crew_for_shown_steps(cluster_, job, *crew, open_to(job, free_));
+      const bool takes_spares =
+          is_displaced(job) ||
+          (head_ == nullptr && cluster_.date - job.spec().submitted > kRespectSparesSeconds);
+      const Workers open = open_to(job, takes_spares ? all_idle() : free_);
+      auto crew = choose_crew(cluster_, job, open, least);
+      if (crew) crew = crew_for_shown_steps(cluster_, job, *crew, open);
       if (crew) {
         start(job, *crew, head_ ? head_->id : JobId());
         sort_queue();
@@ -314,14 +356,12 @@ class Round {
     if (const auto why = outgrown_share(cluster_, job))
       return stop_at_save(cluster_, job, Stop::restart, *why);
     const Workers members = members_of(job);
-    if (members.size() < job.members().size())
-      return stop_at_save(cluster_, job, Stop::restart, "a machine is being drained");
-    if (std::ranges::any_of(members, &Worker::leaving))
-      return stop_at_save(cluster_, job, Stop::restart, "a worker is being stopped");
+    const Index ranks = std::ssize(job.members());
+    const Workers spares = only_sound(open_to(job, all_idle()));
+    if (std::ssize(members) < ranks || std::ranges::any_of(members, &Worker::leaving))
+      return release_leavers(job, spares);
     if (cluster_.now - job.run->began < kLeastRunSeconds) return;
 
-    const Index ranks = std::ssize(members);
-    const Workers spares = only_sound(open_to(job, free_));
     const auto crew_without = [&](const std::set<NodeName>& left_out, Index least) {
       Workers pool = spares;
       for (Worker* member : members)
@@ -345,11 +385,30 @@ class Round {
       return stop_at_save(cluster_, job, Stop::restart, "more workers are free");
 
     if (const std::optional<Relief> relief = plan_relief(cluster_, job, spares)) {
-      cluster_.notes.push_back(fmt::format("job {}: {}", job.id, relief->cause));
+      if (plan_takeover(cluster_, job, relief->crew, relief->cause)) return drop_busy_workers();
       job.move = plan_of(relief->crew);
       reserve(job, relief->crew);
       stop_at_save(cluster_, job, Stop::restart, relief->cause);
     }
+  }
+
+  void release_leavers(Job& job, Workers pool) {
+    std::set<NodeName> drained, stopped;
+    for (Worker* const member : job.run->members) {
+      if (member->record.drained)
+        drained.insert(member->name());
+      else if (member->leaving)
+        stopped.insert(member->name());
+      else
+        pool.push_back(member);
+    }
+    const std::string cause = drained.empty()
+                                  ? fmt::format("a worker is being stopped: {}", list_of(stopped))
+                                  : fmt::format("a machine is being drained: {}", list_of(drained));
+    const auto crew = choose_crew(cluster_, job, pool, std::ssize(job.members()));
+    if (crew && job.run->save_trouble.empty() && plan_takeover(cluster_, job, *crew, cause))
+      return drop_busy_workers();
+    stop_at_save(cluster_, job, Stop::restart, cause);
   }
 
   // It would not if the head must wait for the job's present workers anyway.
@@ -376,6 +435,7 @@ class Round {
 
   Cluster& cluster_;
   Workers free_;
+  Workers kept_;    // as spares, and so not in `free_`
   Workers coming_;  // their attempts have ended, but they have not yet said that they are idle
   std::vector<Job*> running_;
   std::vector<Job*> waiting_;

@@ -56,7 +56,7 @@ void require_room(Cluster& cluster, Job& job) {
 // Sets the counts that follow from JobSpec::wanted.
 void count_workers(const Cluster& cluster, JobSpec& spec) {
   spec.fewest = fewest_workers(spec.settings, spec.wanted);
-  spec.left_over = spec.wanted - stepping_workers(spec.settings, spec.wanted, cluster.machine);
+  spec.left_over = left_over_by(cluster, spec);
 }
 
 std::optional<DatasetId> start_of(Cluster& cluster, const Request& request, const Case& settings) {

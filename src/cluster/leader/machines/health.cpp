@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/leader/machines/takeover.hpp"
+
 namespace millrace::leader {
 namespace {
 
@@ -86,7 +88,8 @@ std::vector<Worker*> find_silent_workers(Cluster& cluster) {
 
 std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& worker) {
   if (!worker.record.down) return "it is not down; drain it, then stop it";
-  if (worker.claim || !worker.repairs.empty()) return "its work is still being handed over";
+  if (worker.claim || !worker.repairs.empty() || is_in_takeover(cluster, worker))
+    return "its work is still being handed over";
   for (const auto& [id, dataset] : cluster.datasets)
     if (dataset.nodes.contains(worker.name()))
       return fmt::format("data of job {} that it held has not been rebuilt elsewhere", id.job);

@@ -11,6 +11,9 @@ namespace {
 constexpr Index kCountsCompared = 4;
 constexpr double kWorthFewerWorkers = 0.8;  // of the step time
 constexpr double kWorthNewLayout = 1.1;     // times as many workers
+constexpr Index kFewestWithSpares = 32;
+constexpr Index kRanksForEachSpare = 100;
+constexpr Index kLeastPointsEach = 500'000;  // with fewer, the count is meant as a trial
 constexpr double kGibibyte = 1 << 30;
 
 // Keeps the candidates with the job's own arithmetic, or if the cluster has too few of those to run
@@ -35,14 +38,15 @@ std::map<std::string_view, Rank> former_ranks(const Job& job) {
 
 void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
   const auto former = former_ranks(job);
-  using Key = std::tuple<bool, bool, bool, bool, double>;
+  using Key = std::tuple<bool, bool, bool, bool, bool, double>;
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
   for (Worker* const worker : candidates)
-    keyed.emplace_back(Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
-                           is_slow(cluster, *worker), !former.contains(worker->name()),
-                           -known_speed(cluster, *worker).value_or(1)),
-                       worker);
+    keyed.emplace_back(
+        Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
+            is_slow(cluster, *worker), !former.contains(worker->name()),
+            !worker->record.slow.empty(), -known_speed(cluster, *worker).value_or(1)),
+        worker);
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
 }
@@ -183,6 +187,30 @@ std::optional<Crew> crew_sharing(const Cluster& cluster, const Job& job, const L
 }
 
 Index full_count(const Job& job) { return job.spec().wanted - job.spec().left_over; }
+
+bool have_room_together(const Cluster& cluster, const Job& job, std::span<Worker* const> workers) {
+  return take_with_room(job, workers, std::ssize(workers), job.run->estimate,
+                        room_taken(cluster, job), false)
+             .size() == workers.size();
+}
+
+// One for a slow machine and one for a crash, and more as failures grow likelier.
+Index spares_wanted(Index ranks) {
+  return ranks < kFewestWithSpares ? 0 : 1 + ceil_div(ranks, kRanksForEachSpare);
+}
+
+Index left_over_by(const Cluster& cluster, const JobSpec& spec) {
+  const Index healthy = std::ranges::count_if(cluster.workers, [](const auto& entry) {
+    return !entry.second.record.down && !entry.second.record.drained;
+  });
+  Index most = spec.wanted;
+  if (healthy >= spec.wanted && spec.settings.grid.points() >= kLeastPointsEach * spec.wanted)
+    most = std::clamp(healthy - spares_wanted(spec.wanted), spec.fewest, spec.wanted);
+  Index stepping = stepping_workers(spec.settings, most, cluster.machine);
+  if (stepping < spec.fewest || !choose_layout(spec.settings, stepping, cluster.machine))
+    stepping = stepping_workers(spec.settings, spec.wanted, cluster.machine);
+  return spec.wanted - stepping;
+}
 
 CrewPlan plan_of(const Crew& crew) {
   CrewPlan plan{crew.layout};

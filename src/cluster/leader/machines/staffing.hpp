@@ -28,6 +28,16 @@ CrewPlan plan_of(const Crew& crew);
 std::optional<Crew> crew_as_planned(const Job& job, const CrewPlan& plan,
                                     std::span<Worker* const> candidates);
 
+// Whether each has room for one block of the job's layout, while the others have theirs.
+bool have_room_together(const Cluster& cluster, const Job& job, std::span<Worker* const> workers);
+
+// How many idle workers a job on `ranks` should have at hand.
+Index spares_wanted(Index ranks);
+
+// How many of its wanted workers a new job does not step on: so that the cluster has spares for it,
+// and because a count with more factors is faster.
+Index left_over_by(const Cluster& cluster, const JobSpec& spec);
+
 // Not known to be down, and not drained; busy or not.
 std::vector<Worker*> healthy_workers(Cluster& cluster);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/quantile.hpp"
+#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -31,9 +32,14 @@ constexpr Index kSecondsRemembered = 90;  // of a machine's speed
 constexpr double kStoreSpeedsSeconds = 300;
 constexpr double kStoreMarksSeconds = 10;
 constexpr double kSlowSaveSeconds = 5;
-constexpr double kSlowSaveFactor = 4;        // times the expected
-constexpr std::size_t kAmpleStorage = 12;    // nodes, so that one fewer protects as well
-constexpr double kFirstRetrySeconds = 3600;  // doubled each time that it is found slow again
+constexpr double kSlowSaveFactor = 4;      // times the expected
+constexpr std::size_t kAmpleStorage = 12;  // nodes, so that one fewer protects as well
+// These grow fourfold each time that a machine is found slow again. A slow processor can show that
+// it has recovered, but a link or a disk shows that only in a job.
+constexpr double kFirstRetrySeconds = 3600;
+constexpr double kFirstBlindRetrySeconds = 120;
+constexpr double kFirstProofSeconds = 10;
+constexpr double kSoundPace = 0.7;  // of the median machine's
 
 void smooth(double& average, double sample) {
   average = average == 0 ? sample : average + kSmoothing * (sample - average);
@@ -51,6 +57,11 @@ bool has_slower_peer(const Job& job, std::size_t rank) {
   });
 }
 
+double for_this_time(const Worker& worker, double first_seconds) {
+  constexpr Index kMostRaises = 5;
+  return first_seconds * std::pow(4, std::min(worker.record.times_slow - 1, kMostRaises));
+}
+
 // An empty `resource` clears the mark.
 void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
   WorkerRecord& record = worker.record;
@@ -59,7 +70,8 @@ void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
   record.slow = resource;
   if (!resource.empty())
     record.slow_until = cluster.steady_date() +
-                        std::ldexp(kFirstRetrySeconds, static_cast<int>(record.times_slow) - 1);
+                        for_this_time(worker, resource == "processor" ? kFirstRetrySeconds
+                                                                      : kFirstBlindRetrySeconds);
   cluster.touch_roster_within(kStoreMarksSeconds);
 }
 
@@ -168,6 +180,10 @@ void measure_speeds(Cluster& cluster, Job& job) {
     weigh(cluster, suspect, (run.busy[rank] + run.sending[rank] - pace) / step);
     if (suspect.named && suspect.resource == "network" && has_been_misled(cluster, job))
       suspect.named = false;
+    if (suspect.named && !(known && known->named))
+      tell(cluster, job, "machine",
+           fmt::format("{} holds the job back: its {} is {:.1f} times too slow", suspect.node,
+                       suspect.resource, suspect.slowdown));
     if (suspect.named) mark(cluster, worker, suspect.resource);
     if (suspect.named && suspect.resource == "processor")
       worker.record.speed = 1 / suspect.slowdown;
@@ -192,6 +208,8 @@ void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
         seconds < std::max(kSlowSaveSeconds, kSlowSaveFactor * expected))
       continue;
     const Straggler* const known = find(run.slow_disks, node);
+    if (known == nullptr)
+      tell(cluster, job, "machine", fmt::format("a save waited {:.0f} s for {}", seconds, node));
     // It was slow all through the save, so it is named at once.
     slow[node] = {.node = node,
                   .resource = "disk",
@@ -222,6 +240,25 @@ std::vector<Straggler> stragglers_of(const Job& job) {
 
 bool is_slow(const Cluster& cluster, const Worker& worker) {
   return !worker.record.slow.empty() && cluster.steady_date() < worker.record.slow_until;
+}
+
+bool may_have_recovered(const Cluster& cluster, const Worker& worker) {
+  return worker.idle && worker.record.slow == "processor" && is_slow(cluster, worker);
+}
+
+void take_pace(Cluster& cluster, Worker& worker, double pace) {
+  std::vector<double> sound_paces;
+  for (const auto& [name, other] : cluster.workers)
+    if (other.sound_pace > 0) sound_paces.push_back(other.sound_pace);
+  if (!may_have_recovered(cluster, worker) || sound_paces.empty() ||
+      pace < kSoundPace * median(sound_paces))
+    return worker.sound_since.reset();
+  if (!worker.sound_since) worker.sound_since = cluster.now;
+  if (cluster.now - *worker.sound_since < for_this_time(worker, kFirstProofSeconds)) return;
+  cluster.notes.push_back(fmt::format("worker {} is no longer slow", worker.name()));
+  worker.sound_since.reset();
+  worker.record.slow_until = worker.record.speed = 0;
+  mark(cluster, worker, "");
 }
 
 std::optional<double> known_speed(const Cluster& cluster, const Worker& worker) {

@@ -17,6 +17,11 @@ std::vector<Straggler> stragglers_of(const Job& job);
 // Whether it held a job back, not so long ago that it deserves another try.
 bool is_slow(const Cluster& cluster, const Worker& worker);
 
+// Whether an idle worker that is marked as slow should time itself.
+bool may_have_recovered(const Cluster& cluster, const Worker& worker);
+// Takes in such a timing, and clears the mark once the timings have been sound for a while.
+void take_pace(Cluster& cluster, Worker& worker, double pace);
+
 // Relative to a typical machine; nothing if it has not been measured, or is due another try.
 std::optional<double> known_speed(const Cluster& cluster, const Worker& worker);
 

@@ -1,0 +1,113 @@
+#include "cluster/leader/machines/breakdown.hpp"
+
+#include <numeric>
+
+#include "base/json.hpp"
+#include "base/quantile.hpp"
+#include "cluster/leader/machines/stragglers.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kLargeShare = 0.25;  // of the step
+
+// Mean seconds a step.
+struct Spread {
+  double typical = 0;  // the median rank's
+  double most = 0;
+  Rank most_by;
+};
+
+Spread spread_of(const std::vector<double>& by_rank) {
+  const auto most = std::ranges::max_element(by_rank);
+  return {median(by_rank), *most, Rank(most - by_rank.begin())};
+}
+
+Spread spread_of(const LiveAttempt& run, double SolverStatus::*figure) {
+  std::vector<double> by_rank;
+  for (const SolverStatus& status : run.statuses) by_rank.push_back(status.*figure);
+  return spread_of(by_rank);
+}
+
+struct Phase {
+  std::string_view name;
+  std::vector<double> working;  // by rank
+  std::vector<double> waiting;
+};
+
+std::vector<Phase> phases_of(const LiveAttempt& run) {
+  std::vector<Phase> phases;
+  const std::vector<double> zeros(run.statuses.size());
+  for (std::size_t rank = 0; rank < run.statuses.size(); ++rank) {
+    for (const PhaseTime& time : run.statuses[rank].phases.all) {
+      auto phase = std::ranges::find(phases, time.name, &Phase::name);
+      if (phase == phases.end()) phase = phases.insert(phase, {time.name, zeros, zeros});
+      phase->working[rank] = time.working;
+      phase->waiting[rank] = time.waiting;
+    }
+  }
+  return phases;
+}
+
+double mean(const std::vector<double>& values) {
+  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
+}
+
+std::string verdict_on(const Job& job, double step, const Spread& busy, const Phase& costliest) {
+  const auto percent = [&](double seconds) { return std::min(100 * seconds / step, 100.0); };
+  if (const std::vector<Straggler> named = stragglers_of(job);
+      !named.empty() && named.front().resource != "disk")
+    return fmt::format("the others wait for {}, whose {} is {:.1f} times too slow",
+                       named.front().node, named.front().resource, named.front().slowdown);
+  const double uneven = busy.most - busy.typical, idle = step - busy.most;
+  if (uneven > std::max(idle, kLargeShare * step))
+    return fmt::format(
+        "the machines differ in speed: a typical one is busy for {:.0f}% of the step, and {} for "
+        "{:.0f}%",
+        percent(busy.typical), job.members()[busy.most_by.value].name, percent(busy.most));
+  if (idle > kLargeShare * step)
+    return fmt::format(
+        "even the busiest machine waits for messages for {:.0f}% of the step, so the network or "
+        "brief stalls set the pace, and fewer workers would waste less",
+        percent(idle));
+  return fmt::format(
+      "the machines are busy for {:.0f}% of the step, most of all with \"{}\" ({:.0f}%), so only "
+      "more or faster workers would shorten it",
+      percent(busy.typical), costliest.name, percent(mean(costliest.working)));
+}
+
+}  // namespace
+
+Json breakdown_view(const Job& job) {
+  if (!job.run || std::ranges::any_of(job.run->statuses, [](const SolverStatus& status) {
+        return status.phases.all.empty();
+      }))
+    return {};
+  const auto view_of = [&](const Spread& spread) {
+    return Json{{"median", spread.typical},
+                {"max", spread.most},
+                {"max_node", job.members()[spread.most_by.value].name}};
+  };
+  const std::vector<Phase> phases = phases_of(*job.run);
+  Json view;
+  double step = 0;
+  for (const Phase& phase : phases) {
+    step += mean(phase.working) + mean(phase.waiting);
+    const Spread working = spread_of(phase.working);
+    view["phases"].push_back({{"phase", phase.name},
+                              {"working", mean(phase.working)},
+                              {"waiting", mean(phase.waiting)},
+                              {"max_working", working.most},
+                              {"max_node", job.members()[working.most_by.value].name}});
+  }
+  const Spread busy = spread_of(*job.run, &SolverStatus::busy_seconds_per_step);
+  view["seconds"] = step;
+  view["busy"] = view_of(busy);
+  view["sending"] = view_of(spread_of(*job.run, &SolverStatus::send_seconds_per_step));
+  view["verdict"] = verdict_on(
+      job, step, busy,
+      *std::ranges::max_element(phases, {}, [](const Phase& each) { return mean(each.working); }));
+  return view;
+}
+
+}  // namespace millrace::leader

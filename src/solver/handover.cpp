@@ -1,0 +1,112 @@
+#include "solver/handover.hpp"
+
+#include <cstring>
+
+#include "base/json.hpp"
+
+namespace millrace::inline solver {
+namespace {
+
+// Parts stay in the cache between being copied and being sent, and enough are asked for at once to
+// keep the link full.
+constexpr Index kPartValues = Index{1} << 17;
+constexpr Index kPartsAhead = 8;
+
+struct Request {
+  Index piece = 0;
+  Box box;
+};
+
+Message message_of(Mesh& mesh, ByteView bytes) {
+  Message message = mesh.allocate(std::ssize(bytes));
+  std::ranges::copy(bytes, message.bytes().begin());
+  return message;
+}
+
+std::vector<Box> parts_of(const Box& box) {
+  std::vector<Box> parts;
+  if (box.empty()) return parts;
+  const Index count = std::min(ceil_div(box.size(), kPartValues), box.y.size());
+  for (Index part = 0; part < count; ++part)
+    parts.push_back({box.y.part(part, count), box.z, box.x});
+  return parts;
+}
+
+}  // namespace
+
+void hand_over(const RankState& state, Mesh& mesh, Rank successor, Tag tag) {
+  std::vector<NamedArray> all = state.arrays;
+  all.insert(all.end(), state.records.begin(), state.records.end());
+  std::vector<Piece> pieces;
+  pieces.reserve(all.size());
+  for (const auto& [name, view] : all) pieces.push_back({name, view.box});
+  mesh.send(successor, tag,
+            message_of(mesh, encode(Json{state.notice, pieces, state.arrays.size()})));
+
+  for (Request request;;) {
+    const Message asked = mesh.receive(successor, tag);
+    if (asked.size() != sizeof request) fail("the successor's request is malformed");
+    std::memcpy(&request, asked.bytes().data(), sizeof request);
+    Message part = mesh.allocate_doubles(request.box.size());
+    copy_overlap(all.at(request.piece).view, View::packed(part.doubles().data(), request.box));
+    mesh.send(successor, tag, std::move(part));
+  }
+}
+
+HandedState::HandedState(Mesh& mesh, Rank predecessor, Tag tag)
+    : mesh_(mesh), predecessor_(predecessor), tag_(tag) {
+  mesh.prepare(predecessor, tag_);
+}
+
+const SaveNotice& HandedState::await_notice() {
+  const Json offer = parse_cbor(mesh_.receive(predecessor_, tag_).bytes());
+  offer.at(0).get_to(notice_);
+  offer.at(1).get_to(pieces_);
+  offer.at(2).get_to(array_count_);
+  return notice_;
+}
+
+void HandedState::read(std::string_view name, const View& into) {
+  Index cells = 0;
+  for (Index piece = 0; piece < array_count_; ++piece) {
+    const Box shared = pieces_[piece].box.intersect(into.box);
+    if (pieces_[piece].array != name || shared.empty()) continue;
+    fetch(piece, into.sub(shared));
+    cells += shared.size();
+  }
+  if (cells < into.box.size()) fail("the rank that is taken over lacks part of \"{}\"", name);
+}
+
+RankState HandedState::whole(std::span<const NamedArray> at_hand) {
+  RankState state{notice_};
+  for (Index piece = 0; piece < array_count_; ++piece) {
+    const auto known = std::ranges::find_if(at_hand, [&](const NamedArray& array) {
+      return Piece{array.name, array.view.box} == pieces_[piece];
+    });
+    state.arrays.push_back(known != at_hand.end() ? *known : fetch_copy(piece));
+  }
+  for (Index piece = array_count_; piece < std::ssize(pieces_); ++piece)
+    state.records.push_back(fetch_copy(piece));
+  return state;
+}
+
+NamedArray HandedState::fetch_copy(Index piece) {
+  const auto& [name, box] = pieces_[piece];
+  const View copy = View::packed(copies_.emplace_back(box.size()).data(), box);
+  fetch(piece, copy);
+  return {name, copy};
+}
+
+void HandedState::fetch(Index piece, const View& into) {
+  const std::vector<Box> parts = parts_of(into.box);
+  for (Index asked = 0, taken = 0; taken < std::ssize(parts); ++taken) {
+    for (; asked < std::min(taken + kPartsAhead, std::ssize(parts)); ++asked) {
+      const Request request{piece, parts[asked]};
+      mesh_.send(predecessor_, tag_, message_of(mesh_, bytes_of(std::span(&request, 1))));
+    }
+    const Message part = mesh_.receive(predecessor_, tag_);
+    copy_overlap(ConstView::packed(part.doubles().data(), parts[taken]), into);
+  }
+}
+
+}  // namespace millrace::inline solver

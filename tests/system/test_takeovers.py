@@ -1,0 +1,110 @@
+"""Spares take over ranks, and survivors of a crash go on, in the processes that they had."""
+
+import contextlib
+import signal
+from pathlib import Path
+
+import h5py
+import pytest
+
+from cluster import read_rows, wait_until
+
+TABLES = {
+    "grid": {"size": [6.283, 2.0, 3.142], "cells": [32, 32, 32], "stretch": 1.2},
+    "statistics": {"start_time": 0.0, "every_steps": 3},
+    "output": {"probes": [[1.0, -0.5, 0.3], [5.0, 0.7, 2.9]]},
+    "resources": {"workers": 4, "layout": [2, 2]},
+}
+
+
+def solvers_of(cluster):
+    """The process id of each worker's solver, by the worker's name."""
+    solvers = {}
+    for node in cluster.nodes(role="worker"):
+        with contextlib.suppress(OSError):
+            children = Path(f"/proc/{node['pid']}/task/{node['pid']}/children").read_text()
+            solvers.update({node["name"]: int(pid) for pid in children.split()})
+    return solvers
+
+
+def contents(path):
+    arrays = {}
+    with h5py.File(path) as file:
+        file.visititems(
+            lambda name, item: arrays.update({name: item[...].tobytes()})
+            if isinstance(item, h5py.Dataset) and item.dtype.kind == "f"
+            else None
+        )
+    return arrays
+
+
+def expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path):
+    cluster.command("pause", job)
+    steps = cluster.wait_for(job, "paused")["saved_step"]
+    calm = cluster.submit(case(time={"steps": steps}, **TABLES))
+    cluster.wait_for(calm)
+    ours, theirs = (cluster.export(each, tmp_path / f"out-{each}") for each in (job, calm))
+    assert read_rows(ours) == read_rows(theirs)
+    files = sorted(path.relative_to(theirs) for path in theirs.rglob("*.h5"))
+    assert len(files) >= 3
+    for file in files:
+        assert contents(ours / file) == contents(theirs / file), file
+
+
+def start_job(cluster, case):
+    job = cluster.submit(case(time={"steps": 10**6}, **TABLES))
+    return job, cluster.wait_for(job, lambda status: status["step"] > 20)
+
+
+@pytest.mark.parametrize("turns", [[[3], [0], [0]], [[0, 1]]], ids=["in turn", "together"])
+def test_spares_take_over_from_drained_workers_while_the_others_keep_their_processes(
+    start_cluster, case, tmp_path, turns
+):
+    cluster = start_cluster(workers=6)
+    job, status = start_job(cluster, case)
+    for ranks in turns:
+        before = solvers_of(cluster)
+        leaving = {status["nodes"][rank] for rank in ranks}
+        for name in leaving:
+            cluster.command("drain", name)
+        status = cluster.wait_for(job, lambda now: now["nodes"] and not leaving & {*now["nodes"]})
+        cluster.wait_for(job, lambda now: now["saved_step"] >= now["takeovers"][-1]["step"])
+        wait_until(lambda: not leaving & {*solvers_of(cluster)})
+        after = solvers_of(cluster)
+        assert all(after[name] == pid for name, pid in before.items() if name not in leaving)
+        for name in leaving:
+            cluster.command("drain", name, "--undo")
+    assert status["attempt"] == 1
+    assert " took over from " in cluster.command("logs", job).stdout
+    expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path)
+
+
+def test_survivors_of_a_crash_keep_their_processes(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=6)
+    job, status = start_job(cluster, case)
+    for rank in 2, 0:
+        before, lost = solvers_of(cluster), status["nodes"][rank]
+        cluster.kill(cluster.nodes(name=lost)[0], signal.SIGKILL)
+        last = cluster.wait_for(job, lambda now: now["attempt"] > status["attempt"])["step"]
+        status = cluster.wait_for(job, lambda now: now["step"] > last)
+        after = solvers_of(cluster)
+        assert all(after[name] == pid for name, pid in before.items() if name != lost)
+    expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path)
+    wait_until(lambda: not solvers_of(cluster))
+
+
+def test_logs_break_a_running_jobs_step_down_by_phase(start_cluster, case):
+    cluster = start_cluster(workers=4)
+    job, _ = start_job(cluster, case)
+    breakdown = cluster.wait_for(job, lambda status: status["step_breakdown"])["step_breakdown"]
+    phases = breakdown["phases"]
+    assert {"stages", "statistics"} <= {phase["phase"] for phase in phases}
+    total = sum(phase["working"] + phase["waiting"] for phase in phases)
+    assert total == pytest.approx(breakdown["seconds"])
+    assert 0 < sum(phase["waiting"] for phase in phases) < total
+    text = cluster.command("logs", job).stdout
+    assert "attempt 1 starts from step 0 on 4 workers" in text and "\nWhy: " in text
+    cluster.command("cancel", job)
+    logs = cluster.json("logs", job)
+    assert logs["step_breakdown"] is None and logs["events"][-1]["text"].startswith("cancelled")
+    cluster.command("logs", "99", status=2)
