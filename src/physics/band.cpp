@@ -1,6 +1,5 @@
 #include "physics/band.hpp"
 
-#include "case/step_size.hpp"
 #include "physics/scheme.hpp"
 
 namespace millrace::inline physics {
@@ -56,6 +55,11 @@ Links Band::implicit_links(int component, Index j) const {
   return {joins(j) ? viscosity_ * all.below : 0, joins(j + 1) ? viscosity_ * all.above : 0};
 }
 
+Links Band::pressure_links(Index j) const {
+  const Links link = implicit_links(kU, j);
+  return {j > 0 ? link.below : 0, j + 1 < grid_.ny() ? link.above : 0};
+}
+
 double Band::link_to_walls(int component, Index j) const {
   const Links link = implicit_links(component, j);
   double sum = 0;
@@ -67,8 +71,8 @@ double Band::link_to_walls(int component, Index j) const {
 
 bool relaxation_joins(const Grid& grid, Index j) {
   const double in_plane = 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz());
-  static const double kFlat = tune("FLAT", 1);
-  return j > 0 && j < grid.ny() && grid.gap(j) * grid.gap(j) * in_plane < kFlat * kFlat;
+
+  return j > 0 && j < grid.ny() && grid.gap(j) * grid.gap(j) * in_plane < 1;
 }
 
 }  // namespace millrace::inline physics

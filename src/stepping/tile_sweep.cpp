@@ -2,13 +2,11 @@
 
 #include <utility>
 
-#include "case/step_size.hpp"
 #include "kernels/flow/sheet_sums.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
-const double kRelax = tune("RELAX", 1.5);
 constexpr int kLevels = kStages.size() + 1;
 // At worst the whole height is one system, and a stage holds its older, now, next and pressure.
 constexpr Index kMostSheetsAPlane = 4;
@@ -36,9 +34,7 @@ TileSweep::TileSweep(SweepTables& tables)
       pressure_(pool_, ny_),
 
       implicit_scratch_(kImplicitScratch * ny_),
-      own_pivots_(ny_) {
-  upcoming_lines_.reserve((2 * kComponents + 2) * kSheetRows);
-}
+      own_pivots_(ny_) {}
 
 // The latest work that is ready goes first, so that sheets are used up before new planes are read.
 void TileSweep::run(const Sweep& sweep, const Tile& tile) {
@@ -90,22 +86,6 @@ void TileSweep::open_plane() {
   };
   borrow(sweep_->now, levels_[0].sheets);
   if (sweep_->older) borrow(*sweep_->older, older_);
-  list_upcoming(j + 1);
-}
-
-void TileSweep::list_upcoming(Index j) {
-  upcoming_lines_.clear();
-  const auto list = [&](const ConstView& field, Index plane) {
-    for (Index k = tile_.z.begin - stages(); k <= tile_.z.end + stages(); ++k)
-      upcoming_lines_.push_back(&field(plane, k, tile_.x.begin));
-  };
-  static const bool ahead = tune("FETCH", 1) != 0;
-  if (j > 0 && j < ny_ && stages() > 0 && ahead) {
-    for (const View& field : sweep_->now) list(field, j);
-    list(sweep_->p, j - 1);
-    list(sweep_->p_before, j - 1);
-  }
-  upcoming_ = {upcoming_lines_.data(), upcoming_lines_.data() + upcoming_lines_.size()};
 }
 
 bool TileSweep::try_stage(int stage) {
@@ -135,7 +115,7 @@ bool TileSweep::try_stage(int stage) {
     if (band.joins(j) || band.joins(j + 1))
       sheets.older = {older[band.joins(j) ? j - 1 : j], older[j], older[j + 1]};
   }
-  advance_momentum(sheets, weights.momentum[j], patch, upcoming_);
+  advance_momentum(sheets, weights.momentum[j], patch);
   if (stage == 0) measure(j);
   if (weights.task.drifts())
     sum_drift(sheets.now, tables_.spacings[j], own_, tables_.drift.of(tile_, j));
@@ -200,8 +180,8 @@ bool TileSweep::try_relaxation(int stage) {
   const auto pressure = [&](Index plane) { return pressure_[plane].slots[stage - 1]; };
   const auto solution = [&](Index plane) { return pressure_[plane].slots.back(); };
   const auto eliminate = [&](double* to, double weight, const double* from) {
-    add_divergence(to, weight, from, -row.pivot * kRelax / task.dt, levels_[stage].sheets.around(j),
-                   tables_.spacings[j], patch);
+    add_divergence(to, weight, from, -row.pivot * task.stage.relaxation / task.dt,
+                   levels_[stage].sheets.around(j), tables_.spacings[j], patch);
   };
 
   if (row.lower == 0 && row.upper == 0) {

@@ -195,6 +195,35 @@ TEST_P(EachScheme, TheAdaptiveStepIsSafeFromRest) {
   for (const Row& row : simulate(settings, {GetParam(), 200}).rows) EXPECT_LT(row.cfl, 2.5);
 }
 
+// Steps eight times too long would end any run within a few of them.
+TEST_P(EachScheme, AStepThatGoesWrongIsTakenAgainShorter) {
+  Case settings = channel({4, 2, 32, 32, tanh_faces(48, 2)}, 1.0 / 2800);
+  settings.initial.kind = StartKind::synthetic;
+  settings.time.cfl = 30;
+  Plan plan{GetParam(), 60, 2, 2};
+  plan.sizes.assign(60, 0.8);
+  const Outcome whole = simulate(settings, plan);
+  for (const Row& row : whole.rows) {
+    EXPECT_LT(row.cfl, 3.7);
+    EXPECT_LT(row.max_divergence, 1e-12);
+    EXPECT_NEAR(row.re_tau, 178, 25);
+    EXPECT_LT(row.turbulent_energy, 0.015);
+  }
+  plan.steps = 30;
+  Outcome half = simulate(settings, plan);
+  plan.saved = &half;
+  EXPECT_TRUE(same_bits(whole, simulate(settings, plan)));
+}
+
+TEST_P(EachScheme, TheStepDoesNotShrinkWithTheWallNormalGrid) {
+  Case settings = channel({2, 1, 24, 24, tanh_faces(768, 2.5)}, 1.0 / 2800);
+  settings.initial.kind = StartKind::synthetic;
+  Outcome outcome = simulate(settings, {GetParam(), 30});
+  const Row& last = outcome.rows.back();
+  EXPECT_GT(last.dt * last.wall_stress * 2800, 0.5);
+  EXPECT_GT(largest_cfl_in_y(settings.grid, outcome.arrays, last.dt), 3);
+}
+
 TEST_P(EachScheme, ABlowUpNamesItsStepAndCause) {
   Case settings = channel(small_grid(1.5), 1e-4);
   settings.time.dt = 2;
