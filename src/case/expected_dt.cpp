@@ -63,4 +63,9 @@ double expected_dt(const Case& settings) {
       stays_laminar(settings) ? laminar_peaks(settings) : turbulent_peaks(settings), 0);
 }
 
+double expected_steps(const Case& settings) {
+  if (settings.time.steps) return static_cast<double>(settings.time.steps->value);
+  return std::ceil(settings.time.end_time.value_or(0) / expected_dt(settings));
+}
+
 }  // namespace millrace::inline cases
