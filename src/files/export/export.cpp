@@ -111,8 +111,12 @@ void export_results(JobResults& job, const Path& folder, const ExportOptions& op
     if (!options.fields) return;
     if (settings.output.final_field)
       write_field(job, save, folder / "final.h5", options, unfinished);
-    for (const DatasetId& snapshot : job.snapshots())
-      export_snapshot(job, snapshot, folder, options);
+    if (const std::vector<DatasetId> snapshots = job.snapshots(); !snapshots.empty()) {
+      // One of their own, as their folder may be a link to another file system.
+      const UnfinishedFolder own(folder / "snapshots", options.part);
+      for (const DatasetId& snapshot : snapshots)
+        write_field(job, job.open(snapshot), snapshot_path(folder, snapshot), options, own);
+    }
     if (options.has_all_files()) write_series(folder);
   };
   if (!options.has_all_files()) return write_fields();
