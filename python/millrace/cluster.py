@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .program import BadInput, Error, JobFailed, StrPath, assignments, call, options, toml
-from .results import Results
+from .results import Results, export_options
 
 # Long enough for coordinators to start again after a power cut.
 LONGEST_OUTAGE_SECONDS = 600
@@ -142,8 +142,7 @@ class Job:
         from_time: float | None = None,
         to_time: float | None = None,
     ) -> Results:
-        self._call("export", options(
-            out=out, no_fields=not fields, aligned=aligned, from_time=from_time, to_time=to_time))
+        self._call("export", export_options(out, fields, aligned, from_time, to_time))
         return Results(out)
 
     def pause(self) -> None:

@@ -6,7 +6,7 @@ import json
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from .program import StrPath
+from .program import StrPath, call, options
 
 # Importing xarray takes most of a second, which a script that only submits should not pay.
 if TYPE_CHECKING:
@@ -39,13 +39,22 @@ class Results:
 
     def field(self, step: int | None = None) -> xr.Dataset:
         """The last field, or the snapshot of that step."""
-        name = "final.h5" if step is None else f"snapshots/step_{step:09}.h5"
-        return open_field(self.folder / name)
+        field = open_file(self.folder / "final.h5" if step is None else self._snapshot(step))
+        field.coords.update({name: field.attrs[name] for name in ("time", "step")})
+        return field
 
-    def snapshots(self) -> list[xr.Dataset]:
-        """In order of time. Export them aligned to compare them or to join them along `time`."""
-        paths = self.folder.glob("snapshots/step_*.h5")
-        return [open_field(path) for path in sorted(paths, key=lambda path: int(path.stem[5:]))]
+    def snapshot_steps(self) -> list[int]:
+        return sorted(int(path.stem[5:]) for path in self.folder.glob("snapshots/step_*.h5"))
+
+    def snapshots(self) -> xr.Dataset:
+        """All of them, along `time`. They share a grid only if they were exported aligned."""
+        from .series import open_series
+
+        paths = [self._snapshot(step) for step in self.snapshot_steps()]
+        if not paths:
+            raise FileNotFoundError(f"{self.folder} has no snapshots")
+        with open_file(paths[0]) as first:
+            return open_series(paths, first)
 
     def planes(self, name: str) -> xr.Dataset:
         """`name` is a file's in the folder `planes`, such as "y_1"."""
@@ -54,6 +63,30 @@ class Results:
     def probes(self) -> xr.Dataset:
         return with_coordinates(open_file(self.folder / "probes.h5"), "step", "x", "y", "z")
 
+    def export(
+        self,
+        out: StrPath,
+        *,
+        fields: bool = True,
+        aligned: bool = False,
+        from_time: float | None = None,
+        to_time: float | None = None,
+    ) -> Results:
+        """Exports the results of a `run` again, from the saves in its folder."""
+        flags = export_options(out, fields, aligned, from_time, to_time)
+        call("export", flags, self.folder)
+        return Results(out)
+
+    def _snapshot(self, step: int) -> Path:
+        return self.folder / "snapshots" / f"step_{step:09}.h5"
+
+
+def export_options(
+    out: StrPath, fields: bool, aligned: bool, from_time: float | None, to_time: float | None
+) -> list[str]:
+    return options(
+        out=out, no_fields=not fields, aligned=aligned, from_time=from_time, to_time=to_time)
+
 
 def open_file(path: Path, group: str | None = None) -> xr.Dataset:
     import xarray as xr
@@ -61,12 +94,6 @@ def open_file(path: Path, group: str | None = None) -> xr.Dataset:
     if not path.exists():
         raise FileNotFoundError(f"the results have no {path}")
     return xr.open_dataset(path, group=group, engine="h5netcdf")
-
-
-def open_field(path: Path) -> xr.Dataset:
-    field = open_file(path)
-    field.coords.update({name: field.attrs[name] for name in ("time", "step")})
-    return field
 
 
 def with_coordinates(dataset: xr.Dataset, *names: str) -> xr.Dataset:

@@ -43,7 +43,7 @@ assert jobs[1].status()["parent"] == {"job": "1", "step": 24}
 def test_results_open_with_their_coordinates(package, case, tmp_path):
     results = package.run(case(), tmp_path / "-my results", set={
         "name": 'a "b", \\ é', "time.steps": np.int64(20), "statistics.start_time": 0,
-        "output.snapshot_times": np.array([0.0]), "output.probes": [(1, 0, 1)],
+        "output.snapshot_times": np.array([0.0, 0.5]), "output.probes": [(1, 0, 1)],
         "output.planes": [{"normal": "y", "position": 0, "every_steps": 5}]})
     assert results.summary()["name"] == 'a "b", \\ é'
     rows, diagnostics = read_rows(results.folder), results.diagnostics()
@@ -51,12 +51,21 @@ def test_results_open_with_their_coordinates(package, case, tmp_path):
     assert diagnostics.sel(time=rows[4]["time"]).step == 5
     field = results.field()
     assert field.u.dims == ("y", "z", "x_face") and field.u.time == rows[-1]["time"]
-    assert results.field(1).identical(results.snapshots()[0])
     assert np.array_equal(results.statistics("budgets/k").y, field.y)
     assert list(results.planes("y_1").u.step) == [5, 10, 15, 20]
     assert {"time", "x", "y", "z"} <= set(results.probes().u.coords)
     with pytest.raises(FileNotFoundError):
         results.field(2)
+
+    with pytest.raises(ValueError, match="aligned=True"):
+        results.snapshots()
+    aligned = results.export(tmp_path / "aligned", aligned=True)
+    series = aligned.snapshots()
+    assert list(series.step) == aligned.snapshot_steps() and series.sizes["time"] == 2
+    for place, step in enumerate(aligned.snapshot_steps()):
+        assert series.isel(time=place).equals(aligned.field(step))
+    some = {"time": slice(None, None, -1), "y": [5, 2], "x": 3}
+    assert series.velocity.isel(some).equals(series.velocity.compute().isel(some))
 
 
 def test_failures_and_warnings_become_pythons(package, start_cluster, case):

@@ -1,0 +1,66 @@
+"""A job's snapshots as one dataset along time, which reads only what is indexed.
+
+Joining them with xarray would need dask or all of them in memory, and takes 100 times as long to
+open each file as h5py does.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray.core import indexing
+
+# Those that differ from one snapshot to the next.
+OWN_ATTRIBUTES = ("time", "step", "identity")
+
+
+class Stacked(xr.backends.BackendArray):
+    """One variable of several files, with the file as its first axis."""
+
+    def __init__(self, paths: Sequence[Path], name: str, shape: tuple[int, ...]) -> None:
+        self.paths, self.name = paths, name
+        self.shape = (len(paths), *shape)
+        self.dtype = np.dtype("f8")
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(
+            key, self.shape, indexing.IndexingSupport.BASIC, self.read)
+
+    def read(self, key: tuple[Any, ...]) -> NDArray[np.float64]:
+        values = np.empty(np.broadcast_to(0, self.shape)[key].shape)
+        for place, number in np.ndenumerate(np.arange(len(self.paths))[key[0]]):
+            with h5py.File(self.paths[number], "r") as file:
+                values[place] = file[self.name][key[1:]]
+        return values
+
+
+def open_series(paths: Sequence[Path], first: xr.Dataset) -> xr.Dataset:
+    """`first` is the first of the files, whose grid all must share."""
+    times, steps = [], []
+    grid = {axis: first[axis].values for axis in "xyz"}
+    for path in paths:
+        with h5py.File(path, "r") as file:
+            if not all(np.array_equal(file[axis][:], own) for axis, own in grid.items()):
+                raise ValueError(
+                    f"{path.name} is on another grid than {paths[0].name}, since the grid moves "
+                    "with the flow. Export them with aligned=True, or open one with field(step)")
+            times.append(file.attrs["time"])
+            steps.append(file.attrs["step"])
+    # xarray has no annotations for these two.
+    variable: Any = xr.Variable
+    lazy: Any = indexing.LazilyIndexedArray
+    return xr.Dataset(
+        {
+            name: variable(("time", *own.dims), lazy(Stacked(paths, str(name), own.shape)))
+            for name, own in first.data_vars.items()
+        },
+        {**{name: axis.values for name, axis in first.indexes.items()},
+         "time": times, "step": ("time", steps)},
+        {name: value for name, value in first.attrs.items() if name not in OWN_ATTRIBUTES},
+    )
