@@ -14,8 +14,20 @@ cp "$binary" "$root/bin/millrace"
 etcd=$(command -v etcd)
 cp "$etcd" "$root/libexec/etcd"
 mapfile -t libraries < <(ldd "$binary" | awk '$2 == "=>" {print $3}' |
-  grep -vE '/lib(c|m|dl|rt|pthread|resolv)\.so')
+  grep -vE '/lib(c|m|dl|rt|pthread|resolv|gcc_s)\.so')
 cp -L -t "$root/lib" "${libraries[@]}"
+# libstdc++ seeds random devices with this, which glibc has only from 2.36.
+cc -shared -fPIC -O2 -o "$root/lib/libarc4random.so" -xc - << 'END'
+#include <stdlib.h>
+#include <sys/random.h>
+unsigned arc4random(void) {
+  unsigned value;
+  if (getentropy(&value, sizeof value) != 0) abort();
+  return value;
+}
+END
+/usr/bin/python3 "$source/scripts/fit_to_glibc.py" "$root"/{bin,lib,libexec}/*
+patchelf --add-needed libarc4random.so "$root/bin/millrace"
 # shellcheck disable=SC2016  # the loader expands $ORIGIN
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root/bin/millrace"
 ln -s bin/millrace "$root/millrace"
