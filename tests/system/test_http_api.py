@@ -79,6 +79,11 @@ def test_a_token_outlives_a_restart_until_it_is_replaced_or_removed(cluster, api
         ("/v1/jobs", {"case": 5}, 400),
         ("/v1/jobs", {"case": "[grid"}, 400),
         ("/v1/jobs/1/extend", {"steps": "many"}, 400),
+        ("/v1/jobs/1/extend", {"steps": 2**63 - 1}, 400),
+        ("/v1/jobs/1/extend", {"steps": 2**64 - 1}, 400),
+        ("/v1/jobs/1/extend", {"end_time": 1e300}, 400),
+        ("/v1/jobs/1/hold", {"hold": "x" * 1000}, 400),
+        ("/v1/jobs/%zz/pause", None, 400),
         ("/v1/jobs/1/damage", {"damage": []}, 404),
         ("/v1/jobs/%ff%00/pause", None, 404),
         ("/v1/users", {"name": "../x"}, 400),
@@ -91,6 +96,21 @@ def test_a_token_outlives_a_restart_until_it_is_replaced_or_removed(cluster, api
 def test_a_bad_request_gets_a_status_and_a_sentence(api, path, body, status):
     answer = api.post(path, body)
     assert answer[0] == status and answer[1]["error"]
+
+
+@pytest.mark.parametrize("path", ["/v1/jobs", "/v1/jobs/1/amend"])
+def test_a_long_file_name_enters_nobodys_queue(api, case, path):
+    status, body = api.post(path, {"case": case().read_text(), "file_name": "x" * 900_000})
+    assert status == 400 and "at most 256 bytes" in body["error"] and len(body["error"]) < 200
+
+
+def test_a_request_id_stands_for_one_case_even_after_the_job_is_changed(cluster, case):
+    job = cluster.submit(case(), "--request-id", "once")
+    cluster.command("extend", job, "--steps", 45)
+    assert cluster.submit(case(), "--request-id", "once") == job
+    for words in [case("other.toml", flow={"re_bulk": 3000})], [case(), "--workers", 1]:
+        refusal = cluster.command("submit", *words, "--request-id", "once", status=2)
+        assert f"already made job {job}" in refusal.stderr
 
 
 def test_a_body_of_unknown_length_and_an_endless_head_are_refused(api):

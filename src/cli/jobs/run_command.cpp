@@ -119,6 +119,9 @@ class Run {
     own.start(record_.job, give_up_if_interrupted);
     Client client(cluster_.folder(), give_up_if_interrupted);
     const bool is_new = !std::filesystem::exists(record_file_);
+    // The last run may have been killed as it submitted, and this one may bring another end.
+    if (record_.job.empty() && !is_new)
+      for (const Json& earlier : client.get("/v1/jobs")) record_.job = earlier.at("job");
     record_.write(record_file_);
     if (record_.job.empty()) submit(client);
     if (!is_new) resume(client);

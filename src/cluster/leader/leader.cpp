@@ -4,6 +4,7 @@
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/data/uploads.hpp"
+#include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/failures.hpp"
@@ -279,6 +280,11 @@ std::optional<Json> Leader::logs(const JobId& id) const {
 Json Leader::queue() const { return queue_view(state_->cluster); }
 Json Leader::workers() const { return workers_view(state_->cluster); }
 Json Leader::usage() const { return usage_view(state_->cluster); }
+
+std::optional<Announcement> Leader::next_announcement() const {
+  if (is_listening() || state_->timeline.is_behind()) return std::nullopt;
+  return leader::next_announcement(state_->cluster);
+}
 
 std::optional<Namesake> Leader::namesake(const WorkerInfo& info) const {
   const Cluster& cluster = state_->cluster;

@@ -57,6 +57,16 @@ struct DatasetAccess {
   Directory directory;
 };
 
+// For the administrator's hook.
+struct Announcement {
+  JobId job;
+  Index number = 0;  // the body of the request "announced", which ends it
+  std::string state;
+  std::string reason;
+  std::string user;
+  std::string name;
+};
+
 // A worker whose name another one has asked for.
 struct Namesake {
   Address storage;
@@ -103,6 +113,7 @@ class Leader {
   Json queue() const;
   Json workers() const;
   Json usage() const;
+  std::optional<Announcement> next_announcement() const;
   // While there is one, heartbeats with `info` are ignored.
   std::optional<Namesake> namesake(const WorkerInfo& info) const;
   // Workers that were up under the last leader, and have yet to find this one. Worth a probe.

@@ -112,6 +112,13 @@ enum class JobState { queued, running, recovering, paused, finished, failed, can
 // Why an attempt has been asked to save and stop.
 enum class Stop { none, restart, yield };
 
+struct JobEvent {
+  Index number = 0;
+  JobState state = JobState::finished;
+  std::string reason;
+  bool operator==(const JobEvent&) const = default;
+};
+
 // The part of a job that changes with every save.
 struct Progress {
   JobState state = JobState::queued;
@@ -138,6 +145,7 @@ struct Progress {
 
   std::optional<double> started;
   std::optional<double> ended;
+  std::vector<JobEvent> unannounced;
 
   Step saved() const { return saved_row.step; }
   // The break that follows the last save, if one does.

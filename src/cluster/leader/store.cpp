@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -132,6 +133,7 @@ bool Writer::write(const JobId& id, Batch& batch) {
   const JobRecord before = job->durable.value_or(JobRecord{});
   // A save, or the job's end, must never be durable before the rows that lead up to it.
   const bool whole = logged == job->log.end();
+  if (whole) note_event(job->progress(), before.progress);
   const JobRecord& after = whole ? job->next : before;
 
   if (after.spec != before.spec) batch.files[key(kSpecPrefix, id)] = pack(*after.spec);

@@ -7,6 +7,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/holds.hpp"
 #include "cluster/leader/data/uploads.hpp"
+#include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/staffing.hpp"
@@ -15,9 +16,9 @@
 namespace millrace::leader {
 namespace {
 
-constexpr Index kMostWorkers = 1'000'000;
 constexpr Index kMostActiveJobs = 1000;  // for one user
-constexpr std::size_t kLongestName = 256;
+constexpr double kEarliestEnd = 1e-30;   // as in a case file
+constexpr double kLatestEnd = 1e30;
 constexpr std::size_t kDeletionsRemembered = 1000;
 
 Answer answer(Json body, int status = 200) {
@@ -25,6 +26,14 @@ Answer answer(Json body, int status = 200) {
 }
 
 Answer refusal(int status, const std::string& why) { return answer({{"error", why}}, status); }
+
+// Text that is stored, and shown to other users.
+std::optional<std::string> label(const Json& body, const char* name) {
+  auto text = field<std::string>(body, name);
+  if (text && text->size() > kLongestLabel)
+    fail<BadInput>("{} may have at most {} bytes, but has {}", name, kLongestLabel, text->size());
+  return text;
+}
 
 Job& find_job(Cluster& cluster, const JobId& id) {
   Job* const job = find(cluster.jobs, id);
@@ -69,17 +78,25 @@ std::optional<DatasetId> start_of(Cluster& cluster, const Request& request, cons
 
 Answer submit(Cluster& cluster, const Request& request) {
   JobSpec spec{.user = request.user,
-               .request_id = field<std::string>(request.body, "request_id").value_or(""),
-               .file_name = field<std::string>(request.body, "file_name").value_or(""),
+               .request_id = label(request.body, "request_id").value_or(""),
+               .file_name = label(request.body, "file_name").value_or(""),
                .case_text = field<std::string>(request.body, "case").value_or(""),
                .settings = request.body.at("settings"),
                .submitted = cluster.date,
                .after = field<std::string>(request.body, "after").value_or("")};
-  if (spec.request_id.size() > kLongestName)
-    fail<BadInput>("request_id may have at most {} bytes", kLongestName);
+  spec.request_sum =
+      checksum(bytes_of(spec.case_text), field<Index>(request.body, "workers").value_or(0));
   const auto accepted = [](const JobId& id) { return answer({{"job", id}}); };
-  if (const JobId* earlier = find(cluster.submissions, std::pair(spec.user, spec.request_id)))
-    return accepted(*earlier);
+  if (const JobId* earlier = find(cluster.submissions, std::pair(spec.user, spec.request_id))) {
+    const JobSpec& first = cluster.jobs.at(*earlier).spec();
+    if (first.request_sum ? first.request_sum == spec.request_sum
+                          : first.case_text == spec.case_text)
+      return accepted(*earlier);
+    fail<BadInput>(
+        "that request id already made job {}, from a different case or "
+        "number of workers; give this one a new id",
+        *earlier);
+  }
 
   if (std::count_if(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
         return entry.second.progress().active && entry.second.spec().user == spec.user;
@@ -236,7 +253,7 @@ void amend(Cluster& cluster, Job& job, const Request& request) {
   JobSpec spec = job.spec();
   spec.settings = request.body.at("settings");
   spec.case_text = field<std::string>(request.body, "case").value_or(spec.case_text);
-  spec.file_name = field<std::string>(request.body, "file_name").value_or(spec.file_name);
+  spec.file_name = label(request.body, "file_name").value_or(spec.file_name);
   require_continuation(job.spec().settings, spec.settings);
   change(cluster, job, std::move(spec));
 }
@@ -245,11 +262,17 @@ void extend(Cluster& cluster, Job& job, const Request& request) {
   const auto end_time = field<double>(request.body, "end_time");
   const auto steps = field<Index>(request.body, "steps");
   if (end_time.has_value() == steps.has_value()) fail<BadInput>("give either end_time or steps");
-  if (end_time ? !std::isfinite(*end_time) || *end_time <= 0 : *steps < 1)
-    fail<BadInput>("the new end must be a positive number");
+  if (end_time && !(*end_time >= kEarliestEnd && *end_time <= kLatestEnd))
+    fail<BadInput>("end_time must be a positive number, from {:g} to {:g}", kEarliestEnd,
+                   kLatestEnd);
+  if (steps && (*steps < 1 || *steps > kMostSteps))
+    fail<BadInput>("steps must be a positive number, from 1 to {}", kMostSteps);
   JobSpec spec = job.spec();
   spec.settings.time.end_time = end_time;
   spec.settings.time.steps = steps ? std::optional(Step(*steps)) : std::nullopt;
+  spec.case_text = steps
+                       ? with_key(spec.case_text, "case", "time.steps", std::to_string(*steps))
+                       : with_key(spec.case_text, "case", "time.end_time", Json(*end_time).dump());
   change(cluster, job, std::move(spec));
 }
 
@@ -309,6 +332,10 @@ Answer dispatch(Cluster& cluster, const Request& request) {
   if (action == "upload") return answer(begin_upload(cluster, request));
   if (action == "slab_place") return answer(place_slab(cluster, request));
   if (action == "slab_done") return answer(take_slab(cluster, request));
+  if (action == "announced") {
+    mark_announced(cluster, request.target, request.body);
+    return answer(Json::object());
+  }
   if (action != "damage") throw Rejection(404, fmt::format("there is no action {}", action));
   take_damage(cluster, request.body.at("damage").get<std::vector<Damage>>());
   return answer(Json::object());

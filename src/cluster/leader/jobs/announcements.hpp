@@ -1,0 +1,17 @@
+// Ends, failures and pauses of jobs that the administrator's hook has yet to be told of.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/leader.hpp"
+
+namespace millrace::leader {
+
+// For a record that is about to replace `before`, so that the two commit together.
+void note_event(Progress& progress, const Progress& before);
+
+// The oldest durable one of the first job that has any.
+std::optional<Announcement> next_announcement(const Cluster& cluster);
+
+void mark_announced(Cluster& cluster, const JobId& id, Index number);
+
+}  // namespace millrace::leader
