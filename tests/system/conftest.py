@@ -1,6 +1,8 @@
+import subprocess
+
 import pytest
 
-from cluster import Cluster, write_case
+from cluster import BINARY, Cluster, write_case
 
 
 @pytest.fixture(autouse=True)
@@ -26,3 +28,14 @@ def start_cluster(tmp_path):
 def case(tmp_path):
     """case(time={"steps": 10}) writes a small case file and gives its path."""
     return lambda file="case.toml", **tables: write_case(tmp_path / file, **tables)
+
+
+@pytest.fixture
+def other_build(tmp_path):
+    """A copy of millrace that counts as another build."""
+    notes = subprocess.check_output(["readelf", "-n", BINARY], text=True)
+    build = bytes.fromhex(notes.split("Build ID:")[1].split()[0])
+    other = tmp_path / "millrace"
+    other.write_bytes(BINARY.read_bytes().replace(build, build[::-1]))
+    other.chmod(0o755)
+    return other

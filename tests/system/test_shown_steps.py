@@ -2,7 +2,6 @@
 
 import json
 import signal
-import subprocess
 
 import h5py
 import numpy as np
@@ -36,18 +35,9 @@ def unsaved(start_cluster, case):
 
 
 @pytest.fixture
-def upgrade(tmp_path, monkeypatch):
-    """upgrade() makes later commands use a copy of millrace that counts as another build."""
-
-    def change_build():
-        notes = subprocess.run(["readelf", "-n", driver.BINARY], capture_output=True, text=True)
-        build = bytes.fromhex(notes.stdout.split("Build ID:")[1].split()[0])
-        other = tmp_path / "millrace"
-        other.write_bytes(driver.BINARY.read_bytes().replace(build, build[::-1]))
-        other.chmod(0o755)
-        monkeypatch.setattr(driver, "BINARY", other)
-
-    return change_build
+def upgrade(other_build, monkeypatch):
+    """upgrade() makes later commands use another build."""
+    return lambda: monkeypatch.setattr(driver, "BINARY", other_build)
 
 
 def energy_of(path):

@@ -21,7 +21,8 @@ constexpr double kRescueGapSeconds = 60;
 bool Election::should_claim(const std::optional<Head>& head, double now) {
   if (!head) return true;
   const double still = now - head_moved_;
-  if (peers_.faster_peer()) return still >= 2 * kStuckSeconds;
+  if (peers_.faster_peer() || (head->format < kStoreFormat && peers_.has_older_peer()))
+    return still >= 2 * kStuckSeconds;
   if (head->leader == site_.own.name) {
     // The data folder is locked, so the process that wrote this has gone. After a term that failed
     // here, the others get the first chance.

@@ -42,5 +42,24 @@ TEST(Clock, PuttingItBackLeavesSoundSavesSound) {
   }
 }
 
+TEST(Builds, AJobThatWaitsForWorkersOfOneBuildSaysSo) {
+  World world(5, 1);
+  const JobId first = world.submit(small_case(2, 1'000'000));
+  world.run_until(first, "running", 10);
+  for (const Json& worker : world.leader().workers()) {
+    if (worker["state"] != "idle") continue;
+    Machine& machine = world.machines.all.at(worker["name"]);
+    machine.info.build = "b";
+    world.machines.start(machine);
+    break;
+  }
+  world.run_for(3);
+  const JobId second = world.submit(small_case(3, 100));
+  world.run_for(30);
+  EXPECT_THAT(
+      world.status(second)["reason"].get<std::string>(),
+      testing::HasSubstr("3 free workers of one build and arithmetic, and has 2 of build a"));
+}
+
 }  // namespace
 }  // namespace millrace::model

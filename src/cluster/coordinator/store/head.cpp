@@ -8,11 +8,10 @@ namespace millrace::coordinator {
 namespace {
 
 constexpr const char* kHeadKey = "head";
-constexpr Index kStoreFormat = 1;  // of every key in etcd
 constexpr Seconds kCheckPatience(4);
 
 std::string text_of_head(const Head& head) {
-  return Json{{"format", kStoreFormat},
+  return Json{{"format", head.format},
               {"leader", head.leader},
               {"term", head.term},
               {"sequence", head.sequence}}
@@ -24,7 +23,7 @@ std::optional<Head> head_in(const std::optional<std::string>& text) {
   const Json stored = Json::parse(*text);
   if (stored.at("format").get<Index>() > kStoreFormat)
     fail<BadInput>("this cluster's records were written by a newer millrace");
-  return Head{stored.at("leader"), stored.at("term"), stored.at("sequence")};
+  return Head{stored.at("leader"), stored.at("term"), stored.at("sequence"), stored.at("format")};
 }
 
 }  // namespace

@@ -15,10 +15,14 @@ namespace millrace::coordinator {
 inline constexpr std::string_view kNoQuorum =
     "there is no quorum: a majority of the coordinators must be up and reach each other";
 
+// Of every key in etcd. A leader reads earlier formats, and its claim raises the store to this one.
+inline constexpr Index kStoreFormat = 2;
+
 struct Head {
   std::string leader;
   Index term = 0;
   Index sequence = 0;  // of transactions, over all terms
+  Index format = kStoreFormat;
   bool operator==(const Head&) const = default;
 };
 

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/build.hpp"
 #include "base/json.hpp"
 #include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/store/head.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -37,7 +39,8 @@ std::optional<Json> read_record(const Path& file) {
 }  // namespace
 
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining)
-MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk)
+MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
+              build, store_format)
 
 std::string peer_token(const ClusterFolder& cluster) {
   return digest_of("peer " + read_file(cluster.private_key_file()));
@@ -91,7 +94,9 @@ Greeting Peers::own() const {
           sole_survivor_,
           workers_,
           std::ranges::min(write_seconds_),
-          disk_};
+          disk_,
+          build_id(),
+          kStoreFormat};
 }
 
 std::map<std::string, Greeting> Peers::answering() const {
@@ -105,6 +110,11 @@ std::map<std::string, Greeting> Peers::answering() const {
 bool Peers::has_asked_all() const {
   const std::lock_guard lock(mutex_);
   return heard_.size() + 1 == site_.settings.coordinators.size();
+}
+
+bool Peers::has_older_peer() const {
+  return std::ranges::any_of(
+      answering(), [](const auto& other) { return other.second.store_format < kStoreFormat; });
 }
 
 std::optional<std::string> Peers::faster_peer() const {

@@ -37,6 +37,8 @@ struct Greeting {
   Index workers = 0;           // that have sent it heartbeats lately
   double write_seconds = 0;    // the least that its last few durable writes took
   DiskRecord disk;
+  std::string build;
+  Index store_format = 1;  // the newest that it reads
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
 };
@@ -64,6 +66,8 @@ class Peers {
   // Of the others that answered when last asked.
   std::map<std::string, Greeting> answering() const;
   bool has_asked_all() const;
+  // Whether one that could lead reads only earlier formats, and so would stop if this one led.
+  bool has_older_peer() const;
   // If this coordinator's disk is slow, another whose disk is much faster.
   std::optional<std::string> faster_peer() const;
 

@@ -297,9 +297,7 @@ class Round {
         continue;
       }
       show(cluster_, job, is_displaced(job) ? JobState::paused : JobState::queued,
-           std::ssize(open_to(job, free_)) >= least
-               ? "waiting for other jobs to free memory or disk space"
-               : fmt::format("waiting for {} free worker{}", least, least == 1 ? "" : "s"));
+           what_it_waits_for(cluster_, job, open_to(job, free_), least));
       if (head_ != nullptr) continue;
       head_ = &job;
       if (make_way(job, least)) free_.clear();

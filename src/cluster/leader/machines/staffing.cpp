@@ -18,14 +18,20 @@ constexpr double kGibibyte = 1 << 30;
 
 // Keeps the candidates with the job's own arithmetic, or if the cluster has too few of those to run
 // it, with the commonest.
-void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
+// Steps that were shown need the build that made them. At a save, it need not shrink to keep that.
+Arithmetic chosen_arithmetic(const Cluster& cluster, const Job& job) {
   const std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
-  if (kinds.size() < 2) return;
-  const Arithmetic* chosen = &kinds.front().first;
+  const bool is_saved = job.log.end() == job.progress().saved();
   for (const auto& [kind, count] : kinds)
-    if (job.next.attempt && kind == job.next.attempt->arithmetic && count >= job.spec().fewest)
-      chosen = &kind;
-  std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(*chosen); });
+    if (job.next.attempt && kind == job.next.attempt->arithmetic &&
+        count >= (is_saved ? job.next.attempt->layout.ranks() : job.spec().fewest))
+      return kind;
+  return kinds.empty() ? Arithmetic{} : kinds.front().first;
+}
+
+void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
+  const Arithmetic chosen = chosen_arithmetic(cluster, job);
+  std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(chosen); });
 }
 
 std::map<std::string_view, Rank> former_ranks(const Job& job) {
@@ -245,6 +251,19 @@ Index capacity_for(Cluster& cluster, Job& job) {
     job.capacity_as_of = cluster.health_changes;
   }
   return job.capacity;
+}
+
+std::string what_it_waits_for(const Cluster& cluster, const Job& job, std::vector<Worker*> free,
+                              Index least) {
+  const auto workers = [&](std::string_view kind) {
+    return fmt::format("waiting for {} free worker{}{}", least, least == 1 ? "" : "s", kind);
+  };
+  if (std::ssize(free) < least) return workers("");
+  keep_one_arithmetic(cluster, job, free);
+  if (std::ssize(free) >= least) return "waiting for other jobs to free memory or disk space";
+  return workers(fmt::format(
+      " of one build and arithmetic, and has {} of build {}; `millrace nodes` shows the builds",
+      free.size(), chosen_arithmetic(cluster, job).build));
 }
 
 std::string shortfall(Cluster& cluster, Job& job) {

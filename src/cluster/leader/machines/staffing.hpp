@@ -47,4 +47,8 @@ Index capacity_for(Cluster& cluster, Job& job);
 // What a job with no capacity needs, and what there is.
 std::string shortfall(Cluster& cluster, Job& job);
 
+// Why `least` of the `free` workers make no crew for it.
+std::string what_it_waits_for(const Cluster& cluster, const Job& job, std::vector<Worker*> free,
+                              Index least);
+
 }  // namespace millrace::leader
