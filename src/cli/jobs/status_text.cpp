@@ -86,6 +86,11 @@ TextTable status_table(const Json& status) {
       {"attempt", member(status, "attempt")},
       {"submitted", member(status, "submitted", date_text)},
   };
+  if (const Json& history = status.at("history"); history.size() > 1)
+    table.push_back(
+        {"last restart",
+         fmt::format("{}, from step {}: {}", member(history.back(), "date", date_text),
+                     member(history.back(), "from_step"), member(history.back(), "cause"))});
   if (const Json& protection = status.at("protection"); protection.is_object())
     table.push_back({"protection", member(protection, "text")});
   if (const Json& parent = status.at("parent"); parent.is_object())
@@ -114,11 +119,12 @@ TextTable queue_table(const Json& jobs) {
 }
 
 TextTable nodes_table(const Json& nodes) {
-  TextTable table{{"NAME", "ROLE", "STATE", "RACK", "JOB", "PID", "FREE DISK", "NOTE"}};
+  TextTable table{{"NAME", "ROLE", "STATE", "RACK", "JOB", "PID", "BUILD", "FREE DISK", "NOTE"}};
   for (const Json& node : nodes)
     table.push_back({member(node, "name"), member(node, "role"), member(node, "state"),
                      member(node, "rack"), member(node, "job"), member(node, "pid"),
-                     member(node, "free_disk_bytes", bytes_text), node_note(node)});
+                     member(node, "build"), member(node, "free_disk_bytes", bytes_text),
+                     node_note(node)});
   return table;
 }
 

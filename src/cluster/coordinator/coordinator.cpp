@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "cluster/coordinator/announcer.hpp"
 #include "cluster/coordinator/api/api.hpp"
 #include "cluster/coordinator/http/https_server.hpp"
 #include "cluster/coordinator/worker_links.hpp"
@@ -71,6 +72,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   EtcdMember member(site, etcd, peers, files);
   Election election(site, etcd, peers, files, member);
   WorkerLinks links(std::move(node_listener), site.cluster.key(), election, peers);
+  const Announcer announcer(site, election);
   const Api api(site, election, peers, files);
   const HttpsServer server(
       std::move(api_listener), site.cluster,

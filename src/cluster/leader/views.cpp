@@ -1,6 +1,7 @@
 #include "cluster/leader/views.hpp"
 
 #include "base/json.hpp"
+#include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
@@ -167,6 +168,13 @@ void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, 
     entry["busy_seconds_per_step"] = busy;
 }
 
+// What last went wrong with it, for as long as that still counts against it.
+std::string standing_note(const Cluster& cluster, const Worker& worker) {
+  if (worker.record.down || worker.unfit_until > cluster.now) return worker.note;
+  if (is_repeat_offender(cluster, worker)) return "it keeps failing; last, " + worker.note;
+  return "";
+}
+
 std::string_view state_of(const Cluster& cluster, const Worker& worker) {
   if (worker.record.down) return "down";
   if (worker.record.drained) {
@@ -192,6 +200,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   add_save(cluster, progress, view);
   const std::optional<Protection> protection = weakest_protection(cluster, job);
   view["protection"] = protection ? protection_view(*protection) : Json();
+  view["units"] = units_of(spec->settings);
   view["case"] = spec->case_text;
   view["warnings"] = warnings_of(cluster, job);
   view["history"] = attempt ? Json(attempt->history) : Json::array();
@@ -251,7 +260,7 @@ Json workers_view(const Cluster& cluster) {
     entry["damaged"] = worker.record.damaged;
     const bool odd = !kinds.empty() && !worker.record.down && !worker.has(kinds.front().first);
     entry["note"] = odd ? "its build or arithmetic differs from most, so it cannot share their jobs"
-                        : worker.note;
+                        : standing_note(cluster, worker);
   }
   return view;
 }

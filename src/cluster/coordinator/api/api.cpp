@@ -12,6 +12,7 @@ constexpr Index kLargestUnknownBody = Index{64} << 10;
 constexpr std::string_view kReadPath = "/v1/datasets/read";
 constexpr std::string_view kAcceptLossPath = "/v1/accept-loss";
 constexpr std::chrono::seconds kTransferPatience(30);
+constexpr Seconds kRelayPatience(60);
 constexpr Index kLargestPeerFile = Index{1} << 30;
 
 // A shared answer depends on the path alone.
@@ -44,6 +45,7 @@ constexpr Route kRoutes[] = {
     {"POST", kAcceptLossPath, accept_loss},
     {"GET", "/v1/usage", show_usage, Sharing::shared},
     {"POST", "/v1/users", add_user},
+    {"GET", "/v1/user", show_user},
     {"GET", "/v1/users", show_users},
     {"POST", "/v1/users/*/remove", remove_user},
     {"GET", "/metrics", show_metrics, Sharing::shared},
@@ -77,7 +79,9 @@ Api::Api(const Site& site, const Election& election, const Peers& peers, FileSto
       files_(files),
       key_(site.cluster.key()),
       administrator_digest_(site.cluster.administrator_digest()),
-      peer_digest_(digest_of(peer_token(site.cluster))) {}
+      peer_digest_(digest_of(peer_token(site.cluster))) {
+  for (const auto& other : site.others()) others_.try_emplace(other.name, other.api, site.cluster);
+}
 
 // Digests are compared rather than tokens, so the time that it takes tells nothing of use.
 void Api::require_peer(const IncomingRequest& request) const {
@@ -124,9 +128,14 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
     return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);
   if (request.path == "/v1/health") return health();
   if (auto file = page_file(request.path)) return std::move(*file);
+  if (request.method == "OPTIONS")
+    return {200, "{}"};  // a browser asks this before it sends a token
 
   const auto leadership = election_.leadership();
   if (!leadership && request.path == "/metrics") return follower_metrics(peers_.own().ready);
+  if (const auto leader = leadership ? std::nullopt : election_.other_leader();
+      leader && request.method == "GET" && request.query.contains("relay"))
+    return relay(request, *leader);
   if (!leadership || !peers_.own().ready) return unavailable(election_.excuse(), false);
   try {
     leadership->await_workers();
@@ -159,6 +168,14 @@ HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leader
   } catch (...) {
     return error_response();
   }
+}
+
+// The path goes into another request's head, so it must be one of the API's, in plain characters.
+HttpResponse Api::relay(const IncomingRequest& request, const CoordinatorSettings& leader) const {
+  const auto [route, arguments] = route_of(request);
+  if (!request.path.starts_with("/v1/") || !std::ranges::all_of(arguments, is_plain_name))
+    throw HttpError(404, "there is nothing at that path to relay");
+  return others_.at(leader.name).get(request.path, request.token, kRelayPatience);
 }
 
 HttpResponse Api::health() const {

@@ -21,6 +21,7 @@ class Api {
   void require_peer(const IncomingRequest& request) const;
   std::string user_of(const IncomingRequest& request, Leadership& leadership) const;
   HttpResponse health() const;
+  HttpResponse relay(const IncomingRequest& request, const CoordinatorSettings& leader) const;
   HttpResponse answer_user(const IncomingRequest& request, Leadership& leadership) const;
   // `in_doubt`: the request may have taken effect.
   HttpResponse unavailable(const std::string& why, bool in_doubt) const;
@@ -32,6 +33,7 @@ class Api {
   ClusterKey key_;
   std::string administrator_digest_;
   std::string peer_digest_;
+  mutable std::map<std::string, HttpsClient> others_;
   mutable SharedAnswers shared_;
   // Of field data, at once. Each can take 64 MiB of memory.
   mutable std::counting_semaphore<> transfers_{16};

@@ -71,6 +71,7 @@ HttpResponse drain_node(const Call& call);
 HttpResponse remove_node(const Call& call);
 HttpResponse accept_loss(const Call& call);
 HttpResponse show_usage(const Call& call);
+HttpResponse show_user(const Call& call);
 HttpResponse show_users(const Call& call);
 HttpResponse add_user(const Call& call);
 HttpResponse remove_user(const Call& call);

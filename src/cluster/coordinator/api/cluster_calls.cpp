@@ -22,6 +22,7 @@ Json describe(const Call& call, const CoordinatorSettings& coordinator,
           {"pid", greeting ? Json(greeting->pid) : Json()},
           {"data_dir", greeting ? Json(greeting->data_dir) : Json()},
           {"address", coordinator.api},
+          {"build", greeting && !greeting->build.empty() ? Json(greeting->build) : Json()},
           {"slow", greeting && greeting->has_slow_disk() ? Json("disk") : Json()},
           {"leader", coordinator.name == call.site.own.name}};
 }
@@ -58,6 +59,8 @@ HttpResponse accept_loss(const Call& call) {
 HttpResponse show_usage(const Call& call) {
   return json_response(call.leadership.view(std::mem_fn(&Leader::usage)));
 }
+
+HttpResponse show_user(const Call& call) { return json_response({{"name", call.user}}); }
 
 HttpResponse show_users(const Call& call) { return json_response(call.leadership.store().users()); }
 

@@ -4,7 +4,7 @@
 
 #ifdef __SANITIZE_THREAD__
 // libcpp-httplib is not instrumented, so the sanitizer misses the guards of its static variables.
-extern "C" const char* __tsan_default_suppressions() { return "race:HttpsClient::post\n"; }
+extern "C" const char* __tsan_default_suppressions() { return "race:HttpsClient::send\n"; }
 #endif
 
 namespace millrace::coordinator {
@@ -14,10 +14,10 @@ namespace {
 constexpr double kLongestIdleSeconds = 20;
 
 // Not inlined, so that its caller appears in the sanitizer's stacks.
-[[gnu::noinline]] httplib::Result post_through_library(httplib::SSLClient& client,
+[[gnu::noinline]] httplib::Result send_through_library(httplib::SSLClient& client,
                                                        const std::string& path,
-                                                       const std::string& body) {
-  return client.Post(path, body, kJsonType);
+                                                       const std::string* body) {
+  return body ? client.Post(path, *body, kJsonType) : client.Get(path);
 }
 
 }  // namespace
@@ -52,14 +52,23 @@ std::unique_ptr<HttpsClient::Connection> HttpsClient::take_connection() {
 }
 
 HttpResponse HttpsClient::post(const std::string& path, const std::string& body, Seconds patience) {
+  return send(path, &body, token_, patience);
+}
+
+HttpResponse HttpsClient::get(const std::string& path, const std::string& token, Seconds patience) {
+  return send(path, nullptr, token, patience);
+}
+
+HttpResponse HttpsClient::send(const std::string& path, const std::string* body,
+                               const std::string& token, Seconds patience) {
   auto connection = take_connection();
   httplib::SSLClient& client = connection->client;
   const auto timeout = std::chrono::duration_cast<std::chrono::milliseconds>(patience);
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
-  client.set_bearer_token_auth(token_);
-  auto result = post_through_library(client, path, body);
+  client.set_bearer_token_auth(token);
+  auto result = send_through_library(client, path, body);
 
   const std::lock_guard lock(mutex_);
   if (!result) {

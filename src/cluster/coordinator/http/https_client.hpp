@@ -19,9 +19,14 @@ class HttpsClient {
 
   // Throws Unavailable if the server makes no progress for `patience`.
   HttpResponse post(const std::string& path, const std::string& body, Seconds patience);
+  // With another's token.
+  HttpResponse get(const std::string& path, const std::string& token, Seconds patience);
 
  private:
   struct Connection;
+  // A GET if there is no `body`.
+  HttpResponse send(const std::string& path, const std::string* body, const std::string& token,
+                    Seconds patience);
   std::unique_ptr<Connection> take_connection();
 
   Address address_;

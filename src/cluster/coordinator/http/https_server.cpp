@@ -25,9 +25,16 @@ constexpr std::size_t kLongestAddress = 8 << 10;
 constexpr time_t kFirstRequestSeconds = 10;
 constexpr time_t kIdleSeconds = 60;
 constexpr double kDrainSeconds = 10;
-constexpr const char* kContentPolicy =
-    "default-src 'self'; img-src 'self' data:; style-src 'self' 'unsafe-inline'; "
-    "frame-ancestors 'none'";
+
+// The live page may ask any coordinator, and load nothing from elsewhere.
+std::string content_policy(const ClusterSettings& settings) {
+  std::string policy =
+      "default-src 'self'; img-src 'self' data:; style-src 'self' 'unsafe-inline'; "
+      "frame-ancestors 'none'; connect-src 'self'";
+  for (const auto& coordinator : settings.coordinators)
+    policy += " https://" + coordinator.api.text();
+  return policy;
+}
 
 void set_patience(int socket, time_t seconds) {
   const timeval timeout{seconds, 0};
@@ -147,8 +154,9 @@ IncomingRequest head_of(const http::request_header<>& head) {
 // One request and its answer.
 class Exchange {
  public:
-  Exchange(TlsStream& stream, boost::beast::flat_buffer& input, const HttpHandlers& handlers)
-      : stream_(stream), input_(input), handlers_(handlers) {
+  Exchange(TlsStream& stream, boost::beast::flat_buffer& input, const HttpHandlers& handlers,
+           const std::string& policy)
+      : stream_(stream), input_(input), handlers_(handlers), policy_(policy) {
     parser_.header_limit(kLargestHead);
     parser_.body_limit(std::numeric_limits<std::uint64_t>::max());  // the handlers decide
   }
@@ -196,7 +204,13 @@ class Exchange {
     response.set(http::field::content_type, made.content_type);
     response.set(http::field::cache_control, "no-store");
     response.set("X-Content-Type-Options", "nosniff");
-    response.set("Content-Security-Policy", kContentPolicy);
+    response.set("Content-Security-Policy", policy_);
+    // No cookie is honoured, so a page from elsewhere gains nothing without a token.
+    response.set(http::field::access_control_allow_origin, "*");
+    if (parser_.get().method() == http::verb::options) {
+      response.set(http::field::access_control_allow_headers, "Authorization");
+      response.set(http::field::access_control_max_age, "600");
+    }
     response.keep_alive(goes_on());
     response.prepare_payload();
     if (parser_.get().method() == http::verb::head) response.body().clear();
@@ -210,6 +224,7 @@ class Exchange {
   TlsStream& stream_;
   boost::beast::flat_buffer& input_;
   const HttpHandlers& handlers_;
+  const std::string& policy_;
   http::request_parser<http::string_body> parser_;
   error_code error_;
   std::shared_ptr<void> admission_;
@@ -226,6 +241,7 @@ struct Connection {
 struct HttpsServer::State {
   Descriptor listener;
   HttpHandlers handlers;
+  std::string policy;
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{SSL_CTX_new(TLS_server_method()),
                                                             SSL_CTX_free};
   std::list<Connection> connections;
@@ -240,7 +256,7 @@ struct HttpsServer::State {
       boost::beast::flat_buffer input;
       input.reserve(SSL3_RT_MAX_PLAIN_LENGTH);  // Beast reads no more than this has room for
       if (TlsStream stream(context.get(), socket); stream.handshake())
-        while (Exchange(stream, input, handlers).run()) set_patience(socket, kIdleSeconds);
+        while (Exchange(stream, input, handlers, policy).run()) set_patience(socket, kIdleSeconds);
     } catch (const std::exception&) {
       // Memory ran out, and the client loses only its connection.
     }
@@ -277,6 +293,7 @@ HttpsServer::HttpsServer(Descriptor listener, const ClusterFolder& cluster, Http
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   state_->listener = std::move(listener);
+  state_->policy = content_policy(cluster.settings());
   state_->handlers = std::move(handlers);
   state_->acceptor.emplace("accepting a client", [this] { return state_->accept_one(); });
 }

@@ -4,14 +4,13 @@
 const REFRESH_MS = 2000;
 const PLOT_REFRESH_MS = 10000;
 const PLOT_REST_PER_WORK = 50; // a large job's figures are read from its workers' disks
-const PATIENCE_MS = 8000;
+const PATIENCE_MS = 5000;
 const PLOT_PATIENCE_MS = 60000;
-const MOST_JOBS = 200;
-const MOST_MACHINES = 20;
 
 let chosenJob = null;
-let plotted = {}; // job, step and saved_step of the figures on show, and when the next are due
+let plotted = {}; // the job and its steps in the figures on show, their date, and when more are due
 let plotting = false;
+let origin = location.origin; // of the coordinator that is asked
 
 const byId = (id) => document.getElementById(id);
 
@@ -23,21 +22,44 @@ function element(tag, attributes, ...children) {
 }
 
 // Leaves unchanged contents alone, so that a selection or the keyboard's focus survives.
-function fill(id, ...children) {
-  const target = byId(id);
+function fill(target, ...children) {
   const next = target.cloneNode();
   next.append(...children);
   if (!next.isEqualNode(target)) target.replaceChildren(...next.childNodes);
 }
 
-function fillTable(id, items, most, columns) {
+// Adds a table to `parent`, and gives the function that takes its items. If there are more than
+// `pageRows`, they can be searched and paged through.
+function pagedTable(parent, pageRows, columns) {
+  let rows = [], first = 0;
+  const search = element("input", { type: "search", placeholder: "Search", "aria-label": "Search" });
+  const [back, on] = ["Previous", "Next"].map((label) => element("button", {}, label));
+  const place = element("span", { class: "note" });
+  const pager = element("div", { class: "pager" }, search, back, on, place);
+  const holder = element("div", { class: "table" });
+  parent.append(pager, holder);
+
+  const cellsOf = (item) => Object.values(columns).map((column) => column(item) ?? "");
   const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
-  const cellsOf = (item) => Object.values(columns).map((column) => column(item));
-  const rows = items.slice(0, most).map((item) => row("td", cellsOf(item)));
-  const note = items.length > most ? `and ${items.length - most} more` : "";
-  if (items.length === 0) fill(id, element("p", { class: "note" }, "Nothing yet."));
-  else fill(id, element("table", {}, row("th", Object.keys(columns)), ...rows),
-            element("p", { class: "note" }, note));
+  function draw() {
+    const words = search.value.toLowerCase().split(/\s+/).filter(Boolean);
+    const textOf = (item) => cellsOf(item).map((cell) => cell.textContent ?? cell).join(" ").toLowerCase();
+    const found = rows.filter((item) => words.every((word) => textOf(item).includes(word)));
+    if (first >= found.length) first = 0;
+    const shown = found.slice(first, first + pageRows);
+    pager.hidden = rows.length <= pageRows && words.length === 0;
+    back.disabled = first === 0;
+    on.disabled = first + pageRows >= found.length;
+    place.textContent = shown.length ? `${first + 1} to ${first + shown.length} of ${found.length}` : "";
+    fill(holder, shown.length === 0
+      ? element("p", { class: "note" }, rows.length ? "Nothing matches." : "Nothing yet.")
+      : element("table", {}, row("th", Object.keys(columns)), ...shown.map((item) => row("td", cellsOf(item)))));
+  }
+  const turnTo = (index) => { first = index; draw(); };
+  search.addEventListener("input", () => turnTo(0));
+  back.addEventListener("click", () => turnTo(first - pageRows));
+  on.addEventListener("click", () => turnTo(first + pageRows));
+  return (items) => { rows = items; draw(); };
 }
 
 const state = (name) => element("span", { "data-state": name }, name);
@@ -53,8 +75,13 @@ const duration = (seconds) =>
   inUnits(seconds, [[86400, "days"], [3600, "h"], [60, "min"], [1, "s"], [1e-3, "ms"]]);
 const size = (bytes) => inUnits(bytes, [[1e12, "TB"], [1e9, "GB"], [1e6, "MB"], [1e3, "kB"]]);
 
+const date = (seconds) => new Date(1000 * seconds).toLocaleString();
+const jobLink = (job) =>
+  job && element("a", { href: `?job=${encodeURIComponent(job)}`, "aria-current": job === chosenJob }, job);
+
+// With `relay`, a coordinator that does not lead asks the one that does.
 async function ask(path, patience = PATIENCE_MS) {
-  const response = await fetch(`v1/${path}`, {
+  const response = await fetch(`${origin}/v1/${path}?relay`, {
     headers: { Authorization: `Bearer ${sessionStorage.token}` },
     signal: AbortSignal.timeout(patience),
   });
@@ -63,123 +90,187 @@ async function ask(path, patience = PATIENCE_MS) {
   return body;
 }
 
-// Unfinished jobs first, and then the newest.
-function showQueue(jobs) {
-  const rank = (job) => (job.workers > 0 ? 0 : job.ended === null ? 1 : 2);
-  jobs.sort((a, b) => rank(a) - rank(b) || b.submitted - a.submitted);
-  if (!jobs.some((job) => job.job === chosenJob)) chosenJob = jobs[0]?.job ?? null;
-  fillTable("queue", jobs, MOST_JOBS, {
-    Job: (job) => element("button", { value: job.job, "aria-current": job.job === chosenJob }, job.job),
-    Name: (job) => job.name,
-    User: (job) => job.user,
-    State: (job) => state(job.state),
-    Progress: (job) => element("progress", { value: job.progress }),
-    Step: (job) => count(job.step),
-    Saved: (job) => count(job.saved_step),
-    Workers: (job) => `${job.workers} of ${job.wanted_workers}`,
-    Left: (job) => (job.ended === null ? duration(job.seconds_left) : ""),
-    Reason: (job) => job.reason,
-  });
+const otherOrigins = () =>
+  JSON.parse(sessionStorage.origins ?? "[]").filter((other) => other !== location.origin);
+
+function turnToNextCoordinator() {
+  const all = [location.origin, ...otherOrigins()];
+  origin = all[(all.indexOf(origin) + 1) % all.length];
+}
+
+const fillQueue = pagedTable(byId("queue"), 10, {
+  Job: (job) => jobLink(job.job),
+  Name: (job) => job.name,
+  User: (job) => job.user,
+  State: (job) => state(job.state),
+  Progress: (job) => element("progress", { value: job.progress }),
+  Step: (job) => count(job.step),
+  Saved: (job) => count(job.saved_step),
+  Workers: (job) => `${job.workers} of ${job.wanted_workers}`,
+  Left: (job) => (job.ended === null ? duration(job.seconds_left) : ""),
+  Reason: (job) => job.reason,
+});
+
+// The user's own jobs come first. Within each part, unfinished jobs lead, and then the newest.
+function showQueue(jobs, user) {
+  const rank = (job) => (job.user === user ? 0 : 3) + (job.workers > 0 ? 0 : job.ended === null ? 1 : 2);
+  jobs.sort((a, b) => rank(a) - rank(b) || b.job - a.job);
+  const addressed = new URLSearchParams(location.search).get("job");
+  chosenJob = addressed ?? (jobs.find((job) => job.job === chosenJob) ?? jobs[0])?.job ?? null;
+  fillQueue(jobs);
+}
+
+const fillHistory = pagedTable(byId("history"), 5, {
+  Attempt: (entry) => entry.attempt,
+  Began: (entry) => date(entry.date),
+  "From step": (entry) => count(entry.from_step),
+  Workers: (entry) => count(entry.workers),
+  Because: (entry) => entry.cause,
+});
+
+function outlookOf(job) {
+  if (job.state === "paused" && !job.waits) return `It waits for \`millrace resume ${job.job}\`.`;
+  if (job.state === "paused" || job.state === "recovering") return "It will go on by itself.";
+  return job.state === "queued" ? "It will start by itself." : "";
 }
 
 function showJob(job) {
   const save = job.last_save;
+  const time = (value) => `${Number(value.toPrecision(5))} ${job.units.time}`;
   const slow = job.stragglers.map(
     ({ node, resource, slowdown }) => `${node} (${resource}, ${rounded(slowdown)} times slower)`);
   const facts = {
-    Time: `${rounded(job.time)}, of which ${rounded(job.saved_time)} is saved`,
-    Layout: job.layout && `${job.layout.join(" x ")} pencils, ${job.pressure}, ${job.scheme}`,
+    State: element("span", {}, state(job.state), job.reason && `: ${job.reason}`, ". ", outlookOf(job)),
+    Time: `${time(job.time)}, of which ${time(job.saved_time)} is saved`,
+    "Ends at": job.end.steps ? `step ${count(job.end.steps)}` : time(job.end.end_time),
+    Averages: job.statistics?.verdict,
+    Layout: job.layout && `${job.layout.join(" × ")} pencils, ${job.pressure}, ${job.scheme}`,
+    Machines: job.nodes.join(", "),
     "A step takes": duration(job.seconds_per_step),
-    "Last save": save ? `step ${count(save.step)} at ${new Date(1000 * save.date).toLocaleString()}, ` +
+    "Last save": save ? `step ${count(save.step)} at ${date(save.date)}, ` +
                         `${size(save.bytes)} in ${duration(save.seconds)}` : "none yet",
     Protection: job.protection?.text,
-    Stragglers: slow.join("; ") || "none",
+    Stragglers: slow.join("; "),
     Warnings: job.warnings.join("; "),
   };
-  fill("job-title", `Job ${job.job}: ${job.name}`);
-  fill("job-facts", ...Object.entries(facts).filter(([, text]) => text)
+  fill(byId("job-title"), `Job ${job.job}: ${job.name}`);
+  fill(byId("job-facts"), ...Object.entries(facts).filter(([, text]) => text)
     .flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
+  fillHistory([...job.history].reverse());
 }
 
-async function showPlots({ job, step, saved_step }) {
-  const unchanged = plotted.step === step && plotted.saved_step === saved_step;
-  if (plotted.job !== job) fill("plots");
+function showAgeOfPlots({ job, step }) {
+  const sentences = [];
+  if (plotted.job !== job) {
+    sentences.push("Drawing…");
+  } else if (plotted.date) {
+    const age = duration(Math.max(1, Math.round((Date.now() - plotted.date) / 1000)));
+    sentences.push(`Curves in time reach step ${count(plotted.step)}, and the rest is of the save at step ${count(plotted.saved_step)}.`);
+    if (plotted.step !== step) sentences.push(`They were drawn ${age} ago, and the job is now at step ${count(step)}.`);
+  }
+  const failure = plotted.job === job && plotted.failure;
+  if (failure) sentences.push(`They cannot be brought up to date: ${failure}.`);
+  byId("plots-age").className = failure ? "stale-plots" : "note";
+  fill(byId("plots-age"), sentences.join(" "));
+}
+
+async function showPlots(status) {
+  const { job, step, saved_step } = status;
+  showAgeOfPlots(status);
+  const unchanged = plotted.step === step && plotted.saved_step === saved_step && !plotted.failure;
+  if (plotted.job !== job) fill(byId("plots"));
   else if (unchanged || Date.now() < plotted.due) return;
   if (plotting) return;
   plotting = true;
   const began = Date.now();
-  const due = () => Date.now() + Math.max(PLOT_REFRESH_MS, PLOT_REST_PER_WORK * (Date.now() - began));
   try {
     const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, PLOT_PATIENCE_MS);
     if (job !== chosenJob) return;
     drawPlots(byId("plots"), plots);
-    plotted = { job, step, saved_step, due: due() };
+    const rest = Math.max(PLOT_REFRESH_MS, PLOT_REST_PER_WORK * (Date.now() - began));
+    plotted = { job, step, saved_step, date: began, due: Date.now() + rest };
   } catch (failure) {
-    fill("plots", element("p", { class: "note" }, `No plots: ${failure.error ?? failure}`));
-    plotted = { job, due: due() };
+    plotted = { ...(plotted.job === job && plotted), job, due: Date.now() + PLOT_REFRESH_MS,
+                failure: failure.error ?? "the coordinator does not answer" };
   } finally {
     plotting = false;
   }
+  if (job === chosenJob) showAgeOfPlots(status);
 }
+
+const fillMachines = pagedTable(byId("machines"), 20, {
+  Name: (node) => node.name,
+  Role: (node) => (node.leader ? "coordinator, leading" : node.role),
+  State: (node) => state(node.state),
+  Rack: (node) => node.rack,
+  Job: (node) => jobLink(node.job),
+  Build: (node) => node.build,
+  "Free disk": (node) => size(node.free_disk_bytes),
+  Note: (node) => [node.slow && `slow ${node.slow}`, node.damaged && "had damaged data", node.note]
+    .filter(Boolean).join("; "),
+});
 
 // Every worker has a tile. The table has the coordinators, and then those in trouble first.
 function showMachines(nodes) {
   const condition = (node) => (node.slow && node.state !== "down" ? "slow" : node.state);
   const isWell = (node) => ["idle", "busy"].includes(condition(node)) && !node.damaged;
   const rank = (node) => (node.role === "coordinator" ? 0 : isWell(node) ? 2 : 1);
-  nodes.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  const { compare } = new Intl.Collator("en", { numeric: true });
+  nodes.sort((a, b) => compare(a.name, b.name));
   const workers = nodes.filter((node) => node.role === "worker");
-  fill("tiles", ...workers.map((node) =>
+  fill(byId("tiles"), ...workers.map((node) =>
     element("div", { "data-state": condition(node), title: `${node.name}: ${condition(node)}` })));
-  fillTable("machines", nodes.sort((a, b) => rank(a) - rank(b)), MOST_MACHINES, {
-    Name: (node) => node.name,
-    Role: (node) => (node.leader ? "coordinator, leading" : node.role),
-    State: (node) => state(node.state),
-    Rack: (node) => node.rack,
-    Job: (node) => node.job,
-    "Free disk": (node) => size(node.free_disk_bytes),
-    Note: (node) => [node.slow && `slow ${node.slow}`, node.damaged && "had damaged data", node.note]
-      .filter(Boolean).join("; "),
-  });
+  fillMachines(nodes.sort((a, b) => rank(a) - rank(b)));
   const counts = new Map();
   for (const node of workers) counts.set(condition(node), (counts.get(condition(node)) ?? 0) + 1);
   const parts = [...counts].map(([name, number]) => `${count(number)} ${name}`);
-  fill("summary", `Workers: ${parts.join(", ") || "none"}`);
+  fill(byId("summary"), `Workers: ${parts.join(", ") || "none"}`);
+  sessionStorage.origins = JSON.stringify(
+    nodes.filter((node) => node.role === "coordinator").map((node) => `https://${node.address}`));
 }
 
-function showUsage(users) {
-  fillTable("usage", users, Infinity, {
-    User: (user) => user.user,
-    "Machine-hours": (user) => rounded(user.machine_hours),
-    "Workers now": (user) => count(user.workers),
-    Running: (user) => count(user.running),
-    Queued: (user) => count(user.queued),
-  });
-}
+const fillUsage = pagedTable(byId("usage"), 50, {
+  User: (user) => user.user,
+  "Machine-hours": (user) => rounded(user.machine_hours),
+  "Workers now": (user) => count(user.workers),
+  Running: (user) => count(user.running),
+  Queued: (user) => count(user.queued),
+});
 
+// The links are for a browser that has accepted only this coordinator's certificate.
 function showFailure(failure) {
-  const link = failure.leader
-    ? element("a", { href: `https://${failure.leader}/#${sessionStorage.token}` }, "Go to the leader")
-    : "";
-  fill("notice", failure.error ?? "This coordinator does not answer", ". ", link);
   if (failure.status === 401) sessionStorage.removeItem("token");
+  else if (!failure.behind) turnToNextCoordinator();
+  const links = failure.status ? [] : otherOrigins().flatMap((other) =>
+    [" ", element("a", { href: `${other}/${location.search}#${sessionStorage.token}` }, `Open ${other}`)]);
+  const advice = sessionStorage.token ? " What is shown may be out of date; the page keeps trying." : "";
+  const why = failure.error ?? "the coordinator does not answer";
+  fill(byId("notice"), why[0].toUpperCase(), why.slice(1), ".", advice, ...links);
+}
+
+async function showChosenJob(jobs) {
+  const job = chosenJob;
+  const exists = jobs.some((listed) => listed.job === job);
+  const status = exists && (await ask(`jobs/${encodeURIComponent(job)}`));
+  if (job !== chosenJob) return;
+  byId("job").hidden = job === null;
+  for (const part of byId("job").children) part.hidden = !exists && part.id !== "job-title";
+  if (!exists) return fill(byId("job-title"), `There is no job ${job}`);
+  showJob(status);
+  showPlots(status);
 }
 
 async function refresh() {
   const main = document.querySelector("main");
   if (sessionStorage.token) {
     try {
-      const [jobs, nodes, users] = await Promise.all(["jobs", "nodes", "usage"].map((path) => ask(path)));
-      showQueue(jobs);
+      const [jobs, nodes, users, self] =
+        await Promise.all(["jobs", "nodes", "usage", "user"].map((path) => ask(path)));
+      showQueue(jobs, self.name);
       showMachines(nodes);
-      showUsage(users);
-      const job = chosenJob && (await ask(`jobs/${encodeURIComponent(chosenJob)}`));
-      byId("job").hidden = !job;
-      if (job && job.job === chosenJob) {
-        showJob(job);
-        showPlots(job);
-      }
-      main.hidden = false;
+      fillUsage(users);
+      await showChosenJob(jobs);
+      main.hidden = document.querySelector("nav").hidden = false;
       byId("notice").hidden = true;
     } catch (failure) {
       showFailure(failure);
@@ -190,24 +281,35 @@ async function refresh() {
   byId("sign-in").hidden = Boolean(sessionStorage.token);
 }
 
+async function followAddress() {
+  await refresh();
+  if (new URLSearchParams(location.search).has("job")) byId("job").scrollIntoView();
+}
+
 async function keepRefreshing() {
-  if (!document.hidden) await refresh();
-  setTimeout(keepRefreshing, REFRESH_MS);
+  await followAddress();
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+    if (!document.hidden) await refresh();
+  }
 }
 
 // A browser never sends the fragment, and it is taken out of the address at once.
 if (location.hash.length > 1) {
   sessionStorage.token = location.hash.slice(1);
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(null, "", location.pathname + location.search);
 }
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.token = encodeURIComponent(byId("token").value.trim());
-  refresh();
+  followAddress();
 });
-byId("queue").addEventListener("click", ({ target }) => {
-  if (target.tagName !== "BUTTON") return;
-  chosenJob = target.value;
-  refresh();
+document.querySelector("nav").addEventListener("click", ({ target }) => byId(target.value)?.scrollIntoView());
+document.querySelector("main").addEventListener("click", (event) => {
+  if (event.target.tagName !== "A" || event.ctrlKey || event.metaKey) return;
+  event.preventDefault();
+  history.pushState(null, "", event.target.href);
+  followAddress();
 });
+addEventListener("popstate", followAddress);
 keepRefreshing();

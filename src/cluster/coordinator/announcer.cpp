@@ -1,0 +1,51 @@
+#include "cluster/coordinator/announcer.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr Seconds kLookInterval{0.5};
+constexpr double kHookPatienceSeconds = 30;
+
+}  // namespace
+
+Announcer::Announcer(const Site& site, const Election& election)
+    : hook_(site.cluster.path / "hook"),
+      election_(election),
+      thread_("calling the hook", [this] { return announce_next(); }) {}
+
+Announcer::~Announcer() { stopping_ = true; }
+
+Seconds Announcer::announce_next() {
+  const auto leadership = election_.leadership();
+  if (!leadership) return kLookInterval;
+  const auto next = leadership->view(std::mem_fn(&Leader::next_announcement));
+  if (!next) return kLookInterval;
+  if (std::filesystem::exists(hook_)) run_hook(*next);
+  if (!stopping_)
+    leadership->submit({.action = "announced", .target = next->job, .body = next->number});
+  return Seconds(0);
+}
+
+// Users' text reaches the hook only as the values of variables.
+void Announcer::run_hook(const leader::Announcement& announcement) const {
+  try {
+    Child hook({.program = hook_,
+                .environment = {"MILLRACE_JOB=" + announcement.job,
+                                "MILLRACE_JOB_STATE=" + announcement.state,
+                                "MILLRACE_JOB_REASON=" + announcement.reason,
+                                "MILLRACE_JOB_USER=" + announcement.user,
+                                "MILLRACE_JOB_NAME=" + announcement.name}});
+    for (const double deadline = monotonic_seconds() + kHookPatienceSeconds; !hook.status();
+         std::this_thread::sleep_for(Seconds(0.01))) {
+      if (stopping_) return;
+      if (monotonic_seconds() > deadline) fail("it was killed after {} s", kHookPatienceSeconds);
+    }
+    if (const int status = hook.end(); status != 0) fail("its exit status was {}", status);
+  } catch (const std::exception& error) {
+    spdlog::warn("the hook failed for job {}: {}", announcement.job, error.what());
+  }
+}
+
+}  // namespace millrace::coordinator
