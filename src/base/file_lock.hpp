@@ -12,4 +12,6 @@ enum class Lock { shared, exclusive };
 bool try_lock(const File& file, Lock kind);
 void wait_for_lock(const File& file, Lock kind);
 
+bool has_locks(const Path& folder);
+
 }  // namespace millrace::inline base

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "base/file_lock.hpp"
+
 namespace millrace::coordinator {
 namespace {
 
@@ -70,8 +72,13 @@ void EtcdMember::set_obstacle(std::string text) {
 }
 
 void EtcdMember::require_viable() const {
-  if (site_.alone() && early_exits_ >= kExitsBeforeFailing)
-    fail("etcd keeps stopping; {} says why", etcd_log(site_).string());
+  if (!site_.alone() || early_exits_ < kExitsBeforeFailing) return;
+  if (!has_locks(site_.data_folder))
+    fail(
+        "etcd needs file locks, and the file system of {} has none; use a folder on a local disk, "
+        "and export to this one",
+        site_.data_folder.string());
+  fail("etcd keeps stopping; {} says why", etcd_log(site_).string());
 }
 
 Seconds EtcdMember::supervise() {
