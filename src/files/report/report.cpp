@@ -10,7 +10,7 @@ namespace {
 // Users' text is among the data, and must not be able to end the script that holds it.
 std::string as_script_literal(const Json& data) {
   std::string literal;
-  for (const char letter : data.dump()) {
+  for (const char letter : data.dump(-1, ' ', false, Json::error_handler_t::replace)) {
     if (letter == '<')
       literal += "\\u003c";
     else
@@ -27,11 +27,11 @@ void fill_in(std::string& page, std::string_view marker, std::string_view text) 
 
 std::string_view plot_script() { return kPlotScript; }
 
-void write_report(const Json& summary, const Json& plots, const Path& path) {
+void write_report(std::string_view title, const std::vector<Json>& summaries, const Json& plots, const Path& path) {
   std::string page(kReportPage);
   // The data go last, since they could hold a marker.
   fill_in(page, "/*PLOT_SCRIPT*/", kPlotScript);
-  fill_in(page, "/*DATA*/", as_script_literal({{"summary", summary}, {"plots", plots}}));
+  fill_in(page, "/*DATA*/", as_script_literal({{"title", title}, {"summaries", summaries}, {"plots", plots}}));
   write_file_durably(path, bytes_of(page));
 }
 

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "analysis/variables.hpp"
-#include "base/json.hpp"
+#include "files/report/figures.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -12,7 +12,6 @@ constexpr Index kMostColumns = 640;
 constexpr Index kMostRows = 256;
 constexpr Index kSideRows = 128;
 constexpr Index kLongestLine = 4 * kMostColumns;  // that the side view reads
-constexpr int kLevels = 64;
 
 struct Picture {
   Index columns;
@@ -28,21 +27,9 @@ std::vector<double> read_u(const StoredDataset& save, const Box& box) {
 }
 
 Json figure_of(const std::string& title, const Picture& picture) {
-  const auto [low, high] = std::minmax_element(picture.values.begin(), picture.values.end());
-  // A uniform flow would otherwise show its rounding errors.
-  const double range = std::max({*high - *low, 1e-9 * std::abs(*high), 1e-300});
-  std::string pixels;
-  for (const double value : picture.values)
-    pixels += static_cast<char>('0' + std::lround((value - *low) / range * (kLevels - 1)));
-  return {{"title", title},
-          {"slice",
-           {{"columns", picture.columns},
-            {"rows", std::ssize(pixels) / picture.columns},
-            {"aspect", picture.aspect},
-            {"levels", kLevels},
-            {"low", *low},
-            {"high", *high},
-            {"pixels", pixels}}}};
+  Json slice = shaded(picture.values, picture.columns);
+  slice["aspect"] = picture.aspect;
+  return {{"title", title}, {"slice", slice}};
 }
 
 }  // namespace

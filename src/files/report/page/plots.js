@@ -79,13 +79,17 @@ const drawPlots = (() => {
         figure.y.label);
   }
 
+  function addChart(box, figure) {
+    return svg(box, "svg", {"viewBox": `0 0 ${WIDTH} ${HEIGHT}`, "role": "img",
+                            "aria-label": figure.title, "font-size": 11.5,
+                            "fill": "currentColor", "text-anchor": "middle"});
+  }
+
   function drawCurves(box, figure) {
     const {left, right, top, bottom} = FRAME;
     const x = scaleOf(figure.x, figure.series.flatMap((series) => series.x), left, right, 0);
     const y = scaleOf(figure.y, figure.series.flatMap((series) => series.y), bottom, top, 0.06);
-    const chart = svg(box, "svg", {"viewBox": `0 0 ${WIDTH} ${HEIGHT}`, "role": "img",
-                                   "aria-label": figure.title, "font-size": 11.5,
-                                   "fill": "currentColor", "text-anchor": "middle"});
+    const chart = addChart(box, figure);
     drawAxes(chart, figure, x, y);
     // An inner picture clips what it holds.
     const area = {x: left, y: top, width: right - left, height: bottom - top};
@@ -93,7 +97,8 @@ const drawPlots = (() => {
     const legend = html(box, "div", {display: "flex", flexWrap: "wrap", gap: "0 14px",
                                      justifyContent: "center", fontSize: "12px"});
     figure.series.forEach((series, number) => {
-      const colour = series.guide ? COLOURS.at(-1) : COLOURS[number % COLOURS.length];
+      const colour = series.guide ? COLOURS.at(-1) :
+          COLOURS[(series.colour ?? number) % COLOURS.length];
       const points = (errors) => series.x.flatMap((along, n) => {
         const value = series.y[n] + errors * (series.error?.[n] ?? 0);
         const shown = series.y[n] !== null && drawable(figure.x, along) && drawable(figure.y, value);
@@ -103,11 +108,19 @@ const drawPlots = (() => {
         svg(inside, "polygon", {points: [...points(2), ...points(-2).reverse()].join(" "),
                                 fill: colour, opacity: 0.25});
       }
-      svg(inside, "polyline", {"points": points(0).join(" "), "fill": "none", "stroke": colour,
-                               "stroke-width": 1.5, "stroke-dasharray": series.guide ? "4 3" : ""});
-      if (figure.series.length === 1) return;
+      if (series.dots) {
+        for (const [cx, cy] of points(0).map((point) => point.split(","))) {
+          svg(inside, "circle", {cx, cy, r: 2.2, fill: "none", stroke: colour});
+        }
+      } else {
+        svg(inside, "polyline", {
+          "points": points(0).join(" "), "fill": "none", "stroke": colour, "stroke-width": 1.5,
+          "stroke-dasharray": series.guide ? "4 3" : ""});
+      }
+      if (figure.series.length === 1 && series.colour === undefined) return;
       const entry = html(legend, "span", {});
-      html(entry, "span", {color: colour, fontWeight: "bold"}, series.guide ? "╌ " : "━ ");
+      html(entry, "span", {color: colour, fontWeight: "bold"},
+           series.dots ? "○ " : series.guide ? "╌ " : "━ ");
       entry.append(series.name);
     });
   }
@@ -119,16 +132,17 @@ const drawPlots = (() => {
   }
 
   // Each character of `pixels` is a level, counted from "0". The first row is the top.
-  function drawSlice(box, {columns, rows, levels, pixels, low, high, aspect}) {
-    box.style.gridColumn = "1 / -1";
-    const canvas = html(box, "canvas", {display: "block", margin: "6px auto", aspectRatio: aspect,
-                                        width: `min(100%, ${Math.round(440 * aspect)}px)`});
+  function paint(canvas, {columns, rows, levels, pixels}) {
     Object.assign(canvas, {width: columns, height: rows});
     const image = new ImageData(columns, rows);
     for (let n = 0; n < pixels.length; ++n) {
       image.data.set([...shade((pixels.charCodeAt(n) - 48) / (levels - 1)), 255], 4 * n);
     }
     canvas.getContext("2d").putImageData(image, 0, 0);
+    return canvas;
+  }
+
+  function drawKey(box, {low, high}) {
     const key = html(box, "div", {display: "flex", gap: "8px", justifyContent: "center",
                                   alignItems: "center", fontSize: "12px"});
     const gradient = SHADES.map((parts) => `rgb(${parts})`).join();
@@ -136,6 +150,25 @@ const drawPlots = (() => {
     html(key, "span", {width: "180px", height: "9px",
                        background: `linear-gradient(to right, ${gradient})`});
     html(key, "span", {}, numberText(high, 3));
+  }
+
+  function drawSlice(box, slice) {
+    box.style.gridColumn = "1 / -1";
+    paint(html(box, "canvas", {display: "block", margin: "6px auto", aspectRatio: slice.aspect,
+                               width: `min(100%, ${Math.round(440 * slice.aspect)}px)`}), slice);
+    drawKey(box, slice);
+  }
+
+  // The picture fills the axes, each of which gives its `range`.
+  function drawMap(box, figure) {
+    const {left, right, top, bottom} = FRAME;
+    const chart = addChart(box, figure);
+    svg(chart, "image", {x: left, y: top, width: right - left, height: bottom - top,
+                         preserveAspectRatio: "none",
+                         href: paint(document.createElement("canvas"), figure.map).toDataURL()});
+    drawAxes(chart, figure, scaleOf(figure.x, figure.x.range, left, right, 0),
+             scaleOf(figure.y, figure.y.range, bottom, top, 0));
+    drawKey(box, figure.map);
   }
 
   return (element, plots) => {
@@ -147,6 +180,7 @@ const drawPlots = (() => {
       const box = html(grid, "figure", {margin: 0});
       html(box, "figcaption", {fontWeight: 600, textAlign: "center"}, figure.title);
       if (figure.slice) drawSlice(box, figure.slice);
+      else if (figure.map) drawMap(box, figure);
       else drawCurves(box, figure);
     }
     html(element, "p", {opacity: 0.7, fontSize: "13px"}, plots.note);

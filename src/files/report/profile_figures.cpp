@@ -1,0 +1,151 @@
+#include "files/report/profile_figures.hpp"
+
+#include <cmath>
+#include <optional>
+
+namespace millrace::inline files {
+namespace {
+
+using Values = std::vector<double>;
+
+constexpr double kKarman = 0.41;
+constexpr double kIntercept = 5.2;
+
+enum class Shown { plain, root, negated, indicator };
+
+struct DrawnColumn {
+  const char* legend;
+  const char* column;
+  Shown shown = Shown::plain;
+};
+
+struct ProfilePlot {
+  const char* title;
+  const char* label;
+  bool logarithmic_height;
+  std::vector<DrawnColumn> lines;
+  // For a guide to the logarithmic law.
+  const char* law = nullptr;
+  double (*by_law)(double y_plus) = nullptr;
+};
+
+const std::vector<ProfilePlot> kPlots{
+    {"Mean velocity",
+     "U⁺",
+     true,
+     {{"U⁺", "u_mean"}},
+     "ln(y⁺) / 0.41 + 5.2",
+     [](double y_plus) { return std::log(y_plus) / kKarman + kIntercept; }},
+    {"Indicator of the log law",
+     "y⁺ dU⁺/dy⁺",
+     true,
+     {{"indicator", "u_mean", Shown::indicator}},
+     "1 / 0.41",
+     [](double) { return 1 / kKarman; }},
+    {"Velocity fluctuations",
+     "rms / uτ",
+     false,
+     {{"u", "uu", Shown::root}, {"v", "vv", Shown::root}, {"w", "ww", Shown::root}}},
+    {"Reynolds shear stress",
+     "−uv / uτ²",
+     false,
+     {{"all quadrants", "uv", Shown::negated},
+      {"outward", "quadrants_uv_1", Shown::negated},
+      {"ejections", "quadrants_uv_2", Shown::negated},
+      {"inward", "quadrants_uv_3", Shown::negated},
+      {"sweeps", "quadrants_uv_4", Shown::negated}}},
+    // Incompressibility makes the pressure strain zero.
+    {"Budget of turbulent energy",
+     "rate ν / uτ⁴",
+     true,
+     {{"production", "budgets_k_production"},
+      {"dissipation", "budgets_k_dissipation"},
+      {"pressure diffusion", "budgets_k_pressure_diffusion"},
+      {"turbulent diffusion", "budgets_k_turbulent_diffusion"},
+      {"viscous diffusion", "budgets_k_viscous_diffusion"},
+      {"residual", "budgets_k_residual"}}},
+    {"Skewness",
+     "skewness",
+     true,
+     {{"u", "skewness_u"}, {"v", "skewness_v"}, {"w", "skewness_w"}, {"p", "skewness_p"}}},
+    {"Flatness",
+     "flatness",
+     true,
+     {{"u", "flatness_u"}, {"v", "flatness_v"}, {"w", "flatness_w"}, {"p", "flatness_p"}}},
+};
+
+// y dU/dy, between neighbouring heights.
+Json indicator(std::string_view name, const Values& y, const Values& u) {
+  Values heights, values;
+  for (std::size_t j = 1; j < y.size(); ++j) {
+    heights.push_back((y[j] + y[j - 1]) / 2);
+    values.push_back(heights.back() * (u[j] - u[j - 1]) / (y[j] - y[j - 1]));
+  }
+  return curve(name, heights, values);
+}
+
+std::optional<Json> curve_of(std::string_view name, const WallProfiles& profiles,
+                             const DrawnColumn& line) {
+  const auto column = [&](const std::string& wanted) {
+    return profiles.columns.contains(wanted) ? profiles.columns.at(wanted) : Values();
+  };
+  Values values = column(line.column), errors = column(std::string(line.column) + "_error");
+  if (values.empty()) return std::nullopt;
+  if (line.shown == Shown::indicator) return indicator(name, profiles.y_plus, values);
+  for (std::size_t j = 0; j < values.size(); ++j) {
+    if (line.shown == Shown::negated) values[j] = -values[j];
+    if (line.shown != Shown::root) continue;
+    values[j] = std::sqrt(values[j]);
+    if (!errors.empty()) errors[j] /= 2 * values[j];
+  }
+  return curve(name, profiles.y_plus, values, errors);
+}
+
+void add_figure(std::string_view title, const ProfilePlot& plot, std::vector<Json> series,
+                double highest, Json& figures) {
+  constexpr double kLawBegins = 10, kLeastHeightWithLaw = 55;
+  if (series.empty()) return;
+  if (plot.law != nullptr && highest > kLeastHeightWithLaw)
+    series.push_back(
+        guide(plot.law, {kLawBegins, highest}, {plot.by_law(kLawBegins), plot.by_law(highest)}));
+  figures.push_back(figure(title, plot.logarithmic_height ? logarithmic("y⁺") : linear("y⁺"),
+                           linear(plot.label), series));
+}
+
+}  // namespace
+
+void add_profile_figures(const WallProfiles& profiles, Json& figures) {
+  for (const ProfilePlot& plot : kPlots) {
+    std::vector<Json> series;
+    for (const DrawnColumn& line : plot.lines)
+      if (const auto drawn = curve_of(line.legend, profiles, line)) series.push_back(*drawn);
+    add_figure(plot.title, plot, series, profiles.y_plus.back(), figures);
+  }
+}
+
+void add_overlaid_figures(const std::vector<WallProfiles>& sources, Json& figures) {
+  for (const ProfilePlot& plot : kPlots)
+    for (const DrawnColumn& line : plot.lines) {
+      std::vector<Json> series;
+      double highest = 0;
+      for (std::size_t place = 0; place < sources.size(); ++place) {
+        const WallProfiles& source = sources[place];
+        std::optional<Json> drawn = curve_of(source.label, source, line);
+        if (!drawn) continue;
+        drawn->update({{"colour", place}, {"dots", source.is_reference}});
+        series.push_back(*drawn);
+        highest = std::max(highest, std::ranges::max(source.y_plus));
+      }
+      add_figure(plot.lines.size() > 1 ? fmt::format("{}: {}", plot.title, line.legend) : plot.title,
+                 plot, series, highest, figures);
+    }
+}
+
+bool has_drawn_column(const WallProfiles& profiles) {
+  return std::ranges::any_of(kPlots, [&](const ProfilePlot& plot) {
+    return std::ranges::any_of(
+        plot.lines, [&](const DrawnColumn& line) { return profiles.columns.contains(line.column); });
+  });
+}
+
+}  // namespace millrace::inline files

@@ -1,0 +1,18 @@
+// Figures against the height in wall units.
+#pragma once
+
+#include "files/report/figures.hpp"
+#include "files/report/wall_profiles.hpp"
+
+namespace millrace::inline files {
+
+// Related profiles share a figure.
+void add_profile_figures(const WallProfiles& profiles, Json& figures);
+
+// Each profile has a figure of its own, with a curve from each source that has it.
+void add_overlaid_figures(const std::vector<WallProfiles>& sources, Json& figures);
+
+// Whether any figure would show one of its columns.
+bool has_drawn_column(const WallProfiles& profiles);
+
+}  // namespace millrace::inline files

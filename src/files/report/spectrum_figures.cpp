@@ -1,0 +1,97 @@
+#include "files/report/spectrum_figures.hpp"
+
+#include <cmath>
+#include <numbers>
+
+#include "analysis/statistics/spectra.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+using Values = std::vector<double>;
+
+constexpr Index kMostHeights = 6;
+constexpr Index kMapColumns = 72;
+constexpr Index kMapRows = 48;
+
+Abscissa wavenumbers_along(Along axis) { return axis == Along::x ? Abscissa::kx : Abscissa::kz; }
+
+// As densities, without the mean mode.
+Json spectra_at(const Statistics& statistics, const Case& settings, Along axis, Index place) {
+  const Values k = coordinate_of(wavenumbers_along(axis), settings).values;
+  const auto density = [&](const Values& energies) {
+    Values values;
+    for (Index mode = 1; mode < std::ssize(k); ++mode)
+      values.push_back(energies[place * std::ssize(k) + mode] / k[1]);
+    return values;
+  };
+  std::vector<Json> series;
+  for (const char* name : {"uu", "vv", "ww", "pp"}) {
+    const Quantity energy = statistics.in_wall_units(
+        *statistics.find(fmt::format("spectra/{}/{}", name_of(axis), name)));
+    series.push_back(
+        curve(name, {k.begin() + 1, k.end()}, density(energy.values), density(energy.errors)));
+  }
+  const double height = 1 - std::abs(settings.grid.y(spectra_planes(settings)[place]));
+  return figure(
+      fmt::format("Spectra in {} at y⁺ = {:.0f}", name_of(axis), height * statistics.re_tau()),
+      logarithmic(fmt::format("k{} h", name_of(axis))), logarithmic("E⁺ / h"), series);
+}
+
+// The middle of one of `count` pixels that span `from` to `to` on a logarithmic axis.
+double at_pixel(double from, double to, Index pixel, Index count) {
+  return from * std::pow(to / from, (static_cast<double>(pixel) + 0.5) / static_cast<double>(count));
+}
+
+// Linear between the rising `places`, of which there are two at least.
+double interpolated(std::span<const double> places, double wanted, const auto& value) {
+  const Index upper = std::upper_bound(places.begin() + 1, places.end() - 1, wanted) - places.begin();
+  return std::lerp(value(upper - 1), value(upper),
+                   (wanted - places[upper - 1]) / (places[upper] - places[upper - 1]));
+}
+
+// k times the density, by wavelength and height. Equal areas then hold equal energies.
+Json spectrogram(const Statistics& statistics, const Case& settings, Along axis,
+                 const Quantity& energies, double sign) {
+  constexpr double kTurn = 2 * std::numbers::pi;
+  const Values k = statistics.in_wall_units(coordinate_of(wavenumbers_along(axis), settings)).values;
+  const Values y = statistics.in_wall_units(coordinate_of(Abscissa::lower_y, settings)).values;
+  const double lowest = std::max(y.front(), std::min(1.0, y.back() / 10));
+  Values shades;
+  for (Index row = 0; row < kMapRows; ++row)
+    for (Index column = 0; column < kMapColumns; ++column)
+      shades.push_back(interpolated(y, at_pixel(y.back(), lowest, row, kMapRows), [&](Index j) {
+        return interpolated(k, at_pixel(k.back(), k[1], column, kMapColumns), [&](Index mode) {
+          return sign * static_cast<double>(mode) * energies.values[j * std::ssize(k) + mode];
+        });
+      }));
+  Json across = logarithmic(fmt::format("λ{}⁺", name_of(axis))), up = logarithmic("y⁺");
+  across["range"] = {kTurn / k.back(), kTurn / k[1]};
+  up["range"] = {lowest, y.back()};
+  return {{"title", fmt::format("Premultiplied spectrogram of {}{} in {}", sign < 0 ? "−" : "",
+                                energies.name.substr(energies.name.size() - 2), name_of(axis))},
+          {"x", across},
+          {"y", up},
+          {"map", shaded(shades, kMapColumns)}};
+}
+
+}  // namespace
+
+void add_spectrum_figures(const Statistics& statistics, const Case& settings, Json& figures) {
+  const Range heights{0, std::ssize(spectra_planes(settings))};
+  const Index shown = std::min(heights.size(), kMostHeights);
+  for (const Along axis : kAlongWalls)
+    for (Index n = 0; n < shown; ++n)
+      figures.push_back(spectra_at(statistics, settings, axis, heights.part(n, shown).begin));
+
+  for (const Along axis : kAlongWalls)
+    for (const std::string_view pair : {"uu", "vv", "ww", "uv"}) {
+      const std::string name = fmt::format("spectrograms/{}/{}", name_of(axis), pair);
+      const Quantity* folded = statistics.find("folded/" + name);
+      if (const Quantity* energies = folded != nullptr ? folded : statistics.find(name))
+        figures.push_back(spectrogram(statistics, settings, axis,
+                                      statistics.in_wall_units(*energies), pair == "uv" ? -1 : 1));
+    }
+}
+
+}  // namespace millrace::inline files
