@@ -6,7 +6,7 @@ import pytest
 import xarray as xr
 
 from cluster import millrace, write_case
-from textbook import X, Z, Snapshot
+from textbook import X, Z, Snapshot, between, mean, prime
 
 GRID = {"size": [2.0, 2.0, 1.0], "cells": [21, 60, 18], "stretch": "natural"}
 PAIRS = [("production", "turbulent_diffusion"), ("dissipation", "viscous_diffusion"),
@@ -91,3 +91,68 @@ def test_xarray_finds_coordinates_in_every_group(results, statistics):
                 assert set(variable.dims) <= set(variable.coords), group
             if "y" in opened.coords:
                 assert set(opened.y.values) <= set(statistics["y"])
+
+
+def test_spectra_at_every_height_and_correlations_are_those_of_the_field(statistics, snapshot):
+    for name, axis in ("x", X), ("z", Z):
+        for pair, energies in snapshot.spectra(axis).items():
+            assert_close(statistics[f"spectrograms/{name}/{pair}"][:], energies, name + pair, 1e-9)
+        for variable in "uwp":
+            a = prime(getattr(snapshot, variable))
+            shifts = range(a.shape[axis] // 2 + 1)
+            expected = [mean(a * np.roll(a, shift, axis)) / mean(a * a) for shift in shifts]
+            assert_close(statistics[f"correlations/{name}/{2 * variable}"][:].T, expected, variable)
+
+
+def test_two_dimensional_spectra_are_those_of_the_field(statistics, snapshot):
+    heights = np.searchsorted(statistics["y"], statistics["spectra_y"])
+    kz, kx = (np.minimum(np.arange(size), size - np.arange(size)) for size in snapshot.u.shape[1:])
+    for name in "uvwp":
+        a = prime(getattr(snapshot, name))
+        power = np.abs(np.fft.fft2(a) / a[0].size) ** 2
+        expected = np.zeros((3, kx.max() + 1, kz.max() + 1))
+        for place, j in enumerate(heights):
+            np.add.at(expected[place], (kx, kz[:, None]), (between(power) if name == "v" else power)[j])
+        assert_close(statistics[f"spectra_2d/{2 * name}"][:], expected, name, 1e-9)
+
+
+def test_quadrants_are_those_of_the_field(statistics, snapshot):
+    u, v = snapshot.u_at_v(prime(snapshot.u)), snapshot.v
+    for number, (u_sign, v_sign) in enumerate([(1, 1), (-1, 1), (-1, -1), (1, -1)], 1):
+        inside = (u_sign * u > 0) & (v_sign * v > 0)
+        assert_close(statistics[f"quadrants/uv_{number}"][:], between(mean(u * v * inside)), "uv")
+        assert_close(statistics[f"quadrants/share_{number}"][1:-1], between(mean(inside))[1:-1], "")
+
+
+def test_probability_densities_are_those_of_the_field(statistics, snapshot):
+    def density(values, centres):
+        width = centres[1] - centres[0]
+        edges = np.append(centres - width / 2, centres[-1] + width / 2)
+        return np.histogram(values, edges)[0] / (values.size * width)
+
+    velocity, shear = statistics["pdfs/velocity"], statistics["pdfs/wall_shear"]
+    for place, j in enumerate(np.searchsorted(statistics["y"], statistics["spectra_y"])):
+        for name in "uvw":
+            a = prime(getattr(snapshot, name))[j]
+            assert_close(velocity[name][place], density(a / a.std(), velocity["deviation"][:]), name)
+    for wall in 0, -1:
+        for name, a in ("x", snapshot.u), ("z", snapshot.w):
+            stress = snapshot.nu * a[wall] / (snapshot.dy[wall] / 2)
+            assert_close(shear[name][wall], density(stress, shear["stress"][:]), name)
+
+
+def test_folded_profiles_are_the_mean_of_the_field_and_its_mirror_image(results, statistics):
+    field = xr.load_dataset(results / "final.h5", engine="h5netcdf")
+    mirror = field.isel(y=slice(None, None, -1), y_face=slice(None, None, -1))
+    mirror["v"] = -mirror.v
+
+    def profiles(of):
+        snapshot = Snapshot(of.assign_coords(y_face=field.y_face))
+        u, v = snapshot.u_at_v(prime(snapshot.u)), snapshot.v
+        return {**snapshot.moments(), "spectrograms/z/uv": snapshot.spectra(Z)["uv"],
+                "quadrants/uv_2": between(mean(u * v * (u < 0) * (v > 0))),
+                **{f"budgets/{name}": term for name, term in snapshot.budget_terms().items()}}
+
+    images = profiles(mirror)
+    for name, values in profiles(field).items():
+        assert_close(statistics[f"folded/{name}"][:], (values + images[name])[:30] / 2, name, 1e-4)

@@ -1,0 +1,147 @@
+"""The span that is averaged, the verdict on it, and reports that compare runs."""
+
+import json
+import shutil
+import subprocess
+
+import h5py
+import numpy as np
+import pytest
+
+from cluster import millrace, read_rows, read_summary, write_case
+
+GRID = {"size": [5.0, 2.0, 2.4], "cells": [20, 32, 20], "stretch": 1.8}
+
+
+def run(folder, name, **tables):
+    millrace("run", write_case(folder / f"{name}.toml", grid=GRID, **tables), "--out",
+             folder / name, "--threads", 1)
+    return folder / name
+
+
+@pytest.fixture(scope="module")
+def short(tmp_path_factory):
+    return run(tmp_path_factory.mktemp("short"), "short", time={"end_time": 120.0})
+
+
+@pytest.fixture(scope="module")
+def converged(tmp_path_factory):
+    return run(tmp_path_factory.mktemp("converged"), "converged",
+               time={"end_time": 1e5, "until_converged": 0.01})
+
+
+def peak_rms_v(folder):
+    with h5py.File(folder / "statistics.h5") as file:
+        return file["wall_units/folded/vv"][:].max() ** 0.5
+
+
+def test_the_transition_is_left_out_unless_the_case_gives_a_start(short, converged, tmp_path):
+    statistics = read_summary(short)["statistics"]
+    assert 25 < statistics["first_time"] == statistics["transient_end"] < 95
+    assert peak_rms_v(short) == pytest.approx(peak_rms_v(converged), rel=0.08)
+    whole = run(tmp_path, "whole", time={"end_time": 120.0}, statistics={"start_time": 0})
+    assert read_summary(whole)["statistics"]["samples"] == read_summary(whole)["steps"] // 10
+    assert peak_rms_v(whole) > 1.2 * peak_rms_v(converged)
+
+
+def test_a_short_average_shows_no_error_bars_and_says_what_it_needs(short):
+    statistics = read_summary(short)["statistics"]
+    assert statistics["converged"] is False and statistics["re_tau_error"] is None
+    assert statistics["turnovers"] < 8 and statistics["time_needed"] > 100
+    assert statistics["verdict"].startswith("Not converged")
+    with h5py.File(short / "statistics.h5") as file:
+        assert np.isnan(file["errors/u_mean"]).all()
+
+
+def test_a_job_ends_once_it_has_converged(converged):
+    summary = read_summary(converged)
+    statistics = summary["statistics"]
+    assert summary["state"] == "finished" and summary["time"] < 3000
+    assert statistics["converged"] is True and statistics["time_needed"] == 0
+    assert 0 < statistics["re_tau_error"] <= 0.01 * statistics["re_tau"]
+    assert statistics["turnovers"] >= 15 and statistics["stress_balance_error"] < 0.04
+    rows = [row for row in read_rows(converged)[9::10] if row["time"] >= statistics["first_time"]]
+    stress = np.average([row["wall_stress"] for row in rows], weights=[row["dt"] for row in rows])
+    assert statistics["re_tau"] == pytest.approx(2800 * stress**0.5, rel=1e-9)
+
+
+def test_running_again_goes_on_only_for_a_smaller_error(converged, tmp_path):
+    shutil.copytree(converged, tmp_path / "copy")
+    steps = read_summary(converged)["steps"]
+    again = run(tmp_path, "copy", time={"end_time": 2e5, "until_converged": 0.01})
+    assert read_summary(again)["steps"] == steps
+    run(tmp_path, "copy", time={"steps": steps + 50, "until_converged": 1e-4})
+    assert read_summary(again)["steps"] == steps + 50
+    assert read_summary(again)["statistics"]["converged"] is False
+
+
+def test_a_queued_job_ends_at_the_same_step_despite_saves_and_can_be_extended(
+        converged, start_cluster, case):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(grid=GRID, time={"end_time": 1e5, "until_converged": 0.01},
+                              checkpoint={"every_steps": 333}))
+    status, summary = cluster.wait_for(job), read_summary(converged)
+    assert (status["step"], status["progress"]) == (summary["steps"], 1)
+    assert status["statistics"] == pytest.approx(summary["statistics"])
+    assert "Converged." in cluster.command("status", job).stdout
+    cluster.command("extend", job, "--steps", summary["steps"] + 25)
+    assert cluster.wait_for(job)["step"] == summary["steps"] + 25
+
+
+def figures_in(page):
+    data = page.read_text().partition("plots} = ")[2]
+    plots = json.JSONDecoder().raw_decode(data)[0]["plots"]
+    return {figure["title"]: figure for figure in plots["figures"]}
+
+
+def test_the_report_has_the_indicator_and_a_spectrogram_that_peaks_at_the_streaks(converged):
+    figures = figures_in(converged / "report.html")
+    indicator = figures["Indicator of the log law"]["series"][0]
+    assert indicator["y"][0] == pytest.approx(indicator["x"][0], rel=0.1)
+    figure = figures["Premultiplied spectrogram of uu in z"]
+    shades = figure["map"]
+    row, column = divmod(shades["pixels"].index(max(shades["pixels"])), shades["columns"])
+    assert 80 < np.geomspace(*figure["x"]["range"], shades["columns"])[column] < 260
+    assert 8 < np.geomspace(*figure["y"]["range"], shades["rows"])[-1 - row] < 30
+
+
+@pytest.mark.parametrize("text", [
+    "y_plus,u_mean,vv\n1,1,0.01\n100,17,0.64\n",
+    '\ufeff"y_plus","u_mean","vv",\r\n1, 1, 1e-2,\r\n100, +17, .64,\r\n,,,\r\n',
+    "# Authors: A, B, C, D\n#\n#  y  y+  Umean  R_vv\n#\n 0.1  1  1  0.01\n 0.6  100  17  0.64",
+    "% y/delta  y^+  U  v'v'\n% -----\n0.1\t1\t1\t0.01\n0.6\t100\t17\t0.64\n"])
+def test_a_comparison_overlays_jobs_and_reference_data(short, converged, tmp_path, text):
+    (tmp_path / "a, b.dat").write_bytes(text.encode())
+    millrace("compare", short, converged, tmp_path / "a, b.dat", "--out", tmp_path / "all.html")
+    figures = figures_in(tmp_path / "all.html")
+    first, second, reference = figures["Velocity fluctuations: v"]["series"]
+    assert (reference["name"], reference["x"], reference["y"]) == ("a, b.dat", [1, 100], [0.1, 0.8])
+    assert max(first["y"]) == pytest.approx(peak_rms_v(short), rel=1e-5)
+    assert "error" in second and "error" not in first
+    assert len(figures["Velocity fluctuations: u"]["series"]) == 2
+
+
+@pytest.mark.parametrize("content, complaint", [
+    (b"1 2\n3 4\n", "needs a row that names its 2 columns"),
+    (b"y_plus,speed\n1,2\n", "has no column to draw"),
+    (b"y_plus,uu\n1,2\n3\n", "line 3 has 1 values"),
+    (b"y_plus,uu\n1,2\n3,x\n", 'line 3: "x" is not a number'),
+    (b"y_plus;uu\n1,5;2,5\n", "y_plus"),
+    ("y_plus,uu\n1,2\n".encode("utf-16"), "not text in UTF-8")])
+def test_a_table_that_cannot_be_read_is_refused_with_the_cause(tmp_path, content, complaint):
+    (tmp_path / "data.csv").write_bytes(content)
+    done = millrace("compare", tmp_path / "data.csv", "--out", tmp_path / "all.html", status=2)
+    assert complaint in done.stderr
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs Chromium")
+def test_a_comparison_draws_itself_and_keeps_names_as_text(converged, tmp_path):
+    reference = tmp_path / "<img src=x>.csv"
+    reference.write_text("y_plus,u_mean\n1,1\n100,17\n")
+    millrace("compare", converged, reference, "--out", tmp_path / "all.html")
+    page = subprocess.run(
+        ["chromium", "--headless", "--no-sandbox", f"--user-data-dir={tmp_path}", "--dump-dom",
+         (tmp_path / "all.html").as_uri()], capture_output=True, text=True, check=True).stdout
+    drawn = page.partition("<script>")[0]
+    assert drawn.count("<circle") == 3 and "<polygon" in drawn and "Converged." in drawn
+    assert "&lt;img" in drawn and "<img" not in drawn and "NaN" not in drawn
