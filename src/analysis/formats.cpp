@@ -5,7 +5,7 @@
 
 namespace millrace::inline analysis {
 
-MILLRACE_JSON(ObservedSummary, windows, mean_pressure, ended_job)
+MILLRACE_JSON(ObservedSummary, windows, mean_pressure)
 MILLRACE_JSON(RecordedProbe, x, y, z, owner)
 MILLRACE_JSON(RecordsIndex, instants, values_in_instant, ranks, planes, probes, probe_every_steps)
 

@@ -41,17 +41,10 @@ Observers::Observers(const Case& settings, Team& team)
 Observers::~Observers() = default;
 
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
-  ObservedSummary summary = ObservedSummary::decoded(scalars);
-  state_->sampler.restore(std::move(summary.windows), arrays);
-  state_->ends_job = summary.ended_job;
+  state_->sampler.restore(ObservedSummary::decoded(scalars).windows, arrays);
 }
 
-void Observers::begin(const Flow& flow) {
-  state_->recorder.begin(flow);
-  // The target may have changed since the job ended.
-  state_->ends_job =
-      state_->ends_job && state_->settings.time.until_converged && state_->convergence().converged;
-}
+void Observers::begin(const Flow& flow) { state_->recorder.begin(flow); }
 
 void Observers::observe(const Flow& flow) {
   const Profile::Phase phase(state_->team.profile, "statistics");
@@ -75,7 +68,7 @@ ObservedState Observers::state(const Flow& flow) {
   observed.arrays = state_->sampler.arrays();
   state_->pressure_sum.finish(mean_pressure);
   observed.scalars =
-      ObservedSummary{state_->sampler.windows(), mean_pressure[0], state_->ends_job}.encoded();
+      ObservedSummary{state_->sampler.windows(), mean_pressure[0]}.encoded();
 
   if (state_->recorder.index().instants > 0) {
     observed.records_scalars = state_->recorder.index().encoded();

@@ -66,7 +66,7 @@ struct ShardRecord {
 
 struct DatasetHeader {
   FieldInfo field;
-  std::map<std::string, Bytes> scalars;  // "simulation", "observers" or "records"
+  std::map<std::string, Bytes> scalars;  // by owner, such as "simulation" or "records"
 };
 
 // A committed dataset's index.

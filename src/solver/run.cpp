@@ -179,6 +179,7 @@ void Run::restore(const DatasetHeader& header, ArraySource& fields, ArraySource&
 }
 
 void Run::start_stepping(std::vector<WrittenShard> shards) {
+  observers_.begin(simulation_.flow());
   // No rank claims to be stepping while another is still reading.
   barrier(team_);
   first_step_ = simulation_.flow().step;
@@ -209,7 +210,7 @@ void Run::read_beginning(const Manifest& manifest, const std::function<void(Arra
 
 bool Run::at_end() const {
   const Flow flow = simulation_.flow();
-  return settings_.time.reached(flow.step, flow.time);
+  return settings_.time.reached(flow.step, flow.time) || observers_.end_job();
 }
 
 bool Run::pass_snapshot_times() {
@@ -260,7 +261,7 @@ RankState Run::announce_save(SaveNotice notice) {
   const FieldInfo field{settings_.grid, flow.step, flow.time, settings_.flow.frame_velocity,
                         settings_.flow.expected_bulk_velocity};
   notice.step = flow.step;
-  notice.header = {field, {{"simulation", state.scalars}, {"observers", observed.scalars}}};
+  notice.header = {field, {{"simulation", state.scalars}, {"observers", observed.scalars}, {"convergence", observed.convergence}}};
   if (!observed.records_scalars.empty())
     notice.records = {field, {{"records", observed.records_scalars}}};
   // Sent now, the settled row would run ahead of its turn and leave a gap of two steps after it.

@@ -58,6 +58,7 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
   Observers observers(settings, team);
   const double own_set_up_seconds = monotonic_seconds() - launched;
   velocity != nullptr ? simulation.start_from(*velocity) : simulation.start();
+  observers.begin(simulation.flow());
   barrier(team);
   costs.set_up_seconds = monotonic_seconds() - launched;
 

@@ -9,7 +9,6 @@ namespace millrace::inline analysis {
 struct ObservedSummary {
   Windows windows;
   double mean_pressure = 0;  // over the volume, of the saved p
-  bool ended_job = false;    // the averages met `until_converged` at this step
 
   Bytes encoded() const;
   // Refuses a newer format.

@@ -41,6 +41,26 @@ std::string save_text(const Json& save) {
                      member(save, "bytes", bytes_text), member(save, "seconds", duration_text));
 }
 
+std::string share_text(double share) { return fmt::format("{:.2f}%", 100 * share); }
+
+void add_statistics(const Json& statistics, Table& table) {
+  table.push_back({"statistics", member(statistics, "verdict")});
+  if (statistics.value("samples", 0) == 0) return;
+  const Json& error = statistics.at("re_tau_error");
+  table.push_back(
+      {"averaged", fmt::format("time {} to {}, or {:.1f} eddy turnovers{}",
+                               member(statistics, "first_time", time_text),
+                               member(statistics, "last_time", time_text),
+                               statistics.at("turnovers").get<double>(),
+                               statistics.at("transient_end").is_null() ? "" : ", after the transient")});
+  table.push_back(
+      {"Re_tau", fmt::format("{}{}; drift {}, error of the stress balance {}",
+                             member(statistics, "re_tau", time_text),
+                             error.is_null() ? "" : fmt::format(" +- {:.2g}", error.get<double>()),
+                             member(statistics, "drift", share_text),
+                             member(statistics, "stress_balance_error", share_text))});
+}
+
 std::string node_note(const Json& node) {
   std::vector<std::string> notes;
   if (node.value("leader", Json()) == true) notes.emplace_back("leader");
@@ -91,6 +111,7 @@ TextTable status_table(const Json& status) {
         {"last restart",
          fmt::format("{}, from step {}: {}", member(history.back(), "date", date_text),
                      member(history.back(), "from_step"), member(history.back(), "cause"))});
+  if (status.contains("statistics")) add_statistics(status.at("statistics"), table);
   if (const Json& protection = status.at("protection"); protection.is_object())
     table.push_back({"protection", member(protection, "text")});
   if (const Json& parent = status.at("parent"); parent.is_object())

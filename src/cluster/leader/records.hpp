@@ -142,6 +142,7 @@ struct Progress {
   double saved_date = 0;
   double save_seconds = 0;
   double seconds_per_step = 0;  // at that save
+  std::optional<double> met_error;  // the `until_converged` that ended the job there
 
   std::optional<double> started;
   std::optional<double> ended;

@@ -91,6 +91,10 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.saved_row = job.log.at(step);
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
+  const TimeSettings& end = job.spec().settings.time;
+  const bool converged = save.notice->finished && !end.reached(step, progress.saved_row.time) &&
+                         job.next.attempt->revision == job.spec().revision;
+  progress.met_error = converged ? end.until_converged : std::nullopt;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);

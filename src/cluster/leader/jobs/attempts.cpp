@@ -208,8 +208,10 @@ void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason)
 
 bool is_complete(const Job& job) {
   const Progress& progress = job.progress();
+  const TimeSettings& end = job.spec().settings.time;
   return progress.save && progress.saved() == job.log.end() &&
-         job.spec().settings.time.reached(progress.saved(), progress.saved_row.time);
+         (end.reached(progress.saved(), progress.saved_row.time) ||
+          (progress.met_error && end.until_converged >= progress.met_error));
 }
 
 Step computed(const JobRecord& record, Step end) {
