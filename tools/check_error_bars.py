@@ -6,6 +6,7 @@ error should cover it at least 68% of the time, and two 95%.
 """
 
 import argparse
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -24,6 +25,7 @@ def run(millrace: str, case: Path, folder: Path, seed: int) -> None:
         own.write_text(f"{case.read_text()}\n[initial]\nseed = {seed}\n")
         subprocess.run([millrace, "run", own, "--out", out, "--threads", "1"], check=True,
                        capture_output=True)
+        shutil.rmtree(out / "cluster")
 
 
 def gather(folder: Path, name: str) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

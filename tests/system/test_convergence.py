@@ -10,7 +10,7 @@ import pytest
 
 from cluster import millrace, read_rows, read_summary, write_case
 
-GRID = {"size": [5.0, 2.0, 2.4], "cells": [20, 32, 20], "stretch": 1.8}
+GRID = {"size": [4.0, 2.0, 1.6], "cells": [20, 32, 28], "stretch": 1.8}
 
 
 def run(folder, name, **tables):

@@ -135,6 +135,29 @@ def test_probes_and_planes_across_x_stay_still_in_the_walls_frame(results):
     np.testing.assert_array_equal(table["w"], probes.w.values.ravel())
 
 
+def test_a_plane_can_begin_late_at_even_times_with_some_variables_in_single_precision(
+        case, tmp_path):
+    planes = [{"normal": normal, "position": 0.5, **choice} for normal in "xy" for choice in (
+        {"every_steps": 1},
+        {"every_steps": 4, "start_time": 1.0, "variables": ["p", "u", "w"], "precision": "single"},
+        {"every_time": 0.075, "start_time": 0.3})]
+    millrace("run", case(time={"steps": 40, "dt": 0.05}, checkpoint={"every_steps": 7},
+                         resources={"layout": [2, 2]}, output={"planes": planes}),
+             "--out", tmp_path / "out", "--threads", 1)
+    for normal in "xy":
+        every, some, even = (load(tmp_path / "out" / "planes" / f"{normal}_{n}.h5") for n in "123")
+        assert list(some.step) == [20, 24, 28, 32, 36, 40] and "v" not in some
+        for name in "uwp":
+            assert some[name].dtype == np.float32
+            np.testing.assert_allclose(some[name], every[name].sel(time=some.time), atol=2e-7)
+        np.testing.assert_array_equal(even.time, 0.3 + 0.075 * np.arange(23))
+        # In the moving frame it is linear in time. At a fixed x, every other time is a step's.
+        times = even.time if normal == "y" else even.time[::2]
+        for name in "uvwp":
+            np.testing.assert_allclose(even[name].sel(time=times), every[name].interp(time=times),
+                                       atol=1e-12)
+
+
 def test_statistics_agree_with_the_diagnostics_and_across_units_and_formats(results):
     path = results / "statistics.h5"
     statistics, wall = load(path), load(path, "wall_units")
@@ -167,8 +190,8 @@ def test_the_report_draws_itself_and_keeps_the_users_text_as_text(results, tmp_p
         ["chromium", "--headless", "--no-sandbox", f"--user-data-dir={tmp_path}", "--dump-dom",
          (results / "report.html").as_uri()], capture_output=True, text=True, check=True).stdout
     drawn = page.partition("<script>")[0]
-    assert drawn.count("<figure") == 11 and drawn.count("<canvas") == 2
-    assert "<polygon" in drawn and "NaN" not in drawn
+    assert drawn.count("<figure") == 26 and drawn.count("<canvas") == 2
+    assert drawn.count("<image") == 8 and "Not converged" in drawn and "NaN" not in drawn
     assert "&lt;/script&gt;&lt;img" in drawn and "<img" not in drawn
     assert not re.search(r"""(src|href)=["']?http""", page)
 

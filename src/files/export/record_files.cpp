@@ -71,13 +71,14 @@ template <class What, class Instants>
 void extend(std::vector<Series<What>>& all, const What& what, Stretch stretch, Index every_steps,
             const Instants& instants, const auto& is_own) {
   auto series = std::ranges::find(all, what, &Series<What>::what);
-  const Step known = series == all.end() ? Step(-1) : series->last_kept();
+  // Even with no record yet, so that files are numbered in the case's order.
+  if (series == all.end()) series = all.insert(all.end(), {what});
+  const Step known = series->last_kept();
   if (known >= Step(0) && known.value / every_steps >= stretch.dataset.step.value / every_steps)
     return;
   for (const Instant& instant : instants())
     if (instant.step > known && is_own(instant)) stretch.instants.push_back(instant);
   if (stretch.instants.empty()) return;
-  if (series == all.end()) series = all.insert(all.end(), {what});
   // Two planes of a case may fall in the same cells.
   if (series->stretches.empty() || series->stretches.back().dataset != stretch.dataset)
     series->stretches.push_back(std::move(stretch));
@@ -405,6 +406,7 @@ void write_planes_and_probes(JobResults& job, const Path& folder) {
     if (!series.stretches.empty()) write_plane(job, series);
   }
   for (auto& series : probes) {
+    if (series.path.empty() && series.stretches.empty()) continue;
     if (series.path.empty()) series.path = free_path(probes, std::bind_front(probes_path, folder));
     const bool has_table = std::filesystem::exists(Path(series.path).replace_extension(".csv"));
     if (!series.stretches.empty() || !has_table) write_probes(job, series);
