@@ -67,8 +67,7 @@ ObservedState Observers::state(const Flow& flow) {
   ObservedState observed{.convergence = encode(state_->convergence())};
   observed.arrays = state_->sampler.arrays();
   state_->pressure_sum.finish(mean_pressure);
-  observed.scalars =
-      ObservedSummary{state_->sampler.windows(), mean_pressure[0]}.encoded();
+  observed.scalars = ObservedSummary{state_->sampler.windows(), mean_pressure[0]}.encoded();
 
   if (state_->recorder.index().instants > 0) {
     observed.records_scalars = state_->recorder.index().encoded();

@@ -261,7 +261,10 @@ RankState Run::announce_save(SaveNotice notice) {
   const FieldInfo field{settings_.grid, flow.step, flow.time, settings_.flow.frame_velocity,
                         settings_.flow.expected_bulk_velocity};
   notice.step = flow.step;
-  notice.header = {field, {{"simulation", state.scalars}, {"observers", observed.scalars}, {"convergence", observed.convergence}}};
+  notice.header = {field,
+                   {{"simulation", state.scalars},
+                    {"observers", observed.scalars},
+                    {"convergence", observed.convergence}}};
   if (!observed.records_scalars.empty())
     notice.records = {field, {{"records", observed.records_scalars}}};
   // Sent now, the settled row would run ahead of its turn and leave a gap of two steps after it.

@@ -48,11 +48,11 @@ void add_statistics(const Json& statistics, Table& table) {
   if (statistics.value("samples", 0) == 0) return;
   const Json& error = statistics.at("re_tau_error");
   table.push_back(
-      {"averaged", fmt::format("time {} to {}, or {:.1f} eddy turnovers{}",
-                               member(statistics, "first_time", time_text),
-                               member(statistics, "last_time", time_text),
-                               statistics.at("turnovers").get<double>(),
-                               statistics.at("transient_end").is_null() ? "" : ", after the transient")});
+      {"averaged",
+       fmt::format(
+           "time {} to {}, or {:.1f} eddy turnovers{}", member(statistics, "first_time", time_text),
+           member(statistics, "last_time", time_text), statistics.at("turnovers").get<double>(),
+           statistics.at("transient_end").is_null() ? "" : ", after the transient")});
   table.push_back(
       {"Re_tau", fmt::format("{}{}; drift {}, error of the stress balance {}",
                              member(statistics, "re_tau", time_text),

@@ -141,7 +141,7 @@ struct Progress {
   Row saved_row;
   double saved_date = 0;
   double save_seconds = 0;
-  double seconds_per_step = 0;  // at that save
+  double seconds_per_step = 0;      // at that save
   std::optional<double> met_error;  // the `until_converged` that ended the job there
 
   std::optional<double> started;

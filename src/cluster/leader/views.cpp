@@ -36,7 +36,8 @@ Json summary_view(const Job& job) {
   view["waits"] = progress.state == JobState::paused && progress.active;
   view["time"] = row.time;
   view["saved_time"] = progress.saved_row.time;
-  view["end"] = {{"steps", end.steps}, {"end_time", end.end_time}, {"until_converged", end.until_converged}};
+  view["end"] = {
+      {"steps", end.steps}, {"end_time", end.end_time}, {"until_converged", end.until_converged}};
   view["progress"] = progress.state == JobState::finished ? 1 : fraction_done(end, row);
   view["seconds_per_step"] = job.seconds_per_step > 0 ? Json(job.seconds_per_step) : Json();
   view["seconds_left"] = seconds_left(job, end, row);
@@ -141,7 +142,8 @@ void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
   view["statistics"] = {{"converged", false}, {"verdict", "Not judged until the next save."}};
   const Dataset* const save = progress.save ? find(cluster.datasets, *progress.save) : nullptr;
   if (save == nullptr) return;
-  if (const Bytes* const verdict = find(save->durable->manifest.header.scalars, std::string("convergence")))
+  if (const Bytes* const verdict =
+          find(save->durable->manifest.header.scalars, std::string("convergence")))
     view["statistics"] = parse_cbor(*verdict);
   Index bytes = 0;
   for (const ShardRecord& shard : save->durable->manifest.shards) bytes += shard.bytes;

@@ -50,7 +50,8 @@ void write_overview(JobResults& job, const StoredDataset* save, const Statistics
                     const Path& folder) {
   const Json summary = summary_of(job, save, statistics);
   write_breaks_csv(breaks_in(job.status()), folder);
-  write_report(job.settings().name, std::vector<Json>(1, summary), plots_of(job, save, statistics), folder / "report.html");
+  write_report(job.settings().name, std::vector<Json>(1, summary), plots_of(job, save, statistics),
+               folder / "report.html");
   write_file_durably(folder / "summary.json", bytes_of(summary.dump(2) + "\n"));
 }
 

@@ -31,6 +31,7 @@ void write_planes_and_probes(JobResults& job, const Path& folder);
 
 // `save` and `statistics` are null before the first save.
 Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* statistics);
-void write_report(std::string_view title, const std::vector<Json>& summaries, const Json& plots, const Path& path);
+void write_report(std::string_view title, const std::vector<Json>& summaries, const Json& plots,
+                  const Path& path);
 
 }  // namespace millrace::inline files

@@ -53,7 +53,8 @@ void write_comparison(const std::vector<Path>& sources, const Path& page) {
   }
   Json figures = Json::array();
   add_overlaid_figures(profiles, figures);
-  const char* note = "Lines are jobs, with bands of two standard errors. Circles are reference data.";
+  const char* note =
+      "Lines are jobs, with bands of two standard errors. Circles are reference data.";
   write_report("Comparison", summaries, {{"figures", figures}, {"note", note}}, page);
 }
 

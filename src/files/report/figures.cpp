@@ -48,8 +48,9 @@ Json shaded(const Values& values, std::size_t columns) {
   std::string pixels;
   for (const double value : values)
     pixels += static_cast<char>('0' + std::lround((value - low) / range * (kLevels - 1)));
-  return {{"columns", columns}, {"rows", values.size() / columns}, {"levels", kLevels},
-          {"low", low},         {"high", high},                    {"pixels", pixels}};
+  return {{"columns", columns}, {"rows", values.size() / columns},
+          {"levels", kLevels},  {"low", low},
+          {"high", high},       {"pixels", pixels}};
 }
 
 }  // namespace millrace::inline files

@@ -65,12 +65,12 @@ Json stress_balance(const Statistics& statistics, const Grid& grid) {
   Quantity turbulent = in_wall_units("uv");
   for (double& value : turbulent.values) value = -value;
   const Quantity viscous = in_wall_units("stress/viscous"), total = in_wall_units("stress/total");
-  return figure("Shear stress balance", linear("y"), linear("stress / uτ²"),
-                {curve("turbulent", y, turbulent.values, turbulent.errors),
-                 curve("viscous", y, viscous.values, viscous.errors),
-                 curve("total", y, total.values, total.errors),
-                 guide("straight", {y.front(), y.back()},
-                       {total.values.front(), total.values.back()})});
+  return figure(
+      "Shear stress balance", linear("y"), linear("stress / uτ²"),
+      {curve("turbulent", y, turbulent.values, turbulent.errors),
+       curve("viscous", y, viscous.values, viscous.errors),
+       curve("total", y, total.values, total.errors),
+       guide("straight", {y.front(), y.back()}, {total.values.front(), total.values.back()})});
 }
 
 void add_profiles(const Statistics& statistics, const Case& settings, Json& figures) {

@@ -136,15 +136,17 @@ void add_overlaid_figures(const std::vector<WallProfiles>& sources, Json& figure
         series.push_back(*drawn);
         highest = std::max(highest, std::ranges::max(source.y_plus));
       }
-      add_figure(plot.lines.size() > 1 ? fmt::format("{}: {}", plot.title, line.legend) : plot.title,
-                 plot, series, highest, figures);
+      add_figure(
+          plot.lines.size() > 1 ? fmt::format("{}: {}", plot.title, line.legend) : plot.title, plot,
+          series, highest, figures);
     }
 }
 
 bool has_drawn_column(const WallProfiles& profiles) {
   return std::ranges::any_of(kPlots, [&](const ProfilePlot& plot) {
-    return std::ranges::any_of(
-        plot.lines, [&](const DrawnColumn& line) { return profiles.columns.contains(line.column); });
+    return std::ranges::any_of(plot.lines, [&](const DrawnColumn& line) {
+      return profiles.columns.contains(line.column);
+    });
   });
 }
 

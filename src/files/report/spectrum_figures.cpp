@@ -40,12 +40,14 @@ Json spectra_at(const Statistics& statistics, const Case& settings, Along axis, 
 
 // The middle of one of `count` pixels that span `from` to `to` on a logarithmic axis.
 double at_pixel(double from, double to, Index pixel, Index count) {
-  return from * std::pow(to / from, (static_cast<double>(pixel) + 0.5) / static_cast<double>(count));
+  return from *
+         std::pow(to / from, (static_cast<double>(pixel) + 0.5) / static_cast<double>(count));
 }
 
 // Linear between the rising `places`, of which there are two at least.
 double interpolated(std::span<const double> places, double wanted, const auto& value) {
-  const Index upper = std::upper_bound(places.begin() + 1, places.end() - 1, wanted) - places.begin();
+  const Index upper =
+      std::upper_bound(places.begin() + 1, places.end() - 1, wanted) - places.begin();
   return std::lerp(value(upper - 1), value(upper),
                    (wanted - places[upper - 1]) / (places[upper] - places[upper - 1]));
 }
@@ -54,7 +56,8 @@ double interpolated(std::span<const double> places, double wanted, const auto& v
 Json spectrogram(const Statistics& statistics, const Case& settings, Along axis,
                  const Quantity& energies, double sign) {
   constexpr double kTurn = 2 * std::numbers::pi;
-  const Values k = statistics.in_wall_units(coordinate_of(wavenumbers_along(axis), settings)).values;
+  const Values k =
+      statistics.in_wall_units(coordinate_of(wavenumbers_along(axis), settings)).values;
   const Values y = statistics.in_wall_units(coordinate_of(Abscissa::lower_y, settings)).values;
   const double lowest = std::max(y.front(), std::min(1.0, y.back() / 10));
   Values shades;

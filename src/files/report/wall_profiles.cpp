@@ -61,9 +61,10 @@ std::vector<std::string> column_names(const std::vector<Fields>& headings, std::
         fail<BadInput>("{} has two columns for {}", path.string(), name);
     return names;
   }
-  fail<BadInput>("{} needs a row that names its {} columns, one of them y_plus, as in "
-                 "\"y_plus,u_mean,uu\"",
-                 path.string(), count);
+  fail<BadInput>(
+      "{} needs a row that names its {} columns, one of them y_plus, as in "
+      "\"y_plus,u_mean,uu\"",
+      path.string(), count);
 }
 
 }  // namespace
@@ -122,9 +123,10 @@ WallProfiles read_wall_profiles(const Path& path) {
     }
   }
   if (profiles.y_plus.empty())
-    fail<BadInput>("{} has no rows of numbers, with commas or spaces between them and a point "
-                   "before the decimals",
-                   path.string());
+    fail<BadInput>(
+        "{} has no rows of numbers, with commas or spaces between them and a point "
+        "before the decimals",
+        path.string());
   profiles.columns.erase("");
   return profiles;
 }
