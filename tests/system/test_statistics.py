@@ -110,9 +110,10 @@ def test_two_dimensional_spectra_are_those_of_the_field(statistics, snapshot):
     for name in "uvwp":
         a = prime(getattr(snapshot, name))
         power = np.abs(np.fft.fft2(a) / a[0].size) ** 2
+        power = between(power) if name == "v" else power
         expected = np.zeros((3, kx.max() + 1, kz.max() + 1))
         for place, j in enumerate(heights):
-            np.add.at(expected[place], (kx, kz[:, None]), (between(power) if name == "v" else power)[j])
+            np.add.at(expected[place], (kx, kz[:, None]), power[j])
         assert_close(statistics[f"spectra_2d/{2 * name}"][:], expected, name, 1e-9)
 
 
@@ -134,7 +135,8 @@ def test_probability_densities_are_those_of_the_field(statistics, snapshot):
     for place, j in enumerate(np.searchsorted(statistics["y"], statistics["spectra_y"])):
         for name in "uvw":
             a = prime(getattr(snapshot, name))[j]
-            assert_close(velocity[name][place], density(a / a.std(), velocity["deviation"][:]), name)
+            expected = density(a / a.std(), velocity["deviation"][:])
+            assert_close(velocity[name][place], expected, name)
     for wall in 0, -1:
         for name, a in ("x", snapshot.u), ("z", snapshot.w):
             stress = snapshot.nu * a[wall] / (snapshot.dy[wall] / 2)

@@ -43,7 +43,7 @@ std::string save_text(const Json& save) {
 
 std::string share_text(double share) { return fmt::format("{:.2f}%", 100 * share); }
 
-void add_statistics(const Json& statistics, Table& table) {
+void add_statistics(const Json& statistics, TextTable& table) {
   table.push_back({"statistics", member(statistics, "verdict")});
   if (statistics.value("samples", 0) == 0) return;
   const Json& error = statistics.at("re_tau_error");
