@@ -12,8 +12,8 @@ constexpr Index kMostSamplesBetweenCostly = 8;
 
 // Neighbouring lines have nearly the same spectrum, so a spectrogram takes only some, and others at
 // the next sample. All of them would cost as much as eight steps on a cluster.
-constexpr Index kWidestLineStride = 32;
-constexpr Index kFewestLines = 16;
+constexpr Index kWidestLineStride = 64;
+constexpr Index kFewestLines = 12;
 
 using enum LineSignal::Place;
 constexpr Variable kU = Variable::u, kV = Variable::v, kW = Variable::w, kP = Variable::p;

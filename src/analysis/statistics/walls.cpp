@@ -2,18 +2,24 @@
 
 #include <cmath>
 
+#include "physics/walls.hpp"
+
 namespace millrace::inline analysis {
 
 std::vector<FrictionWall> friction_walls(const Case& settings) {
-  const Grid& grid = settings.grid;
-  const auto wall = [&](Index face, Index cell) {
-    return FrictionWall{face, cell, 0, 0, 2 * settings.flow.viscosity / grid.dy(cell)};
-  };
-  return {wall(0, 0), wall(grid.ny(), grid.ny() - 1)};
+  std::vector<FrictionWall> walls;
+  for (const Wall& wall : walls_of(settings)) {
+    const Ghost &u = wall.ghosts[kU], &w = wall.ghosts[kW];
+    if (u.mirror > 0) continue;
+    walls.push_back({std::max(wall.inside, wall.beyond), wall.inside,
+                     u.offset / 2 + settings.flow.frame_velocity, w.offset / 2,
+                     2 * settings.flow.viscosity / settings.grid.dy(wall.inside)});
+  }
+  return walls;
 }
 
 double mirror_sign_above(const Case& settings) {
-  return friction_walls(settings).back().face == settings.grid.ny() ? -1 : 1;
+  return walls_of(settings).back().ghosts[kU].mirror;
 }
 
 bool has_mirror_symmetry(const Case& settings) {

@@ -229,7 +229,7 @@ TEST(Statistics, DroppingWindowsEqualsStartingLater) {
 
 TEST(Statistics, SpectrogramsFromSomeLinesAreTheSameOnAnyLayoutAndNearTheWhole) {
   Case settings = small_channel("[statistics]\nevery_steps = 1\nspectra_y = [-0.5]");
-  settings.grid = {5, 3, 67, 50, tanh_faces(6, 1)};
+  settings.grid = {5, 3, 73, 50, tanh_faces(6, 1)};
   settings.time.dt = 1e-7;
   const Statistics one = last_save(settings, {.last_step = 96}).statistics(settings);
   const Statistics many =
