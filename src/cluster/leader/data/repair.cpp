@@ -15,8 +15,11 @@ constexpr double kScrubBytesPerSecond = 20e3;  // for each machine
 constexpr double kBytesLikeOneScrub = 1e6;     // the fixed cost of a shard
 constexpr double kShortestScrubSeconds = 60;   // for all shards
 constexpr double kLongestScrubSeconds = 7 * 24 * 3600;
-constexpr std::size_t kRepairsAtOnce = 2;  // on one worker
-constexpr Index kWorkEachTick = 200'000;   // in look-ups of a name, so that a tick stays short
+// Asked of one worker: two repairs of any size, and more while they are small.
+constexpr std::size_t kFewestRepairsAtOnce = 2;
+constexpr std::size_t kMostRepairsAtOnce = 32;
+constexpr Index kRepairBytesAtOnce = 32 << 20;
+constexpr Index kWorkEachTick = 200'000;  // in look-ups of a name, so that a tick stays short
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 auto strength(std::span<const Placement> placements, std::span<const StorageNode> nodes) {
@@ -35,6 +38,13 @@ auto is_up_in(const Cluster& cluster) {
     const Worker* const worker = find(cluster.workers, name);
     return worker != nullptr && worker->up();
   };
+}
+
+bool has_room_for(const Worker& worker, const ShardRecord& shard) {
+  Index bytes = shard.bytes;
+  for (const auto& [id, repair] : worker.repairs) bytes += repair.task.record.bytes;
+  return worker.repairs.size() <
+         (bytes <= kRepairBytesAtOnce ? kMostRepairsAtOnce : kFewestRepairsAtOnce);
 }
 
 void leave_out(Placement& placement, const NodeName& node) {
@@ -105,6 +115,7 @@ bool Repairer::update_nodes() {
   health_seen_ = cluster_.health_changes;
   storage_seen_ = cluster_.storage_changes;
   nodes_due_ = kNever;
+  waiting_.clear();
   up_.clear();
   keepers_.clear();
   is_keeper_.clear();
@@ -196,10 +207,12 @@ void Repairer::scrub(Dataset& dataset) {
 
 void Repairer::begin(Dataset& dataset, const ShardRecord& shard, const Placement& placement) {
   Worker& worker = cluster_.workers.at(placement.owner);
-  if (worker.repairs.size() >= kRepairsAtOnce) {
+  if (!has_room_for(worker, shard)) {
+    waiting_[worker.name()].insert(dataset.next.manifest.id);
     dataset.inspect_at = cluster_.now + kHeartbeatSeconds;
     return;
   }
+  waiting_[worker.name()].erase(dataset.next.manifest.id);
   Repair repair{++cluster_.serial, {dataset.next.manifest.id, shard, shard.placement}};
   repair.task.record.placement = placement;
   add_addresses(cluster_, shard.placement, repair.task.directory);
@@ -218,6 +231,10 @@ void Repairer::take_report(Worker& worker, const RepairReport& report) {
   Dataset& dataset = cluster_.datasets.at(id);
   cancel_repair(cluster_, dataset, rebuilt.rank);
   take_damage(cluster_, result.damage);
+  // Its place is free for one of the datasets that wait for this worker.
+  if (std::set<DatasetId>& waiting = waiting_[worker.name()]; !waiting.empty())
+    if (Dataset* const next = find(cluster_.datasets, waiting.extract(waiting.begin()).value()))
+      next->inspect_at = cluster_.now;
   if (!result.error.empty()) {
     mark_unfit(cluster_, result.culprit, result.error);
     dataset.inspect_at = cluster_.now + kRetrySeconds;

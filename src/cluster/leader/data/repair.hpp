@@ -30,6 +30,7 @@ class Repairer {
   double scrub_seconds_ = 0;  // in which every shard is checked once
   std::vector<StorageNode> up_;
   std::vector<StorageNode> keepers_;  // whose copies need not move: up, or only just lost
+  std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
   std::set<NodeName> is_keeper_;
   std::set<NodeName> is_storage_;
 };
