@@ -31,6 +31,14 @@ std::optional<Crew> authors_crew(Cluster& cluster, Job& job, std::vector<Worker*
   return crew_sharing(cluster, job, author.layout, std::move(candidates), as_if_alone);
 }
 
+Author author_of(const Crew& crew) { return {crew.layout, crew.workers.front()->arithmetic()}; }
+
+// Whether it has just failed to give the rows that were shown.
+bool is_refuted(const Job& job, const Crew& crew) {
+  const AttemptRecord& last = *job.next.attempt;
+  return job.progress().departed && author_of(crew) == Author{last.layout, last.arithmetic};
+}
+
 void make_break(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   const Row& last = job.log.last();
@@ -61,23 +69,23 @@ bool is_on_trial(const Job& job) {
 
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
                                          std::vector<Worker*> candidates) {
-  if (!has_unsaved_steps(job) ||
-      author_of(job) == Author{wanted.layout, wanted.workers.front()->arithmetic()})
-    return wanted;
+  if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;
   if (std::optional<Crew> crew = authors_crew(cluster, job, std::move(candidates), false)) {
     crew->only_catches_up = true;
     return crew;
   }
-  if (job.progress().departed) return std::nullopt;
+  if (is_refuted(job, wanted)) return std::nullopt;
   return wanted;
 }
 
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
   const Progress& progress = job.progress();
-  if (!progress.departed || authors_crew(cluster, job, healthy_workers(cluster), true))
+  if (!progress.departed) return std::nullopt;
+  const std::vector<Worker*> healthy = healthy_workers(cluster);
+  const auto best = choose_crew(cluster, job, healthy, job.spec().fewest, true);
+  if (authors_crew(cluster, job, healthy, true) || (best && !is_refuted(job, *best)))
     return std::nullopt;
   const Author author = author_of(job);
-  const std::vector<Worker*> healthy = healthy_workers(cluster);
   const Index alike = std::ranges::count_if(
       healthy, [&](const Worker* worker) { return worker->has(author.arithmetic); });
   const Index ranks = author.layout.ranks();
