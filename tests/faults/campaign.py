@@ -43,11 +43,24 @@ FEWER_CASE = SMALL_CASE | {
     "time": {"steps": 60},
     "resources": {"workers": 11},
 }
-ALL_RECIPES = RECIPES | STUDY_RECIPES | {"fewer": Recipe("fewer", FEWER_CASE)}
+# Only on request. It shows thousands of steps between saves, in which round-off becomes another
+# flow. Its rounds have fast links, and faults of their own.
+UNSAVED_CASE = SMALL_CASE | {
+    "time": {"steps": 6000},
+    "checkpoint": {"every_seconds": 10**6},
+    "resources": {"workers": JOB_WORKERS},
+}
+UNSAVED = ["unsaved"]
+ALL_RECIPES = RECIPES | STUDY_RECIPES | {
+    "fewer": Recipe("fewer", FEWER_CASE), "unsaved": Recipe("unsaved", UNSAVED_CASE)
+}
 
 
-def draw_faults(seed: int, count: int, isolated: bool, study: bool) -> list[str]:
-    names = [name for name, entry in CATALOGUE.items() if isolated or not entry.needs_isolation]
+def draw_faults(seed: int, count: int, isolated: bool, study: bool, unsaved: bool) -> list[str]:
+    names = [
+        name for name, entry in CATALOGUE.items()
+        if (isolated or not entry.needs_isolation) and entry.needs_unsaved_steps == unsaved
+    ]
     chance = random.Random(seed)
     faults = chance.choices(names, [CATALOGUE[name].weight for name in names], k=count)
     if study:
@@ -84,7 +97,8 @@ class Round:
 
     def play(self) -> None:
         disturbed = bool(self.faults)
-        hosts = Hosts(self.binary, self.folder, WORKERS, RACKS, not why_not_isolated(), disturbed)
+        is_slow = disturbed and self.recipes != UNSAVED
+        hosts = Hosts(self.binary, self.folder, WORKERS, RACKS, not why_not_isolated(), is_slow)
         names = random.Random(self.seed).sample(self.recipes, len(self.recipes))
         recipes = [ALL_RECIPES[name] for name in names]
         load = (Study if self.study else Load)(
@@ -96,7 +110,7 @@ class Round:
         try:
             hosts.start(hosts.nodes)
             injector.until(injector.is_whole, "the cluster did not start")
-            load.start(USERS - self.study)
+            load.start(1 if self.recipes == UNSAVED else USERS - self.study)
             try:
                 if disturbed:
                     self._inject(injector)
@@ -157,7 +171,7 @@ def main() -> int:
     reference = Round(binary, out / "reference", 0, [], recipes, study).run()
 
     def judge(seed: int) -> tuple[History, bool]:
-        faults = only or draw_faults(seed, options.faults, not reason, study)
+        faults = only or draw_faults(seed, options.faults, not reason, study, recipes == UNSAVED)
         history = Round(binary, out / f"seed-{seed}", seed, faults, recipes, study).run()
         findings = describe_findings(broken_promises(history, reference, timed=True))
         print(f"Seed {seed}: {findings or 'every promise was kept'}", flush=True)

@@ -6,6 +6,7 @@ on who leads and who computes at that moment.
 
 import contextlib
 import shutil
+import signal
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -23,14 +24,17 @@ class Entry:
     weight: int
     loses_data: bool  # so redundancy must be whole before it, and is awaited after it
     needs_isolation: bool
+    needs_unsaved_steps: bool
 
 
 CATALOGUE: dict[str, Entry] = {}
 
 
-def fault(weight: int, loses_data: bool = False, isolated: bool = False) -> Callable[[Make], Make]:
+def fault(
+    weight: int, loses_data: bool = False, isolated: bool = False, unsaved: bool = False
+) -> Callable[[Make], Make]:
     def register(make: Make) -> Make:
-        CATALOGUE[make.__name__] = Entry(make, weight, loses_data, isolated)
+        CATALOGUE[make.__name__] = Entry(make, weight, loses_data, isolated, unsaved)
         return make
 
     return register
@@ -408,3 +412,42 @@ def link_is_slow(cluster: Injector) -> None:
 def packets_are_garbled(cluster: Injector) -> None:
     with cluster.garbled(cluster.busy(cluster.chance.randint(1, 3))):
         cluster.sleep(8, 15)
+
+
+@fault(2, unsaved=True)
+def job_must_shrink_far_from_its_save(cluster: Injector) -> None:
+    before = cluster.await_unsaved_steps()
+    lost = {cluster.chance.choice(before["nodes"])}
+    lost |= {name for name, state in cluster.states().items() if state == "idle"}
+
+    def has_caught_up() -> bool:
+        status = cluster.load.statuses.get(before["job"], before)
+        return bool(status["saved_step"] >= before["step"])
+
+    # Drained, the idle workers still serve their copies, but no job can move to them.
+    idle = lost - set(before["nodes"])
+    for name in idle:
+        cluster.order("drain", name)
+    with cluster.crashed([node for node in cluster.hosts.workers if node.name in lost - idle]):
+        cluster.until(has_caught_up, f"job {before['job']} did not save its shown steps")
+    for name in idle:
+        cluster.order("drain", name, "--undo")
+
+
+@fault(1, unsaved=True)
+def workers_are_stopped_and_upgraded(cluster: Injector) -> None:
+    cluster.await_unsaved_steps()
+    workers = cluster.hosts.workers
+    with cluster.logged("other", workers):
+        for worker in workers:
+            worker.signal(signal.SIGTERM)
+        cluster.until(lambda: not any(any(w.members()) for w in workers), "workers did not end")
+    with cluster.crashed(workers):
+        cluster.hosts.upgrade()
+
+
+@fault(1, unsaved=True)
+def everything_crashes_and_is_upgraded(cluster: Injector) -> None:
+    cluster.await_unsaved_steps()
+    with cluster.crashed(cluster.hosts.nodes):
+        cluster.hosts.upgrade()

@@ -15,12 +15,13 @@ import time
 from pathlib import Path
 from typing import Any
 
+from fields import content_digest, energy_of
 from recipes import PARENT, Recipe
 from record import Event, Recorder, rows_digest
 
 STATUS_FIELDS = (
     "state reason waits step saved_step attempt workers min_workers layout layout_id protection "
-    "wanted_workers time saved_time"
+    "wanted_workers time saved_time build"
 ).split()
 BULKY_FIELDS = ("history", "lineages", "nodes", "warnings", "last_save", "stragglers")
 PROFILES = ("u_mean", "uu", "vv", "ww", "uv")
@@ -61,6 +62,8 @@ def describe_export(folder: Path) -> dict[str, Any]:
     return {
         "step": summary["steps"],
         "files": files,
+        "contents": {name: content_digest(folder / name) for name in files if name.endswith(".h5")},
+        "field_energy": energy_of(folder / "final.h5") if "final.h5" in files else None,
         "rows": len(rows),
         "rows_digest": rows_digest(rows),
         "profiles": {name: [row[name] for row in statistics] for name in PROFILES},

@@ -2,13 +2,15 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from operator import itemgetter
 
 from record import Event, Fault, Row
 
 OUTAGES = ("crash", "silence", "pause")
+# By then a fault has been noticed, its machines replaced, and their copies rebuilt.
+SETTLING_SECONDS = 60.0
 
 
 @dataclass
@@ -88,6 +90,22 @@ class History:
             elif not short and since is not None:
                 yield since + self.slack, moment - self.slack
                 since = None
+
+    def disturbances(
+        self, start: float, end: float, machines: Iterable[str] = ()
+    ) -> list[Fault]:
+        """The faults that may have hindered a job on these machines in this span.
+
+        One that lasts is no excuse once it has settled, unless it is on those machines or leaves
+        no quorum. Its end disturbs again.
+        """
+        present = [fault for fault in self.faults if fault.overlaps(start, end)]
+        struck = self.coordinators & {name for fault in present for name in fault.nodes}
+        needed = set(machines) | (struck if 2 * len(struck) > len(self.coordinators) else set())
+        return [
+            fault for fault in present
+            if start <= fault.start + SETTLING_SECONDS or fault.end <= end or fault.nodes & needed
+        ]
 
     def lag(self, start: float, end: float) -> float:
         """The longest time for which the recorder's own machine stood still in this span."""

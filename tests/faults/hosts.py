@@ -16,6 +16,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from builds import write_other_build
 from network import ISOLATION, Network, link_of, run
 
 # Resembles a cluster, where the network and not the processor sets the pace, and saves take time.
@@ -124,6 +125,11 @@ class Hosts:
                 node.process = subprocess.Popen(
                     list(map(str, line)), stdout=log, stderr=log, start_new_session=True
                 )
+
+    def upgrade(self) -> None:
+        """The nodes that start from now on have another build."""
+        other = self.folder / "nodes" / f"millrace-{time.time_ns()}"
+        self.binary = write_other_build(self.binary, other)
 
     def kill(self, nodes: list[Node]) -> None:
         for node in nodes:

@@ -20,6 +20,7 @@ from recipes import SMALL_CASE, make_recipes
 from record import Fault
 
 PATIENCE_SECONDS = 180
+UNSAVED_STEPS = 2000
 WELL = ("up", "idle", "busy")
 
 
@@ -73,6 +74,20 @@ class Injector:
         running.sort(key=lambda status: status["seconds_left"] or 0)
         team = running[-1]["nodes"] if running else []
         return self.some([w for w in self.hosts.workers if w.name in team] or self.busy())
+
+    def await_unsaved_steps(self) -> dict[str, Any]:
+        """Gives the status of a job that has shown thousands of steps since its last save."""
+        found: dict[str, Any] = {}
+
+        def probe() -> bool:
+            for status in list(self.load.statuses.values()):
+                unsaved = status.get("step", 0) - status.get("saved_step", 0)
+                if status.get("state") == "running" and status["nodes"] and unsaved > UNSAVED_STEPS:
+                    found.update(status)
+            return bool(found)
+
+        self.until(probe, "no job had thousands of unsaved steps")
+        return found
 
     def rack(self) -> list[Node]:
         rack = self.busy()[0].rack

@@ -69,7 +69,6 @@ def statuses_agree_with_the_rows(history: History) -> Findings:
         for status in (status for status in job.statuses if "time" in status):
             if times.get(status["step"], status["time"]) != status["time"]:
                 yield f"{job.name} gives step {status['step']} the time {status['time']}"
-            # After a change of layout, a save may be of a step that was recomputed with its dt.
             if times.get(status["saved_step"], status["saved_time"]) != status["saved_time"]:
                 yield f"{job.name} gives save {status['saved_step']} time {status['saved_time']}"
 

@@ -17,6 +17,7 @@ from record import Event, Row, row_bits, rows_digest
 Findings = Iterator[str]
 
 TOLERANCE = 1e-10
+ROW_TOLERANCE = 1e-8
 # Layouts agree for 100 steps at a CFL number of about 2, and so for more steps that are shorter.
 HORIZON_STEPS, HORIZON_CFL = 100, 200.0
 # How long a lost machine may be thought healthy, however slow the test's machines are.
@@ -67,6 +68,16 @@ def exports_hold_the_latest_save(history: History) -> Findings:
             yield f"{job.name}: its results changed after it had finished"
 
 
+def fields_are_the_flow_of_their_rows(history: History) -> Findings:
+    for job in history.jobs.values():
+        energies = {row["step"]: row["turbulent_energy"] for row in job.rows()}
+        for export in job.exports:
+            found, shown = export["field_energy"], energies.get(export["step"])
+            if found is not None and shown is not None:
+                if not math.isclose(found, shown, rel_tol=ROW_TOLERANCE):
+                    yield f"{job.name}: field {export['step']} has energy {found}, its row {shown}"
+
+
 def undisturbed_runs(reference: History) -> dict[str, Job]:
     return {
         job.submission["case"]: job for job in reference.jobs.values()
@@ -88,6 +99,14 @@ def parting_step(job: Job, undisturbed: Job) -> int | None:
     return next((a["from_step"] for a in job.attempts() if a["layout_id"] != layout), None)
 
 
+def steps_in_first_layout(job: Job, undisturbed: Job) -> int | None:
+    """How many rows were shown before another layout showed any, if one did."""
+    layout = undisturbed.attempts()[0]["layout_id"]
+    lineages = (lineage for status in job.statuses for lineage in status.get("lineages", []))
+    others = (int(entry["first_step"]) - 1 for entry in lineages if entry["layout_id"] != layout)
+    return next(others, parting_step(job, undisturbed))
+
+
 def the_reference_is_sound(history: History, reference: History) -> Findings:
     yield from (trouble["error"] for trouble in reference.events["trouble"])
     sound = undisturbed_runs(reference)
@@ -96,12 +115,14 @@ def the_reference_is_sound(history: History, reference: History) -> Findings:
             yield f"{job.name} has no undisturbed run that finished in one layout"
 
 
+def fingerprints(export: Event, by_content: bool) -> dict[str, str]:
+    return dict(export["files"] | (export["contents"] if by_content else {}))
+
+
 def same_layout_gives_the_same_bits(history: History, reference: History) -> Findings:
     for job, undisturbed in with_references(history, reference):
         parting = parting_step(job, undisturbed)
-        layout = undisturbed.attempts()[0]["layout_id"]
-        lineages = (lineage for status in job.statuses for lineage in status.get("lineages", []))
-        same = next((e["first_step"] - 1 for e in lineages if e["layout_id"] != layout), parting)
+        same = steps_in_first_layout(job, undisturbed)
         for row, expected in zip(job.rows()[:same], undisturbed.rows()):
             if row_bits(row) != row_bits(expected):
                 wrong = ", ".join(name for name in row if row[name] != expected[name])
@@ -109,12 +130,13 @@ def same_layout_gives_the_same_bits(history: History, reference: History) -> Fin
                 break
         if parting is None and job.last_step not in (None, undisturbed.last_step):
             yield f"{job.name} ended at step {job.last_step}, not {undisturbed.last_step}"
-        wanted = undisturbed.final_exports[0]["files"]
+        # An HDF5 file holds the case, which may name a parent, and the build.
+        builds = {status["build"] for status in job.statuses + undisturbed.statuses} - {None}
+        by_content = PARENT in job.submission["case"] or len(builds) > 1
+        wanted = fingerprints(undisturbed.final_exports[0], by_content)
         for export in job.final_exports if parting is None else []:
-            found = export["files"]
+            found = fingerprints(export, by_content)
             names = sorted(n for n in found | wanted if found.get(n) != wanted.get(n))
-            if PARENT in job.submission["case"]:  # an HDF5 file holds the case, and so that number
-                names = [name for name in names if not name.endswith(".h5")]
             if names:
                 yield f"{job.name} differs from the undisturbed run in {', '.join(names)}"
 
@@ -159,6 +181,17 @@ def other_layouts_agree(history: History, reference: History) -> Findings:
             if not difference <= TOLERANCE:
                 yield f"{job.name}: after a change of layout, {what} is out by {difference:.1e}"
                 break
+
+
+def another_layout_carries_on_the_flow_shown(history: History, reference: History) -> Findings:
+    """However far back its save was, a new layout's first row follows from the last one shown."""
+    for job, undisturbed in with_references(history, reference):
+        if (same := steps_in_first_layout(job, undisturbed)) is None:
+            continue
+        for row, expected in zip(job.rows()[same:same + 1], undisturbed.rows()[same:]):
+            found, wanted = row["turbulent_energy"], expected["turbulent_energy"]
+            if not math.isclose(found, wanted, rel_tol=2 * ROW_TOLERANCE):
+                yield f"{job.name} jumps to energy {found} at step {row['step']}, from {wanted}"
 
 
 def steps_never_go_backwards(history: History) -> Findings:
@@ -314,10 +347,12 @@ COMPARISONS = (
     same_layout_gives_the_same_bits,
     archives_hold_every_snapshot,
     other_layouts_agree,
+    another_layout_carries_on_the_flow_shown,
 )
 CHECKS: tuple[Callable[[History], Findings], ...] = (
     resumes_from_the_latest_save,
     exports_hold_the_latest_save,
+    fields_are_the_flow_of_their_rows,
     steps_never_go_backwards,
     each_step_is_reported_once,
     pauses_when_too_few_remain,

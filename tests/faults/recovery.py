@@ -126,9 +126,9 @@ def clocks(history: History, job: Job, fault: Fault) -> Iterator[Recovery]:
 
     def is_alone(outcome: Event, since: float) -> bool:
         span = (since - APART_SECONDS, min(outcome["end"], since + limit))
-        others = (other for other in history.faults if other is not fault)
+        others = [other for other in history.disturbances(*span, machines) if other is not fault]
         quorum = len(fault.nodes & history.coordinators) <= 1
-        return quorum and not any(other.overlaps(*span) for other in others)
+        return quorum and not others
 
     over = next(filter(is_over, after), after[-1])
     due = [s for s in within(after, fault.start, over["end"]) if awaits(s, fault)]

@@ -5,7 +5,9 @@ import math
 import pytest
 
 import promises
+from check import broken_promises
 from orders import ORDER_CHECKS
+from recipes import PARENT
 from record import Fault, read_faults
 from test_story import Story, event, findings, set_times
 from time_limits import TIMED_CHECKS
@@ -43,6 +45,10 @@ DOCTORINGS = {
         lambda s: s.exports[0].update(probe_steps=[1, 2, 2, 3]),
         lambda s: s.exports[2].update(files={}),
     ],
+    "fields_are_the_flow_of_their_rows": [
+        lambda s: s.exports[0].update(field_energy=0.01 * (1 + 2e-8)),
+        lambda s: s.exports[0].update(field_energy=math.nan),
+    ],
     "the_reference_is_sound": [lambda s: s.submission.update(case="another")],
     "same_layout_gives_the_same_bits": [
         lambda s: (
@@ -63,6 +69,13 @@ DOCTORINGS = {
         lambda s: (s.second.update(layout_id="b"), s.rows[20].update(bulk_velocity=1 + 2e-10)),
         lambda s: (s.second.update(layout_id="b"), s.rows[20].update(re_tau=math.nan)),
         lambda s: (s.second.update(layout_id="b"), s.exports[1].update(profiles={"uu": [0.0101]})),
+    ],
+    "another_layout_carries_on_the_flow_shown": [
+        lambda s: (
+            s.second.update(layout_id="b"),
+            s.statuses[2].update(lineages=[{"layout_id": "b", "first_step": 16}]),
+            s.rows[15].update(turbulent_energy=0.016001),
+        )
     ],
     "steps_never_go_backwards": [
         lambda s: s.statuses[2].update(step=14),
@@ -203,6 +216,40 @@ def test_a_doctored_record_is_caught(check, doctor):
     story = Story()
     doctor(story)
     assert check in findings(story)
+
+
+@pytest.mark.parametrize("change", ["branch", "upgrade"])
+@pytest.mark.parametrize("what, is_caught", [("files", False), ("contents", True)])
+def test_hdf5_files_that_name_another_job_or_build_are_compared_by_content(change, what, is_caught):
+    story, calm = Story(), Story(False)
+    if change == "branch":
+        story.submission["case"] = calm.submission["case"] = PARENT
+    else:
+        story.statuses[-1]["build"] = "b"
+    for export in story.exports:
+        export[what]["final.h5"] = "other"
+    broken = broken_promises(story.history(), calm.history(), timed=True)
+    assert ("same_layout_gives_the_same_bits" in broken) == is_caught
+
+
+@pytest.mark.parametrize("node", ["w9", "c3"])
+@pytest.mark.parametrize(
+    "check", ["recovers_in_time", "only_lost_workers_cost_a_rollback", "a_slow_link_gets_a_spare",
+              "commands_fail_only_during_faults"]
+)
+def test_a_fault_that_never_ends_lifts_no_later_limit(check, node):
+    story = Story()
+    DOCTORINGS[check][0](story)
+    story.befall(-100, math.inf, "silence", node)
+    assert check in findings(story)
+
+
+def test_it_does_while_it_leaves_no_quorum():
+    story = Story()
+    story.order(450, "pause", "1", exit=1)
+    story.befall(-100, math.inf, "silence", "c3")
+    story.befall(380, math.inf, "other", "c2")
+    assert findings(story) == {}
 
 
 def test_every_check_has_a_doctored_record():

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from campaign import RECIPES, Round
+from campaign import RECIPES, UNSAVED, Round
 from catalogue import CATALOGUE
 from check import broken_promises, describe_findings
 from hosts import why_not_isolated
@@ -24,15 +24,24 @@ PARTITIONS = [
     "one_way_partition leader_and_a_job_are_cut_off disks_fill_up",
 ]
 STUDIES = ["worker_crashes certificates_are_renewed drained_workers_are_turned_off leader_crashes"]
+FAR_FROM_A_SAVE = [
+    "job_must_shrink_far_from_its_save",
+    "workers_are_stopped_and_upgraded everything_crashes_and_is_upgraded",
+]
 
 
 @pytest.mark.timeout(3600)
 @pytest.mark.parametrize(
-    "plans", [CRASHES, PARTITIONS, STUDIES], ids=["crashes", "partitions", "study"]
+    "plans, recipes",
+    [
+        pytest.param(CRASHES, list(RECIPES), id="crashes"),
+        pytest.param(PARTITIONS, list(RECIPES), id="partitions"),
+        pytest.param(STUDIES, ["elastic", "records"], id="study"),
+        pytest.param(FAR_FROM_A_SAVE, UNSAVED, id="unsaved"),
+    ],
 )
-def test_the_promises_hold(tmp_path, plans):
+def test_the_promises_hold(tmp_path, plans, recipes):
     study = plans is STUDIES
-    recipes = ["elastic", "records"] if study else list(RECIPES)
     plans = [plan.split() for plan in plans]
     if any(CATALOGUE[name].needs_isolation for plan in plans for name in plan):
         if reason := why_not_isolated():

@@ -17,6 +17,7 @@ class Story:
     def __init__(self, disturbed=True, second_layout="a"):
         self.rows = [
             {"step": n, "time": n / 4, "dt": 0.25, "cfl": 2.0, "bulk_velocity": 1, "re_tau": 180}
+            | {"turbulent_energy": n / 1000}
             for n in range(1, STEPS + 1)
         ]
         first = {"attempt": 1, "from_step": 0, "layout_id": "a", "workers": 2, "date": 1}
@@ -51,7 +52,7 @@ class Story:
         return event(
             "status", at, job="1", via="c1", state=state, reason="", step=step, saved_step=saved,
             waits=False, attempt=len(history), history=history, nodes=["w1", "w2"], workers=2,
-            wanted_workers=2, time=step / 4, saved_time=saved / 4,
+            wanted_workers=2, time=step / 4, saved_time=saved / 4, build="a",
         )
 
     @staticmethod
@@ -59,6 +60,7 @@ class Story:
         return event(
             "export", at, job="1", exit=0, error="", step=step, rows=step, probe_steps=[1, 2, 3],
             files={"final.h5": "f", "statistics.h5": "s"}, profiles={"uu": [0.01]},
+            contents={"final.h5": "F", "statistics.h5": "S"}, field_energy=step / 1000,
         )
 
     def submit(self, at, **fields):

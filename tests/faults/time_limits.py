@@ -64,10 +64,7 @@ def a_slow_link_gets_a_spare(history: History) -> Findings:
             date = attempt["date"]
             own = [status for status in job.statuses if status["attempt"] == ended["attempt"]]
             slow = slow_links(history, own, date)
-            lost = any(
-                fault.overlaps(date - PAUSE_SECONDS, date) and not is_harmless(history, fault)
-                for fault in history.faults
-            )
+            lost = was_harmed(history, own, date - PAUSE_SECONDS, date)
             if slow and not lost and (spares := sound_spares(history, date)):
                 yield f"{job.name} changed layout {history.when(date)}, with {sorted(spares)} idle"
 
@@ -76,7 +73,10 @@ def commands_fail_only_during_faults(history: History) -> Findings:
     for kind in ("command", "submit", "export", "unanswered"):
         for failure in (event for event in history.events[kind] if event.get("exit") == 1):
             span = (failure["begin"] - AFTERMATH_SECONDS - history.slack, failure["end"])
-            if not any(fault.overlaps(*span) for fault in history.faults):
+            # Data is out of reach for as long as more workers are lost than a save survives.
+            out = {n for f in history.faults if f.overlaps(*span) for n in f.nodes}
+            out &= history.workers
+            if not history.disturbances(*span, out if len(out) > 3 else ()):
                 yield (
                     f"{failure.get('words', kind)} failed with no fault near, "
                     f"{history.when(failure['begin'])}: {failure['error']}; "
@@ -89,9 +89,13 @@ def is_harmless(history: History, fault: Fault) -> bool:
     return brief or fault.kind == "slow" or fault.nodes <= history.coordinators
 
 
+def was_harmed(history: History, statuses: list[Event], start: float, end: float) -> bool:
+    machines = {name for status in statuses for name in status.get("nodes", [])}
+    return not all(is_harmless(history, f) for f in history.disturbances(start, end, machines))
+
+
 def only_lost_workers_cost_a_rollback(history: History) -> Findings:
     """No short pause, slow machine or fault of coordinators may lose computed steps."""
-    harmful = [fault for fault in history.faults if not is_harmless(history, fault)]
     for job in history.jobs.values():
         for ended, attempt in itertools.pairwise(job.attempts()):
             own = [status for status in job.statuses if status["attempt"] == ended["attempt"]]
@@ -99,7 +103,7 @@ def only_lost_workers_cost_a_rollback(history: History) -> Findings:
                 continue
             last_stepped = next(s["end"] for s in own if s["step"] == own[-1]["step"])
             span = (last_stepped - AFTERMATH_SECONDS, attempt["date"] + 1 + history.slack)
-            if not any(fault.overlaps(*span) for fault in harmful):
+            if not was_harmed(history, own, *span):
                 yield (
                     f"{job.name} went back from {own[-1]['step']} to {attempt['from_step']} "
                     f"{history.when(attempt['date'])} because {attempt['cause']}; "

@@ -1,7 +1,6 @@
-import subprocess
-
 import pytest
 
+from builds import write_other_build
 from cluster import BINARY, Cluster, write_case
 
 
@@ -33,9 +32,4 @@ def case(tmp_path):
 @pytest.fixture
 def other_build(tmp_path):
     """A copy of millrace that counts as another build."""
-    notes = subprocess.check_output(["readelf", "-n", BINARY], text=True)
-    build = bytes.fromhex(notes.split("Build ID:")[1].split()[0])
-    other = tmp_path / "millrace"
-    other.write_bytes(BINARY.read_bytes().replace(build, build[::-1]))
-    other.chmod(0o755)
-    return other
+    return write_other_build(BINARY, tmp_path / "millrace")

@@ -9,6 +9,7 @@ import pytest
 
 import cluster as driver
 from cluster import Cluster, background, millrace, read_rows, read_summary, wait_until
+from fields import energy_of
 
 # Round-off becomes another flow well within these steps.
 UNSAVED = 2500
@@ -40,16 +41,6 @@ def upgrade(other_build, monkeypatch):
     return lambda: monkeypatch.setattr(driver, "BINARY", other_build)
 
 
-def energy_of(path):
-    """The kinetic energy of the departures from plane means, averaged over the volume."""
-    with h5py.File(path) as field:
-        faces = field["y_face"][:]
-        u, v, w = (field[name][:].var(axis=(1, 2)) for name in "uvw")
-    centres = (faces[1:] + faces[:-1]) / 2
-    inner = v[1 : len(centres)] @ np.diff(centres)
-    return ((u + w) @ np.diff(faces) + inner) / (2 * (faces[-1] - faces[0]))
-
-
 def finish(cluster, job, folder):
     """Stops the job a little after its last row, and checks that its field is that row's flow."""
     shown = cluster.status(job)["step"]
@@ -66,7 +57,7 @@ def finish(cluster, job, folder):
 
 def assert_smooth_after(step, rows):
     kinks = np.abs(np.diff(np.log([row["turbulent_energy"] for row in rows]), 2))
-    assert kinks[step - 2 :].max() < 2 * kinks[500 : step - 2].max()
+    assert kinks[step - 2:].max() < 2 * kinks[500:step - 2].max()
 
 
 def test_a_job_that_must_shrink_first_catches_up_in_its_old_layout(unsaved, tmp_path):
@@ -122,7 +113,7 @@ def test_steps_that_cannot_be_recomputed_pause_the_job_until_its_user_allows_a_b
     out = tmp_path / "out"
     rows = finish(cluster, job, out)
     assert rows[: len(shown)] == [row | {"realisation": 1} for row in shown]
-    assert [row["realisation"] for row in rows[paused["step"] - 1 :][:2]] == [1, 2]
+    assert [row["realisation"] for row in rows[paused["step"] - 1:][:2]] == [1, 2]
     (gap,) = read_summary(out)["breaks"]
     assert (gap["saved_step"], gap["step"]) == (old["saved_step"], paused["step"])
     assert "new realisation" in (out / "report.html").read_text()
