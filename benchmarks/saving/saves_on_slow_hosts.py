@@ -73,7 +73,9 @@ class Hosts:
         self.stack.callback(kill, subprocess.Popen(self.on(host) + tunnel, start_new_session=True))
 
     def on(self, host: int) -> list[str]:
-        pin = f"taskset -c {self.options.first_core + host - 1}" if host > 0 else ""
+        """The hosts beyond the job's own share one core."""
+        place = min(host - 1, self.options.rows * self.options.columns)
+        pin = f"taskset -c {self.options.first_core + place}" if host > 0 else ""
         return [*self.enter[host], *pin.split()]
 
     def command(self, host: int, arguments: str) -> list[str]:
@@ -144,15 +146,22 @@ def time_next_save(hosts: Hosts, job: str, arrivals: dict[int, float]) -> dict[s
     last = max(arrivals) + 2
     wait_until(lambda: last in arrivals)
     quiet = (arrivals[step - 2] - arrivals[step - 12]) / 10
+    gaps = sorted(arrivals[row] - arrivals[row - 1] for row in range(step - 1, last + 1))
     return {
         "step": quiet,
         "stall": written - began,
-        "longest": max(arrivals[row] - arrivals[row - 1] for row in range(step - 1, last + 1)),
+        "longest": gaps[-1],
+        "usual": statistics.median(gaps),
+        "doubled": sum(gap > 2 * quiet for gap in gaps),
         "commit": committed - began,
         "lost": arrivals[last] - arrivals[step - 2] - (last - step + 2) * quiet,
         "cpu": hosts.worker_seconds() - used,
         "at": committed,
     }
+
+
+def count_workers(hosts: Hosts) -> int:
+    return sum(node["role"] == "worker" for node in hosts.ask_json("nodes"))
 
 
 def member_of(hosts: Hosts, job: str) -> str:
@@ -191,6 +200,7 @@ def main() -> None:
     parser.add_argument("--mbit", type=int, default=800)
     parser.add_argument("--tunnel-ns", type=float, default=5.0,
                         help="processor time for a byte sent and received, beyond the kernel's")
+    parser.add_argument("--spares", type=int, default=1, help="they hold fragments too")
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--saves", type=int, default=4)
     parser.add_argument("--every-steps", type=int, help="by default, millrace's own interval")
@@ -202,10 +212,9 @@ def main() -> None:
 
     with contextlib.ExitStack() as stack:
         hosts = Hosts(options, stack)
-        for host in range(1, workers + 2):  # one is the spare
+        for host in range(1, workers + 1):
             hosts.add_worker(host)
-        wait_until(lambda: sum(node["role"] == "worker" for node in hosts.ask_json("nodes"))
-                   > workers)
+        wait_until(lambda: count_workers(hosts) == workers)
         case = hosts.folder / "case.toml"
         case.write_text(CASE.format(
             nx=options.pencil[0], ny=options.pencil[1] * options.rows,
@@ -213,10 +222,13 @@ def main() -> None:
             checkpoint=f"every_steps = {options.every_steps}" if options.every_steps else ""))
         job = hosts.ask(f"submit {case}")
         arrivals = follow(hosts, job)
+        wait_until(lambda: arrivals)
+        for host in range(workers + 1, workers + options.spares + 1):
+            hosts.add_worker(host)
         saves = [time_next_save(hosts, job, arrivals) for _ in range(options.saves)]
-        for name in ("step", "stall", "longest", "commit", "lost", "cpu"):
+        for name in ("step", "stall", "longest", "usual", "doubled", "commit", "lost", "cpu"):
             values = [save[name] for save in saves]
-            print(f"{name:8} median {statistics.median(values):6.2f} s  ",
+            print(f"{name:8} median {statistics.median(values):6.2f}  ",
                   " ".join(f"{value:.2f}" for value in values))
         if len(saves) > 1:
             share = sum(save["lost"] for save in saves[1:]) / (saves[-1]["at"] - saves[0]["at"])

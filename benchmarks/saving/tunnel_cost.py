@@ -3,6 +3,7 @@
     tunnel_cost.py DEVICE NANOSECONDS     for one byte sent and one received
 """
 
+import os
 import sys
 import time
 from pathlib import Path
@@ -16,6 +17,7 @@ def bytes_through(device: str) -> int:
 
 
 def main() -> None:
+    os.nice(-20)  # no byte passes a real tunnel until it has had its time
     seconds_per_byte = float(sys.argv[2]) * 1e-9 / 2
     began = time.process_time()
     while True:

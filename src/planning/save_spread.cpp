@@ -5,10 +5,10 @@
 namespace millrace::inline planning {
 namespace {
 
-// Where the network takes the solver's core, a save costs about five steps of it.
-constexpr double kStepsToSpreadOver = 24;
-// However slow the steps, a save of 4 million points a machine commits within 10 s, even on blocks
-// that were cut twice as large to suit a fast machine. Beyond that, the time grows with the shard.
+// Where the network takes the solver's core, a save costs about ten steps of it.
+constexpr double kStepsToSpreadOver = 32;
+// However slow the steps, a save of 4 million points a machine is planned to commit within 10 s.
+// Beyond twice that size, the time grows with the shard.
 constexpr double kUsualSeconds = 7.5;
 constexpr double kUsualShardBytes = 330e6;
 constexpr double kFurtherBytesPerSecond = 20e6;

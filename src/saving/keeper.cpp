@@ -146,6 +146,7 @@ void Keeper::protect(ProtectTask task, std::function<void(ProtectResult)> done) 
 void Keeper::make_way_for(const Foreground& foreground) {
   state_->foreground.step_seconds = foreground.step_seconds;
   state_->foreground.is_moving_state = foreground.is_moving_state;
+  state_->foreground.stretch = foreground.stretch;
 }
 
 void Keeper::expect_shard(Index bytes) { state_->store.expect_shard(bytes); }

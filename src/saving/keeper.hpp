@@ -40,6 +40,7 @@ struct ProtectResult {
 struct Foreground {
   double step_seconds = 0;  // fragments are spread over many such steps; 0 if none are being taken
   bool is_moving_state = false;  // it is saving or restoring, so repairs wait a while
+  double stretch = 1;  // they take this many times as long, since the steps cannot spare more
 };
 
 // Thread-safe. No method waits for the disk or the network.

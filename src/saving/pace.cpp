@@ -20,13 +20,14 @@ Pace::Pace(Index shard_bytes, Index moved_bytes, double now)
       due_(now),
       earliest_(now) {}
 
-double Pace::pause_after(Index bytes, double step_seconds, double now) {
+double Pace::pause_after(Index bytes, double step_seconds, double now, double stretch) {
   if (step_seconds <= 0) {
     due_ = earliest_ = now;
     return 0;
   }
   const double share = static_cast<double>(bytes) / std::max(moved_bytes_, 1.0);
-  const double seconds = share * save_spread_seconds(shard_bytes_, moved_bytes_, step_seconds);
+  const double seconds =
+      stretch * share * save_spread_seconds(shard_bytes_, moved_bytes_, step_seconds);
   due_ += seconds;
   earliest_ = std::max(earliest_, now - kLateWakingSeconds) + seconds / kCatchUpFactor;
   return std::max(std::max(due_, earliest_) - now, 0.0);

@@ -13,7 +13,7 @@ class Pace {
   Pace(Index shard_bytes, Index moved_bytes, double now);
 
   // The seconds to wait after moving `bytes`.
-  double pause_after(Index bytes, double step_seconds, double now);
+  double pause_after(Index bytes, double step_seconds, double now, double stretch = 1);
 
  private:
   double shard_bytes_;

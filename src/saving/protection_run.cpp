@@ -235,8 +235,8 @@ class ProtectionRun {
   void keep_pace(Pace& pace, Index bytes) {
     moved_ += bytes;
     if (!whole_.is_bulk()) return;
-    const double pause =
-        pace.pause_after(bytes, home_.foreground.step_seconds, monotonic_seconds());
+    const double pause = pace.pause_after(bytes, home_.foreground.step_seconds, monotonic_seconds(),
+                                          home_.foreground.stretch);
     std::this_thread::sleep_for(Seconds(pause));
     paused_ += pause;
     yield_if_repair();

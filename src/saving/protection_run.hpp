@@ -12,6 +12,7 @@ namespace millrace::inline saving::storage {
 struct SharedForeground {
   std::atomic<double> step_seconds = 0;
   std::atomic<bool> is_moving_state = false;
+  std::atomic<double> stretch = 1;
 };
 
 // The node on which a task runs.

@@ -1,21 +1,28 @@
 #include "solver/save_schedule.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace millrace::inline solver {
 namespace {
 
-constexpr double kShareOfTime = 0.03;
+// Of the job's time. The most leaves a margin under the 3% that is promised, for the error in a
+// measured cost. Below the least, rarer saves gain too little to be worth older results.
+constexpr double kMostShare = 0.025;
+constexpr double kLeastShare = 0.005;
 constexpr double kShortestInterval = 10;
 constexpr double kLongestInterval = 1800;
 // These two hold until a save has been timed.
 constexpr double kLongestFirstInterval = 60;
 constexpr double kGuessedSecondsPerPoint = 0.5e-6;
-constexpr std::size_t kSavesRemembered = 3;
+constexpr std::size_t kSavesRemembered = 8;
+// Of the time to commit: what a save is taken to cost before that is measured, and at the least.
+constexpr double kPresumedLoss = 0.25;
+constexpr double kLeastLoss = 0.05;
 
 double guess_interval(Index points) {
   const double cost = kGuessedSecondsPerPoint * static_cast<double>(points);
-  return std::clamp(cost / kShareOfTime, kShortestInterval, kLongestFirstInterval);
+  return std::clamp(cost / kMostShare, kShortestInterval, kLongestFirstInterval);
 }
 
 }  // namespace
@@ -24,16 +31,21 @@ SaveSchedule::SaveSchedule(const CheckpointSettings& settings, Index points, boo
                            double now)
     : settings_(settings),
       first_interval_(rolled_back ? kShortestInterval : guess_interval(points)),
-      began_(now) {}
+      began_(now),
+      quiet_since_(now) {}
 
 bool SaveSchedule::take_request(const Directive& directive, double now) {
-  if (!settled(directive)) return false;
-  if (const auto step = std::exchange(unsettled_, std::nullopt); step == directive.saved) {
-    commit_times_.push_back(now - began_);
-    if (commit_times_.size() > kSavesRemembered) commit_times_.pop_front();
+  if (unsettled_ && settled(directive)) {
+    if (std::exchange(unsettled_, std::nullopt) == directive.saved) {
+      timings_.push_back({now - began_, now - began_ - static_cast<double>(steps_) * quiet_step_});
+      if (timings_.size() > kSavesRemembered) timings_.pop_front();
+    }
+    quiet_since_ = now;
+    steps_ = 0;
   }
-  const std::optional<double> wanted = interval();
-  if (requested_ || !wanted || now - began_ < *wanted) return false;
+  ++steps_;
+  const std::optional<double> wanted = interval(directive);
+  if (unsettled_ || requested_ || !wanted || now - began_ < *wanted) return false;
   requested_ = true;
   return true;
 }
@@ -43,18 +55,35 @@ bool SaveSchedule::settled(const Directive& directive) const {
 }
 
 void SaveSchedule::on_save(Step step, double now) {
+  if (!unsettled_ && steps_ > 0) quiet_step_ = (now - quiet_since_) / static_cast<double>(steps_);
+  steps_ = 0;
   unsettled_ = step;
   began_ = now;
   requested_ = false;
 }
 
-// A save cannot cost more than the time from its start to its commit. A change of leader can make
-// that much longer, so the shortest recent one is the best bound.
-std::optional<double> SaveSchedule::interval() const {
+// One measurement is noisy, so this is a mean, in which a presumption counts as one more. A save
+// cannot cost more than its time to commit. A change of leader can make that much longer, so the
+// shortest recent one is the best bound.
+double SaveSchedule::cost() const {
+  const double most = std::ranges::min(timings_, {}, &Timing::to_commit).to_commit;
+  double sum = 0;
+  for (const Timing& timing : timings_) sum += std::clamp(timing.lost, -most, most);
+  const auto count = static_cast<double>(timings_.size());
+  const double presumed = std::max(kPresumedLoss * most, sum / count);
+  return std::max((sum + presumed) / (count + 1), kLeastLoss * most);
+}
+
+// Saves cost `cost / interval` of the time, and failures `interval / 2` each. Their sum is least at
+// the interval below (Young, 1974).
+std::optional<double> SaveSchedule::interval(const Directive& directive) const {
   if (settings_.every_seconds || settings_.every_steps) return settings_.every_seconds;
-  if (commit_times_.empty()) return first_interval_;
-  const double cost = *std::min_element(commit_times_.begin(), commit_times_.end());
-  return std::clamp(cost / kShareOfTime, kShortestInterval, kLongestInterval);
+  if (timings_.empty()) return first_interval_;
+  const double seconds = cost();
+  const double best =
+      std::sqrt(2 * seconds * directive.seconds_between_failures.value_or(INFINITY));
+  return std::max({std::min({best, seconds / kLeastShare, kLongestInterval}), seconds / kMostShare,
+                   kShortestInterval});
 }
 
 }  // namespace millrace::inline solver

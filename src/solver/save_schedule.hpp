@@ -14,7 +14,8 @@ class SaveSchedule {
   // rollback the first comes early, so that a job advances even while machines keep failing.
   SaveSchedule(const CheckpointSettings& settings, Index points, bool rolled_back, double now);
 
-  // True once for each save that falls due, and never while an earlier save is unsettled.
+  // Call it before each step. True once for each save that falls due, and never while an earlier
+  // save is unsettled.
   bool take_request(const Directive& directive, double now);
   // Whether the latest save has been committed or abandoned.
   bool settled(const Directive& directive) const;
@@ -23,14 +24,24 @@ class SaveSchedule {
   void on_put_off() { requested_ = false; }
 
   // Nothing if saves go by steps alone.
-  std::optional<double> interval() const;
+  std::optional<double> interval(const Directive& directive) const;
 
  private:
+  struct Timing {
+    double to_commit;  // from the save's start
+    double lost;       // of that time, what its steps would not have taken anyway
+  };
+
+  double cost() const;
+
   CheckpointSettings settings_;
   double first_interval_;
-  double began_;                     // the latest save, or else stepping
-  std::optional<Step> unsettled_;    // the latest save, until it is seen to be settled
-  std::deque<double> commit_times_;  // of the last few saves
+  double began_;                   // the latest save, or else stepping
+  std::optional<Step> unsettled_;  // the latest save, until it is seen to be settled
+  double quiet_since_;
+  Index steps_ = 0;             // since the latest save began or settled
+  double quiet_step_ = 0;       // the mean before that save
+  std::deque<Timing> timings_;  // of the last few saves
   bool requested_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/failure_rate.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 #include "cluster/leader/machines/takeover.hpp"
@@ -84,6 +85,9 @@ Duty bare_duty(const Cluster& cluster, const Job& job, const Worker& worker, Ran
                           .saved = progress.saved(),
                           .abandoned = progress.abandoned,
                           .save_and_stop = is_due_to_stop(record)}};
+  if (rank == Rank(0))
+    duty.directive.seconds_between_failures =
+        seconds_between_failures(cluster, record.attempt->machines());
   if (rank == Rank(0) && record.attempt->takeover && record.attempt->takeover->ordered)
     duty.directive.takeover = takeover_of(*record.attempt);
   if (job.placements[rank.value].owner == worker.name()) {

@@ -34,7 +34,8 @@ MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_until, ti
               speed, down_since)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Charge, attempt, seconds)
-MILLRACE_JSON(Ledger, next_job, usage, charges, deletions)
+MILLRACE_JSON(FailureCount, failures, machine_seconds)
+MILLRACE_JSON(Ledger, failures, next_job, usage, charges, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

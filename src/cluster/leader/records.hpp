@@ -206,11 +206,18 @@ struct Charge {
   double seconds = 0;
 };
 
+// Both fade with age.
+struct FailureCount {
+  double failures = 0;  // that rolled a job back
+  double machine_seconds = 0;
+};
+
 struct Ledger {
   Index next_job = 1;
   std::map<std::string, Usage> usage;
   std::map<JobId, Charge> charges;
   std::vector<std::uint64_t> deletions;  // checksums of the latest requests that deleted a job
+  FailureCount failures;
 };
 
 inline constexpr std::string_view kLedgerKey = "ledger";

@@ -9,7 +9,8 @@ MILLRACE_JSON(Break, saved_step, saved_time, step, time)
 MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, gap, shown,
               joined, predecessor)
 MILLRACE_JSON(Takeover, number, successors)
-MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop, takeover, is_over)
+MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop, takeover, is_over,
+              seconds_between_failures)
 MILLRACE_JSON(WrittenShard, dataset, record)
 MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished, takeover)
 MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},

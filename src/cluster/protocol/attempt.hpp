@@ -61,6 +61,7 @@ struct Directive {
   bool save_and_stop = false;
   std::optional<Takeover> takeover;
   bool is_over = false;  // the worker's own word, which every rank acts on
+  std::optional<double> seconds_between_failures;  // that the job can expect
 };
 
 // A shard that the solver has written.

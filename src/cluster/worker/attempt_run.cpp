@@ -106,7 +106,8 @@ Foreground AttemptRun::foreground() const {
       status_.phase == SolverPhase::stepping && !directive_.save_and_stop && !is_idle;
   return {.step_seconds = is_stepping ? step : 0,
           .is_moving_state = status_.phase == SolverPhase::starting || directive_.save_and_stop ||
-                             !shards_.empty()};
+                             !shards_.empty(),
+          .stretch = brake_.stretch()};
 }
 
 void AttemptRun::retry_failures() {
@@ -176,6 +177,7 @@ void AttemptRun::time_steps(const SolverUpdate& update) {
   const double seconds =
       (heard_at_ - std::exchange(stepped_at_, heard_at_)) / static_cast<double>(steps);
   for (auto& [dataset, shard] : shards_) shard.longest_step = std::max(shard.longest_step, seconds);
+  if (status_.phase == SolverPhase::stepping) brake_.on_steps(seconds, !shards_.empty());
 }
 
 void AttemptRun::protect(const DatasetId& dataset, Shard& shard) {
@@ -208,9 +210,9 @@ void AttemptRun::forget_acknowledged() {
     if (dataset.step == directive_.saved && shard.record.bytes > kLargestLightShard)
       spdlog::info(
           "{} committed {:.2f} s after the copy; steps took {:.2f} s before, and up to "
-          "{:.2f} s meanwhile",
+          "{:.2f} s meanwhile; the sending was stretched {:.1f} times",
           dataset.text(), monotonic_seconds() - shard.written_at, shard.step_before,
-          shard.longest_step);
+          shard.longest_step, brake_.stretch());
   std::erase_if(shards_, [&](const auto& shard) { return shard.first.step <= settled; });
 }
 

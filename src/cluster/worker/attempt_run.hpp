@@ -8,6 +8,7 @@
 
 #include "cluster/protocol/heartbeat.hpp"
 #include "cluster/worker/holder_paths.hpp"
+#include "cluster/worker/save_brake.hpp"
 #include "cluster/worker/solver_child.hpp"
 #include "saving/keeper.hpp"
 
@@ -79,6 +80,7 @@ class AttemptRun {
   std::deque<Row> rows_;
   std::vector<SaveNotice> notices_;
   std::map<DatasetId, Shard> shards_;
+  SaveBrake brake_;
   HolderPaths paths_;
   std::unique_ptr<SolverChild> solver_;
 };

@@ -296,6 +296,18 @@ TEST(ShownSteps, TheOldBuildCuresAnUpgradeThatCameTooSoon) {
   EXPECT_EQ(run.status()["breaks"], Json::array());
 }
 
+TEST(ShownSteps, ANewBuildIsTriedAgainOnceItHasTheMachinesForTheOldLayout) {
+  Unsaved run;
+  run.upgrade("b");
+  run.world.crash(run.world.machine(3));
+  run.world.run_until([&] { return run.status()["departed_step"] != nullptr; }, 20);
+  run.world.machines.start(run.world.machine(3));
+  run.world.run_for(60);
+  EXPECT_EQ(run.status()["history"].back()["workers"], 4);
+  EXPECT_EQ(run.status()["attempt"], 3);
+  EXPECT_THAT(run.reason(), HasSubstr("--new-realisation"));
+}
+
 TEST(ShownSteps, ANewRealisationGoesOnFromTheLastRowAndSurvivesACrash) {
   Unsaved run;
   run.upgrade("b");
@@ -331,6 +343,34 @@ TEST(ShownSteps, WorkersThatAreToldToEndHandTheJobOverAtASave) {
   run.upgrade("b");
   run.world.run_until([&] { return run.shown() > 400; }, 30);
   EXPECT_EQ(run.status()["attempt"], 2);
+}
+
+TEST(Saves, JobsLearnHowOftenMachinesFailAndANewLeaderRemembers) {
+  Running run(1);
+  const auto expected = [&] {
+    run.world.run_for(20);
+    return run.rank(0).solvers.front().duty.directive.seconds_between_failures.value();
+  };
+  const double calm = expected();
+  EXPECT_GT(calm, 30 * 24 * 3600);
+  run.world.crash(run.rank(1));
+  const double wary = expected();
+  EXPECT_LT(wary, calm / 10);
+  run.world.replace_leader(1);
+  EXPECT_NEAR(expected(), wary, 0.01 * wary);
+}
+
+TEST(Saves, HundredsOfSmallOnesAreRebuiltInSeconds) {
+  World world(6, 1);
+  Case settings = small_case(1, 800, 4);
+  settings.output.probes = {{1, 0, 1}};
+  const JobId job = world.submit(settings);
+  world.run_until(job, "finished", 400);
+  ASSERT_GE(world.store.manifests.size(), 200);
+  world.crash(world.machine(2));
+  world.run_for(10);  // in case it returns
+  EXPECT_EQ(world.status(job)["protection"]["workers"], 2);
+  world.run_until([&] { return world.status(job)["protection"]["workers"] == 3; }, 8);
 }
 
 TEST(Saves, AFullDiskDelaysThemVisiblyAndKeepsTheLast) {

@@ -17,9 +17,9 @@ double time_to_send(Pace& pace, Index bytes, double step_seconds, double now = 0
   return now;
 }
 
-TEST(Pace, SpreadsAShardOverTwoDozenQuickSteps) {
+TEST(Pace, SpreadsAShardOverThirtyTwoQuickSteps) {
   Pace pace(kShardBytes, kFragmentBytes, 0);
-  EXPECT_NEAR(time_to_send(pace, kFragmentBytes, 0.1), 2.4, 0.01);
+  EXPECT_NEAR(time_to_send(pace, kFragmentBytes, 0.1), 3.2, 0.01);
 }
 
 TEST(Pace, SendsFourMillionPointsWithinEightSecondsWhateverTheStepsAndTheCode) {

@@ -191,22 +191,36 @@ TEST(SaveSchedule, TheFirstSaveComesEarlyAfterARollback) {
   EXPECT_TRUE(SaveSchedule({}, 25'000'000, true, 0).take_request({}, 10));
 }
 
-TEST(SaveSchedule, ByDefaultSavesTakeUnderThreePercent) {
-  for (const double cost : {0.01, 2.0, 40.0}) {
-    SaveSchedule schedule({}, 4'000'000, false, 0);
-    Directive directive;
-    Index saves = 0;
-    double began = 0;
-    for (Index second = 1; second <= 100'000; ++second) {
-      const auto now = static_cast<double>(second);
-      if (saves > 0 && now >= began + cost) directive.saved = Step(saves);
-      if (!schedule.take_request(directive, now)) continue;
-      began = now;
-      schedule.on_save(Step(++saves), now);
-    }
-    EXPECT_LE(static_cast<double>(saves - 1) * cost, 3000);
-    EXPECT_GE(static_cast<double>(saves) * std::max(cost, 1.0), 2900);
+// The mean interval, where steps take a second and a save loses `cost` of its `to_commit` seconds.
+double default_interval(double cost, double to_commit, std::optional<double> between_failures) {
+  constexpr Index kSaves = 50;
+  SaveSchedule schedule({}, 4'000'000, false, 0);
+  Directive directive{.seconds_between_failures = between_failures};
+  double now = 0, began = 0, first = 0;
+  for (Index saves = 0; saves <= kSaves;) {
+    if (now >= began + to_commit) directive.saved = Step(saves);
+    const bool is_due = schedule.take_request(directive, now++);
+    if (!is_due) continue;
+    schedule.on_save(Step(++saves), began = now);
+    if (saves == 1) first = now;
+    now += cost;
   }
+  return (began - first) / kSaves;
+}
+
+TEST(SaveSchedule, SavesTakeUnderThreePercentHoweverOftenMachinesFail) {
+  for (const double cost : {0.01, 2.0, 40.0, 100.0})
+    for (const double to_commit : {cost, 10 * cost})
+      EXPECT_LT(cost / default_interval(cost, to_commit, 1), 0.03);
+}
+
+TEST(SaveSchedule, TheIntervalIsTheOneThatLosesLeast) {
+  for (const double between_failures : {4e3, 4e4}) {
+    const double best = std::sqrt(2 * 3 * between_failures);
+    EXPECT_NEAR(default_interval(3, 15, between_failures), best, 0.05 * best);
+  }
+  EXPECT_NEAR(default_interval(3, 12, std::nullopt), 600, 10);
+  EXPECT_NEAR(default_interval(0.01, 0.01, 1e9), 10, 2);
 }
 
 }  // namespace

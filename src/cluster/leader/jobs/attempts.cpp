@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/jobs/failure_rate.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 
@@ -189,6 +190,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
 }
 
 void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
+  count_failure(cluster, job);
   ++job.setbacks;
   job.move.reset();
   end_attempt(cluster, job, cause);

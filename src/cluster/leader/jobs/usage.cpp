@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "cluster/leader/jobs/failure_rate.hpp"
+
 namespace millrace::leader {
 namespace {
 
@@ -25,6 +27,7 @@ void charge(Cluster& cluster, const Job& job, double seconds) {
 }  // namespace
 
 void charge_usage(Cluster& cluster, double seconds) {
+  watch_for_failures(cluster, seconds);
   const double fading = std::exp2(-seconds / kUsageHalfLifeSeconds);
   for (auto& [user, usage] : cluster.ledger.usage) usage.recent_seconds *= fading;
   for (const auto& [id, job] : cluster.jobs)
