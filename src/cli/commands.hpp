@@ -22,6 +22,7 @@ Command watch_command();
 Command export_command();
 Command archive_command();
 Command check_command();
+std::vector<Command> pack_commands();
 std::vector<Command> view_commands();     // status, queue, nodes, usage
 std::vector<Command> control_commands();  // pause, resume, ..., drain, user add
 std::vector<Command> cluster_commands();  // cluster up, down and init

@@ -201,6 +201,18 @@ std::optional<Dataset> Reader::find(const std::string& name) const {
   return dataset < 0 ? std::nullopt : std::optional<Dataset>(dataset);
 }
 
+std::optional<std::pair<Path, std::string>> Reader::external_link(const std::string& name) const {
+  H5L_info_t link{};
+  if (H5Lget_info(id(), name.c_str(), &link, H5P_DEFAULT) < 0 || link.type != H5L_TYPE_EXTERNAL)
+    return std::nullopt;
+  Bytes value(link.u.val_size);
+  checked(H5Lget_val(id(), name.c_str(), value.data(), value.size(), H5P_DEFAULT));
+  const char* file = nullptr;
+  const char* target = nullptr;
+  checked(H5Lunpack_elink_val(value.data(), value.size(), nullptr, &file, &target));
+  return std::pair<Path, std::string>(file, target);
+}
+
 Writer::Writer(const Path& path) : PendingFile(path), Object(create_file(temporary())) {}
 
 Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers,

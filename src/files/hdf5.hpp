@@ -52,6 +52,8 @@ class Reader : public Object {
  public:
   explicit Reader(const Path& path);
   std::optional<Dataset> find(const std::string& name) const;
+  // The file and the path in it that `name` stands for, if it is an external link.
+  std::optional<std::pair<Path, std::string>> external_link(const std::string& name) const;
 };
 
 // A dataset of another file, and the part of a virtual dataset that it fills.

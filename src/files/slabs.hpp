@@ -10,6 +10,12 @@ namespace millrace::inline files {
 // Of a slab that is read from a cluster: enough to hide the cost of asking for it.
 inline constexpr Index kSlabPoints = 1 << 19;
 
+// Of what a worker is asked for at once, since a job that runs on it waits meanwhile.
+inline constexpr Index kPointsFromAMachine = 1 << 17;
+// So many workers take turns until their shards are done. With fewer, each would give much of its
+// time. With all of them, each route would lie idle between two turns, and be slow to wake.
+inline constexpr Index kMachinesAtOnce = 32;
+
 // Boxes that tile `box` in (y, z, x) order, each of whole lines, and of at most `most_points` or
 // one line.
 inline std::vector<Box> slabs_of(const Box& box, Index most_points) {

@@ -3,6 +3,7 @@
 import itertools
 import shutil
 import subprocess
+import xml.etree.ElementTree as ElementTree
 from pathlib import Path
 
 import h5py
@@ -53,6 +54,16 @@ def load(path):
     return xr.load_dataset(path, engine="h5netcdf")
 
 
+def read_xdmf(path):
+    items = []
+    for item in ElementTree.parse(path).iter("DataItem"):
+        name, dataset = item.text.split(":")
+        with h5py.File(path.parent / name) as file:
+            assert isinstance(file.get(dataset, getlink=True), h5py.HardLink)
+            items.append((item.attrib, file[dataset][:].tobytes()))
+    return items
+
+
 def checked(path):
     return {name: float(value) for name, value in
             map(str.split, millrace("check", path).stdout.splitlines())}
@@ -82,7 +93,7 @@ def test_a_client_rebuilds_the_shard_of_a_worker_that_is_down(cluster, job, rela
     assert "/v1/datasets/read" not in asked
 
 
-@pytest.mark.parametrize("count, options", [(1, []), (3, []), (19, ["--box", "3:17,2:,1:"]),
+@pytest.mark.parametrize("count, options", [(1, []), (3, ["--aligned"]), (19, ["--box", "3:17,2:,1:"]),
                                             (7, ["--stride", "2,7,3"])])
 def test_parts_from_separate_folders_open_as_the_whole_field(
         cluster, job, tmp_path, count, options):
@@ -92,7 +103,8 @@ def test_parts_from_separate_folders_open_as_the_whole_field(
                                        *options), tmp_path / "all", dirs_exist_ok=True)
     for name in "final.h5", "snapshots/step_000000010.h5":
         assert load(tmp_path / "all" / name).equals(load(whole / name))
-    for name in "final.xdmf", "statistics.h5", "diagnostics.csv", "planes/y_1.h5":
+    assert read_xdmf(tmp_path / "all" / "final.xdmf") == read_xdmf(whole / "final.xdmf")
+    for name in "statistics.h5", "diagnostics.csv", "planes/y_1.h5":
         assert (tmp_path / "all" / name).read_bytes() == (whole / name).read_bytes()
 
 
@@ -121,9 +133,21 @@ def test_a_field_does_not_open_without_each_of_its_parts(cluster, job, tmp_path,
             file[name]
     with pytest.raises((AttributeError, KeyError, RuntimeError)):
         load(out / "final.h5")
-    assert "parts is missing" in millrace("check", out / "final.h5", status=2).stderr
+    assert "export part 4/5 again" in millrace("check", out / "final.h5", status=2).stderr
     cluster.export(job, out, "--part", "4/5")
     assert checked(out / "final.h5")["max_divergence"] < 1e-12
+
+
+def test_an_index_of_parts_starts_a_job_as_the_whole_file_does(cluster, job, case, tmp_path):
+    cluster.export(job, tmp_path / "whole")
+    for part in "1/2", "2/2":
+        cluster.export(job, tmp_path / "parts", "--part", part)
+    whole, parts = (case(f"{name}.toml", grid=GRID, time={"steps": 2},
+                         initial={"kind": "file", "path": f"{name}/final.h5"})
+                    for name in ("whole", "parts"))
+    assert cluster.watch(cluster.submit(parts)) == cluster.watch(cluster.submit(whole))
+    (tmp_path / "parts" / "final.parts" / "2-of-2.h5").unlink()
+    cluster.command("submit", parts, status=2)
 
 
 def test_check_finds_a_changed_value_and_an_export_puts_it_right(cluster, job, tmp_path):

@@ -10,13 +10,20 @@ namespace {
 // A hold lasts 60 s, so several renewals may fail.
 constexpr Seconds kRenewalInterval{10};
 
+Json request_for(const std::optional<Part>& part, HeldFor purpose) {
+  Json request = part ? Json{{"part", part->number}, {"parts", part->count}} : Json::object();
+  if (purpose == HeldFor::pack) request["pack"] = true;
+  return request;
+}
+
 }  // namespace
 
-HeldJob::HeldJob(const Client& client, std::string job, const std::optional<Part>& part)
+HeldJob::HeldJob(const Client& client, std::string job, const std::optional<Part>& part,
+                 HeldFor purpose)
     : job_(std::move(job)),
       transfer_(std::make_shared<Transfer>(client)),
       renewer_(client.another(0)),
-      request_(part ? Json{{"part", part->number}, {"parts", part->count}} : Json::object()),
+      request_(request_for(part, purpose)),
       held_(client.another().post(job_path(job_) + "/hold", request_)),
       settings_(held_.at("settings").get<Case>()),
       holder_([this](const std::stop_token& stop) { keep_holding(stop); }) {}
@@ -58,5 +65,18 @@ std::vector<DatasetId> HeldJob::snapshots() const { return held_.at("snapshots")
 std::vector<DatasetId> HeldJob::records() const { return held_.at("records"); }
 
 StoredDataset HeldJob::open(const DatasetId& id) { return open_dataset(transfer_, id); }
+
+std::optional<DatasetId> HeldJob::beginning() const {
+  return save() ? save() : held_.at("start").get<std::optional<DatasetId>>();
+}
+
+Json HeldJob::leaders_records() const {
+  if (!held_.contains("job_records")) fail("the coordinators cannot pack a job; upgrade them");
+  Json records = held_.at("job_records");
+  for (Json& record : records) record = Json::binary(record.get<Bytes>());
+  return records;
+}
+
+Manifest HeldJob::manifest(const DatasetId& id) { return manifest_of(*transfer_, id); }
 
 }  // namespace millrace::inline client

@@ -11,10 +11,13 @@
 
 namespace millrace::inline client {
 
+enum class HeldFor { results, pack };
+
 class HeldJob : public JobResults {
  public:
   // The clients that hold the parts of one transfer get the same save, if they overlap in time.
-  HeldJob(const Client& client, std::string job, const std::optional<Part>& part = {});
+  HeldJob(const Client& client, std::string job, const std::optional<Part>& part = {},
+          HeldFor purpose = HeldFor::results);
   ~HeldJob() override { has_failed_ = std::uncaught_exceptions() > 0; }
 
   const Case& settings() const override { return settings_; }
@@ -24,6 +27,11 @@ class HeldJob : public JobResults {
   std::vector<DatasetId> snapshots() const override;
   std::vector<DatasetId> records() const override;
   StoredDataset open(const DatasetId& id) override;
+
+  // These are for a pack. A job begins at its save, or else at its start field.
+  std::optional<DatasetId> beginning() const;
+  Json leaders_records() const;
+  Manifest manifest(const DatasetId& id);
 
  private:
   void keep_holding(const std::stop_token& stop);

@@ -187,4 +187,9 @@ StoredDataset open_dataset(const std::shared_ptr<Transfer>& transfer, const Data
           header.value("blocks", std::vector<Box>()), kReaders};
 }
 
+Manifest manifest_of(Transfer& transfer, const DatasetId& id) {
+  const Json header = fetch_header(transfer, id, true);
+  return {id, header.get<DatasetHeader>(), header.at("shards")};
+}
+
 }  // namespace millrace::inline client

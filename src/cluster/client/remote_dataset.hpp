@@ -9,4 +9,6 @@ namespace millrace::inline client {
 
 StoredDataset open_dataset(const std::shared_ptr<Transfer>& transfer, const DatasetId& id);
 
+Manifest manifest_of(Transfer& transfer, const DatasetId& id);
+
 }  // namespace millrace::inline client

@@ -16,6 +16,7 @@ constexpr int kMostFreshStarts = 4;
 // A slab waits longer for its fragments than it takes to send, and is not held meanwhile.
 constexpr Index kLanes = 16;
 constexpr Index kSlabsInMemory = 6;
+constexpr Index kLargestRelayedSlab = Index{64} << 20;
 // A worker paces the fragments while its job steps, and may first have its own save to protect.
 constexpr double kSlowestProtectingBytesPerSecond = 5e6;
 
@@ -74,18 +75,20 @@ Payload velocity_over(const Box& slab, ArraySource& velocity, std::mutex& readin
   };
 }
 
-// Gives the shard's checksum if it is now on its owner.
-std::optional<std::uint64_t> send_directly(Transfer& transfer, const Json& place, Index bytes,
-                                           const Payload& payload) {
+// Gives the shard's checksum once it is on its owner. Throws Unreachable.
+std::uint64_t send_directly(Transfer& transfer, const Json& place, Index bytes,
+                            const Payload& payload) {
   const auto shard = place.at("shard").get<ShardId>();
   const Copy copy{shard, bytes, shard_checksum(shard, bytes, payload)};
+  const NodeName owner = place.at("owner");
   try {
-    send_shard(copy, payload, place.at("owner"), place.at("directory"),
-               place.at("right").get<TlsKey>());
+    send_shard(copy, payload, owner, place.at("directory"), place.at("right").get<TlsKey>());
   } catch (const BadInput&) {
     throw;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    fail<Unreachable>(
+        "cannot send {} MB to {}, and over {} MiB cannot pass through a coordinator: {}",
+        bytes / 1'000'000, owner, kLargestRelayedSlab >> 20, error.what());
   }
   transfer.note_progress();
   return copy.shard_checksum;
@@ -102,19 +105,12 @@ Json direct_place(Transfer& transfer, const std::string& path) {
   return transfer.reaches_workers(place.at("directory"), place.at("right")) ? place : Json();
 }
 
-bool is_accepted(Transfer& transfer, const std::string& path, Index bytes, std::uint64_t checksum) {
-  bool accepted = true;
-  transfer.persist([&](Client& client) {
-    try {
-      client.send({.method = "POST",
-                   .path = path + "/sent",
-                   .body = Json{{"checksum", checksum}}.dump(),
-                   .work_seconds = static_cast<double>(bytes) / kSlowestProtectingBytesPerSecond});
-    } catch (const Unreachable&) {
-      accepted = false;
-    }
-  });
-  return accepted;
+// Returns once the slab is protected. Throws Unreachable.
+void report_sent(Client& client, const std::string& path, Index bytes, std::uint64_t checksum) {
+  client.send({.method = "POST",
+               .path = path + "/sent",
+               .body = Json{{"checksum", checksum}}.dump(),
+               .work_seconds = static_cast<double>(bytes) / kSlowestProtectingBytesPerSecond});
 }
 
 }  // namespace
@@ -129,14 +125,32 @@ void send_slabs(Transfer& transfer, const std::string& upload, std::span<const S
   std::atomic<Index> next = 0;
   for_each_in_lanes(0, std::ssize(slabs), kLanes, [&](Index /*task*/) {
     auto turn = take_turn();
-    const auto [number, bytes] = slabs[next++];
+    const Slab& slab = slabs[next++];
+    const Index number = slab.number;
+    const Index bytes = slab.bytes;
     const std::string path = fmt::format("/v1/uploads/{}/{}", upload, number);
-    if (const Json place = direct_place(transfer, path); !place.is_null()) {
-      const auto sent = send_directly(transfer, place, bytes, open(number));
+    const auto send_to = [&](Client& client, const Json& place) {
+      const std::uint64_t checksum = send_directly(transfer, place, bytes, open(number));
       turn.reset();
-      if (sent && is_accepted(transfer, path, bytes, *sent)) return;
-      turn = take_turn();
+      report_sent(client, path, bytes, checksum);
+    };
+    if (bytes > kLargestRelayedSlab)
+      return transfer.persist(
+          [&](Client& client) { send_to(client, client.post(path + "/place")); });
+
+    bool is_stored = false;
+    if (const Json place = direct_place(transfer, path); !place.is_null()) {
+      transfer.persist([&](Client& client) {
+        try {
+          send_to(client, place);
+          is_stored = true;
+        } catch (const Unreachable&) {
+          // A coordinator may do better, and waits for the machines if it cannot.
+        }
+      });
     }
+    if (is_stored) return;
+    if (!turn) turn = take_turn();
     std::string body;
     body.reserve(bytes);
     open(number)([&](ByteView run) { body.append(text_of(run)); });

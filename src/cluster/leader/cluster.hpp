@@ -200,15 +200,14 @@ struct Dataset {
   Index scrubbed = 0;
 };
 
-// A start field whose slabs are arriving. It lasts only as long as this leader.
+// A start field, or a dataset of a pack, whose slabs are arriving. It lasts only as long as this
+// leader.
 struct Upload {
   std::string user;
-  Grid grid;
-  std::vector<Box> slabs;
+  Manifest plan;  // without checksums or placements
   std::map<Rank, ShardRecord> shards;
   double touched_at = 0;
   double recorded_at = 0;  // when its dataset last took the slabs that had arrived
-  DatasetId id;
 };
 
 enum class Singleton { ledger, roster };

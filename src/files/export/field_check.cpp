@@ -39,8 +39,6 @@ class BoxCheck {
  private:
   hdf5::Dataset open(const std::string& name) const {
     if (auto dataset = file_.find(group_ + name)) return std::move(*dataset);
-    if (file_.number("parts") && !file_.number("part"))
-      fail("one of its parts is missing, cut short, or of another step");
     fail("it has no dataset {}", group_ + name);
   }
 
@@ -77,6 +75,22 @@ class BoxCheck {
   std::vector<double> u_, w_, below_, above_;  // planes; the last two are of v
 };
 
+void require_parts(const hdf5::Reader& index, const Path& path) {
+  const auto count = static_cast<Index>(index.number("parts").value_or(0));
+  for (Index number = 1; number <= count; ++number) {
+    const Path own = FieldParts(path, count, "").path_of(number);
+    try {
+      if (!std::filesystem::exists(own)) fail("it is missing");
+      const hdf5::Reader part(own);
+      if (part.number("identity") != index.number("identity") || part.number("part") != number)
+        fail("it is of another step or another export");
+    } catch (const std::runtime_error& error) {
+      fail("export part {}/{} again, for {} cannot be used: {}", number, count, own.string(),
+           error.what());
+    }
+  }
+}
+
 }  // namespace
 
 FieldCheck check_field(const Path& path) {
@@ -85,7 +99,10 @@ FieldCheck check_field(const Path& path) {
     if (file.number("whole_field") != 1.0)
       fail("it is not a field that millrace exported without --box or --stride");
     FieldCheck sums;
-    if (!file.number("part")) BoxCheck(file, "", sums).run();
+    if (!file.number("part")) {
+      require_parts(file, path);
+      BoxCheck(file, "", sums).run();
+    }
     for (Index region = 0; file.find(FieldParts::group_of(region) + "u"); ++region)
       BoxCheck(file, FieldParts::group_of(region), sums).run();
     return sums;

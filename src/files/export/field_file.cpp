@@ -126,8 +126,8 @@ class FieldExport {
     if (!is_current(path, xdmf)) write_values(path, unfinished);
     if (part_) write_index(unfinished);
     const Path written = unfinished.path() / xdmf.filename();
-    write_file_durably(
-        written, bytes_of(xdmf_of(path_.filename(), selection_.written(), field_.time, aligned_)));
+    write_file_durably(written,
+                       bytes_of(xdmf_of(path_, selection_.written(), field_.time, aligned_)));
     move_into_place(written, xdmf);
   }
 

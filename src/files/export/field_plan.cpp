@@ -8,12 +8,7 @@
 namespace millrace::inline files {
 namespace {
 
-// A machine sends a tile's share at once, and a job that runs on it waits meanwhile.
-constexpr Index kPointsFromAMachine = 1 << 17;
 constexpr Index kMostPointsInATile = 3 << 20;
-// So many machines take turns until their blocks are done. With fewer, each would give much of its
-// time. With all of them, each route would lie idle between two tiles, and be slow to wake.
-constexpr Index kMachinesAtOnce = 32;
 
 // The stretches of `whole` along one axis in which no block begins or ends.
 std::vector<Range> stretches_of(Range whole, const std::vector<Box>& blocks, Range Box::*axis) {

@@ -24,14 +24,27 @@ struct Attribute {
   bool is_vector = false;
 };
 
+// A field's file, and its name from the XDMF file's folder.
+struct FieldFile {
+  Path name;
+  hdf5::Reader contents;
+
+  // ParaView's older reader follows links to groups, but none to a dataset.
+  std::string address_of(const std::string& dataset) const {
+    const auto link = contents.external_link(dataset);
+    return link ? fmt::format("{}:{}", (name.parent_path() / link->first).string(), link->second)
+                : fmt::format("{}:/{}", name.string(), dataset);
+  }
+};
+
 // The axes run from the fastest in the file to the slowest, and become ParaView's x, y and z.
-std::string mesh_of(const Path& file, std::string_view name, const std::array<Axis, 3>& axes,
+std::string mesh_of(const FieldFile& file, std::string_view name, const std::array<Axis, 3>& axes,
                     const std::vector<Attribute>& attributes, std::string_view time = "") {
-  const auto item = [&](const std::string& shape, std::string_view dataset) {
+  const auto item = [&](const std::string& shape, const std::string& dataset) {
     return fmt::format(
-        R"(          <DataItem Dimensions="{}" NumberType="Float" Precision="8" Format="HDF">{}:/{}</DataItem>
+        R"(          <DataItem Dimensions="{}" NumberType="Float" Precision="8" Format="HDF">{}</DataItem>
 )",
-        shape, file.string(), dataset);
+        shape, file.address_of(dataset));
   };
   const std::string shape = fmt::format("{} {} {}", axes[2].size, axes[1].size, axes[0].size);
   std::string text = fmt::format(R"(      <Grid Name="{}" GridType="Uniform">
@@ -52,14 +65,14 @@ std::string mesh_of(const Path& file, std::string_view name, const std::array<Ax
 
 std::string time_element(double time) { return fmt::format("      <Time Value=\"{}\"/>\n", time); }
 
-std::string centred_mesh(const Path& file, const Box& cells, double time) {
+std::string centred_mesh(const FieldFile& file, const Box& cells, double time) {
   return mesh_of(file, "channel",
                  {{{"x", cells.x.size()}, {"y", cells.y.size()}, {"z", cells.z.size()}}},
                  {{"velocity", "velocity", true}, {"p", "pressure"}}, "  " + time_element(time));
 }
 
 // Each variable is its own block, on its own points.
-std::string staggered_meshes(const Path& file, const Box& cells) {
+std::string staggered_meshes(const FieldFile& file, const Box& cells) {
   std::string meshes;
   for (const Variable variable : kVariables) {
     const bool is_v = variable == Variable::v;
@@ -86,7 +99,8 @@ std::string collection_of(std::string_view kind, const std::string& contents) {
 
 }  // namespace
 
-std::string xdmf_of(const Path& file, const Box& cells, double time, bool aligned) {
+std::string xdmf_of(const Path& path, const Box& cells, double time, bool aligned) {
+  const FieldFile file{path.filename(), hdf5::Reader(path)};
   return aligned ? collection_of("Temporal", centred_mesh(file, cells, time))
                  : collection_of("Spatial", time_element(time) + staggered_meshes(file, cells));
 }
@@ -108,7 +122,7 @@ void write_series(const Path& folder) {
         return Range{0, file.find(axis).value().shape().at(0)};
       };
       const double time = file.number("time").value();
-      meshes[time] = centred_mesh(name, {along("y"), along("z"), along("x")}, time);
+      meshes[time] = centred_mesh({name, file}, {along("y"), along("z"), along("x")}, time);
     } catch (const std::exception&) {
       // What is absent or cannot be opened is no part of the series.
     }

@@ -8,8 +8,8 @@
 
 namespace millrace::inline files {
 
-// For the field in `file`, which is named from the XDMF file's folder and has those cells.
-std::string xdmf_of(const Path& file, const Box& cells, double time, bool aligned);
+// For the field at `path`, which lies beside the XDMF file and has those cells.
+std::string xdmf_of(const Path& path, const Box& cells, double time, bool aligned);
 
 // Writes series.xdmf, which has each aligned field in the results as a time. Removes it if there
 // are none.

@@ -39,6 +39,7 @@ constexpr Route kRoutes[] = {
     {"PUT", "/v1/uploads/*/*", upload_slab},
     {"POST", "/v1/uploads/*/*/place", place_slab},
     {"POST", "/v1/uploads/*/*/sent", accept_slab},
+    {"PUT", "/v1/unpack/*", unpack_job},
     {"GET", "/v1/nodes", show_nodes, Sharing::shared},
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"POST", "/v1/nodes/*/remove", remove_node},

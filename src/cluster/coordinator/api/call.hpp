@@ -63,6 +63,7 @@ HttpResponse begin_upload(const Call& call);
 HttpResponse upload_slab(const Call& call);
 HttpResponse place_slab(const Call& call);
 HttpResponse accept_slab(const Call& call);
+HttpResponse unpack_job(const Call& call);
 
 // cluster_calls.cpp
 Json nodes_of(const Call& call);

@@ -144,6 +144,16 @@ HttpResponse begin_upload(const Call& call) {
   return response_for(call.ask("upload", "", json_body(call.request)));
 }
 
+HttpResponse unpack_job(const Call& call) {
+  Json body;
+  try {
+    body = parse_cbor(bytes_of(call.request.body));
+  } catch (const std::exception& error) {
+    fail<BadInput>("the body is not CBOR: {}", error.what());
+  }
+  return response_for(call.ask("unpack", call.arguments.at(0), std::move(body)));
+}
+
 HttpResponse upload_slab(const Call& call) {
   return with_place(call, [&](SlabPlace& place) {
     const ByteView body = bytes_of(call.request.body);

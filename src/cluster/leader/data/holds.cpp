@@ -1,6 +1,7 @@
 #include "cluster/leader/data/holds.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/jobs/packed_job.hpp"
 #include "cluster/leader/views.hpp"
 
 namespace millrace::leader {
@@ -30,7 +31,8 @@ std::optional<DatasetId> latest_save(Cluster& cluster, const JobId& job, const T
 // known to begin another transfer.
 struct Parts {
   explicit Parts(const Request& request)
-      : all(fmt::format("{} parts of {}", request.body.at("parts").get<Index>(), request.user)),
+      : all(fmt::format("{} parts of {}'s {}", request.body.at("parts").get<Index>(), request.user,
+                        request.body.contains("pack") ? "pack" : "export")),
         done(fmt::format("{} of {}", request.body.at("part").get<Index>(), all)) {}
 
   bool can_join(const Cluster& cluster, const Dataset& save) const {
@@ -50,6 +52,7 @@ Json hold(Cluster& cluster, const Job& job, const Request& request) {
   const auto is_set = [&](const char* name) { return field<bool>(request.body, name) == true; };
   const auto renewed = field<std::string>(request.body, "hold");
   const auto parts = request.body.contains("parts") ? std::optional(Parts(request)) : std::nullopt;
+  const Json records = is_set("pack") && !renewed ? records_to_pack(job) : Json();
   std::optional<DatasetId> save = job.durable->progress.save;
   if (renewed) {
     if (renewed->size() > kLongestId) fail<BadInput>("that is not a hold's id");
@@ -86,7 +89,13 @@ Json hold(Cluster& cluster, const Job& job, const Request& request) {
     status["saved_step"] = save->step;
     status["saved_time"] = held->durable->manifest.header.field.time;
   }
+  // A job that has not saved is packed with its start field.
+  const std::optional<DatasetId> start = !save && is_set("pack") ? job.spec().start : std::nullopt;
+  if (Dataset* const held = start ? find_committed(cluster, *start) : nullptr)
+    held->holds[name] = is_set("release") ? kLongAgo : until;
   return {{"hold", name},
+          {"start", start},
+          {"job_records", records},
           {"status", std::move(status)},
           {"settings", job.durable->spec->settings},
           {"save", save},

@@ -9,6 +9,7 @@
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
+#include "cluster/leader/jobs/unpacking.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 #include "cluster/leader/views.hpp"
@@ -60,12 +61,6 @@ Answer status_when_durable(Cluster& cluster, const Job& job) {
 void require_room(Cluster& cluster, Job& job) {
   if (capacity_for(cluster, job) == 0)
     fail<Refused>("the job cannot be placed: {}", shortfall(cluster, job));
-}
-
-// Sets the counts that follow from JobSpec::wanted.
-void count_workers(const Cluster& cluster, JobSpec& spec) {
-  spec.fewest = fewest_workers(spec.settings, spec.wanted);
-  spec.left_over = left_over_by(cluster, spec);
 }
 
 std::optional<DatasetId> start_of(Cluster& cluster, const Request& request, const Case& settings) {
@@ -329,6 +324,7 @@ Answer dispatch(Cluster& cluster, const Request& request) {
   if (action == "hold") return answer(hold(cluster, find_job(cluster, request.target), request));
   if (action == "drain") return drain(cluster, request);
   if (action == "remove") return remove(cluster, request);
+  if (action == "unpack") return answer(unpack_stage(cluster, request));
   if (action == "upload") return answer(begin_upload(cluster, request));
   if (action == "slab_place") return answer(place_slab(cluster, request));
   if (action == "slab_done") return answer(take_slab(cluster, request));
@@ -342,6 +338,11 @@ Answer dispatch(Cluster& cluster, const Request& request) {
 }
 
 }  // namespace
+
+void count_workers(const Cluster& cluster, JobSpec& spec) {
+  spec.fewest = fewest_workers(spec.settings, spec.wanted);
+  spec.left_over = left_over_by(cluster, spec);
+}
 
 Answer handle(Cluster& cluster, const Request& request) {
   cluster.reschedule = true;

@@ -14,6 +14,9 @@ using Answer = std::function<Reply()>;
 // A request that is refused changes nothing.
 Answer handle(Cluster& cluster, const Request& request);
 
+// Sets the counts that follow from JobSpec::wanted.
+void count_workers(const Cluster& cluster, JobSpec& spec);
+
 // A member of a request's body, unless it is absent or null.
 template <class T>
 std::optional<T> field(const Json& body, const char* name) {

@@ -1,0 +1,52 @@
+#include "cli/client_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/jobs/output_folder.hpp"
+#include "cli/text.hpp"
+#include "cluster/client/packing.hpp"
+
+namespace millrace::inline cli {
+namespace {
+
+struct PackOptions {
+  std::string job;
+  Path folder;
+  std::string part;
+  std::optional<Index> workers;
+};
+
+void pack(const Client& client, const PackOptions& options) {
+  const Part part = options.part.empty() ? Part{} : Part::parse(options.part);
+  create_output_folder(options.folder);
+  const Step step = pack_job(client, options.job, options.folder, part);
+  fmt::print("Packed {}job {} as of step {}\n",
+             part.count > 1 ? fmt::format("part {} of ", options.part) : "", options.job, step);
+}
+
+void unpack(const Client& client, const PackOptions& options) {
+  const auto only = options.part.empty() ? std::nullopt : std::optional(Part::parse(options.part));
+  const Unpacked made =
+      unpack_job(client, options.folder, open_pack(options.folder, only), options.workers);
+  if (made.is_whole)
+    remark_warnings(made.warnings);
+  else
+    remark(fmt::format("Job {} waits for the pack's other parts", made.job));
+  fmt::print("{}\n", made.job);
+}
+
+}  // namespace
+
+std::vector<Command> pack_commands() {
+  const auto options = std::make_shared<PackOptions>();
+  return {client_command("pack", "Write all that a job needs to go on in another cluster",
+                         {job_option(options->job),
+                          {"--out", &options->folder, "The folder to write into", kRequired},
+                          {"--part", &options->part, "K/N: only part K of N"}},
+                         [options](Client& client) { pack(client, *options); }),
+          client_command("unpack", "Make a pack a job of this cluster, and print its id",
+                         {{"DIR", &options->folder, "The folder that pack wrote", kRequired},
+                          {"--part", &options->part, "K/N: send only that part, as it was packed"},
+                          workers_option(options->workers)},
+                         [options](Client& client) { unpack(client, *options); })};
+}
+
+}  // namespace millrace::inline cli

@@ -1,0 +1,163 @@
+#include "cluster/client/packing.hpp"
+
+#include <fcntl.h>
+
+#include "base/build.hpp"
+#include "base/lanes.hpp"
+#include "case/packed_rows.hpp"
+#include "cluster/client/held_job.hpp"
+#include "files/export/resumable_file.hpp"
+#include "files/pending_file.hpp"
+#include "files/slabs.hpp"
+
+namespace millrace::inline client {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Index kLanes = 8;
+constexpr Index kValuesInARunOfRows = 200'000;
+
+PackIndex index_of(HeldJob& job, const Part& part) {
+  const Json& status = job.status();
+  PackIndex index{part, status.at("job"), status.at("submitted"), status.at("saved_step"),
+                  job.leaders_records()};
+  std::vector<DatasetId> ids;
+  if (const auto first = job.beginning()) ids.push_back(*first);
+  const std::vector<DatasetId> snapshots = job.snapshots();
+  for (const auto& more : {snapshots, job.records()})
+    std::ranges::copy_if(more, std::back_inserter(ids), [&](auto& id) { return id != job.save(); });
+  index.datasets.resize(ids.size());
+  for_each_in_lanes(0, std::ssize(ids), kLanes, [&](Index number) {
+    PackedDataset& dataset = index.datasets[number];
+    dataset = {job.manifest(ids[number]), std::ranges::count(snapshots, ids[number]) > 0};
+    for (ShardRecord& shard : dataset.manifest.shards) shard.placement = {};
+  });
+  return index;
+}
+
+// The pack that the new one replaces. Only one of a single part can stay whole until then.
+std::optional<PackIndex> pack_to_replace(const PackIndex& index, const Path& folder) {
+  const std::string id = index.id();
+  for (const Path& path : PackIndex::all_in(folder)) {
+    PackIndex found;
+    try {
+      found = PackIndex::read(path);
+    } catch (const BadInput&) {
+      if (path != PackIndex::path(folder, index.part)) throw;
+      continue;
+    }
+    if (found.id() == id) continue;
+    if (found.job == index.job && found.submitted == index.submitted && found.part.count == 1 &&
+        index.part.count == 1)
+      return found;
+    fail<BadInput>("{} holds another pack, of job {} at step {}; name another --out, or remove it",
+                   folder.string(), found.job, found.step);
+  }
+  return std::nullopt;
+}
+
+// A run of one shard's bytes.
+struct Run {
+  Index dataset;
+  const std::string* array;
+  Box box;
+  Index offset;
+};
+
+std::vector<Run> runs_of(const PackIndex& index) {
+  std::map<std::array<Index, 4>, Run> ordered;  // by dataset, group, turn and shard
+  for (const PackedShard& shard : index.shards()) {
+    Index turn = 0;
+    Index offset = shard.offset;
+    for (const Piece& piece : index.record_of(shard).pieces) {
+      for (const Box& box : slabs_of(piece.box, kPointsFromAMachine)) {
+        ordered[{shard.dataset, shard.shard / kMachinesAtOnce, turn++, shard.shard}] = {
+            shard.dataset, &piece.array, box, offset};
+        offset += box.size() * Index{sizeof(double)};
+      }
+    }
+  }
+  std::vector<Run> runs;
+  runs.reserve(ordered.size());
+  for (const auto& [place, run] : ordered) runs.push_back(run);
+  return runs;
+}
+
+void fetch_data(HeldJob& job, const PackIndex& index, const Path& path,
+                const UnfinishedFolder& unfinished) {
+  ResumableFile file(unfinished, "data", path, checksum(bytes_of(index.id() + build_id())),
+                     [&](const Path& partial) {
+                       const File made(partial, O_WRONLY | O_CREAT | O_TRUNC);
+                       fs::resize_file(partial, index.data_bytes());
+                     });
+  // A dataset's links are closed once the lanes have passed it.
+  std::mutex opening;
+  std::map<Index, std::shared_ptr<ArraySource>> opened;
+  const auto arrays_of = [&](Index dataset) {
+    const std::lock_guard lock(opening);
+    if (!opened.contains(dataset)) {
+      if (std::ssize(opened) > 1) opened.erase(opened.begin());
+      opened[dataset] = job.open(index.datasets[dataset].manifest.id).arrays;
+    }
+    return opened.at(dataset);
+  };
+  const std::vector<Run> runs = runs_of(index);
+  file.fill(std::ssize(runs), kLanes, [&](Index number, File& partial) {
+    const Run& run = runs[number];
+    thread_local std::vector<double> values;
+    values.resize(run.box.size());
+    arrays_of(run.dataset)->read(*run.array, View::packed(values.data(), run.box));
+    partial.write_at(run.offset, bytes_of(std::span(values)));
+  });
+}
+
+bool has_sound_data(const PackIndex& index, const Path& folder) {
+  try {
+    verify_data(index, folder);
+    return true;
+  } catch (const BadInput&) {
+    return false;
+  }
+}
+
+std::vector<PackedRows> write_rows(HeldJob& job, const Path& path) {
+  PendingFile pending(path);
+  File file(pending.temporary(), O_WRONLY | O_CREAT | O_TRUNC);
+  std::vector<PackedRows> runs;
+  std::vector<Row> rows;
+  const auto flush = [&] {
+    const Bytes packed = pack_rows(rows);
+    file.write_at(file.size(), packed);
+    runs.push_back({std::ssize(packed), checksum(packed)});
+    rows.clear();
+  };
+  job.for_each_row([&](const Row& row) {
+    rows.push_back(row);
+    if (std::ssize(rows) * row.columns() >= kValuesInARunOfRows) flush();
+  });
+  if (!rows.empty()) flush();
+  if (!runs.empty()) pending.commit();
+  return runs;
+}
+
+}  // namespace
+
+Step pack_job(const Client& client, const std::string& job, const Path& folder, const Part& part) {
+  HeldJob held(client, job, part.count > 1 ? std::optional(part) : std::nullopt, HeldFor::pack);
+  PackIndex index = index_of(held, part);
+  const UnfinishedFolder unfinished(folder, part);
+  const std::optional<PackIndex> replaced = pack_to_replace(index, folder);
+  if (!has_sound_data(index, folder)) {
+    fetch_data(held, index, index.data_path(folder), unfinished);
+    verify_data(index, folder);
+  }
+  if (part.number == 1) index.rows = write_rows(held, index.rows_path(folder));
+  index.write(folder);
+  if (replaced)
+    for (const Path& path : {replaced->data_path(folder), replaced->rows_path(folder)})
+      fs::remove(path);
+  return index.step;
+}
+
+}  // namespace millrace::inline client

@@ -1,0 +1,23 @@
+// Taking a job out of one cluster, and making it a job of another.
+#pragma once
+
+#include "cluster/client/client.hpp"
+#include "files/pack/pack_index.hpp"
+
+namespace millrace::inline client {
+
+// Writes that part of the job as of its latest save, and returns the save's step. It goes on with
+// what an interrupted call left. Throws BadInput if that would spoil another pack in the folder.
+Step pack_job(const Client& client, const std::string& job, const Path& folder, const Part& part);
+
+struct Unpacked {
+  JobId job;
+  bool is_whole = false;  // or else it waits for other parts
+  Json warnings;
+};
+
+// Sends these parts of the pack, and makes the job go on if they were the last.
+Unpacked unpack_job(const Client& client, const Path& folder, const std::vector<PackIndex>& parts,
+                    std::optional<Index> workers);
+
+}  // namespace millrace::inline client

@@ -1,0 +1,150 @@
+#include "cluster/leader/jobs/unpacking.hpp"
+
+#include "case/packed_rows.hpp"
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/uploads.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/packed_job.hpp"
+#include "cluster/leader/machines/staffing.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr std::string_view kRequestPrefix = "unpack ";
+
+std::vector<std::string> weigh_room(Cluster& cluster, const JobRecord& record) {
+  if (record.progress.state == JobState::finished) return {};
+  Job trial{.next = record};
+  const Index ranks = capacity_for(cluster, trial);
+  if (ranks == 0)
+    fail<Refused>("the job cannot be placed: {}; --workers gives it another count",
+                  shortfall(cluster, trial));
+  if (!record.attempt || ranks == record.attempt->layout.ranks()) return {};
+  return {fmt::format(
+      "it had {} workers and will have {}, so its later steps will differ from an unbroken run's, "
+      "at first by round-off",
+      record.attempt->layout.ranks(), ranks)};
+}
+
+Json begin(Cluster& cluster, const Request& request) {
+  const JobRecord record = record_in_pack(cluster, request);
+  const std::vector<std::string> warnings = weigh_room(cluster, record);
+  const std::string request_id =
+      fmt::format("{}{:.64}", kRequestPrefix, request.body.at("pack").get<std::string>());
+  if (const JobId* const earlier = find(cluster.submissions, std::pair(request.user, request_id));
+      earlier != nullptr && is_being_unpacked(cluster.jobs.at(*earlier)))
+    return {{"job", *earlier}, {"warnings", warnings}};
+
+  JobSpec spec = *record.spec;
+  spec.request_id = request_id;
+  spec.wanted = spec.fewest = spec.left_over = 0;
+  const JobId id = std::to_string(cluster.ledger.next_job++);
+  Job& job = cluster.jobs[id];
+  job.id = id;
+  job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
+  cluster.submissions[{request.user, request_id}] = id;
+  cluster.touch(Singleton::ledger);
+  halt(cluster, job, JobState::paused,
+       "it is being unpacked; if that was interrupted, run `unpack` again, or delete it");
+  return {{"job", id}, {"warnings", warnings}};
+}
+
+DatasetId id_in(const Job& job, DatasetId id) {
+  id.job = job.id;
+  if (id.kind == DatasetKind::upload || id.attempt < Attempt(1) || id.step < Step(0))
+    fail<BadInput>("a pack holds only saves and records");
+  return id;
+}
+
+void add_rows(Cluster& cluster, Job& job, ByteView packed) {
+  std::vector<Row> rows;
+  unpack_rows(packed, rows);
+  for (Step last = job.log.end(); const Row& row : rows)
+    if (!is_finite(row) || (row.step > last && row.step != ++last))
+      fail<BadInput>("the row of step {} is out of order, or not finite", row.step);
+  for (const Row& row : rows)
+    if (row.step > job.log.end()) job.log.append(row);
+  job.progress().saved_row = job.log.last();  // so that the leader lets go of them
+  cluster.touch(job.id);
+}
+
+// Whether it was whole.
+bool finish(Cluster& cluster, Job& job, const Request& request) {
+  JobRecord record = record_in_pack(cluster, request);
+  std::vector<std::pair<Dataset*, bool>> datasets;  // and whether each is kept
+  for (const Json& listed : request.body.at("datasets")) {
+    const DatasetId id = id_in(job, listed.at("id"));
+    Dataset* const dataset = find_committed(cluster, id);
+    if (dataset == nullptr || listed.at("shards") != dataset->durable->manifest.shards.size())
+      return false;
+    datasets.emplace_back(dataset, id.kind == DatasetKind::records || listed.at("is_snapshot"));
+  }
+  if (job.log.end() != request.body.at("step").get<Step>()) return false;
+
+  Progress& progress = record.progress;
+  JobSpec spec = *record.spec;
+  if (job.log.end() > Step(0)) {
+    const Manifest* const save = datasets.empty() ? nullptr : &datasets[0].first->next.manifest;
+    if (save == nullptr || save->id.kind != DatasetKind::save || save->id.step != job.log.end() ||
+        save->id.attempt > progress.attempt || save->header.field.grid != spec.settings.grid)
+      fail<BadInput>("the pack's save is not that of its job");
+    progress.save = save->id;
+    progress.saved_row = job.log.last();
+  } else if (!datasets.empty()) {
+    spec.start = datasets[0].first->next.manifest.id;
+  }
+  cluster.submissions.erase({job.spec().user, job.spec().request_id});
+  record.spec = std::make_shared<const JobSpec>(std::move(spec));
+  job.next = std::move(record);
+  if (is_complete(job)) halt(cluster, job, JobState::finished, "");
+  cluster.touch(job.id);
+  for (const auto& [dataset, kept] : datasets) {
+    if (std::exchange(dataset->next.kept, kept) != kept) cluster.touch(dataset->next.manifest.id);
+  }
+  return true;
+}
+
+Json carry_out(Cluster& cluster, const Request& request) {
+  const std::string& stage = request.target;
+  if (stage == "begin") return begin(cluster, request);
+  const JobId id = request.body.at("job");
+  Job* const job = find(cluster.jobs, id);
+  if (job == nullptr || job->deleted || job->spec().user != request.user ||
+      (job->spec().wanted == 0 && !is_being_unpacked(*job)))
+    fail<BadInput>("job {} has been cancelled or deleted, or is not yours", id);
+
+  // Another part's client may have finished it.
+  const bool is_open = is_being_unpacked(*job);
+  if (stage == "finish") return {{"is_whole", !is_open || finish(cluster, *job, request)}};
+  if (!is_open) return {{"upload", ""}, {"missing", Json::array()}};
+  if (stage == "dataset") {
+    Manifest plan = request.body.at("manifest");
+    plan.id = id_in(*job, plan.id);
+    return open_packed_dataset(cluster, request.user, std::move(plan));
+  }
+  if (stage != "rows") throw Rejection(404, fmt::format("unpacking has no stage {}", stage));
+  add_rows(cluster, *job, request.body.at("rows").get_binary());
+  return Json::object();
+}
+
+}  // namespace
+
+bool is_being_unpacked(const Job& job) {
+  return job.spec().wanted == 0 && job.spec().request_id.starts_with(kRequestPrefix) &&
+         job.progress().state == JobState::paused && !job.deleted;
+}
+
+Json unpack_stage(Cluster& cluster, const Request& request) {
+  try {
+    return carry_out(cluster, request);
+  } catch (const Rejection&) {
+    throw;
+  } catch (const Refused&) {
+    throw;
+  } catch (const std::exception& error) {
+    // The readers of stored formats expect no client to have written them.
+    throw BadInput(error.what());
+  }
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,19 @@
+// A job that comes from another cluster. A client asks for these stages, and may repeat each:
+//
+//   begin     makes a paused job that cannot be resumed, or finds the one that this pack has begun.
+//             Copies are named after their job, so it needs its number before any data comes.
+//   dataset   opens an upload for one of its datasets, and lists the shards that are missing.
+//   rows      adds to its log.
+//   finish    makes it the job that was packed, once everything is there.
+#pragma once
+
+#include "cluster/leader/jobs/requests.hpp"
+
+namespace millrace::leader {
+
+bool is_being_unpacked(const Job& job);
+
+// The request's target is the stage. Returns the reply's body.
+Json unpack_stage(Cluster& cluster, const Request& request);
+
+}  // namespace millrace::leader
