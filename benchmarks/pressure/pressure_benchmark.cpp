@@ -9,6 +9,7 @@
 #include "base/json.hpp"
 #include "base/vector_width.hpp"
 #include "pressure/pressure_solver.hpp"
+#include "pressure/pressure_work.hpp"
 
 namespace millrace {
 namespace {
@@ -112,6 +113,11 @@ void report(const Grid& grid, const Layout& layout, int threads, bool alone) {
   fmt::print("busiest rank: {:.3f} bytes a point, {} messages, {} peers\n",
              static_cast<double>(most.bytes_sent) / (kSolves + 1) / points,
              most.messages_sent / (kSolves + 1), most.peers);
+  const PressureWork work = pressure_work(grid, layout, Routing::automatic);
+  fmt::print(
+      "planned: {:.2f} ns and {:.3f} bytes a point, {} messages, {:.1f} bytes a point of memory\n",
+      work.arithmetic_seconds * 1e9 / points, work.bytes / points, work.messages,
+      work.memory_bytes / points);
 }
 
 }  // namespace

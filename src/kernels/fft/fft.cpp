@@ -55,6 +55,14 @@ Index fast_size_from(Index size) {
   return size;
 }
 
+double extra_transform_seconds(Index size) {
+  double seconds = 0;
+  for (Index prime = largest_prime_factor(size); prime > Fft::kLargestUnrolled;
+       prime = largest_prime_factor(size /= prime))
+    seconds += 0.04e-9 * static_cast<double>(std::min(prime, Fft::kLargestRadix));
+  return seconds;
+}
+
 void append_phase(std::vector<double>& table, Index numerator, Index denominator, double scale) {
   table.push_back(scale * portable::cos_pi(numerator, denominator));
   table.push_back(-scale * portable::sin_pi(numerator, denominator));

@@ -14,6 +14,8 @@ void append_phase(std::vector<double>& table, Index numerator, Index denominator
 Index largest_prime_factor(Index size);
 // The first size from this one up that has no prime factor beyond Fft::kLargestUnrolled.
 Index fast_size_from(Index size);
+// What larger prime factors add to a transform there and back, for each real value. For planning.
+double extra_transform_seconds(Index size);
 
 // Any length works. Factors up to kLargestUnrolled are fastest, primes up to kLargestRadix cost in
 // proportion to their size, and a larger prime makes the transform about five times dearer.

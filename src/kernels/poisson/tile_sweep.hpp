@@ -26,7 +26,7 @@ struct Tile {
   WavenumberGroup x, z;
   double scale;  // r is this times the stored value
   // The faces at the ends in x, for the group in z, and those at the ends in z, for the group in
-  // x. Either is null where its direction is not cut.
+  // x. Either is null where its direction is periodic.
   double* x_face;
   double* z_face;
 };

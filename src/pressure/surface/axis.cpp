@@ -17,7 +17,7 @@ Axis::Axis(std::vector<Index> cuts, Index place, double spacing)
   std::ranges::fill(shifts_.span(), 4 / (spacing * spacing));
   for (Index l = 0; l < count; ++l) {
     shifts_[l] = shift_of_wavenumber(2 * l + half_turns, 2 * closure_.period, spacing);
-    if (!is_cut()) continue;
+    if (!has_faces()) continue;
     // As products of the phase at the block's centre, so that small weights keep all their digits.
     const Index phase = (2 * l + 1) * (closure_.cells - 1);
     const double cos = portable::cos_pi(phase, 2 * closure_.period);

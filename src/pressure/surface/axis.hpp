@@ -8,10 +8,13 @@
 
 namespace millrace::inline pressure {
 
-// A direction that is cut is closed anti-periodically, which is never singular. One that is not
-// keeps its true, periodic ends, and has no faces.
+// A direction that is cut is closed anti-periodically, which is never singular, and has faces. One
+// that is not keeps its true, periodic ends, unless its length is so awkward that it is cheaper to
+// pad it and then join the block to itself.
 inline Closure closure_of(Index cells, Index blocks) {
-  return blocks > 1 ? Closure::anti_periodic(cells) : Closure::periodic(cells);
+  constexpr Index kLargestCheapPrime = 29;
+  const bool periodic = blocks == 1 && largest_prime_factor(cells) <= kLargestCheapPrime;
+  return periodic ? Closure::periodic(cells) : Closure::anti_periodic(cells);
 }
 
 class Axis {
@@ -21,7 +24,7 @@ class Axis {
   const std::vector<Index>& cuts() const { return cuts_; }
   Index place() const { return place_; }
   Index blocks() const { return std::ssize(cuts_) - 1; }
-  bool is_cut() const { return blocks() > 1; }
+  bool has_faces() const { return !closure_.is_periodic(); }
   double spacing() const { return spacing_; }
   const Closure& closure() const { return closure_; }
 

@@ -11,8 +11,8 @@ BlockSolver::BlockSolver(const Box& box, const WallNormalOperator& y, const Axis
       fft_(shape_),
       storage_(y_.cells * shape_.plane_stride() + kLaneCount),
       field_{&storage_[shape_.line_stride()], box, shape_.plane_stride(), shape_.line_stride()},
-      x_faces_(x.is_cut() ? shape_.z.groups() : 0, y_.cells),
-      z_faces_(z.is_cut() ? shape_.x.groups() : 0, y_.cells),
+      x_faces_(x.has_faces() ? shape_.z.groups() : 0, y_.cells),
+      z_faces_(z.has_faces() ? shape_.x.groups() : 0, y_.cells),
       threads_(threads.size()),
       loops_(threads,
              std::max(tile_scratch_size(y_.cells),
@@ -53,10 +53,10 @@ void BlockSolver::find_traces() {
     std::fill_n(z_task < 0 ? x_faces_.quad(task) : z_faces_.quad(z_task), y_.cells * kQuad, 0.0);
   });
   const Index in_x = shape_.x.groups(), in_z = shape_.z.groups();
-  if (!x_.is_cut() || !z_.is_cut()) {
-    loops_.for_each(x_.is_cut() ? in_z : in_x, [&](Index own, double* scratch) {
-      for (Index other = (x_.is_cut() ? in_x : in_z) - 1; other >= 0; --other)
-        trace_tile(y_, x_.is_cut() ? tile(other, own) : tile(own, other), scratch);
+  if (!x_.has_faces() || !z_.has_faces()) {
+    loops_.for_each(x_.has_faces() ? in_z : in_x, [&](Index own, double* scratch) {
+      for (Index other = (x_.has_faces() ? in_x : in_z) - 1; other >= 0; --other)
+        trace_tile(y_, x_.has_faces() ? tile(other, own) : tile(own, other), scratch);
     });
     return;
   }
@@ -95,7 +95,7 @@ void BlockSolver::put_jumps_in_ghost_lines() {
 }
 
 void BlockSolver::transform_back() {
-  if (z_.is_cut()) put_jumps_in_ghost_lines();
+  if (z_.has_faces()) put_jumps_in_ghost_lines();
   for_each_plane([&](Index j, const double* next, double* x_jumps) {
     const double factor = jump_per_sheet(x_, j);
     for (Index group = 0; group < x_faces_.groups(); ++group) {

@@ -76,7 +76,7 @@ CornerTerms::CornerTerms(std::span<const double> eigenvalues, const Axis& x, con
   const double finest = std::min(x.spacing(), z.spacing()), highest = 4 / (finest * finest);
   // Half of a bound on the lowest shift in x but zero, of the ring and of any closed block in it.
   const double aside =
-      shift_of_wavenumber(1, 2 * closure_of(x.cuts().back(), 2).period, x.spacing()) / 2;
+      shift_of_wavenumber(1, 2 * Closure::anti_periodic(x.cuts().back()).period, x.spacing()) / 2;
   for (const double eigenvalue : eigenvalues) {
     const bool constant = of_mode.empty();
     const double lowest = constant ? aside : eigenvalue / 2;

@@ -24,6 +24,7 @@ class RingRoute {
     }
   }
 
+  Index near() const { return near_; }
   bool is_near(Index distance) const { return !far().contains(distance); }
   Index runs() const { return ceil_div(far().size(), 2 * near_ + 1); }
   Range run(Index index) const { return far().part(index, runs()); }

@@ -201,6 +201,10 @@ void RingSum::add(const std::vector<Term>& terms, const BothWays& sums) {
 
 void RingSum::exchange() {
   const Index blocks = std::ssize(told_);
+  if (blocks == 1) {
+    for (std::vector<Amplitude>& arrived : amplitudes_) std::ranges::fill(arrived, Amplitude{});
+    return;
+  }
   const double step = step_of_round_off();
   // The short messages go first, so that they do not wait behind the neighbours'.
   for (Index turn = 0; turn < blocks - 1; ++turn)

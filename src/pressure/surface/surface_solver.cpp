@@ -22,13 +22,15 @@ class SurfaceSolver final : public PressureSolver {
         block_(team.layout.block(team.rank(), grid), y_, x_, z_, team.threads),
         loops_(team.threads, std::max(ny_ * kQuad, corner_scratch_size(x_.closure().groups() +
                                                                        z_.closure().groups()))) {
-    if (team.layout.ranks() == 1) return;
+    if (!x_.has_faces() && !z_.has_faces()) return;
     modes_ = WallNormalModes::shared(y_.whole());
     const std::vector<double>& eigenvalues = modes_->eigenvalues();
-    if (x_.is_cut() && z_.is_cut()) corner_terms_ = CornerTerms(eigenvalues, x_, z_);
+    if (x_.has_faces() && z_.has_faces()) corner_terms_ = CornerTerms(eigenvalues, x_, z_);
     corners_.resize(corner_terms_.size());
-    if (x_.is_cut()) x_join_.emplace(team, RingJoin::Along::x, x_, z_, eigenvalues, corner_terms_);
-    if (z_.is_cut()) z_join_.emplace(team, RingJoin::Along::z, z_, x_, eigenvalues, corner_terms_);
+    if (x_.has_faces())
+      x_join_.emplace(team, RingJoin::Along::x, x_, z_, eigenvalues, corner_terms_);
+    if (z_.has_faces())
+      z_join_.emplace(team, RingJoin::Along::z, z_, x_, eigenvalues, corner_terms_);
   }
 
   View field() override { return block_.field(); }
@@ -101,7 +103,7 @@ class SurfaceSolver final : public PressureSolver {
   Axis x_, z_;
   BlockSolver block_;
   ScratchLoops loops_;
-  // A lone block has none of the rest, and one that is cut one way has no corners.
+  // A block with no faces has none of the rest, and corners need faces both ways.
   std::shared_ptr<const WallNormalModes> modes_;
   CornerTerms corner_terms_;
   std::vector<CornerValues> corners_;

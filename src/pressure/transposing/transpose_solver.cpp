@@ -53,11 +53,9 @@ class TransposeSolver final : public PressureSolver {
       spectra.push_back({y, {0, grid.nz}, {share.begin * kBundle, share.end * kBundle}});
     }
     if (layout.in_z() > 1) to_whole_z_.emplace(team, layout.along_z(team.rank()), lines, spectra);
-    // A slab needs two cells, for its ports.
-    const bool partitioned = layout.pressure != PressureMethod::transpose4 && layout.in_x() > 1 &&
-                             grid.ny() >= 2 * layout.in_x();
-    y_solver_ = (partitioned ? make_partitioned_solver : make_whole_line_solver)(
-        systems_, spectra[team.z_place()], team);
+    y_solver_ =
+        (is_partitioned(layout, grid.ny()) ? make_partitioned_solver : make_whole_line_solver)(
+            systems_, spectra[team.z_place()], team);
   }
 
   View field() override { return field_; }

@@ -52,6 +52,12 @@ inline std::vector<Index> slab_cuts(Index ny, Index slabs) {
   return cuts;
 }
 
+// Whether y stays split. A slab then needs two cells, for its ports.
+inline bool is_partitioned(const Layout& layout, Index ny) {
+  return layout.pressure == PressureMethod::transpose2 && layout.in_x() > 1 &&
+         ny >= 2 * layout.in_x();
+}
+
 class WallNormalSolver {
  public:
   virtual ~WallNormalSolver() = default;

@@ -9,6 +9,7 @@
 
 #include "allocations.hpp"
 #include "base/vector_width.hpp"
+#include "pressure/pressure_work.hpp"
 #include "pressure/reference.hpp"
 
 namespace millrace {
@@ -237,6 +238,18 @@ TEST_P(EveryMethod, AllocatesNothingAfterItsFirstSolve) {
   const Grid grid = make_grid(40, 30, 36);
   for (const Layout& layout : {even(grid, 1, 1), even(grid, 3, 4)})
     EXPECT_EQ(run(grid, layout, random_source(grid, 3)).allocations, 0) << layout.id();
+}
+
+TEST_P(EveryMethod, SendsAboutWhatThePlannerIsTold) {
+  const Grid grid = make_grid(480, 48, 120, 2, 16, 3);
+  const Field source = random_source(grid, 4);
+  for (const Layout& layout : {even(grid, 1, 1), even(grid, 1, 5), even(grid, 20, 1),
+                               even(grid, 6, 2), even(grid, 16, 3)}) {
+    const Outcome outcome = run(grid, layout, source);
+    const PressureWork work = pressure_work(grid, layout, Routing::automatic);
+    EXPECT_NEAR(work.bytes, outcome.bytes, 0.25 * outcome.bytes) << layout.id();
+    EXPECT_NEAR(work.messages, outcome.messages, 0.15 * outcome.messages) << layout.id();
+  }
 }
 
 Layout surface_layout(const Grid& grid, Index in_x, Index in_z) {

@@ -1,0 +1,10 @@
+// The cost of the surface method.
+#pragma once
+
+#include "pressure/pressure_work.hpp"
+
+namespace millrace::inline pressure {
+
+PressureWork surface_work(const Grid& grid, const Layout& layout);
+
+}  // namespace millrace::inline pressure
