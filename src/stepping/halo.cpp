@@ -5,6 +5,10 @@
 namespace millrace::inline stepping {
 namespace {
 
+// Over the square of the usual speed. A pressure that was rounded more coarsely than its own size
+// would be rough in y, and on flat cells that shows in the divergence beside a cut.
+constexpr double kUsualPressure = 1.0 / 32;
+
 // A message begins with the range of its planes.
 constexpr Index kHeaderBytes = sizeof(Range);
 
@@ -41,7 +45,9 @@ Halo::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
 }
 
 Halo::Halo(const Block& block, Index depth, double usual_speed)
-    : block_(block), depth_(depth), usual_sizes_{std::abs(usual_speed), usual_speed * usual_speed} {
+    : block_(block),
+      depth_(depth),
+      usual_sizes_{std::abs(usual_speed), kUsualPressure * usual_speed * usual_speed} {
   Team& team = block.team;
   const int threads = team.threads.size();
   chunks_ = std::min<Index>(block.box.y.size(), 2 * threads);
