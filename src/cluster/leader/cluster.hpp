@@ -46,6 +46,7 @@ struct Worker {
 
   double sound_pace = 0;              // as in its heartbeats
   std::optional<double> sound_since;  // though it is marked as slow
+  double measured_at = 0;             // its speed
   Index speed_samples = 4;            // that WorkerRecord::speed rests on; a few, if it was stored
 
   std::vector<DatasetId> inventory;  // sorted
@@ -92,6 +93,12 @@ struct Straggler {
   bool named = false;                 // until then it is only a suspect
 };
 
+// A takeover for speed, whose gain has yet to be measured. In seconds a step of the busiest rank.
+struct Swap {
+  double pace_before = 0;
+  double promised_seconds = 0;
+};
+
 // What has been heard of a live attempt.
 struct LiveAttempt {
   Estimate estimate;
@@ -118,6 +125,9 @@ struct LiveAttempt {
   std::vector<double> busy;  // each rank's seconds a step, smoothed
   std::vector<double> sending;
   double measured_since = 0;
+  std::deque<std::vector<double>> samples;  // of the ranks' busy times, in the latest seconds
+  bool has_new_sample = false;
+  std::optional<Swap> swap;
   std::map<NodeName, Straggler> stragglers;
   std::map<NodeName, Straggler> slow_disks;
 };
@@ -163,9 +173,11 @@ struct Job {
 
   std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
   std::optional<CrewPlan> move;                    // for the next attempt
-  std::pair<NodeName, double> left_for_its_link;   // the last such machine, and when
-  double links_misled_at = kLongAgo;               // when that last proved to be no cure
-  Index place = 0;                                 // in the queue, from 1
+  double swap_after = kLongAgo;
+  double swap_gap = 0;
+  std::pair<NodeName, double> left_for_its_link;  // the last such machine, and when
+  double links_misled_at = kLongAgo;              // when that last proved to be no cure
+  Index place = 0;                                // in the queue, from 1
   Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
   Index capacity_as_of = -1;  // Cluster::health_changes
 

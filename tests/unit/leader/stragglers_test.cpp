@@ -56,8 +56,8 @@ TEST(Stragglers, ASlowProcessorIsNamedThenSwappedForASpareWithTheSameBits) {
 
 TEST(Stragglers, SeveralSlowMachinesAreSwappedInOneMove) {
   Timed run(16, 4, true);
-  for (const Index slow : {2, 7, 11}) run.world.machine(slow).speed = 0.5;
-  run.world.run_for(70);
+  for (const Index slow : {2, 7, 11}) run.world.machine(slow).speed = 0.65;
+  run.world.run_for(22);
   EXPECT_GT(run.speed(), 0.99);
   EXPECT_EQ(run.changes(), 1);
   EXPECT_EQ(run.status()["attempt"], 1);
@@ -160,6 +160,37 @@ TEST(Stragglers, MachinesThatWanderByTwofoldAreNeverNamed) {
     run.world.run_for(3);
     ASSERT_TRUE(run.status()["stragglers"].empty());
   }
+  EXPECT_EQ(run.changes(), 0);
+}
+
+TEST(Stragglers, MachinesThatAreSlowForMinutesAreRelievedAndServeAgainLater) {
+  Timed run(48, 2);
+  Index steps_before = run.status()["step"];
+  for (Index turn = 0; turn < 12; ++turn) {
+    const Json nodes = run.status()["nodes"];
+    for (auto& [name, machine] : run.world.machines.all)
+      machine.speed = name == nodes[turn] || name == nodes[30 + turn] ? 0.6 : 1;
+    run.world.run_for(150);
+  }
+  EXPECT_EQ(run.status()["takeovers"].size(), 12);
+  EXPECT_GT(run.status()["step"].get<Index>() - steps_before, 0.9 * 12 * 150 / 0.25);
+  EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+TEST(Stragglers, TakeoversThatDoNotPayComeEverMoreSeldom) {
+  Timed run(8, 4);
+  while (run.world.now < 3600) {
+    const NodeName cursed = run.status()["nodes"][2];
+    for (auto& [name, machine] : run.world.machines.all) machine.speed = name == cursed ? 0.7 : 1;
+    run.world.run_for(1);
+  }
+  EXPECT_LE(run.changes(), 7);
+}
+
+TEST(Stragglers, NoSpareIsSpentWhereTooManyMachinesAreSlow) {
+  Timed run(48, 2);
+  for (Index slow = 0; slow < 6; ++slow) run.world.machine(slow).speed = 0.6;
+  run.world.run_for(600);
   EXPECT_EQ(run.changes(), 0);
 }
 

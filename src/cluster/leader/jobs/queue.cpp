@@ -10,6 +10,7 @@
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/pace_setters.hpp"
 #include "cluster/leader/machines/relief.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
@@ -387,6 +388,8 @@ class Round {
       job.move = plan_of(relief->crew);
       reserve(job, relief->crew);
       stop_at_save(cluster_, job, Stop::restart, relief->cause);
+    } else if (const std::optional<Relief> swap = relieve_pace_setters(cluster_, job, spares)) {
+      if (plan_takeover(cluster_, job, swap->crew, swap->cause)) drop_busy_workers();
     }
   }
 

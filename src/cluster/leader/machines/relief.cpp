@@ -17,6 +17,7 @@ std::vector<Straggler> culprits_of(Cluster& cluster, Job& job) {
   std::vector<Straggler> culprits = stragglers_of(job);
   std::erase_if(culprits, [&](const Straggler& slow) {
     return job_of(cluster, cluster.workers.at(slow.node)) != &job ||
+           (slow.resource == "processor" && !slow.gross_since) ||  // left to pace_setters
            (slow.resource == "disk" && cluster.now - slow.since < kSlowDiskSeconds);
   });
   return culprits;

@@ -12,7 +12,7 @@ constexpr Index kCountsCompared = 4;
 constexpr double kWorthFewerWorkers = 0.8;  // of the step time
 constexpr double kWorthNewLayout = 1.1;     // times as many workers
 constexpr Index kFewestWithSpares = 32;
-constexpr Index kRanksForEachSpare = 100;
+constexpr Index kRanksForEachSpare = 25;
 constexpr Index kLeastPointsEach = 500'000;  // with fewer, the count is meant as a trial
 constexpr double kGibibyte = 1 << 30;
 
@@ -200,9 +200,9 @@ bool have_room_together(const Cluster& cluster, const Job& job, std::span<Worker
              .size() == workers.size();
 }
 
-// One for a slow machine and one for a crash, and more as failures grow likelier.
+// About as many as are slow at any one time among shared machines.
 Index spares_wanted(Index ranks) {
-  return ranks < kFewestWithSpares ? 0 : 1 + ceil_div(ranks, kRanksForEachSpare);
+  return ranks < kFewestWithSpares ? 0 : ceil_div(ranks, kRanksForEachSpare);
 }
 
 Index left_over_by(const Cluster& cluster, const JobSpec& spec) {

@@ -6,6 +6,7 @@
 #include "base/quantile.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/pace_setters.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -75,42 +76,34 @@ void mark(Cluster& cluster, Worker& worker, const std::string& resource) {
   cluster.touch_roster_within(kStoreMarksSeconds);
 }
 
-// Each rank's busy time for a cell, over the median rank's.
-std::vector<double> slowdowns_of(const Job& job) {
-  std::vector<double> costs = job.run->busy;
-  for (Rank rank; rank.value < std::ssize(costs); ++rank)
-    costs[rank.value] /=
-        static_cast<double>(job.next.attempt->layout.block(rank, job.spec().settings.grid).size());
-  const double usual = median(costs);
-  for (double& cost : costs) cost /= usual;
-  return costs;
-}
-
 void learn_speed(Worker& worker, double speed) {
   double& known = worker.record.speed;
   worker.speed_samples = known == 0 ? 1 : std::min(worker.speed_samples + 1, kSecondsRemembered);
   known += (speed - known) / static_cast<double>(worker.speed_samples);
 }
 
-// The time of the slowest rank that has not been a suspect for long: what the job must bear anyway.
-double pace_of_the_rest(const Cluster& cluster, const LiveAttempt& run) {
+// The time of the slowest rank, were it not for the suspects that `is_left_out`.
+double pace_without(const LiveAttempt& run, const auto& is_left_out) {
   double pace = 0;
   for (std::size_t rank = 0; rank < run.members.size(); ++rank) {
     const Straggler* const suspect = find(run.stragglers, run.members[rank]->name());
-    if (suspect == nullptr || cluster.now - suspect->since < kGrossSeconds)
+    if (suspect == nullptr || !is_left_out(*suspect))
       pace = std::max(pace, run.busy[rank] + run.sending[rank]);
   }
   return pace;
 }
 
-// `excess` is the share of this second's steps that it alone cost.
-void weigh(const Cluster& cluster, Straggler& suspect, double excess) {
+// The shares of this second's steps by which it was slower than all that are not lasting suspects,
+// and than all that are not grossly slow.
+void weigh(const Cluster& cluster, Straggler& suspect, double over_sound, double over_mild) {
   const double lasted = cluster.now - suspect.since;
-  suspect.loss += (excess - suspect.loss) / std::min(lasted + 1, kMildSeconds);
+  suspect.loss += (over_sound - suspect.loss) / std::min(lasted + 1, kMildSeconds);
   if (suspect.slowdown < kStillGrossSlowdown) suspect.gross_since.reset();
   if (suspect.slowdown > kGrossSlowdown && !suspect.gross_since) suspect.gross_since = cluster.now;
-  suspect.named = cluster.now - suspect.gross_since.value_or(cluster.now) >=
-                      (suspect.resource == "network" ? kGrossLinkSeconds : kGrossSeconds) ||
+  // Among a thousand machines, another may be nearly as slow.
+  const bool is_gross = cluster.now - suspect.gross_since.value_or(cluster.now) >=
+                        (suspect.resource == "network" ? kGrossLinkSeconds : kGrossSeconds);
+  suspect.named = (is_gross && (suspect.named || over_mild > kShareOfStep)) ||
                   (lasted >= kMildSeconds && suspect.loss > kMildLoss);
 }
 
@@ -126,6 +119,16 @@ bool has_been_misled(Cluster& cluster, Job& job) {
 }
 
 }  // namespace
+
+std::vector<double> slowdowns_of(const Job& job, std::vector<double> busy) {
+  std::vector<double> costs = std::move(busy);
+  for (Rank rank; rank.value < std::ssize(costs); ++rank)
+    costs[rank.value] /= static_cast<double>(
+        job.next.attempt->layout.block(rank, job.spec().settings.grid).size());
+  const double usual = median(costs);
+  for (double& cost : costs) cost /= usual;
+  return costs;
+}
 
 void measure_speeds(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
@@ -145,14 +148,19 @@ void measure_speeds(Cluster& cluster, Job& job) {
   // The median step hides a machine that is held up in bursts.
   const double step = std::max(job.seconds_per_step, std::ranges::max(run.busy));
   if (step < kShortestTellingStep) return run.stragglers.clear();
+  sample_pace(cluster, job);
 
-  const std::vector<double> slowdowns = slowdowns_of(job);
+  const std::vector<double> slowdowns = slowdowns_of(job, run.busy);
   const double usual_busy = median(run.busy);
   const double usual_sending = median(run.sending);
-  const double pace = pace_of_the_rest(cluster, run);
+  const double sound_pace = pace_without(
+      run, [&](const Straggler& each) { return cluster.now - each.since >= kGrossSeconds; });
+  const double mild_pace =
+      pace_without(run, [](const Straggler& each) { return each.gross_since.has_value(); });
   const bool trusts_links = cluster.now - job.links_misled_at > kDistrustLinksSeconds;
   for (std::size_t rank = 0; rank < ranks; ++rank) {
     Worker& worker = *run.members[rank];
+    worker.measured_at = cluster.now;
     learn_speed(worker, 1 / slowdowns[rank]);
     const Straggler* const known = find(run.stragglers, worker.name());
     const double bar = known ? 0.5 : 1;
@@ -177,7 +185,8 @@ void measure_speeds(Cluster& cluster, Job& job) {
     if (suspect.resource == "processor" &&
         run.statuses[rank].busy_seconds_per_step < (1 + kExcessCost) * usual_busy)
       suspect.gross_since.reset();
-    weigh(cluster, suspect, (run.busy[rank] + run.sending[rank] - pace) / step);
+    const double own = run.busy[rank] + run.sending[rank];
+    weigh(cluster, suspect, (own - sound_pace) / step, (own - mild_pace) / step);
     if (suspect.named && suspect.resource == "network" && has_been_misled(cluster, job))
       suspect.named = false;
     if (suspect.named && !(known && known->named))

@@ -8,6 +8,9 @@ namespace millrace::leader {
 // Compares the ranks of a live job. Call it about once a second.
 void measure_speeds(Cluster& cluster, Job& job);
 
+// Each rank's `busy` time for a cell, over the median rank's.
+std::vector<double> slowdowns_of(const Job& job, std::vector<double> busy);
+
 // Looks for a disk that most of a committed save's shards had to wait for.
 void measure_disks(Cluster& cluster, Job& job, const PendingSave& save);
 

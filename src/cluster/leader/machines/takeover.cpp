@@ -61,6 +61,7 @@ void complete(Cluster& cluster, Job& job, Step step) {
   });
   run.busy.clear();
   run.sending.clear();
+  run.samples.clear();
   run.unwritable.reset();
   run.advanced_at = run.heeded_at = cluster.now;
   run.placed_as_of = -1;
