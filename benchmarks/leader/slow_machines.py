@@ -41,6 +41,8 @@ re_bulk = 2800
 [time]
 steps = 10000000
 dt = 0.002
+[checkpoint]
+every_seconds = 25
 """
 LINK = link_of(800, "512k")
 

@@ -170,10 +170,9 @@ def member_of(hosts: Hosts, job: str) -> str:
 
 def time_swap(hosts: Hosts, job: str, arrivals: dict[int, float]) -> float:
     """The longest wait for a row when a worker is drained and the spare takes its place."""
-    attempt = hosts.ask_json(f"status {job}")["attempt"]
-    first = max(arrivals)
-    hosts.start(0, f"drain {member_of(hosts, job)}")
-    wait_until(lambda: hosts.ask_json(f"status {job}")["attempt"] > attempt)
+    first, leaving = max(arrivals), member_of(hosts, job)
+    hosts.start(0, f"drain {leaving}")
+    wait_until(lambda: leaving not in (hosts.ask_json(f"status {job}")["nodes"] or [leaving]))
     last = max(arrivals) + 3
     wait_until(lambda: last in arrivals)
     return max(arrivals[row + 1] - arrivals[row] for row in range(first, last))

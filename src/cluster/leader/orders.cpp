@@ -12,6 +12,19 @@
 namespace millrace::leader {
 namespace {
 
+// Solvers notice a silent machine before it counts as down. A reader would wait for it first, so
+// it is left out where the fragments can do without it.
+void omit_silent_owners(const Cluster& cluster, const Manifest& manifest, Directory& directory) {
+  const auto answers = [&](const NodeName& node) {
+    return directory.contains(node) && is_responsive(cluster, cluster.workers.at(node));
+  };
+  for (const ShardRecord& shard : manifest.shards) {
+    const auto& [owner, data_fragments, holders] = shard.placement;
+    if (!answers(owner) && std::ranges::count_if(holders, answers) > data_fragments)
+      directory.erase(owner);
+  }
+}
+
 // Without its beginning.
 Assignment bare_assignment(const Job& job, Rank rank) {
   const JobRecord& record = *job.durable;
@@ -53,8 +66,9 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
       assignment.save = whole.part_for({block}, kept_heights(attempt.layout, rank, grid.ny()));
     else
       assignment.start = whole.part_for(source_cells(whole.header.field.grid, grid, block));
-    assignment.directory =
-        addresses_of(cluster, assignment.save ? *assignment.save : *assignment.start);
+    const Manifest& part = assignment.save ? *assignment.save : *assignment.start;
+    assignment.directory = addresses_of(cluster, part);
+    if (job.fruitless <= 1) omit_silent_owners(cluster, part, assignment.directory);
   }
   return assignment;
 }
