@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "leader/world.hpp"
 
 namespace millrace::model {
@@ -175,6 +177,47 @@ TEST(Stragglers, MachinesThatAreSlowForMinutesAreRelievedAndServeAgainLater) {
   EXPECT_EQ(run.status()["takeovers"].size(), 12);
   EXPECT_GT(run.status()["step"].get<Index>() - steps_before, 0.9 * 12 * 150 / 0.25);
   EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+// Steps a second on machines like shared virtual ones: each wanders by 10% within seconds, and one
+// in 35 is 1.5 to 2 times slower, in spells of `spell_seconds` on average.
+double rate_on_shared_machines(Index workers, Index spares, double spell_seconds) {
+  constexpr double kTurnSeconds = 3, kSeconds = 900;
+  World world(workers + spares, 1);
+  Case settings = small_case(workers, 1'000'000, 600);
+  settings.grid = {6, 3, 16 * workers, 1024, tanh_faces(256, 0)};
+  settings.resources.min_workers = workers;
+  world.machines.seconds_per_cell = 0.25 * workers / settings.grid.points();
+  world.machines.handover_seconds = 3;
+  for (auto& [name, machine] : world.machines.all) machine.protect_seconds = 8;
+  const JobId job = world.submit(settings);
+
+  // Each machine has its own draws, so that they are the same however many spares there are.
+  std::vector<std::mt19937_64> draws;
+  for (Index number = 0; number < workers + spares; ++number) draws.emplace_back(number);
+  std::vector<double> wander(draws.size()), spell(draws.size(), 1);
+  for (double time = -5 * spell_seconds; time < kSeconds; time += kTurnSeconds) {
+    for (std::size_t i = 0; auto& [name, machine] : world.machines.all) {
+      const auto uniform = [&] { return static_cast<double>(draws[i]() >> 11) * 0x1p-53; };
+      wander[i] = 0.55 * wander[i] + 0.167 * (uniform() + uniform() + uniform() - 1.5);
+      if (uniform() < kTurnSeconds / spell_seconds / (spell[i] > 1 ? 1 : 35))
+        spell[i] = spell[i] > 1 ? 1 : 1.5 + uniform() / 2;
+      machine.speed = std::exp(-wander[i]) / spell[i];
+      ++i;
+    }
+    if (time >= 0) world.run_for(kTurnSeconds);
+  }
+  const Json status = world.status(job);
+  fmt::print("{} workers, {} spares, spells of {} s: {} steps, {} takeovers\n", workers, spares,
+             spell_seconds, status["step"].dump(), status["takeovers"].size());
+  return status["step"].get<double>() / kSeconds;
+}
+
+TEST(Stragglers, OnSharedMachinesSparesGainFromLongSpellsAndLoseLittleToShortOnes) {
+  constexpr Index workers = 96, spares = 4;
+  for (const auto& [spell, least] : {std::pair{15, 0.96}, {90, 1.1}, {600, 1.15}})
+    EXPECT_GT(rate_on_shared_machines(workers, spares, spell),
+              least * rate_on_shared_machines(workers, 0, spell));
 }
 
 TEST(Stragglers, TakeoversThatDoNotPayComeEverMoreSeldom) {

@@ -123,8 +123,8 @@ bool has_been_misled(Cluster& cluster, Job& job) {
 std::vector<double> slowdowns_of(const Job& job, std::vector<double> busy) {
   std::vector<double> costs = std::move(busy);
   for (Rank rank; rank.value < std::ssize(costs); ++rank)
-    costs[rank.value] /= static_cast<double>(
-        job.next.attempt->layout.block(rank, job.spec().settings.grid).size());
+    costs[rank.value] /=
+        static_cast<double>(job.next.attempt->layout.block(rank, job.spec().settings.grid).size());
   const double usual = median(costs);
   for (double& cost : costs) cost /= usual;
   return costs;
