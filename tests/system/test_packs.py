@@ -74,10 +74,10 @@ def test_an_unpacked_job_goes_on_with_the_bits_of_an_unbroken_run(old, new, case
     new.up()
     extend(old, job, 60)
     extend(new, moved, 60)
-    ended = results(new, moved, tmp_path / "moved")
+    ended = results(new, moved, tmp_path / "ended")
     assert ended == results(old, job, tmp_path / "unbroken")
     assert sum(name.startswith("snapshots/") for name in ended) == 2
-    assert len(read_summary(tmp_path / "moved")["lineages"]) == 1
+    assert len(read_summary(tmp_path / "ended")["lineages"]) == 1
 
 
 def test_a_running_job_is_packed_at_its_save_and_queued(old, new, case, tmp_path):

@@ -191,7 +191,10 @@ def test_an_export_fetches_only_what_is_new(cluster, job, relay, tmp_path):
     cluster.command("extend", job, "--steps", 43)
     cluster.wait_for(job, lambda status: status["state"] == "finished" and status["step"] == 43)
     assert reads_of_export("out") <= reads_of_export("fresh") - (first - overview) / 2
-    assert data_in(tmp_path / "out") == data_in(tmp_path / "fresh")
+    # The snapshot was kept, with the case as it was before it was extended.
+    snapshot = "snapshots/step_000000010.h5"
+    assert load(tmp_path / "out" / snapshot).equals(load(tmp_path / "fresh" / snapshot))
+    assert data_in(tmp_path / "out") | {snapshot: 0} == data_in(tmp_path / "fresh") | {snapshot: 0}
 
 
 def test_archive_moves_planes_and_probes_as_the_job_goes(cluster, job, tmp_path):
