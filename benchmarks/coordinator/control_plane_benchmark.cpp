@@ -94,7 +94,7 @@ void print_status(User& user, const std::string& job) {
              status.at("step").dump(), status.at("last_save").dump());
 }
 
-void kill_leader(const ClusterFolder& folder, User& user, const std::string& job, Network& network,
+void kill_leader(const ClusterFolder& folder, User& user, const std::string& job,
                  std::list<SimulatedWorker>& workers) {
   for (const Json& node : User::json_of(user.Get("/v1/nodes")))
     if (node.value("leader", false)) ::kill(node.at("pid").get<pid_t>(), SIGKILL);
@@ -104,7 +104,7 @@ void kill_leader(const ClusterFolder& folder, User& user, const std::string& job
   fmt::print("another led {:.1f} s after the leader was killed\n", monotonic_seconds() - killed);
   User next(folder, leader.api);
   const Index step = User::json_of(next.Get("/v1/jobs/" + job)).at("step");
-  for (SimulatedWorker& worker : workers) worker.connect(network, leader.nodes);
+  for (SimulatedWorker& worker : workers) worker.follow(leader.nodes);
   User::json_of(next.Get(fmt::format("/v1/jobs/{}/rows?from={}&wait=30", job, step + 1)));
   fmt::print("the next row came after {:.1f} s\n", monotonic_seconds() - killed);
   std::this_thread::sleep_for(Seconds(20));
@@ -117,13 +117,21 @@ void run(const ClusterFolder& folder, Index worker_count, Index client_count, do
   std::list<SimulatedWorker> workers;
   Network network(folder.key());
   const double began = monotonic_seconds();
-  for (Index index = 0; index < worker_count; ++index)
+  for (Index index = 0; index < worker_count; ++index) {
     workers.emplace_back(index).connect(network, leader.nodes);
+    workers.back().follow(leader.nodes);
+  }
   const std::jthread beats([&](const std::stop_token& stop) { keep_beating(workers, stop); });
   while (std::ssize(User::json_of(user.Get("/v1/nodes"))) <= worker_count)
     std::this_thread::sleep_for(Seconds(0.5));
   std::this_thread::sleep_for(Seconds(kHeartbeatSeconds));
   fmt::print("{} workers joined within {:.1f} s\n", worker_count, monotonic_seconds() - began);
+  for (const auto& coordinator : folder.settings().coordinators)
+    for (SimulatedWorker& worker : workers) {
+      if (coordinator.name == leader.name) break;
+      worker.connect(network, coordinator.nodes);
+      std::this_thread::sleep_for(Seconds(0.001));
+    }
 
   const double submitted = monotonic_seconds();
   const Json submission{{"case", fmt::format(kCase, 2 * worker_count)}, {"workers", worker_count}};
@@ -153,7 +161,7 @@ void run(const ClusterFolder& folder, Index worker_count, Index client_count, do
   statuses.print("status");
   nodes.print("nodes");
   print_status(user, job);
-  kill_leader(folder, user, job, network, workers);
+  kill_leader(folder, user, job, workers);
 }
 
 }  // namespace

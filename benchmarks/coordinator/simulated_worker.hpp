@@ -33,11 +33,15 @@ class SimulatedWorker {
     heartbeat_.free_disk_bytes = heartbeat_.info.disk_bytes;
   }
 
-  void connect(Network& network, const Address& leader) {
+  // As a real worker does, it keeps a link to every coordinator.
+  void connect(Network& network, const Address& coordinator) {
+    const auto& link = links_[coordinator] = network.connect(coordinator, Seconds(30), Network::Secrecy::tls);
+    link->start({[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },
+                 [](const std::string& /*why*/) {}});
+  }
+  void follow(const Address& leader) {
     const std::lock_guard lock(mutex_);
-    link_ = network.connect(leader, Seconds(30), Network::Secrecy::tls);
-    link_->start({[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },
-                  [](const std::string& /*why*/) {}});
+    link_ = links_.at(leader);
   }
 
   // `step` is where the job has got to.
@@ -88,6 +92,7 @@ class SimulatedWorker {
     report.shards.push_back({{report.id.job, report.id.attempt, save}, record});
   }
 
+  std::map<Address, std::shared_ptr<Link>> links_;
   std::shared_ptr<Link> link_;
   std::mutex mutex_;
   Heartbeat heartbeat_;

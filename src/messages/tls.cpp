@@ -21,6 +21,8 @@ SSL_CTX* shared_context() {
     SSL_CTX* const made = SSL_CTX_new(TLS_method());
     require(made != nullptr && SSL_CTX_set_min_proto_version(made, TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(made, "TLS_AES_128_GCM_SHA256") == 1 &&
+            // Some systems prefer a curve that makes each handshake 14 times as costly.
+            SSL_CTX_set1_groups_list(made, "X25519:P-256") == 1 &&
             SSL_CTX_set_num_tickets(made, 0) == 1);
     SSL_CTX_set_session_cache_mode(made, SSL_SESS_CACHE_OFF);
     SSL_CTX_set_mode(made, SSL_MODE_RELEASE_BUFFERS);  // a leader has thousands of idle sessions

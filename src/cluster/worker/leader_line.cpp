@@ -9,7 +9,8 @@ namespace {
 
 constexpr double kSearchAfterSeconds = 1.5;
 constexpr double kReconnectAfterSeconds = 12;  // TCP's own retries have become slow by then
-constexpr Seconds kConnectTimeout{4};
+constexpr Seconds kConnectTimeout{8};  // thousands of handshakes may be waiting
+constexpr double kLongestStandbyDelaySeconds = 30;
 constexpr double kLeastGapSeconds = 0.002;
 constexpr double kSearchGapSeconds = 0.05;  // grows with each try, up to half a heartbeat
 
@@ -44,7 +45,10 @@ void LeaderLine::send(Heartbeat heartbeat) {
   if (leader_ != nullptr) heartbeat.testimony->ages.clear();
   const Bytes frame = encode(heartbeat);
   for (Coordinator& coordinator : coordinators_) {
-    if (leader_ != nullptr && leader_ != &coordinator) continue;
+    if (leader_ != nullptr && leader_ != &coordinator) {
+      if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
+      continue;
+    }
     if (silence(coordinator) > kReconnectAfterSeconds) disconnect(coordinator);
     if (!coordinator.link) connect(coordinator);
     if (!coordinator.unanswered_since) coordinator.unanswered_since = now;
@@ -80,6 +84,7 @@ void LeaderLine::connect(Coordinator& coordinator) {
 void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.link->close();
   coordinator.link.reset();
+  coordinator.standby_at = monotonic_seconds() + kLongestStandbyDelaySeconds * random_bytes(1)[0] / 255;
   coordinator.unanswered_since.reset();
   if (leader_ == &coordinator) leader_ = nullptr;
 }

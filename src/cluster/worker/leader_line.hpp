@@ -15,7 +15,8 @@
 namespace millrace::inline worker {
 
 // Heartbeats go to the leader while it answers, and otherwise to every coordinator. A silent link
-// stays open for a long while, because the leader takes a closed one for a crash.
+// stays open for a long while, because the leader takes a closed one for a crash. Links to
+// the others are kept open too, so that a new leader does not begin with thousands of handshakes.
 class LeaderLine {
  public:
   // `fresh`: these are the first orders over this link, or of this term.
@@ -38,6 +39,7 @@ class LeaderLine {
     Address address;
     std::shared_ptr<Link> link;
     std::optional<double> unanswered_since;
+    double standby_at = 0;  // when to open a link to it again, if another leads
   };
 
   void connect(Coordinator& coordinator);
