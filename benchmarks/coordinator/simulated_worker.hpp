@@ -29,13 +29,15 @@ class SimulatedWorker {
                        .build = "simulated",
                        .fingerprint = "simulated",
                        .memory_bytes = Index{1} << 46,
-                       .disk_bytes = Index{1} << 48};
+                       .disk_bytes = Index{1} << 48,
+                       .assignment_version = kAssignmentVersion};
     heartbeat_.free_disk_bytes = heartbeat_.info.disk_bytes;
   }
 
   // As a real worker does, it keeps a link to every coordinator.
   void connect(Network& network, const Address& coordinator) {
-    const auto& link = links_[coordinator] = network.connect(coordinator, Seconds(30), Network::Secrecy::tls);
+    const auto& link = links_[coordinator] =
+        network.connect(coordinator, Seconds(30), Network::Secrecy::tls);
     link->start({[this](const Bytes& frame) { obey(decode<CoordinatorReply>(frame)); },
                  [](const std::string& /*why*/) {}});
   }

@@ -167,7 +167,8 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   if (std::exchange(worker.leaving, heartbeat.leaving) != heartbeat.leaving)
     cluster.reschedule = true;
   worker.running = heartbeat.attempt ? std::optional(heartbeat.attempt->id) : std::nullopt;
-  const bool idle = !worker.claim && !worker.running && !is_in_takeover(cluster, worker);
+  const bool idle =
+      !worker.claim && !worker.running && !worker.is_outdated() && !is_in_takeover(cluster, worker);
   if (idle && !worker.idle) cluster.reschedule = true;
   worker.idle = idle;
 

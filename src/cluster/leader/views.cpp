@@ -176,6 +176,7 @@ void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, 
 // What last went wrong with it, for as long as that still counts against it.
 std::string standing_note(const Cluster& cluster, const Worker& worker) {
   if (worker.record.down || worker.unfit_until > cluster.now) return worker.note;
+  if (worker.is_outdated()) return "it takes no new job until it has the coordinators' build";
   if (is_repeat_offender(cluster, worker)) return "it keeps failing; last, " + worker.note;
   return "";
 }
@@ -263,7 +264,8 @@ Json workers_view(const Cluster& cluster) {
     entry["free_disk_bytes"] = worker.free_disk_bytes;
     entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
     entry["damaged"] = worker.record.damaged;
-    const bool odd = !kinds.empty() && !worker.record.down && !worker.has(kinds.front().first);
+    const bool odd = !kinds.empty() && !worker.record.down && !worker.is_outdated() &&
+                     !worker.has(kinds.front().first);
     entry["note"] = odd ? "its build or arithmetic differs from most, so it cannot share their jobs"
                         : standing_note(cluster, worker);
   }

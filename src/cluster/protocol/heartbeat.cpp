@@ -5,7 +5,8 @@
 namespace millrace::inline protocol {
 
 MILLRACE_JSON(WorkerInfo, name, rack, boot_id, disk_id, storage, mesh, pid, data_dir, build,
-              fingerprint, threads, memory_bytes, disk_bytes, takes_guests, takes_over)
+              fingerprint, threads, memory_bytes, disk_bytes, takes_guests, takes_over,
+              assignment_version)
 MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards, joined)
 MILLRACE_JSON(Repair, id, task)
 MILLRACE_JSON(RepairReport, id, result)

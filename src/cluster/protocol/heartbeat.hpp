@@ -14,6 +14,10 @@ namespace millrace::inline protocol {
 
 inline constexpr double kHeartbeatSeconds = 1;
 
+// Rises when assignments change so that an earlier worker would misread them. Such a worker may
+// finish its attempt and keep its saves, but is given no new attempt.
+inline constexpr Index kAssignmentVersion = 2;
+
 struct WorkerInfo {
   NodeName name;
   std::string rack;
@@ -30,6 +34,7 @@ struct WorkerInfo {
   Index disk_bytes = 0;
   bool takes_guests = false;  // can run further ranks of its attempt
   bool takes_over = false;    // can give or take a rank of a running attempt
+  Index assignment_version = 1;
   bool operator==(const WorkerInfo&) const = default;
 };
 

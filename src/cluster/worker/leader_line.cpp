@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kSearchAfterSeconds = 1.5;
 constexpr double kReconnectAfterSeconds = 12;  // TCP's own retries have become slow by then
-constexpr Seconds kConnectTimeout{8};  // thousands of handshakes may be waiting
+constexpr Seconds kConnectTimeout{8};          // thousands of handshakes may be waiting
 constexpr double kLongestStandbyDelaySeconds = 30;
 constexpr double kLeastGapSeconds = 0.002;
 constexpr double kSearchGapSeconds = 0.05;  // grows with each try, up to half a heartbeat
@@ -84,7 +84,8 @@ void LeaderLine::connect(Coordinator& coordinator) {
 void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.link->close();
   coordinator.link.reset();
-  coordinator.standby_at = monotonic_seconds() + kLongestStandbyDelaySeconds * random_bytes(1)[0] / 255;
+  coordinator.standby_at =
+      monotonic_seconds() + kLongestStandbyDelaySeconds * random_bytes(1)[0] / 255;
   coordinator.unanswered_since.reset();
   if (leader_ == &coordinator) leader_ = nullptr;
 }

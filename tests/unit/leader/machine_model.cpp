@@ -54,6 +54,7 @@ Machine& Machines::add(const std::string& rack) {
                   .disk_bytes = 16 * kGibibyte,
                   .takes_guests = true};
   machine.info.takes_over = true;
+  machine.info.assignment_version = kAssignmentVersion;
   wipe(machine);
   start(machine);
   return machine;

@@ -44,7 +44,7 @@ class Round {
  public:
   explicit Round(Cluster& cluster) : cluster_(cluster) {
     for (auto& [name, worker] : cluster.workers) {
-      if (worker.record.drained || worker.leaving || !is_responsive(cluster, worker)) continue;
+      if (!worker.is_healthy() || worker.leaving || !is_responsive(cluster, worker)) continue;
       if (worker.idle)
         free_.push_back(&worker);
       else if (job_of(cluster, worker) == nullptr && !is_in_takeover(cluster, worker))

@@ -138,7 +138,7 @@ std::vector<std::pair<Arithmetic, Index>> count_arithmetics(const Cluster& clust
   std::vector<std::pair<Arithmetic, Index>> kinds;
   for (const auto& entry : cluster.workers) {
     const Worker& worker = entry.second;
-    if (worker.record.down || worker.record.drained) continue;
+    if (!worker.is_healthy()) continue;
     const auto known = std::find_if(kinds.begin(), kinds.end(),
                                     [&](const auto& kind) { return worker.has(kind.first); });
     if (known == kinds.end())

@@ -16,9 +16,8 @@ constexpr Index kRanksForEachSpare = 25;
 constexpr Index kLeastPointsEach = 500'000;  // with fewer, the count is meant as a trial
 constexpr double kGibibyte = 1 << 30;
 
-// Keeps the candidates with the job's own arithmetic, or if the cluster has too few of those to run
-// it, with the commonest.
-// Steps that were shown need the build that made them. At a save, it need not shrink to keep that.
+// The job's own, unless the cluster has too few of those, and then the commonest. Steps that were
+// shown need the build that made them; at a save, it need not shrink to keep that.
 Arithmetic chosen_arithmetic(const Cluster& cluster, const Job& job) {
   const std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
   const bool is_saved = job.log.end() == job.progress().saved();
@@ -240,7 +239,7 @@ std::optional<Crew> crew_as_planned(const Job& job, const CrewPlan& plan,
 std::vector<Worker*> healthy_workers(Cluster& cluster) {
   std::vector<Worker*> healthy;
   for (auto& [name, worker] : cluster.workers)
-    if (!worker.record.down && !worker.record.drained) healthy.push_back(&worker);
+    if (worker.is_healthy()) healthy.push_back(&worker);
   return healthy;
 }
 
@@ -270,6 +269,14 @@ std::string shortfall(Cluster& cluster, Job& job) {
   const JobSpec& spec = job.spec();
   std::vector<Worker*> workers = healthy_workers(cluster);
   const Index healthy = std::ssize(workers);
+  const Index outdated = std::ranges::count_if(cluster.workers, [](const auto& entry) {
+    return !entry.second.record.down && entry.second.is_outdated();
+  });
+  if (healthy < spec.fewest && outdated > 0)
+    return fmt::format(
+        "it needs at least {} of the workers to have the coordinators' build, and {} "
+        "must first be restarted with it",
+        spec.fewest, outdated);
   if (healthy < spec.fewest)
     return fmt::format("it needs at least {} worker{}, and {} {} healthy", spec.fewest,
                        spec.fewest == 1 ? "" : "s", healthy, healthy == 1 ? "is" : "are");
