@@ -73,13 +73,17 @@ CoordinatorSettings find_leader(const ClusterFolder& folder) {
   fail("no coordinator leads");
 }
 
-// Each worker once a second, evenly spread. The job steps once every worker has it.
+// Each worker once a second, evenly spread. The job steps once all its ranks have begun.
 void keep_beating(std::list<SimulatedWorker>& workers, const std::stop_token& stop) {
   const Seconds gap(kHeartbeatSeconds / static_cast<double>(workers.size()));
   auto due = std::chrono::steady_clock::now() + Seconds(0);
   for (double steps = 0; !stop.stop_requested();) {
-    if (std::ranges::all_of(workers, &SimulatedWorker::has_job))
-      steps += kHeartbeatSeconds / SimulatedWorker::kStepSeconds;
+    Index ranks = 0, busy = 0;
+    for (SimulatedWorker& worker : workers) {
+      ranks = std::max(ranks, worker.ranks());
+      busy += worker.ranks() > 0 ? 1 : 0;
+    }
+    if (busy > 0 && busy == ranks) steps += kHeartbeatSeconds / SimulatedWorker::kStepSeconds;
     for (SimulatedWorker& worker : workers) {
       worker.beat(Step(static_cast<Index>(steps)));
       std::this_thread::sleep_until(due += gap);

@@ -53,9 +53,10 @@ class SimulatedWorker {
     link_->send(encode(heartbeat_));
   }
 
-  bool has_job() {
+  // Of its job, or 0 if it has none.
+  Index ranks() {
     const std::lock_guard lock(mutex_);
-    return heartbeat_.attempt.has_value();
+    return heartbeat_.attempt ? ranks_ : 0;
   }
 
  private:
@@ -68,6 +69,7 @@ class SimulatedWorker {
     if (!duty_.assignment) return;
     const Assignment& assignment = *duty_.assignment;
     heartbeat_.attempt = AttemptReport{assignment.id, assignment.rank};
+    ranks_ = assignment.layout.ranks();
     grid_ = assignment.settings.grid;
     block_ = assignment.layout.block(assignment.rank, grid_);
   }
@@ -99,6 +101,7 @@ class SimulatedWorker {
   std::mutex mutex_;
   Heartbeat heartbeat_;
   Duty duty_;
+  Index ranks_ = 0;
   Grid grid_;
   Box block_;
 };

@@ -88,11 +88,11 @@ std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
   const Author author = author_of(job);
   if (!author.layout.upright)
     return fmt::format(
-        "steps {} to {} were shown by millrace 0.1.0 but not saved, and this release cannot "
+        "steps {} to {} were shown by build {} but not saved, and this release cannot "
         "compute "
         "them again. `millrace resume {} --new-realisation` goes on from the save, and marks the "
         "break",
-        progress.resumes_after() + 1, job.log.end(), job.id);
+        progress.resumes_after() + 1, job.log.end(), author.arithmetic.build, job.id);
   const Index alike = std::ranges::count_if(
       healthy, [&](const Worker* worker) { return worker->has(author.arithmetic); });
   const Index ranks = author.layout.ranks();
