@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import millrace, write_case
+from cluster import millrace, read_summary, write_case
 from textbook import X, Z, Snapshot, between, mean, prime
 
 GRID = {"size": [2.0, 2.0, 1.0], "cells": [21, 60, 18], "stretch": "natural"}
@@ -158,3 +158,18 @@ def test_folded_profiles_are_the_mean_of_the_field_and_its_mirror_image(results,
     images = profiles(mirror)
     for name, values in profiles(field).items():
         assert_close(statistics[f"folded/{name}"][:], (values + images[name])[:30] / 2, name, 1e-4)
+
+
+@pytest.mark.parametrize("tables", [
+    {"grid": {"size": [1.0, 2.0, 1.0], "cells": [2, 2, 3]}},
+    {"grid": {"size": [1.0, 2.0, 1.0], "cells": [8, 5, 8], "y_faces": [-1, -0.9, 0, 0.2, 0.7, 1]}},
+    {"flow": {"viscosity": 0, "bulk_velocity": 1}},
+    {"flow": {"viscosity": 0.01, "bulk_velocity": 0}, "initial": {"kind": "rest"}},
+    {"initial": {"kind": "laminar"}}], ids=["tiny", "lopsided", "inviscid", "still", "laminar"])
+def test_an_unusual_flow_has_statistics_and_a_verdict(case, tmp_path, tables):
+    millrace("run", case(time={"steps": 100}, **tables), "--out", tmp_path / "out")
+    assert read_summary(tmp_path / "out")["statistics"]["verdict"]
+    with h5py.File(tmp_path / "out" / "statistics.h5") as file:
+        assert np.isfinite(file["uu"]).all() and np.isfinite(file["spectrograms/x/uu"]).all()
+        assert np.isfinite(file.attrs["friction_velocity"])
+        assert ("folded" in file) == ("y_faces" not in tables.get("grid", {}))

@@ -130,9 +130,10 @@ class Judge {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
-    friction_velocity_ = std::sqrt(stress_.mean(kept_));
-    found_.re_tau = friction_velocity_ / settings_.flow.viscosity;
-    found_.turnovers = (found_.total.last_time - found_.total.first_time) * friction_velocity_;
+    found_.friction_velocity = std::sqrt(stress_.mean(kept_));
+    found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
+    found_.turnovers =
+        (found_.total.last_time - found_.total.first_time) * found_.friction_velocity;
   }
 
   void leave_out_transient() {
@@ -167,7 +168,7 @@ class Judge {
   }
 
   void measure_errors() {
-    if (!(friction_velocity_ > 0)) return;
+    if (!(found_.friction_velocity > 0)) return;
     if (kept_.size() > 1) found_.drift = change(stress_) / (2 * stress_.mean(kept_));
     const Index batches = std::min(
         {kMostBatches, kept_.size(), static_cast<Index>(found_.turnovers / kTurnoversInABatch)});
@@ -176,7 +177,7 @@ class Judge {
     std::vector<double> estimates(batches);
     for (Index batch = 0; batch < batches; ++batch)
       estimates[batch] = std::sqrt(stress_.mean(kept_, kept_.part(batch, batches)));
-    found_.friction_error = jackknife_error(estimates) / friction_velocity_;
+    found_.friction_error = jackknife_error(estimates) / found_.friction_velocity;
   }
 
   // The total stress's largest departure from the straight line between the walls.
@@ -192,7 +193,8 @@ class Judge {
         uv[j] += sums_at(moments_, j, places_[n]).uv / found_.total.weight;
       }
     sum_(profiles);
-    if (!(friction_velocity_ > 0) || !has_straight_total_stress(settings_)) return std::nullopt;
+    if (!(found_.friction_velocity > 0) || !has_straight_total_stress(settings_))
+      return std::nullopt;
     const std::vector<double> viscous = viscous_stress_on_faces(u, settings_);
     double largest = 0;
     for (Index j = 0; j <= ny; ++j) {
@@ -215,7 +217,7 @@ class Judge {
     if (found_.batches > 0)
       needed = turnovers * std::max(error * error / (wanted * wanted), balance / balance_limit);
     std::string fault;
-    if (!(friction_velocity_ > 0)) {
+    if (!(found_.friction_velocity > 0)) {
       fault = "there is no wall stress";
     } else if (settling_ || (found_.batches > 0 && (drifts(stress_) || drifts(mean_energy_)))) {
       fault = "the flow is still changing";
@@ -231,8 +233,8 @@ class Judge {
       fault = fmt::format("the stress balance's error is above {:.2g}%", 100 * balance_limit);
     }
     found_.converged = fault.empty();
-    if (friction_velocity_ > 0)
-      found_.time_needed = found_.converged ? 0 : (needed - turnovers) / friction_velocity_;
+    if (found_.friction_velocity > 0)
+      found_.time_needed = found_.converged ? 0 : (needed - turnovers) / found_.friction_velocity;
     found_.verdict = found_.converged ? "Converged." : fmt::format("Not converged: {}.", fault);
     if (found_.time_needed > 0)
       found_.verdict +=
@@ -251,7 +253,6 @@ class Judge {
   Series stress_, turbulent_energy_, mean_energy_;
   Range kept_;  // among those
 
-  double friction_velocity_ = 0;
   bool settling_ = false;
   Convergence found_;
 };

@@ -20,6 +20,7 @@ struct Convergence {
   std::optional<double> transient_end;  // if windows before this time were left out unasked
   Index batches = 0;                    // 0 if the average is too short for error bars
 
+  double friction_velocity = 0;
   double re_tau = 0;
   double turnovers = 0;  // the span, in units of h / u_tau
   // All three are relative: to the friction velocity, to it again, and to the wall stress.

@@ -161,6 +161,9 @@ std::vector<Quantity> Statistics::quantities_of_window(Index window) const {
   return quantities_of(average({window, window + 1}), settings_);
 }
 
+double Statistics::friction_velocity() const {
+  return total().samples > 0 ? convergence_.friction_velocity : kUnknown;
+}
 double Statistics::re_tau() const { return total().samples > 0 ? convergence_.re_tau : kUnknown; }
 double Statistics::re_tau_error() const {
   return re_tau() * convergence_.friction_error.value_or(kUnknown);

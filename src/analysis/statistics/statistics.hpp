@@ -32,7 +32,7 @@ class Statistics {
   // NaN while unknown.
   double re_tau() const;
   double re_tau_error() const;
-  double friction_velocity() const { return re_tau() * settings_.flow.viscosity; }
+  double friction_velocity() const;
 
   bool has_wall_units() const { return re_tau() > 0; }
   Quantity in_wall_units(Quantity quantity) const;

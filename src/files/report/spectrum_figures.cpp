@@ -11,6 +11,7 @@ namespace {
 using Values = std::vector<double>;
 
 constexpr Index kMostHeights = 6;
+constexpr Index kFewestCellsForMaps = 4;
 constexpr Index kMapColumns = 72;
 constexpr Index kMapRows = 48;
 
@@ -87,6 +88,8 @@ void add_spectrum_figures(const Statistics& statistics, const Case& settings, Js
     for (Index n = 0; n < shown; ++n)
       figures.push_back(spectra_at(statistics, settings, axis, heights.part(n, shown).begin));
 
+  const Grid& grid = settings.grid;
+  if (std::min({grid.nx, grid.ny(), grid.nz}) < kFewestCellsForMaps) return;
   for (const Along axis : kAlongWalls)
     for (const std::string_view pair : {"uu", "vv", "ww", "uv"}) {
       const std::string name = fmt::format("spectrograms/{}/{}", name_of(axis), pair);
