@@ -26,7 +26,8 @@ CLI::Option* add(CLI::App& app, const Option& option, std::vector<T>* target) {
 }
 
 CLI::Option* add(CLI::App& app, const Option& option, Repeated* target) {
-  return app.add_option(option.name, target->words, option.help)->allow_extra_args(false);
+  return app.add_option(option.name, target->words, option.help)
+      ->allow_extra_args(!option.name.starts_with("--"));
 }
 
 CLI::Option* add(CLI::App& app, const Option& option, Path* target) {

@@ -20,6 +20,7 @@ Command submit_command();
 Command amend_command();
 Command watch_command();
 Command export_command();
+Command compare_command();
 Command archive_command();
 Command check_command();
 std::vector<Command> pack_commands();

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import h5py
 import numpy as np
@@ -83,6 +84,8 @@ def test_a_queued_job_ends_at_the_same_step_despite_saves_and_can_be_extended(
     assert (status["step"], status["progress"]) == (summary["steps"], 1)
     assert status["statistics"] == pytest.approx(summary["statistics"])
     assert "Converged." in cluster.command("status", job).stdout
+    cluster.command("extend", job, "--steps", summary["steps"] + 25)
+    assert cluster.wait_for(job)["step"] == summary["steps"] + 25
 
 
 def figures_in(page):
@@ -100,3 +103,45 @@ def test_the_report_has_the_indicator_and_a_spectrogram_that_peaks_at_the_streak
     row, column = divmod(shades["pixels"].index(max(shades["pixels"])), shades["columns"])
     assert 80 < np.geomspace(*figure["x"]["range"], shades["columns"])[column] < 260
     assert 8 < np.geomspace(*figure["y"]["range"], shades["rows"])[-1 - row] < 30
+
+
+@pytest.mark.parametrize("text", [
+    "y_plus,u_mean,vv\n1,1,0.01\n100,17,0.64\n",
+    '\ufeff"y_plus","u_mean","vv",\r\n1, 1, 1e-2,\r\n100, +17, .64,\r\n,,,\r\n',
+    "# Authors: A, B, C, D\n#\n#  y  y+  Umean  R_vv\n#\n 0.1  1  1  0.01\n 0.6  100  17  0.64",
+    "% y/delta  y^+  U  v'v'\n% -----\n0.1\t1\t1\t0.01\n0.6\t100\t17\t0.64\n"])
+def test_a_comparison_overlays_jobs_and_reference_data(short, converged, tmp_path, text):
+    (tmp_path / "a, b.dat").write_bytes(text.encode())
+    millrace("compare", short, converged, tmp_path / "a, b.dat", "--out", tmp_path / "all.html")
+    figures = figures_in(tmp_path / "all.html")
+    first, second, reference = figures["Velocity fluctuations: v"]["series"]
+    assert (reference["name"], reference["x"], reference["y"]) == ("a, b.dat", [1, 100], [0.1, 0.8])
+    assert max(first["y"]) == pytest.approx(peak_rms_v(short), rel=1e-5)
+    assert "error" in second and "error" not in first
+    assert len(figures["Velocity fluctuations: u"]["series"]) == 2
+
+
+@pytest.mark.parametrize("content, complaint", [
+    (b"1 2\n3 4\n", "needs a row that names its 2 columns"),
+    (b"y_plus,speed\n1,2\n", "has no column to draw"),
+    (b"y_plus,uu\n1,2\n3\n", "line 3 has 1 values"),
+    (b"y_plus,uu\n1,2\n3,x\n", 'line 3: "x" is not a number'),
+    (b"y_plus;uu\n1,5;2,5\n", "y_plus"),
+    ("y_plus,uu\n1,2\n".encode("utf-16"), "not text in UTF-8")])
+def test_a_table_that_cannot_be_read_is_refused_with_the_cause(tmp_path, content, complaint):
+    (tmp_path / "data.csv").write_bytes(content)
+    done = millrace("compare", tmp_path / "data.csv", "--out", tmp_path / "all.html", status=2)
+    assert complaint in done.stderr
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs Chromium")
+def test_a_comparison_draws_itself_and_keeps_names_as_text(converged, tmp_path):
+    reference = tmp_path / "<img src=x>.csv"
+    reference.write_text("y_plus,u_mean\n1,1\n100,17\n")
+    millrace("compare", converged, reference, "--out", tmp_path / "all.html")
+    page = subprocess.run(
+        ["chromium", "--headless", "--no-sandbox", f"--user-data-dir={tmp_path}", "--dump-dom",
+         (tmp_path / "all.html").as_uri()], capture_output=True, text=True, check=True).stdout
+    drawn = page.partition("<script>")[0]
+    assert drawn.count("<circle") == 3 and "<polygon" in drawn and "Converged." in drawn
+    assert "&lt;img" in drawn and "<img" not in drawn and "NaN" not in drawn

@@ -49,6 +49,8 @@ std::optional<double> number_in(std::string_view field) {
   return std::nullopt;
 }
 
+bool is_number(std::string_view field) { return !field.empty() && number_in(field); }
+
 std::vector<std::string> column_names(const std::vector<Fields>& headings, std::size_t count,
                                       const Path& path) {
   for (auto heading = headings.rbegin(); heading != headings.rend(); ++heading) {
@@ -105,7 +107,7 @@ WallProfiles read_wall_profiles(const Path& path) {
     const Fields fields = fields_of(trimmed(line, "#%"));
     if (std::ranges::all_of(fields, &std::string_view::empty)) continue;
     if (line.starts_with('#') || line.starts_with('%') ||
-        (names.empty() && !number_in(fields.back()))) {
+        (names.empty() && std::ranges::none_of(fields, is_number))) {
       headings.push_back(fields);
       continue;
     }

@@ -263,6 +263,8 @@ void extend(Cluster& cluster, Job& job, const Request& request) {
   if (steps && (*steps < 1 || *steps > kMostSteps))
     fail<BadInput>("steps must be a positive number, from 1 to {}", kMostSteps);
   JobSpec spec = job.spec();
+  // Having converged, it would otherwise never go on.
+  if (job.progress().met_error) spec.settings.time.until_converged.reset();
   spec.settings.time.end_time = end_time;
   spec.settings.time.steps = steps ? std::optional(Step(*steps)) : std::nullopt;
   spec.case_text = steps

@@ -1,0 +1,76 @@
+# Choosing the span, and saying whether it has converged
+
+## The problem
+
+With no `start_time`, 0.1.0 averaged the transition in, and reported a peak rms v of 1.14 for 0.79.
+It also gave error bars for any two windows: five samples gave Re_tau 180.2 +- 0.6 for 176.4.
+
+The trials below replay the diagnostics of 170 seeds of one small channel (40 x 48 x 40 cells in
+5 x 2 x 2.4, Re_b 2800, 1,600 time units, where a turnover is 16) through the real windows. The truth
+is their mean after time 200.
+
+## Where the transient ends
+
+A fixed start cannot be right: a start from a developed field needs none, and one from rest needs
+hundreds of turnovers. The 64 windows were already kept, so the span is chosen from them afterwards.
+The table gives the rms error of the wall stress, and the bias of the turbulent energy, in percent.
+
+| Rule | To time 120 | To 400 | To 1,600 |
+| --- | --- | --- | --- |
+| Keep everything | 2.8, +55 | 1.08, +17 | 0.43, +4.1 |
+| Drop the first half | 2.2, +1.0 | 1.07, +0.3 | 0.54, 0.0 |
+| The cut that gives the least apparent variance of the mean | 3.0, +0.9 | 0.96, +0.1 | 0.41, 0.0 |
+| Up to the last window that is 4 deviations from the second half | 1.9, -0.9 | 0.78, -0.2 | 0.41, -0.1 |
+| The earliest cut within 1.5 times the least variance, doubled | 2.7, +1.0 | 0.75, +0.1 | 0.40, 0.0 |
+
+The third is the marginal standard error rule. Its flaw was a surprise: a quiet stretch at the end
+often wins by chance, and it threw away up to 1,152 of 1,600 time units. Preferring the earliest cut
+that is nearly as good cured that. With the doubling, 95 runs in 100 were cut by time 64, against 128
+with a factor of 1.25 and 800 with 1. A factor of 2 did a little better at time 400, but would let a
+bias of a whole standard error stay. The fourth rule is as good here, but it cannot see a slow trend,
+which widens the deviation that it is measured by. The last rule was kept.
+
+The cut is doubled because the tail is inside the noise. After the burst, Re_tau dips to 172 near
+time 50, which no single run can tell from chance, and the fourth rule left a bias of -0.75% in the
+stress at time 120.
+
+Three series are watched. Under a fixed pressure gradient the stress settles long before the flow
+rate does, so the mean flow's energy is the third.
+
+## Error bars
+
+How often the truth lay within one error, and within two:
+
+| Span ends at | Turnovers in a batch | Batches | Plain | With Student's factor |
+| --- | --- | --- | --- | --- |
+| 200 | 1 | 8 | 57%, 87% | 66%, 94% |
+| 300 | 1 | 14 | 63%, 90% | 67%, 94% |
+| 300 | 3 | 5 | 67%, 96% | 85%, 97% |
+| 400 | 3 | 7 | 68%, 94% | 83%, 96% |
+| 1,000 | 3 | 16 | 75%, 96% | 77%, 97% |
+
+For the friction alone, short batches and the factor would do. But the mean velocity remembers for
+longer ([statistics.md](statistics.md)), so batches stay at three turnovers. One factor cannot make
+both 68% and 95% right. It is set for two errors, which is what the report draws, so one error
+covers a little too often.
+
+Stopping when the estimated error is small favours runs whose estimate is low by luck. That was
+measured with the real program, and is in `docs/validation.md`: the cover of two errors fell from
+95 to 98% to 92 to 96%.
+
+## Drift
+
+Comparing the halves against the error bar fails, because a trend widens the bar. For a pure straight
+line in six batches the difference is only two of its standard errors, however steep. So the scatter
+is taken between successive batches, which gives 5.2 for the same line.
+
+## Who judges
+
+`until_converged` must end a job at the same step whatever the saves, so the solvers judge as each
+window opens. They run the function that export runs, with sums over heights done by a reduction.
+So `status`, the stop and `summary.json` cannot disagree. Each save carries the verdict in its header,
+and the leader only copies it.
+
+A first version stored "ended here" in the save and judged again on restoring. A job could then end
+without a step, at a save that already existed. The leader now remembers the target that was met, and
+a restored job always steps on to the next window.
