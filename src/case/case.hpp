@@ -13,9 +13,14 @@ namespace millrace::inline cases {
 
 inline constexpr Index kMostSteps = 1'000'000'000'000;
 
+inline constexpr Index kMostScalars = 4;
+
+// A velocity along the walls: u, then w.
+using InPlane = std::array<double, 2>;
+
 struct FlowSettings {
   double viscosity = 0;
-  // Exactly one of these two drives the flow.
+  // Exactly one of these two is set. A geostrophic wind sets the second, to its force along x.
   std::optional<double> bulk_velocity;
   std::optional<double> pressure_gradient;  // -dp/dx
   // The bulk velocity if it is imposed, else what a friction correlation predicts.
@@ -23,7 +28,47 @@ struct FlowSettings {
   // The friction velocity if the pressure gradient is imposed, else the correlation's.
   double expected_friction_velocity = 0;
   double frame_velocity = 0;
+  std::optional<InPlane> geostrophic_wind;
+  std::array<double, 3> rotation{};
   bool operator==(const FlowSettings&) const = default;
+};
+
+// w = amplitude sin(2 pi t / period - wavenumber x), on top of a no-slip wall's steady velocity.
+struct Oscillation {
+  double amplitude = 0;
+  double period = 1;
+  double wavenumber = 0;  // a whole number of waves fits the box
+  bool operator==(const Oscillation&) const = default;
+};
+
+struct WallSettings {
+  bool open = false;  // the top is a free-slip lid at y = 0
+  InPlane bottom_velocity{};
+  InPlane top_velocity{};
+  std::optional<Oscillation> oscillation;
+  bool operator==(const WallSettings&) const = default;
+};
+
+struct CanopySettings {
+  double height = 0;  // above the lower wall
+  double drag = 0;    // 0 if there is no canopy
+  bool operator==(const CanopySettings&) const = default;
+};
+
+struct ScalarSettings {
+  std::string name;
+  double prandtl = 1;
+  // At the lower wall, then the upper. Where there is no value, the flux into the fluid holds.
+  std::array<std::optional<double>, 2> values;
+  std::array<double, 2> fluxes{};
+  double source = 0;
+  double buoyancy = 0;
+  double noise = 0;
+
+  double diffusivity(const FlowSettings& flow) const { return flow.viscosity / prandtl; }
+  // In saves, where it cannot be taken for any other array.
+  std::string array_name() const { return "scalar_" + name; }
+  bool operator==(const ScalarSettings&) const = default;
 };
 
 enum class StartKind { turbulent, synthetic, laminar, rest, file, job };
@@ -119,6 +164,9 @@ struct Case {
   OutputSettings output;
   ResourceSettings resources;
   SolverSettings solver;
+  WallSettings walls;
+  CanopySettings canopy;
+  std::vector<ScalarSettings> scalars;
   bool operator==(const Case&) const = default;
 };
 

@@ -13,6 +13,8 @@ namespace millrace::inline cases {
 
 // The JSON forms of the members that are not plain numbers, text or lists.
 MILLRACE_HAS_JSON(StartKind);
+MILLRACE_HAS_JSON(Oscillation);
+MILLRACE_HAS_JSON(ScalarSettings);
 
 // A member of Case, which is stored in JSON under its dotted path.
 struct Setting {

@@ -1,36 +1,40 @@
-// The table of a case file's keys. To add a key, add its member to Case and a row here.
+// The table of a case file's keys. To add a key, add its member to Case and a row here, or in
+// flow_keys.cpp if it says which flow is simulated.
 #include <algorithm>
 #include <cmath>
 
 #include "base/error.hpp"
 #include "case/case_file.hpp"
 #include "case/expected_dt.hpp"
-#include "case/friction.hpp"
-#include "case/key.hpp"
+#include "case/key_rows.hpp"
 #include "case/natural_faces.hpp"
-
-#define SETTING MILLRACE_SETTING
-// The settings and the reader of a key that sets one member to `entry.reading`.
-#define PLAIN(member, reading) \
-  {SETTING(member)}, [](const Entry& entry, Case& c) { c.member = entry.reading; }
+#include "case/scales.hpp"
 
 namespace millrace::inline cases {
 namespace {
 
-constexpr bool kFixed = false;
-constexpr bool kMayChange = true;
-
 constexpr Index kFewestCells = 2;
 constexpr Index kMostCellsAlong = 1 << 17;
 constexpr Index kMostCellsAcross = 1 << 14;
-constexpr double kFrameShareOfBulk = 0.72;
 // In thinner cells, the pressure's rounding errors leave a divergence that is far from negligible.
 constexpr double kThinnestCell = 1e-6;
 
-constexpr Interval kPositive{1e-30, 1e30, "a positive number"};
-constexpr Interval kNotNegative{0, 1e30, "a number that is 0 or more"};
-constexpr Interval kFinite{-1e30, 1e30, "a finite number"};
-constexpr Interval kHeight{-1, 1, "a height from -1 to 1"};
+Interval heights_of(const Grid& grid) {
+  const double top = grid.y_faces.back();
+  return {-1, top, top == 0 ? "a height from -1 to 0" : "a height from -1 to 1"};
+}
+
+// An open channel has the lower half of a closed one's cells.
+template <class FacesOf>
+std::vector<double> faces_for(const Case& c, Index ny, const FacesOf& closed_faces) {
+  std::vector<double> faces = closed_faces(c.walls.open ? 2 * ny : ny);
+  faces.resize(ny + 1);
+  return faces;
+}
+
+std::vector<double> stretched_faces(const Case& c, Index ny, double stretch) {
+  return faces_for(c, ny, [&](Index cells) { return tanh_faces(cells, stretch); });
+}
 
 void require_usable_cells(const Entry& entry, const std::vector<double>& faces) {
   for (std::size_t j = 0; j + 1 < faces.size(); ++j)
@@ -39,16 +43,16 @@ void require_usable_cells(const Entry& entry, const std::vector<double>& faces) 
                                height, kThinnestCell));
 }
 
-std::vector<double> listed_faces(const Entry& list, Index ny) {
+std::vector<double> listed_faces(const Entry& list, Index ny, double top) {
   constexpr double kRounding = 1e-12;
   std::vector<double> faces = list.numbers(kMostCellsAcross + 1, kFinite);
   if (std::ssize(faces) != ny + 1)
     list.reject(fmt::format("has {} values, but {} cells in y need {}", faces.size(), ny, ny + 1));
-  if (std::abs(faces.front() + 1) > kRounding || std::abs(faces.back() - 1) > kRounding)
-    list.reject(
-        fmt::format("must run from -1 to 1, but runs from {} to {}", faces.front(), faces.back()));
+  if (std::abs(faces.front() + 1) > kRounding || std::abs(faces.back() - top) > kRounding)
+    list.reject(fmt::format("must run from -1 to {}, but runs from {} to {}", top, faces.front(),
+                            faces.back()));
   faces.front() = -1;
-  faces.back() = 1;
+  faces.back() = top;
   for (Index j = 0; j < ny; ++j)
     if (faces[j + 1] <= faces[j])
       list.reject(fmt::format("must rise, but {} is followed by {}", faces[j], faces[j + 1]));
@@ -61,7 +65,11 @@ constexpr std::string_view kCellsExample = "[256, 128, 128]";
 
 void read_size(const Entry& entry, Case& c) {
   const auto size = entry.tuple(3, kSizeExample);
-  size[1].number({2, 2, "2 in y, since lengths are in half-heights"});
+  if (c.walls.open)
+    size[1].number({1, 1, "1 in y, since walls.top = \"free-slip\" makes it half a channel"});
+  else
+    size[1].number(
+        {2, 2, "2 in y, since lengths are in half-heights (or 1, with walls.top = \"free-slip\")"});
   c.grid.lx = size[0].number(kPositive);
   c.grid.lz = size[2].number(kPositive);
 }
@@ -70,92 +78,45 @@ void read_cells(const Entry& entry, Case& c) {
   const auto cells = entry.tuple(3, kCellsExample);
   c.grid.nx = cells[0].whole(kFewestCells, kMostCellsAlong);
   c.grid.nz = cells[2].whole(kFewestCells, kMostCellsAlong);
-  c.grid.y_faces = tanh_faces(cells[1].whole(kFewestCells, kMostCellsAcross), 0);
+  c.grid.y_faces = stretched_faces(c, cells[1].whole(kFewestCells, kMostCellsAcross), 0);
 }
 
 void read_stretch(const Entry& entry, Case& c) {
   const Index ny = c.grid.ny();
   if (entry.is("natural")) {
-    c.grid.y_faces = natural_faces(ny);
+    c.grid.y_faces = faces_for(c, ny, natural_faces);
     return;
   }
-  c.grid.y_faces = tanh_faces(ny, entry.number({0, 10, "\"natural\" or a number from 0 to 10"}));
+  c.grid.y_faces =
+      stretched_faces(c, ny, entry.number({0, 10, "\"natural\" or a number from 0 to 10"}));
   require_usable_cells(entry, c.grid.y_faces);
 }
 
-void read_faces(const Entry& entry, Case& c) { c.grid.y_faces = listed_faces(entry, c.grid.ny()); }
+void read_faces(const Entry& entry, Case& c) {
+  c.grid.y_faces = listed_faces(entry, c.grid.ny(), c.grid.y_faces.back());
+}
 
 Table grid_table() {
-  return {.name = "grid",
-          .required = true,
-          .needs = {{{"size"}, kSizeExample}, {{"cells"}, kCellsExample}},
-          .rivals = {{"stretch", "y_faces"}},
-          .keys = {
+  return {
+      .name = "grid",
+      .required = true,
+      .needs = {{{"size"}, kSizeExample}, {{"cells"}, kCellsExample}},
+      .rivals = {{"stretch", "y_faces"}},
+      .keys =
+          {
               {"size", {SETTING(grid.lx), SETTING(grid.lz)}, read_size},
               {"cells", {SETTING(grid.nx), SETTING(grid.nz), SETTING(grid.y_faces)}, read_cells},
               {"stretch", {SETTING(grid.y_faces)}, read_stretch},
               {"y_faces", {SETTING(grid.y_faces)}, read_faces},
-          }};
-}
-
-void read_re_bulk(const Entry& entry, Case& c) {
-  c.flow.viscosity = 1 / entry.number(kPositive);
-  c.flow.bulk_velocity = 1;
-}
-
-void read_re_tau(const Entry& entry, Case& c) {
-  c.flow.viscosity = 1 / entry.number(kPositive);
-  c.flow.pressure_gradient = 1;
-}
-
-void read_frame(const Entry& entry, Case& c) {
-  if (!entry.is("auto"))
-    c.flow.frame_velocity = entry.number({kFinite.low, kFinite.high, "\"auto\" or a number"});
-}
-
-void complete_flow(const Section& section, Case& c) {
-  FlowSettings& flow = c.flow;
-  if (flow.bulk_velocity) {
-    flow.expected_bulk_velocity = *flow.bulk_velocity;
-    flow.expected_friction_velocity =
-        friction_velocity_for(std::abs(*flow.bulk_velocity), flow.viscosity);
-  } else {
-    flow.expected_friction_velocity = std::sqrt(std::abs(*flow.pressure_gradient));
-    flow.expected_bulk_velocity =
-        std::copysign(bulk_velocity_for(flow.expected_friction_velocity, flow.viscosity),
-                      *flow.pressure_gradient);
-  }
-
-  if (const auto frame = section.find("frame_velocity"); !frame || frame->is("auto"))
-    flow.frame_velocity = kFrameShareOfBulk * flow.expected_bulk_velocity;
-}
-
-Table flow_table() {
-  return {
-      .name = "flow",
-      .required = true,
-      .needs = {{{"viscosity", "re_bulk", "re_tau"}, "3.5714e-4"},
-                {{"bulk_velocity", "pressure_gradient", "re_bulk", "re_tau"}, "1.0"}},
-      .rivals = {{"re_bulk", "re_tau", "bulk_velocity", "pressure_gradient"},
-                 {"re_bulk", "re_tau", "viscosity"}},
-      .keys =
-          {
-              {"viscosity", PLAIN(flow.viscosity, number(kNotNegative))},
-              {"bulk_velocity", PLAIN(flow.bulk_velocity, number(kFinite))},
-              {"pressure_gradient", PLAIN(flow.pressure_gradient, number(kFinite))},
-              {"re_bulk", {SETTING(flow.viscosity), SETTING(flow.bulk_velocity)}, read_re_bulk},
-              {"re_tau", {SETTING(flow.viscosity), SETTING(flow.pressure_gradient)}, read_re_tau},
-              {"frame_velocity", {SETTING(flow.frame_velocity)}, read_frame},
           },
-      .derived = {SETTING(flow.expected_bulk_velocity), SETTING(flow.expected_friction_velocity)},
-      .complete = complete_flow};
+      .complete = fit_waves_to_box};
 }
 
 void read_kind(const Entry& entry, Case& c) {
   c.initial.kind =
       StartKind(entry.choice({"turbulent", "synthetic", "laminar", "rest", "file", "job"}));
   if (c.initial.kind == StartKind::synthetic &&
-      (c.flow.viscosity == 0 || c.flow.expected_bulk_velocity == 0))
+      (c.flow.viscosity == 0 || c.flow.expected_friction_velocity == 0))
     entry.reject("\"synthetic\" needs a viscosity and a driven flow; use \"turbulent\"");
 }
 
@@ -174,13 +135,16 @@ void complete_initial(const Section& section, Case& c) {
     section.require({{"job"}, "12, or whichever id submit printed"});
 }
 
+bool has_random_start(const Case& c) {
+  const bool smooth = c.initial.kind == StartKind::laminar || c.initial.kind == StartKind::rest;
+  return c.initial.is_stored() || (!smooth && stirring_speed(c) != 0) ||
+         std::ranges::any_of(c.scalars, [](const ScalarSettings& s) { return s.noise != 0; });
+}
+
 Table initial_table() {
-  const Effect random{[](const Case& c) {
-                        return c.initial.kind != StartKind::laminar &&
-                               c.initial.kind != StartKind::rest &&
-                               (c.initial.is_stored() || c.flow.expected_bulk_velocity != 0);
-                      },
-                      "on a file, a job, or a driven flow's \"turbulent\" or \"synthetic\" start"};
+  const Effect random{has_random_start,
+                      "on a file, a job, a scalar's noise, or a driven flow's \"turbulent\" or "
+                      "\"synthetic\" start"};
   const Effect stored{[](const Case& c) { return c.initial.is_stored(); },
                       "with kind = \"file\" or \"job\""};
   const Effect file{[](const Case& c) { return c.initial.kind == StartKind::file; },
@@ -227,7 +191,7 @@ Table statistics_table() {
               {"start_time", PLAIN(statistics.start_time, number(kNotNegative))},
               {"every_steps", PLAIN(statistics.every_steps, whole(1, kMostSteps))},
               {"window", PLAIN(statistics.window, number(kPositive))},
-              {"spectra_y", PLAIN(statistics.spectra_y, numbers(64, kHeight))},
+              {"spectra_y", PLAIN(statistics.spectra_y, numbers(64, heights_of(c.grid)))},
           }};
 }
 
@@ -241,7 +205,7 @@ Table checkpoint_table() {
 }
 
 double coordinate(const Entry& entry, std::size_t axis, const Grid& grid) {
-  if (axis == 1) return entry.number(kHeight);
+  if (axis == 1) return entry.number(heights_of(grid));
   const double length = axis == 0 ? grid.lx : grid.lz;
   return entry.number({0, length, fmt::format("from 0 to {} in {}", length, "xyz"[axis])});
 }
@@ -384,8 +348,10 @@ Table solver_table() {
 
 const std::vector<Table>& case_tables() {
   static const std::vector<Table> tables{
-      {.keys = {{"name", PLAIN(name, text(200))}}},
+      {.keys = {{"name", PLAIN(name, text(200))}, scalars_key()}},
+      walls_table(),
       grid_table(),
+      canopy_table(),
       flow_table(),
       initial_table(),
       time_table(),

@@ -42,6 +42,8 @@ void for_each_setting(const Visit& visit) {
 MILLRACE_JSON_ENUM(StartKind, {StartKind::turbulent, "turbulent"},
                    {StartKind::synthetic, "synthetic"}, {StartKind::laminar, "laminar"},
                    {StartKind::rest, "rest"}, {StartKind::file, "file"}, {StartKind::job, "job"})
+MILLRACE_JSON(Oscillation, amplitude, period, wavenumber)
+MILLRACE_JSON(ScalarSettings, name, prandtl, values, fluxes, source, buoyancy, noise)
 MILLRACE_JSON(PlaneSettings, normal, position, every_steps, every_time, start_time, variables,
               single_precision)
 

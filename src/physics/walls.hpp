@@ -1,5 +1,5 @@
-// What each wall does to the velocity. Ghost cells, the implicit band and the diagnostics all
-// follow from this.
+// What each wall does to the velocity and the scalars. Ghost cells, the implicit band and the
+// diagnostics all follow from this.
 #pragma once
 
 #include "case/case.hpp"
@@ -16,18 +16,48 @@ struct Ghost {
 
   // For a quantity that has this value on the wall.
   static Ghost with_value(double value) { return {-1, 2 * value}; }
+  // For one that is greater by `rise` in the ghost than inside.
+  static Ghost with_rise(double rise) { return {1, rise}; }
 };
 
 struct Wall {
   Index inside = 0;  // the j of the cells that touch it
   Index beyond = 0;  // that of their ghosts
   // In the computing frame. v is zero on both walls, and the upper one is its ghost plane.
+  // A WallWave comes on top of these, where the wall does not slip.
   std::array<Ghost, kComponents> ghosts{};
+  std::array<Ghost, kMostScalars> scalars{};
+
+  bool slips() const { return ghosts[kU].mirror > 0; }
 };
 
 // The lower, then the upper.
 using Walls = std::array<Wall, 2>;
 
 Walls walls_of(const Case& settings);
+
+// The flux into the fluid through a wall, of a quantity that has this value in the cell beside it.
+inline double flux_through(const Wall& wall, const Grid& grid, Ghost ghost, double diffusivity,
+                           double inside) {
+  return diffusivity * (ghost.of(inside) - inside) / grid.dy(wall.inside);
+}
+
+// The part of w on the no-slip walls that oscillates. It is zero if the case has none.
+class WallWave {
+ public:
+  // For the columns of cells in `x`, which may reach beyond the grid's ends.
+  WallWave(const Case& settings, Range x);
+
+  bool exists() const { return oscillation_.amplitude != 0; }
+  void set_time(double time);
+  // Under cell i of the computing frame, at that time.
+  double at(Index i) const { return values_[i - x_.begin]; }
+
+ private:
+  Oscillation oscillation_;
+  double frequency_;
+  Range x_;
+  std::vector<double> sines_, cosines_, values_;
+};
 
 }  // namespace millrace::inline physics

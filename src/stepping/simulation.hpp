@@ -31,6 +31,7 @@ struct Flow {
   // p may lag: the pressure at `time` is p + p_weight (p - p_before).
   ConstView p_before;
   double p_weight = 0;
+  std::array<ConstView, kMostScalars> scalars{};  // in the case's order, with the walls' ghosts
 };
 
 // Everything that feeds a later step.

@@ -1,0 +1,208 @@
+// The keys that say which flow is simulated: its walls, its forces and its scalars.
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <regex>
+
+#include "base/error.hpp"
+#include "case/key_rows.hpp"
+#include "case/scales.hpp"
+
+namespace millrace::inline cases {
+namespace {
+
+// A box's length is typed to a few digits, so a wave may miss it by this part of a wavelength.
+constexpr double kWaveMisfit = 0.02;
+
+InPlane in_plane(const Entry& entry) {
+  const auto parts = entry.tuple(2, "[1.0, 0.0], for u and w");
+  return {parts[0].number(kFinite), parts[1].number(kFinite)};
+}
+
+double number_or(const Section& section, std::string_view key, const Interval& interval,
+                 double otherwise) {
+  const auto entry = section.find(key);
+  return entry ? entry->number(interval) : otherwise;
+}
+
+void read_oscillation(const Entry& entry, Case& c) {
+  const Section section(entry, case_schema());
+  c.walls.oscillation = {section.require({{"amplitude"}, "0.5"}).number(kFinite),
+                         section.require({{"period"}, "8.0"}).number(kPositive),
+                         number_or(section, "wavenumber", kFinite, 0)};
+}
+
+// It names a dataset beside the velocity's, and columns of the diagnostics.
+std::string scalar_name(const Entry& entry, const Case& c) {
+  std::string name = entry.text(32);
+  if (!std::regex_match(name, std::regex("[A-Za-z][A-Za-z0-9_]*")))
+    entry.reject("must begin with a letter, and hold only letters, digits and _");
+  if (std::regex_match(name, std::regex("[uvwp]|[xyz](_.*)?")))
+    entry.reject(fmt::format("cannot be \"{}\", which field files use; choose another", name));
+  if (std::ranges::count(c.scalars, name, &ScalarSettings::name) > 0)
+    entry.reject(fmt::format("\"{}\" is given to two scalars; rename one", name));
+  return name;
+}
+
+void read_scalars(const Entry& entry, Case& c) {
+  for (const Entry& table : entry.list(kMostScalars)) {
+    const Section section(table, case_schema());
+    ScalarSettings scalar{scalar_name(section.require({{"name"}, "\"heat\""}), c),
+                          number_or(section, "prandtl", kPositive, 1)};
+    for (const std::size_t wall : {0, 1}) {
+      const std::string_view value = wall == 0 ? "bottom_value" : "top_value";
+      const std::string_view flux = wall == 0 ? "bottom_flux" : "top_flux";
+      section.exclusive({value, flux});
+      if (const auto given = section.find(value)) scalar.values[wall] = given->number(kFinite);
+      scalar.fluxes[wall] = number_or(section, flux, kFinite, 0);
+    }
+    scalar.source = number_or(section, "source", kFinite, 0);
+    scalar.buoyancy = number_or(section, "buoyancy", kFinite, 0);
+    scalar.noise = number_or(section, "noise", kNotNegative, 0);
+    c.scalars.push_back(scalar);
+  }
+}
+
+void read_canopy_height(const Entry& entry, Case& c) {
+  const std::string range = fmt::format("above 0 and at most {}", height_of(c.grid));
+  c.canopy.height = entry.number({kPositive.low, height_of(c.grid), range});
+}
+
+void complete_canopy(const Section& section, Case& /*settings*/) {
+  if (!section.find("height") && !section.find("drag")) return;
+  section.require({{"height"}, "0.1"});
+  section.require({{"drag"}, "2.0"});
+}
+
+void read_re_bulk(const Entry& entry, Case& c) {
+  c.flow.viscosity = 1 / entry.number(kPositive);
+  c.flow.bulk_velocity = 1;
+}
+
+void read_re_tau(const Entry& entry, Case& c) {
+  c.flow.viscosity = 1 / entry.number(kPositive);
+  c.flow.pressure_gradient = 1;
+}
+
+void read_frame(const Entry& entry, Case& c) {
+  if (!entry.is("auto"))
+    c.flow.frame_velocity = entry.number({kFinite.low, kFinite.high, "\"auto\" or a number"});
+}
+
+void read_rotation(const Entry& entry, Case& c) {
+  const auto parts = entry.tuple(3, "[0.0, 0.05, 0.0]");
+  for (std::size_t axis = 0; axis < parts.size(); ++axis)
+    c.flow.rotation[axis] = parts[axis].number(kFinite);
+}
+
+void read_wind(const Entry& entry, Case& c) {
+  c.flow.geostrophic_wind = in_plane(entry);
+  c.flow.pressure_gradient = 2 * c.flow.rotation[1] * (*c.flow.geostrophic_wind)[1];
+}
+
+void require_viscosity_where_walls_act(const Section& section, const Case& c) {
+  if (c.flow.viscosity > 0) return;
+  const auto refuse = [&](std::string_view keys) {
+    section.find("viscosity")
+        ->reject(fmt::format("is 0, so {} would have no effect; change one of them", keys));
+  };
+  if (has_moving_walls(c)) refuse("walls.bottom_velocity, top_velocity or oscillation");
+  for (const ScalarSettings& scalar : c.scalars)
+    if (scalar.values[0] || scalar.values[1] || scalar.fluxes != decltype(scalar.fluxes){})
+      refuse(
+          fmt::format("bottom_value, top_value, bottom_flux or top_flux of \"{}\"", scalar.name));
+}
+
+void complete_flow(const Section& section, Case& c) {
+  FlowSettings& flow = c.flow;
+  if (!flow.bulk_velocity && !flow.pressure_gradient) {
+    if (!has_moving_walls(c) && c.scalars.empty())
+      section.require(
+          {{"bulk_velocity", "pressure_gradient", "re_bulk", "re_tau", "geostrophic_wind"}, "1.0"});
+    flow.pressure_gradient = 0;
+  }
+  require_viscosity_where_walls_act(section, c);
+  expect_velocities(c);
+  if (const auto frame = section.find("frame_velocity"); !frame || frame->is("auto"))
+    flow.frame_velocity = automatic_frame(c);
+}
+
+}  // namespace
+
+void fit_waves_to_box(const Section& grid, Case& c) {
+  if (!c.walls.oscillation) return;
+  double& wavenumber = c.walls.oscillation->wavenumber;
+  const double one_wave = 2 * std::numbers::pi / c.grid.lx;
+  const double waves = wavenumber / one_wave;
+  const double whole = std::round(waves);
+  if (std::abs(waves - whole) > kWaveMisfit || (whole == 0 && waves != 0))
+    grid.find("size")->reject(
+        fmt::format("holds {:.4g} waves of walls.oscillation.wavenumber, and must hold a whole "
+                    "number; change the size, or use a multiple of {:.6g}",
+                    waves, one_wave));
+  if (2 * std::abs(whole) >= static_cast<double>(c.grid.nx))
+    grid.find("cells")->reject(
+        "has two cells or fewer in each wave of walls.oscillation.wavenumber; use more in x");
+  wavenumber = whole * one_wave;
+}
+
+Key scalars_key() {
+  return {.name = "scalars",
+          .settings = {SETTING(scalars)},
+          .read = read_scalars,
+          .members = {"name", "prandtl", "bottom_value", "bottom_flux", "top_value", "top_flux",
+                      "source", "buoyancy", "noise"}};
+}
+
+Table walls_table() {
+  const Effect closed{[](const Case& c) { return !c.walls.open; }, "with walls.top = \"no-slip\""};
+  return {.name = "walls",
+          .keys = {
+              {"top", PLAIN(walls.open, choice({"no-slip", "free-slip"}) == 1)},
+              {"bottom_velocity",
+               {SETTING(walls.bottom_velocity)},
+               [](const Entry& entry, Case& c) { c.walls.bottom_velocity = in_plane(entry); }},
+              {"top_velocity",
+               {SETTING(walls.top_velocity)},
+               [](const Entry& entry, Case& c) { c.walls.top_velocity = in_plane(entry); },
+               kFixed,
+               closed},
+              {.name = "oscillation",
+               .settings = {SETTING(walls.oscillation)},
+               .read = read_oscillation,
+               .members = {"amplitude", "period", "wavenumber"}},
+          }};
+}
+
+Table canopy_table() {
+  return {.name = "canopy",
+          .keys = {{"height", {SETTING(canopy.height)}, read_canopy_height},
+                   {"drag", PLAIN(canopy.drag, number(kNotNegative))}},
+          .complete = complete_canopy};
+}
+
+Table flow_table() {
+  const Effect turning{[](const Case& c) { return c.flow.rotation[1] != 0; },
+                       "with a flow.rotation that has a part about y"};
+  return {
+      .name = "flow",
+      .required = true,
+      .needs = {{{"viscosity", "re_bulk", "re_tau"}, "3.5714e-4"}},
+      .rivals = {{"re_bulk", "re_tau", "bulk_velocity", "pressure_gradient", "geostrophic_wind"},
+                 {"re_bulk", "re_tau", "viscosity"}},
+      .keys =
+          {
+              {"viscosity", PLAIN(flow.viscosity, number(kNotNegative))},
+              {"bulk_velocity", PLAIN(flow.bulk_velocity, number(kFinite))},
+              {"pressure_gradient", PLAIN(flow.pressure_gradient, number(kFinite))},
+              {"re_bulk", {SETTING(flow.viscosity), SETTING(flow.bulk_velocity)}, read_re_bulk},
+              {"re_tau", {SETTING(flow.viscosity), SETTING(flow.pressure_gradient)}, read_re_tau},
+              {"rotation", {SETTING(flow.rotation)}, read_rotation},
+              {"geostrophic_wind", {SETTING(flow.geostrophic_wind)}, read_wind, kFixed, turning},
+              {"frame_velocity", {SETTING(flow.frame_velocity)}, read_frame},
+          },
+      .derived = {SETTING(flow.expected_bulk_velocity), SETTING(flow.expected_friction_velocity)},
+      .complete = complete_flow};
+}
+
+}  // namespace millrace::inline cases

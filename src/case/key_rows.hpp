@@ -1,0 +1,29 @@
+// What the files that hold the table of keys share.
+#pragma once
+
+#include "case/key.hpp"
+
+#define SETTING MILLRACE_SETTING
+// The settings and the reader of a key that sets one member to `entry.reading`.
+#define PLAIN(member, reading) \
+  {SETTING(member)}, [](const Entry& entry, Case& c) { c.member = entry.reading; }
+
+namespace millrace::inline cases {
+
+inline constexpr bool kFixed = false;
+inline constexpr bool kMayChange = true;
+
+inline constexpr Interval kPositive{1e-30, 1e30, "a positive number"};
+inline constexpr Interval kNotNegative{0, 1e30, "a number that is 0 or more"};
+inline constexpr Interval kFinite{-1e30, 1e30, "a finite number"};
+
+// The rows in flow_keys.cpp.
+Key scalars_key();
+Table walls_table();
+Table canopy_table();
+Table flow_table();
+
+// Once the grid is read: makes the walls' travelling wave periodic in it, or refuses the wave.
+void fit_waves_to_box(const Section& grid, Case& c);
+
+}  // namespace millrace::inline cases

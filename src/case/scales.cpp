@@ -1,0 +1,160 @@
+#include "case/scales.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "base/portable_math.hpp"
+#include "case/friction.hpp"
+
+namespace millrace::inline cases {
+namespace {
+
+constexpr double kFrameShareOfBulk = 0.72;
+// Turbulent Couette flow has the friction of a channel whose bulk is this part of its walls' speed.
+constexpr double kBulkLikeSliding = 0.88;
+constexpr double kLeastTurbulentSliding = 330;  // as a Reynolds number
+// Plumes reach about this part of the free-fall speed.
+constexpr double kShareOfFreeFall = 0.3;
+
+double norm(InPlane a) { return std::sqrt(a[0] * a[0] + a[1] * a[1]); }
+
+// What drives the flow, as seen from the walls: the wind, or else the bulk velocity.
+InPlane through_flow(const Case& settings) {
+  const InPlane walls = mean_wall_velocity(settings);
+  const FlowSettings& flow = settings.flow;
+  const InPlane outer =
+      flow.geostrophic_wind.value_or(InPlane{flow.expected_bulk_velocity, walls[1]});
+  return {outer[0] - walls[0], outer[1] - walls[1]};
+}
+
+// The part of a smooth channel's bulk velocity that is left, at the same friction. The canopy takes
+// all the stress at some speed, and a logarithmic layer stands on that.
+double share_over_canopy(const Case& settings, double bulk_over_friction) {
+  const CanopySettings& canopy = settings.canopy;
+  if (canopy.drag == 0 || !(bulk_over_friction > 0)) return 1;
+  const double rough =
+      1 / std::sqrt(canopy.drag * canopy.height) + 2.5 * portable::log(1 + 0.5 / canopy.height);
+  const double share = std::min(rough / bulk_over_friction, 1.0);
+  return settings.walls.open ? share : (1 + share) / 2;
+}
+
+}  // namespace
+
+bool has_moving_walls(const Case& settings) {
+  const WallSettings& walls = settings.walls;
+  return walls.bottom_velocity != InPlane{} || walls.top_velocity != InPlane{} || walls.oscillation;
+}
+
+bool is_buoyant(const Case& settings) {
+  return std::ranges::any_of(settings.scalars, [](const auto& s) { return s.buoyancy != 0; });
+}
+
+bool has_skewed_stress(const Case& settings) {
+  return sliding_velocity(settings) != InPlane{} || settings.flow.rotation[1] != 0;
+}
+
+double rotation_rate(const Case& settings) {
+  const auto [x, y, z] = settings.flow.rotation;
+  return 2 * std::sqrt(x * x + y * y + z * z);
+}
+
+double wave_frequency_in_frame(const Case& settings) {
+  const auto& wave = settings.walls.oscillation;
+  return wave
+             ? 2 * std::numbers::pi / wave->period - wave->wavenumber * settings.flow.frame_velocity
+             : 0;
+}
+
+InPlane sliding_velocity(const Case& settings) {
+  const WallSettings& walls = settings.walls;
+  if (walls.open) return {};
+  return {(walls.top_velocity[0] - walls.bottom_velocity[0]) / 2,
+          (walls.top_velocity[1] - walls.bottom_velocity[1]) / 2};
+}
+
+InPlane mean_wall_velocity(const Case& settings) {
+  const InPlane bottom = settings.walls.bottom_velocity;
+  const InPlane sliding = sliding_velocity(settings);
+  return {bottom[0] + sliding[0], bottom[1] + sliding[1]};
+}
+
+double scalar_spread(const Case& settings, const ScalarSettings& scalar) {
+  const auto [bottom, top] = scalar.values;
+  const double flux =
+      std::max({std::abs(scalar.fluxes[0]), std::abs(scalar.fluxes[1]), std::abs(scalar.source)});
+  // What carries a flux across: conduction, sheared turbulence, or the plumes that it drives
+  // itself.
+  const double plumes =
+      flux * scalar.buoyancy != 0 ? portable::pow(flux * std::abs(scalar.buoyancy), 1.0 / 3) : 0;
+  const double transfer = std::max({scalar.diffusivity(settings.flow),
+                                    settings.flow.expected_friction_velocity / 15, plumes / 15});
+  return std::max({bottom && top ? std::abs(*bottom - *top) : 0, transfer > 0 ? flux / transfer : 0,
+                   scalar.noise});
+}
+
+double convective_speed(const Case& settings) {
+  double fall = 0;
+  for (const ScalarSettings& scalar : settings.scalars) {
+    const auto [bottom, top] = scalar.values;
+    const double b = scalar.buoyancy;
+    const bool unstable = (bottom && top && b * (*bottom - *top) > 0) || b * scalar.fluxes[0] > 0 ||
+                          b * scalar.fluxes[1] < 0 || (top && b * scalar.source > 0) ||
+                          (bottom && b * scalar.source < 0);
+    if (unstable) fall += std::abs(b) * scalar_spread(settings, scalar);
+  }
+  return kShareOfFreeFall * std::sqrt(fall * height_of(settings.grid));
+}
+
+double stirring_speed(const Case& settings) {
+  const InPlane through = through_flow(settings);
+  return std::copysign(std::max({std::abs(through[0]), std::abs(through[1]),
+                                 norm(sliding_velocity(settings)), convective_speed(settings)}),
+                       through[0]);
+}
+
+double usual_speed(const Case& settings) {
+  const WallSettings& walls = settings.walls;
+  return std::max({std::abs(stirring_speed(settings)),
+                   std::abs(settings.flow.expected_bulk_velocity), norm(walls.bottom_velocity),
+                   norm(walls.top_velocity),
+                   std::abs(walls.oscillation.value_or(Oscillation{}).amplitude)});
+}
+
+void expect_velocities(Case& settings) {
+  FlowSettings& flow = settings.flow;
+  const double nu = flow.viscosity;
+  const double coriolis = 2 * std::abs(flow.rotation[1]);
+  double& friction = flow.expected_friction_velocity;
+  if (flow.bulk_velocity || flow.geostrophic_wind) {
+    flow.expected_bulk_velocity =
+        flow.bulk_velocity ? *flow.bulk_velocity : (*flow.geostrophic_wind)[0];
+    const InPlane through = through_flow(settings);
+    const double speed = through[1] == 0 ? std::abs(through[0]) : norm(through);
+    friction = friction_velocity_for(speed, nu);
+    friction /= share_over_canopy(settings, speed / friction);
+    // A laminar Ekman layer's.
+    friction = std::max(friction, std::sqrt(speed * std::sqrt(nu * coriolis)));
+  } else {
+    const double gradient = *flow.pressure_gradient;
+    friction = std::sqrt(std::abs(gradient));
+    double speed = bulk_velocity_for(friction, nu);
+    speed *= share_over_canopy(settings, speed / friction);
+    // Rotation about y turns the flow across the gradient.
+    const double turn = gradient != 0 ? speed * coriolis / gradient : 0;
+    flow.expected_bulk_velocity =
+        mean_wall_velocity(settings)[0] + std::copysign(speed / (1 + turn * turn), gradient);
+  }
+  if (const double sliding = norm(sliding_velocity(settings)); sliding > 0) {
+    friction = std::max(friction, sliding < kLeastTurbulentSliding * nu
+                                      ? std::sqrt(nu * sliding)
+                                      : friction_velocity_for(kBulkLikeSliding * sliding, nu));
+  }
+}
+
+double automatic_frame(const Case& settings) {
+  const double walls = mean_wall_velocity(settings)[0];
+  return walls + kFrameShareOfBulk * (settings.flow.expected_bulk_velocity - walls);
+}
+
+}  // namespace millrace::inline cases

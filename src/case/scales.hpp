@@ -1,0 +1,41 @@
+// What can be told about a flow from its case alone: what acts on it, and how fast it will be.
+#pragma once
+
+#include "case/case.hpp"
+
+namespace millrace::inline cases {
+
+// 2, or 1 for an open channel.
+inline double height_of(const Grid& grid) { return grid.y_faces.back() - grid.y_faces.front(); }
+
+bool has_moving_walls(const Case& settings);
+bool is_buoyant(const Case& settings);
+// Whether the mean stresses on the no-slip walls may point in other directions than along x, or
+// against each other. Their magnitude then sets the wall units.
+bool has_skewed_stress(const Case& settings);
+
+// Twice the magnitude of the rotation: the highest frequency of its waves.
+double rotation_rate(const Case& settings);
+// Of the walls' oscillation, as the cells of the computing frame see it.
+double wave_frequency_in_frame(const Case& settings);
+
+// The mean steady velocity of the no-slip walls, and half of the upper one's less the lower one's.
+InPlane mean_wall_velocity(const Case& settings);
+InPlane sliding_velocity(const Case& settings);
+
+// A guess at how far a scalar's values will spread, from its walls, its source and its noise.
+double scalar_spread(const Case& settings, const ScalarSettings& scalar);
+// The speed of the convection that the scalars may drive; 0 if they are all passive or stable.
+double convective_speed(const Case& settings);
+
+// The speed, relative to the walls, that can make turbulence. In a plain channel it is the expected
+// bulk velocity, sign included.
+double stirring_speed(const Case& settings);
+// The size of the velocities in the walls' frame. It is 0 only if nothing moves the fluid.
+double usual_speed(const Case& settings);
+
+// Sets flow.expected_bulk_velocity and flow.expected_friction_velocity.
+void expect_velocities(Case& settings);
+double automatic_frame(const Case& settings);
+
+}  // namespace millrace::inline cases
