@@ -28,7 +28,7 @@ class WallNormalOperator {
   std::vector<double> dy_, mass_, link_;
 };
 
-// Minus the eigenvalue of a second difference, for a wave that turns by
+// Minus the eigenvalue of a second difference, for a Fourier mode that turns by
 // 2 pi numerator / denominator from one cell to the next.
 double shift_of_wavenumber(Index numerator, Index denominator, double spacing);
 

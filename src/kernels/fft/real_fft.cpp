@@ -1,7 +1,5 @@
 #include "kernels/fft/real_fft.hpp"
 
-#include <hwy/cache_control.h>
-
 #include <algorithm>
 
 #undef HWY_TARGET_INCLUDE
@@ -30,11 +28,10 @@ struct Tile {
                        [&](Index n) { return value(i + n); });
   }
 
-  template <bool kStreamed>
   void give_values(const RealFft::Lines lines) const {
     for (Index i = 0; i < size; i += kLaneCount)
-      transpose_square<kStreamed>([&](Index n) { return value(i + n); },
-                                  [&](Index line) { return lines[line] + i; });
+      transpose_square([&](Index n) { return value(i + n); },
+                       [&](Index line) { return lines[line] + i; });
   }
 
   HWY_INLINE void take_bundle(const BundleLines& spectra, Index bundle) const {
@@ -44,10 +41,9 @@ struct Tile {
           [&](Index n) { return frequency(bundle * kLaneCount + n) + part; });
   }
 
-  template <bool kStreamed>
   HWY_INLINE void give_bundle(const BundleLines& spectra, Index bundle) const {
     for (Index part = 0; part < kBundle; part += kLaneCount)
-      transpose_square<kStreamed>(
+      transpose_square(
           [&](Index n) { return frequency(bundle * kLaneCount + n) + part; },
           [&](Index line) { return spectra.first[line] + bundle * spectra.stride + part; });
   }
@@ -84,7 +80,6 @@ struct Tile {
 };
 
 // Bundles leave from both ends of the spectrum, each as soon as it is untangled.
-template <bool kStreamed>
 void give_spectra(const RealFft::Tables& tables, const Tile tile, const BundleLines spectra) {
   Index low = 0, high = spectrum_bundles(tile.size);
   if (tile.even()) {
@@ -92,12 +87,12 @@ void give_spectra(const RealFft::Tables& tables, const Tile tile, const BundleLi
     std::copy_n(tile.frequency(0), kBundle, tile.frequency(half));
     for (; low * kLaneCount <= half / 2; ++low) {
       tile.untangle<false>(low, tables.half_twiddles.data());
-      tile.give_bundle<kStreamed>(spectra, low);
+      tile.give_bundle(spectra, low);
       if (high > low + 1 && (high - 1) * kLaneCount > half - (low + 1) * kLaneCount)
-        tile.give_bundle<kStreamed>(spectra, --high);
+        tile.give_bundle(spectra, --high);
     }
   }
-  for (; low < high; ++low) tile.give_bundle<kStreamed>(spectra, low);
+  for (; low < high; ++low) tile.give_bundle(spectra, low);
 }
 
 // The imaginary parts of the lowest frequency and an even size's highest are zero, but for
@@ -132,24 +127,20 @@ void take_odd_spectra(const Fft& fft, const Tile tile, const BundleLines spectra
 namespace millrace::inline kernels::HWY_NAMESPACE {
 
 void real_forward(const RealFft::Tables& tables, const Fft& fft, const RealFft::Lines& lines,
-                  const BundleLines& spectra, std::pair<double*, double*> scratch, bool streamed,
-                  const Prefetch& prefetch) {
+                  const BundleLines& spectra, std::pair<double*, double*> scratch) {
   using namespace lanes;
   const Tile tile(tables, scratch.first);
   tile.take_values(lines);
   if (!tile.even())
     for (Index n = 0; n < tile.size; ++n)
       std::fill_n(tile.elements[n] + kLaneCount, kLaneCount, 0.0);
-  fft.forward(tile.elements, tile.elements, scratch.second, prefetch);
+  fft.forward(tile.elements, tile.elements, scratch.second);
   std::fill_n(tile.elements[fft.size() + 1], kBundle, 0.0);
-  if (!streamed) return give_spectra<false>(tables, tile, spectra);
-  give_spectra<true>(tables, tile, spectra);
-  hwy::FlushStream();
+  give_spectra(tables, tile, spectra);
 }
 
 void real_inverse(const RealFft::Tables& tables, const Fft& fft, const BundleLines& spectra,
-                  const RealFft::Lines& lines, std::pair<double*, double*> scratch, bool streamed,
-                  const Prefetch& prefetch) {
+                  const RealFft::Lines& lines, std::pair<double*, double*> scratch) {
   using namespace lanes;
   const Tile tile(tables, scratch.first);
   if (tile.even()) {
@@ -157,10 +148,8 @@ void real_inverse(const RealFft::Tables& tables, const Fft& fft, const BundleLin
   } else {
     take_odd_spectra(fft, tile, spectra);
   }
-  fft.inverse(tile.elements, tile.elements, scratch.second, prefetch);
-  if (!streamed) return tile.give_values<false>(lines);
-  tile.give_values<true>(lines);
-  hwy::FlushStream();
+  fft.inverse(tile.elements, tile.elements, scratch.second);
+  tile.give_values(lines);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -181,18 +170,14 @@ RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size), tables_{si
   for (const double part : tables_.twiddles) tables_.half_twiddles.push_back(part / 2);
 }
 
-void RealFft::forward(const Lines& lines, const BundleLines& spectra, double* scratch,
-                      Stores stores, const Prefetch& prefetch) const {
+void RealFft::forward(const Lines& lines, const BundleLines& spectra, double* scratch) const {
   const auto kernel = HWY_DYNAMIC_DISPATCH(real_forward);
-  kernel(tables_, fft_, lines, spectra, {scratch, scratch + tile_size()},
-         stores == Stores::streamed, prefetch);
+  kernel(tables_, fft_, lines, spectra, {scratch, scratch + tile_size()});
 }
 
-void RealFft::inverse(const BundleLines& spectra, const Lines& lines, double* scratch,
-                      Stores stores, const Prefetch& prefetch) const {
+void RealFft::inverse(const BundleLines& spectra, const Lines& lines, double* scratch) const {
   const auto kernel = HWY_DYNAMIC_DISPATCH(real_inverse);
-  kernel(tables_, fft_, spectra, lines, {scratch, scratch + tile_size()},
-         stores == Stores::streamed, prefetch);
+  kernel(tables_, fft_, spectra, lines, {scratch, scratch + tile_size()});
 }
 
 void RealFft::forward(std::span<const double> lines, std::span<std::complex<double>> spectra,

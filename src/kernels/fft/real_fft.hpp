@@ -18,20 +18,15 @@ class RealFft {
   // fewer than eight lines, repeat one.
   using Lines = std::array<double*, kLaneCount>;
 
-  // Where results go. Passing the caches by saves fetching memory that is about to be overwritten.
-  enum class Stores { cached, streamed };
-
   explicit RealFft(Index size);
 
   Index scratch_size() const { return tile_size() + fft_.scratch_size(); }
 
   // Gives each line f the spectrum F(k) = sum over n of f(n) exp(-2 pi i k n / size), for
   // k <= size / 2. Lanes beyond those become zero. A spectrum may overwrite its line.
-  void forward(const Lines& lines, const BundleLines& spectra, double* scratch,
-               Stores stores = Stores::cached, const Prefetch& prefetch = {}) const;
+  void forward(const Lines& lines, const BundleLines& spectra, double* scratch) const;
   // Undoes `forward`, but for a factor of the size.
-  void inverse(const BundleLines& spectra, const Lines& lines, double* scratch,
-               Stores stores = Stores::cached, const Prefetch& prefetch = {}) const;
+  void inverse(const BundleLines& spectra, const Lines& lines, double* scratch) const;
 
   // The same spectra for plain arrays. `lines` holds any number of lines end to end, and `spectra`
   // size / 2 + 1 values for each. `scratch` grows as needed; keep one for each thread.

@@ -39,14 +39,8 @@ HWY_INLINE void transpose([[maybe_unused]] Real* rows) {
 #endif
 }
 
-template <bool kStreamed>
-HWY_INLINE void write(Real value, double* to) {
-  if (kStreamed) return hn::Stream(value, kTag, to);
-  store(value, to);
-}
-
 // to(i)[j] = from(j)[i] for i and j below kLaneCount.
-template <bool kStreamed = false, class From, class To>
+template <class From, class To>
 HWY_INLINE void transpose_square(const From& from, const To& to) {
   for (Index i = 0; i < kLaneCount; i += kWidth)
     for (Index j = 0; j < kLaneCount; j += kWidth) {
@@ -55,7 +49,7 @@ HWY_INLINE void transpose_square(const From& from, const To& to) {
       for (Index n = 0; n < kWidth; ++n) rows[n] = load_real(from(j + n) + i);
       transpose(rows);
 #pragma GCC unroll 8
-      for (Index n = 0; n < kWidth; ++n) write<kStreamed>(rows[n], to(i + n) + j);
+      for (Index n = 0; n < kWidth; ++n) store(rows[n], to(i + n) + j);
     }
 }
 

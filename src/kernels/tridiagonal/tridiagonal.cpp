@@ -58,7 +58,7 @@ void solve_lanes(const Tridiagonal& y, const SweptLines& lines, double* gains) {
 }
 
 void condense_lanes(const Tridiagonal& y, const SweptLines& lines) {
-  // Keeps the link to the cell below the ladder from decaying into slow subnormal numbers.
+  // Keeps the link to the cell below the first from decaying into slow subnormal numbers.
   const Real least_link = all(y.link[0] * 1e-100);
   const Index width = lines.count * kLaneCount, cells = y.cells;
   const Bundles r = lines.cells;

@@ -2,6 +2,20 @@
 
 namespace millrace::inline pressure {
 
+namespace {
+
+Index width_of(const PlaneShape& shape) { return std::min(shape.x.groups(), shape.z.groups()); }
+
+// It decides the order of sums, so it may not depend on the number of threads.
+Index sections_of(const PlaneShape& shape) {
+  constexpr Index kEnoughTasks = 16;
+  if (shape.x.is_periodic() || shape.z.is_periodic()) return 1;
+  const Index length = std::max(shape.x.groups(), shape.z.groups());
+  return std::min(length / width_of(shape), ceil_div(kEnoughTasks, width_of(shape)));
+}
+
+}  // namespace
+
 BlockSolver::BlockSolver(const Box& box, const WallNormalOperator& y, const Axis& x, const Axis& z,
                          ThreadPool& threads)
     : y_(y.whole()),
@@ -13,6 +27,7 @@ BlockSolver::BlockSolver(const Box& box, const WallNormalOperator& y, const Axis
       field_{&storage_[shape_.line_stride()], box, shape_.plane_stride(), shape_.line_stride()},
       x_faces_(x.has_faces() ? shape_.z.groups() : 0, y_.cells),
       z_faces_(z.has_faces() ? shape_.x.groups() : 0, y_.cells),
+      partial_faces_((sections_of(shape_) - 1) * width_of(shape_), y_.cells),
       threads_(threads.size()),
       loops_(threads,
              std::max(tile_scratch_size(y_.cells),
@@ -48,25 +63,41 @@ Tile BlockSolver::tile(Index x_group, Index z_group) {
 // Each face's sum has one order, whatever the threads. High wavenumbers mostly come first, since
 // their terms are the smallest.
 void BlockSolver::find_traces() {
-  loops_.for_each(x_faces_.groups() + z_faces_.groups(), [&](Index task, double*) {
-    const Index z_task = task - x_faces_.groups();
-    std::fill_n(z_task < 0 ? x_faces_.quad(task) : z_faces_.quad(z_task), y_.cells * kQuad, 0.0);
-  });
+  for (Faces* faces : {&x_faces_, &z_faces_, &partial_faces_})
+    loops_.for_each(faces->groups(), [&](Index group, double*) {
+      std::fill_n(faces->quad(group), y_.cells * kQuad, 0.0);
+    });
+  if (x_.has_faces() && z_.has_faces()) return trace_by_diagonals();
   const Index in_x = shape_.x.groups(), in_z = shape_.z.groups();
-  if (!x_.has_faces() || !z_.has_faces()) {
-    loops_.for_each(x_.has_faces() ? in_z : in_x, [&](Index own, double* scratch) {
-      for (Index other = (x_.has_faces() ? in_x : in_z) - 1; other >= 0; --other)
-        trace_tile(y_, x_.has_faces() ? tile(other, own) : tile(own, other), scratch);
+  loops_.for_each(x_.has_faces() ? in_z : in_x, [&](Index own, double* scratch) {
+    for (Index other = (x_.has_faces() ? in_x : in_z) - 1; other >= 0; --other)
+      trace_tile(y_, x_.has_faces() ? tile(other, own) : tile(own, other), scratch);
+  });
+}
+
+// The tiles of a diagonal share no face. A long, narrow block's diagonals are too short to occupy
+// the threads, so it is cut across into sections, each with its own sums for the short faces.
+void BlockSolver::trace_by_diagonals() {
+  const bool long_in_x = shape_.x.groups() >= shape_.z.groups();
+  Faces& short_faces = long_in_x ? x_faces_ : z_faces_;
+  const Index width = short_faces.groups(), sections = sections_of(shape_);
+  const Range length{0, std::max(shape_.x.groups(), shape_.z.groups())};
+  for (Index diagonal = ceil_div(length.size(), sections) - 1; diagonal >= 0; --diagonal)
+    loops_.for_each(width * sections, [&](Index task, double* scratch) {
+      const Range section = length.part(task / width, sections);
+      if (diagonal >= section.size()) return;
+      const Index across = task % width,
+                  along = section.begin + (diagonal + across) % section.size();
+      Tile found = long_in_x ? tile(along, across) : tile(across, along);
+      if (task >= width)
+        (long_in_x ? found.x_face : found.z_face) = partial_faces_.quad(task - width);
+      trace_tile(y_, found, scratch);
     });
-    return;
-  }
-  // The tiles of a diagonal share no face.
-  const Index diagonals = std::max(in_x, in_z);
-  for (Index diagonal = diagonals - 1; diagonal >= 0; --diagonal)
-    loops_.for_each(std::min(in_x, in_z), [&](Index own, double* scratch) {
-      const Index other = (diagonal + own) % diagonals;
-      trace_tile(y_, in_x >= in_z ? tile(other, own) : tile(own, other), scratch);
-    });
+  loops_.for_each(width, [&](Index group, double*) {
+    double* const sums = short_faces.quad(group);
+    for (Index part = group; part < partial_faces_.groups(); part += width)
+      std::transform(sums, sums + y_.cells * kQuad, partial_faces_.quad(part), sums, std::plus{});
+  });
 }
 
 void BlockSolver::solve_with_sheets() {

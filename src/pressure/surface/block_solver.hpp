@@ -31,6 +31,7 @@ class BlockSolver {
  private:
   double* plane(Index j) const { return field_.first + j * field_.stride_y; }
   Tile tile(Index x_group, Index z_group);
+  void trace_by_diagonals();
   // Calls body(j, the next plane that the same thread will take or null, scratch) for each plane.
   template <class Body>
   void for_each_plane(const Body& body);
@@ -45,6 +46,7 @@ class BlockSolver {
   Buffer storage_;
   View field_;
   Faces x_faces_, z_faces_;
+  Faces partial_faces_;  // see trace_by_diagonals
   Index threads_;
   ScratchLoops loops_;
 };

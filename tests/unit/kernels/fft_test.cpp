@@ -55,8 +55,8 @@ TEST(RealFft, InverseUndoesForward) {
     std::copy(values.begin(), values.end(), storage.data());
     RealFft::Lines lines;
     for (Index line = 0; line < kLaneCount; ++line) lines[line] = &storage[line * room];
-    fft.forward(lines, {lines}, scratch.data(), RealFft::Stores::streamed);
-    fft.inverse({lines}, lines, scratch.data(), RealFft::Stores::streamed);
+    fft.forward(lines, {lines}, scratch.data());
+    fft.inverse({lines}, lines, scratch.data());
     for (Index line = 0; line < kLaneCount; ++line)
       for (Index n = 0; n < size; ++n)
         ASSERT_NEAR(lines[line][n] / static_cast<double>(size), values[line * room + n], 3e-15)

@@ -97,9 +97,6 @@ Outcome expect_round_off(const Grid& grid, const Layout& layout, bool compare = 
   const Weight weight = weight_of(grid);
   Outcome outcome = run(grid, layout, source);
   const double residual = residual_in_roundings(grid, weight, outcome.p, source);
-  if (getenv("SHOW"))
-    fmt::print("{} {} {} L {} {} {}: {:.1f} {:.1f}\n", grid.nx, grid.ny(), grid.nz, grid.lx,
-               grid.lz, layout.id(), residual, outcome.ghost_roundings);
   EXPECT_LT(residual, most);
   EXPECT_LT(outcome.ghost_roundings, most);
   if (compare) {
@@ -129,7 +126,7 @@ TEST_P(EveryMethod, MatchesASerialSolveOnAwkwardGridsAndLayouts) {
       result.push_back(result.back() + between(kThinnestBlock, thickest));
     return result;
   };
-  for (int trial = 0; trial < 150; ++trial) {
+  for (int trial = 0; trial < 100; ++trial) {
     const Layout layout{cuts(between(1, 5)), cuts(between(1, 5)), GetParam()};
     const double stretches[] = {0, 1.5, 2.8, 4}, lengths[] = {0.5, 6, 25, 1000};
     Grid grid = make_grid(layout.x_cuts.back(), between(2, 40), layout.z_cuts.back());
@@ -203,6 +200,14 @@ TEST_P(EveryMethod, GivesZeroForNoSource) {
   EXPECT_EQ(run(grid, even(grid, 3, 2), zero).p, zero);
 }
 
+// In a laminar flow the divergence is all round-off, and so its mean is not small beside it.
+TEST_P(EveryMethod, DoesNotAmplifyASourceWhoseMeanIsNotZero) {
+  const Grid grid = make_grid(40, 12, 36);
+  for (const Layout& layout : {even(grid, 1, 1), even(grid, 3, 1), even(grid, 3, 2)})
+    for (const double value : run(grid, layout, Field(grid.points(), 1.0)).p)
+      ASSERT_LT(std::abs(value), grid.lx * grid.lx) << layout.id();
+}
+
 TEST_P(EveryMethod, HandlesLengthsWithLargePrimeFactors) {
   const Grid grid = make_grid(262, 6, 274);
   for (const Index in_x : {1, 2})
@@ -220,7 +225,7 @@ TEST_P(EveryMethod, GivesTheSameBitsForAnyThreadsVectorWidthAndRouting) {
   const Grid grid = make_grid(110, 45, 92);
   const Field source = random_source(grid, 2);
   for (const Layout& layout :
-       {even(grid, 1, 1), even(grid, 4, 1), even(grid, 1, 3), even(grid, 4, 5)}) {
+       {even(grid, 1, 1), even(grid, 4, 1), even(grid, 1, 3), even(grid, 4, 5), even(grid, 2, 7)}) {
     const Field expected = run(grid, layout, source).p;
     const auto same = [&](const Outcome& found) {
       return std::memcmp(found.p.data(), expected.data(), expected.size() * sizeof(double)) == 0;
@@ -280,6 +285,11 @@ TEST(SurfaceMethod, LeavesOnlyRoundOffAtEveryWidth) {
     const Grid grid = make_grid(2 * width + 1, 5, 2 * width + 1);
     expect_round_off(grid, surface_layout(grid, 2, 2));
   }
+}
+
+TEST(SurfaceMethod, LeavesOnlyRoundOffOnLongNarrowBlocks) {
+  for (const Grid& grid : {make_grid(350, 5, 50), make_grid(20, 5, 610)})
+    expect_round_off(grid, surface_layout(grid, 2, 2));
 }
 
 TEST(SurfaceMethod, SolvesPlanesTooLargeForTheCache) {

@@ -1,0 +1,62 @@
+#include "pressure/surface/fixed_point.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <random>
+
+namespace millrace {
+namespace {
+
+Bytes written(const std::vector<double>& values, double step) {
+  Bytes bytes(fixed_point_room(std::ssize(values)));
+  bytes.resize(write_fixed_point(values, step, bytes.data()) - bytes.data());
+  EXPECT_LE(std::ssize(bytes), fixed_point_room(std::ssize(values)));
+  return bytes;
+}
+
+std::vector<double> round_trip(const std::vector<double>& values, double step) {
+  std::vector<double> found(values.size());
+  EXPECT_TRUE(read_fixed_point(written(values, step), found).empty());
+  return found;
+}
+
+TEST(FixedPoint, KeepsEachValueToHalfAStepAtEveryWidth) {
+  constexpr double kStep = 0x1p-20;
+  std::mt19937_64 random(1);
+  for (int bits = -2; bits < 70; ++bits) {
+    std::vector<double> values(bits + 2);
+    for (double& value : values)
+      value = std::ldexp(std::uniform_real_distribution<double>(-kStep, kStep)(random), bits);
+    const std::vector<double> found = round_trip(values, kStep);
+    for (std::size_t n = 0; n < values.size(); ++n) EXPECT_NEAR(found[n], values[n], kStep / 2);
+  }
+}
+
+TEST(FixedPoint, TakesOnlyTheBitsAboveTheStep) {
+  EXPECT_LT(written(std::vector(1600, -2047.3), 1).size(), 1600 * 12.6 / 8);
+}
+
+TEST(FixedPoint, KeepsEveryBitWithNoStepAndBesideValuesThatAreNotFinite) {
+  using Limits = std::numeric_limits<double>;
+  const auto expect_same = [](const std::vector<double>& values, double step) {
+    EXPECT_EQ(std::memcmp(round_trip(values, step).data(), values.data(), 8 * values.size()), 0);
+  };
+  expect_same({0.1, -0.0, Limits::denorm_min(), Limits::max()}, 0);
+  expect_same({0.1, Limits::quiet_NaN()}, 1);
+  expect_same({0.1, -Limits::infinity()}, 1);
+}
+
+TEST(FixedPoint, RefusesAShortOrDamagedMessage) {
+  std::vector<double> values(40, 3.0);
+  Bytes bytes = written(values, 0.25);
+  for (std::size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_ANY_THROW(read_fixed_point(ByteView(bytes).first(size), values)) << size;
+  bytes[sizeof(double)] = 0;
+  EXPECT_ANY_THROW(read_fixed_point(bytes, values));
+}
+
+}  // namespace
+}  // namespace millrace
