@@ -35,7 +35,7 @@ dt = 0.0005
 {checkpoint}
 [resources]
 workers = {workers}
-layout = [{rows}, {columns}]
+layout = [{in_x}, {in_z}]
 """
 PATIENCE_SECONDS = 300
 
@@ -193,9 +193,9 @@ def time_recovery(hosts: Hosts, job: str) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--millrace", type=Path, default=Path("build/millrace"))
-    parser.add_argument("--rows", type=int, default=6)
-    parser.add_argument("--columns", type=int, default=1)
-    parser.add_argument("--pencil", type=int, nargs=3, default=[1024, 64, 64], metavar="CELLS")
+    parser.add_argument("--in-x", type=int, default=6)
+    parser.add_argument("--in-z", type=int, default=1)
+    parser.add_argument("--pencil", type=int, nargs=3, default=[128, 256, 128], metavar="CELLS")
     parser.add_argument("--mbit", type=int, default=800)
     parser.add_argument("--tunnel-ns", type=float, default=5.0,
                         help="processor time for a byte sent and received, beyond the kernel's")
@@ -206,7 +206,7 @@ def main() -> None:
     parser.add_argument("--swap", action="store_true", help="end with a swap, not a crash")
     options = parser.parse_args()
     isolate_this_program()
-    workers = options.rows * options.columns
+    workers = options.in_x * options.in_z
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that it cleans up
 
     with contextlib.ExitStack() as stack:
@@ -216,8 +216,8 @@ def main() -> None:
         wait_until(lambda: count_workers(hosts) == workers)
         case = hosts.folder / "case.toml"
         case.write_text(CASE.format(
-            nx=options.pencil[0], ny=options.pencil[1] * options.rows,
-            nz=options.pencil[2] * options.columns, workers=workers, **vars(options),
+            nx=options.pencil[0] * options.in_x, ny=options.pencil[1],
+            nz=options.pencil[2] * options.in_z, workers=workers, **vars(options),
             checkpoint=f"every_steps = {options.every_steps}" if options.every_steps else ""))
         job = hosts.ask(f"submit {case}")
         arrivals = follow(hosts, job)

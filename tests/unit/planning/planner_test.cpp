@@ -54,7 +54,7 @@ TEST(Planner, PrefersFewerWorkersToAPrimeCount) {
   EXPECT_FALSE(worker_count_warning(settings, {}));
 }
 
-TEST(Planner, ALargeJobOnAPrimeCountCostsWithinAQuarterOfAConvenientOne) {
+TEST(Planner, ALargeJobOnAPrimeCountCostsWithinATenthOfAConvenientOne) {
   Case settings = case_of(1152, 256, 672);
   const auto cost = [&](Index wanted) {
     const Layout layout =
@@ -62,7 +62,7 @@ TEST(Planner, ALargeJobOnAPrimeCountCostsWithinAQuarterOfAConvenientOne) {
     return estimate(settings, layout, {}).seconds_per_step * static_cast<double>(wanted);
   };
   for (const Index prime : {37, 41, 43, 47, 53, 59})
-    EXPECT_LT(cost(prime), 1.25 * cost(48)) << prime;
+    EXPECT_LT(cost(prime), 1.1 * cost(48)) << prime;
   EXPECT_EQ(stepping_workers(settings, 48, {}), 48);
   settings.resources.min_workers = 47;
   EXPECT_EQ(stepping_workers(settings, 47, {}), 47);
