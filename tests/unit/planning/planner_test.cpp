@@ -61,8 +61,10 @@ TEST(Planner, ALargeJobOnAPrimeCountCostsWithinATenthOfAConvenientOne) {
         choose_layout(settings, stepping_workers(settings, wanted, {}), {}).value();
     return estimate(settings, layout, {}).seconds_per_step * static_cast<double>(wanted);
   };
-  for (const Index prime : {37, 41, 43, 47, 53, 59})
-    EXPECT_LT(cost(prime), 1.1 * cost(48)) << prime;
+  // A point costs more in a smaller block, so each is held to a convenient count that is near it.
+  const std::map<Index, Index> near{{13, 12}, {37, 36}, {41, 40}, {47, 48}, {53, 54}, {59, 60}};
+  for (const auto& [prime, convenient] : near)
+    EXPECT_LT(cost(prime), 1.1 * cost(convenient)) << prime;
   EXPECT_EQ(stepping_workers(settings, 48, {}), 48);
   settings.resources.min_workers = 47;
   EXPECT_EQ(stepping_workers(settings, 47, {}), 47);
