@@ -64,7 +64,7 @@ std::string keys_behind(const Table& table, const Setting& setting) {
   for (const Key& key : table.keys)
     if (std::ranges::count(key.settings, setting.path, &Setting::path) > 0)
       names.push_back(key.name);
-  const std::string first = dotted(table.name, names.front());
+  std::string first = dotted(table.name, names.front());
   if (names.size() == 1) return first;
   return fmt::format("{} (or {})", first, fmt::join(names.begin() + 1, names.end(), ", or "));
 }
