@@ -34,23 +34,33 @@ Stencils periodic_stencils(PeriodicAxis from, PeriodicAxis to, double offset) {
   return stencils;
 }
 
-// The walls are nodes too. Their velocity is zero, and they lie just outside the stored range, but
-// for v's lower wall.
-Stencils wall_normal_stencils(const Grid& from, const Grid& to, bool on_faces) {
+// A wall on which the variable is zero is a node too. Such nodes lie just outside the stored range,
+// but for v's lower wall. Towards any other wall the cubic goes on from the cells alone.
+Stencils wall_normal_stencils(const Grid& from, const Case& settings, Variable variable) {
+  const Grid& to = settings.grid;
   if (from.y_faces == to.y_faces) return identity(to.ny());
-  const Range nodes{on_faces ? 0 : -1, from.ny() + 1};
+  const bool on_faces = variable == Variable::v;
+  const bool still = !is_scalar(variable) && !has_moving_walls(settings);
+  const double top = from.y_faces.back();
+  const bool open = top < 1;
+  const Range nodes{still && !on_faces ? -1 : 0,
+                    from.ny() + (on_faces || (still && !open) ? 1 : 0)};
   const Index count = std::min(Cubic::kNodes, nodes.size());
   const auto place = [&](Index node) {
     if (on_faces || node == from.ny()) return from.y_faces[node];
-    return node < 0 ? -1 : from.y(node);
+    return node < 0 ? from.y_faces.front() : from.y(node);
   };
   Stencils stencils;
   for (Index j = 0; j < to.ny(); ++j) {
-    const double y = on_faces ? to.y_faces[j] : to.y(j);
+    // Above an open channel lies its mirror image.
+    const double height = on_faces ? to.y_faces[j] : to.y(j);
+    const double y = std::min(height, 2 * top - height);
     const Index cell = cell_at_height(from, y);
     const Index first = cell - (y < place(cell) ? 2 : 1);
     stencils.push_back(
         Cubic::through(std::clamp(first, nodes.begin, nodes.end - count), count, y, place));
+    if (on_faces && height > top)
+      for (double& weight : stencils.back().weights) weight = -weight;
   }
   return stencils;
 }
@@ -70,7 +80,8 @@ std::vector<Range> tiles_of(const Stencils& stencils, Range cells, Index wanted_
   const Index nodes = std::max(wanted_nodes, kFewestTileNodes);
   std::vector<Range> tiles;
   for (Index cell = cells.begin; cell < cells.end; ++cell) {
-    if (tiles.empty() || stencils[cell].first - stencils[tiles.back().begin].first >= nodes)
+    if (tiles.empty() ||
+        std::abs(stencils[cell].first - stencils[tiles.back().begin].first) >= nodes)
       tiles.push_back({cell, cell});
     ++tiles.back().end;
   }
@@ -82,18 +93,16 @@ class Regridded : public ArraySource {
   Regridded(const FieldInfo& from, ArraySource& arrays, const Case& settings)
       : from_(from),
         arrays_(arrays),
-        to_(settings.grid),
+        settings_(settings),
         factor_(velocity_factor(from.bulk_velocity, settings)) {}
 
   void read(std::string_view name, const View& into) override {
-    if (name != "u" && name != "v" && name != "w") fail("a start field has no array {}", name);
-    const Variable variable = name == "u" ? Variable::u : name == "v" ? Variable::v : Variable::w;
-    const Grid& from = from_.grid;
-    const Stencils x =
-        periodic_stencils({from.nx, from.lx}, {to_.nx, to_.lx}, offset_in_x(variable));
-    const Stencils y = wall_normal_stencils(from, to_, variable == Variable::v);
-    const Stencils z =
-        periodic_stencils({from.nz, from.lz}, {to_.nz, to_.lz}, offset_in_z(variable));
+    const Variable variable = variable_named(name);
+    const double factor = is_scalar(variable) ? 1 : factor_;
+    const Grid &from = from_.grid, &to = settings_.grid;
+    const Stencils x = periodic_stencils({from.nx, from.lx}, {to.nx, to.lx}, offset_in_x(variable));
+    const Stencils y = wall_normal_stencils(from, settings_, variable);
+    const Stencils z = periodic_stencils({from.nz, from.lz}, {to.nz, to.lz}, offset_in_z(variable));
     const Range line = nodes_of(x, into.box.x);
     const Index lines = kTileValues / line.size();
     for (const Range span : tiles_of(z, into.box.z, lines / kFewestTileNodes))
@@ -103,12 +112,18 @@ class Regridded : public ArraySource {
           for (Index k = span.begin; k < span.end; ++k) {
             blend_lines(source, y[j], z[k]);
             for (Index i = into.box.x.begin; i < into.box.x.end; ++i)
-              into(j, k, i) = factor_ * x[i].of_part(line_.data(), line);
+              into(j, k, i) = factor * x[i].of_part(line_.data(), line);
           }
       }
   }
 
  private:
+  Variable variable_named(std::string_view array) const {
+    for (const Variable variable : variables_of(settings_))
+      if (variable != Variable::p && array_of(variable, settings_) == array) return variable;
+    fail("a start field has no array {}", array);
+  }
+
   // In the walls' frame. x and z continue periodically, and the walls are zero.
   ConstView fetch(Variable variable, const Box& box) {
     const Grid& grid = from_.grid;
@@ -120,7 +135,7 @@ class Regridded : public ArraySource {
     for (const Range z : periodic_images(box.z, grid.nz)) {
       Index i = box.x.begin;
       for (const Range x : periodic_images(box.x, grid.nx)) {
-        arrays_.read(name_of(variable),
+        arrays_.read(array_of(variable, settings_),
                      {&tile(stored.begin, k, i), {stored, z, x}, tile.stride_y, tile.stride_z});
         i += x.size();
       }
@@ -147,7 +162,7 @@ class Regridded : public ArraySource {
 
   FieldInfo from_;
   ArraySource& arrays_;
-  Grid to_;
+  Case settings_;
   double factor_;
   std::vector<double> tile_, line_;
 };

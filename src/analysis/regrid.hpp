@@ -12,10 +12,12 @@ namespace millrace::inline analysis {
 // `bulk_velocity` to the case's. That is 1 if either is 0, which also stands for unknown.
 double velocity_factor(double bulk_velocity, const Case& settings);
 
-// "u", "v" and "w" on the case's grid and in the walls' frame, from `arrays`, which must outlive
-// the result. Interpolation is cubic, and exact along an axis that the grids share. A smaller box
-// is repeated, and then stretched, to fill the case's. A read holds a few tens of megabytes, and
-// its bits do not depend on how reads are cut. The result is not divergence-free.
+// "u", "v", "w" and the scalars' arrays on the case's grid and in the walls' frame, from `arrays`,
+// which must outlive the result. A closed channel gives an open one its lower half, and an open one
+// fills a closed one with its mirror image. Interpolation is cubic, and exact along an axis that
+// the grids share. A smaller box is repeated, and then stretched, to fill the case's. A read holds
+// a few tens of megabytes, and its bits do not depend on how reads are cut. The result is not
+// divergence-free.
 std::unique_ptr<ArraySource> regridded(const FieldInfo& from, ArraySource& arrays,
                                        const Case& settings);
 

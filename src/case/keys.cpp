@@ -216,11 +216,10 @@ void read_snapshot_times(const Entry& entry, Case& c) {
   times.erase(std::unique(times.begin(), times.end()), times.end());
 }
 
-std::vector<std::string> plane_variables(const Entry& list) {
-  const std::vector<std::string> all = PlaneSettings().variables;
+std::vector<std::string> chosen_variables(const Entry& list, const std::vector<std::string>& all) {
   std::vector<bool> wanted(all.size());
   for (const Entry& entry : list.list(all.size()))
-    wanted[entry.choice({"u", "v", "w", "p"})] = true;
+    wanted[entry.choice({all.begin(), all.end()})] = true;
   std::vector<std::string> chosen;
   for (std::size_t place = 0; place < all.size(); ++place)
     if (wanted[place]) chosen.push_back(all[place]);
@@ -247,7 +246,9 @@ void read_planes(const Entry& entry, Case& c) {
     if (const auto every = section.find("every_time")) plane.every_time = plane_interval(*every, c);
     if (const auto start = section.find("start_time"))
       plane.start_time = start->number(kNotNegative);
-    if (const auto list = section.find("variables")) plane.variables = plane_variables(*list);
+    for (const ScalarSettings& scalar : c.scalars) plane.variables.push_back(scalar.name);
+    if (const auto list = section.find("variables"))
+      plane.variables = chosen_variables(*list, plane.variables);
     if (const auto precision = section.find("precision"))
       plane.single_precision = precision->choice({"double", "single"}) == 1;
     c.output.planes.push_back(plane);

@@ -9,15 +9,16 @@
 namespace millrace::inline planning {
 namespace {
 
-constexpr double kValuesOfProbe = 4;  // u, v, w and p
+constexpr double kValuesOfProbe = 4;  // u, v, w and p, besides any scalars
 // Each save stores the records since the last one, in files of at least a header and a chunk.
 constexpr double kLeastFileBytes = 20 << 10;
 constexpr Index kMostCopies = 11;
 constexpr double kShortestSecondsBetweenSaves = 10;
 
-double probed_values_per_step(const OutputSettings& output) {
-  return kValuesOfProbe * static_cast<double>(output.probes.size()) /
-         static_cast<double>(output.probe_every_steps);
+double probed_values_per_step(const Case& settings) {
+  const OutputSettings& output = settings.output;
+  return (kValuesOfProbe + static_cast<double>(settings.scalars.size())) *
+         static_cast<double>(output.probes.size()) / static_cast<double>(output.probe_every_steps);
 }
 
 double values_per_step(const PlaneSettings& plane, const Box& cells, double dt) {
@@ -38,10 +39,9 @@ double count_saves(const Case& settings, double seconds_per_step) {
 
 }  // namespace
 
-double recorded_bytes_per_step(const OutputSettings& output, const Box& cells, double time,
-                               double dt) {
-  double values = probed_values_per_step(output);
-  for (const PlaneSettings& plane : output.planes)
+double recorded_bytes_per_step(const Case& settings, const Box& cells, double time, double dt) {
+  double values = probed_values_per_step(settings);
+  for (const PlaneSettings& plane : settings.output.planes)
     if (time >= plane.start_time) values += values_per_step(plane, cells, dt);
   return sizeof(double) * values;
 }
@@ -49,7 +49,7 @@ double recorded_bytes_per_step(const OutputSettings& output, const Box& cells, d
 double recorded_bytes(const Case& settings, const Box& cells) {
   const double steps = expected_steps(settings);
   const double dt = expected_dt(settings);
-  double values = steps * probed_values_per_step(settings.output);
+  double values = steps * probed_values_per_step(settings);
   for (const PlaneSettings& plane : settings.output.planes)
     values += std::max(steps - plane.start_time / dt, 0.0) * values_per_step(plane, cells, dt);
   return sizeof(double) * values;

@@ -10,8 +10,7 @@ inline constexpr double kKeptShareOfDisk = 0.75;
 
 // One copy of the planes and probes in `cells`: on average for a step of `dt` at `time`, and by the
 // case's end.
-double recorded_bytes_per_step(const OutputSettings& output, const Box& cells, double time,
-                               double dt);
+double recorded_bytes_per_step(const Case& settings, const Box& cells, double time, double dt);
 double recorded_bytes(const Case& settings, const Box& cells);
 
 // Those that come before the case's end.

@@ -77,9 +77,9 @@ void Readings::of_plane(const Flow& flow, const PlaneSettings& plane,
 }
 
 void Readings::of_probes(const Flow& flow, std::span<const RecordedProbe> probes,
-                         std::span<double> into) const {
+                         std::span<const Variable> variables, std::span<double> into) const {
   auto next = into.begin();
-  for (const Variable variable : kVariables) {
+  for (const Variable variable : variables) {
     const Reading value(*this, variable);
     const ConstView field = field_of(flow, variable);
     for (const RecordedProbe& probe : probes) {

@@ -26,7 +26,7 @@ class Readings {
                 std::span<double> into) const;
   // By variable, and then by probe.
   void of_probes(const Flow& flow, std::span<const RecordedProbe> probes,
-                 std::span<double> into) const;
+                 std::span<const Variable> variables, std::span<double> into) const;
 
  private:
   class Reading;

@@ -103,7 +103,7 @@ void Recorder::add_plane(const PlaneSettings& plane) {
   Box block = layout.block(team_.rank(), grid), largest = largest_block(layout, grid.ny());
   if (plane.normal == "z" && !block.z.contains(cell_in_z(grid, plane.position))) block = {};
   if (plane.every_time) usual_dt_ = expected_dt(settings_);
-  Track track{&plane, variables_of(plane)};
+  Track track{&plane, variables_of(plane, settings_)};
   const auto read = axes_of(plane, block);
   track.block = {{0, std::ssize(track.variables)}, read[0], read[1]};
   if (plane.normal == "x") {
@@ -125,16 +125,18 @@ void Recorder::add_plane(const PlaneSettings& plane) {
 
 void Recorder::add_probes() {
   const Rank keeper = keeper_of_probes(team_.layout, team_.z_place());
-  Track track{.shares = std::vector<Range>(team_.layout.in_x())};
+  const Index count = std::ssize(variables_of(settings_));
+  Track track{.variables = variables_of(settings_),
+              .shares = std::vector<Range>(team_.layout.in_x())};
   for (const RecordedProbe& probe : index_.probes) {
     if (probe.owner != keeper) continue;
     probes_.push_back(probe);
     track.still.push_back(probe.x);
   }
-  track.block = {{0, kVariableCount}, {0, 1}, {0, std::ssize(probes_)}};
+  track.block = {{0, count}, {0, 1}, {0, std::ssize(probes_)}};
   track.shares[team_.layout.x_place(keeper)] = track.block.z;
-  track.series = {probes_array(keeper), kVariableCount, track.shares[team_.x_place()],
-                  track.block.x, capacity_for(kVariableCount * std::ssize(index_.probes))};
+  track.series = {probes_array(keeper), count, track.shares[team_.x_place()], track.block.x,
+                  capacity_for(count * std::ssize(index_.probes))};
   tracks_.push_back(std::move(track));
 }
 
@@ -152,7 +154,7 @@ void Recorder::read(const Track& track, const Flow& flow, double time,
   into.resize(has_part(track, team_.x_place(), time) ? track.block.size() : 0);
   if (into.empty()) return;
   const Readings readings(settings_, time);
-  if (track.plane == nullptr) return readings.of_probes(flow, probes_, into);
+  if (track.plane == nullptr) return readings.of_probes(flow, probes_, track.variables, into);
   readings.of_plane(flow, *track.plane, track.variables, into);
 }
 

@@ -6,7 +6,7 @@
 //   "pressure_parts" (instant, rank, 0): they sum to the volume mean of p
 //   "plane_N"        (layers record + layer, first axis, second axis), the axes in (y, z, x) order.
 //                    A layer holds one variable, or in single precision two.
-//   "probes_RANK"    (4 record + variable, 0, probe among that rank's)
+//   "probes_RANK"    (variables record + variable, 0, probe among that rank's)
 //
 // u is in the walls' frame.
 #pragma once
@@ -38,10 +38,11 @@ inline std::array<Range, 2> axes_of(const PlaneSettings& plane, const Box& cells
   return {plane.normal == "y" ? cells.z : cells.y, plane.normal == "x" ? cells.z : cells.x};
 }
 
-inline std::vector<Variable> variables_of(const PlaneSettings& plane) {
-  std::vector<Variable> variables;
-  for (const Variable variable : kVariables)
-    if (std::ranges::count(plane.variables, name_of(variable)) > 0) variables.push_back(variable);
+inline std::vector<Variable> variables_of(const PlaneSettings& plane, const Case& settings) {
+  std::vector<Variable> variables = variables_of(settings);
+  std::erase_if(variables, [&](Variable variable) {
+    return std::ranges::count(plane.variables, name_of(variable, settings)) == 0;
+  });
   return variables;
 }
 

@@ -127,9 +127,10 @@ void add_earlier(std::vector<Series<What>>& all, const Path& path, const WhatIn&
   }
 }
 
-std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const Grid& grid,
+std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const Case& settings,
                                                  const PlaneSettings& plane,
                                                  const hdf5::Dataset& time) {
+  const Grid& grid = settings.grid;
   const std::string& normal = plane.normal;
   // For each of the plane's axes, its centres and then its faces.
   std::vector<std::array<hdf5::Dataset, 2>> axes;
@@ -150,11 +151,10 @@ std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const
   add_periodic("x", grid.dx(), cells.x, Variable::u);
 
   std::vector<hdf5::Dataset> datasets;
-  datasets.reserve(kVariableCount);
   using enum hdf5::Writer::Numbers;
-  for (const Variable variable : variables_of(plane))
+  for (const Variable variable : variables_of(plane, settings))
     datasets.push_back(
-        file.create(name_of(variable),
+        file.create(name_of(variable, settings),
                     {time, axes[0][variable == on_faces[0]], axes[1][variable == on_faces[1]]},
                     plane.single_precision ? single : real));
   return datasets;
@@ -176,18 +176,18 @@ void write_plane(JobResults& job, const Series<PlaneSettings>& series) {
     file.add("x_shift", {time}, of_instants(series, [&](const Instant& at) {
                return settings.flow.frame_velocity * at.time;
              }));
-  const auto datasets = create_plane_datasets(file, settings.grid, plane, time);
+  const auto datasets = create_plane_datasets(file, settings, plane, time);
 
   const auto [first_axis, second_axis] = axes_of(plane, settings.grid.cells());
   const Index size = first_axis.size() * second_axis.size();
   const Index at_once = std::max<Index>(kValuesAtOnce / size, 1);
-  const std::vector<Variable> variables = variables_of(plane);
+  const std::vector<Variable> variables = variables_of(plane, settings);
   Index written = std::ssize(series.kept);
   for (Index first = 0; first < written; first += at_once) {
     const Range some{first, std::min(first + at_once, written)};
     std::vector<double> values(some.size() * size);
     for (std::size_t place = 0; place < variables.size(); ++place) {
-      dataset_in(*series.earlier, name_of(variables[place]))
+      dataset_in(*series.earlier, name_of(variables[place], settings))
           .read({some, first_axis, second_axis}, values.data());
       datasets[place].write({some, first_axis, second_axis}, values.data());
     }
@@ -228,17 +228,18 @@ void read_probes(ArraySource& arrays, const Stretch& stretch, const View& into) 
   for (Index probe = 0; probe < std::ssize(stretch.owners); ++probe)
     owned[stretch.owners[probe]].push_back(probe);
   const Range records = into.box.z;
+  const Index count = into.box.y.size();
   for (const auto& [rank, probes] : owned) {
-    const auto values = read_box(arrays, probes_array(rank),
-                                 {{kVariableCount * records.begin, kVariableCount * records.end},
-                                  {0, 1},
-                                  {0, std::ssize(probes)}});
+    const auto values =
+        read_box(arrays, probes_array(rank),
+                 {{count * records.begin, count * records.end}, {0, 1}, {0, std::ssize(probes)}});
     auto value = values.begin();
     for (Index record = records.begin; record < records.end; ++record)
-      for (const Variable variable : kVariables)
+      for (Index variable = 0; variable < count; ++variable)
         for (const Index probe : probes)
-          into(index_of(variable), record, probe) =
-              *value++ - (variable == Variable::p ? stretch.instants[record].mean_pressure : 0);
+          into(variable, record, probe) =
+              *value++ -
+              (variable == index_of(Variable::p) ? stretch.instants[record].mean_pressure : 0);
   }
 }
 
@@ -248,14 +249,15 @@ void add_probe_rows(CsvFile& table, std::span<const Instant> instants, const Con
       table.cell(fmt::to_string(instants[record].step));
       table.cell(instants[record].time);
       table.cell(fmt::to_string(probe));
-      for (const Variable variable : kVariables)
-        table.cell(values(index_of(variable), record, probe));
+      for (Index variable = 0; variable < values.box.y.end; ++variable)
+        table.cell(values(variable, record, probe));
       table.end_row();
     }
 }
 
 void write_probes(JobResults& job, const Series<Places>& series) {
   const Range probes{0, std::ssize(series.what)};
+  const std::vector<Variable> variables = variables_of(job.settings());
   hdf5::Writer file(series.path);
   describe(file, job);
   const hdf5::Dataset time = add_time_axis(file, series);
@@ -268,30 +270,30 @@ void write_probes(JobResults& job, const Series<Places>& series) {
   CsvFile table(Path(series.path).replace_extension(".csv"));
   for (const char* heading : {"step", "time", "probe"}) table.cell(heading);
   std::vector<hdf5::Dataset> datasets;
-  for (const Variable variable : kVariables) {
-    datasets.push_back(file.create(name_of(variable), {time, probe}));
-    table.cell(name_of(variable));
+  for (const Variable variable : variables) {
+    datasets.push_back(file.create(name_of(variable, job.settings()), {time, probe}));
+    table.cell(name_of(variable, job.settings()));
   }
   table.end_row();
 
   Index written = 0;
   const auto add = [&](std::span<const Instant> instants, const auto& read) {
-    const Box box{{0, kVariableCount}, {0, std::ssize(instants)}, probes};
+    const Box box{{0, std::ssize(variables)}, {0, std::ssize(instants)}, probes};
     std::vector<double> buffer(box.size());
     const View values = View::packed(buffer.data(), box);
     const std::vector<Range> part{{written, written + box.z.end}, probes};
     read(part, values);
-    for (Index variable = 0; variable < kVariableCount; ++variable)
+    for (Index variable = 0; variable < std::ssize(variables); ++variable)
       datasets[variable].write(part, values.line(variable, 0));
     add_probe_rows(table, instants, values);
     written += box.z.end;
   };
-  const Index at_once = std::max<Index>(kValuesAtOnce / kVariableCount / probes.size(), 1);
+  const Index at_once = std::max<Index>(kValuesAtOnce / std::ssize(variables) / probes.size(), 1);
   for (const Index kept = std::ssize(series.kept); written < kept;)
     add(std::span(series.kept).subspan(written, std::min(at_once, kept - written)),
         [&](const std::vector<Range>& part, const View& into) {
-          for (const Variable variable : kVariables)
-            dataset_in(*series.earlier, name_of(variable))
+          for (const Variable variable : variables)
+            dataset_in(*series.earlier, name_of(variable, job.settings()))
                 .read(part, into.line(index_of(variable), 0));
         });
   // A stretch of probes is no larger than a solver's buffer.
@@ -330,7 +332,7 @@ Path free_path(const std::vector<Series<What>>& all, const PathOf& path_of) {
     if (std::ranges::count(all, path_of(number), &Series<What>::path) == 0) return path_of(number);
 }
 
-std::vector<Series<PlaneSettings>> earlier_planes(const Path& folder) {
+std::vector<Series<PlaneSettings>> earlier_planes(const Path& folder, const Case& settings) {
   std::vector<Series<PlaneSettings>> planes;
   for (const std::string normal : {"x", "y", "z"})
     for (const Path& path : numbered_files(std::bind_front(plane_path, folder, normal)))
@@ -342,6 +344,8 @@ std::vector<Series<PlaneSettings>> earlier_planes(const Path& folder) {
                             .single_precision = file.number("single_precision").value() != 0};
         if (!plane.every_time)
           plane.every_steps = static_cast<Index>(file.number("every_steps").value());
+        for (const ScalarSettings& scalar : settings.scalars)
+          plane.variables.push_back(scalar.name);
         std::erase_if(plane.variables, [&](const std::string& name) { return !file.find(name); });
         return plane;
       });
@@ -366,7 +370,7 @@ std::vector<Series<Places>> earlier_probes(const Path& folder) {
 void write_planes_and_probes(JobResults& job, const Path& folder) {
   std::vector<DatasetId> ids = job.records();
   std::sort(ids.begin(), ids.end(), [](const auto& a, const auto& b) { return a.step < b.step; });
-  std::vector<Series<PlaneSettings>> planes = earlier_planes(folder);
+  std::vector<Series<PlaneSettings>> planes = earlier_planes(folder, job.settings());
   std::vector<Series<Places>> probes = earlier_probes(folder);
   for (const DatasetId& id : ids) {
     const StoredDataset stored = job.open(id);
@@ -376,11 +380,7 @@ void write_planes_and_probes(JobResults& job, const Path& folder) {
       return *read;
     };
     for (Index number = 0; number < std::ssize(index.planes); ++number) {
-      PlaneSettings plane = index.planes[number];
-      // In the order in which a file gives them.
-      plane.variables.clear();
-      for (const Variable variable : variables_of(index.planes[number]))
-        plane.variables.emplace_back(name_of(variable));
+      const PlaneSettings& plane = index.planes[number];
       extend(planes, plane, {id, {}, number}, plane.every_time ? 1 : plane.every_steps, instants,
              [&](const Instant& at) {
                return at.plane == kAtAStep ? is_recorded_at(plane, at.step, at.time)

@@ -129,6 +129,43 @@ TEST(Regrid, RepeatsASmallBoxWithoutLeavingItPeriodic) {
   EXPECT_LT(difference, 0.4);
 }
 
+TEST(Regrid, AnOpenChannelFillsAClosedOneWithItsMirrorImage) {
+  Grid open = grid_of(6, 40, 6, 1);
+  open.y_faces.resize(21);
+  const Grid closed = grid_of(6, 30, 6, 1.5);
+  Waves source(open, 0), exact(closed, 0);
+  const auto moved = regridded({open}, source, case_on(closed));
+  const Values u(*moved, "u", closed.cells()), v(*moved, "v", closed.cells());
+  for (Index j = 0; j < 15; ++j) {
+    EXPECT_NEAR(u(j, 1, 2), Values(exact, "u", closed.cells())(j, 1, 2), 1e-4);
+    EXPECT_EQ(u(29 - j, 1, 2), u(j, 1, 2));
+    if (j > 0) {
+      EXPECT_EQ(v(30 - j, 1, 2), -v(j, 1, 2));
+    }
+  }
+}
+
+TEST(Regrid, AScalarOrAMovingWallIsNotTakenForZeroOnTheWalls) {
+  const Grid from = grid_of(4, 32, 4, 0), to = grid_of(4, 50, 4, 2.5);
+  Case settings = case_on(to);
+  settings.scalars = {{"heat"}};
+  settings.walls.top_velocity = {1, 0};
+  struct Raised : Waves {
+    using Waves::Waves;
+    void read(std::string_view name, const View& into) override {
+      Waves::read(name, into);
+      for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
+        for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
+          for (Index i = into.box.x.begin; i < into.box.x.end; ++i) into(j, k, i) += 3;
+    }
+  } source(from, 0), exact(to, 0);
+  for (const char* name : {"u", "scalar_heat"}) {
+    const Values got(*regridded({from}, source, settings), name, to.cells());
+    for (const Index j : {0, 49})
+      EXPECT_NEAR(got(j, 1, 1), Values(exact, name, to.cells())(j, 1, 1), 1e-4) << name;
+  }
+}
+
 TEST(Regrid, RescalesToTheNewBulkVelocity) {
   const Grid grid = grid_of(4, 4, 4, 0);
   Waves source(grid, 0);

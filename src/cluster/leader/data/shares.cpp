@@ -73,7 +73,7 @@ double coming_bytes(const Job& job, double save_bytes) {
   const double snapshots =
       std::min(steps, count_snapshot_times(settings.output, job.progress().saved_row.time,
                                            last.time + ahead * last.dt));
-  return steps * recorded_bytes_per_step(settings.output, settings.grid.cells(),
+  return steps * recorded_bytes_per_step(settings, settings.grid.cells(),
                                          last.time + ahead * last.dt, last.dt) +
          snapshots * save_bytes;
 }
