@@ -34,9 +34,9 @@ class RingSum::Reach {
     for (Index place = 0; place < blocks_; ++place)
       thinnest = std::min(thinnest, cuts[place + 1] - cuts[place]);
     std::iota(order_.begin(), order_.end(), 0);
-    const auto others = std::ranges::stable_partition(
-        order_, [&](Index channel) { return survives(channel, thinnest); });
-    far_ = {order_.begin(), others.begin()};
+    const auto others = std::stable_partition(
+        order_.begin(), order_.end(), [&](Index channel) { return survives(channel, thinnest); });
+    far_ = {order_.begin(), others};
     std::ranges::stable_sort(far_, std::greater{},
                              [&](Index channel) { return decays[channel].ratio.norm(); });
   }
