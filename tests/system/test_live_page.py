@@ -92,13 +92,27 @@ def test_every_job_and_machine_can_be_reached(study):
     browser.wait_for("worker-22", "#machines table")
 
 
+@pytest.mark.parametrize("screen", [{}, PHONE], ids=["desk", "phone"])
+def test_the_page_and_the_report_are_legible_with_axes_and_units(study, screen, tmp_path):
+    cluster, browser, _, ada = study
+    report = cluster.export("1", tmp_path / "out") / "report.html"
+    for place in address(ada), report.as_uri():
+        browser.open(place, **screen)
+        browser.wait_for("Mean velocity")
+        browser.assert_legible()
+        labels = browser.run("return [...document.querySelectorAll('text')].map(t => t.innerHTML)")
+        assert {"x / h", "y / h", "z / h", "time (h/Ub)", "energy (Ub²)"} <= set(labels)
+        assert " h/Ub" in browser.text("dl")
+
+
 def test_the_report_of_an_extended_job_shows_its_new_end(study, tmp_path):
     cluster, browser, _, _ = study
     cluster.command("extend", "2", "--end-time", 1.5)
     cluster.wait_for("2", lambda status: status["state"] == "finished" and status["time"] >= 1.5)
     browser.open((cluster.export("2", tmp_path / "out") / "report.html").as_uri())
-    browser.wait_for("end_time = 1.5", "#case")
-    assert "steps = 1" not in browser.text("#case")
+    browser.wait_for("end_time = 1.5", "#cases")
+    assert "Ends at\n1.5 h/Ub" in browser.text("dl")
+    assert "steps = 1" not in browser.text("#cases")
 
 
 def test_any_coordinator_serves_the_page_and_it_outlives_each(start_cluster, open_browser, case):

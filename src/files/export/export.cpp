@@ -1,6 +1,7 @@
 #include "files/export/export.hpp"
 
 #include "base/json.hpp"
+#include "case/units.hpp"
 #include "files/export/breaks.hpp"
 #include "files/export/writers.hpp"
 #include "files/export/xdmf.hpp"
@@ -37,7 +38,8 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
                {"name", job.settings().name},
                {"steps", save != nullptr ? save->header.field.step : Step()},
                {"time", save != nullptr ? save->header.field.time : 0.0},
-               {"settings", job.settings()}};
+               {"settings", job.settings()},
+               {"units", units_of(job.settings())}};
   for (const char* key :
        {"job", "state", "reason", "layout", "layout_id", "pressure", "scheme", "seconds_per_step",
         "case", "build", "history", "lineages", "breaks", "parent", "snapshots", "warnings"})

@@ -46,13 +46,16 @@ void add_history(JobResults& job, const Statistics* statistics, Json& figures) {
     return values;
   };
   const Values time = column(&Row::time);
+  const Units units = units_of(job.settings());
+  const Json time_axis = linear(fmt::format("time ({})", units.time));
   std::vector<Json> friction{curve("Reτ", time, column(&Row::re_tau))};
   if (statistics != nullptr && statistics->total().samples > 0)
     friction.push_back(guide("average",
                              {statistics->total().first_time, statistics->total().last_time},
                              {statistics->re_tau(), statistics->re_tau()}));
-  figures.push_back(figure("Friction Reynolds number", linear("time"), linear("Reτ"), friction));
-  figures.push_back(figure("Turbulent energy", linear("time"), linear("energy"),
+  figures.push_back(figure("Friction Reynolds number", time_axis, linear("Reτ"), friction));
+  figures.push_back(figure("Turbulent energy", time_axis,
+                           linear(fmt::format("energy ({})", units.energy)),
                            {curve("energy", time, column(&Row::turbulent_energy))}));
 }
 
@@ -66,7 +69,7 @@ Json stress_balance(const Statistics& statistics, const Grid& grid) {
   for (double& value : turbulent.values) value = -value;
   const Quantity viscous = in_wall_units("stress/viscous"), total = in_wall_units("stress/total");
   return figure(
-      "Shear stress balance", linear("y"), linear("stress / uτ²"),
+      "Shear stress balance", linear("y / h"), linear("stress / uτ²"),
       {curve("turbulent", y, turbulent.values, turbulent.errors),
        curve("viscous", y, viscous.values, viscous.errors),
        curve("total", y, total.values, total.errors),
@@ -107,11 +110,12 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
 Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* statistics) {
   const Case& settings = job.settings();
   Json figures = Json::array();
-  if (save != nullptr) figures.push_back(side_view(*save));
+  if (save != nullptr) figures.push_back(side_view(*save, units_of(settings)));
   add_history(job, statistics, figures);
   if (statistics != nullptr && statistics->has_wall_units())
     add_profiles(*statistics, settings, figures);
-  if (save != nullptr) figures.push_back(top_view(*save, spectra_planes(settings).front()));
+  if (save != nullptr)
+    figures.push_back(top_view(*save, spectra_planes(settings).front(), units_of(settings)));
   return {{"figures", figures}, {"note", note_on(statistics, settings)}};
 }
 

@@ -26,43 +26,52 @@ std::vector<double> read_u(const StoredDataset& save, const Box& box) {
   return values;
 }
 
-Json figure_of(const std::string& title, const Picture& picture) {
+Json axis(std::string_view label, double first, double last) {
+  Json made = linear(label);
+  made["range"] = {first, last};
+  return made;
+}
+
+// `up` runs from the picture's bottom to its top.
+Json figure_of(const std::string& title, const Picture& picture, double length, const Json& up) {
   Json slice = shaded(picture.values, picture.columns);
   slice["aspect"] = picture.aspect;
-  return {{"title", title}, {"slice", slice}};
+  return {{"title", title}, {"x", axis("x / h", 0, length)}, {"y", up}, {"slice", slice}};
 }
 
 }  // namespace
 
-Json side_view(const StoredDataset& save) {
+Json side_view(const StoredDataset& save, const Units& units) {
   const Grid& grid = save.header.field.grid;
   const Box box{{0, grid.ny()}, {0, 1}, {0, std::min(grid.nx, kLongestLine)}};
   const std::vector<double> values = read_u(save, box);
   const ConstView u = ConstView::packed(values.data(), box);
   const Index stride = ceil_div(box.x.size(), kMostColumns);
   const double length = grid.dx() * static_cast<double>(box.x.size());
-  Picture picture{ceil_div(box.x.size(), stride), length / 2};
+  const double bottom = grid.y_faces.front(), top = grid.y_faces.back();
+  Picture picture{ceil_div(box.x.size(), stride), length / (top - bottom)};
   for (Index row = 0; row < kSideRows; ++row) {
-    const double y = 1 - (2 * static_cast<double>(row) + 1) / kSideRows;
+    const double y = std::lerp(top, bottom, (static_cast<double>(row) + 0.5) / kSideRows);
     const Index cell = cell_at_height(grid, y);
     const Index above = std::clamp<Index>(y < grid.y(cell) ? cell : cell + 1, 1, grid.ny() - 1);
     const double share = (y - grid.y(above - 1)) / grid.gap(above);
     for (Index i = 0; i < box.x.end; i += stride)
       picture.values.push_back(share * u(above, 0, i) + (1 - share) * u(above - 1, 0, i));
   }
-  return figure_of(fmt::format("Streamwise velocity from the side: {:.3g} × 2, at t = {:.5g}",
-                               length, save.header.field.time),
-                   picture);
+  return figure_of(fmt::format("Streamwise velocity ({}) from the side, at t = {:.5g} {}",
+                               units.velocity, save.header.field.time, units.time),
+                   picture, length, axis("y / h", bottom, top));
 }
 
-Json top_view(const StoredDataset& save, Index j) {
+Json top_view(const StoredDataset& save, Index j, const Units& units) {
   const Grid& grid = save.header.field.grid;
   const Box box = grid.cells().intersect({{j, j + 1}, {0, kMostRows}, {0, kMostColumns}});
   const double length = grid.dx() * static_cast<double>(box.x.size());
   const double width = grid.dz() * static_cast<double>(box.z.size());
-  return figure_of(fmt::format("Streamwise velocity from above: {:.3g} × {:.3g}, at y = {:.3g}",
-                               length, width, grid.y(j)),
-                   {box.x.size(), length / width, read_u(save, box)});
+  return figure_of(fmt::format("Streamwise velocity ({}) from above, at y = {:.3g} h",
+                               units.velocity, grid.y(j)),
+                   {box.x.size(), length / width, read_u(save, box)}, length,
+                   axis("z / h", width, 0));
 }
 
 }  // namespace millrace::inline files

@@ -124,7 +124,7 @@ const fillHistory = pagedTable(byId("history"), 5, {
   Attempt: (entry) => entry.attempt,
   Began: (entry) => date(entry.date),
   "From step": (entry) => count(entry.from_step),
-  Workers: (entry) => count(entry.workers),
+  Workers: (entry) => entry.workers,
   Because: (entry) => entry.cause,
 });
 
@@ -135,17 +135,20 @@ function outlookOf(job) {
 }
 
 function showJob(job) {
-  const save = job.last_save;
+  const save = job.last_save, restart = job.history.at(-1);
   const time = (value) => `${Number(value.toPrecision(5))} ${job.units.time}`;
   const slow = job.stragglers.map(
     ({ node, resource, slowdown }) => `${node} (${resource}, ${rounded(slowdown)} times slower)`);
   const facts = {
-    State: element("span", {}, state(job.state), job.reason && `: ${job.reason}`, ". ", outlookOf(job)),
+    State: element("span", {}, state(job.state), job.reason && `: ${job.reason}`),
+    Next: outlookOf(job),
+    "Last restart": job.history.length > 1 && `${date(restart.date)}: ${restart.cause}`,
     Time: `${time(job.time)}, of which ${time(job.saved_time)} is saved`,
     "Ends at": job.end.steps ? `step ${count(job.end.steps)}` : time(job.end.end_time),
     Averages: job.statistics?.verdict,
     Layout: job.layout && `${job.layout.join(" × ")} pencils, ${job.pressure}, ${job.scheme}`,
     Machines: job.nodes.join(", "),
+    Spares: job.spares.join(", "),
     "A step takes": duration(job.seconds_per_step),
     "Last save": save ? `step ${count(save.step)} at ${date(save.date)}, ` +
                         `${size(save.bytes)} in ${duration(save.seconds)}` : "none yet",
@@ -156,7 +159,9 @@ function showJob(job) {
   fill(byId("job-title"), `Job ${job.job}: ${job.name}`);
   fill(byId("job-facts"), ...Object.entries(facts).filter(([, text]) => text)
     .flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
-  fillHistory([...job.history].reverse());
+  const takeovers = job.takeovers.map(({ came, went, step, cause, ...rest }) => ({
+    ...rest, from_step: step, cause: `${came.join(", ")} took over from ${went.join(", ")}: ${cause}` }));
+  fillHistory([...job.history, ...takeovers].sort((a, b) => b.date - a.date));
 }
 
 function showAgeOfPlots({ job, step }) {

@@ -1,11 +1,13 @@
-// Draws the figures that plots_of describes: curves as SVG, and slices on a canvas.
+// Draws the figures that plots_of describes, as SVG at their size on the screen, so that their text
+// is as large on a phone as anywhere.
 const drawPlots = (() => {
   // Okabe and Ito's colours, which stay distinct with any colour vision.
   const COLOURS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#888888"];
   const SHADES = [[8, 29, 88], [34, 94, 168], [65, 182, 196], [237, 248, 217], [253, 174, 97],
                   [215, 48, 39]];
-  const WIDTH = 420, HEIGHT = 270;
-  const FRAME = {left: 58, right: WIDTH - 14, top: 8, bottom: HEIGHT - 40};
+  const MARGIN = {left: 66, right: 16, top: 9, bottom: 44};
+  const SMALL_TEXT = "14px";
+  const watchers = new WeakMap(); // of each element's width
 
   function html(parent, tag, style, text = "") {
     const element = parent.appendChild(document.createElement(tag));
@@ -29,17 +31,17 @@ const drawPlots = (() => {
 
   const drawable = (axis, value) => Number.isFinite(value) && (!axis.log || value > 0);
 
-  function linearTicks(low, high, least = 0) {
-    const rough = (high - low) / 7, decade = 10 ** Math.floor(Math.log10(rough));
+  function linearTicks(low, high, most, least = 0) {
+    const rough = (high - low) / most, decade = 10 ** Math.floor(Math.log10(rough));
     const step = Math.max([1, 2, 5, 10].find((n) => n * decade >= rough) * decade, least);
     const first = Math.ceil(low / step);
     return Array.from({length: Math.floor(high / step) - first + 1}, (_, n) => (first + n) * step);
   }
 
   // `low` and `high` are powers of ten.
-  function logarithmicTicks(low, high) {
-    const factors = high - low < 3 ? [1, 2, 5] : [1];
-    return linearTicks(Math.floor(low), high, 1)
+  function logarithmicTicks(low, high, most) {
+    const factors = 3 * (high - low) < most + 2 ? [1, 2, 5] : [1];
+    return linearTicks(Math.floor(low), high, most, 1)
         .flatMap((power) => factors.map((factor) => factor * 10 ** power))
         .filter((tick) => low <= Math.log10(tick) && Math.log10(tick) <= high);
   }
@@ -54,18 +56,18 @@ const drawPlots = (() => {
     const room = steady ? 0.01 * Math.abs(high) || 1 : margin * (high - low);
     low -= room;
     high += room;
-    const ticks = (axis.log ? logarithmicTicks : linearTicks)(low, high);
+    const most = Math.min(Math.max(Math.abs(end - start) / 38, 2), 9);
+    const ticks = (axis.log ? logarithmicTicks : linearTicks)(low, high, most);
     const place = (value) => start + (flatten(value) - low) / (high - low) * (end - start);
     return {ticks, place};
   }
 
-  function drawAxes(chart, figure, x, y) {
-    const {left, right, top, bottom} = FRAME;
+  function drawAxes(chart, {left, right, top, bottom}, figure, x, y) {
     const rule = {stroke: "currentColor", opacity: 0.13};
     for (const tick of x.ticks) {
       const at = x.place(tick);
       svg(chart, "line", {x1: at, x2: at, y1: top, y2: bottom, ...rule});
-      svg(chart, "text", {x: at, y: bottom + 15}, numberText(tick));
+      svg(chart, "text", {x: at, y: bottom + 17}, numberText(tick));
     }
     for (const tick of y.ticks) {
       const at = y.place(tick);
@@ -74,28 +76,36 @@ const drawPlots = (() => {
     }
     svg(chart, "rect", {x: left, y: top, width: right - left, height: bottom - top, fill: "none",
                         stroke: "currentColor", opacity: 0.5});
-    svg(chart, "text", {x: (left + right) / 2, y: HEIGHT - 6}, figure.x.label);
-    svg(chart, "text", {transform: `translate(11 ${(top + bottom) / 2}) rotate(-90)`},
+    svg(chart, "text", {x: (left + right) / 2, y: bottom + 37}, figure.x.label);
+    svg(chart, "text", {transform: `translate(13 ${(top + bottom) / 2}) rotate(-90)`},
         figure.y.label);
   }
 
-  function addChart(box, figure) {
-    return svg(box, "svg", {"viewBox": `0 0 ${WIDTH} ${HEIGHT}`, "role": "img",
-                            "aria-label": figure.title, "font-size": 11.5,
-                            "fill": "currentColor", "text-anchor": "middle"});
+  // Gives the chart, and its frame. That has the `aspect` given, as far as it can still be read.
+  function addChart(box, figure, aspect) {
+    const room = (box.clientWidth || 420) - MARGIN.left - MARGIN.right;
+    const height = aspect ? Math.min(Math.max(room / aspect, 50), 400) : 230;
+    const width = aspect ? Math.min(room, Math.max(height * aspect, 50)) : room;
+    const frame = {left: MARGIN.left, right: MARGIN.left + width, top: MARGIN.top,
+                   bottom: MARGIN.top + height};
+    const chart = svg(box, "svg", {
+      "width": frame.right + MARGIN.right, "height": frame.bottom + MARGIN.bottom, "role": "img",
+      "aria-label": figure.title, "font-size": 13, "fill": "currentColor", "text-anchor": "middle"});
+    Object.assign(chart.style, {display: "block", margin: "auto"});
+    return [chart, frame];
   }
 
   function drawCurves(box, figure) {
-    const {left, right, top, bottom} = FRAME;
+    const [chart, frame] = addChart(box, figure);
+    const {left, right, top, bottom} = frame;
     const x = scaleOf(figure.x, figure.series.flatMap((series) => series.x), left, right, 0);
     const y = scaleOf(figure.y, figure.series.flatMap((series) => series.y), bottom, top, 0.06);
-    const chart = addChart(box, figure);
-    drawAxes(chart, figure, x, y);
+    drawAxes(chart, frame, figure, x, y);
     // An inner picture clips what it holds.
     const area = {x: left, y: top, width: right - left, height: bottom - top};
     const inside = svg(chart, "svg", {...area, viewBox: Object.values(area).join(" ")});
     const legend = html(box, "div", {display: "flex", flexWrap: "wrap", gap: "0 14px",
-                                     justifyContent: "center", fontSize: "12px"});
+                                     justifyContent: "center", fontSize: SMALL_TEXT});
     figure.series.forEach((series, number) => {
       const colour = series.guide ? COLOURS.at(-1) :
           COLOURS[(series.colour ?? number) % COLOURS.length];
@@ -144,7 +154,7 @@ const drawPlots = (() => {
 
   function drawKey(box, {low, high}) {
     const key = html(box, "div", {display: "flex", gap: "8px", justifyContent: "center",
-                                  alignItems: "center", fontSize: "12px"});
+                                  alignItems: "center", fontSize: SMALL_TEXT});
     const gradient = SHADES.map((parts) => `rgb(${parts})`).join();
     html(key, "span", {}, numberText(low, 3));
     html(key, "span", {width: "180px", height: "9px",
@@ -152,37 +162,46 @@ const drawPlots = (() => {
     html(key, "span", {}, numberText(high, 3));
   }
 
-  function drawSlice(box, slice) {
-    box.style.gridColumn = "1 / -1";
-    paint(html(box, "canvas", {display: "block", margin: "6px auto", aspectRatio: slice.aspect,
-                               width: `min(100%, ${Math.round(440 * slice.aspect)}px)`}), slice);
-    drawKey(box, slice);
-  }
-
-  // The picture fills the axes, each of which gives its `range`.
-  function drawMap(box, figure) {
-    const {left, right, top, bottom} = FRAME;
-    const chart = addChart(box, figure);
+  // The picture fills the axes, each of which gives its `range`, from the left or from the bottom.
+  function drawPicture(box, figure, picture) {
+    const [chart, frame] = addChart(box, figure, picture.aspect);
+    const {left, right, top, bottom} = frame;
     svg(chart, "image", {x: left, y: top, width: right - left, height: bottom - top,
                          preserveAspectRatio: "none",
-                         href: paint(document.createElement("canvas"), figure.map).toDataURL()});
-    drawAxes(chart, figure, scaleOf(figure.x, figure.x.range, left, right, 0),
-             scaleOf(figure.y, figure.y.range, bottom, top, 0));
-    drawKey(box, figure.map);
+                         href: paint(document.createElement("canvas"), picture).toDataURL()});
+    const scale = (axis, start, end) => axis.range[0] <= axis.range[1] ?
+        scaleOf(axis, axis.range, start, end, 0) : scaleOf(axis, axis.range, end, start, 0);
+    drawAxes(chart, frame, figure, scale(figure.x, left, right), scale(figure.y, bottom, top));
+    drawKey(box, picture);
   }
 
-  return (element, plots) => {
+  function draw(element, plots) {
     element.replaceChildren();
     const grid = html(element, "div", {
       display: "grid", gap: "24px",
       gridTemplateColumns: "repeat(auto-fill, minmax(min(100%, 360px), 1fr))"});
-    for (const figure of plots.figures) {
-      const box = html(grid, "figure", {margin: 0});
+    // All have their places before any is measured.
+    const boxes = plots.figures.map((figure) => html(grid, "figure", {
+      margin: 0, minHeight: figure.slice ? 0 : "310px", overflow: "hidden",
+      gridColumn: figure.slice ? "1 / -1" : "auto"}));
+    plots.figures.forEach((figure, number) => {
+      const box = boxes[number], picture = figure.slice ?? figure.map;
       html(box, "figcaption", {fontWeight: 600, textAlign: "center"}, figure.title);
-      if (figure.slice) drawSlice(box, figure.slice);
-      else if (figure.map) drawMap(box, figure);
+      if (picture) drawPicture(box, figure, picture);
       else drawCurves(box, figure);
-    }
-    html(element, "p", {opacity: 0.7, fontSize: "13px"}, plots.note);
+    });
+    html(element, "p", {}, plots.note);
+  }
+
+  return (element, plots) => {
+    draw(element, plots);
+    let width = element.clientWidth;
+    watchers.get(element)?.disconnect();
+    watchers.set(element, new ResizeObserver(() => {
+      if (element.clientWidth === width || !element.hasChildNodes()) return;
+      width = element.clientWidth;
+      draw(element, plots);
+    }));
+    watchers.get(element).observe(element);
   };
 })();
