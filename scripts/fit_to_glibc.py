@@ -1,4 +1,4 @@
-"""fit_to_glibc.py FILE...: makes ELF files load with glibc 2.34, or fails and says what prevents it.
+"""fit_to_glibc.py FILE...: makes ELF files load with glibc 2.34, or says what prevents it.
 
 Debian 12's compiler asks for two later symbols. Each is pointed at the oldest version instead.
 glibc has `hypot` there too, and package.sh supplies `arc4random`.

@@ -14,12 +14,13 @@ from cluster import wait_until
 # For all visible text: the least size on the screen, and the least contrast with the page.
 LEGIBILITY = """
 const shine = (colour) => {
-  const [r, g, b] = colour.map((c) => (c /= 255) <= 0.04045 ? c / 12.92 : ((c + 0.055) / 1.055) ** 2.4);
+  const [r, g, b] = colour.map(
+    (c) => (c /= 255) <= 0.04045 ? c / 12.92 : ((c + 0.055) / 1.055) ** 2.4);
   return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
 };
 let size = Infinity, contrast = Infinity;
 for (const item of document.querySelectorAll("body *:not(script)")) {
-  const hasWords = [...item.childNodes].some((node) => node.nodeType === 3 && /\\w/.test(node.data));
+  const hasWords = [...item.childNodes].some((one) => one.nodeType === 3 && /\\w/.test(one.data));
   if (!hasWords || !item.checkVisibility() || item.disabled) continue;
   const style = getComputedStyle(item), turn = item.getScreenCTM?.();
   size = Math.min(size, parseFloat(style.fontSize) * (turn ? Math.hypot(turn.a, turn.b) : 1));

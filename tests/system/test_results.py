@@ -191,7 +191,7 @@ def test_the_report_draws_itself_and_keeps_the_users_text_as_text(results, tmp_p
          (results / "report.html").as_uri()], capture_output=True, text=True, check=True).stdout
     drawn = page.partition("<script>")[0]
     assert drawn.count("<figure") == 26 and drawn.count(">x / h<") == 2
-    assert drawn.count("<image") == 8 and "Not converged" in drawn and "NaN" not in drawn
+    assert drawn.count("<image") == 10 and "Not converged" in drawn and "NaN" not in drawn
     assert "&lt;/script&gt;&lt;img" in drawn and "<img" not in drawn
     assert not re.search(r"""(src|href)=["']?http""", page)
 

@@ -1,7 +1,7 @@
 """The manual's rolling upgrade, under a running job.
 
-It starts from a copy of this build that counts as another. To start from a release instead, name its
-program in MILLRACE_EARLIER.
+It starts from a copy of this build that counts as another. To start from a release instead, name
+its program in MILLRACE_EARLIER.
 """
 
 import os
