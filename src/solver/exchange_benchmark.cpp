@@ -15,14 +15,14 @@ ExchangeCost time_rounds(Team& team, Index rounds, const std::function<void()>& 
   for (Index count = 0; count < kWarmUpRounds; ++count) round();
   barrier(team);
   const Traffic before = team.mesh.traffic();
-  const Usage used_before = Usage::so_far();
+  const ResourceUsage used_before = ResourceUsage::so_far();
   const double began = monotonic_seconds();
   for (Index count = 0; count < rounds; ++count) round();
   // A rank may still have to relay for slower ones.
   barrier(team);
 
   const Traffic after = team.mesh.traffic();
-  const Usage used = Usage::so_far().mean_since(used_before, 1);
+  const ResourceUsage used = ResourceUsage::so_far().mean_since(used_before, 1);
   std::array values{monotonic_seconds() - began,
                     used.processor_seconds(),
                     used.machine_busy_seconds,

@@ -16,7 +16,7 @@ class CostMeter {
 
   RankCost per_step(double steps, Index points) const {
     const Traffic after = team_.mesh.traffic();
-    const Usage usage = Usage::so_far().mean_since(used_before_, steps);
+    const ResourceUsage usage = ResourceUsage::so_far().mean_since(used_before_, steps);
     const Packets packets = team_.mesh.packets();
     const auto mean = [&](Index count) { return static_cast<double>(count) / steps; };
     RankCost cost{.seconds_waiting = (after.seconds_waiting - before_.seconds_waiting) / steps,
@@ -44,7 +44,7 @@ class CostMeter {
   Team& team_;
   Traffic before_ = team_.mesh.traffic();
   Packets packets_before_ = team_.mesh.packets();
-  Usage used_before_ = Usage::so_far();
+  ResourceUsage used_before_ = ResourceUsage::so_far();
   PhaseMeter phases_{team_};
 };
 

@@ -26,7 +26,7 @@ struct RankCost {
   double seconds_waiting = 0;
   double seconds_sending = 0;
   double processor_seconds = 0;  // of all its threads, the kernel's work for them included
-  Usage usage;
+  ResourceUsage usage;
   double bytes_sent = 0;
   double messages_sent = 0;
   double packets_sent = 0;

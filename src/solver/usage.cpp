@@ -39,7 +39,7 @@ double seconds_of(timeval time) {
 
 }  // namespace
 
-Usage Usage::so_far() {
+ResourceUsage ResourceUsage::so_far() {
   const auto times = read_times("cpu").value_or(std::array<double, kAll>{});
   const double busy =
       times[kUser] + times[kNice] + times[kSystem] + times[kInterrupts] + times[kSoftInterrupts];
@@ -53,11 +53,12 @@ Usage Usage::so_far() {
           .machine_stolen_seconds = times[kStolen]};
 }
 
-Usage Usage::mean_since(const Usage& before, double rounds) const {
-  Usage mean;
+ResourceUsage ResourceUsage::mean_since(const ResourceUsage& before, double rounds) const {
+  ResourceUsage mean;
   for (const auto figure :
-       {&Usage::user_seconds, &Usage::kernel_seconds, &Usage::page_faults, &Usage::context_switches,
-        &Usage::machine_busy_seconds, &Usage::machine_stolen_seconds})
+       {&ResourceUsage::user_seconds, &ResourceUsage::kernel_seconds, &ResourceUsage::page_faults,
+        &ResourceUsage::context_switches, &ResourceUsage::machine_busy_seconds,
+        &ResourceUsage::machine_stolen_seconds})
     mean.*figure = (this->*figure - before.*figure) / rounds;
   return mean;
 }
@@ -75,7 +76,7 @@ std::optional<double> idle_seconds_of_sole_core() {
   return (*times)[kIdle] + (*times)[kDiskWait] + yielding;
 }
 
-MILLRACE_JSON(Usage, user_seconds, kernel_seconds, page_faults, context_switches,
+MILLRACE_JSON(ResourceUsage, user_seconds, kernel_seconds, page_faults, context_switches,
               machine_busy_seconds, machine_stolen_seconds)
 
 }  // namespace millrace::inline solver

@@ -8,7 +8,7 @@
 
 namespace millrace::inline solver {
 
-struct Usage {
+struct ResourceUsage {
   // Of all this process's threads.
   double user_seconds = 0;
   double kernel_seconds = 0;
@@ -18,8 +18,8 @@ struct Usage {
   double machine_busy_seconds = 0;
   double machine_stolen_seconds = 0;  // by the host of a virtual machine
 
-  static Usage so_far();
-  Usage mean_since(const Usage& before, double rounds) const;
+  static ResourceUsage so_far();
+  ResourceUsage mean_since(const ResourceUsage& before, double rounds) const;
 
   double processor_seconds() const { return user_seconds + kernel_seconds; }
 };
@@ -29,6 +29,6 @@ Index peak_memory_bytes();
 // Since the machine started; nothing if this process may run on more than one core.
 std::optional<double> idle_seconds_of_sole_core();
 
-MILLRACE_HAS_JSON(Usage);
+MILLRACE_HAS_JSON(ResourceUsage);
 
 }  // namespace millrace::inline solver

@@ -25,19 +25,19 @@ enum Term {
 constexpr std::array<const char*, kTerms> kTermNames{"production",          "dissipation",
                                                      "pressure_strain",     "pressure_diffusion",
                                                      "turbulent_diffusion", "viscous_diffusion"};
-using Budget = std::array<Column, kTerms>;
+using Budget = std::array<WallNormalColumn, kTerms>;
 
 // Of u or w, about the plane's mean.
 struct Tangential {
-  Column square, flux_of_square;     // at the centres; on the faces
-  Column along_x, along_y, along_z;  // mean squared derivatives; that in y on the faces
+  WallNormalColumn square, flux_of_square;     // at the centres; on the faces
+  WallNormalColumn along_x, along_y, along_z;  // mean squared derivatives; that in y on the faces
 };
 
 // A quantity on the faces, given for each plane's lower face. It vanishes at the upper wall.
-Column on_faces(const Column& lower) { return appended(lower, 0); }
+WallNormalColumn on_faces(const WallNormalColumn& lower) { return appended(lower, 0); }
 
 // The mean of what the planes on either side give for each face.
-Column from_both_sides(const Column& lower, const Column& upper) {
+WallNormalColumn from_both_sides(const WallNormalColumn& lower, const WallNormalColumn& upper) {
   return zero_at_walls((appended(lower, 0) + prepended(0, upper)) / 2.0);
 }
 
@@ -59,11 +59,11 @@ class Budgets {
   }
 
   Budget vv() const {
-    const Column p_lower = PLANES(p.v_lower), p_upper = PLANES(p.v_upper);
-    const Column pressure = -2.0 * (on_faces(p_lower) - prepended(0, p_upper)) / d_.gap;
-    const Column along_y = 2.0 * means(mirrored(PLANES(v.along_y) / d_.dy)) / d_.gap;
+    const WallNormalColumn p_lower = PLANES(p.v_lower), p_upper = PLANES(p.v_upper);
+    const WallNormalColumn pressure = -2.0 * (on_faces(p_lower) - prepended(0, p_upper)) / d_.gap;
+    const WallNormalColumn along_y = 2.0 * means(mirrored(PLANES(v.along_y) / d_.dy)) / d_.gap;
     Budget budget;
-    budget[kProduction] = Column(0.0, d_.dy.size());
+    budget[kProduction] = WallNormalColumn(0.0, d_.dy.size());
     budget[kDissipation] = at_centres(-nu_ * (2.0 * (v_along_x_ + v_along_z_) + along_y));
     // Taken at the centres, so that the three normal strains cancel exactly.
     budget[kPressureStrain] = 2.0 * (p_upper - p_lower) / d_.dy;
@@ -74,20 +74,21 @@ class Budgets {
   }
 
   Budget uv() const {
-    const Column production =
+    const WallNormalColumn production =
         from_both_sides(column_of(samples_, std::mem_fn(&BudgetSample::lower_uv_production)),
                         column_of(samples_, std::mem_fn(&BudgetSample::upper_uv_production)));
-    const Column advection =
+    const WallNormalColumn advection =
         from_both_sides(PLANES(shear.lower_u_advection), PLANES(shear.upper_u_advection)) +
         on_faces(PLANES(shear.u_v_advection));
-    const Column viscous =
+    const WallNormalColumn viscous =
         nu_ * (from_both_sides(PLANES(shear.lower_u_diffusion), PLANES(shear.upper_u_diffusion)) +
                on_faces(PLANES(shear.u_v_diffusion)));
-    const Column pu = PLANES(p.u);
-    const Column pressure =
+    const WallNormalColumn pu = PLANES(p.u);
+    const WallNormalColumn pressure =
         from_both_sides(PLANES(p.dv_lower_along_x), PLANES(p.dv_upper_along_x)) / d_.dx -
         from_both_sides(pu + PLANES(p.u_below), -(pu + PLANES(p.u_above))) / d_.gap;
-    const Column stress = on_faces((PLANES(u.lower_flux) + PLANES(u.lower_flux_below)) / 2.0);
+    const WallNormalColumn stress =
+        on_faces((PLANES(u.lower_flux) + PLANES(u.lower_flux_below)) / 2.0);
 
     Budget budget;
     budget[kProduction] = means(production);
@@ -99,25 +100,27 @@ class Budgets {
     return budget;
   }
 
-  std::array<Column, 3> vorticity_variances() const {
+  std::array<WallNormalColumn, 3> vorticity_variances() const {
     return {means(w_.along_y + v_along_z_ - 2 / d_.dz * on_faces(PLANES(v.cross_x)) / d_.gap),
             u_.along_z + w_.along_x - 2 / (d_.dx * d_.dz) * PLANES(v.cross_y),
             means(u_.along_y + v_along_x_ - 2 / d_.dx * on_faces(PLANES(v.cross_z)) / d_.gap)};
   }
 
-  std::vector<std::pair<std::string, Column>> velocity_covariances() const {
+  std::vector<std::pair<std::string, WallNormalColumn>> velocity_covariances() const {
     return {{"uw", PLANES(v.uw)}, {"vw", means(on_faces(PLANES(v.vw)))}};
   }
-  std::vector<std::pair<std::string, Column>> pressure_covariances() const {
+  std::vector<std::pair<std::string, WallNormalColumn>> pressure_covariances() const {
     return {{"up", PLANES(p.u)},
             {"vp", (PLANES(p.v_lower) + PLANES(p.v_upper)) / 2.0},
             {"wp", PLANES(p.w)}};
   }
 
  private:
-  static Column at_centres(const Column& faces) { return means(zero_at_walls(faces)); }
+  static WallNormalColumn at_centres(const WallNormalColumn& faces) {
+    return means(zero_at_walls(faces));
+  }
 
-  Column face_diffusion(const Column& faces) const {
+  WallNormalColumn face_diffusion(const WallNormalColumn& faces) const {
     return nu_ * d_.slope_on_faces(d_.slope_at_centres(faces));
   }
 
@@ -125,25 +128,26 @@ class Budgets {
     const auto of = [&](double TangentialSums<>::*member) {
       return column_of(samples_, [&](const BudgetSample& at) { return at.plane.*a.*member; });
     };
-    const Column square = of(&TangentialSums<>::square);
+    const WallNormalColumn square = of(&TangentialSums<>::square);
     const double across_top = (1 - sign_above_) * (1 - sign_above_) * square[square.size() - 1];
-    const Column across = appended(of(&TangentialSums<>::along_y), across_top);
+    const WallNormalColumn across = appended(of(&TangentialSums<>::along_y), across_top);
     return {square, on_faces(of(&TangentialSums<>::lower_flux_of_square)),
             of(&TangentialSums<>::along_x) / (d_.dx * d_.dx), across / (d_.gap * d_.gap),
             of(&TangentialSums<>::along_z) / (d_.dz * d_.dz)};
   }
 
-  Budget tangential_budget(const Tangential& a, const Column& production,
-                           const Column& strain) const {
+  Budget tangential_budget(const Tangential& a, const WallNormalColumn& production,
+                           const WallNormalColumn& strain) const {
     Budget budget;
     budget[kProduction] = production;
     budget[kDissipation] = -2 * nu_ * (a.along_x + a.along_z + means(a.along_y));
     budget[kPressureStrain] = 2.0 * strain;
-    budget[kPressureDiffusion] = Column(0.0, d_.dy.size());
+    budget[kPressureDiffusion] = WallNormalColumn(0.0, d_.dy.size());
     budget[kTurbulentDiffusion] = -d_.slope_at_centres(a.flux_of_square);
     // The slope of the square midway between two centres, moved to the face between them.
-    const Column face_from_midpoint = -differences(mirrored(d_.dy)) / 4.0;
-    const Column slope = d_.slope_on_faces(a.square) + 2.0 * face_from_midpoint * a.along_y;
+    const WallNormalColumn face_from_midpoint = -differences(mirrored(d_.dy)) / 4.0;
+    const WallNormalColumn slope =
+        d_.slope_on_faces(a.square) + 2.0 * face_from_midpoint * a.along_y;
     budget[kViscousDiffusion] = nu_ * d_.slope_at_centres(slope);
     return budget;
   }
@@ -153,15 +157,16 @@ class Budgets {
   Spacings d_;
   Tangential u_ = tangential(&BudgetSums::u);
   Tangential w_ = tangential(&BudgetSums::w);
-  Column v_along_x_ = on_faces(PLANES(v.along_x) / (d_.dx * d_.dx));
-  Column v_along_z_ = on_faces(PLANES(v.along_z) / (d_.dz * d_.dz));
+  WallNormalColumn v_along_x_ = on_faces(PLANES(v.along_x) / (d_.dx * d_.dx));
+  WallNormalColumn v_along_z_ = on_faces(PLANES(v.along_z) / (d_.dz * d_.dz));
 };
 
 }  // namespace
 
 void add_budget_quantities(std::span<const BudgetSample> samples, const Case& settings,
                            std::vector<Quantity>& quantities) {
-  const auto add = [&](const std::string& name, Dimension dimension, const Column& values) {
+  const auto add = [&](const std::string& name, Dimension dimension,
+                       const WallNormalColumn& values) {
     quantities.push_back({name, dimension, {std::begin(values), std::end(values)}});
   };
   const Budgets budgets(samples, settings);
@@ -178,7 +183,7 @@ void add_budget_quantities(std::span<const BudgetSample> samples, const Case& se
   for (int term = 0; term < kTerms; ++term) energy[term] = (uu[term] + vv[term] + ww[term]) / 2.0;
   for (const auto& [name, budget] : std::vector<std::pair<std::string, Budget>>{
            {"k", energy}, {"uu", uu}, {"vv", vv}, {"ww", ww}, {"uv", budgets.uv()}}) {
-    Column residual(0.0, samples.size());
+    WallNormalColumn residual(0.0, samples.size());
     for (int term = 0; term < kTerms; ++term) {
       add(fmt::format("budgets/{}/{}", name, kTermNames[term]), {3, -1}, budget[term]);
       residual += budget[term];

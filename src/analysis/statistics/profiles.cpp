@@ -15,12 +15,12 @@ constexpr double kLeastRelativeVariance = 1e-6;
 
 // At the cell centres.
 struct Moments {
-  Column mean, variance, skewness, flatness;
+  WallNormalColumn mean, variance, skewness, flatness;
 };
 
 // For v, from its faces. A ratio has no value on a wall, so a wall's cell takes its other face's.
-Column ratio_at_centres(const Column& lower_faces) {
-  Column faces = appended(lower_faces, lower_faces[lower_faces.size() - 1]);
+WallNormalColumn ratio_at_centres(const WallNormalColumn& lower_faces) {
+  WallNormalColumn faces = appended(lower_faces, lower_faces[lower_faces.size() - 1]);
   faces[0] = faces[1];
   return means(faces);
 }
@@ -33,13 +33,14 @@ Moments moments_of(std::span<const MomentSample> samples, Variable variable) {
       return (variable == Variable::p ? stored : central(stored)).*power;
     });
   };
-  const Column mean = of(&Powers<>::first);
+  const WallNormalColumn mean = of(&Powers<>::first);
   // Rounding can leave a steady flow's variance just below zero.
-  const Column variance = of(&Powers<>::second).apply([](double x) { return std::max(x, 0.0); });
-  Column divisor = variance;
+  const WallNormalColumn variance =
+      of(&Powers<>::second).apply([](double x) { return std::max(x, 0.0); });
+  WallNormalColumn divisor = variance;
   divisor[divisor <= kLeastRelativeVariance * mean * mean] = std::nan("");
-  const Column skewness = of(&Powers<>::third) / (divisor * std::sqrt(divisor));
-  const Column flatness = of(&Powers<>::fourth) / (divisor * divisor);
+  const WallNormalColumn skewness = of(&Powers<>::third) / (divisor * std::sqrt(divisor));
+  const WallNormalColumn flatness = of(&Powers<>::fourth) / (divisor * divisor);
   if (variable != Variable::v) return {mean, variance, skewness, flatness};
   return {means(appended(mean, 0)), means(appended(variance, 0)), ratio_at_centres(skewness),
           ratio_at_centres(flatness)};
@@ -75,7 +76,8 @@ void add_spectra(const Averages& averages, const Case& settings,
 
 std::vector<Quantity> quantities_of(const Averages& averages, const Case& settings) {
   std::vector<Quantity> quantities;
-  const auto add = [&](const std::string& name, Dimension dimension, const Column& values) {
+  const auto add = [&](const std::string& name, Dimension dimension,
+                       const WallNormalColumn& values) {
     quantities.push_back({name, dimension, {std::begin(values), std::end(values)}});
   };
   const Spacings d(settings.grid);
@@ -84,7 +86,7 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
   for (const Variable variable : kVariables)
     moments[index_of(variable)] = moments_of(samples, variable);
   const auto& [u, v, w, p] = moments;
-  const Column uv =
+  const WallNormalColumn uv =
       means(appended(column_of(samples, [](const MomentSample& at) { return at.uv; }), 0));
 
   add("u_mean", {1, 0}, u.mean);
@@ -95,7 +97,7 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
 
   const std::vector<double> on_faces =
       viscous_stress_on_faces({std::begin(u.mean), std::end(u.mean)}, settings);
-  const Column viscous = means(Column(on_faces.data(), on_faces.size()));
+  const WallNormalColumn viscous = means(WallNormalColumn(on_faces.data(), on_faces.size()));
   add("stress/viscous", {2, 0}, viscous);
   add("stress/total", {2, 0}, viscous - uv);
 
@@ -111,8 +113,9 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
     add_budget_quantities(records_in<BudgetSample>(rows), settings, quantities);
   const auto quadrants = records_in<QuadrantSums<>>(averages(Statistic::quadrants));
   for (int n = 0; n < 4 && !quadrants.empty(); ++n) {
-    const Column part = column_of(quadrants, [n](const auto& at) { return at.uv[n]; });
-    const Column share = column_of(quadrants, [n](const auto& at) { return at.share[n]; });
+    const WallNormalColumn part = column_of(quadrants, [n](const auto& at) { return at.uv[n]; });
+    const WallNormalColumn share =
+        column_of(quadrants, [n](const auto& at) { return at.share[n]; });
     add(fmt::format("quadrants/uv_{}", n + 1), {2, 0}, means(appended(part, 0)));
     add(fmt::format("quadrants/share_{}", n + 1), {}, ratio_at_centres(share));
   }

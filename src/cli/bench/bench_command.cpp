@@ -111,7 +111,7 @@ Json report_of(const Case& settings, const Team& team, const StepCosts& costs) {
       return static_cast<double>(rank.*figure) / static_cast<double>(rank.points);
     });
   };
-  const auto used = [&](double Usage::*figure) {
+  const auto used = [&](double ResourceUsage::*figure) {
     return spread_of(costs, [&](const RankCost& rank) { return rank.usage.*figure; });
   };
   const auto busiest = std::ranges::min_element(costs.ranks, {}, &RankCost::seconds_waiting);
@@ -134,12 +134,12 @@ Json report_of(const Case& settings, const Team& team, const StepCosts& costs) {
           {"phases", phases_of(costs)},
           {"seconds_waiting", spread_of(costs, &RankCost::seconds_waiting)},
           {"processor_seconds", spread_of(costs, &RankCost::processor_seconds)},
-          {"user_seconds", used(&Usage::user_seconds)},
-          {"kernel_seconds", used(&Usage::kernel_seconds)},
-          {"machine_busy_seconds", used(&Usage::machine_busy_seconds)},
-          {"machine_stolen_seconds", used(&Usage::machine_stolen_seconds)},
-          {"page_faults", used(&Usage::page_faults)},
-          {"context_switches", used(&Usage::context_switches)},
+          {"user_seconds", used(&ResourceUsage::user_seconds)},
+          {"kernel_seconds", used(&ResourceUsage::kernel_seconds)},
+          {"machine_busy_seconds", used(&ResourceUsage::machine_busy_seconds)},
+          {"machine_stolen_seconds", used(&ResourceUsage::machine_stolen_seconds)},
+          {"page_faults", used(&ResourceUsage::page_faults)},
+          {"context_switches", used(&ResourceUsage::context_switches)},
           {"seconds_sending", spread_of(costs, &RankCost::seconds_sending)},
           {"bytes_sent", spread_of(costs, &RankCost::bytes_sent)},
           {"bytes_sent_per_point", per_point(&RankCost::bytes_sent)},

@@ -58,7 +58,7 @@ struct Leader::State {
 
   Cluster cluster;
   Timeline timeline{cluster};
-  Writer writer{cluster, timeline};
+  BatchWriter writer{cluster, timeline};
   Repairer repairer{cluster};
   std::deque<PendingReply> replies;
   std::vector<std::pair<NodeName, Orders>> recalls;

@@ -79,7 +79,7 @@ void load(Cluster& cluster, const StoredState& stored) {
   outrun_stored_dates(cluster);
 }
 
-std::optional<Batch> Writer::next_batch() {
+std::optional<Batch> BatchWriter::next_batch() {
   if (in_flight_ || cluster_.touched.empty()) return std::nullopt;
   Batch batch;
   values_left_ = kMostValues;
@@ -102,14 +102,14 @@ std::optional<Batch> Writer::next_batch() {
   return next_batch();
 }
 
-void Writer::on_committed() {
+void BatchWriter::on_committed() {
   in_flight_ = false;
   timeline_.on_committed();
   durable_through_ = written_through_;
   for (const auto& effect : std::exchange(effects_, {})) effect();
 }
 
-bool Writer::write(Singleton which, Batch& batch) {
+bool BatchWriter::write(Singleton which, Batch& batch) {
   if (which == Singleton::ledger) {
     batch.records[std::string(kLedgerKey)] = pack(cluster_.ledger);
     effects_.emplace_back(
@@ -123,7 +123,7 @@ bool Writer::write(Singleton which, Batch& batch) {
   return true;
 }
 
-bool Writer::write(const JobId& id, Batch& batch) {
+bool BatchWriter::write(const JobId& id, Batch& batch) {
   Job* const job = find(cluster_.jobs, id);
   if (job == nullptr) return true;
   if (job->deleted) return erase(*job, batch), true;
@@ -159,7 +159,7 @@ bool Writer::write(const JobId& id, Batch& batch) {
   return whole;
 }
 
-void Writer::erase(Job& job, Batch& batch) {
+void BatchWriter::erase(Job& job, Batch& batch) {
   write(Singleton::ledger, batch);  // it holds the request's id
   batch.records[key(kProgressPrefix, job.id)] = std::nullopt;
   batch.files[key(kSpecPrefix, job.id)] = std::nullopt;
@@ -174,7 +174,7 @@ void Writer::erase(Job& job, Batch& batch) {
   });
 }
 
-bool Writer::write(const DatasetId& id, Batch& batch) {
+bool BatchWriter::write(const DatasetId& id, Batch& batch) {
   Dataset* const dataset = find(cluster_.datasets, id);
   if (dataset == nullptr) return true;
   if (dataset->deleted) {

@@ -13,9 +13,9 @@ void load(Cluster& cluster, const StoredState& stored);
 
 // Writes touched records in order, one batch at a time. A job's record, its rows and its new
 // manifests commit together.
-class Writer {
+class BatchWriter {
  public:
-  Writer(Cluster& cluster, Timeline& timeline) : cluster_(cluster), timeline_(timeline) {}
+  BatchWriter(Cluster& cluster, Timeline& timeline) : cluster_(cluster), timeline_(timeline) {}
 
   std::optional<Batch> next_batch();
   void on_committed();
