@@ -70,11 +70,11 @@ class Hosts:
             host, f"worker --name w{host} --data {self.folder}/w{host} --threads 1")
         tunnel = [sys.executable, str(Path(__file__).with_name("tunnel_cost.py")), "eth0",
                   str(self.options.tunnel_ns)]
-        self.stack.callback(kill, subprocess.Popen(self.on(host) + tunnel, start_new_session=True))
+        self.stack.callback(kill, subprocess.Popen(self.on(host) + tunnel, process_group=0))
 
     def on(self, host: int) -> list[str]:
         """The hosts beyond the job's own share one core."""
-        place = min(host - 1, self.options.rows * self.options.columns)
+        place = min(host - 1, self.options.in_x * self.options.in_z)
         pin = f"taskset -c {self.options.first_core + place}" if host > 0 else ""
         return [*self.enter[host], *pin.split()]
 
@@ -84,8 +84,8 @@ class Hosts:
 
     def start(self, host: int, arguments: str,
               output: int = sys.stderr.fileno()) -> subprocess.Popen[bytes]:
-        process = subprocess.Popen(self.command(host, arguments), stdout=output,
-                                   start_new_session=True)
+        # In one session, since the scheduler may share a core evenly between sessions.
+        process = subprocess.Popen(self.command(host, arguments), stdout=output, process_group=0)
         self.stack.callback(kill, process)
         return process
 
@@ -195,7 +195,7 @@ def main() -> None:
     parser.add_argument("--millrace", type=Path, default=Path("build/millrace"))
     parser.add_argument("--in-x", type=int, default=6)
     parser.add_argument("--in-z", type=int, default=1)
-    parser.add_argument("--pencil", type=int, nargs=3, default=[128, 256, 128], metavar="CELLS")
+    parser.add_argument("--pencil", type=int, nargs=3, default=[96, 512, 90], metavar="CELLS")
     parser.add_argument("--mbit", type=int, default=800)
     parser.add_argument("--tunnel-ns", type=float, default=5.0,
                         help="processor time for a byte sent and received, beyond the kernel's")

@@ -103,6 +103,7 @@ Run::Signal Run::choose_signal() {
     signalled_ = *directive.takeover;
     return Signal::takeover;
   }
+  if (is_on_trial()) return Signal::none;
   return schedule_->take_request(directive, monotonic_seconds()) ? Signal::save : Signal::none;
 }
 
@@ -219,9 +220,14 @@ bool Run::pass_snapshot_times() {
   return count_snapshot_times(settings_.output, before, now) > 0;
 }
 
+// A save that could not commit yet would hold up any required one behind it.
+bool Run::is_on_trial() const {
+  return launch_.assignment.on_trial && simulation_.flow().step < launch_.assignment.shown;
+}
+
 bool Run::at_periodic_save() const {
   const std::optional<Index>& period = settings_.checkpoint.every_steps;
-  return period && simulation_.flow().step.value % *period == 0;
+  return period && !is_on_trial() && simulation_.flow().step.value % *period == 0;
 }
 
 // One save at a time is in flight, so that saves commit in order and disks hold two at most. Only

@@ -54,6 +54,7 @@ class Run {
 
   bool at_end() const;
   bool pass_snapshot_times();  // whether the last step reached one
+  bool is_on_trial() const;
   bool at_periodic_save() const;
   bool agree_to_save(bool required);
   Takeover agree_on_takeover();

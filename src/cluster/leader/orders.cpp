@@ -33,7 +33,8 @@ Assignment bare_assignment(const Job& job, Rank rank) {
                         .rank = rank,
                         .settings = record.spec->settings,
                         .layout = attempt.layout,
-                        .shown = attempt.replay_to};
+                        .shown = attempt.replay_to,
+                        .on_trial = attempt.shown_by.has_value()};
   for (const Rank peer : attempt.layout.reachable(rank))
     assignment.peers[peer] = attempt.members[peer.value].mesh;
 

@@ -42,6 +42,7 @@ struct Assignment {
   Directory directory;            // of the nodes that those name
   std::optional<Break> gap;       // between that beginning and its first row
   Step shown;                     // the rows up to here are in the log already
+  bool on_trial = false;          // no save can commit before all of those have been computed again
   // A successor joins a running attempt, at this takeover, and begins from its predecessor's state.
   Index joined = 0;
   std::optional<Address> predecessor;

@@ -84,6 +84,13 @@ TEST_F(Solver, ANewRealisationFollowsOnFromTheLastRowShownWithAFlowOfThatAge) {
   EXPECT_THAT(saved_steps(*run()), ElementsAre(21));
 }
 
+TEST_F(Solver, OnTrialItSavesNothingOptionalBeforeTheLastRowShown) {
+  settings().checkpoint.every_steps = 5;
+  assignment_.shown = Step(17);
+  assignment_.on_trial = true;
+  EXPECT_THAT(saved_steps(*run()), ElementsAre(20));
+}
+
 TEST_F(Solver, ABeginningAtTheEndIsSavedWithoutAStep) {
   const auto first = run();
   assignment_.save = first->manifest_of(first->notices.back());
