@@ -274,6 +274,6 @@ class Injector:
         self.ask_for(left + 1)
 
     def ask_for(self, workers: int) -> None:
-        grid = SMALL_CASE["grid"] | {"cells": [16, 32, 32]}
+        grid = SMALL_CASE["grid"] | {"cells": [64, 16, 64]}
         recipe = make_recipes(SMALL_CASE | {"grid": grid}, workers)["pinned"]
         self.load.administrator.submit(recipe, f"too-many-{time.time_ns()}")
