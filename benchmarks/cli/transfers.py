@@ -11,6 +11,7 @@ import math
 import os
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -47,6 +48,8 @@ class Site:
                       for host in (*COORDINATORS, *WORKERS, CLIENT, FIREWALLED)}
         slow = link_of(options.mbit / 16, "256k")
         self.enter |= {host: network.add(host, slow, slow) for host in SLOW_CLIENTS}
+        for host in SLOW_CLIENTS:
+            run(*self.enter[host], "ip", "link", "set", "eth0", "mtu", 9000)
         run(*self.enter[FIREWALLED], "nft", "-f", "-", feed=(
             "table ip wall { chain out { type filter hook output priority 0; ip daddr"
             f" {Network.address(WORKERS[0])}-{Network.address(WORKERS[-1])} drop; }}; }}"))
@@ -111,8 +114,11 @@ class Site:
         samples.append(traffic())
         busiest = [max(after[host] - before[host] for host in WORKERS)
                    for before, after in zip(samples, samples[1:])]
-        moved = sum(samples[-1][host] - samples[0][host] for host in commands)
-        print(f"{name}: {seconds:.1f} s, {size / seconds / 1e6:.1f} MB/s,"
+        rates = [sum(after[host] - before[host] for host in commands) / STEP_SECONDS
+                 for before, after in zip(samples, samples[1:])]
+        moved = sum(rates) * STEP_SECONDS
+        busy = statistics.median([rate for rate in rates if rate > max(rates) / 20] or [0])
+        print(f"{name}: {seconds:.1f} s, {size / seconds / 1e6:.1f} MB/s ({busy / 1e6:.1f} while busy),"
               f" status {max(command.returncode for command in running)};"
               f" clients moved {moved / size:.3f} times the data, at {work / size * 1e9:.1f} ns a"
               f" byte; the busiest worker of each {STEP_SECONDS} s moved a mean of"
@@ -144,10 +150,10 @@ def measure_all(site: Site, folder: Path, options: argparse.Namespace) -> None:
         export("export", 1, {CLIENT: ""})
     export("export through a coordinator", 1, {FIREWALLED: ""})
     if not options.whole_only:
-        export("one slow client's part", 1 / 16, {SLOW_CLIENTS[0]: "2/16"})
-        export("sixteen slow clients", 1, {
-            host: f"{part}/16" for part, host in enumerate(SLOW_CLIENTS, 1)})
         site.measure("check", 4 * array, {CLIENT: ["check", out / "final.h5"]})
+        export("one slow client's part", 1 / 17, {SLOW_CLIENTS[0]: "2/17"})
+        export("sixteen slow clients", 16 / 17, {  # the first part has the report too
+            host: f"{part}/17" for part, host in enumerate(SLOW_CLIENTS, 2)})
         save = json.loads(run(*site.line(CLIENT, "status", 1, "--json")))["last_save"]["bytes"]
         site.measure("pack", save, {CLIENT: ["pack", 1, "--out", pack]})
         site.measure("unpack", save, {CLIENT: ["unpack", pack]})

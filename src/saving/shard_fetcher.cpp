@@ -11,6 +11,8 @@ namespace {
 
 // A silent node is soon passed over for the other copies, and waited for only if they fail.
 constexpr Seconds kFirstPatience{2};
+// For a caller that asks only once, and whose routes may have to wake.
+constexpr Seconds kOnlyPatience{5};
 
 constexpr std::size_t kMostEdges = 16;
 
@@ -88,7 +90,7 @@ Chunks ShardFetcher::fetch(const Copy& whole, const Placement& placement,
                         [&](const NodeName& node) { return node == source_.here(); });
 
   for (const Seconds patience : {kFirstPatience, kStoragePatience}) {
-    batch.patience = patience;
+    batch.patience = silence_ == Silence::give_up ? kOnlyPatience : patience;
     // Fragments that were only slow must not wait behind an owner that is gone.
     const bool has_fragments = placement.data_fragments > 1 && !placement.holders.empty();
     if (patience == kStoragePatience) {

@@ -16,7 +16,7 @@ std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payl
 
 // Returns once the whole copy is durable on its owner.
 void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,
-                const Directory& directory, const LinkKey& key);
+                const Directory& directory, const LinkKey& key, Seconds patience = Seconds(20));
 
 // Has the owner check such a copy, and returns once all its fragments are durable too.
 void protect_sent_shard(const DatasetId& dataset, const ShardRecord& record,

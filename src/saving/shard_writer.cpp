@@ -119,8 +119,8 @@ std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payl
 }
 
 void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,
-                const Directory& directory, const LinkKey& key) {
-  BlockingLink link = connect_to_keeper(owner, directory, key, kStoragePatience, {});
+                const Directory& directory, const LinkKey& key, Seconds patience) {
+  BlockingLink link = connect_to_keeper(owner, directory, key, patience, {});
   send(link, StorageRequest{StorageVerb::store, copy});
   if (await_reply(link).outcome != StorageOutcome::ready) return;
   // The keeper cannot tell a payload that has changed, so it must not get the end of one.

@@ -110,6 +110,17 @@ def test_a_job_that_has_not_begun_is_packed_with_its_start(old, new, case, tmp_p
     assert new.watch(unpack(new, tmp_path / "pack")) == old.watch(job)
 
 
+def test_a_shard_too_large_for_a_coordinator_goes_straight_to_its_worker(old, case, tmp_path):
+    job = old.submit(case(grid={"size": [6.0, 2.0, 3.0], "cells": [160, 96, 128]},
+                          time={"steps": 1}, initial={"kind": "laminar"}), "--workers", 1)
+    assert old.wait_for(job)["last_save"]["bytes"] > 64 << 20
+    old.command("pack", job, "--out", tmp_path / "pack")
+    with relayed(old, tmp_path / "relay", lambda _, forward: forward()) as user:
+        assert "over 64 MiB" in user.command("unpack", tmp_path / "pack", status=1).stderr
+    assert unpack(old, tmp_path / "pack") == "2"
+    assert old.status("2")["state"] == "finished"
+
+
 def flip(path, offset):
     data = bytearray(path.read_bytes())
     data[offset] ^= 1

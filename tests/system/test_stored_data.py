@@ -73,6 +73,20 @@ def test_a_stored_job_exports_what_it_did(stored, lost_worker):
         assert read_summary(new)[key] == read_summary(old)[key]
 
 
+def test_a_stored_job_is_packed_and_exported_by_parts(stored, start_cluster):
+    start_as_ada(stored).command("pack", RUN, "--out", stored / "pack")
+    Cluster(stored / "run" / "cluster").down()
+    cluster = start_cluster(workers=4, folder="another")
+    job = cluster.command("unpack", stored / "pack").stdout.strip()
+    for part in "1/3", "2/3", "3/3":
+        cluster.export(job, stored / "parts", "--part", part)
+    with h5py.File(stored / "parts" / "final.h5") as new, \
+            h5py.File(stored / "run" / "final.h5") as old:
+        assert all(np.array_equal(new[name], old[name]) for name in old)
+    cluster.command("extend", job, "--steps", 45)
+    assert len(cluster.watch(job)) == 45
+
+
 def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
     before = read_rows(stored / "run")
     cluster = Cluster(stored / "run" / "cluster").up()

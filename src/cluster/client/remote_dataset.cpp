@@ -19,8 +19,9 @@ constexpr Index kLanesOfARead = 3;
 constexpr Index kLanesOfAFirstRead = 48;
 constexpr std::size_t kMostOpenShards = 128;
 constexpr double kRenewalSeconds = kRightSeconds / 5;
-// After a failure, by when the leader may know where the copies have gone.
-constexpr double kDetourSeconds = 20;
+// For which a shard that has failed is read through a coordinator. It doubles while shards fail.
+constexpr double kFirstDetourSeconds = 2;
+constexpr double kNever = std::numeric_limits<double>::infinity();
 
 Json fetch_header(Transfer& transfer, const DatasetId& id, bool direct) {
   const Json wanted{{"dataset", id}, {"direct", direct}};
@@ -48,8 +49,9 @@ class Access {
         right_(header.value("right", TlsKey())),
         slots_(shards_.size()) {}
 
-  bool is_stale() const {
-    return monotonic_seconds() - made_at_ > (has_failed_ ? kDetourSeconds : kRenewalSeconds);
+  bool has_failed() const { return failed_at_ < kNever; }
+  bool is_stale(double detour_seconds) const {
+    return monotonic_seconds() > std::min(made_at_ + kRenewalSeconds, failed_at_ + detour_seconds);
   }
   bool is_direct(Transfer& transfer) const { return transfer.reaches_workers(directory_, right_); }
   bool is_open(const Part& part) const { return slots_[part.shard].is_open; }
@@ -79,7 +81,8 @@ class Access {
       slot.reader->read(name, into);
       return slot.reader->damage().size() == known_damage;
     } catch (const Unreadable&) {
-      has_failed_ = slot.has_failed = true;
+      slot.has_failed = true;
+      if (!has_failed()) failed_at_ = monotonic_seconds();
       return false;
     }
   }
@@ -120,7 +123,7 @@ class Access {
   const TlsKey right_;
   const double made_at_ = monotonic_seconds();
   std::vector<Slot> slots_;
-  std::atomic<bool> has_failed_ = false;
+  std::atomic<double> failed_at_ = kNever;
   std::mutex mutex_;
   std::deque<Index> opened_;
 };
@@ -145,7 +148,7 @@ class RemoteArrays : public ArraySource {
                           });
     for_each_in_lanes(0, count, is_first ? kLanesOfAFirstRead : kLanesOfARead, [&](Index number) {
       const Access::Part& part = parts[(first + number) % count];
-      if (is_direct && access->read(part.shard, name, into.sub(part.box)))
+      if (access->is_direct(*transfer_) && access->read(part.shard, name, into.sub(part.box)))
         transfer_->note_progress();
       else
         relay(name, into.sub(part.box));
@@ -155,8 +158,11 @@ class RemoteArrays : public ArraySource {
  private:
   std::shared_ptr<Access> fresh_access() {
     const std::lock_guard lock(mutex_);
-    if (!access_ || access_->is_stale())
-      access_ = std::make_shared<Access>(id_, fetch_header(*transfer_, id_, true));
+    if (access_ && !access_->is_stale(detour_seconds_)) return access_;
+    detour_seconds_ = access_ && access_->has_failed()
+                          ? std::min(2 * detour_seconds_, kRenewalSeconds)
+                          : kFirstDetourSeconds;
+    access_ = std::make_shared<Access>(id_, fetch_header(*transfer_, id_, true));
     return access_;
   }
 
@@ -177,6 +183,7 @@ class RemoteArrays : public ArraySource {
   std::atomic<Index> reads_ = 0;
   std::mutex mutex_;
   std::shared_ptr<Access> access_;
+  double detour_seconds_ = kFirstDetourSeconds;
 };
 
 }  // namespace

@@ -17,6 +17,8 @@ constexpr Seconds kRetryPause{0.5};
 // A firewall may drop calls without a word, and a route may take seconds to wake. So after this
 // long the transfer begins through a coordinator, and changes over if a worker answers later.
 constexpr double kFirstCallSeconds = 0.5;
+// On a large cluster routes wake more slowly, and a coordinator is of less use.
+constexpr double kFirstCallSecondsForAWorker = 0.01;
 constexpr Seconds kCallPatience{10};
 constexpr Index kWorkersToCall = 3;
 
@@ -82,7 +84,9 @@ bool Transfer::reaches_workers(const Directory& directory, const TlsKey& right) 
   std::unique_lock lock(mutex_);
   if (!is_direct_ && !is_calling_ && !directory.empty() && monotonic_seconds() >= call_again_at_) {
     is_calling_ = true;
-    if (!caller_.joinable()) relay_after_ = monotonic_seconds() + kFirstCallSeconds;
+    if (!caller_.joinable())
+      relay_after_ = monotonic_seconds() + kFirstCallSeconds +
+                     kFirstCallSecondsForAWorker * static_cast<double>(directory.size());
     caller_ = std::jthread(std::bind_front(&Transfer::call_workers, this, directory, right,
                                            stop_calling_.get_token()));
   }

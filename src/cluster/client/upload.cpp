@@ -17,6 +17,7 @@ constexpr int kMostFreshStarts = 4;
 constexpr Index kLanes = 16;
 constexpr Index kSlabsInMemory = 6;
 constexpr Index kLargestRelayedSlab = Index{64} << 20;
+constexpr double kLeastPatienceSeconds = 5;
 // A worker paces the fragments while its job steps, and may first have its own save to protect.
 constexpr double kSlowestProtectingBytesPerSecond = 5e6;
 
@@ -82,7 +83,9 @@ std::uint64_t send_directly(Transfer& transfer, const Json& place, Index bytes,
   const Copy copy{shard, bytes, shard_checksum(shard, bytes, payload)};
   const NodeName owner = place.at("owner");
   try {
-    send_shard(copy, payload, owner, place.at("directory"), place.at("right").get<TlsKey>());
+    send_shard(copy, payload, owner, place.at("directory"), place.at("right").get<TlsKey>(),
+               Seconds(kLeastPatienceSeconds +
+                       static_cast<double>(bytes) / kSlowestProtectingBytesPerSecond));
   } catch (const BadInput&) {
     throw;
   } catch (const std::runtime_error& error) {

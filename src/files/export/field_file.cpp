@@ -31,10 +31,14 @@ void copy_tile(ArraySource& arrays, const Tile& tile, const Selection& selection
   const View read = View::packed(values.data(), source);
   arrays.read(name_of(variable), read);
   double* kept = values.data();
-  for (Index j = source.y.begin; j < source.y.end; ++j)
-    for (Index k = source.z.begin; k < source.z.end; k += selection.z_stride)
-      for (Index i = 0; i < source.x.size(); i += selection.x_stride)
-        *kept++ = read.line(j, k)[i] + added;
+  if (source.size() == places.size()) {
+    for (double& value : std::span(kept, source.size())) value += added;
+  } else {
+    for (Index j = source.y.begin; j < source.y.end; ++j)
+      for (Index k = source.z.begin; k < source.z.end; k += selection.z_stride)
+        for (Index i = 0; i < source.x.size(); i += selection.x_stride)
+          *kept++ = read.line(j, k)[i] + added;
+  }
 
   const Box& all = target.places;
   const Index planes = places.z == all.z ? places.y.size() : 1;
