@@ -108,4 +108,13 @@ void require_continuation(const Case& begun, const Case& next) {
               keys_behind(table, setting));
 }
 
+Case continue_case(Case begun, std::string_view begun_text, const Case& next) {
+  require_continuation(begun_text.empty() ? begun : parse_begun_case(begun_text, "its case"), next);
+  for (const Table& table : case_tables())
+    for (const Key& key : table.keys)
+      for (const Setting& setting : key.settings)
+        if (key.may_change) setting.set(begun, setting.get(next));
+  return begun;
+}
+
 }  // namespace millrace::inline cases

@@ -36,4 +36,8 @@ void override_workers(Case& settings, Index workers);
 // BadInput, naming the key, if `next` changes anything else.
 void require_continuation(const Case& begun, const Case& next);
 
+// `begun`, which was read from `begun_text`, with the changes of `next`. It keeps what an earlier
+// release chose for a key that was left to it. Throws as require_continuation.
+Case continue_case(Case begun, std::string_view begun_text, const Case& next);
+
 }  // namespace millrace::inline cases

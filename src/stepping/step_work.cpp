@@ -21,13 +21,16 @@ Box largest_block(const Grid& grid, const Layout& layout) {
 }
 
 // In one plane of a stage, on average.
-Index cells_swept(const Box& block, Index stages) {
+double cells_swept(const Box& block, Index stages) {
+  // A corner stands for a huge block, whose tiles would take seconds to list.
+  constexpr Index kLongestSide = 1024;
+  const Box corner = block.intersect({block.y, {0, kLongestSide}, {0, kLongestSide}});
   Index cells = 0;
-  for (const Tile& tile : Tiling(block, 1).tiles)
+  for (const Tile& tile : Tiling(corner, 1).tiles)
     cells +=
         (tile.z.size() + stages) *
         round_up(tile.x.size() + stages + (stages - 1) * kVectorDoubles / stages, kVectorDoubles);
-  return cells;
+  return static_cast<double>(cells) * block.size() / corner.size();
 }
 
 Index planes_in_band(const Case& settings) {

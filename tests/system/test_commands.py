@@ -47,18 +47,18 @@ def test_plan_needs_no_cluster_and_marks_what_it_extrapolates(case):
     assert "extrapolated" not in small.stdout and "wall units" in small.stderr
 
 
-@pytest.mark.parametrize("size, cells, re_bulk, measured", [
-    ([12.566, 2, 4.189], [256, 128, 128], 2800, 0.070),
-    ([19.01, 2, 6.787], [1152, 256, 672], 10000, 0.0158),
-    ([25.13, 2, 9.425], [3840, 512, 2160], 20000, 0.0064),
+@pytest.mark.parametrize("kind, re_bulk, cells, tolerance", [
+    ("laminar", 100, [64, 32, 64], 0.01),  # viscosity limits the step
+    ("synthetic", 2800, [32, 48, 24], 0.25),  # accuracy does
+    ("synthetic", 2800, [96, 48, 64], 0.25),  # advection does
 ])
-def test_plan_expects_the_step_that_small_and_large_boxes_took(
-    case, size, cells, re_bulk, measured
-):
-    path = case(grid={"size": size, "cells": cells, "stretch": 1.3}, flow={"re_bulk": re_bulk},
-                time={"end_time": 10})
+def test_plan_expects_the_steps_that_a_run_takes(case, tmp_path, kind, re_bulk, cells, tolerance):
+    path = case(grid={"size": [2.0, 2.0, 1.0], "cells": cells, "stretch": 1.5},
+                flow={"re_bulk": re_bulk}, initial={"kind": kind}, time={"end_time": 2},
+                output={"final_field": False})
     plan = json.loads(millrace("plan", path, "--json").stdout)
-    assert plan["dt"] == pytest.approx(measured, rel=0.25)
+    millrace("run", path, "--out", tmp_path / "out")
+    assert plan["steps"] == pytest.approx(len(read_rows(tmp_path / "out")), rel=tolerance)
 
 
 def test_tables_and_json_describe_the_same_job(cluster, finished):

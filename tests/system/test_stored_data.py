@@ -139,7 +139,8 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored):
     # It was pinned to 1 x 4 pencils in y and z, and 8 cells in z are too few for 4 upright ones.
     assert ada.status(QUEUED)["layout"] == [2, 2]
     text = (stored / "queued.toml").read_text()
-    (stored / "queued.toml").write_text(text.replace("[1, 4]", "[2, 2]"))
+    (stored / "queued.toml").write_text(
+        text.replace("[1, 4]", "[2, 2]").replace("[flow]", "[flow]\nframe_velocity = 0.8"))
     # The stored upload, and a new one of the file that it came from, are the same field.
     assert ada.submit(stored / "queued.toml") == "5"
     assert [row["turbulent_energy"] for row in ada.watch("5")] == pytest.approx(

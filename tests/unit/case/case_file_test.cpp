@@ -100,7 +100,7 @@ TEST(CaseFile, ReynoldsNumbersSetViscosityAndForcing) {
   const FlowSettings bulk = parse(kSmallest).flow;
   EXPECT_EQ(bulk.viscosity, 1.0 / 2800);
   EXPECT_EQ(bulk.bulk_velocity, 1.0);
-  EXPECT_EQ(bulk.frame_velocity, 0.8);
+  EXPECT_EQ(bulk.frame_velocity, 0.72);
   EXPECT_NEAR(bulk.expected_friction_velocity / bulk.viscosity, 179, 2);
 
   const FlowSettings friction = parse(with("re_bulk = 2800", "re_tau = 5186")).flow;
@@ -210,6 +210,16 @@ TEST(StoredCase, ThatWasPinnedInYAndZIsPinnedToTheSquarestUprightPencils) {
   };
   EXPECT_EQ(resources_of("3840, 512, 2160", 16, 60), (ResourceSettings{960, {}, {{40, 24}}}));
   EXPECT_EQ(resources_of("8, 64, 8", 8, 2), (ResourceSettings{4, {}, {{2, 2}}}));
+}
+
+TEST(StoredCase, KeepsTheFrameThatItsReleaseChoseWhenItIsExtended) {
+  Case begun = parse(kSmallest);
+  begun.flow.frame_velocity = 0.8;
+  const Case extended = continue_case(begun, kSmallest, parse(with("steps = 10", "end_time = 9")));
+  begun.time = {.end_time = 9};
+  EXPECT_EQ(extended, begun);
+  EXPECT_THROW(continue_case(begun, kSmallest, parse(with("2800", "2800\nframe_velocity = 0.5"))),
+               BadInput);
 }
 
 TEST(StoredCase, OfALaterReleaseIsRefused) {

@@ -246,10 +246,9 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
 
 void amend(Cluster& cluster, Job& job, const Request& request) {
   JobSpec spec = job.spec();
-  spec.settings = request.body.at("settings");
+  spec.settings = continue_case(spec.settings, spec.case_text, request.body.at("settings"));
   spec.case_text = field<std::string>(request.body, "case").value_or(spec.case_text);
   spec.file_name = label(request.body, "file_name").value_or(spec.file_name);
-  require_continuation(job.spec().settings, spec.settings);
   change(cluster, job, std::move(spec));
 }
 
