@@ -70,6 +70,7 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
     return stop;
   };
   const auto finish_together = [&] {
+    const Profile::Phase phase(team.profile, "other");
     simulation.settle();
     barrier(team);
     if (team.rank() != Rank(0)) return;

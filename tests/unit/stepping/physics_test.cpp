@@ -216,7 +216,7 @@ TEST_P(EachScheme, AStepThatGoesWrongIsTakenAgainShorter) {
 }
 
 TEST_P(EachScheme, TheStepDoesNotShrinkWithTheWallNormalGrid) {
-  Case settings = channel({2, 1, 24, 24, tanh_faces(768, 2.5)}, 1.0 / 2800);
+  Case settings = channel({2, 1, 24, 24, tanh_faces(1024, 2.5)}, 1.0 / 2800);
   settings.initial.kind = StartKind::synthetic;
   Outcome outcome = simulate(settings, {GetParam(), 30});
   const Row& last = outcome.rows.back();
