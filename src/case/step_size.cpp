@@ -1,6 +1,9 @@
 #include "case/step_size.hpp"
 
+#include <algorithm>
 #include <cmath>
+
+#include "case/scales.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -17,25 +20,59 @@ constexpr double kMostDivergence = 0.5;
 constexpr double kFastestGrowth = 1.1;
 // The largest step times viscous eigenvalue in x and z together.
 constexpr double kExplicitInPlane = 0.9;
+// For accuracy: the radians that rotation, buoyancy or the walls' oscillation may turn in a step.
+constexpr double kMostTurn = 0.25;
+// The largest step times the canopy's rate, if viscosity is slow. The two share the stages' range.
+constexpr double kMostDrag = 1;
 constexpr double kLongestOfAll = 1;  // for a fluid that nothing moves or slows
 
 // A step that ends this far past the default's limits is taken again.
 constexpr double kMostOvershoot = 1.4;
 constexpr double kMostDivergenceOfAll = 1.5;
 
+// Of the speeds that a developed flow holds: every one from the walls' to a little over the bulk's.
+double crossing_rate(const Case& settings, double reach) {
+  const FlowSettings& flow = settings.flow;
+  const WallSettings& walls = settings.walls;
+  const Grid& grid = settings.grid;
+  const double base = mean_wall_velocity(settings)[0];
+  const InPlane top = walls.open ? walls.bottom_velocity : walls.top_velocity;
+  const double along =
+      std::max({std::abs(walls.bottom_velocity[0] - flow.frame_velocity),
+                std::abs(top[0] - flow.frame_velocity),
+                std::abs(base + 1.1 * (flow.expected_bulk_velocity - base) - flow.frame_velocity)});
+  const double across = std::max({std::abs(walls.bottom_velocity[1]), std::abs(top[1]),
+                                  std::abs(flow.geostrophic_wind.value_or(InPlane{})[1])}) +
+                        std::abs(walls.oscillation.value_or(Oscillation{}).amplitude);
+  return std::max(along / (reach * grid.dx()), across / (reach * grid.dz()));
+}
+
+// The highest frequency that the case itself sets.
+double turning_rate(const Case& settings) {
+  double squared = 0;
+  for (const ScalarSettings& scalar : settings.scalars)
+    squared +=
+        std::abs(scalar.buoyancy) * scalar_spread(settings, scalar) / height_of(settings.grid);
+  return std::max(
+      {rotation_rate(settings), std::abs(wave_frequency_in_frame(settings)), std::sqrt(squared)});
+}
+
 double longest_step(const Case& settings, double scale) {
   const FlowSettings& flow = settings.flow;
   const double dx = settings.grid.dx();
   const double dz = settings.grid.dz();
-  const double reach = scale * kBroadCfl * dx;
-  // A developed flow holds every speed from the wall's to a little over the bulk's.
-  const double speed = std::max(std::abs(flow.frame_velocity),
-                                std::abs(1.1 * flow.expected_bulk_velocity - flow.frame_velocity));
-  // From rest, the force may add only a tenth of the CFL number in a step.
-  const double gain = std::sqrt(std::abs(flow.pressure_gradient.value_or(0)) / (0.1 * reach));
-  const double viscous = 4 * flow.viscosity * (1 / (dx * dx) + 1 / (dz * dz)) /
-                         (kExplicitInPlane * std::min(scale, 1.0));
-  const double rate = std::max({speed / reach, gain, viscous});
+  const double reach = scale * kBroadCfl;
+  // From rest, the force may add only a tenth of the CFL number in a step, and little drag.
+  const double force = std::abs(flow.pressure_gradient.value_or(0));
+  const double gain =
+      std::sqrt(std::max(force / (0.1 * (reach * dx)), 4 * force * settings.canopy.drag));
+  double diffusivity = flow.viscosity;
+  for (const ScalarSettings& scalar : settings.scalars)
+    diffusivity = std::max(diffusivity, scalar.diffusivity(flow));
+  const double viscous =
+      4 * diffusivity * (1 / (dx * dx) + 1 / (dz * dz)) / (kExplicitInPlane * std::min(scale, 1.0));
+  const double rate = std::max({crossing_rate(settings, reach), gain, viscous,
+                                turning_rate(settings) / (scale * kMostTurn)});
   return rate > 0 ? 1 / rate : kLongestOfAll;
 }
 
@@ -52,7 +89,10 @@ StepSize::StepSize(const Case& settings)
 
 double StepSize::choose(Peaks peaks, double previous) const {
   if (fixed_) return longest_;
-  double rate = std::max(advective_rate(peaks), peaks.shear / kMostShear) / scale_;
+  double rate =
+      std::max({advective_rate(peaks), peaks.shear / kMostShear, peaks.buoyancy / kMostTurn}) /
+      scale_;
+  if (peaks.drag > 0) rate = std::max(rate, 1 / longest_ + peaks.drag / kMostDrag);
   if (previous > 0) {
     // The divergence goes as the fourth power of the step.
     const double excess = std::sqrt(std::sqrt(previous * peaks.divergence / kMostDivergence));
@@ -62,8 +102,9 @@ double StepSize::choose(Peaks peaks, double previous) const {
 }
 
 bool StepSize::accepts(Peaks peaks, double step) const {
-  return fixed_ || (std::isfinite(peaks.speed) && step * advective_rate(peaks) < kMostOvershoot &&
-                    step * peaks.divergence < kMostDivergenceOfAll);
+  return fixed_ ||
+         (std::isfinite(peaks.speed) && step * advective_rate(peaks) < kMostOvershoot &&
+          step * peaks.divergence < kMostDivergenceOfAll && step * peaks.drag < 2 * kMostDrag);
 }
 
 bool StepSize::is_runaway(double speed) const {

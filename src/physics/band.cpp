@@ -17,8 +17,13 @@ Links links_in_y(const Grid& grid, int component, Index j) {
   return {1 / (grid.dy(j - 1) * grid.gap(j)), 1 / (grid.dy(j) * grid.gap(j))};
 }
 
-Band::Band(const Case& settings, double longest_step)
-    : grid_(settings.grid), viscosity_(settings.flow.viscosity), walls_(walls_of(settings)) {
+Band::Band(const Case& settings, double longest_step, std::optional<Index> scalar)
+    : grid_(settings.grid),
+      viscosity_(scalar ? settings.scalars[*scalar].diffusivity(settings.flow)
+                        : settings.flow.viscosity) {
+  std::ranges::transform(walls_of(settings), mirrors_.begin(), [&](const Wall& wall) {
+    return (scalar ? wall.scalars[*scalar] : wall.ghosts[kU]).mirror;
+  });
   const Index ny = grid_.ny();
   for (Index j = 0; j <= ny; ++j) {
     const double length =
@@ -44,9 +49,8 @@ Band::Band(const Case& settings, double longest_step)
 
   // The pressure solve halves its work if the two halves agree to the bit.
   const std::vector<double>& faces = grid_.y_faces;
-  if (walls_[0].ghosts[kU].mirror == walls_[1].ghosts[kU].mirror &&
-      std::equal(faces.begin(), faces.end(), faces.rbegin(),
-                 [](double a, double b) { return a == -b; }))
+  if (mirrors_[0] == mirrors_[1] && std::equal(faces.begin(), faces.end(), faces.rbegin(),
+                                               [](double a, double b) { return a == -b; }))
     std::reverse_copy(weight_.begin(), weight_.begin() + ny / 2, weight_.end() - ny / 2);
 }
 
@@ -61,12 +65,10 @@ Links Band::pressure_links(Index j) const {
 }
 
 double Band::link_to_walls(int component, Index j) const {
+  if (component == kV) return 0;
   const Links link = implicit_links(component, j);
-  double sum = 0;
-  for (const Wall& wall : walls_)
-    if (wall.inside == j)
-      sum -= wall.ghosts[component].mirror * (wall.beyond < j ? link.below : link.above);
-  return sum;
+  return -(j == 0 ? mirrors_[0] * link.below : 0) -
+         (j + 1 == grid_.ny() ? mirrors_[1] * link.above : 0);
 }
 
 bool relaxation_joins(const Grid& grid, Index j) {

@@ -19,7 +19,11 @@ Links links_in_y(const Grid& grid, int component, Index j);
 // It depends on the case alone.
 class Band {
  public:
-  Band(const Case& settings, double longest_step);
+  // The velocity's, or else that of the scalar with this number. A scalar counts as component kU,
+  // and its diffusivity as the viscosity.
+  Band(const Case& settings, double longest_step, std::optional<Index> scalar = std::nullopt);
+
+  double viscosity() const { return viscosity_; }
 
   // Whether viscosity is implicit between planes j - 1 and j, for j in [0, ny].
   bool joins(Index j) const { return joins_[j]; }
@@ -38,7 +42,7 @@ class Band {
  private:
   const Grid& grid_;
   double viscosity_;
-  Walls walls_;
+  std::array<double, 2> mirrors_{};  // of the walls' ghosts
   std::vector<bool> joins_;
   std::vector<double> weight_;
 };

@@ -8,6 +8,8 @@
 
 #include "base/bytes.hpp"
 #include "base/portable_math.hpp"
+#include "case/scales.hpp"
+#include "physics/starts.hpp"
 
 namespace millrace::inline physics {
 namespace {
@@ -109,9 +111,10 @@ double ramp(double x) {
 class Potential {
  public:
   Potential(const Case& settings, const Box& box)
-      : grid_(settings.grid),
+      : settings_(settings),
+        grid_(settings.grid),
         friction_(settings.flow.expected_friction_velocity),
-        direction_(std::copysign(1.0, settings.flow.expected_bulk_velocity)),
+        direction_(std::copysign(1.0, stirring_speed(settings))),
         wall_unit_(settings.flow.viscosity / friction_),
         box_(box),
         families_(families_of(settings, wall_unit_, box)) {}
@@ -141,6 +144,7 @@ class Potential {
     const double unresolved = ramp(family.size / cell_height_at(y) - 1);
     double scale = friction_ * family.size * viscous * unresolved *
                    portable::exp(-2.5 * kolmogorov / family.size) * std::sqrt((1 + y * y) / 2);
+    if (component != kV) scale *= fade_at_lid(settings_, y);
     Triple shares{};
     if (family.habit == Habit::detached) {
       if (height > 0) scale *= 1.6 * ramp(height / 2) * portable::pow(height, -1.0 / 3);
@@ -191,6 +195,7 @@ class Potential {
     }
   }
 
+  const Case& settings_;
   const Grid& grid_;
   double friction_, direction_, wall_unit_;
   Box box_;

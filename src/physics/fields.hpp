@@ -4,24 +4,32 @@
 
 #include <array>
 #include <optional>
-#include <string_view>
+#include <string>
+#include <vector>
 
+#include "case/case.hpp"
 #include "grid/velocity.hpp"
 
 namespace millrace::inline physics {
 
 struct FieldKind {
-  std::string_view name;  // in saves
+  std::string name;  // in saves
   // The axis across which it sits on its cell's lower face; nothing for the cell's centre.
   std::optional<int> face;
+  double usual_size = 0;  // of its values; 0 if the case does not tell
 };
 
-// The fields that the stages advance, in the order of kU, kV and kW.
-inline constexpr std::array<FieldKind, kComponents> kAdvancedFields{
-    {{"u", kU}, {"v", kV}, {"w", kW}}};
+// The fields that the stages advance: u, v and w, and then the case's scalars.
+std::vector<FieldKind> advanced_fields(const Case& settings);
+
+// A view of each of those, and empty ones after them.
+using Fields = std::array<View, kComponents + kMostScalars>;
+
+inline Velocity velocity_of(const Fields& fields) { return {fields[kU], fields[kV], fields[kW]}; }
 
 // The pressures of the last two projections.
-inline constexpr FieldKind kPressure{"p"};
-inline constexpr FieldKind kPressureBefore{"p_before"};
+FieldKind pressure_field(const Case& settings);
+inline constexpr std::string_view kPressure = "p";
+inline constexpr std::string_view kPressureBefore = "p_before";
 
 }  // namespace millrace::inline physics

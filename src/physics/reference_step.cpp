@@ -1,8 +1,11 @@
 #include "physics/reference_step.hpp"
 
+#include <cmath>
+#include <numbers>
 #include <utility>
 
 #include "case/step_size.hpp"
+#include "physics/forces.hpp"
 #include "physics/scheme.hpp"
 
 namespace millrace::inline physics {
@@ -20,19 +23,36 @@ struct Equation {
   double own, below, above, r;
 };
 
+// The advanced fields at one time: u, v and w, and then the scalars.
+struct Level {
+  std::vector<WholeField> fields;
+  double time = 0;
+};
+
 class Operators {
  public:
-  explicit Operators(const Case& settings) : grid(settings.grid), walls(walls_of(settings)) {}
+  explicit Operators(const Case& given)
+      : settings(given), grid(given.grid), walls(walls_of(given)) {}
 
   // Periodic in x and z.
   double at(const WholeField& f, Cell c) const {
     return f[(c[1] * grid.nz + wrap(c[2], grid.nz)) * grid.nx + wrap(c[0], grid.nx)];
   }
-  double at(const WholeVelocity& u, int component, Cell c) const {
+  double at(const Level& u, int field, Cell c) const {
     for (const Wall& wall : walls)
       if (c[1] == wall.beyond)
-        return wall.ghosts[component].of(at(u[component], {c[0], wall.inside, c[2]}));
-    return at(u[component], c);
+        return ghost(wall, field, c[0], u.time).of(at(u.fields[field], {c[0], wall.inside, c[2]}));
+    return at(u.fields[field], c);
+  }
+  Ghost ghost(const Wall& wall, int field, Index i, double time) const {
+    Ghost rule = field < kComponents ? wall.ghosts[field] : wall.scalars[field - kComponents];
+    if (const auto& wave = settings.walls.oscillation; wave && field == kW && !wall.slips()) {
+      const double x =
+          (static_cast<double>(i) + 0.5) * grid.dx() + settings.flow.frame_velocity * time;
+      rule.offset += 2 * wave->amplitude *
+                     std::sin(2 * std::numbers::pi * time / wave->period - wave->wavenumber * x);
+    }
+    return rule;
   }
   // A cell's length, and the distance to its centre from the one behind.
   double length(int axis, Index j) const {
@@ -40,7 +60,7 @@ class Operators {
   }
   double gap(int axis, Index j) const { return axis == kV ? grid.gap(j) : length(axis, j); }
 
-  double div(const WholeVelocity& u, Cell c) const {
+  double div(const Level& u, Cell c) const {
     double sum = 0;
     for (int axis = 0; axis < kComponents; ++axis)
       sum += (at(u, axis, moved(c, axis, 1)) - at(u, axis, c)) / length(axis, c[1]);
@@ -50,8 +70,9 @@ class Operators {
     return axis == kV && c[1] == 0 ? 0 : (at(p, c) - at(p, moved(c, axis, -1))) / gap(axis, c[1]);
   }
   // The velocity along `axis` through the near side of a component's volume, which is half of each
-  // of two cells.
-  double carrier(const WholeVelocity& u, int component, int axis, Cell c) const {
+  // of two cells. A scalar's volume is its cell.
+  double carrier(const Level& u, int component, int axis, Cell c) const {
+    if (component >= kComponents) return at(u, axis, c);
     const Cell behind = moved(c, component, -1);
     const double share = component == kV && axis != kV ? grid.dy(c[1]) / grid.gap(c[1]) / 2 : 0.5;
     return share * at(u, axis, c) + (1 - share) * at(u, axis, behind);
@@ -88,14 +109,42 @@ class Operators {
   }
   Index plane() const { return grid.nx * grid.nz; }
 
+  const Case& settings;
   const Grid& grid;
   const Walls walls;
 };
 
-// The change of one component in a stage. `source` is every term but advection and viscosity.
-Equation stage_equation(const Operators& op, double nu, const Band& band, const Stage& stage,
-                        double h, const WholeVelocity& now, const WholeVelocity& older, int c,
-                        Cell cell, double source) {
+// The forces of physics/forces.hpp on one component.
+double body_force(const Operators& op, const Level& now, int c, Cell cell) {
+  const Case& settings = op.settings;
+  if (c == kV && cell[1] == 0) return 0;
+  std::array<double, kComponents> u{};
+  double squared_speed = 0;
+  const auto canopy = canopy_velocity(settings);
+  for (int axis = 0; axis < kComponents; ++axis) {
+    u[axis] =
+        axis == c
+            ? op.at(now, c, cell)
+            : (op.carrier(now, c, axis, cell) + op.carrier(now, c, axis, moved(cell, axis, 1))) / 2;
+    squared_speed += (u[axis] - canopy[axis]) * (u[axis] - canopy[axis]);
+  }
+  const auto& rotation = settings.flow.rotation;
+  const int a = (c + 1) % kComponents;
+  const int b = (c + 2) % kComponents;
+  double force = uniform_force(settings)[c] - 2 * (rotation[a] * u[b] - rotation[b] * u[a]) -
+                 canopy_drag(settings, c, cell[1]) * std::sqrt(squared_speed) * (u[c] - canopy[c]);
+  for (int n = 0; c == kV && n < std::ssize(settings.scalars); ++n)
+    force +=
+        settings.scalars[n].buoyancy *
+        (op.at(now, kComponents + n, cell) + op.at(now, kComponents + n, moved(cell, kV, -1))) / 2;
+  return force;
+}
+
+// The change of one field in a stage that ends at `end_time`. `band` is the field's own, and
+// `source` is every term but advection and diffusion.
+Equation stage_equation(const Operators& op, const Band& band, const Stage& stage, double h,
+                        double end_time, const Level& now, const Level& older, int c, Cell cell,
+                        double source) {
   const Index j = cell[1];
   if (c == kV && j == 0) return {1, 0, 0, 0};
   const double own = op.at(now, c, cell);
@@ -109,7 +158,7 @@ Equation stage_equation(const Operators& op, double nu, const Band& band, const 
       const double distance = c == kV ? op.length(axis, std::min(j, neighbour[1]))
                                       : op.gap(axis, std::max(j, neighbour[1]));
       const double inflow = -side * op.carrier(now, c, axis, side < 0 ? cell : neighbour);
-      e.r += h * stage.rate * (nu / distance + inflow / 2) / volume * rise;
+      e.r += h * stage.rate * (band.viscosity() / distance + inflow / 2) / volume * rise;
       if (axis != kV) continue;
 
       const double limit = kExplicitCflInY * distance / h;
@@ -122,13 +171,44 @@ Equation stage_equation(const Operators& op, double nu, const Band& band, const 
       const double link = stage.viscous.next * viscous + stage.advective.next * advective;
       (side < 0 ? e.below : e.above) = link;
       e.own += link;
+      if (c >= kComponents) {  // a scalar's excess is in flux form
+        e.own -= 2 * stage.advective.next * advective;
+        e.r += 2 * stage.advective.older * advective * (op.at(older, c, cell) - own);
+      }
+      for (const Wall& wall : op.walls)
+        if (neighbour[1] == wall.beyond)
+          e.r += link * (op.ghost(wall, c, cell[0], end_time).offset -
+                         op.ghost(wall, c, cell[0], now.time).offset);
     }
   }
   return e;
 }
 
+// Takes back what the last stage's advection made of a scalar, out of its input's divergence.
+WholeField conserved(const Operators& op, const Band& band, double h, const Level& now,
+                     const Level& older, int c) {
+  const auto made_of = [&](const std::function<double(Cell)>& value) {
+    return op.plane_means(op.field(
+        [&](Cell cell) { return h * kStages.back().rate * op.div(older, cell) * value(cell); }));
+  };
+  const std::vector<double> mean = op.plane_means(now.fields[c]);
+  const std::vector<double> by_means = made_of([&](Cell cell) { return mean[cell[1]]; });
+  const std::vector<double> by_rest =
+      made_of([&](Cell cell) { return op.at(older, c, cell) - mean[cell[1]]; });
+  double total = 0;
+  double weighted_height = 0;
+  for (Index j = 0; j < op.grid.ny(); ++j) {
+    total += op.grid.dy(j) * by_means[j];
+    weighted_height += op.grid.dy(j) * band.weight()[j];
+  }
+  return op.field([&](Cell cell) {
+    return op.at(now, c, cell) - by_rest[cell[1]] -
+           band.weight()[cell[1]] * total / weighted_height;
+  });
+}
+
 // An estimate of the phi that would remove a velocity's divergence.
-WholeField relaxed(const Operators& op, const WholeVelocity& u) {
+WholeField relaxed(const Operators& op, const Level& u) {
   const Grid& grid = op.grid;
   return op.solve_lines([&](Cell cell) -> Equation {
     const Index j = cell[1];
@@ -157,25 +237,32 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
   };
 
   const std::vector<double> mean_u = op.plane_means(flow.velocity[kU]);
-  WholeVelocity now = flow.velocity;
-  WholeVelocity older = now;
-  for (const Stage& stage : kStages) {
+  Level now{{flow.velocity.begin(), flow.velocity.end()}, flow.time};
+  std::vector<Band> bands(kComponents, band);
+  for (const WholeField& scalar : flow.scalars) {
+    bands.emplace_back(settings, StepSize(settings).longest(), std::ssize(bands) - kComponents);
+    now.fields.push_back(scalar);
+  }
+  Level older = now;
+  for (std::size_t n = 0; n < kStages.size(); ++n) {
+    const Stage& stage = kStages[n];
     const WholeField phi = relaxed(op, now);
     const WholeField p = op.field([&](Cell cell) {
       return pressure_at(stage.node * h, cell) + stage.relaxation / h * op.at(phi, cell);
     });
-    WholeVelocity next;
-    for (int c = 0; c < kComponents; ++c) {
+    Level next{{}, flow.time + h * (n + 1 < kStages.size() ? kStages[n + 1].node : 1)};
+    for (int c = 0; c < std::ssize(bands); ++c) {
       const WholeField change = op.solve_lines([&](Cell cell) {
-        double source = -op.grad(p, c, cell);
+        double source = c < kComponents ? body_force(op, now, c, cell) - op.grad(p, c, cell)
+                                        : settings.scalars[c - kComponents].source;
         if (c == kU)
           source += extrapolated(flow.force, flow.force_before, stage.node * h) +
                     kMeanFlowShare * mean_u[cell[1]] *
                         (op.div(now, cell) + op.div(now, moved(cell, kU, -1))) / 2;
-        return stage_equation(op, settings.flow.viscosity, band, stage, h, now, older, c, cell,
-                              source);
+        return stage_equation(op, bands[c], stage, h, next.time, now, older, c, cell, source);
       });
-      next[c] = op.field([&](Cell cell) { return op.at(now, c, cell) + op.at(change, cell); });
+      next.fields.push_back(
+          op.field([&](Cell cell) { return op.at(now, c, cell) + op.at(change, cell); }));
     }
     older = std::exchange(now, next);
   }
@@ -185,15 +272,18 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
     const std::vector<double> drift = op.plane_means(op.field([&](Cell cell) {
       return op.div(older, cell) * (op.at(older, c, cell) + op.at(older, c, moved(cell, c, 1))) / 2;
     }));
-    now[c] = op.field([&](Cell cell) {
+    now.fields[c] = op.field([&](Cell cell) {
       return op.at(now, c, cell) - h * kStages.back().rate * weight[cell[1]] * drift[cell[1]];
     });
   }
 
+  for (int c = kComponents; c < std::ssize(bands); ++c)
+    flow.scalars[c - kComponents] = conserved(op, bands[c], h, now, older, c);
+
   // Restore the flow rate.
   double added = 0;
   if (settings.flow.bulk_velocity) {
-    const std::vector<double> mean = op.plane_means(now[kU]);
+    const std::vector<double> mean = op.plane_means(now.fields[kU]);
     double weighted_height = 0;
     for (Index j = 0; j < grid.ny(); ++j) {
       added += grid.dy(j) * (*settings.flow.bulk_velocity - settings.flow.frame_velocity - mean[j]);
@@ -221,6 +311,7 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
   flow.p_before = std::exchange(flow.p, p);
   flow.force_before = std::exchange(flow.force, force);
   flow.dt_before = std::exchange(flow.dt, h);
+  flow.time += h;
 }
 
 }  // namespace millrace::inline physics

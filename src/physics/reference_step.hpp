@@ -21,6 +21,8 @@ struct ReferenceFlow {
   double force_before = 0;
   double dt = 0;
   double dt_before = 0;
+  double time = 0;
+  std::vector<WholeField> scalars;
 };
 
 // Gives the phi with W (d2/dx2 + d2/dz2) phi + d2/dy2 phi = r.

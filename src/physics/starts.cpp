@@ -6,7 +6,9 @@
 
 #include "base/bytes.hpp"
 #include "base/portable_math.hpp"
+#include "case/scales.hpp"
 #include "physics/eddies.hpp"
+#include "physics/laminar_profile.hpp"
 
 namespace millrace::inline physics {
 namespace {
@@ -25,32 +27,44 @@ double law_of_the_wall(double y_plus) {
          7.8 * (1 - portable::exp(-y_plus / 11) - y_plus / 11 * portable::exp(-y_plus / 3));
 }
 
-bool starts_developed(const FlowSettings& flow) {
+bool starts_developed(const Case& settings) {
+  const FlowSettings& flow = settings.flow;
   return flow.viscosity > 0 && flow.expected_friction_velocity > 0 &&
-         std::abs(flow.expected_bulk_velocity) > kHighestParabolicReynolds * flow.viscosity;
+         std::abs(stirring_speed(settings)) > kHighestParabolicReynolds * flow.viscosity;
 }
 
-std::vector<double> mean_profile(const Case& settings) {
+// The walls' own profile, which is straight or has their layers, and that of the flow between them.
+std::vector<InPlane> mean_profile(const Case& settings) {
   const Grid& grid = settings.grid;
   const FlowSettings& flow = settings.flow;
   const bool laminar = settings.initial.kind == StartKind::laminar;
-  std::vector<double> profile(grid.ny());
+  std::vector<InPlane> profile(grid.ny());
   if (settings.initial.kind == StartKind::rest) return profile;
-
-  double bulk = flow.expected_bulk_velocity;
-  if (laminar && flow.pressure_gradient && flow.viscosity > 0)
-    bulk = *flow.pressure_gradient / (3 * flow.viscosity);
   const bool developed =
-      settings.initial.kind == StartKind::synthetic || (!laminar && starts_developed(flow));
+      settings.initial.kind == StartKind::synthetic || (!laminar && starts_developed(settings));
+  const bool parabolic = flow.rotation[kV] == 0 && settings.canopy.drag == 0;
+  if (flow.viscosity > 0 && !parabolic && (laminar || (flow.geostrophic_wind && !developed)))
+    return laminar_profile(settings);
+
+  const auto shape = [&](double y) {
+    return developed ? law_of_the_wall((1 - std::abs(y)) * flow.expected_friction_velocity /
+                                       flow.viscosity)
+                     : parabola(y);
+  };
   double mean = 0;
+  for (Index j = 0; j < grid.ny(); ++j) mean += shape(grid.y(j)) * grid.dy(j) / height_of(grid);
+  const InPlane walls = mean_wall_velocity(settings);
+  const InPlane sliding = sliding_velocity(settings);
+  InPlane size{(flow.expected_bulk_velocity - walls[0]) / mean, 0};
+  if (laminar && flow.pressure_gradient && flow.viscosity > 0)
+    size[0] = *flow.pressure_gradient / (3 * flow.viscosity) / mean;
+  if (const auto& wind = flow.geostrophic_wind)
+    size = {((*wind)[0] - walls[0]) / shape(0), ((*wind)[1] - walls[1]) / shape(0)};
   for (Index j = 0; j < grid.ny(); ++j) {
-    const double distance = 1 - std::abs(grid.y(j));
-    profile[j] = developed
-                     ? law_of_the_wall(distance * flow.expected_friction_velocity / flow.viscosity)
-                     : parabola(grid.y(j));
-    mean += profile[j] * grid.dy(j) / 2;
+    const double y = grid.y(j);
+    const double slide = developed ? std::copysign(1 - shape(y) / shape(0), y) : y;
+    for (const int n : {0, 1}) profile[j][n] = shape(y) * size[n] + (walls[n] + slide * sliding[n]);
   }
-  for (double& u : profile) u *= bulk / mean;
   return profile;
 }
 
@@ -102,28 +116,24 @@ void add_rolls(const Grid& grid, const Box& box, double a, double b, Index seed,
 std::vector<Wave> disturbance(const Case& settings, const Box& box) {
   const FlowSettings& flow = settings.flow;
   const Index seed = settings.initial.seed;
-  const bool developed = starts_developed(flow);
+  const bool developed = starts_developed(settings);
   std::vector<Wave> waves;
-  const double strength = (developed ? 0.04 : 0.1) * flow.expected_bulk_velocity;
+  const double strength = (developed ? 0.04 : 0.1) * stirring_speed(settings);
   add_rolls(
       settings.grid, box, 1, 2, seed,
-      [&](double y) { return strength * (1 - y * y) * (1 - y * y); }, waves);
+      [&](double y) { return strength * (1 - y * y) * (1 - y * y) * fade_at_lid(settings, y); },
+      waves);
   if (!developed) return waves;
 
   // Rolls of the size that sustains turbulence at a wall, strongest 60 wall units from it.
   const double wall_unit = flow.viscosity / flow.expected_friction_velocity;
   const auto near_walls = [&](double y) {
     const double height = (1 - y * y) / (2 * 60 * wall_unit);
-    return 0.7 * flow.expected_friction_velocity * height * height * portable::exp(2 - 2 * height);
+    return 0.7 * flow.expected_friction_velocity * height * height * portable::exp(2 - 2 * height) *
+           fade_at_lid(settings, y);
   };
   add_rolls(settings.grid, box, 0.006 / wall_unit, 0.015 / wall_unit, seed + 9, near_walls, waves);
   return waves;
-}
-
-// In [-1, 1).
-double noise(Index seed, Index cell) {
-  const std::uint64_t bits = checksum(bytes_of(std::span(&cell, 1)), seed);
-  return static_cast<double>(bits >> 11) * 0x1p-52 - 1;
 }
 
 // v = d(psi)/dz and w = -d(psi)/dy, and noise in u to break the waves' symmetries.
@@ -132,7 +142,7 @@ void disturb(const Case& settings, const Velocity& velocity) {
   const Box& box = velocity[kU].box;
   const std::vector<Wave> waves = disturbance(settings, box);
   for (Index j = box.y.begin; j < box.y.end; ++j) {
-    const double amplitude = kNoise * settings.flow.expected_bulk_velocity * parabola(grid.y(j));
+    const double amplitude = kNoise * stirring_speed(settings) * parabola(grid.y(j));
     for (Index k = box.z.begin; k < box.z.end; ++k) {
       double* u = velocity[kU].line(j, k);
       double* v = velocity[kV].line(j, k);
@@ -149,22 +159,32 @@ void disturb(const Case& settings, const Velocity& velocity) {
         }
       }
       for (Index i = 0; i < box.x.size(); ++i)
-        u[i] +=
-            amplitude * noise(settings.initial.seed, (j * grid.nz + k) * grid.nx + box.x.begin + i);
+        u[i] += amplitude *
+                cell_noise(settings.initial.seed, (j * grid.nz + k) * grid.nx + box.x.begin + i);
     }
   }
 }
 
 }  // namespace
 
+double cell_noise(std::uint64_t seed, Index cell) {
+  const std::uint64_t bits = checksum(bytes_of(std::span(&cell, 1)), seed);
+  return static_cast<double>(bits >> 11) * 0x1p-52 - 1;
+}
+
+double fade_at_lid(const Case& settings, double y) {
+  const double depth = std::min(-2 * y, 1.0);
+  return settings.walls.open ? depth * (2 - depth) : 1;
+}
+
 void fill_start(const Case& settings, const Velocity& velocity) {
   const StartKind kind = settings.initial.kind;
-  const std::vector<double> profile = mean_profile(settings);
+  const std::vector<InPlane> profile = mean_profile(settings);
   const Box& box = velocity[kU].box;
   for (int c = 0; c < kComponents; ++c)
     for (Index j = box.y.begin; j < box.y.end; ++j)
       for (Index k = box.z.begin; k < box.z.end; ++k)
-        std::fill_n(velocity[c].line(j, k), box.x.size(), c == kU ? profile[j] : 0.0);
+        std::fill_n(velocity[c].line(j, k), box.x.size(), c == kV ? 0.0 : profile[j][c / 2]);
   if (kind == StartKind::turbulent) disturb(settings, velocity);
   if (kind == StartKind::synthetic) add_eddies(settings, velocity);
 }

@@ -9,4 +9,10 @@ namespace millrace::inline physics {
 // Fills a block in the walls' frame. A cell's value depends on the case and its global index alone.
 void fill_start(const Case& settings, const Velocity& velocity);
 
+// In [-1, 1), for a cell's place in the whole grid.
+double cell_noise(std::uint64_t seed, Index cell);
+
+// 1 in a closed channel. In an open one it falls smoothly to 0 at the lid.
+double fade_at_lid(const Case& settings, double y);
+
 }  // namespace millrace::inline physics

@@ -5,10 +5,6 @@
 namespace millrace::inline stepping {
 namespace {
 
-// Over the square of the usual speed. A pressure that was rounded more coarsely than its own size
-// would be rough in y, and on flat cells that shows in the divergence beside a cut.
-constexpr double kUsualPressure = 1.0 / 32;
-
 // A message begins with the range of its planes.
 constexpr Index kHeaderBytes = sizeof(Range);
 
@@ -18,22 +14,22 @@ Range planes_of(const Message& message) {
   return y;
 }
 
-Index far_depth(Index depth, Index field, int axis) {
-  const FieldKind& kind = field < std::ssize(kAdvancedFields) ? kAdvancedFields[field] : kPressure;
-  return depth + (kind.face == axis ? 1 : 0);
-}
-
 HaloFields plane_of(HaloFields fields, std::span<const Box> boxes, Index j) {
-  for (Index n = 0; n < kHaloFields; ++n)
+  for (Index n = 0; n < std::ssize(boxes); ++n)
     fields[n] = fields[n].sub({{j, j + 1}, boxes[n].z, boxes[n].x});
   return fields;
 }
 
 }  // namespace
 
-Halo::Stream::Stream(Tag given_tag, const Boxes& given, std::span<const double> usual_sizes,
-                     int threads)
-    : tag(given_tag), boxes(given), plan(boxes), messages(threads) {
+HaloFields halo_fields(const Fields& fields, const View& pressure) {
+  HaloFields all{fields[kU], fields[kV], fields[kW], pressure};
+  std::copy(fields.begin() + kComponents, fields.end(), all.begin() + kComponents + 1);
+  return all;
+}
+
+Halo::Stream::Stream(Tag given_tag, Boxes given, std::span<const double> usual_sizes, int threads)
+    : tag(given_tag), boxes(std::move(given)), plan(boxes), messages(threads) {
   for (int thread = 0; thread < threads; ++thread) coders.emplace_back(plan, usual_sizes);
 }
 
@@ -44,10 +40,11 @@ Halo::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
       in(from, halo.boxes_towards(x, z, true), halo.usual_sizes_, halo.block_.team.threads.size()) {
 }
 
-Halo::Halo(const Block& block, Index depth, double usual_speed)
-    : block_(block),
-      depth_(depth),
-      usual_sizes_{std::abs(usual_speed), kUsualPressure * usual_speed * usual_speed} {
+Halo::Halo(const Block& block, Index depth, const Case& settings)
+    : block_(block), depth_(depth), kinds_(advanced_fields(settings)) {
+  kinds_.insert(kinds_.begin() + kComponents, pressure_field(settings));
+  for (const FieldKind& kind : std::span(kinds_).subspan(kW))
+    usual_sizes_.push_back(kind.usual_size);
   Team& team = block.team;
   const int threads = team.threads.size();
   chunks_ = std::min<Index>(block.box.y.size(), 2 * threads);
@@ -68,12 +65,12 @@ Halo::Halo(const Block& block, Index depth, double usual_speed)
 
 // The ghosts on one side, or else the cells that are ghosts of the neighbour there.
 Halo::Boxes Halo::boxes_towards(Index x, Index z, bool ghosts) const {
-  Boxes boxes;
-  for (Index field = 0; field < kHaloFields; ++field) {
+  Boxes boxes(count());
+  for (Index field = 0; field < count(); ++field) {
     const auto part = [&](Range own, Index side, int axis) -> Range {
       if (side == 0) return own;
       const Index cut = side > 0 ? own.end : own.begin;
-      if ((side > 0) == ghosts) return {cut, cut + far_depth(depth_, field, axis)};
+      if ((side > 0) == ghosts) return {cut, cut + far_depth(field, axis)};
       return {cut - depth_, cut};
     };
     boxes[field] = {block_.box.y, part(block_.box.z, z, kW), part(block_.box.x, x, kU)};
@@ -95,7 +92,7 @@ void Halo::add_plane(const HaloFields& fields, Index j, int thread) {
   const Spacing below = spacing_below(j);
   for (Neighbour& neighbour : neighbours_)
     neighbour.out.coders[thread].encode(plane_of(fields, neighbour.out.boxes, j), below);
-  for (Index field = 0; field < kHaloFields; ++field) wrap_uncut(fields, field, j, block_.box);
+  for (Index field = 0; field < count(); ++field) wrap_uncut(fields, field, j, block_.box);
 }
 
 void Halo::send_messages(int thread) {
@@ -138,7 +135,7 @@ void Halo::unpack(const HaloFields& fields, const Arrival& arrival, int thread) 
   coder.begin(arrival.message.bytes().subspan(kHeaderBytes), y.size());
   for (Index j = y.begin; j < y.end; ++j) {
     coder.decode(plane_of(fields, boxes, j), spacing_below(j));
-    for (Index field = 0; field < kHaloFields; ++field) wrap_uncut(fields, field, j, boxes[field]);
+    for (Index field = 0; field < count(); ++field) wrap_uncut(fields, field, j, boxes[field]);
   }
 }
 
@@ -149,7 +146,7 @@ void Halo::wrap_uncut(const HaloFields& fields, Index field, Index j, Box filled
   const View& view = fields[field];
   if (layout.in_x() == 1) {
     const Index nx = block_.grid.nx;
-    const Index far = far_depth(depth_, field, kU);
+    const Index far = far_depth(field, kU);
     for (Index k = filled.z.begin; k < filled.z.end; ++k) {
       double* line = view.line(j, k);
       for (Index i = 1; i <= depth_; ++i) line[-i] = line[nx - i];
@@ -163,7 +160,7 @@ void Halo::wrap_uncut(const HaloFields& fields, Index field, Index j, Box filled
     std::copy_n(&view(j, from, filled.x.begin), filled.x.size(), &view(j, to, filled.x.begin));
   };
   for (Index k = 1; k <= depth_; ++k) copy_row(nz - k, -k);
-  for (Index k = 0; k < far_depth(depth_, field, kW); ++k) copy_row(k, nz + k);
+  for (Index k = 0; k < far_depth(field, kW); ++k) copy_row(k, nz + k);
 }
 
 }  // namespace millrace::inline stepping

@@ -10,17 +10,17 @@
 
 namespace millrace::inline stepping {
 
-// The advanced fields, and then a pressure.
-inline constexpr Index kHaloFields = kAdvancedFields.size() + 1;
-using HaloFields = std::array<View, kHaloFields>;
+// The velocity, a pressure, and then the scalars.
+using HaloFields = std::array<View, std::tuple_size_v<Fields> + 1>;
+
+HaloFields halo_fields(const Fields& fields, const View& pressure);
 
 // A field gets `depth` layers of ghosts on every side, corners included, and one more on the far
 // side of the axis across which it sits on faces. Ghosts from another block are rounded, as
 // kernels/coding/ghost_coding.hpp says. Every rank makes the same calls.
 class Halo {
  public:
-  // `usual_speed` sets the scale below which values are rounded no more finely.
-  Halo(const Block& block, Index depth, double usual_speed);
+  Halo(const Block& block, Index depth, const Case& settings);
 
   // Calls prepare(j), from any thread, just before plane j is read, and so codes it from the cache.
   template <class Prepare>
@@ -43,11 +43,11 @@ class Halo {
   }
 
  private:
-  using Boxes = std::array<Box, kHaloFields>;
+  using Boxes = std::vector<Box>;
 
   // The messages in one direction.
   struct Stream {
-    Stream(Tag tag, const Boxes& boxes, std::span<const double> usual_sizes, int threads);
+    Stream(Tag tag, Boxes boxes, std::span<const double> usual_sizes, int threads);
 
     Tag tag;
     Boxes boxes;
@@ -67,6 +67,10 @@ class Halo {
     Message message;
   };
 
+  Index count() const { return std::ssize(kinds_); }
+  Index far_depth(Index field, int axis) const {
+    return depth_ + (kinds_[field].face == axis ? 1 : 0);
+  }
   Boxes boxes_towards(Index x, Index z, bool ghosts) const;
   void begin_messages(Range y, int thread);
   void add_plane(const HaloFields& fields, Index j, int thread);
@@ -78,7 +82,8 @@ class Halo {
   const Block& block_;
   Index depth_;
   Index chunks_;
-  std::array<double, kHaloFields - kComponents + 1> usual_sizes_;
+  std::vector<FieldKind> kinds_;
+  std::vector<double> usual_sizes_;  // of the velocity, and of each further field
   std::deque<Neighbour> neighbours_;
   std::vector<Expected> expected_;
   std::vector<Arrival> arrivals_;

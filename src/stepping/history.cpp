@@ -43,6 +43,7 @@ void History::record_step(double size, double next_size) {
 Row History::record_measures(const Measures& measures, double viscosity, double speed) {
   const double gain = dt > 0 ? (measures.kinetic_energy - kinetic_energy) / dt : 0;
   const double power = mean_force * (measures.bulk_velocity + bulk_velocity) / 2;
+  const double new_loss = measures.dissipation - measures.work.of_walls - measures.work.of_forces;
   const Row row{step,
                 time,
                 dt,
@@ -54,9 +55,9 @@ Row History::record_measures(const Measures& measures, double viscosity, double 
                 measures.turbulent_energy,
                 measures.max_divergence,
                 measures.dissipation,
-                gain - (power - (measures.dissipation + dissipation) / 2)};
+                gain - (power - (new_loss + loss) / 2)};
   kinetic_energy = measures.kinetic_energy;
-  dissipation = measures.dissipation;
+  loss = new_loss;
   bulk_velocity = measures.bulk_velocity;
   return row;
 }

@@ -27,7 +27,7 @@ struct History {
   double mean_force = 0;  // over the last step
   // Of the flow last measured, for the energy budget.
   double kinetic_energy = 0;
-  double dissipation = 0;
+  double loss = 0;  // the dissipation, less the work of the walls and of the body forces
   double bulk_velocity = 0;
 
   PressureTimes pressure_times(Scheme scheme) const;

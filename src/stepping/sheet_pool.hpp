@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "kernels/flow/sheet.hpp"
+#include "physics/band.hpp"
 
 namespace millrace::inline stepping {
 
@@ -13,9 +14,12 @@ class SheetPool {
  public:
   static constexpr Index kSheetDoubles = kComponents * kSlotDoubles;
 
-  explicit SheetPool(Index sheets) : buffer_(sheets * kSheetDoubles) {
+  // Only the first `slots` of each sheet may be used.
+  explicit SheetPool(Index sheets, Index slots = kComponents)
+      : buffer_(sheets * slots * kSlotDoubles + kSheetDoubles) {
     free_.reserve(sheets);
-    while (sheets > 0) free_.push_back(scratch_sheet(buffer_.data() + --sheets * kSheetDoubles));
+    while (sheets > 0)
+      free_.push_back(scratch_sheet(buffer_.data() + --sheets * slots * kSlotDoubles));
   }
 
   Sheet take() {
@@ -52,6 +56,11 @@ class SheetQueue {
   const Sheet* by_plane() const { return sheets_.data() + 1; }
   Sheet operator[](Index j) const { return by_plane()[j]; }
   Stencil around(Index j) const { return {(*this)[j - 1], (*this)[j], (*this)[j + 1]}; }
+  // What a stage reads of the one before its input: the neighbours in y only in the band.
+  Stencil as_older(Index j, const Band& band) const {
+    if (!band.joins(j) && !band.joins(j + 1)) return {.here = (*this)[j]};
+    return {(*this)[band.joins(j) ? j - 1 : j], (*this)[j], (*this)[j + 1]};
+  }
 
  private:
   SheetPool& pool_;

@@ -3,7 +3,9 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "physics/scalar_starts.hpp"
 #include "physics/starts.hpp"
+#include "stepping/columns.hpp"
 #include "stepping/history.hpp"
 #include "stepping/stepper.hpp"
 
@@ -30,7 +32,7 @@ struct Simulation::State {
   bool step_one_solve(double dt);
   bool step_rk3(double dt);
 
-  bool predict(const Sweep& sweep, const Projection& projection, double dt);
+  bool predict(Sweep sweep, const Projection& projection, double dt);
   void take_pressure(double force);
   void take_measures(const Measures& measures);
   [[noreturn]] void blow_up() const;
@@ -40,7 +42,15 @@ struct Simulation::State {
   double steepest_shear() const;
 
   View new_field() { return fields.emplace_back(block.box, std::ssize(fields)).view(); }
-  Velocity new_velocity() { return {new_field(), new_field(), new_field()}; }
+  Fields new_fields() {
+    Fields views;
+    std::generate_n(views.begin(), kinds.size(), [&] { return new_field(); });
+    return views;
+  }
+  // When the result of a stage of the next step stands.
+  double end_of(std::size_t stage, double dt) const {
+    return history.time + (stage + 1 < kStages.size() ? kStages[stage + 1].node * dt : dt);
+  }
 
   const Case settings;
   const Block block;
@@ -48,10 +58,11 @@ struct Simulation::State {
   const StepSize step_size{settings};
   const Band band{settings, step_size.longest()};
 
+  const std::vector<FieldKind> kinds = advanced_fields(settings);
   std::vector<Field> fields;
-  Velocity now = new_velocity();
-  Velocity other = new_velocity();
-  Velocity third = one_solve ? Velocity{} : new_velocity();
+  Fields now = new_fields();
+  Fields other = new_fields();
+  Fields third = one_solve ? Fields{} : new_fields();
   View p = new_field();
   View p_before = new_field();
   std::vector<Horizontal> means = std::vector<Horizontal>(settings.grid.ny());
@@ -65,17 +76,17 @@ struct Simulation::State {
   bool measured = false;  // whether `history` has taken in the present flow
   int signal_out = 0;
   int signal_in = 0;
-  std::vector<Row> rows;
+  std::vector<std::pair<Row, Measures>> rows;  // further columns allocate, so they are added later
   std::size_t rows_taken = 0;
 };
 
 // The stages take the pressure and force from the last two steps, and one projection corrects them.
 bool Simulation::State::step_one_solve(double dt) {
   std::array<StageTask, kStages.size()> tasks;
-  std::ranges::transform(kStages, tasks.begin(), [&](const Stage& stage) {
-    const PressureGuess guess = pressure_times.extrapolate(stage.node * dt);
-    return StageTask{stage, dt, history.force_at(guess), guess, stage.node > 0};
-  });
+  for (std::size_t n = 0; n < kStages.size(); ++n) {
+    const PressureGuess guess = pressure_times.extrapolate(kStages[n].node * dt);
+    tasks[n] = {kStages[n], dt, history.force_at(guess), guess, end_of(n, dt), n > 0};
+  }
   const PressureGuess mean = pressure_times.extrapolate(dt / 2);
   if (!predict({tasks, now, {}, p, p_before, means, !measured}, {other, dt, p_before, mean}, dt))
     return false;
@@ -89,12 +100,12 @@ bool Simulation::State::step_one_solve(double dt) {
 // Each stage takes the pressure and force from the last two stages, and a projection corrects them.
 // The last stage overwrites the flow, and so always counts; one stage cannot take a sound flow far.
 bool Simulation::State::step_rk3(double dt) {
-  const std::array<Velocity, kStages.size() + 1> velocities{now, other, third, now};
+  const std::array<Fields, kStages.size() + 1> velocities{now, other, third, now};
   double mean_force = 0;
   for (std::size_t n = 0; n < kStages.size(); ++n) {
     const double time = kStages[n].node * dt;
     const PressureGuess guess = pressure_times.extrapolate(time);
-    const StageTask task{kStages[n], dt, history.force_at(guess), guess};
+    const StageTask task{kStages[n], dt, history.force_at(guess), guess, end_of(n, dt)};
     const auto older = n > 0 ? std::optional(velocities[n - 1]) : std::nullopt;
     const bool sound = predict({{&task, 1}, velocities[n], older, p, p_before, means, !measured},
                                {velocities[n + 1], task.stage.rate * dt, p_before, guess}, dt);
@@ -114,7 +125,8 @@ void Simulation::State::take_pressure(double force) {
   history.force_before = std::exchange(history.force, force);
 }
 
-bool Simulation::State::predict(const Sweep& sweep, const Projection& projection, double dt) {
+bool Simulation::State::predict(Sweep sweep, const Projection& projection, double dt) {
+  sweep.time = history.time;
   const SweepTotals& totals = stepper.predict(sweep, projection, dt, signal_out);
   signal_in = totals.signal;
   if (sweep.measures) take_measures(totals.measures);
@@ -126,7 +138,7 @@ bool Simulation::State::predict(const Sweep& sweep, const Projection& projection
 void Simulation::State::take_measures(const Measures& measures) {
   const Row row = history.record_measures(measures, settings.flow.viscosity, peaks.speed);
   measured = true;
-  if (block.team.rank() == Rank(0) && row.step > Step(0)) rows.push_back(row);
+  if (block.team.rank() == Rank(0) && row.step > Step(0)) rows.emplace_back(row, measures);
 }
 
 void Simulation::State::blow_up() const {
@@ -164,8 +176,10 @@ void Simulation::State::begin() {
         u -= settings.flow.frame_velocity;
       if (j == 0) std::fill_n(now[kV].line(j, k), box.x.size(), 0.0);
     }
+    for (Index n = 0; n < std::ssize(settings.scalars); ++n)
+      add_scalar_noise(settings, n, now[kComponents + n].sub({{j, j + 1}, box.z, box.x}));
   });
-  stepper.fill_ghosts(now, p);
+  stepper.fill_ghosts(now, p, history.time);
   for (int pass = 0; pass < 2; ++pass) {
     predict({.now = now, .p = p}, {other, 1, p_before, kTakeP}, step_size.longest());
     if (step_size.is_runaway(peaks.speed)) blow_up();
@@ -183,14 +197,14 @@ void Simulation::State::find_first_pressure() {
   history.force = settings.flow.pressure_gradient.value_or(0);
   const double dt = history.next_dt;
   for (int trial = 0; trial < kFirstTrials; ++trial) {
-    const StageTask task{kStages[0], dt, history.force, kTakeP};
+    const StageTask task{kStages[0], dt, history.force, kTakeP, end_of(0, dt)};
     predict({{&task, 1}, now, {}, p, p_before, means, !measured},
             {other, task.stage.rate * dt, p_before, kTakeP}, dt);
     take_pressure(task.force + stepper.correct(stage_means));
   }
   history.force_before = history.force;
   copy_overlap(p, p_before);
-  stepper.fill_ghosts(now, p_before);
+  stepper.fill_ghosts(now, p_before, history.time);
 }
 
 // One rank reads them for all, so that their holder has few callers. Adding -0 changes no bit.
@@ -222,12 +236,21 @@ void Simulation::start() {
     const Box box{y.part(part, parts), s.block.box.z, s.block.box.x};
     fill_start(s.settings, {s.now[kU].sub(box), s.now[kV].sub(box), s.now[kW].sub(box)});
   });
+  for (Index n = 0; n < std::ssize(s.settings.scalars); ++n)
+    fill_scalar(s.settings, n, s.now[kComponents + n]);
   s.begin();
 }
 
-void Simulation::start_from(ArraySource& velocity) {
-  for (int c = 0; c < kComponents; ++c) velocity.read(kAdvancedFields[c].name, state_->now[c]);
-  state_->begin();
+void Simulation::start_from(ArraySource& field,
+                            const std::function<bool(std::string_view)>& holds) {
+  State& s = *state_;
+  for (Index n = 0; n < std::ssize(s.kinds); ++n) {
+    if (n < kComponents || (holds && holds(s.kinds[n].name)))
+      field.read(s.kinds[n].name, s.now[n]);
+    else
+      fill_scalar(s.settings, n - kComponents, s.now[n]);
+  }
+  s.begin();
 }
 
 void Simulation::restore(ByteView scalars, ArraySource& arrays) {
@@ -237,17 +260,18 @@ void Simulation::restore(ByteView scalars, ArraySource& arrays) {
   s.measured = true;
   s.rows.clear();
   s.rows_taken = 0;
-  for (int c = 0; c < kComponents; ++c) arrays.read(kAdvancedFields[c].name, s.now[c]);
-  arrays.read(kPressure.name, s.p);
-  arrays.read((saved.has_p_before ? kPressureBefore : kPressure).name, s.p_before);
+  for (std::size_t n = 0; n < s.kinds.size(); ++n) arrays.read(s.kinds[n].name, s.now[n]);
+  arrays.read(kPressure, s.p);
+  arrays.read(saved.has_p_before ? kPressureBefore : kPressure, s.p_before);
   s.read_means(arrays);
-  s.stepper.fill_ghosts(s.now, s.p);
-  s.stepper.fill_ghosts(s.now, s.p_before);
+  s.stepper.fill_ghosts(s.now, s.p, s.history.time);
+  s.stepper.fill_ghosts(s.now, s.p_before, s.history.time);
 }
 
 void Simulation::renumber(Step step, double time) {
   state_->history.step = step;
   state_->history.time = time;
+  state_->stepper.mirror_at_walls(state_->now, time);
 }
 
 int Simulation::advance(int signal, std::optional<double> size) {
@@ -266,13 +290,14 @@ int Simulation::advance(int signal, std::optional<double> size) {
 
 void Simulation::settle() {
   State& s = *state_;
-  if (!s.measured) s.take_measures(s.stepper.measure(s.now, s.means));
+  if (!s.measured) s.take_measures(s.stepper.measure(s.now, s.means, s.history.time));
 }
 
 std::optional<Row> Simulation::take_row() {
   State& s = *state_;
   if (s.rows.empty()) return std::nullopt;
-  const Row row = s.rows[s.rows_taken++];
+  auto [row, measures] = s.rows[s.rows_taken++];
+  add_columns(s.settings, measures, row);
   if (s.rows_taken == s.rows.size()) {
     s.rows.clear();
     s.rows_taken = 0;
@@ -283,10 +308,12 @@ std::optional<Row> Simulation::take_row() {
 Flow Simulation::flow() const {
   const State& s = *state_;
   const History& past = s.history;
-  return {
+  Flow flow{
       s.now[kU], s.now[kV],  s.now[kW],
       s.p,       past.step,  past.time,
       past.dt,   s.p_before, -past.pressure_times(s.block.team.layout.scheme).extrapolate(0).older};
+  std::copy(s.now.begin() + kComponents, s.now.end(), flow.scalars.begin());
+  return flow;
 }
 
 SimulationState Simulation::state() const {
@@ -296,9 +323,9 @@ SimulationState Simulation::state() const {
   const auto add = [&](std::string_view name, const ConstView& view) {
     state.arrays.push_back({std::string(name), view});
   };
-  for (int c = 0; c < kComponents; ++c) add(kAdvancedFields[c].name, s.now[c]);
-  add(kPressure.name, s.p);
-  add(kPressureBefore.name, s.p_before);
+  for (std::size_t n = 0; n < s.kinds.size(); ++n) add(s.kinds[n].name, s.now[n]);
+  add(kPressure, s.p);
+  add(kPressureBefore, s.p_before);
   if (s.block.team.rank() == Rank(0)) add("plane_means", view_of(s.means));
   return state;
 }

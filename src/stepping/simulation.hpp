@@ -1,6 +1,7 @@
 // One rank's share of a running channel flow.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -50,8 +51,9 @@ class Simulation {
 
   // Call one of these three first.
   void start();  // from the case's built-in start
-  // From "u", "v" and "w" on the case's grid, in the walls' frame.
-  void start_from(ArraySource& velocity);
+  // From "u", "v" and "w" on the case's grid, in the walls' frame. A scalar is read too if `holds`
+  // says that its array is there, and otherwise starts as it would in a turbulent flow.
+  void start_from(ArraySource& field, const std::function<bool(std::string_view)>& holds = {});
   // From a state saved on any layout.
   void restore(ByteView scalars, ArraySource& arrays);
 

@@ -1,15 +1,16 @@
 #include "stepping/stage_weights.hpp"
 
 #include "case/step_size.hpp"
+#include "physics/forces.hpp"
 
 namespace millrace::inline stepping {
 
-StageWeights::StageWeights(const Case& settings, const Band& band)
-    : momentum(settings.grid.ny()),
-      implicit(settings.grid.ny()),
-      fastest_explicit_v(settings.grid.ny()),
-      grid_(settings.grid),
-      viscosity_(settings.flow.viscosity),
+StageWeights::StageWeights(const Grid& grid, const Band& band)
+    : momentum(grid.ny()),
+      implicit(grid.ny()),
+      fastest_explicit_v(grid.ny()),
+      grid_(grid),
+      viscosity_(band.viscosity()),
       band_(band) {}
 
 void StageWeights::prepare(const StageTask& given, std::span<const Horizontal> means) {
@@ -65,6 +66,24 @@ ImplicitRow StageWeights::weigh_implicit(int component, Index j) const {
   row.on_next = task.stage.advective.next * task.dt / (2 * height);
   row.on_older = task.stage.advective.older * task.dt / (2 * height);
   return row;
+}
+
+std::vector<ForceWeights> force_weights(const Case& settings) {
+  if (!has_forces(settings)) return {};
+  const Grid& grid = settings.grid;
+  std::vector<ForceWeights> planes;
+  for (Index j = 0; j < grid.ny(); ++j) {
+    ForceWeights weights{.uniform = uniform_force(settings),
+                         .canopy_velocity = canopy_velocity(settings),
+                         .share_below = 1 - grid.dy(j) / (2 * grid.gap(j)),
+                         .on_wall = j == 0};
+    for (int c = 0; c < kComponents; ++c) {
+      weights.twice_rotation[c] = 2 * settings.flow.rotation[c];
+      weights.drag[c] = canopy_drag(settings, c, j);
+    }
+    planes.push_back(weights);
+  }
+  return planes;
 }
 
 std::vector<BandRow> relaxation_rows(const Grid& grid) {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "kernels/flow/body_forces.hpp"
 #include "kernels/flow/implicit.hpp"
 #include "kernels/flow/measure.hpp"
 #include "kernels/flow/momentum.hpp"
@@ -16,8 +17,9 @@ namespace millrace::inline stepping {
 struct StageTask {
   Stage stage;
   double dt = 0;
-  double force = 0;  // -dp/dx
+  double force = 0;  // -dp/dx, or a scalar's source
   PressureGuess pressure;
+  double end_time = 0;     // that of its result
   bool divergent = false;  // whether the stage before it went without a projection
 
   bool has_older() const { return stage.carry != 0; }
@@ -27,7 +29,7 @@ struct StageTask {
 };
 
 struct StageWeights {
-  StageWeights(const Case& settings, const Band& band);
+  StageWeights(const Grid& grid, const Band& band);
 
   // `means` are those of the planes at the start of the step.
   void prepare(const StageTask& given, std::span<const Horizontal> means);
@@ -46,6 +48,9 @@ struct StageWeights {
   double viscosity_;
   const Band& band_;
 };
+
+// For each plane, or none if the case has no forces.
+std::vector<ForceWeights> force_weights(const Case& settings);
 
 // The relaxation solves (2/dx^2 + 2/dz^2 - d2/dy2) x = r along each vertical line. This is Thomas's
 // elimination of it, with a row for each plane. A link that is left out stays in the diagonal.

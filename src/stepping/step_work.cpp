@@ -1,5 +1,6 @@
 #include "stepping/step_work.hpp"
 
+#include "physics/forces.hpp"
 #include "pressure/pressure_work.hpp"
 #include "stepping/halo.hpp"
 #include "stepping/totals.hpp"
@@ -14,6 +15,9 @@ constexpr double kBandSeconds = 2.5e-9;
 constexpr double kProjectionSeconds = 6e-9;
 constexpr double kGhostSeconds = 4e-9;
 constexpr double kGhostBytes = 4.2;
+// Of the stages' time.
+constexpr double kShareOfScalar = 0.4;
+constexpr double kShareOfForces = 0.25;
 
 Box largest_block(const Grid& grid, const Layout& layout) {
   return {
@@ -52,9 +56,13 @@ StepWork step_work(const Case& settings, const Layout& layout) {
   const double ny = block.y.size();
   const double band = planes_in_band(settings);
 
+  const double scalars = settings.scalars.size();
+  const double fields = kComponents + scalars;
+  const double effort = 1 + scalars * kShareOfScalar + (has_forces(settings) ? kShareOfForces : 0);
+
   const Index in_x = layout.in_x() > 1 ? 1 : 0;
   const Index in_z = layout.in_z() > 1 ? 1 : 0;
-  const double saved_fields = kAdvancedFields.size() + 2;
+  const double saved_fields = fields + 2;
   const double ghosts = (saved_fields - 1) * ny *
                         ((block.x.size() + 2 * depth * in_x) * (block.z.size() + 2 * depth * in_z) -
                          block.x.size() * block.z.size());
@@ -62,20 +70,21 @@ StepWork step_work(const Case& settings, const Layout& layout) {
   const double sums = layout.ranks() > 1 ? 2 : 0;  // messages
 
   const PressureWork solve = pressure_work(settings.grid, layout, settings.solver.exchange);
-  const double arrays = (one_solve ? 2 : 3) * kAdvancedFields.size() + 2;
-  const double sheets = 4 * (band / 2 + 2 * stages);
-  return {.arithmetic_seconds =
-              stages * cells_swept(block, depth) * (ny * kStageSeconds + band * kBandSeconds) +
-              solves *
-                  (points * kProjectionSeconds + ghosts * kGhostSeconds + solve.arithmetic_seconds),
-          .bytes = solves * (ghosts * kGhostBytes +
-                             sums * totals_sent(block.y.size()) * sizeof(double) + solve.bytes),
-          .messages = solves * (2 * neighbours + sums + solve.messages),
-          .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
-          .memory_bytes = sizeof(double) * (arrays * Field::doubles_for(block) +
-                                            sheets * SheetPool::kSheetDoubles) +
-                          2 * ghosts * kGhostBytes + solve.memory_bytes,
-          .state_bytes = sizeof(double) * saved_fields * points};
+  const double arrays = (one_solve ? 2 : 3) * fields + 2;
+  const double sheets = (4 + scalars) * (band / 2 + 2 * stages);
+  return {
+      .arithmetic_seconds =
+          effort * stages * cells_swept(block, depth) * (ny * kStageSeconds + band * kBandSeconds) +
+          solves *
+              (points * kProjectionSeconds + ghosts * kGhostSeconds + solve.arithmetic_seconds),
+      .bytes = solves *
+               (ghosts * kGhostBytes + sums * totals_sent(settings) * sizeof(double) + solve.bytes),
+      .messages = solves * (2 * neighbours + sums + solve.messages),
+      .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
+      .memory_bytes = sizeof(double) *
+                          (arrays * Field::doubles_for(block) + sheets * SheetPool::kSheetDoubles) +
+                      2 * ghosts * kGhostBytes + solve.memory_bytes,
+      .state_bytes = sizeof(double) * saved_fields * points};
 }
 
 }  // namespace millrace::inline stepping

@@ -1,24 +1,20 @@
 #include "stepping/stepper.hpp"
 
 namespace millrace::inline stepping {
-namespace {
-
-HaloFields halo_fields(const Velocity& velocity, const View& pressure) {
-  return {velocity[kU], velocity[kV], velocity[kW], pressure};
-}
-
-}  // namespace
 
 Stepper::Stepper(const Block& block, const Case& settings, const Band& band, Index depth)
     : block_(block),
       flow_(settings.flow),
       band_(band),
       tiling_(block.box, block.team.threads.size()),
-      tables_(settings, band, tiling_),
+      tables_(settings, band, tiling_, block.box.x),
       solver_(make_pressure_solver(block.grid, band.weight(), block.team)),
       totals_(block, settings),
-      halo_(block, depth, settings.flow.expected_bulk_velocity),
-      shifts_(block.grid.ny()) {
+      halo_(block, depth, settings),
+      wave_(settings, {block.box.x.begin - kMargin, block.box.x.end + kMargin + 1}),
+      shifts_(block.grid.ny()),
+      scalar_shifts_(settings.scalars.size(), std::vector<double>(block.grid.ny())),
+      scalar_means_(scalar_shifts_) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread) sweeps_.emplace_back(tables_);
 }
 
@@ -26,7 +22,13 @@ void Stepper::run(const Sweep& sweep) {
   const Profile::Phase phase(block_.team.profile, "stages");
   ThreadPool& threads = block_.team.threads;
   threads.for_each(std::ssize(sweep.stages), [&](Index stage, int) {
-    tables_.weights[stage].prepare(sweep.stages[stage], sweep.means);
+    StageTask task = sweep.stages[stage];
+    tables_.weights[stage].prepare(task, sweep.means);
+    tables_.waves[stage].set_time(task.end_time);
+    for (ScalarTables& scalar : tables_.scalars) {
+      task.force = scalar.settings.source;
+      scalar.weights[stage].prepare(task, sweep.means);
+    }
   });
   threads.for_each(std::ssize(tiling_.tiles), [&](Index tile, int thread) {
     sweeps_[thread].run(sweep, tiling_.tiles[tile]);
@@ -36,7 +38,10 @@ void Stepper::run(const Sweep& sweep) {
 const SweepTotals& Stepper::predict(Sweep sweep, const Projection& projection, double dt,
                                     int signal) {
   const View phi = solver_->field();
-  sweep.delivery = {projection.next, phi, 1 / projection.step, kExplicitCflInY / dt};
+  sweep.delivery = {velocity_of(projection.next), phi, 1 / projection.step, kExplicitCflInY / dt};
+  sweep.next = next_ = projection.next;
+  sweep.scalar_means = scalar_means_;
+  next_time_ = sweep.stages.empty() ? sweep.time : sweep.stages.back().end_time;
   run(sweep);
 
   // Extrapolation would let the arbitrary constant in p grow without bound.
@@ -48,13 +53,9 @@ const SweepTotals& Stepper::predict(Sweep sweep, const Projection& projection, d
     solver_->solve();
   }
   predicted_ = &totals_.finish(sweep);
-  correction_ = {projection.next,
-                 phi,
-                 projection.step,
-                 sweep.p,
-                 projection.p_before,
-                 guess,
-                 -predicted_->corner_pressure};
+  correction_ = {
+      velocity_of(projection.next), phi, projection.step, sweep.p, projection.p_before, guess,
+      -predicted_->corner_pressure};
   const Stage last = sweep.stages.empty() ? Stage{} : sweep.stages.back().stage;
   drift_time_ = last.rate * dt;
   implicit_time_ = last.viscous.next * dt;
@@ -64,16 +65,19 @@ const SweepTotals& Stepper::predict(Sweep sweep, const Projection& projection, d
 double Stepper::correct(std::span<Horizontal> new_means) {
   const Profile::Phase phase(block_.team.profile, "correction");
   const double added = find_shifts(new_means);
-  const auto fields = halo_fields(correction_.velocity, correction_.p_before);
+  for (const ScalarTables& scalar : tables_.scalars) find_shifts(scalar);
+  const auto fields = halo_fields(next_, correction_.p_before);
   halo_.send(fields, [&](Index j) {
     const Links link = band_.pressure_links(j);
     correct_plane(
         correction_, j,
         {band_.weight()[j], shifts_[j], implicit_time_ * link.below, implicit_time_ * link.above},
         tables_.spacings[j]);
+    for (std::size_t n = 0; n < scalar_shifts_.size(); ++n)
+      shift_plane(next_[kComponents + n], j, scalar_shifts_[n][j]);
   });
   halo_.receive(fields);
-  mirror_at_walls(correction_.velocity);
+  mirror_at_walls(next_, next_time_);
   return added / correction_.step;
 }
 
@@ -98,28 +102,54 @@ double Stepper::find_shifts(std::span<Horizontal> new_means) {
   return added;
 }
 
-Measures Stepper::measure(const Velocity& velocity, std::span<const Horizontal> means) {
-  const Sweep sweep{.now = velocity, .means = means, .measures = true};
+// A plane gives back what its fluctuations made. What the planes' means made is spread over all of
+// them: taken back where it arose, it would make the waves of a buoyant scalar grow.
+void Stepper::find_shifts(const ScalarTables& scalar) {
+  const Grid& grid = block_.grid;
+  const std::vector<ScalarPlane>& planes = predicted_->scalars[scalar.number];
+  const std::vector<double>& weight = scalar.band.weight();
+  double made_by_means = 0;
+  double weighted_height = 0;
+  for (Index j = 0; j < grid.ny(); ++j) {
+    made_by_means += grid.dy(j) * planes[j].mean * planes[j].drift.made_of_one;
+    weighted_height += grid.dy(j) * weight[j];
+  }
+  for (Index j = 0; j < grid.ny(); ++j) {
+    const auto& [mean, variance, drift] = planes[j];
+    const double shift =
+        mean * drift.made_of_one - drift.made - weight[j] * made_by_means / weighted_height;
+    scalar_shifts_[scalar.number][j] = shift;
+    scalar_means_[scalar.number][j] = mean + shift;
+  }
+}
+
+Measures Stepper::measure(const Fields& fields, std::span<const Horizontal> means, double time) {
+  const Sweep sweep{
+      .now = fields, .means = means, .measures = true, .time = time, .scalar_means = scalar_means_};
   run(sweep);
   totals_.start(sweep, tables_, 0, 0);
   return totals_.finish(sweep).measures;
 }
 
-void Stepper::fill_ghosts(const Velocity& velocity, const View& pressure) {
-  halo_.exchange(halo_fields(velocity, pressure));
-  mirror_at_walls(velocity);
+void Stepper::fill_ghosts(const Fields& fields, const View& pressure, double time) {
+  halo_.exchange(halo_fields(fields, pressure));
+  mirror_at_walls(fields, time);
 }
 
-void Stepper::mirror_at_walls(const Velocity& velocity) const {
+void Stepper::mirror_at_walls(const Fields& fields, double time) {
+  wave_.set_time(time);
   const Box& box = block_.box;
   const Range z{box.z.begin - kMargin, box.z.end + kMargin + 1};
   block_.team.threads.for_each(z.size(), [&](Index row, int) {
     for (const Wall& wall : tables_.walls) {
-      for (int c = 0; c < kComponents; ++c) {
-        const double* inside = velocity[c].line(wall.inside, z.begin + row);
-        double* beyond = velocity[c].line(wall.beyond, z.begin + row);
-        const Ghost ghost = wall.ghosts[c];
+      for (Index n = 0; n < kComponents + std::ssize(tables_.scalars); ++n) {
+        const double* inside = fields[n].line(wall.inside, z.begin + row);
+        double* beyond = fields[n].line(wall.beyond, z.begin + row);
+        const Ghost ghost = n < kComponents ? wall.ghosts[n] : wall.scalars[n - kComponents];
         for (Index i = -kMargin; i <= box.x.size() + kMargin; ++i) beyond[i] = ghost.of(inside[i]);
+        if (n != kW || !wave_.exists() || wall.slips()) continue;
+        for (Index i = -kMargin; i <= box.x.size() + kMargin; ++i)
+          beyond[i] += 2 * wave_.at(box.x.begin + i);
       }
     }
   });

@@ -18,8 +18,9 @@ namespace millrace::inline stepping {
 // the velocity's response to an error in the pressure, so phi alone would correct too little of it.
 //
 // Then each plane of u and w is shifted, by a multiple of W, to restore momentum and the flow rate.
+// Each plane of a scalar is shifted likewise, so that the step conserves it.
 struct Projection {
-  Velocity next;
+  Fields next;
   double step = 0;
   View p_before;
   PressureGuess guess;
@@ -37,14 +38,16 @@ class Stepper {
   // Completes the last prediction, ghosts included. Returns the force that the flow rate needed.
   double correct(std::span<Horizontal> new_means);
 
-  Measures measure(const Velocity& velocity, std::span<const Horizontal> means);
+  // The scalars are those of the last correction.
+  Measures measure(const Fields& fields, std::span<const Horizontal> means, double time);
 
-  void fill_ghosts(const Velocity& velocity, const View& pressure);
+  void fill_ghosts(const Fields& fields, const View& pressure, double time);
+  void mirror_at_walls(const Fields& fields, double time);
 
  private:
   void run(const Sweep& sweep);
   double find_shifts(std::span<Horizontal> new_means);
-  void mirror_at_walls(const Velocity& velocity) const;
+  void find_shifts(const ScalarTables& scalar);
 
   const Block& block_;
   const FlowSettings& flow_;
@@ -55,13 +58,18 @@ class Stepper {
   std::unique_ptr<PressureSolver> solver_;
   Totals totals_;
   Halo halo_;
+  WallWave wave_;
 
   // Of the last prediction.
   Correction correction_;
+  Fields next_;
+  double next_time_ = 0;
   const SweepTotals* predicted_ = nullptr;
   double drift_time_ = 0;
   double implicit_time_ = 0;
   std::vector<Horizontal> shifts_;
+  // For each scalar and plane.
+  std::vector<std::vector<double>> scalar_shifts_, scalar_means_;
 };
 
 }  // namespace millrace::inline stepping

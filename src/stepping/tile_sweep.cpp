@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "case/scales.hpp"
+#include "case/step_size.hpp"
 #include "kernels/flow/sheet_sums.hpp"
 
 namespace millrace::inline stepping {
@@ -13,16 +15,29 @@ constexpr Index kMostSheetsAPlane = 4;
 
 }  // namespace
 
-SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const Tiling& tiling)
+SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const Tiling& tiling,
+                         Range x)
     : grid(settings.grid),
+      flow(settings.flow),
       band(implicit_band),
       walls(walls_of(settings)),
+      walls_move(has_moving_walls(settings)),
       relaxation(relaxation_rows(grid)),
-      weights(kStages.size(), StageWeights(settings, band)),
+      forces(force_weights(settings)),
+      weights(kStages.size(), StageWeights(grid, band)),
+      waves(kStages.size(), WallWave(settings, {x.begin - kVectorDoubles, x.end + kScratchPitch})),
       measures(tiling, grid.ny()),
+      work(tiling, measures_work() ? grid.ny() : 0),
       drift(tiling, grid.ny()),
       surveys(tiling, grid.ny()) {
   for (Index j = 0; j < grid.ny(); ++j) spacings.emplace_back(grid, j);
+  for (Index n = 0; n < std::ssize(settings.scalars); ++n)
+    scalars.emplace_back(settings, n, StepSize(settings).longest(), tiling);
+}
+
+bool SweepTables::joins(Index j) const {
+  return band.joins(j) ||
+         std::ranges::any_of(scalars, [j](const ScalarTables& s) { return s.band.joins(j); });
 }
 
 TileSweep::TileSweep(SweepTables& tables)
@@ -32,9 +47,11 @@ TileSweep::TileSweep(SweepTables& tables)
       levels_(kLevels, Level(pool_, ny_)),
       older_(pool_, ny_),
       pressure_(pool_, ny_),
-
+      scalar_pool_(std::ssize(tables.scalars) * (kLevels - 1) * (ny_ + 2), 1),
       implicit_scratch_(kImplicitScratch * ny_),
-      own_pivots_(ny_) {}
+      own_pivots_(ny_) {
+  for (ScalarTables& scalar : tables.scalars) scalars_.emplace_back(scalar, scalar_pool_, ny_);
+}
 
 // The latest work that is ready goes first, so that sheets are used up before new planes are read.
 void TileSweep::run(const Sweep& sweep, const Tile& tile) {
@@ -46,7 +63,8 @@ void TileSweep::run(const Sweep& sweep, const Tile& tile) {
     level.finished = level.used = 0;
     level.was_fast = false;
   }
-
+  for (ScalarSweep& scalar : scalars_)
+    for (int level = 0; level < kLevels; ++level) scalar.level(level).restart_at(-1);
   pressure_.restart_at(0);
   relaxing_ = {};
 
@@ -79,13 +97,20 @@ Sheet TileSweep::in_memory(std::span<const ConstView> fields, Index j) const {
 // Lets the first stage go one plane further, in main memory.
 void TileSweep::open_plane() {
   const Index j = levels_[0].finished++;
-  const auto borrow = [&](const Velocity& velocity, SheetQueue& sheets) {
-    const std::array<ConstView, kComponents> fields{velocity[kU], velocity[kV], velocity[kW]};
-    if (j == 0) sheets.borrow(-1, in_memory(fields, -1));
-    sheets.borrow(j, in_memory(fields, j));
+  const auto borrow = [&](const Fields& fields, Range which, SheetQueue& sheets) {
+    std::array<ConstView, kComponents> slots;
+    std::copy_n(&fields[which.begin], which.size(), slots.begin());
+    const auto used = std::span(slots).first(which.size());
+    if (j == 0) sheets.borrow(-1, in_memory(used, -1));
+    sheets.borrow(j, in_memory(used, j));
   };
-  borrow(sweep_->now, levels_[0].sheets);
-  if (sweep_->older) borrow(*sweep_->older, older_);
+  borrow(sweep_->now, {0, kComponents}, levels_[0].sheets);
+  if (sweep_->older) borrow(*sweep_->older, {0, kComponents}, older_);
+  for (ScalarSweep& scalar : scalars_) {
+    const Index field = kComponents + scalar.tables().number;
+    borrow(sweep_->now, {field, field + 1}, scalar.level(0));
+    if (sweep_->older) borrow(*sweep_->older, {field, field + 1}, scalar.older_in_memory());
+  }
 }
 
 bool TileSweep::try_stage(int stage) {
@@ -94,7 +119,6 @@ bool TileSweep::try_stage(int stage) {
   Level& next = levels_[stage + 1];
   const Index j = now.used;
   if (j + 1 >= now.finished || (weights.task.relaxes() && j >= relaxing_.begin)) return false;
-  const Band& band = tables_.band;
   const Patch patch = patch_of(stage + 1);
 
   if (j == 0) next.sheets.add();  // for the lower wall's ghosts
@@ -109,13 +133,13 @@ bool TileSweep::try_stage(int stage) {
     sheets.pressure = {pressure_[below], pressure_[j]};
     sheets.pressure_slot = stage - 1;
   }
-  if (weights.task.has_older()) {
-    const SheetQueue& older = stage > 0 ? levels_[stage - 1].sheets : older_;
-    sheets.older.here = older[j];
-    if (band.joins(j) || band.joins(j + 1))
-      sheets.older = {older[band.joins(j) ? j - 1 : j], older[j], older[j + 1]};
-  }
+  if (weights.task.has_older())
+    sheets.older = (stage > 0 ? levels_[stage - 1].sheets : older_).as_older(j, tables_.band);
   advance_momentum(sheets, weights.momentum[j], patch);
+  for (ScalarSweep& scalar : scalars_) scalar.advance(stage, tile_, j, sheets.now, patch);
+  if (!tables_.forces.empty())
+    add_forces(force_sheets(stage, j), tables_.forces[j], weights.task.stage.rate * weights.task.dt,
+               sheets.next, patch);
   if (stage == 0) measure(j);
   if (weights.task.drifts())
     sum_drift(sheets.now, tables_.spacings[j], own_, tables_.drift.of(tile_, j));
@@ -125,10 +149,10 @@ bool TileSweep::try_stage(int stage) {
   const bool last = now.used == ny_;
   const bool fast = !last && flag_fast_cells(now.sheets[j + 1], weights.fastest_explicit_v[j + 1],
                                              patch, now.fast()[j + 1]);
-  const bool joined = std::exchange(now.was_fast, fast) || fast || band.joins(j + 1);
+  const bool joined = std::exchange(now.was_fast, fast) || fast || tables_.joins(j + 1);
   if (last) next.sheets.add();
   if (joined && !last) return true;
-  if (joined || next.finished < j || band.joins(j)) solve_system(stage, {next.finished, j + 1});
+  if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
   finish_planes(stage + 1, j + 1);
   return true;
 }
@@ -137,6 +161,37 @@ void TileSweep::measure(Index j) {
   if (!sweep_->measures) return;
   measure_plane(levels_[0].sheets.around(j), sweep_->means[j], tables_.spacings[j], j == 0,
                 j + 1 == ny_, own_, tables_.measures.of(tile_, j));
+  if (tables_.measures_work()) measure_work(j);
+}
+
+void TileSweep::measure_work(Index j) {
+  CellWork* groups = tables_.work.of(tile_, j);
+  const double frame = tables_.flow.frame_velocity;
+  std::fill_n(groups, ceil_div(own_.rows.size(), kRowsInGroup), CellWork{});
+  if (!tables_.forces.empty())
+    sum_work(force_sheets(0, j), tables_.forces[j], frame, tables_.spacings[j], own_, groups);
+  for (const Wall& wall : tables_.walls) {
+    if (!tables_.walls_move || wall.inside != j) continue;
+    const double friction = tables_.flow.viscosity * tables_.spacings[j].per_dy;
+    for (const int c : {kU, kW}) {
+      for (Index row = 0; row < own_.rows.end; ++row) {
+        const double* inside = levels_[0].sheets[j].line(c, row);
+        const double* ghost = levels_[0].sheets[wall.beyond].line(c, row);
+        for (Index i = 0; i < own_.cells.end; ++i)
+          groups[row / kRowsInGroup].of_walls +=
+              friction * (ghost[i] - inside[i]) *
+              ((ghost[i] + inside[i]) / 2 + (c == kU ? frame : 0));
+      }
+    }
+  }
+}
+
+ForceSheets TileSweep::force_sheets(int level, Index j) {
+  std::size_t count = 0;
+  for (ScalarSweep& scalar : scalars_)
+    if (const double buoyancy = scalar.tables().settings.buoyancy; buoyancy != 0)
+      buoyant_[count++] = {scalar.level(level).around(j), buoyancy};
+  return {levels_[level].sheets.around(j), std::span(buoyant_).first(count)};
 }
 
 void TileSweep::solve_system(int stage, Range planes) {
@@ -147,10 +202,16 @@ void TileSweep::solve_system(int stage, Range planes) {
                                                       : older_;
   for (const Wall& wall : tables_.walls)
     if (planes.contains(wall.inside)) fill_ghosts(stage + 1, wall, true);
-  solve_implicit(
-      {planes, now.sheets.by_plane(), older.by_plane(), levels_[stage + 1].sheets.by_plane(),
-       weights.implicit.data(), now.fast(), implicit_scratch_.data(), own_pivots_.data()},
-      patch_of(stage + 1));
+  const ImplicitSystem system{planes,
+                              now.sheets.by_plane(),
+                              older.by_plane(),
+                              levels_[stage + 1].sheets.by_plane(),
+                              weights.implicit.data(),
+                              now.fast(),
+                              implicit_scratch_.data(),
+                              own_pivots_.data()};
+  solve_implicit(system, patch_of(stage + 1));
+  for (ScalarSweep& scalar : scalars_) scalar.solve(stage, system, patch_of(stage + 1));
 }
 
 void TileSweep::finish_planes(int level, Index end) {
@@ -164,9 +225,14 @@ void TileSweep::fill_ghosts(int level, const Wall& wall, bool constant_part_only
   std::array<double, kScratchPitch> offsets{};
   for (int c = 0; c < kComponents; ++c) {
     offsets.fill(wall.ghosts[c].offset);
+    if (const WallWave& wave = tables_.waves[level - 1]; c == kW && wave.exists() && !wall.slips())
+      for (Index n = 0; n < kScratchPitch; ++n)
+        offsets[n] += 2 * wave.at(tile_.x.begin - kVectorDoubles + n);
     mirror_slot(sheets[wall.beyond].line(c, 0), constant_part_only ? 0 : wall.ghosts[c].mirror,
                 sheets[wall.inside].line(c, 0), offsets.data() + kVectorDoubles, patch_of(level));
   }
+  for (ScalarSweep& scalar : scalars_)
+    scalar.fill_ghosts(level, wall, constant_part_only, patch_of(level));
 }
 
 // Adds -relaxation / dt times the solution for the divergence to the stage's pressure.
@@ -209,6 +275,8 @@ bool TileSweep::try_delivery() {
     delivery.divergence = delivery.divergence.sub(box);
     deliver_plane(last.sheets.around(j), tables_.spacings[j], own_, delivery,
                   tables_.surveys.of(tile_, j));
+    for (ScalarSweep& scalar : scalars_)
+      scalar.deliver(stages(), tile_, j, own_, sweep_->next[kComponents + scalar.tables().number]);
   }
   ++last.used;
   return true;
@@ -224,6 +292,7 @@ void TileSweep::release_sheets() {
     Index needed = (level < stages() ? levels_[level + 1].finished : levels_[level].used) - 1;
     if (level + 2 <= stages()) needed = std::min(needed, older_needed_from(level + 2));
     levels_[level].sheets.release_below(needed);
+    for (ScalarSweep& scalar : scalars_) scalar.level(level).release_below(needed);
   }
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
 }

@@ -6,10 +6,11 @@
 // tiles repeat a little of each other's work, and need nothing from each other.
 #pragma once
 
+#include <deque>
+
 #include "kernels/flow/projection.hpp"
-#include "stepping/sheet_pool.hpp"
-#include "stepping/stage_weights.hpp"
-#include "stepping/tiling.hpp"
+#include "physics/fields.hpp"
+#include "stepping/scalar_sweep.hpp"
 
 namespace millrace::inline stepping {
 
@@ -17,27 +18,41 @@ namespace millrace::inline stepping {
 // stage.
 struct Sweep {
   std::span<const StageTask> stages;  // there may be none
-  Velocity now;
-  std::optional<Velocity> older;  // if the first of the stages has one
+  Fields now;
+  std::optional<Fields> older;  // if the first of the stages has one
   ConstView p, p_before;
   std::span<const Horizontal> means;  // of the planes of `now`
   bool measures = false;              // whether `now` is to be measured
   // Where the last stage's velocity goes, and its divergence. The views are of the whole block.
   std::optional<Delivery> delivery;
+  Fields next;                                        // where its scalars go
+  double time = 0;                                    // of `now`
+  std::span<const std::vector<double>> scalar_means;  // of its planes, if it is measured
 };
 
 // What the tiles of a block share.
 struct SweepTables {
-  SweepTables(const Case& settings, const Band& band, const Tiling& tiling);
+  SweepTables(const Case& settings, const Band& band, const Tiling& tiling, Range x);
+
+  // Whether the band of the velocity, or that of any scalar, joins planes j - 1 and j.
+  bool joins(Index j) const;
+  bool measures_work() const { return walls_move || !forces.empty(); }
 
   const Grid& grid;
+  const FlowSettings& flow;
   const Band& band;
   const Walls walls;
+  const bool walls_move;
   const std::vector<BandRow> relaxation;
+  const std::vector<ForceWeights> forces;
   std::vector<Spacing> spacings;
-  std::vector<StageWeights> weights;  // for each stage of the sweep
+  // For each stage of the sweep.
+  std::vector<StageWeights> weights;
+  std::vector<WallWave> waves;
+  std::deque<ScalarTables> scalars;
 
   GroupSums<CellMeasures> measures;
+  GroupSums<CellWork> work;
   GroupSums<Horizontal> drift;
   GroupSums<CellSurvey> surveys;
 };
@@ -69,6 +84,8 @@ class TileSweep {
   void open_plane();
 
   void measure(Index j);
+  void measure_work(Index j);
+  ForceSheets force_sheets(int level, Index j);
   void solve_system(int stage, Range planes);
   void finish_planes(int level, Index end);
   void fill_ghosts(int level, const Wall& wall, bool constant_part_only);
@@ -83,6 +100,9 @@ class TileSweep {
   std::vector<Level> levels_;
   SheetQueue older_;     // only if it comes from memory
   SheetQueue pressure_;  // the later stages' guesses, and the relaxation's solution
+  SheetPool scalar_pool_;
+  std::vector<ScalarSweep> scalars_;
+  std::array<Buoyant, kMostScalars> buoyant_;
 
   Buffer implicit_scratch_;
   std::vector<std::uint16_t> own_pivots_;

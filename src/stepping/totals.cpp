@@ -2,15 +2,22 @@
 
 #include <cmath>
 
+#include "case/scales.hpp"
+#include "physics/forces.hpp"
+
 namespace millrace::inline stepping {
 namespace {
 
 // The message has these for each plane, then the job's sums, then its maxima.
 enum PlaneSum { kSumU, kSumW, kDriftU, kDriftW, kSpeed, kSquaredSpeed, kPlaneSums };
+enum ScalarSum { kSum, kSquares, kMade, kMadeOfOne, kScalarSums };  // after those, for each scalar
 enum JobValue {
   kDeparture,
   kSquaredDeparture,
   kSquaredGradient,
+  kWorkOfForces,
+  kWorkOfWalls,
+  kCanopyStress,
   kSignal,
   kCornerPressure,
   kDivergenceOfFirst,
@@ -20,20 +27,32 @@ enum JobValue {
 };
 constexpr Index kJobSums = kDivergenceOfFirst;
 
+Index plane_sums_of(const Case& settings) {
+  return kPlaneSums + kScalarSums * std::ssize(settings.scalars);
+}
+
+double magnitude(Horizontal a) { return std::sqrt(a.u * a.u + a.w * a.w); }
+
 }  // namespace
 
-Index totals_sent(Index ny) { return kPlaneSums * ny + kJobValues; }
+Index totals_sent(const Case& settings) {
+  return plane_sums_of(settings) * settings.grid.ny() + kJobValues;
+}
 
 Totals::Totals(const Block& block, const Case& settings)
     : block_(block),
+      settings_(settings),
       flow_(settings.flow),
       walls_(walls_of(settings)),
-      values_(totals_sent(block.grid.ny())),
+      wave_(settings, {0, 1}),
+      plane_sums_(plane_sums_of(settings)),
+      values_(totals_sent(settings)),
       plane_values_(kJobValues * block.grid.ny()),
       reduction_(block.team, Reduction::Over::job, Reduction::To::all,
-                 kPlaneSums * block.grid.ny() + kJobSums, kJobValues - kJobSums) {
+                 plane_sums_ * block.grid.ny() + kJobSums, kJobValues - kJobSums) {
   totals_.means.resize(block.grid.ny());
   totals_.drift.resize(block.grid.ny());
+  totals_.scalars.assign(settings.scalars.size(), std::vector<ScalarPlane>(block.grid.ny()));
 }
 
 void Totals::start(const Sweep& sweep, const SweepTables& tables, int signal,
@@ -47,13 +66,22 @@ void Totals::start(const Sweep& sweep, const SweepTables& tables, int signal,
     const Horizontal drift = drifts ? tables.drift.total(j) : Horizontal{};
     std::ranges::copy(
         std::array{last.sum.u, last.sum.w, drift.u, drift.w, last.speed, last.squared_speed},
-        &values_[kPlaneSums * j]);
+        &values_[plane_sums_ * j]);
+    for (const ScalarTables& scalar : tables.scalars) {
+      const ScalarSurvey survey = sweep.delivery ? scalar.surveys.total(j) : ScalarSurvey{};
+      const ScalarDrift made = drifts ? scalar.drift.total(j) : ScalarDrift{};
+      std::ranges::copy(std::array{survey.sum, survey.squares, made.made, made.made_of_one},
+                        &values_[plane_sums_ * j + kPlaneSums + kScalarSums * scalar.number]);
+    }
+    const CellWork work =
+        sweep.measures && tables.measures_work() ? tables.work.total(j) : CellWork{};
     std::ranges::copy(
-        std::array{first.departure, first.squared_departure, first.squared_gradient, 0.0, 0.0,
-                   first.largest_divergence, last.largest_divergence, last.largest_speed},
+        std::array{first.departure, first.squared_departure, first.squared_gradient, work.of_forces,
+                   work.of_walls, work.canopy_stress, 0.0, 0.0, first.largest_divergence,
+                   last.largest_divergence, last.largest_speed},
         &plane_values_[kJobValues * j]);
   });
-  double* job = &values_[kPlaneSums * ny];
+  double* job = this->job();
   std::fill_n(job, kJobValues, 0.0);
   for (Index j = 0; j < ny; ++j) {
     const double* plane = &plane_values_[kJobValues * j];
@@ -70,56 +98,114 @@ void Totals::start(const Sweep& sweep, const SweepTables& tables, int signal,
 const SweepTotals& Totals::finish(const Sweep& sweep) {
   const Profile::Phase phase(block_.team.profile, "totals");
   reduction_.finish(values_);
-  const double* job = &values_[kPlaneSums * block_.grid.ny()];
+  const double* job = this->job();
   totals_.signal = static_cast<int>(job[kSignal]);
   totals_.corner_pressure = job[kCornerPressure];
-  if (sweep.measures) finish_measures(sweep.means);
+  if (sweep.measures) finish_measures(sweep);
   if (sweep.delivery) finish_planes();
   return totals_;
 }
 
-void Totals::finish_measures(std::span<const Horizontal> means) {
+void Totals::finish_measures(const Sweep& sweep) {
+  const std::span<const Horizontal> means = sweep.means;
   const Grid& grid = block_.grid;
-  const double* job = &values_[kPlaneSums * grid.ny()];
-  const double height = grid.y_faces.back() - grid.y_faces.front();
+  const double* job = this->job();
+  const double height = height_of(grid);
   const double share = 1 / (height * static_cast<double>(grid.nx * grid.nz));
   Measures measures{.bulk_velocity = share * job[kDeparture],
                     .turbulent_energy = share * job[kSquaredDeparture] / 2,
                     .dissipation = share * flow_.viscosity * job[kSquaredGradient],
-                    .max_divergence = job[kDivergenceOfFirst]};
+                    .max_divergence = job[kDivergenceOfFirst],
+                    .work = {share * job[kWorkOfForces], share * job[kWorkOfWalls],
+                             height * share * job[kCanopyStress]}};
   measures.kinetic_energy = measures.turbulent_energy;
   for (Index j = 0; j < grid.ny(); ++j) {
     const double u = means[j].u + flow_.frame_velocity;
     measures.bulk_velocity += grid.dy(j) / height * u;
     measures.kinetic_energy += grid.dy(j) / height * (u * u + means[j].w * means[j].w) / 2;
   }
-  for (const Wall& wall : walls_) {
-    const double u = means[wall.inside].u;
-    measures.wall_stress +=
-        flow_.viscosity * (u - wall.ghosts[kU].of(u)) / grid.dy(wall.inside) / 2;
-  }
+  for (std::size_t n = 0; n < settings_.scalars.size(); ++n)
+    for (Index j = 0; j < grid.ny(); ++j)
+      measures.scalars[n].mean += grid.dy(j) / height * sweep.scalar_means[n][j];
+  measure_walls(sweep, measures);
   totals_.measures = measures;
+}
+
+void Totals::measure_walls(const Sweep& sweep, Measures& measures) {
+  const Grid& grid = block_.grid;
+  // A travelling wave has no mean.
+  const bool uniform_wave = wave_.exists() && settings_.walls.oscillation->wavenumber == 0;
+  if (uniform_wave) wave_.set_time(sweep.time);
+  for (std::size_t side = 0; side < walls_.size(); ++side) {
+    const Wall& wall = walls_[side];
+    for (std::size_t n = 0; n < settings_.scalars.size(); ++n)
+      measures.scalars[n].fluxes[side] =
+          flux_through(wall, grid, wall.scalars[n], settings_.scalars[n].diffusivity(flow_),
+                       sweep.scalar_means[n][wall.inside]);
+    if (wall.slips()) continue;
+    const Horizontal inside = sweep.means[wall.inside];
+    const Horizontal stress{-flux_through(wall, grid, wall.ghosts[kU], flow_.viscosity, inside.u),
+                            -flux_through(wall, grid, wall.ghosts[kW], flow_.viscosity,
+                                          inside.w - (uniform_wave ? wave_.at(0) : 0))};
+    measures.stresses[side] = stress;
+    measures.wall_stress += (has_skewed_stress(settings_) ? magnitude(stress) : stress.u) /
+                            (settings_.walls.open ? 1 : 2);
+  }
 }
 
 void Totals::finish_planes() {
   const Grid& grid = block_.grid;
-  const double* job = &values_[kPlaneSums * grid.ny()];
+  const double* job = this->job();
   const double share = 1 / static_cast<double>(grid.nx * grid.nz);
   Peaks peaks{.speed = job[kLargestSpeed], .divergence = job[kDivergenceOfLast]};
   double all_speeds = 0;
   for (Index j = 0; j < grid.ny(); ++j) {
-    const double* sums = &values_[kPlaneSums * j];
+    const double* sums = &values_[plane_sums_ * j];
     totals_.means[j] = {share * sums[kSumU], share * sums[kSumW]};
     totals_.drift[j] = {share * sums[kDriftU], share * sums[kDriftW]};
     const double mean = share * sums[kSpeed];
     const double variance = std::max(share * sums[kSquaredSpeed] - mean * mean, 0.0);
     peaks.broad_speed = std::max(peaks.broad_speed, mean + 2 * std::sqrt(variance));
     all_speeds += mean;
+    if (const double drag = canopy_drag(settings_, kU, j); drag != 0) {
+      const auto canopy = canopy_velocity(settings_);
+      const double through =
+          magnitude({totals_.means[j].u - canopy[kU], totals_.means[j].w - canopy[kW]});
+      const double gusts = 4 * std::sqrt(variance) * std::max(grid.dx(), grid.dz());
+      peaks.drag = std::max(peaks.drag, 2 * drag * (through + gusts));
+    }
+    for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
+      const double* own = sums + kPlaneSums + kScalarSums * n;
+      const double level = share * own[kSum];
+      totals_.scalars[n][j] = {level,
+                               std::max(share * own[kSquares] - level * level, 0.0),
+                               {share * own[kMade], share * own[kMadeOfOne]}};
+      all_speeds += 0 * level;
+    }
   }
   // A maximum may lose a NaN, and a sum cannot.
   if (!std::isfinite(all_speeds)) peaks.speed = all_speeds;
   peaks.broad_speed = std::min(peaks.broad_speed, peaks.speed);
+  if (is_buoyant(settings_)) peaks.buoyancy = fastest_buoyancy();
   totals_.peaks = peaks;
+}
+
+// Its square is a gradient of the buoyancy: the mean one on a face, and that of a usual fluctuation
+// over one cell.
+double Totals::fastest_buoyancy() const {
+  const Grid& grid = block_.grid;
+  double steepest = 0;
+  for (Index j = 1; j < grid.ny(); ++j) {
+    double gradient = 0;
+    for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
+      const std::vector<ScalarPlane>& planes = totals_.scalars[n];
+      gradient += std::abs(settings_.scalars[n].buoyancy) *
+                  (std::abs(planes[j].mean - planes[j - 1].mean) / grid.gap(j) +
+                   std::sqrt(planes[j].variance) / std::min(grid.dx(), grid.dz()));
+    }
+    steepest = std::max(steepest, gradient);
+  }
+  return std::sqrt(steepest);
 }
 
 }  // namespace millrace::inline stepping

@@ -8,6 +8,11 @@
 
 namespace millrace::inline stepping {
 
+struct ScalarMeasures {
+  double mean = 0;
+  std::array<double, 2> fluxes{};  // into the fluid, through each wall
+};
+
 // Of a sweep's first velocity. They are volume means, in the walls' frame.
 struct Measures {
   double bulk_velocity = 0;
@@ -16,6 +21,16 @@ struct Measures {
   double kinetic_energy = 0;
   double dissipation = 0;
   double max_divergence = 0;
+  CellWork work;                       // the canopy's stress is for each unit of area
+  std::array<Horizontal, 2> stresses;  // of the fluid on each wall
+  std::array<ScalarMeasures, kMostScalars> scalars;
+};
+
+// Means over a plane, of a sweep's last scalar.
+struct ScalarPlane {
+  double mean = 0;
+  double variance = 0;
+  ScalarDrift drift;
 };
 
 struct SweepTotals {
@@ -24,6 +39,7 @@ struct SweepTotals {
   Peaks peaks;
   std::vector<Horizontal> means;  // of each plane
   std::vector<Horizontal> drift;  // the mean in each plane of its divergence times its velocity
+  std::vector<std::vector<ScalarPlane>> scalars;
   // Two numbers that rank 0 sends to all.
   int signal = 0;
   double corner_pressure = 0;
@@ -39,12 +55,18 @@ class Totals {
   const SweepTotals& finish(const Sweep& sweep);
 
  private:
-  void finish_measures(std::span<const Horizontal> means);
+  void finish_measures(const Sweep& sweep);
+  void measure_walls(const Sweep& sweep, Measures& measures);
   void finish_planes();
+  double fastest_buoyancy() const;
+  double* job() { return &values_[plane_sums_ * block_.grid.ny()]; }
 
   const Block& block_;
+  const Case& settings_;
   const FlowSettings& flow_;
   const Walls walls_;
+  WallWave wave_;
+  const Index plane_sums_;
   std::vector<double> values_;
   std::vector<double> plane_values_;  // of this block, which threads fill
   Reduction reduction_;
@@ -52,6 +74,6 @@ class Totals {
 };
 
 // The doubles in each message.
-Index totals_sent(Index ny);
+Index totals_sent(const Case& settings);
 
 }  // namespace millrace::inline stepping

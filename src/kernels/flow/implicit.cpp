@@ -45,7 +45,10 @@ HWY_FLATTEN bool flag_fast_cells(Sheet velocity, double limit, Patch patch, Cell
 
 // The vertical lines through one row of a system. A line with an excess needs pivots of its own,
 // from there for as long as its cells stay joined. All others use the band's, or are left alone.
+template <bool kScalar>
 class ImplicitLines {
+  static constexpr int kSlots = kScalar ? 1 : kComponents;
+
  public:
   HWY_INLINE ImplicitLines(const ImplicitSystem& system, Index row, Range cells)
       : s_(system),
@@ -102,7 +105,7 @@ class ImplicitLines {
 
   HWY_INLINE void eliminate_in_band(Index j, Index i) const {
 #pragma GCC unroll 3
-    for (int c = 0; c < kComponents; ++c) {
+    for (int c = 0; c < kSlots; ++c) {
       const BandRow& band = s_.rows[j][c].band;
       double* x = next(j, c, i);
       fetch(x + kScratchPitch);
@@ -114,21 +117,29 @@ class ImplicitLines {
   HWY_INLINE void eliminate_own(Index j, Index i, unsigned own_below) const {
     const bool has_back = (own_below >> bit_of(i) & 1) != 0;
 #pragma GCC unroll 3
-    for (int c = 0; c < kComponents; ++c) {
+    for (int c = 0; c < kSlots; ++c) {
       const ImplicitRow& row = s_.rows[j][c];
       Vector lower = all(row.band.lower);
       Vector upper = all(row.band.upper);
       Vector r = load(next(j, c, i));
+      Vector own = all(row.band.own);
       if constexpr (kExcess) {
         const Cells<> now{{s_.now[j - 1], s_.now[j], s_.now[j + 1]}, row_, i};
         const Cells<> older{
             {s_.older[std::max(j - 1, s_.planes.begin)], s_.older[j], s_.older[j + 1]}, row_, i};
         const auto add_side = [&](Shift face, Shift side, double limit, Vector& weight) HWY_ATTR {
-          const Vector v =
-              all(side.y < 0 ? 0.5 : -0.5) * (now.at(kV, face - along(c)) + now.at(kV, face));
+          Vector v;
+          if constexpr (kScalar)
+            v = all(-side.y) * load(s_.carrier[j + face.y].line(kV, row_) + i);
+          else
+            v = all(side.y < 0 ? 0.5 : -0.5) * (now.at(kV, face - along(c)) + now.at(kV, face));
           const Vector inflow = v - hn::Min(hn::Max(v, all(-limit)), all(limit));
-          const Vector rise = now.at(c, side) - now.at(c);
-          const Vector older_rise = older.at(c, side) - older.at(c);
+          const auto pair = [&](const Cells<>& cells) HWY_ATTR {
+            return kScalar ? cells.at(c, side) + cells.at(c) : cells.at(c, side) - cells.at(c);
+          };
+          const Vector rise = pair(now);
+          const Vector older_rise = pair(older);
+          if constexpr (kScalar) own = negated_multiply_add(all(2 * row.on_next), inflow, own);
           weight = multiply_add(all(row.on_next), inflow, weight);
           r = multiply_add(
               inflow,
@@ -141,8 +152,7 @@ class ImplicitLines {
       const Vector back_below = has_back              ? load(back(j - 1, c, i))
                                 : j > s_.planes.begin ? all(s_.rows[j - 1][c].band.back)
                                                       : all(0);
-      const Vector pivot =
-          all(1) / negated_multiply_add(lower, back_below, all(row.band.own) + (lower + upper));
+      const Vector pivot = all(1) / negated_multiply_add(lower, back_below, own + (lower + upper));
       store(pivot * multiply_add(lower, solved_below(j, c, i), r), next(j, c, i));
       store(pivot * upper, back(j, c, i));
     }
@@ -151,7 +161,7 @@ class ImplicitLines {
   template <bool kOwn>
   HWY_INLINE void substitute(Index j, Index i) const {
 #pragma GCC unroll 3
-    for (int c = 0; c < kComponents; ++c) {
+    for (int c = 0; c < kSlots; ++c) {
       const Vector weight = kOwn ? load(back(j, c, i)) : all(s_.rows[j][c].band.back);
       store(multiply_add(weight, load(next(j + 1, c, i)), load(next(j, c, i))), next(j, c, i));
     }
@@ -162,9 +172,14 @@ class ImplicitLines {
   const unsigned every_;
 };
 
-HWY_FLATTEN void solve_implicit(const ImplicitSystem& system, Patch patch) {
+template <bool kScalar>
+HWY_FLATTEN void solve_rows(const ImplicitSystem& system, Patch patch) {
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-    ImplicitLines(system, row, patch.cells).solve();
+    ImplicitLines<kScalar>(system, row, patch.cells).solve();
+}
+
+void solve_implicit(const ImplicitSystem& system, Patch patch) {
+  (system.carrier != nullptr ? solve_rows<true> : solve_rows<false>)(system, patch);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE

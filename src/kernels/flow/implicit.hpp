@@ -24,6 +24,9 @@ void eliminate(BandRow& row, double back_below);
 // The excess of a velocity v is what is left of it after clamping it to +-limit. Its inflow through
 // a side of a volume, times on_next, adds to that side's weight in A, and `r` gains inflow times
 // on_older (n - c of `older`) - (on_older + on_next) (n - c of `now`).
+//
+// For a scalar the excess is in flux form, so that it conserves: with d = next - now and
+// e = older - now, a side adds inflow (on_next (d of n + d of c) + on_older (e of n + e of c)).
 struct ImplicitRow {
   BandRow band;
   double limit_below = 0;
@@ -53,6 +56,8 @@ struct ImplicitSystem {
   const CellFlags* fast = nullptr;  // of `now`, from the face below the first to the last's upper
   double* scratch = nullptr;        // kImplicitScratch for each plane, from the first
   std::uint16_t* own_pivots = nullptr;  // more scratch
+  // If the sheets are a scalar's, these are the velocity's `now`. Only the rows of kU then count.
+  const Sheet* carrier = nullptr;
 };
 
 inline constexpr Index kImplicitScratch = kComponents * kScratchPitch;

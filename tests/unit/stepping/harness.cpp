@@ -3,6 +3,9 @@
 #include <cmath>
 #include <mutex>
 
+#include "base/error.hpp"
+#include "case/case_file.hpp"
+
 namespace millrace {
 
 INSTANTIATE_TEST_SUITE_P(Stepping, EachScheme, testing::Values(Scheme::rk3, Scheme::rk3_one_solve),
@@ -29,7 +32,9 @@ Outcome simulate(const Case& settings, const Plan& plan) {
     if (plan.saved != nullptr) {
       simulation.restore(plan.saved->scalars, plan.saved->arrays);
     } else if (plan.velocity != nullptr) {
-      simulation.start_from(*plan.velocity);
+      simulation.start_from(*plan.velocity, [&](std::string_view name) {
+        return plan.velocity->values().contains(std::string(name));
+      });
     } else {
       simulation.start();
     }
@@ -61,6 +66,10 @@ Case channel(Grid grid, double viscosity, double frame_velocity) {
   return settings;
 }
 
+Case case_of(std::string_view grid, std::string_view rest) {
+  return parse_case(fmt::format("[time]\nsteps = 1\n[grid]\n{}\n{}", grid, rest), "test");
+}
+
 Case driven_by_gradient(Case settings, double gradient) {
   settings.flow.bulk_velocity.reset();
   settings.flow.pressure_gradient = gradient;
@@ -82,8 +91,8 @@ Arrays sample(const Grid& grid, const std::function<double(int, double, double, 
 
 double distance(const Arrays& a, const Arrays& b) {
   double largest = 0;
-  for (const char* name : {"u", "v", "w"}) {
-    const std::vector<double>& first = a.values().at(name);
+  for (const auto& [name, first] : a.values()) {
+    if (name.starts_with('p')) continue;
     const std::vector<double>& second = b.values().at(name);
     for (std::size_t n = 0; n < first.size(); ++n) {
       const double difference = std::abs(first[n] - second[n]);

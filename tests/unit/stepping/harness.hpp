@@ -47,12 +47,14 @@ Outcome simulate(const Case& settings, const Plan& plan);
 
 // Driven at a bulk velocity of 1.
 Case channel(Grid grid, double viscosity, double frame_velocity = 0.8);
+// From the lines of [grid], and whole tables but [time].
+Case case_of(std::string_view grid, std::string_view rest);
 Case driven_by_gradient(Case settings, double gradient);
 
 // Samples value(component, x, y, z) where each component lives.
 Arrays sample(const Grid& grid, const std::function<double(int, double, double, double)>& value);
 
-// The largest difference in u, v or w.
+// The largest difference in u, v, w or a scalar.
 double distance(const Arrays& a, const Arrays& b);
 double largest_cfl_in_y(const Grid& grid, const Arrays& arrays, double dt);
 bool same_bits(const Outcome& a, const Outcome& b);

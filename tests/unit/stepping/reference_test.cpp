@@ -20,7 +20,10 @@ Arrays after_reference_steps(const Case& settings, const Outcome& start,
                      past.force,
                      past.force_before,
                      past.dt,
-                     past.dt_before};
+                     past.dt_before,
+                     past.time};
+  for (const ScalarSettings& scalar : settings.scalars)
+    flow.scalars.push_back(saved.at(scalar.array_name()));
   const Box cells = settings.grid.cells();
   const Band band(settings, StepSize(settings).longest());
   const Layout layout = Layout::even(settings.grid, 1, 1, PressureMethod::transpose4, Scheme::rk3);
@@ -35,10 +38,33 @@ Arrays after_reference_steps(const Case& settings, const Outcome& start,
     for (const double size : sizes) reference_step(settings, band, size, solve, flow);
   });
   Arrays arrays(settings.grid);
-  for (int c = 0; c < kComponents; ++c)
-    copy_overlap(ConstView::packed(flow.velocity[c].data(), cells),
-                 arrays[std::string(kAdvancedFields[c].name)]);
+  const std::vector<FieldKind> kinds = advanced_fields(settings);
+  for (std::size_t n = 0; n < kinds.size(); ++n) {
+    const WholeField& field = n < kComponents ? flow.velocity[n] : flow.scalars[n - kComponents];
+    copy_overlap(ConstView::packed(field.data(), cells), arrays[kinds[n].name]);
+  }
   return arrays;
+}
+
+// Each feature has its own period among the trials, so that they meet in many combinations.
+void add_features(int trial, Case& settings) {
+  Grid& grid = settings.grid;
+  if (trial % 2 == 0) {
+    settings.walls.open = true;
+    for (double& y : grid.y_faces) y = (y - 1) / 2;
+  }
+  if (trial % 3 != 0) settings.walls.bottom_velocity = {0.2, -0.1};
+  if (trial % 4 == 1) settings.walls.top_velocity = {-0.1, 0.3};
+  if (trial % 5 < 3) settings.walls.oscillation = {0.3, 2, (trial % 5) * 2 * M_PI / grid.lx};
+  if (trial % 7 < 4) settings.flow.rotation = {0.1, -0.2, 0.3};
+  if (trial % 7 == 0) settings.flow.geostrophic_wind = {0.9, 0.2};
+  if (trial % 3 == 1) settings.canopy = {0.4, 0.5};
+  const double flux = settings.flow.viscosity;
+  const std::vector<ScalarSettings> scalars{{"a", 0.5, {1.0, -1.0}, {}, 0, 0.3, 0.1},
+                                            {"b", 7, {std::nullopt, 0.5}, {flux / 7, 0}, 0, 0, 0.2},
+                                            {"c", 1, {}, {0, flux}, 0.1, -0.2, 0.3},
+                                            {"d", 0.8, {0.0, std::nullopt}, {}, 0, 0, 0.1}};
+  settings.scalars.assign(scalars.begin(), scalars.begin() + trial % 5);
 }
 
 // The cases range from no implicit term at all, to a band and an excess that fill the channel.
@@ -48,7 +74,7 @@ TEST(FusedStep, AgreesWithThePlainReference) {
     return least + static_cast<Index>(random() % (most - least + 1));
   };
   int with_excess = 0;
-  for (int trial = 0; trial < 24; ++trial) {
+  for (int trial = 0; trial < 44; ++trial) {
     const Index nx = trial % 8 == 0 ? draw(97, 110) : draw(8, 30);
     const Index nz = trial % 8 == 1 ? draw(31, 40) : draw(8, 13);
     Case settings =
@@ -56,6 +82,7 @@ TEST(FusedStep, AgreesWithThePlainReference) {
                  tanh_faces(trial % 2 == 0 ? draw(3, 60) : draw(60, 130), 0.5 * draw(0, 6))},
                 std::pow(10.0, -draw(2, 5)), 0.1 * draw(0, 9));
     if (trial % 3 == 0) settings = driven_by_gradient(settings, 0.01);
+    if (trial >= 24) add_features(trial, settings);
     settings.time.dt = 0.2;
     Arrays rolls = sample(settings.grid, [&](int component, double x, double y, double z) {
       const double noise = 1e-3 * std::sin(1e3 * (x * x + y + z * z + component));

@@ -1,0 +1,14 @@
+// The steady laminar flow of a case, as its grid gives it.
+#pragma once
+
+#include <vector>
+
+#include "case/case.hpp"
+
+namespace millrace::inline physics {
+
+// u and w in each plane, in the walls' frame. It takes in the walls' steady motion, rotation and
+// the canopy. The viscosity must not be 0.
+std::vector<InPlane> laminar_profile(const Case& settings);
+
+}  // namespace millrace::inline physics

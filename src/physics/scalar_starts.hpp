@@ -1,0 +1,16 @@
+// The scalars' start. A cell's value depends on the case and its global index alone.
+#pragma once
+
+#include "case/case.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline physics {
+
+// The steady profile of the scalar with this number. From rest or a laminar start it is that of
+// conduction; otherwise an eddy diffusivity helps. Between two fluxes its mean is 0, and if they do
+// not balance the source, so that there is none, it is 0 everywhere.
+void fill_scalar(const Case& settings, Index number, const View& into);
+
+void add_scalar_noise(const Case& settings, Index number, const View& to);
+
+}  // namespace millrace::inline physics

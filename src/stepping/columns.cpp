@@ -1,0 +1,24 @@
+#include "stepping/columns.hpp"
+
+#include "case/scales.hpp"
+
+namespace millrace::inline stepping {
+
+void add_columns(const Case& settings, const Measures& measures, Row& row) {
+  const std::array<std::string, 2> sides{"bottom", "top"};
+  if (has_moving_walls(settings)) row["wall_power"] = measures.work.of_walls;
+  if (settings.canopy.drag != 0) row["canopy_stress"] = measures.work.canopy_stress;
+  for (std::size_t side = 0; side < sides.size(); ++side) {
+    if (!has_skewed_stress(settings) || (side == 1 && settings.walls.open)) break;
+    row[sides[side] + "_stress_x"] = measures.stresses[side].u;
+    row[sides[side] + "_stress_z"] = measures.stresses[side].w;
+  }
+  for (std::size_t n = 0; n < settings.scalars.size(); ++n) {
+    const std::string& name = settings.scalars[n].name;
+    row[name + "_mean"] = measures.scalars[n].mean;
+    for (std::size_t side = 0; side < sides.size(); ++side)
+      row[name + "_" + sides[side] + "_flux"] = measures.scalars[n].fluxes[side];
+  }
+}
+
+}  // namespace millrace::inline stepping
