@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "grid/velocity.hpp"
 #include "stepping/simulation.hpp"
 
 namespace millrace {
@@ -22,6 +23,11 @@ inline Case case_of(const Options& options) {
   settings.flow = {viscosity, 1.0, std::nullopt, 1.0, friction, options.at("frame")};
   if (options.at("cfl") > 0) settings.time.cfl = options.at("cfl");
   settings.initial.seed = count("seed");
+  for (Index n = 0; n < count("scalars"); ++n)
+    settings.scalars.push_back(
+        {"s" + std::to_string(n), 0.71, {0.0, 1.0}, {}, 0, options.at("buoyancy")});
+  settings.flow.rotation[kW] = options.at("rotation");
+  settings.canopy = {0.1, options.at("drag")};
   return settings;
 }
 
@@ -38,6 +44,10 @@ void run_with_options(std::span<char*> arguments, Options options, const Body& b
                   {"cfl", 0},
                   {"frame", 0.8},
                   {"seed", 1},
+                  {"scalars", 0},
+                  {"buoyancy", 0},
+                  {"rotation", 0},
+                  {"drag", 0},
                   {"in_x", 1},
                   {"in_z", 1},
                   {"threads", 1},

@@ -29,6 +29,8 @@ void time_steps(const Case& settings, const Options& options, Team& team) {
     fmt::print("{} {:.2f} (best {:.2f}); ", phase, 1e9 * times[times.size() / 2] / points,
                1e9 * times.front() / points);
   }
+  const ConstView u = simulation.flow().u;
+  fmt::print("hash {:016x}", checksum(bytes_of(std::span(u.first, u.box.x.size()))));
   std::sort(seconds.begin(), seconds.end());
   fmt::print("\n{:.2f} bytes a point, {} messages; best {:.3f}, median {:.3f} ns a point\n",
              (after.bytes_sent - before.bytes_sent) / steps / points,

@@ -70,7 +70,8 @@ HWY_FLATTEN void add_forces(const ForceSheets& sheets, const ForceWeights& weigh
     add_term(sheets.velocity, w.on_wall, -step, next.slots[0], patch,
              [&](const Cells<>& cells, int c) HWY_ATTR { return drag_on(cells, w, c); });
   if (w.on_wall) return;
-  for (const Buoyant buoyant : sheets.buoyant) {
+  for (const Buoyant& given : sheets.buoyant) {
+    const Buoyant buoyant = given;  // which no store can touch
     for_each_vector(patch, [&](Index row, Index i) HWY_ATTR {
       double* const to = next.slots[kV] + row * kScratchPitch + i;
       store(multiply_add(all(step), lift_of(buoyant, row, i), load(to)), to);
