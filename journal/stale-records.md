@@ -24,6 +24,9 @@ The mistake was to count only coordinators as witnesses. `test_stale_records.py`
   any old disk does, and the cluster heals by itself when the third arrives.
 - **Give up waiting for witnesses after a while.** Turned down: machines boot in any order, and two
   coordinators with no worker can run nothing anyway. Any one worker ends the wait after 10 s.
+- **Skip the wait if the disks know of no worker.** Built, and removed. The system test failed once in
+  a few runs, when its copy was made in the cluster's first second. A disk imaged at installation would
+  have done the same.
 
 The marks are the second defence. They cover what ages cannot: a lone coordinator's backup, a sole
 survivor, and three folders restored together.

@@ -26,7 +26,9 @@ inline bool eventually(const std::function<bool()>& holds, double seconds = 60) 
 }
 
 struct TestNode {
-  explicit TestNode(Site where) : site(std::move(where)) {}
+  explicit TestNode(Site where) : site(std::move(where)) {
+    peers.hear_worker("one that remembers nothing", {});
+  }
 
   HttpResponse answer(const IncomingRequest& request) {
     return request.path.ends_with("/hello") ? json_response(peers.own()) : files.answer(request);

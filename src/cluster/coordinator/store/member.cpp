@@ -124,7 +124,7 @@ void EtcdMember::start() {
   const auto others = peers_.answering();
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
 
-  if (!peers_.has_witnesses())
+  if (has_data && !peers_.has_witnesses())
     return set_obstacle(
         "there is no quorum yet: start the workers or the remaining coordinators, so that it can "
         "be told whether this coordinator's disk is up to date");

@@ -7,6 +7,8 @@ namespace {
 
 // The first to call may have been down for long, and know nothing. The rest get this long.
 constexpr double kPatienceSeconds = 10;
+// In this time every worker that is up has called.
+constexpr double kCallingSeconds = 1;
 
 }  // namespace
 
@@ -24,8 +26,10 @@ Index Witnesses::age() const {
 
 bool Witnesses::suffice(Index expected) const {
   const std::lock_guard lock(mutex_);
-  return expected == 0 || 2 * std::ssize(heard_) > expected ||
-         (first_heard_ && monotonic_seconds() - *first_heard_ > kPatienceSeconds);
+  if (!first_heard_) return false;
+  const double waited = monotonic_seconds() - *first_heard_;
+  if (expected == 0) return waited > kCallingSeconds;
+  return 2 * std::ssize(heard_) > expected || waited > kPatienceSeconds;
 }
 
 }  // namespace millrace::coordinator

@@ -18,7 +18,8 @@ class Witnesses {
 
   // The greatest that any of them gave.
   Index age() const;
-  // Whether enough have been heard, if the cluster last had `expected` workers.
+  // Whether enough have been heard, if the cluster last had `expected` workers. Even 0 needs a
+  // witness, for the disk may have been copied before the first worker joined.
   bool suffice(Index expected) const;
 
  private:
