@@ -160,3 +160,18 @@ def test_variables_meant_for_another_etcd_are_ignored(start_cluster, monkeypatch
     monkeypatch.setenv("ETCD_WAL_DIR", str(tmp_path / "other"))
     assert start_cluster(workers=1).nodes(leader=True)
     assert not (tmp_path / "other").exists()
+
+
+def test_etcd_3_7_is_given_no_option_that_it_has_dropped(start_cluster, monkeypatch, tmp_path):
+    """A script stands in for it: it checks the options, and then runs the etcd that is at hand."""
+    script = tmp_path / "etcd"
+    script.write_text(f"""#!/bin/bash
+[[ $1 == --version ]] && exec echo etcd Version: 3.7.1
+[[ $* != *--experimental-* && $* == *--peer-skip-client-san-verification=true* ]] || exit 2
+touch {tmp_path}/ran
+exec {shutil.which("etcd")} "${{@/#--peer-skip-client-san-verification=true/--logger=zap}}"
+""")
+    script.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    assert start_cluster(workers=1).nodes(leader=True)
+    assert (tmp_path / "ran").exists()

@@ -144,6 +144,7 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
         complaint && request.path != kAcceptLossPath) {
       leadership->confirm();  // a deposed leader is behind too
       if (request.path == "/metrics") return follower_metrics(false);
+      user_of(request, *leadership);  // the complaint names machines
       return json_response({{"error", *complaint}, {"behind", true}, {"in_doubt", false}}, 503);
     }
     HttpResponse response = answer_user(request, *leadership);
