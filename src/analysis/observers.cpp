@@ -14,13 +14,16 @@ struct Observers::State {
   // The same on every rank.
   Convergence convergence() {
     sampler.finish();
-    return judge(settings, sampler.windows(), sampler.moments(), [&](std::span<double> values) {
-      std::vector<double> padded(most_values_to_judge(settings.grid));
-      std::ranges::copy(values, padded.begin());
-      height_sum.start(padded);
-      height_sum.finish(padded);
-      std::copy_n(padded.begin(), values.size(), values.begin());
-    });
+    return judge(
+        settings, sampler.windows(),
+        [&](Statistic statistic) { return sampler.sums_of(statistic); },
+        [&](std::span<double> values) {
+          std::vector<double> padded(most_values_to_judge(settings.grid));
+          std::ranges::copy(values, padded.begin());
+          height_sum.start(padded);
+          height_sum.finish(padded);
+          std::copy_n(padded.begin(), values.size(), values.begin());
+        });
   }
 
   const Case settings;

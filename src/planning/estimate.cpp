@@ -26,7 +26,7 @@ double statistics_bytes(const Case& settings, const Layout& layout) {
   Index values = 0;
   for (const StatisticKind& kind : kStatisticKinds)
     for (const StatisticArray& array : arrays_of(kind, settings))
-      values += array.heights.size() * most_slots(kind) * kind.width(settings.grid);
+      values += array.heights.size() * most_slots(kind) * kind.width(settings);
   return sizeof(double) * static_cast<double>(values) /
          static_cast<double>(std::min(layout.ranks(), settings.grid.ny()));
 }

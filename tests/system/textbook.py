@@ -155,14 +155,18 @@ class Snapshot:
             self.slope_on_faces(to_centres(prime(self.u), X) * p)))
         return found
 
-    def spectra(self, axis):
+    @staticmethod
+    def cospectrum(a, b, axis):
         """One-sided energies by height and mode."""
+        size = a.shape[axis]
+        first, second = (np.fft.rfft(prime(c), axis=axis) / size for c in (a, b))
+        energy = (first * second.conj()).real.mean(axis=X + Z - axis)
+        energy[:, 1:(size + 1) // 2] *= 2
+        return energy
+
+    def spectra(self, axis):
         def of(a, b):
-            size = a.shape[axis]
-            first, second = (np.fft.rfft(prime(c), axis=axis) / size for c in (a, b))
-            energy = (first * second.conj()).real.mean(axis=X + Z - axis)
-            energy[:, 1:(size + 1) // 2] *= 2
-            return energy
+            return self.cospectrum(a, b, axis)
 
         return {"uu": of(self.u, self.u), "vv": between(of(self.v, self.v)),
                 "ww": of(self.w, self.w), "pp": of(self.p, self.p),

@@ -26,12 +26,12 @@ HeightSums::Hop::Hop(const Case& settings, Team& team, std::vector<Rank> group, 
       outgoing_(exchange_.size()) {
   Index size = 0;
   for (const StatisticKind& kind : kStatisticKinds) {
-    const Index width = kind.width(settings.grid);
-    rows(kind.statistic).resize(heights.size());
+    const Index width = kind.width(settings);
+    rows(kind.statistic()).resize(heights.size());
     for (const StatisticArray& array : arrays_of(kind, settings)) {
       const Range own = array.heights.intersect(heights);
       for (Index j = own.begin; j < own.end; ++j, size += width)
-        rows(kind.statistic)[j - heights.begin] = {size, width};
+        rows(kind.statistic())[j - heights.begin] = {size, width};
     }
   }
   values_.resize(size);
@@ -60,8 +60,8 @@ void HeightSums::Hop::send() {
 void HeightSums::Hop::receive() {
   for (std::vector<Row>& of_statistic : rows)
     for (Row& place : of_statistic) {
-      const Range touched = std::exchange(place.touched, {});
-      std::fill_n(values_.begin() + place.start + touched.begin, touched.size(), 0);
+      if (!std::exchange(place.touched, {}).empty())
+        std::fill_n(values_.begin() + place.start, place.width, 0);
     }
   receive_from_each(exchange_, received_);
   for (const Message& message : received_)
@@ -101,10 +101,10 @@ void HeightSums::relay() {
   const Range heights = along_x_.heights;
   for (const StatisticKind& kind : kStatisticKinds)
     for (Index j = heights.begin; j < heights.end; ++j)
-      if (const Range part = along_x_.rows(kind.statistic)[j - heights.begin].touched;
+      if (const Range part = along_x_.rows(kind.statistic())[j - heights.begin].touched;
           !part.empty())
-        along_z_.add(layout_.z_place(keeper_of(j)), kind.statistic, j, part.begin,
-                     along_x_.row(kind.statistic, j).subspan(part.begin, part.size()));
+        along_z_.add(layout_.z_place(keeper_of(j)), kind.statistic(), j, part.begin,
+                     along_x_.row(kind.statistic(), j).subspan(part.begin, part.size()));
   along_z_.send();
 }
 

@@ -41,7 +41,7 @@ class HeightSums {
   void relay();
   void receive();
 
-  // Of a height that this rank keeps, until the next `receive`.
+  // Of a height that this rank keeps, until the next `receive`. The keeper may change it.
   std::span<double> total(Statistic statistic, Index j) { return along_z_.row(statistic, j); }
 
  private:

@@ -21,12 +21,13 @@ Histograms::Histograms(const Case& settings, ThreadPool& threads)
   }
 }
 
-void Histograms::add(const Flow& flow, std::span<const PlaneMoments> planes, HeightSums& sums) {
+void Histograms::add(const Flow& flow, std::span<const PlaneMeans> means,
+                     std::span<const PlaneVariances> variances, HeightSums& sums) {
   threads_.for_each(std::ssize(histograms_), [&](Index task, int) {
     auto& [statistic, j, place, variable, plane, origin, scale, shares] = histograms_[task];
     if (statistic == Statistic::velocity_pdfs) {
-      origin = planes[plane].mean[index_of(variable)];
-      scale = 1 / (kVelocityPdfReach * std::sqrt(planes[plane].variance[index_of(variable)]));
+      origin = means[plane][index_of(variable)];
+      scale = 1 / (kVelocityPdfReach * std::sqrt(variances[plane][index_of(variable)]));
     }
     const ConstView field = field_of(flow, variable);
     shares = {};

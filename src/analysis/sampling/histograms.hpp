@@ -9,17 +9,16 @@
 
 namespace millrace::inline analysis {
 
-// Of one whole plane at one instant, in the computing frame. v's are those of the lower face.
-struct PlaneMoments {
-  std::array<double, kVariableCount> mean, variance;
-};
+// Of u, v and w over one whole plane at one instant. v's is that of the lower face.
+using PlaneVariances = std::array<double, kComponents>;
 
 class Histograms {
  public:
   Histograms(const Case& settings, ThreadPool& threads);
 
-  // `planes` has every height.
-  void add(const Flow& flow, std::span<const PlaneMoments> planes, HeightSums& sums);
+  // Both have every height.
+  void add(const Flow& flow, std::span<const PlaneMeans> means,
+           std::span<const PlaneVariances> variances, HeightSums& sums);
 
  private:
   // The values of one plane, binned as (value - origin) * scale, from -1 to 1.

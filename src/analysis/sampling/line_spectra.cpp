@@ -20,14 +20,14 @@ void read_signal(const ConstView& field, LineSignal::Place place, const double* 
 
 }  // namespace
 
-LineSpectra::LineSpectra(const SpectraRecipe& recipe, Along axis, const Grid& grid, Team& team,
+LineSpectra::LineSpectra(SpectraRecipe recipe, Along axis, const Grid& grid, Team& team,
                          Index typical_lines)
-    : recipe_(recipe),
+    : recipe_(std::move(recipe)),
       axis_(axis),
       grid_(grid),
       team_(team),
       length_(cells_along(grid, axis)),
-      signals_(std::ssize(recipe.signals)),
+      signals_(std::ssize(recipe_.signals)),
       across_(axis == Along::x ? team.layout.z_range(team.z_place())
                                : team.layout.x_range(team.x_place())),
       fft_(length_),
@@ -68,8 +68,7 @@ void LineSpectra::choose_lines(Index member, Index j, Range cells, Index stride)
 }
 
 // A message holds the pieces by line and then by signal.
-void LineSpectra::send(const Flow& flow,
-                       std::span<const std::array<double, kVariableCount>> origins) {
+void LineSpectra::send(const Flow& flow, std::span<const PlaneMeans> origins) {
   const Range piece = cells_of(own_place());
   for (const Index lines : line_counts_)
     messages_.push_back(team_.mesh.allocate_doubles(lines * signals_ * piece.size()));

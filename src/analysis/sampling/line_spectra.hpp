@@ -51,9 +51,9 @@ struct FftWorkspace {
 
 class LineSpectra {
  public:
-  LineSpectra(const SpectraRecipe& recipe, Along axis, const Grid& grid, Team& team,
-              Index typical_lines);
+  LineSpectra(SpectraRecipe recipe, Along axis, const Grid& grid, Team& team, Index typical_lines);
 
+  Along axis() const { return axis_; }
   // The block's cells across the axis.
   Range across() const { return across_; }
   Index members() const { return exchange_.size(); }
@@ -65,7 +65,7 @@ class LineSpectra {
   const std::vector<LineBatch>& batches() const { return batches_; }
 
   // `origins` has a value for each height and variable, which is subtracted.
-  void send(const Flow& flow, std::span<const std::array<double, kVariableCount>> origins);
+  void send(const Flow& flow, std::span<const PlaneMeans> origins);
   // If `modes` is given, it gets this member's, by line, signal and wavenumber.
   void transform(HeightSums& sums, std::vector<std::complex<double>>* modes = nullptr);
 
@@ -73,7 +73,7 @@ class LineSpectra {
   Range cells_of(Index member) const;
   void transform_batch(Index task, FftWorkspace& work, std::complex<double>* kept);
 
-  const SpectraRecipe& recipe_;
+  SpectraRecipe recipe_;
   Along axis_;
   const Grid& grid_;
   Team& team_;

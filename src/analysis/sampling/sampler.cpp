@@ -16,16 +16,30 @@ constexpr Index kWidestLineStride = 64;
 constexpr Index kFewestLines = 12;
 
 using enum LineSignal::Place;
-constexpr Variable kU = Variable::u, kV = Variable::v, kW = Variable::w, kP = Variable::p;
+using enum Variable;
 
 // v's spectrum is the mean of its two faces', as its variance is.
 const SpectraRecipe kSpectra{Statistic::spectra,
-                             {{kU}, {kV}, {kV, upper_face}, {kW}, {kP}},
+                             {{u}, {v}, {v, upper_face}, {w}, {p}},
                              {{0, 0, 0}, {1, 1, 1, 0.5}, {1, 2, 2, 0.5}, {2, 3, 3}, {3, 4, 4}}};
 const SpectraRecipe kSpectrograms{
     Statistic::spectrograms,
-    {{kU}, {kV}, {kW}, {kP}, {kU, at_v}},
+    {{u}, {v}, {w}, {p}, {u, at_v}},
     {{0, 0, 0}, {1, 1, 1}, {2, 2, 2}, {3, 3, 3}, {kCospectrum, 4, 1}}};
+
+SpectraRecipe of_scalars(Statistic statistic, const Case& settings) {
+  SpectraRecipe recipe{statistic};
+  for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
+    recipe.signals.push_back({scalar_variable(n)});
+    recipe.products.push_back({n, n, n});
+  }
+  return recipe;
+}
+
+// A plane's sums of each variable, and then those of the velocity's squares.
+Index sums_in_plane(const Case& settings) {
+  return kVariableCount + std::ssize(settings.scalars) + kComponents;
+}
 
 Index cells_across(const Grid& grid, Along axis) { return axis == Along::x ? grid.nz : grid.nx; }
 
@@ -42,10 +56,11 @@ Index line_stride(const Case& settings, Along axis) {
   return ceil_div(stride, std::max<Index>(steps / kStepsBetweenCostly, 1));
 }
 
-LineSpectra chosen_spectra(const Case& settings, Team& team, Along axis) {
+LineSpectra chosen_spectra(const SpectraRecipe& recipe, const Case& settings, Team& team,
+                           Along axis) {
   const std::vector<Index> planes = spectra_planes(settings);
   const Index in_plane = cells_across(settings.grid, axis);
-  LineSpectra spectra(kSpectra, axis, settings.grid, team, std::ssize(planes) * in_plane);
+  LineSpectra spectra(recipe, axis, settings.grid, team, std::ssize(planes) * in_plane);
   spectra.clear_lines(in_plane);
   // The members get equal runs of all the planes' lines.
   const Range across = spectra.across();
@@ -60,9 +75,9 @@ LineSpectra chosen_spectra(const Case& settings, Team& team, Along axis) {
   return spectra;
 }
 
-LineSpectra spectrogram(const Case& settings, Team& team, Along axis) {
+LineSpectra spectrogram(const SpectraRecipe& recipe, const Case& settings, Team& team, Along axis) {
   const Grid& grid = settings.grid;
-  return {kSpectrograms, axis, grid, team,
+  return {recipe, axis, grid, team,
           grid.ny() * cells_across(grid, axis) / line_stride(settings, axis)};
 }
 
@@ -77,21 +92,33 @@ Sampler::Sampler(const Case& settings, Team& team)
       moments_(grid_.ny()),
       budgets_(grid_.ny()),
       quadrants_(grid_.ny()),
-      planes_(grid_.ny()),
+      plane_sums_(grid_.ny() * sums_in_plane(settings)),
+      p_origins_(grid_.ny()),
       origins_(grid_.ny()),
-      plane_reduction_(team, Reduction::Over::job, Reduction::To::all,
-                       grid_.ny() * kValuesIn<PlaneMoments>, 0),
+      variances_(grid_.ny()),
+      plane_reduction_(team, Reduction::Over::job, Reduction::To::all, std::ssize(plane_sums_), 0),
+      pressure_reduction_(team, Reduction::Over::job, Reduction::To::all, grid_.ny(), 0),
       sums_(settings, team),
-      spectra_{chosen_spectra(settings, team, Along::x), chosen_spectra(settings, team, Along::z)},
-      spectrograms_{spectrogram(settings, team, Along::x), spectrogram(settings, team, Along::z)},
+      flow_sampler_(settings, team.threads, sums_),
       plane_spectra_(kSpectra, spectra_planes(settings), grid_, team),
       histograms_(settings, team.threads) {
+  const auto add_spectra = [&](const SpectraRecipe& chosen, const SpectraRecipe& everywhere) {
+    for (const Along axis : kAlongWalls) {
+      spectra_.push_back(chosen_spectra(chosen, settings, team, axis));
+      spectrograms_.push_back(spectrogram(everywhere, settings, team, axis));
+    }
+  };
+  add_spectra(kSpectra, kSpectrograms);
+  if (!settings.scalars.empty())
+    add_spectra(of_scalars(Statistic::scalar_spectra, settings),
+                of_scalars(Statistic::scalar_spectrograms, settings));
+
   windows_.reserve();
   const Range heights = kept_heights(team.layout, team.rank(), grid_.ny());
   for (const StatisticKind& kind : kStatisticKinds)
     for (const auto& [name, all] : arrays_of(kind, settings))
       if (const Range own = all.intersect(heights); !own.empty())
-        kept_.emplace_back(kind, StatisticArray{name, own}, grid_);
+        kept_.emplace_back(kind, StatisticArray{name, own}, settings);
 }
 
 void Sampler::restore(Windows windows, ArraySource& arrays) {
@@ -119,58 +146,83 @@ void Sampler::sample(const Flow& flow) {
   }
   costly_ = windows_.total().samples % costly_period_ == 0;
   weight_ = flow.dt;
-  windows_.add(flow.time, weight_, costly_);
+  windows_.add(settings_, flow.time, weight_, costly_);
   next_hop_ = Hop::transform_lines;
 
-  std::ranges::fill(origins_, std::array<double, kVariableCount>{-settings_.flow.frame_velocity});
+  set_origins(flow);
   for (LineSpectra& spectra : spectra_) spectra.send(flow, origins_);
   team_.threads.for_each(grid_.ny(), [&](Index j, int) {
-    moments_[j] = sum_moments(flow, j, settings_.flow.frame_velocity);
+    moments_[j] = sum_moments(flow, j, settings_.flow.frame_velocity, p_origins_[j]);
   });
   add_rows(Statistic::moments, moments_);
+  flow_sampler_.add(flow);
   if (costly_) add_costly_sums(flow);
+}
+
+// A hydrostatic pressure can be so far above its fluctuations that their powers would be lost in
+// rounding. So with buoyancy, a sample first waits for each plane's mean.
+void Sampler::set_origins(const Flow& flow) {
+  if (is_buoyant(settings_)) {
+    team_.threads.for_each(grid_.ny(), [&](Index j, int) {
+      p_origins_[j] = sum_plane(flow.p, j) / static_cast<double>(grid_.nx * grid_.nz);
+    });
+    pressure_reduction_.start(p_origins_);
+    pressure_reduction_.finish(p_origins_);
+  }
+  for (Index j = 0; j < grid_.ny(); ++j) {
+    origins_[j] = {-settings_.flow.frame_velocity, 0, 0, p_origins_[j]};
+    std::ranges::transform(settings_.scalars, origins_[j].begin() + kVariableCount, origin_of);
+  }
 }
 
 // Some are about the plane's mean, which is found while the budgets are summed.
 void Sampler::add_costly_sums(const Flow& flow) {
-  for (Index j = 0; j < grid_.ny(); ++j) {
-    const auto& [u, v, w, p, uv] = moments_[j];
-    planes_[j] = {{u.first, v.first, w.first, p.first}, {u.second, v.second, w.second, p.second}};
-  }
-  plane_reduction_.start(values_of(std::span(planes_)));
+  start_plane_means();
   team_.threads.for_each(grid_.ny(),
                          [&](Index j, int) { budgets_[j] = sum_budgets(flow, grid_, j); });
   add_rows(Statistic::budgets, budgets_);
 
-  find_plane_moments();
+  finish_plane_means();
   send_spectrogram_lines(flow);
   team_.threads.for_each(grid_.ny() - 1, [&](Index below, int) {
-    const double mean = (origins_[below][index_of(kU)] + origins_[below + 1][index_of(kU)]) / 2;
+    const double mean = (origins_[below][kU] + origins_[below + 1][kU]) / 2;
     quadrants_[below + 1] = sum_quadrants(flow, below + 1, mean);
   });
   add_rows(Statistic::quadrants, quadrants_);
-  histograms_.add(flow, planes_, sums_);
+  histograms_.add(flow, origins_, variances_, sums_);
+  flow_sampler_.add_costly(flow, origins_);
 }
 
-void Sampler::find_plane_moments() {
-  plane_reduction_.finish(values_of(std::span(planes_)));
+// Like the moments, they are about the origins.
+void Sampler::start_plane_means() {
   const auto cells = static_cast<double>(grid_.nx * grid_.nz);
+  auto next = plane_sums_.begin();
   for (Index j = 0; j < grid_.ny(); ++j) {
-    auto& [mean, variance] = planes_[j];
-    for (Index variable = 0; variable < kVariableCount; ++variable) {
-      mean[variable] /= cells;
-      variance[variable] = variance[variable] / cells - mean[variable] * mean[variable];
-    }
-    mean[index_of(kU)] -= settings_.flow.frame_velocity;
-    origins_[j] = mean;
+    const MomentSums<>& of = moments_[j];
+    for (const Powers<>& powers : {of.u, of.v, of.w, of.p}) *next++ = powers.first / cells;
+    for (Index n = 0; n < std::ssize(settings_.scalars); ++n)
+      *next++ = flow_sampler_.part_of_mean(n, j);
+    for (const Powers<>& powers : {of.u, of.v, of.w}) *next++ = powers.second / cells;
+  }
+  plane_reduction_.start(plane_sums_);
+}
+
+void Sampler::finish_plane_means() {
+  plane_reduction_.finish(plane_sums_);
+  const Index width = sums_in_plane(settings_), variables = width - kComponents;
+  for (Index j = 0; j < grid_.ny(); ++j) {
+    const double* means = &plane_sums_[j * width];
+    for (Index n = 0; n < variables; ++n) origins_[j][n] += means[n];
+    for (Index c = 0; c < kComponents; ++c)
+      variances_[j][c] = means[variables + c] - means[c] * means[c];
   }
 }
 
 // A height's lines go to the rank that is in line with its keeper, so their sums make only one hop.
 void Sampler::send_spectrogram_lines(const Flow& flow) {
   const Layout& layout = team_.layout;
-  for (const Along axis : kAlongWalls) {
-    LineSpectra& spectra = spectrograms_[static_cast<Index>(axis)];
+  for (LineSpectra& spectra : spectrograms_) {
+    const Along axis = spectra.axis();
     const Index stride = line_stride(settings_, axis);
     const Index first = (windows_.total().budget_samples - 1) % stride;
     const Range across = spectra.across();
@@ -188,7 +240,7 @@ void Sampler::hop() {
   switch (next_hop_) {
     case Hop::transform_lines:
       spectra_[0].transform(sums_, costly_ ? &plane_spectra_.modes() : nullptr);
-      spectra_[1].transform(sums_);
+      for (LineSpectra& spectra : std::span(spectra_).subspan(1)) spectra.transform(sums_);
       if (!costly_) break;
       plane_spectra_.send();
       for (LineSpectra& spectra : spectrograms_) spectra.transform(sums_);
@@ -220,26 +272,40 @@ void Sampler::keep_sums() {
   sums_.receive();
   for (WindowSums& kept : kept_) {
     if (kept.kind().costly && !costly_) continue;
-    const Statistic statistic = kept.kind().statistic;
+    const Statistic statistic = kept.kind().statistic();
     for (Index j = kept.heights().begin; j < kept.heights().end; ++j) {
-      const auto keep = [&](auto sample) { kept.add(j, windows_, weight_, values_of_one(sample)); };
-      const auto moments = [&] {
-        return moment_sample(records_in<MomentSums<>>(sums_.total(Statistic::moments, j))[0],
-                             grid_);
-      };
       const std::span<double> row = sums_.total(statistic, j);
-      if (statistic == Statistic::moments) {
-        keep(moments());
-      } else if (statistic == Statistic::budgets) {
-        keep(budget_sample(records_in<BudgetSums>(row)[0], grid_, j));
-      } else if (statistic == Statistic::quadrants) {
-        keep(quadrant_sample(records_in<QuadrantSums<>>(row)[0], grid_));
-      } else {
-        if (statistic == Statistic::spectra)
-          SpectrumShape(grid_).remove_mean(row, kP, moments().p.first);
-        kept.add(j, windows_, weight_, row);
-      }
+      complete(statistic, j, row);
+      kept.add(j, windows_, weight_, row);
     }
+  }
+}
+
+// What can be done only with the whole plane's sums. Statistics that come earlier in the table are
+// complete already.
+void Sampler::complete(Statistic statistic, Index j, std::span<double> row) {
+  const auto replace = [&](auto sample, Index place = 0) {
+    std::ranges::copy(values_of_one(sample), row.begin() + place * kValuesIn<decltype(sample)>);
+  };
+  const SpectrumShape shape(grid_);
+  const Index scalars = std::ssize(settings_.scalars);
+  if (statistic == Statistic::moments) {
+    MomentSample sample = moment_sample(records_in<MomentSums<>>(row)[0], grid_);
+    sample.p.first += p_origins_[j];
+    replace(sample);
+  } else if (statistic == Statistic::budgets) {
+    replace(budget_sample(records_in<BudgetSums>(row)[0], grid_, j));
+  } else if (statistic == Statistic::quadrants) {
+    replace(quadrant_sample(records_in<QuadrantSums<>>(row)[0], grid_));
+  } else if (statistic == Statistic::spectra) {
+    const auto moments = records_in<MomentSample>(sums_.total(Statistic::moments, j));
+    shape.remove_mean(row, index_of(p), moments[0].p.first - p_origins_[j]);
+  } else if (statistic == Statistic::scalar_moments) {
+    for (Index n = 0; n < scalars; ++n)
+      replace(scalar_sample(records_in<ScalarMomentSums<>>(row)[n]), n);
+  } else if (statistic == Statistic::scalar_spectra) {
+    const auto moments = records_in<ScalarMomentSums<>>(sums_.total(Statistic::scalar_moments, j));
+    for (Index n = 0; n < scalars; ++n) shape.remove_mean(row, n, moments[n].s.first);
   }
 }
 
@@ -251,6 +317,10 @@ std::vector<NamedArray> Sampler::arrays() {
   return named;
 }
 
-ConstView Sampler::moments() { return kept_.empty() ? ConstView{} : kept_[0].array(windows_).view; }
+ConstView Sampler::sums_of(Statistic statistic) {
+  for (WindowSums& sums : kept_)
+    if (sums.kind().statistic() == statistic) return sums.array(windows_).view;
+  return {};
+}
 
 }  // namespace millrace::inline analysis

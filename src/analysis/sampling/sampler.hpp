@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "analysis/sampling/flow_sampler.hpp"
 #include "analysis/sampling/histograms.hpp"
 #include "analysis/sampling/plane_spectra.hpp"
 #include "analysis/statistics/windows.hpp"
@@ -25,7 +26,8 @@ class Sampler {
   void finish();
   // Only straight after `finish`: the sums at this rank's heights.
   std::vector<NamedArray> arrays();
-  ConstView moments();
+  // Of a statistic that is kept at every height. It may be empty.
+  ConstView sums_of(Statistic statistic);
 
   const Windows& windows() const { return windows_; }
 
@@ -33,11 +35,14 @@ class Sampler {
   enum class Hop { transform_lines, relay_modes, send_sums, relay_sums, keep_sums, none };
 
   void sample(const Flow& flow);
+  void set_origins(const Flow& flow);
   void add_costly_sums(const Flow& flow);
-  void find_plane_moments();
+  void start_plane_means();
+  void finish_plane_means();
   void send_spectrogram_lines(const Flow& flow);
   void hop();
   void keep_sums();
+  void complete(Statistic statistic, Index j, std::span<double> row);
   template <class Sums>
   void add_rows(Statistic statistic, std::vector<Sums>& planes);
 
@@ -56,12 +61,15 @@ class Sampler {
   std::vector<MomentSums<>> moments_;
   std::vector<BudgetSums> budgets_;
   std::vector<QuadrantSums<>> quadrants_;
-  std::vector<PlaneMoments> planes_;
-  std::vector<std::array<double, kVariableCount>> origins_;
+  std::vector<double> plane_sums_;  // behind the means and variances
+  std::vector<double> p_origins_;
+  std::vector<PlaneMeans> origins_;
+  std::vector<PlaneVariances> variances_;
 
-  Reduction plane_reduction_;
+  Reduction plane_reduction_, pressure_reduction_;
   HeightSums sums_;
-  std::array<LineSpectra, 2> spectra_, spectrograms_;  // along x and z
+  FlowSampler flow_sampler_;
+  std::vector<LineSpectra> spectra_, spectrograms_;  // along x and z, and then the scalars'
   PlaneSpectra plane_spectra_;
   Histograms histograms_;
   std::vector<WindowSums> kept_;

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "analysis/statistics/column.hpp"
+#include "analysis/statistics/budget_terms.hpp"
 #include "analysis/statistics/walls.hpp"
 
 // A member of BudgetSums, at every height.
@@ -13,50 +13,26 @@
 namespace millrace::inline analysis {
 namespace {
 
-enum Term {
-  kProduction,
-  kDissipation,  // with its sign
-  kPressureStrain,
-  kPressureDiffusion,
-  kTurbulentDiffusion,
-  kViscousDiffusion,
-  kTerms
-};
-constexpr std::array<const char*, kTerms> kTermNames{"production",          "dissipation",
-                                                     "pressure_strain",     "pressure_diffusion",
-                                                     "turbulent_diffusion", "viscous_diffusion"};
-using Budget = std::array<WallNormalColumn, kTerms>;
-
-// Of u or w, about the plane's mean.
-struct Tangential {
-  WallNormalColumn square, flux_of_square;     // at the centres; on the faces
-  WallNormalColumn along_x, along_y, along_z;  // mean squared derivatives; that in y on the faces
-};
-
-// A quantity on the faces, given for each plane's lower face. It vanishes at the upper wall.
-WallNormalColumn on_faces(const WallNormalColumn& lower) { return appended(lower, 0); }
-
-// The mean of what the planes on either side give for each face.
-WallNormalColumn from_both_sides(const WallNormalColumn& lower, const WallNormalColumn& upper) {
-  return zero_at_walls((appended(lower, 0) + prepended(0, upper)) / 2.0);
-}
-
 class Budgets {
  public:
-  Budgets(std::span<const BudgetSample> samples, const Case& settings)
-      : samples_(samples),
+  Budgets(const Averages& averages, const Case& settings)
+      : samples_(records_in<BudgetSample>(averages(Statistic::budgets))),
+        waves_(records_in<WallWaveSums<>>(averages(Statistic::travelling_wave))),
         nu_(settings.flow.viscosity),
-        sign_above_(mirror_sign_above(settings)),
+        sign_above_(walls_of(settings).back().ghosts[kU].mirror),
         d_(settings.grid) {}
 
   Budget uu() const {
-    return tangential_budget(u_, column_of(samples_, std::mem_fn(&BudgetSample::uu_production)),
-                             PLANES(p.du_along_x) / d_.dx);
+    return variance_budget(u_, d_, nu_,
+                           column_of(samples_, std::mem_fn(&BudgetSample::uu_production)),
+                           PLANES(p.du_along_x) / d_.dx);
   }
   Budget ww() const {
-    return tangential_budget(w_, column_of(samples_, std::mem_fn(&BudgetSample::ww_production)),
-                             PLANES(p.dw_along_z) / d_.dz);
+    return variance_budget(w_, d_, nu_,
+                           column_of(samples_, std::mem_fn(&BudgetSample::ww_production)),
+                           PLANES(p.dw_along_z) / d_.dz);
   }
+  const WallNormalColumn& ww_about_planes() const { return w_.square; }
 
   Budget vv() const {
     const WallNormalColumn p_lower = PLANES(p.v_lower), p_upper = PLANES(p.v_upper);
@@ -116,80 +92,71 @@ class Budgets {
   }
 
  private:
-  static WallNormalColumn at_centres(const WallNormalColumn& faces) {
-    return means(zero_at_walls(faces));
-  }
-
   WallNormalColumn face_diffusion(const WallNormalColumn& faces) const {
     return nu_ * d_.slope_on_faces(d_.slope_at_centres(faces));
   }
 
-  Tangential tangential(TangentialSums<> BudgetSums::*a) const {
+  Tangential tangential(TangentialSums<> BudgetSums::*a,
+                        std::span<const WallWaveSums<>> waves) const {
     const auto of = [&](double TangentialSums<>::*member) {
       return column_of(samples_, [&](const BudgetSample& at) { return at.plane.*a.*member; });
     };
-    const WallNormalColumn square = of(&TangentialSums<>::square);
-    const double across_top = (1 - sign_above_) * (1 - sign_above_) * square[square.size() - 1];
-    const WallNormalColumn across = appended(of(&TangentialSums<>::along_y), across_top);
-    return {square, on_faces(of(&TangentialSums<>::lower_flux_of_square)),
-            of(&TangentialSums<>::along_x) / (d_.dx * d_.dx), across / (d_.gap * d_.gap),
-            of(&TangentialSums<>::along_z) / (d_.dz * d_.dz)};
-  }
-
-  Budget tangential_budget(const Tangential& a, const WallNormalColumn& production,
-                           const WallNormalColumn& strain) const {
-    Budget budget;
-    budget[kProduction] = production;
-    budget[kDissipation] = -2 * nu_ * (a.along_x + a.along_z + means(a.along_y));
-    budget[kPressureStrain] = 2.0 * strain;
-    budget[kPressureDiffusion] = WallNormalColumn(0.0, d_.dy.size());
-    budget[kTurbulentDiffusion] = -d_.slope_at_centres(a.flux_of_square);
-    // The slope of the square midway between two centres, moved to the face between them.
-    const WallNormalColumn face_from_midpoint = -differences(mirrored(d_.dy)) / 4.0;
-    const WallNormalColumn slope =
-        d_.slope_on_faces(a.square) + 2.0 * face_from_midpoint * a.along_y;
-    budget[kViscousDiffusion] = nu_ * d_.slope_at_centres(slope);
-    return budget;
+    using Sums = TangentialSums<>;
+    return with_slopes({of(&Sums::square), of(&Sums::lower_flux_of_square), of(&Sums::along_x),
+                        of(&Sums::along_y), of(&Sums::along_z)},
+                       d_, sign_above_, waves);
   }
 
   std::span<const BudgetSample> samples_;
+  std::span<const WallWaveSums<>> waves_;
   double nu_, sign_above_;
   Spacings d_;
-  Tangential u_ = tangential(&BudgetSums::u);
-  Tangential w_ = tangential(&BudgetSums::w);
+  Tangential u_ = tangential(&BudgetSums::u, {});
+  Tangential w_ = tangential(&BudgetSums::w, waves_);
   WallNormalColumn v_along_x_ = on_faces(PLANES(v.along_x) / (d_.dx * d_.dx));
   WallNormalColumn v_along_z_ = on_faces(PLANES(v.along_z) / (d_.dz * d_.dz));
 };
 
 }  // namespace
 
-void add_budget_quantities(std::span<const BudgetSample> samples, const Case& settings,
+void add_budget_quantities(const Averages& averages, const Case& settings,
                            std::vector<Quantity>& quantities) {
   const auto add = [&](const std::string& name, Dimension dimension,
                        const WallNormalColumn& values) {
     quantities.push_back({name, dimension, {std::begin(values), std::end(values)}});
+    if (name.starts_with("moments/v")) quantities.back().mirror = kOdd;
   };
-  const Budgets budgets(samples, settings);
+  const Budgets budgets(averages, settings);
   for (const auto& [name, values] : budgets.velocity_covariances())
     add("moments/" + name, {2, 0}, values);
   for (const auto& [name, values] : budgets.pressure_covariances())
     add("moments/" + name, {3, 0}, values);
+  if (settings.walls.oscillation) add("moments/ww_about_planes", {2, 0}, budgets.ww_about_planes());
   const auto vorticity = budgets.vorticity_variances();
   for (const int axis : {0, 1, 2})
     add(fmt::format("vorticity/{0}{0}", "xyz"[axis]), {2, -2}, vorticity[axis]);
 
-  const Budget uu = budgets.uu(), vv = budgets.vv(), ww = budgets.ww();
-  Budget energy;
-  for (int term = 0; term < kTerms; ++term) energy[term] = (uu[term] + vv[term] + ww[term]) / 2.0;
-  for (const auto& [name, budget] : std::vector<std::pair<std::string, Budget>>{
-           {"k", energy}, {"uu", uu}, {"vv", vv}, {"ww", ww}, {"uv", budgets.uv()}}) {
-    WallNormalColumn residual(0.0, samples.size());
-    for (int term = 0; term < kTerms; ++term) {
-      add(fmt::format("budgets/{}/{}", name, kTermNames[term]), {3, -1}, budget[term]);
-      residual += budget[term];
-    }
-    add(fmt::format("budgets/{}/residual", name), {3, -1}, residual);
-  }
+  NamedTerms uu = named(budgets.uu()), vv = named(budgets.vv()), ww = named(budgets.ww());
+  NamedTerms uv = named(budgets.uv()), energy;
+  for_each_force(averages, settings, [&](const char* name, const auto& of) {
+    using Sums = ForceSums<>;
+    uu.emplace_back(name, 2.0 * of(&Sums::u));
+    vv.emplace_back(name, 2.0 * at_centres(on_faces(of(&Sums::v))));
+    ww.emplace_back(name, 2.0 * of(&Sums::w));
+    uv.emplace_back(name, at_centres(from_both_sides(of(&Sums::lower_u), of(&Sums::upper_u)) +
+                                     on_faces(of(&Sums::u_at_v))));
+  });
+  for (std::size_t term = 0; term < uu.size(); ++term)
+    energy.emplace_back(uu[term].first,
+                        (uu[term].second + vv[term].second + ww[term].second) / 2.0);
+  for (const auto& [name, terms] : std::vector<std::pair<std::string, NamedTerms>>{
+           {"k", energy}, {"uu", uu}, {"vv", vv}, {"ww", ww}, {"uv", uv}})
+    add_budget(
+        terms,
+        {.name = "budgets/" + name + "/", .dimension = {3, -1}, .mirror = name == "uv" ? kOdd : 1},
+        quantities);
+  for (Index number = 0; number < std::ssize(settings.scalars); ++number)
+    add_scalar_budgets(averages, settings, number, quantities);
 }
 
 }  // namespace millrace::inline analysis

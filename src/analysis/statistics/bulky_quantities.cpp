@@ -1,6 +1,7 @@
 #include "analysis/statistics/bulky_quantities.hpp"
 
-#include "analysis/statistics/spectra.hpp"
+#include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/walls.hpp"
 #include "kernels/fft/real_fft.hpp"
 
 namespace millrace::inline analysis {
@@ -46,24 +47,37 @@ std::vector<double> correlations_of(std::span<const double> spectra, Index cells
 
 void add_spectrograms(std::span<const double> rows, const Grid& grid,
                       std::vector<Quantity>& quantities) {
-  const SpectrumShape shape(grid);
   for (const Along axis : kAlongWalls)
     for (Index spectrum = 0; spectrum < kSpectrogramSpectra; ++spectrum) {
-      const Index cells = cells_along(grid, axis), first = shape.first(spectrum, axis);
-      std::vector<double> energies =
-          columns(rows, shape.size(kSpectrogramSpectra), {first, first + modes_of(cells)});
-      if (spectrum == index_of(Variable::v) || spectrum == kCospectrum)
-        average_to_centres(energies, modes_of(cells));
+      const Index cells = cells_along(grid, axis);
       const std::string name = fmt::format("{}/{}", name_of(axis), pair_name(spectrum));
-      if (spectrum != kCospectrum)
+      Quantity energies = spectrum_of(rows, kSpectrogramSpectra, spectrum, axis, Abscissa::y, grid);
+      energies.name = "spectrograms/" + name;
+      energies.dimension = pair_dimension(spectrum);
+      if (spectrum == index_of(Variable::v) || spectrum == kCospectrum)
+        average_to_centres(energies.values, modes_of(cells));
+      if (spectrum == kCospectrum)
+        energies.mirror = kOdd;
+      else
         quantities.push_back({"correlations/" + name,
                               {},
-                              correlations_of(energies, cells),
+                              correlations_of(energies.values, cells),
                               {Abscissa::y, axis == Along::x ? Abscissa::rx : Abscissa::rz}});
-      quantities.push_back({"spectrograms/" + name,
-                            pair_dimension(spectrum),
-                            std::move(energies),
-                            {Abscissa::y, axis == Along::x ? Abscissa::kx : Abscissa::kz}});
+      quantities.push_back(std::move(energies));
+    }
+}
+
+void add_scalar_spectrograms(std::span<const double> rows, const Case& settings,
+                             std::vector<Quantity>& quantities) {
+  const Index count = std::ssize(settings.scalars);
+  for (Index n = 0; n < count; ++n)
+    for (const Along axis : kAlongWalls) {
+      Quantity& energies =
+          quantities.emplace_back(spectrum_of(rows, count, n, axis, Abscissa::y, settings.grid));
+      energies.name =
+          fmt::format("{}spectrograms/{}", group_of(settings.scalars[n]), name_of(axis));
+      energies.dimension = {0, 0, 2, n};
+      energies.mirror = std::abs(mirror_sign_of(settings.scalars[n]));
     }
 }
 
@@ -115,6 +129,8 @@ std::vector<Quantity> bulky_quantities_of(const Averages& averages, const Case& 
     add_densities(rows, "xz", kWallShearPdfReach * wall_shear_scale(settings.flow),
                   {"pdfs/wall_shear/", {-2, 0}, {}, {Abscissa::wall_y, Abscissa::stress}},
                   quantities);
+  if (const auto& rows = averages(Statistic::scalar_spectrograms); !rows.empty())
+    add_scalar_spectrograms(rows, settings, quantities);
   add_folded(settings, quantities);
   return quantities;
 }

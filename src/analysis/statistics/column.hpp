@@ -11,11 +11,22 @@ namespace millrace::inline analysis {
 // ny values at the centres, or ny + 1 on the faces.
 using WallNormalColumn = std::valarray<double>;
 
+// One of the `count` records that each height has.
+struct RecordPlace {
+  Index place = 0;
+  Index count = 1;
+};
+
+template <class Sample, class Value>
+WallNormalColumn column_of(std::span<const Sample> samples, RecordPlace at, const Value& value) {
+  WallNormalColumn column(samples.size() / at.count);
+  for (std::size_t j = 0; j < column.size(); ++j)
+    column[j] = value(samples[j * at.count + at.place]);
+  return column;
+}
 template <class Sample, class Value>
 WallNormalColumn column_of(std::span<const Sample> samples, const Value& value) {
-  WallNormalColumn column(samples.size());
-  for (std::size_t j = 0; j < samples.size(); ++j) column[j] = value(samples[j]);
-  return column;
+  return column_of(samples, {}, value);
 }
 
 inline WallNormalColumn without_last(const WallNormalColumn& column) {

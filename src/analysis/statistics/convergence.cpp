@@ -15,6 +15,9 @@ constexpr Index kFewestBatches = 5;
 constexpr Index kMostBatches = 16;
 constexpr double kFewestTurnovers = kTurnoversInABatch * kFewestBatches;
 
+// Plumes forget about as quickly as eddies whose friction velocity is this part of their speed.
+constexpr double kTurnoversOfPlumes = 0.3;
+
 // A shorter run is all start, and has nothing better to average.
 constexpr double kFewestTurnoversToCut = 2;
 // A later cut must be this much better, or chance would often throw most of a run away.
@@ -28,8 +31,13 @@ constexpr double kDriftInErrors = 4;
 
 // What each window's sums add up to over the heights.
 struct Totals {
+  struct Scalar {
+    double sum, squares;  // of the mean profile about its origin
+    std::array<double, 2> wall_flux, wall_value;
+  };
   double turbulent_energy, mean_energy;
-  std::array<double, 2> wall_stress;
+  std::array<InPlane, 2> stress;
+  std::array<Scalar, kMostScalars> scalars;
 };
 
 // One number's mean in each window that has samples.
@@ -69,15 +77,21 @@ Index end_of_transient(const Series& series, double scale) {
          variances.begin();
 }
 
-const MomentSample& sums_at(const ConstView& moments, Index j, Index window) {
-  return records_in<MomentSample>({moments.line(j, window), kValuesIn<MomentSample>}).front();
+template <class Record>
+const Record& sums_at(const ConstView& sums, Index j, Index window, Index place = 0) {
+  return records_in<Record>(
+      {sums.line(j, window), static_cast<std::size_t>(sums.box.x.size())})[place];
 }
 
 class Judge {
  public:
-  Judge(const Case& settings, const Windows& windows, const ConstView& moments,
-        const SumOverHeights& sum)
-      : settings_(settings), windows_(windows), moments_(moments), sum_(sum) {}
+  Judge(const Case& settings, const Windows& windows, const OwnSums& own, const SumOverHeights& sum)
+      : settings_(settings),
+        windows_(windows),
+        moments_(own(Statistic::moments)),
+        drag_(own(Statistic::drag)),
+        scalars_(own(Statistic::scalar_moments)),
+        sum_(sum) {}
 
   Convergence of(const TimeSpan& span) {
     for (Index place = 0; place < windows_.count(); ++place) {
@@ -101,30 +115,85 @@ class Judge {
   }
 
  private:
-  void find_series() {
-    const Grid& grid = settings_.grid;
-    const std::vector<FrictionWall> walls = friction_walls(settings_);
-    std::vector<Totals> totals(places_.size());
-    for (std::size_t n = 0; n < places_.size(); ++n)
-      for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j) {
-        const auto& [u, v, w, p, uv] = sums_at(moments_, j, places_[n]);
-        const double mean_u = u.first / weights_[n], mean_w = w.first / weights_[n];
-        const double of_mean = mean_u * mean_u + mean_w * mean_w;
-        totals[n].mean_energy += grid.dy(j) * of_mean;
-        totals[n].turbulent_energy +=
-            grid.dy(j) * ((u.second + v.second + w.second) / weights_[n] - of_mean);
-        for (std::size_t wall = 0; wall < walls.size(); ++wall)
-          if (walls[wall].cell == j) totals[n].wall_stress.at(wall) = walls[wall].stress(mean_u);
-      }
-    sum_(values_of(std::span(totals)));
-    for (const auto& [turbulent_energy, mean_energy, stress] : totals) {
-      turbulent_energy_.values.push_back(turbulent_energy);
-      mean_energy_.values.push_back(mean_energy);
-      stress_.values.push_back((std::abs(stress[0]) + std::abs(stress[1])) /
-                               static_cast<double>(walls.size()));
+  void add_height(Index j, Index window, double weight, Totals& totals) const {
+    const double dy = settings_.grid.dy(j);
+    const auto& [u, v, w, p, uv] = sums_at<MomentSample>(moments_, j, window);
+    const double mean_u = u.first / weight, mean_w = w.first / weight;
+    const double of_mean = mean_u * mean_u + mean_w * mean_w;
+    totals.mean_energy += dy * of_mean;
+    totals.turbulent_energy += dy * ((u.second + v.second + w.second) / weight - of_mean);
+    const auto add_stress = [&](std::size_t side, InPlane stress) {
+      for (const std::size_t axis : {0, 1}) totals.stress.at(side).at(axis) += stress.at(axis);
+    };
+    for (std::size_t side = 0; side < friction_walls_.size(); ++side)
+      if (friction_walls_[side].cell == j)
+        add_stress(side, friction_walls_[side].stress(mean_u, mean_w));
+    if (!drag_.box.empty()) {
+      const auto [x, z] = sums_at<DragSums<>>(drag_, j, window);
+      add_stress(0, {-dy * x / weight, -dy * z / weight});
     }
-    for (Series* series : {&turbulent_energy_, &mean_energy_, &stress_}) series->weights = weights_;
+    for (Index n = 0; n < std::ssize(settings_.scalars); ++n) {
+      const ScalarSettings& scalar = settings_.scalars[n];
+      const double mean = sums_at<ScalarMomentSums<>>(scalars_, j, window, n).s.first / weight;
+      Totals::Scalar& total = totals.scalars.at(n);
+      total.sum += dy * mean;
+      total.squares += dy * mean * mean;
+      for (const std::size_t side : {0, 1}) {
+        const Wall& wall = walls_.at(side);
+        if (wall.inside != j) continue;
+        const double inside = mean + origin_of(scalar);
+        total.wall_value.at(side) = mean + (wall.scalars.at(n).of(inside) - inside) / 2;
+        total.wall_flux.at(side) = flux_through(wall, settings_.grid, wall.scalars.at(n),
+                                                scalar.diffusivity(settings_.flow), inside);
+      }
+    }
   }
+
+  // What the walls pass on for each unit of difference between them and the fluid.
+  double buoyancy_transfer(const Totals& totals) const {
+    double flux = 0, difference = 0;
+    for (std::size_t n = 0; n < settings_.scalars.size(); ++n)
+      for (const std::size_t side : {0, 1}) {
+        const Totals::Scalar& total = totals.scalars.at(n);
+        const double buoyancy = settings_.scalars[n].buoyancy;
+        flux += std::abs(buoyancy * total.wall_flux.at(side));
+        difference += std::abs(buoyancy *
+                               (total.wall_value.at(side) - total.sum / height_of(settings_.grid)));
+      }
+    return difference > 0 ? flux / difference : 0;
+  }
+
+  void find_series() {
+    std::vector<Totals> windows(places_.size());
+    for (std::size_t n = 0; n < places_.size(); ++n)
+      for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j)
+        add_height(j, places_[n], weights_[n], windows[n]);
+    sum_(values_of(std::span(windows)));
+
+    turbulent_energy_ = stress_ = transfer_ = {weights_};
+    profiles_.assign(1 + settings_.scalars.size(), {weights_});
+    for (const Totals& totals : windows) {
+      turbulent_energy_.values.push_back(totals.turbulent_energy);
+      stress_.values.push_back((size_of_stress(totals.stress[0], settings_) +
+                                size_of_stress(totals.stress[1], settings_)) /
+                               static_cast<double>(friction_walls_.size()));
+      transfer_.values.push_back(buoyancy_transfer(totals));
+      profiles_[0].values.push_back(totals.mean_energy);
+      // About the volume's mean, which rises for ever in a sealed channel with a source.
+      for (std::size_t n = 0; n < settings_.scalars.size(); ++n) {
+        const Totals::Scalar& total = totals.scalars.at(n);
+        profiles_[n + 1].values.push_back(total.squares -
+                                          total.sum * total.sum / height_of(settings_.grid));
+      }
+    }
+    // Without shear the mean flow is only noise.
+    if (!sheared_) profiles_.erase(profiles_.begin());
+  }
+
+  // The number whose error is judged is this series' mean, or with shear its root.
+  const Series& watched() const { return sheared_ ? stress_ : transfer_; }
+  double judged(double mean) const { return sheared_ ? std::sqrt(mean) : mean; }
+  bool has_something_to_judge() const { return watched().mean(kept_) > 0; }
 
   void average_from(Index first) {
     kept_ = {first, std::ssize(places_)};
@@ -132,15 +201,16 @@ class Judge {
     found_.total = windows_.total(found_.windows);
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
-    found_.turnovers =
-        (found_.total.last_time - found_.total.first_time) * found_.friction_velocity;
+    turnover_speed_ =
+        sheared_ ? found_.friction_velocity : kTurnoversOfPlumes * convective_speed(settings_);
+    found_.turnovers = (found_.total.last_time - found_.total.first_time) * turnover_speed_;
   }
 
   void leave_out_transient() {
-    const double stress = stress_.mean(kept_);
-    const Index end =
-        std::max({end_of_transient(stress_, stress), end_of_transient(turbulent_energy_, stress),
-                  end_of_transient(mean_energy_, mean_energy_.mean(kept_))});
+    Index end = std::max(end_of_transient(watched(), watched().mean(kept_)),
+                         end_of_transient(turbulent_energy_, turnover_speed_ * turnover_speed_));
+    for (const Series& series : profiles_)
+      end = std::max(end, end_of_transient(series, series.mean(kept_)));
     if (end == 0) return;
     // A transient's tail hides in the noise, so as much again goes too, up to half of the run.
     const Index half = kept_.size() / 2;
@@ -167,40 +237,48 @@ class Judge {
     return series.mean(kept_.part(1, 2)) - series.mean(kept_.part(0, 2));
   }
 
+  bool drifts() const {
+    return drifts(watched()) ||
+           std::ranges::any_of(profiles_, [&](const Series& series) { return drifts(series); });
+  }
+
   void measure_errors() {
-    if (!(found_.friction_velocity > 0)) return;
-    if (kept_.size() > 1) found_.drift = change(stress_) / (2 * stress_.mean(kept_));
+    if (!has_something_to_judge()) return;
+    const double mean = watched().mean(kept_);
+    if (kept_.size() > 1) found_.drift = change(watched()) / ((sheared_ ? 2 : 1) * mean);
     const Index batches = std::min(
         {kMostBatches, kept_.size(), static_cast<Index>(found_.turnovers / kTurnoversInABatch)});
     if (batches < kFewestBatches) return;
     found_.batches = batches;
     std::vector<double> estimates(batches);
     for (Index batch = 0; batch < batches; ++batch)
-      estimates[batch] = std::sqrt(stress_.mean(kept_, kept_.part(batch, batches)));
-    found_.friction_error = jackknife_error(estimates) / found_.friction_velocity;
+      estimates[batch] = judged(watched().mean(kept_, kept_.part(batch, batches)));
+    found_.friction_error = jackknife_error(estimates) / judged(mean);
+    if (sheared_) found_.re_tau_error = *found_.friction_error * found_.re_tau;
   }
 
   // The total stress's largest departure from the straight line between the walls.
   std::optional<double> stress_balance_error() const {
     const Grid& grid = settings_.grid;
     const Index ny = grid.ny();
-    std::vector<double> profiles(2 * ny + 1);
-    const std::span<double> u = std::span(profiles).first(ny),
-                            uv = std::span(profiles).last(ny + 1);
+    std::vector<MeanMomentum> means(ny);
+    const double weight = found_.total.weight;
     for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j)
       for (Index n = kept_.begin; n < kept_.end; ++n) {
-        u[j] += sums_at(moments_, j, places_[n]).u.first / found_.total.weight;
-        uv[j] += sums_at(moments_, j, places_[n]).uv / found_.total.weight;
+        const auto& sums = sums_at<MomentSample>(moments_, j, places_[n]);
+        means[j].u += sums.u.first / weight;
+        means[j].w += sums.w.first / weight;
+        means[j].uv += sums.uv / weight;
+        if (!drag_.box.empty())
+          means[j].drag += sums_at<DragSums<>>(drag_, j, places_[n]).x / weight;
       }
-    sum_(profiles);
-    if (!(found_.friction_velocity > 0) || !has_straight_total_stress(settings_))
-      return std::nullopt;
-    const std::vector<double> viscous = viscous_stress_on_faces(u, settings_);
+    sum_(values_of(std::span(means)));
+    if (!sheared_ || !has_something_to_judge()) return std::nullopt;
+    const std::vector<double> total = shear_stresses(means, settings_).total;
     double largest = 0;
     for (Index j = 0; j <= ny; ++j) {
       const double along = (grid.y_faces[j] - grid.y_faces[0]) / height_of(grid);
-      const double straight = viscous[0] + along * (viscous[ny] - viscous[0]);
-      largest = std::max(largest, std::abs(viscous[j] - uv[j] - straight));
+      largest = std::max(largest, std::abs(total[j] - total[0] - along * (total[ny] - total[0])));
     }
     return largest / stress_.mean(kept_);
   }
@@ -217,9 +295,10 @@ class Judge {
     if (found_.batches > 0)
       needed = turnovers * std::max(error * error / (wanted * wanted), balance / balance_limit);
     std::string fault;
-    if (!(found_.friction_velocity > 0)) {
-      fault = "there is no wall stress";
-    } else if (settling_ || (found_.batches > 0 && (drifts(stress_) || drifts(mean_energy_)))) {
+    const bool has_scale = has_something_to_judge() && turnover_speed_ > 0;
+    if (!has_scale) {
+      fault = sheared_ ? "there is no wall stress" : "nothing stirs the fluid";
+    } else if (settling_ || (found_.batches > 0 && drifts())) {
       fault = "the flow is still changing";
       needed = std::max(needed, 2 * turnovers);
     } else if (found_.batches == 0 && turnovers < kFewestTurnovers) {
@@ -228,13 +307,14 @@ class Judge {
       fault = fmt::format("error bars need {} windows with samples", kFewestBatches);
       needed = turnovers * kFewestBatches / static_cast<double>(kept_.size());
     } else if (error > wanted) {
-      fault = fmt::format("the friction velocity's error is above {:.2g}%", 100 * wanted);
+      fault = fmt::format("the {}'s error is above {:.2g}%",
+                          sheared_ ? "friction velocity" : "Nusselt number", 100 * wanted);
     } else if (balance > balance_limit) {
       fault = fmt::format("the stress balance's error is above {:.2g}%", 100 * balance_limit);
     }
     found_.converged = fault.empty();
-    if (found_.friction_velocity > 0)
-      found_.time_needed = found_.converged ? 0 : (needed - turnovers) / found_.friction_velocity;
+    if (has_scale)
+      found_.time_needed = found_.converged ? 0 : (needed - turnovers) / turnover_speed_;
     found_.verdict = found_.converged ? "Converged." : fmt::format("Not converged: {}.", fault);
     if (found_.time_needed > 0)
       found_.verdict +=
@@ -244,15 +324,20 @@ class Judge {
 
   const Case& settings_;
   const Windows& windows_;
-  const ConstView& moments_;
+  ConstView moments_, drag_, scalars_;
   const SumOverHeights& sum_;
+  Walls walls_ = walls_of(settings_);
+  std::vector<FrictionWall> friction_walls_ = friction_walls(settings_);
+  bool sheared_ = is_sheared(settings_);
 
   // Of the windows that have samples within the span.
   std::vector<Index> places_;
   std::vector<double> weights_;
-  Series stress_, turbulent_energy_, mean_energy_;
-  Range kept_;  // among those
+  Series stress_, transfer_, turbulent_energy_;
+  std::vector<Series> profiles_;  // the squares of the mean velocity, and of each scalar's mean
+  Range kept_;                    // among those
 
+  double turnover_speed_ = 0;
   bool settling_ = false;
   Convergence found_;
 };
@@ -260,12 +345,12 @@ class Judge {
 }  // namespace
 
 Index most_values_to_judge(const Grid& grid) {
-  return std::max(kMostWindows * kValuesIn<Totals>, 2 * grid.ny() + 1);
+  return std::max(kMostWindows * kValuesIn<Totals>, grid.ny() * kValuesIn<MeanMomentum>);
 }
 
-Convergence judge(const Case& settings, const Windows& windows, const ConstView& moments,
+Convergence judge(const Case& settings, const Windows& windows, const OwnSums& own,
                   const SumOverHeights& sum, const TimeSpan& span) {
-  return Judge(settings, windows, moments, sum).of(span);
+  return Judge(settings, windows, own, sum).of(span);
 }
 
 double jackknife_error(std::span<const double> estimates) {
@@ -282,20 +367,19 @@ void to_json(Json& json, const Convergence& value) {
   const auto if_sampled = [&](double number) {
     return value.total.samples > 0 ? Json(number) : Json();
   };
-  json = {
-      {"samples", value.total.samples},
-      {"first_time", value.total.first_time},
-      {"last_time", value.total.last_time},
-      {"transient_end", value.transient_end},
-      {"turnovers", value.turnovers},
-      {"re_tau", if_sampled(value.re_tau)},
-      {"re_tau_error", value.friction_error ? Json(*value.friction_error * value.re_tau) : Json()},
-      {"friction_error", value.friction_error},
-      {"drift", value.drift},
-      {"stress_balance_error", value.stress_balance_error},
-      {"converged", value.converged},
-      {"time_needed", value.time_needed},
-      {"verdict", value.verdict}};
+  json = {{"samples", value.total.samples},
+          {"first_time", value.total.first_time},
+          {"last_time", value.total.last_time},
+          {"transient_end", value.transient_end},
+          {"turnovers", value.turnovers},
+          {"re_tau", if_sampled(value.re_tau)},
+          {"re_tau_error", value.re_tau_error},
+          {"friction_error", value.friction_error},
+          {"drift", value.drift},
+          {"stress_balance_error", value.stress_balance_error},
+          {"converged", value.converged},
+          {"time_needed", value.time_needed},
+          {"verdict", value.verdict}};
 }
 
 }  // namespace millrace::inline analysis

@@ -22,8 +22,11 @@ struct Convergence {
 
   double friction_velocity = 0;
   double re_tau = 0;
-  double turnovers = 0;  // the span, in units of h / u_tau
-  // All three are relative: to the friction velocity, to it again, and to the wall stress.
+  double turnovers = 0;  // the span, in units of h / u_tau, or of the plumes' own time
+  std::optional<double> re_tau_error;
+  // All three are relative: to the friction velocity, to it again, and to the wall stress. In a
+  // flow without shear, the first two are of the buoyancy's flux over its difference between the
+  // walls and the fluid, which is a Nusselt number.
   std::optional<double> friction_error, drift, stress_balance_error;
 
   bool converged = false;
@@ -39,8 +42,11 @@ using SumOverHeights = std::function<void(std::span<double>)>;
 // The most values that `judge` sums at once.
 Index most_values_to_judge(const Grid& grid);
 
-// `moments` holds the stored sums of some heights, and all who hold any call this together.
-Convergence judge(const Case& settings, const Windows& windows, const ConstView& moments,
+// Gives a statistic's stored sums at the caller's heights.
+using OwnSums = std::function<ConstView(Statistic)>;
+
+// All who hold any heights call this together.
+Convergence judge(const Case& settings, const Windows& windows, const OwnSums& own,
                   const SumOverHeights& sum, const TimeSpan& span = {});
 
 // The standard error of a mean, from estimates that each leave out one batch. It is widened by

@@ -2,6 +2,7 @@
 
 #include "analysis/statistics/spectra.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "physics/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -9,16 +10,37 @@ namespace {
 using enum StatisticKind::Heights;
 
 template <Index kWidth>
-Index fixed(const Grid& /*grid*/) {
+Index fixed(const Case& /*settings*/) {
   return kWidth;
 }
 template <Index kSpectra>
-Index in_x_and_z(const Grid& grid) {
-  return SpectrumShape(grid).size(kSpectra);
+Index in_x_and_z(const Case& settings) {
+  return SpectrumShape(settings.grid).size(kSpectra);
 }
-Index in_bands(const Grid& grid) {
-  return kVariableCount * std::ssize(bands_of(grid.nx)) * std::ssize(bands_of(grid.nz));
+Index in_bands(const Case& settings) {
+  return kVariableCount * count_bands(settings.grid.nx) * count_bands(settings.grid.nz);
 }
+
+template <Index (*kWidth)(const Case&)>
+Index per_scalar(const Case& settings) {
+  return std::ssize(settings.scalars) * kWidth(settings);
+}
+Index of_forces(const Case& settings) {
+  return has_forces(settings) ? std::ssize(kBodyForces) * kValuesIn<ForceSums<>> : 0;
+}
+Index of_drag(const Case& settings) {
+  return acts(BodyForce::drag, settings) ? kValuesIn<DragSums<>> : 0;
+}
+Index of_wave(const Case& settings) {
+  return settings.walls.oscillation ? kValuesIn<WallWaveSums<>> : 0;
+}
+Index of_travelling_wave(const Case& settings) {
+  const auto& wave = settings.walls.oscillation;
+  return wave && wave->wavenumber != 0 ? of_wave(settings) : 0;
+}
+
+constexpr Index kScalarMoments = kValuesIn<ScalarMomentSums<>>;
+constexpr Index kScalarBudgets = kValuesIn<ScalarBudgetSums<>>;
 
 static_assert(kValuesIn<MomentSample> == 17 && kValuesIn<BudgetSample> == 57,
               "saves hold these rows, so put new sums in a new statistic");
@@ -27,19 +49,33 @@ static_assert(kValuesIn<MomentSample> == 17 && kValuesIn<BudgetSample> == 57,
 
 // clang-format off
 const std::array<StatisticKind, kStatisticCount> kStatisticKinds{{
-  //                           name               heights costly bulky  width
-  {Statistic::moments,         "moments",         all,    false, false, fixed<kValuesIn<MomentSample>>},
-  {Statistic::budgets,         "budgets",         all,    true,  false, fixed<kValuesIn<BudgetSample>>},
-  {Statistic::quadrants,       "quadrants",       all,    true,  false, fixed<kValuesIn<QuadrantSums<>>>},
-  {Statistic::spectra,         "spectra",         chosen, false, false, in_x_and_z<kVariableCount>},
-  {Statistic::spectrograms,    "spectrograms",    all,    true,  true,  in_x_and_z<kSpectrogramSpectra>},
-  {Statistic::plane_spectra,   "plane_spectra",   chosen, true,  true,  in_bands},
-  {Statistic::velocity_pdfs,   "velocity_pdfs",   chosen, true,  true,  fixed<3 * kPdfBins>},
-  {Statistic::wall_shear_pdfs, "wall_shear_pdfs", walls,  true,  true,  fixed<2 * kPdfBins>},
+  // In the order of Statistic.
+  //                      heights costly bulky  width
+  {"moments",             all,    false, false, fixed<kValuesIn<MomentSample>>},
+  {"budgets",             all,    true,  false, fixed<kValuesIn<BudgetSample>>},
+  {"quadrants",           all,    true,  false, fixed<kValuesIn<QuadrantSums<>>>},
+  {"spectra",             chosen, false, false, in_x_and_z<kVariableCount>},
+  {"spectrograms",        all,    true,  true,  in_x_and_z<kSpectrogramSpectra>},
+  {"plane_spectra",       chosen, true,  true,  in_bands},
+  {"velocity_pdfs",       chosen, true,  true,  fixed<3 * kPdfBins>},
+  {"wall_shear_pdfs",     walls,  true,  true,  fixed<2 * kPdfBins>},
+  {"scalar_moments",      all,    false, false, per_scalar<fixed<kScalarMoments>>},
+  {"scalar_budgets",      all,    true,  false, per_scalar<fixed<kScalarBudgets>>},
+  {"scalar_spectra",      chosen, false, false, per_scalar<in_x_and_z<1>>},
+  {"scalar_spectrograms", all,    true,  true,  per_scalar<in_x_and_z<1>>},
+  {"forces",              all,    true,  false, of_forces},
+  {"drag",                all,    false, false, of_drag},
+  {"wall_wave",           walls,  false, false, of_wave},
+  {"travelling_wave",     walls,  true,  false, of_travelling_wave},
 }};
 // clang-format on
 
+Statistic StatisticKind::statistic() const {
+  return static_cast<Statistic>(this - kStatisticKinds.data());
+}
+
 std::vector<StatisticArray> arrays_of(const StatisticKind& kind, const Case& settings) {
+  if (kind.width(settings) == 0) return {};
   const std::string name = fmt::format("statistics_{}", kind.name);
   if (kind.heights == all) return {{name, {0, settings.grid.ny()}}};
   std::vector<StatisticArray> arrays;

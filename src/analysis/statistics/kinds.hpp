@@ -22,20 +22,31 @@ enum class Statistic {
   plane_spectra,    // by band in x, variable, and band in z
   velocity_pdfs,    // kPdfBins shares of the plane for each of u, v and w
   wall_shear_pdfs,  // the same for the stresses in x and z
+  // A case that lacks what these are about has none of their arrays.
+  scalar_moments,       // each scalar's ScalarMomentSums, as scalar_sample leaves them
+  scalar_budgets,       // each scalar's ScalarBudgetSums
+  scalar_spectra,       // a SpectrumShape of the scalars
+  scalar_spectrograms,  // the same
+  forces,               // the ForceSums of each of kBodyForces
+  drag,                 // DragSums
+  wall_wave,            // WallWaveSums
+  travelling_wave,      // the same, for the budgets
 };
 
 struct StatisticKind {
   enum class Heights { all, chosen, walls };
 
-  Statistic statistic;
   const char* name;
   Heights heights;
   bool costly;  // taken only from the samples that have budgets
   bool bulky;   // kept for runs of windows, and so without error bars
-  Index (*width)(const Grid& grid);
+  Index (*width)(const Case& settings);
+
+  // Only for an entry of the table itself.
+  Statistic statistic() const;
 };
 
-inline constexpr Index kStatisticCount = 8;
+inline constexpr Index kStatisticCount = 16;
 extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
 
 inline const StatisticKind& kind_of(Statistic statistic) {

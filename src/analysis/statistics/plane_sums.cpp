@@ -1,114 +1,20 @@
 #include "analysis/statistics/plane_sums.hpp"
 
-#include <array>
-#include <bit>
-
-#include "base/buffer.hpp"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "analysis/statistics/plane_sums.cpp"
 #include <hwy/foreach_target.h>
-#include <hwy/highway.h>
+// foreach_target.h comes first.
+#include "analysis/statistics/plane_total-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline analysis::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-// Reads a field around one vector of cells, as in u(dj, dk, di).
-template <class Tag>
-struct Around {
-  const double* centre;
-  Index stride_y, stride_z;
-
-  HWY_INLINE auto operator()(Index dj = 0, Index dk = 0, Index di = 0) const {
-    return hn::LoadU(Tag(), centre + dj * stride_y + dk * stride_z + di);
-  }
-};
-
-template <class Tag>
-struct Cells {
-  using Vector = hn::Vec<Tag>;
-  Index j, k, i;
-
-  HWY_INLINE Around<Tag> of(const ConstView& field) const {
-    return {field.line(j, k) + i, field.stride_y, field.stride_z};
-  }
-  static HWY_INLINE Vector all(double value) { return hn::Set(Tag(), value); }
-};
-
-// Lines that are summed in one go. Several passes over them find them in the cache.
-constexpr Index kLinesAtOnce = 8;
-
-// Adds up what `Terms::add` gives over the lines of a plane.
-template <class Terms>
-class Total {
- public:
-  template <class T>
-  using Sums = typename Terms::template Sums<T>;
-
-  Total(const Terms& terms, Range x) : terms_(terms), x_(x), rest_(x.size() % kVectorDoubles) {}
-
-  void add_lines(Index j, Range z) {
-    const Index whole = x_.size() - rest_;
-    for (Index lane = 0; lane < kVectorDoubles; lane += hn::MaxLanes(Wide())) {
-      add_cells(j, z, {lane, whole}, lane);
-      if (lane < rest_) add_cells(j, z, {whole + lane, x_.size()}, kVectorDoubles + lane);
-    }
-  }
-
-  Sums<double> result() const {
-    std::array<double, kCount> totals{};
-    for (Index sum = 0; sum < kCount; ++sum)
-      for (Index part = 0; part < kVectorDoubles + rest_; ++part) totals[sum] += parts_[sum][part];
-    return std::bit_cast<Sums<double>>(totals);
-  }
-
- private:
-  using Wide = hn::CappedTag<double, kVectorDoubles>;
-  using Vector = hn::Vec<Wide>;
-  static constexpr Index kCount = kValuesIn<Sums<double>>;
-
-  // `x` counts from the line's first cell.
-  HWY_NOINLINE void add_cells(Index j, Range z, Range x, Index lane) {
-    const Terms terms = terms_;
-    Sums<Vector> sums{};
-    for (Index k = z.begin; k < z.end; ++k)
-      for (Index i = x.begin; i < x.end; i += kVectorDoubles) terms.add(Cells<Wide>{j, k, i}, sums);
-    const auto each = std::bit_cast<std::array<Vector, kCount>>(sums);
-    for (Index sum = 0; sum < kCount; ++sum) {
-      double* part = &parts_[sum][lane];
-      hn::StoreU(hn::LoadU(Wide(), part) + each[sum], Wide(), part);
-    }
-  }
-
-  Terms terms_;
-  Range x_;
-  Index rest_;
-  // Eight parts, and eight for the last vector of a line, of which those past its end are ignored.
-  alignas(64) std::array<std::array<double, 2 * kVectorDoubles>, kCount> parts_{};
-};
-
-template <class Vector>
-HWY_INLINE void add_powers(Vector value, Powers<Vector>& sums) {
-  const Vector square = value * value;
-  sums.first += value;
-  sums.second += square;
-  sums.third += square * value;
-  sums.fourth += square * square;
-}
-
-template <class Vector>
-HWY_INLINE Vector squared(Vector value) {
-  return value * value;
-}
-
 struct MomentTerms {
   template <class T>
   using Sums = MomentSums<T>;
   const Flow& flow;
-  double frame_velocity;
+  double frame_velocity, p_origin;
 
   template <class At>
   HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
@@ -116,7 +22,7 @@ struct MomentTerms {
     add_powers(u() + At::all(frame_velocity), sums.u);
     add_powers(v(), sums.v);
     add_powers(at.of(flow.w)(), sums.w);
-    add_powers(at.of(flow.p)(), sums.p);
+    add_powers(at.of(flow.p)() - At::all(p_origin), sums.p);
     sums.uv += At::all(0.25) * (v() + v(0, 0, -1)) * (u() + u(-1));
   }
 };
@@ -177,9 +83,7 @@ struct PressureTerms {
   template <class At>
   HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
     const auto u = at.of(flow.u), v = at.of(flow.v), w = at.of(flow.w);
-    // At the velocity's time, or the pressure terms would be only first order in the step.
-    const auto stored = at.of(flow.p)();
-    const auto p = stored + At::all(flow.p_weight) * (stored - at.of(flow.p_before)());
+    const auto p = present_pressure(at, flow);
     const auto half_p = At::all(0.5) * p;
     sums.mean += p;
     sums.u_below += half_p * (u(-1) + u(-1, 0, 1));
@@ -201,15 +105,8 @@ struct ShearTerms {
   template <class T>
   using Sums = ShearSums<T>;
 
-  ShearTerms(const Flow& field, const Grid& grid, Index j)
-      : flow(field),
-        per_dx(1 / grid.dx()),
-        per_dz(1 / grid.dz()),
-        per_dy(1 / grid.dy(j)),
-        per_dy_below(1 / grid.dy(std::max<Index>(j - 1, 0))),
-        per_gap(1 / grid.gap(j)),
-        per_gap_above(1 / grid.gap(j + 1)),
-        share(grid.dy(j) * per_gap / 2) {}
+  const Flow& flow;
+  PlaneSpacings d;
 
   template <class At>
   HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
@@ -224,12 +121,12 @@ struct ShearTerms {
     const auto upper = At::all(0.5) * (v(1) + v(1, 0, -1));
     const auto rise = u(1) - u(), fall = u() - u(-1);
     const auto advection =
-        At::all(-per_dx / 4) * (u(0, 0, 1) + u(0, 0, -1)) * (u(0, 0, 1) - u(0, 0, -1)) +
-        At::all(-per_dy / 2) * (upper * rise + lower * fall) +
-        At::all(-per_dz / 4) *
+        At::all(-d.per_dx / 4) * (u(0, 0, 1) + u(0, 0, -1)) * (u(0, 0, 1) - u(0, 0, -1)) +
+        At::all(-d.per_dy / 2) * (upper * rise + lower * fall) +
+        At::all(-d.per_dz / 4) *
             ((w(0, 1) + w(0, 1, -1)) * (u(0, 1) - u()) + (w() + w(0, 0, -1)) * (u() - u(0, -1)));
     const auto diffusion =
-        At::all(per_dy * per_gap_above) * rise - At::all(per_dy * per_gap) * fall;
+        At::all(d.per_dy * d.per_gap_above) * rise - At::all(d.per_dy * d.per_gap) * fall;
     sums.lower_u_advection += lower * advection;
     sums.upper_u_advection += upper * advection;
     sums.lower_u_diffusion += lower * diffusion;
@@ -241,29 +138,14 @@ struct ShearTerms {
 
   template <class At>
   HWY_INLINE void add_rates_of_v(At at, Sums<typename At::Vector>& sums) const {
-    const auto u = at.of(flow.u), v = at.of(flow.v), w = at.of(flow.w);
-    const auto own = At::all(share), below = At::all(1 - share);
-    const auto ahead = v(0, 0, 1) - v(), behind = v() - v(0, 0, -1);
-    const auto right = v(0, 1) - v(), left = v() - v(0, -1);
-    const auto advection =
-        At::all(-per_dx / 2) * ((own * u(0, 0, 1) + below * u(-1, 0, 1)) * ahead +
-                                (own * u() + below * u(-1)) * behind) +
-        At::all(-per_gap / 4) * (v(1) + v(-1)) * (v(1) - v(-1)) +
-        At::all(-per_dz / 2) *
-            ((own * w(0, 1) + below * w(-1, 1)) * right + (own * w() + below * w(-1)) * left);
-    const auto diffusion = At::all(2 * per_dx * per_dx) * (ahead - behind) +
-                           At::all(2 * per_dz * per_dz) * (right - left) +
-                           At::all(per_gap * per_dy) * (v(1) - v()) -
-                           At::all(per_gap * per_dy_below) * (v() - v(-1));
+    const auto u = at.of(flow.u);
+    const auto advection = advection_of_v(at, flow, d);
+    const auto diffusion = diffusion_of_v(at, flow, d, 2);
     const auto u_here = At::all(0.25) * (u() + u(0, 0, 1) + u(-1) + u(-1, 0, 1));
     sums.v_advection += advection;
     sums.u_v_advection += u_here * advection;
     sums.u_v_diffusion += u_here * diffusion;
   }
-
-  const Flow& flow;
-  double per_dx, per_dz, per_dy, per_dy_below, per_gap, per_gap_above;
-  double share;  // of this cell in the control volume of v
 };
 
 struct PlainTerms {
@@ -301,23 +183,11 @@ struct QuadrantTerms {
   }
 };
 
-template <class... Totals>
-void add_plane(Index j, Range z, Totals&... totals) {
-  for (Index k = z.begin; k < z.end; k += kLinesAtOnce)
-    (totals.add_lines(j, z.intersect({k, k + kLinesAtOnce})), ...);
-}
-
-template <class Terms>
-auto total_of(const Terms& terms, const Box& block, Index j) {
-  Total total(terms, block.x);
-  add_plane(j, block.z, total);
-  return total.result();
-}
-
 }  // namespace
 
-void moments(const Flow& flow, Index j, double frame_velocity, MomentSums<>& sums) {
-  sums = total_of(MomentTerms{flow, frame_velocity}, flow.u.box, j);
+void moments(const Flow& flow, Index j, double frame_velocity, double p_origin,
+             MomentSums<>& sums) {
+  sums = total_of(MomentTerms{flow, frame_velocity, p_origin}, flow.u.box, j);
 }
 
 // Lines are read five times while they are in cache, so that each pass fits the registers.
@@ -327,7 +197,7 @@ void budgets(const Flow& flow, const Grid& grid, Index j, BudgetSums& sums) {
   Total w(TangentialTerms<1>{flow}, block.x);
   Total v(NormalTerms{flow}, block.x);
   Total p(PressureTerms{flow}, block.x);
-  Total shear(ShearTerms(flow, grid, j), block.x);
+  Total shear(ShearTerms{flow, {grid, j}}, block.x);
   add_plane(j, block.z, shear, u, w, v, p);
   sums = {u.result(), w.result(), v.result(), p.result(), shear.result()};
 }
@@ -351,9 +221,9 @@ HWY_EXPORT(budgets);
 HWY_EXPORT(quadrants);
 HWY_EXPORT(plain);
 
-MomentSums<> sum_moments(const Flow& flow, Index j, double frame_velocity) {
+MomentSums<> sum_moments(const Flow& flow, Index j, double frame_velocity, double p_origin) {
   MomentSums<> sums{};
-  HWY_DYNAMIC_DISPATCH(moments)(flow, j, frame_velocity, sums);
+  HWY_DYNAMIC_DISPATCH(moments)(flow, j, frame_velocity, p_origin, sums);
   return sums;
 }
 

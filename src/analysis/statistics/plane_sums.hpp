@@ -23,7 +23,7 @@ struct Powers {
 
 template <class T = double>
 struct MomentSums {
-  Powers<T> u, v, w, p;  // u in the walls' frame
+  Powers<T> u, v, w, p;  // u in the walls' frame, and p about an origin
   T uv;                  // on the lower face: the solver's own flux of momentum
 };
 
@@ -102,7 +102,7 @@ std::span<double> values_of_one(Record& record) {
 
 // Each sum is taken in eight interleaved parts, line by line, so its bits are the same for every
 // vector width.
-MomentSums<> sum_moments(const Flow& flow, Index j, double frame_velocity);
+MomentSums<> sum_moments(const Flow& flow, Index j, double frame_velocity, double p_origin);
 BudgetSums sum_budgets(const Flow& flow, const Grid& grid, Index j);
 // `mean_u` is that of the whole face, in the computing frame.
 QuadrantSums<> sum_quadrants(const Flow& flow, Index j, double mean_u);

@@ -4,14 +4,15 @@
 
 #include "analysis/statistics/budgets.hpp"
 #include "analysis/statistics/column.hpp"
-#include "analysis/statistics/spectra.hpp"
+#include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
 
 namespace millrace::inline analysis {
 namespace {
 
-// Below this share of the mean's square, the higher moments are lost in the mean's rounding.
-constexpr double kLeastRelativeVariance = 1e-6;
+// In place of kLeastRelativeVariance, for powers that were summed about their plane's own mean.
+constexpr double kLeastAboutOwnMean = 1e-22;
 
 // At the cell centres.
 struct Moments {
@@ -26,7 +27,8 @@ WallNormalColumn ratio_at_centres(const WallNormalColumn& lower_faces) {
 }
 
 // About the time mean. Each is formed where the variable lives, and only then averaged.
-Moments moments_of(std::span<const MomentSample> samples, Variable variable) {
+Moments moments_of(std::span<const MomentSample> samples, Variable variable,
+                   double least_variance) {
   const auto of = [&](double Powers<>::*power) {
     return column_of(samples, [&](const MomentSample& at) {
       const Powers<> stored = std::array{at.u, at.v, at.w, at.p}[index_of(variable)];
@@ -38,7 +40,7 @@ Moments moments_of(std::span<const MomentSample> samples, Variable variable) {
   const WallNormalColumn variance =
       of(&Powers<>::second).apply([](double x) { return std::max(x, 0.0); });
   WallNormalColumn divisor = variance;
-  divisor[divisor <= kLeastRelativeVariance * mean * mean] = std::nan("");
+  divisor[divisor <= least_variance * mean * mean] = std::nan("");
   const WallNormalColumn skewness = of(&Powers<>::third) / (divisor * std::sqrt(divisor));
   const WallNormalColumn flatness = of(&Powers<>::fourth) / (divisor * divisor);
   if (variable != Variable::v) return {mean, variance, skewness, flatness};
@@ -54,37 +56,66 @@ void add_spectra(const Averages& averages, const Case& settings,
   const auto at = [&](Index place) { return std::span(energies).subspan(place * shape.size()); };
   for (Index place = 0; place < std::ssize(planes); ++place) {
     const auto& moments = records_in<MomentSample>(averages(Statistic::moments))[planes[place]];
-    shape.remove_mean(at(place), Variable::u, moments.u.first);
-    shape.remove_mean(at(place), Variable::w, moments.w.first);
+    shape.remove_mean(at(place), kU, moments.u.first);
+    shape.remove_mean(at(place), kW, moments.w.first);
   }
-  for (const Along axis : kAlongWalls)
+  for (const Along axis : kAlongWalls) {
     for (const Variable variable : kVariables) {
-      Quantity spectrum{fmt::format("spectra/{0}/{1}{1}", name_of(axis), name_of(variable)),
-                        {variable == Variable::p ? 4 : 2, 0},
-                        {},
-                        {Abscissa::spectra_y, axis == Along::x ? Abscissa::kx : Abscissa::kz}};
-      for (Index place = 0; place < std::ssize(planes); ++place) {
-        const auto modes = at(place).subspan(shape.first(index_of(variable), axis),
-                                             modes_of(cells_along(settings.grid, axis)));
-        spectrum.values.insert(spectrum.values.end(), modes.begin(), modes.end());
-      }
-      quantities.push_back(std::move(spectrum));
+      Quantity& spectrum = quantities.emplace_back(spectrum_of(
+          energies, kVariableCount, index_of(variable), axis, Abscissa::spectra_y, settings.grid));
+      spectrum.name = fmt::format("spectra/{0}/{1}{1}", name_of(axis), name_of(variable));
+      spectrum.dimension = {variable == Variable::p ? 4 : 2, 0};
     }
+    for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
+      Quantity& spectrum = quantities.emplace_back(
+          spectrum_of(averages(Statistic::scalar_spectra), std::ssize(settings.scalars), n, axis,
+                      Abscissa::spectra_y, settings.grid));
+      spectrum.name = fmt::format("{}spectra/{}", group_of(settings.scalars[n]), name_of(axis));
+      spectrum.dimension = {0, 0, 2, n};
+    }
+  }
+}
+
+WallNormalColumn between_faces(const std::vector<double>& faces) {
+  return means(WallNormalColumn(faces.data(), faces.size()));
+}
+
+ShearStresses shear_stresses_of(const Averages& averages, const Case& settings) {
+  const auto drag = records_in<DragSums<>>(averages(Statistic::drag));
+  std::vector<MeanMomentum> rows;
+  for (const MomentSample& at : records_in<MomentSample>(averages(Statistic::moments)))
+    rows.push_back({at.u.first, at.w.first, at.uv, drag.empty() ? 0 : drag[rows.size()].x});
+  return shear_stresses(rows, settings);
 }
 
 }  // namespace
 
+Quantity spectrum_of(std::span<const double> rows, Index spectra, Index spectrum, Along axis,
+                     Abscissa heights, const Grid& grid) {
+  const SpectrumShape shape(grid);
+  Quantity quantity{.abscissae = {heights, axis == Along::x ? Abscissa::kx : Abscissa::kz}};
+  for (; !rows.empty(); rows = rows.subspan(shape.size(spectra))) {
+    const auto modes = rows.subspan(shape.first(spectrum, axis), modes_of(cells_along(grid, axis)));
+    quantity.values.insert(quantity.values.end(), modes.begin(), modes.end());
+  }
+  return quantity;
+}
+
 std::vector<Quantity> quantities_of(const Averages& averages, const Case& settings) {
   std::vector<Quantity> quantities;
-  const auto add = [&](const std::string& name, Dimension dimension,
-                       const WallNormalColumn& values) {
+  const auto add = [&](const std::string& name, Dimension dimension, const WallNormalColumn& values,
+                       double mirror = 1) {
     quantities.push_back({name, dimension, {std::begin(values), std::end(values)}});
+    quantities.back().mirror = mirror;
   };
   const Spacings d(settings.grid);
   const auto samples = records_in<MomentSample>(averages(Statistic::moments));
   std::array<Moments, kVariableCount> moments;
   for (const Variable variable : kVariables)
-    moments[index_of(variable)] = moments_of(samples, variable);
+    moments[index_of(variable)] =
+        moments_of(samples, variable,
+                   variable == Variable::p && is_buoyant(settings) ? kLeastAboutOwnMean
+                                                                   : kLeastRelativeVariance);
   const auto& [u, v, w, p] = moments;
   const WallNormalColumn uv =
       means(appended(column_of(samples, [](const MomentSample& at) { return at.uv; }), 0));
@@ -93,32 +124,46 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
   add("uu", {2, 0}, u.variance);
   add("vv", {2, 0}, v.variance);
   add("ww", {2, 0}, w.variance);
-  add("uv", {2, 0}, uv);
+  add("uv", {2, 0}, uv, kOdd);
 
-  const std::vector<double> on_faces =
-      viscous_stress_on_faces({std::begin(u.mean), std::end(u.mean)}, settings);
-  const WallNormalColumn viscous = means(WallNormalColumn(on_faces.data(), on_faces.size()));
-  add("stress/viscous", {2, 0}, viscous);
-  add("stress/total", {2, 0}, viscous - uv);
+  const ShearStresses stress = shear_stresses_of(averages, settings);
+  add("stress/viscous", {2, 0}, between_faces(stress.viscous), kOdd);
+  if (acts(BodyForce::drag, settings)) add("stress/canopy", {2, 0}, between_faces(stress.canopy));
+  // Since that is counted from the top, it does not fold.
+  const bool turns = settings.flow.rotation[kV] != 0;
+  if (turns) add("stress/coriolis", {2, 0}, between_faces(stress.coriolis), 0);
+  add("stress/total", {2, 0}, between_faces(stress.total), turns ? 0 : kOdd);
 
+  if (has_skewed_stress(settings) || mean_wall_velocity(settings) != InPlane{}) {
+    const auto [wall_u, wall_w] = settings.walls.bottom_velocity;
+    WallNormalColumn veer(u.mean.size());
+    for (std::size_t j = 0; j < veer.size(); ++j)
+      veer[j] = veer_of({u.mean[j] - wall_u, w.mean[j] - wall_w}, settings);
+    const WallNormalColumn along_x = u.mean - wall_u, along_z = w.mean - wall_w;
+    add("moments/speed", {1, 0}, std::sqrt(along_x * along_x + along_z * along_z));
+    add("moments/veer", {}, veer);
+  }
   add("moments/w_mean", {1, 0}, w.mean);
-  add("moments/p_mean", {2, 0}, p.mean - (p.mean * d.dy).sum() / height_of(settings.grid));
+  add("moments/p_mean", {2, 0}, p.mean - (p.mean * d.dy).sum() / height_of(settings.grid),
+      is_buoyant(settings) ? 0 : 1);
   add("moments/pp", {4, 0}, p.variance);
   for (const Variable variable : kVariables) {
     const Moments& of = moments[index_of(variable)];
-    add(fmt::format("skewness/{}", name_of(variable)), {}, of.skewness);
+    add(fmt::format("skewness/{}", name_of(variable)), {}, of.skewness,
+        variable == Variable::v ? kOdd : 1);
     add(fmt::format("flatness/{}", name_of(variable)), {}, of.flatness);
   }
-  if (const auto& rows = averages(Statistic::budgets); !rows.empty())
-    add_budget_quantities(records_in<BudgetSample>(rows), settings, quantities);
+  if (!averages(Statistic::budgets).empty()) add_budget_quantities(averages, settings, quantities);
   const auto quadrants = records_in<QuadrantSums<>>(averages(Statistic::quadrants));
   for (int n = 0; n < 4 && !quadrants.empty(); ++n) {
     const WallNormalColumn part = column_of(quadrants, [n](const auto& at) { return at.uv[n]; });
     const WallNormalColumn share =
         column_of(quadrants, [n](const auto& at) { return at.share[n]; });
-    add(fmt::format("quadrants/uv_{}", n + 1), {2, 0}, means(appended(part, 0)));
+    add(fmt::format("quadrants/uv_{}", n + 1), {2, 0}, means(appended(part, 0)), kOdd);
     add(fmt::format("quadrants/share_{}", n + 1), {}, ratio_at_centres(share));
   }
+  add_wall_quantities(averages, settings, quantities);
+  add_scalar_quantities(averages, settings, quantities);
   add_spectra(averages, settings, quantities);
   add_folded(settings, quantities);
   return quantities;

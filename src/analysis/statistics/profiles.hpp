@@ -5,13 +5,24 @@
 
 #include "analysis/statistics/kinds.hpp"
 #include "analysis/statistics/quantity.hpp"
+#include "analysis/statistics/spectra.hpp"
 
 namespace millrace::inline analysis {
 
 // Each statistic's mean rows, rising in height. It has none if no sample had it.
 using Averages = ByStatistic<std::vector<double>>;
 
-// From the statistics that are not bulky. The moments and the spectra must have rows.
+// Below this share of the mean's square, the higher moments are lost in the mean's rounding.
+inline constexpr double kLeastRelativeVariance = 1e-6;
+
+// What a mirror between the walls does to whatever holds an odd number of v's, or of slopes in y.
+inline constexpr double kOdd = -1;
+
+// One of each of `rows`' spectra, whose first abscissa is `heights`.
+Quantity spectrum_of(std::span<const double> rows, Index spectra, Index spectrum, Along axis,
+                     Abscissa heights, const Grid& grid);
+
+// From the statistics that are not bulky. Those that are not costly must have rows.
 std::vector<Quantity> quantities_of(const Averages& averages, const Case& settings);
 
 }  // namespace millrace::inline analysis

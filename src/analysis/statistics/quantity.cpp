@@ -19,6 +19,13 @@ std::vector<double> steps_of(double spacing, Index count, double first = 0) {
   return tabulated(count, [&](Index n) { return first + static_cast<double>(n) * spacing; });
 }
 
+// An open channel has no others.
+Index count_lower_cells(const Grid& grid) {
+  constexpr double kMiddle = 1e-9;
+  const Index cell = cell_at_height(grid, 0);
+  return cell + (grid.y(cell) < kMiddle ? 1 : 0);
+}
+
 std::vector<double> bin_centres(double reach) {
   const double width = 2 * reach / kPdfBins;
   return steps_of(width, kPdfBins, width / 2 - reach);
@@ -31,14 +38,7 @@ std::vector<double> band_centres(Index cells, double length) {
   });
 }
 
-// A mirror changes the sign of v, and so of whatever holds an odd number of v's or of slopes in y.
-double mirror_sign(std::string_view name) {
-  for (const std::string_view odd : {"uv", "vw", "vp", "stress/"})
-    if (name.find(odd) != std::string_view::npos) return -1;
-  return name == "skewness/v" ? -1 : 1;
-}
-
-// It also swaps quadrants 1 and 4, and 2 and 3.
+// A mirror swaps quadrants 1 and 4, and 2 and 3.
 std::string mirror_name(std::string name) {
   if (name.starts_with("quadrants/")) name.back() = static_cast<char>('1' + '4' - name.back());
   return name;
@@ -57,7 +57,7 @@ Coordinate coordinate_of(Abscissa abscissa, const Case& settings) {
     case Abscissa::y:
       return heights("y", grid.ny(), centre);
     case Abscissa::lower_y:
-      return heights("y", ceil_div(grid.ny(), 2), centre);
+      return heights("y", count_lower_cells(grid), centre);
     case Abscissa::spectra_y: {
       const std::vector<Index> planes = spectra_planes(settings);
       return heights("spectra_y", std::ssize(planes), [&](Index n) { return grid.y(planes[n]); });
@@ -67,6 +67,8 @@ Coordinate coordinate_of(Abscissa abscissa, const Case& settings) {
       return heights("wall_y", std::ssize(walls),
                      [&](Index n) { return grid.y_faces[walls[n].face]; });
     }
+    case Abscissa::boundary_y:
+      return heights("wall_y", 2, [&](Index n) { return grid.y_faces[n * grid.ny()]; });
     case Abscissa::kx:
       return {"kx", kWavenumber, steps_of(2 * std::numbers::pi / grid.lx, modes_of(grid.nx))};
     case Abscissa::kz:
@@ -97,14 +99,13 @@ void add_folded(const Case& settings, std::vector<Quantity>& quantities) {
   const Index ny = settings.grid.ny();
   for (std::size_t place = 0, count = quantities.size(); place < count; ++place) {
     const Quantity& lower = quantities[place];
-    if (lower.abscissae.front() != Abscissa::y) continue;
+    if (lower.abscissae.front() != Abscissa::y || lower.mirror == 0) continue;
     const std::vector<double>& upper = find_quantity(quantities, mirror_name(lower.name))->values;
     const Index width = std::ssize(upper) / ny;
-    const double sign = mirror_sign(lower.name);
     Quantity folded{"folded/" + lower.name, lower.dimension, {}, lower.abscissae};
     folded.abscissae.front() = Abscissa::lower_y;
     folded.values = tabulated(ceil_div(ny, 2) * width, [&](Index n) {
-      return (lower.values[n] + sign * upper[(ny - 1 - n / width) * width + n % width]) / 2;
+      return (lower.values[n] + lower.mirror * upper[(ny - 1 - n / width) * width + n % width]) / 2;
     });
     quantities.push_back(std::move(folded));
   }

@@ -8,17 +8,21 @@
 
 namespace millrace::inline analysis {
 
-// A wall unit, in powers of the friction velocity and of the viscous length.
+// A wall unit, in powers of the friction velocity and of the viscous length, and of one scalar's
+// flux through the walls over the friction velocity.
 struct Dimension {
   int velocity = 0;
   int length = 0;
+  int scalar = 0;
+  Index which_scalar = 0;
 };
 
 enum class Abscissa {
   y,        // the cells' centres
   lower_y,  // those up to the channel's middle
   spectra_y,
-  wall_y,
+  wall_y,      // the walls that have friction
+  boundary_y,  // the bottom and the top
   kx,
   kz,
   kx_band,  // each band's mean wavenumber
@@ -45,6 +49,8 @@ struct Quantity {
   std::vector<Abscissa> abscissae{Abscissa::y};
   // One standard error. It is NaN while unknown, and empty for a quantity that never has one.
   std::vector<double> errors;
+  // The sign that it takes in a mirror between the walls, or 0 if it is not to be folded.
+  double mirror = 1;
 };
 
 // Null if there is none.

@@ -42,6 +42,13 @@ QuadrantSums<> quadrant_sample(QuadrantSums<> sums, const Grid& grid) {
   return sums;
 }
 
+ScalarMomentSums<> scalar_sample(ScalarMomentSums<> means) {
+  means.s = central(means.s);
+  means.u_flux -= means.u * means.s.first;
+  means.w_flux -= means.w * means.s.first;
+  return means;
+}
+
 BudgetSample budget_sample(BudgetSums sums, const Grid& grid, Index j) {
   divide_by_cells(sums, grid);
   auto& [u, w, v, p, shear] = sums;

@@ -1,7 +1,7 @@
 // What one instant contributes to the time averages at one height.
 #pragma once
 
-#include "analysis/statistics/plane_sums.hpp"
+#include "analysis/statistics/flow_sums.hpp"
 
 namespace millrace::inline analysis {
 
@@ -22,6 +22,9 @@ struct BudgetSample {
 MomentSample moment_sample(MomentSums<> sums, const Grid& grid);
 BudgetSample budget_sample(BudgetSums sums, const Grid& grid, Index j);
 QuadrantSums<> quadrant_sample(QuadrantSums<> sums, const Grid& grid);
+
+// From means over the whole plane. The powers and fluxes come to be about its own means.
+ScalarMomentSums<> scalar_sample(ScalarMomentSums<> means);
 
 // The same moments about the mean, which `first` still holds.
 Powers<> central(const Powers<>& raw);

@@ -3,6 +3,14 @@
 #include <set>
 
 namespace millrace::inline analysis {
+namespace {
+
+Index end_of_band(Index first) {
+  constexpr Index kModesPerWidth = 16;
+  return first + std::max<Index>(first / kModesPerWidth, 1);
+}
+
+}  // namespace
 
 std::vector<Index> spectra_planes(const Case& settings) {
   std::vector<double> heights = settings.statistics.spectra_y;
@@ -19,11 +27,16 @@ std::vector<Index> spectra_planes(const Case& settings) {
 }
 
 std::vector<Range> bands_of(Index cells) {
-  constexpr Index kModesPerWidth = 16;
   std::vector<Range> bands;
   for (Index k = 0; k < modes_of(cells); k = bands.back().end)
-    bands.push_back({k, std::min(k + std::max<Index>(k / kModesPerWidth, 1), modes_of(cells))});
+    bands.push_back({k, std::min(end_of_band(k), modes_of(cells))});
   return bands;
+}
+
+Index count_bands(Index cells) {
+  Index count = 0;
+  for (Index k = 0; k < modes_of(cells); k = end_of_band(k)) ++count;
+  return count;
 }
 
 }  // namespace millrace::inline analysis

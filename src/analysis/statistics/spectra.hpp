@@ -36,8 +36,8 @@ struct SpectrumShape {
   }
 
   // After this, the modes sum to the variance.
-  void remove_mean(std::span<double> energies, Variable variable, double mean) const {
-    for (const Along axis : kAlongWalls) energies[first(index_of(variable), axis)] -= mean * mean;
+  void remove_mean(std::span<double> energies, Index spectrum, double mean) const {
+    for (const Along axis : kAlongWalls) energies[first(spectrum, axis)] -= mean * mean;
   }
 
   Index x_modes, z_modes;
@@ -50,5 +50,6 @@ inline constexpr Index kSpectrogramSpectra = kVariableCount + 1;
 // Two-dimensional spectra are kept in bands of modes, each at most a sixteenth as wide as its
 // wavenumber is large. A plot on logarithmic axes looks the same, and their size stays bounded.
 std::vector<Range> bands_of(Index cells);
+Index count_bands(Index cells);
 
 }  // namespace millrace::inline analysis

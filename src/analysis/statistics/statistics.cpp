@@ -4,6 +4,8 @@
 #include <limits>
 
 #include "analysis/statistics/bulky_quantities.hpp"
+#include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/walls.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -35,13 +37,15 @@ void append_means(const ConstView& sums, std::span<const Index> slots,
 Statistics::Statistics(const Case& settings, Windows windows, ArraySource& arrays,
                        const TimeSpan& span)
     : settings_(settings), stored_(std::move(windows)) {
-  Stored& moments = sums_(Statistic::moments);
-  moments = read(kind_of(Statistic::moments), {0, stored_.count()}, arrays);
+  const auto sums_of = [&](Statistic statistic) {
+    sums_(statistic) = read(kind_of(statistic), {0, stored_.count()}, arrays);
+    return sums_(statistic).view();
+  };
   convergence_ = judge(
-      settings, stored_, moments.view(), [](std::span<double>) {}, span);
+      settings, stored_, sums_of, [](std::span<double>) {}, span);
   for (const StatisticKind& kind : kStatisticKinds)
-    if (!kind.bulky && kind.statistic != Statistic::moments)
-      sums_(kind.statistic) = read(kind, convergence_.windows, arrays);
+    if (!kind.bulky && sums_(kind.statistic()).sums.empty())
+      sums_(kind.statistic()) = read(kind, convergence_.windows, arrays);
   for (Index place = convergence_.windows.begin; place < convergence_.windows.end; ++place)
     if (stored_.all[place].samples > 0) {
       places_.push_back(place);
@@ -60,8 +64,8 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
 Statistics::Stored Statistics::read(const StatisticKind& kind, Range slots,
                                     ArraySource& arrays) const {
   Stored stored{{{0, rows_of(kind, settings_)},
-                 slots.intersect({0, std::ssize(stored_.weights(kind.statistic))}),
-                 {0, kind.width(settings_.grid)}}};
+                 slots.intersect({0, std::ssize(stored_.weights(kind.statistic()))}),
+                 {0, kind.width(settings_)}}};
   stored.sums.resize(stored.box.size());
   if (stored.box.empty()) return stored;
   double* next = stored.sums.data();
@@ -77,13 +81,13 @@ Averages Statistics::average(Range windows, Range left_out) const {
   Averages averages;
   for (const StatisticKind& kind : kStatisticKinds) {
     if (kind.bulky) continue;
-    const Stored& stored = sums_(kind.statistic);
-    std::vector<double>& means = averages(kind.statistic);
+    const Stored& stored = sums_(kind.statistic());
+    std::vector<double>& means = averages(kind.statistic());
     std::vector<Index> slots;
     for (Index window = windows.begin; window < windows.end; ++window)
       if (!left_out.contains(window) && stored.box.z.contains(places_[window]))
         slots.push_back(places_[window]);
-    append_means(stored.view(), slots, stored_.weights(kind.statistic), means);
+    append_means(stored.view(), slots, stored_.weights(kind.statistic()), means);
     if (!kind.costly) means.resize(stored.box.y.size() * stored.box.x.size());
   }
   return averages;
@@ -134,7 +138,7 @@ void Statistics::add_bulky(ArraySource& arrays) {
   std::vector<double> buffer;
   for (const StatisticKind& kind : kStatisticKinds) {
     if (!kind.bulky) continue;
-    const std::vector<double>& weights = stored_.weights(kind.statistic);
+    const std::vector<double>& weights = stored_.weights(kind.statistic());
     const Range range = bulky_slots(kind).intersect({0, std::ssize(weights)});
     std::vector<Index> slots;
     for (Index slot = range.begin; slot < range.end; ++slot)
@@ -143,7 +147,7 @@ void Statistics::add_bulky(ArraySource& arrays) {
     bulky_total_ = stored_.total(
         {slots.front() * windows_in_slot(kind), (slots.back() + 1) * windows_in_slot(kind)});
 
-    const Index width = kind.width(settings_.grid);
+    const Index width = kind.width(settings_);
     const Index at_once = ceil_div(kValuesAtOnce, range.size() * width);
     for (const auto& [name, heights] : arrays_of(kind, settings_))
       for (Index j = heights.begin; j < heights.end; j += at_once) {
@@ -151,7 +155,7 @@ void Statistics::add_bulky(ArraySource& arrays) {
         buffer.resize(box.size());
         arrays.read(name, View::packed(buffer.data(), box));
         append_means(ConstView::packed(buffer.data(), box), slots, weights,
-                     averages(kind.statistic));
+                     averages(kind.statistic()));
       }
   }
   std::ranges::move(bulky_quantities_of(averages, settings_), std::back_inserter(quantities_));
@@ -165,9 +169,19 @@ double Statistics::friction_velocity() const {
   return total().samples > 0 ? convergence_.friction_velocity : kUnknown;
 }
 double Statistics::re_tau() const { return total().samples > 0 ? convergence_.re_tau : kUnknown; }
-double Statistics::re_tau_error() const {
-  return re_tau() * convergence_.friction_error.value_or(kUnknown);
+double Statistics::re_tau_error() const { return convergence_.re_tau_error.value_or(kUnknown); }
+
+// From the lower wall's flux, or from the upper's if the lower is sealed.
+double Statistics::friction_scalar(Index number) const {
+  const std::vector<double>& flux = find(group_of(settings_.scalars[number]) + "wall_flux")->values;
+  const bool alike =
+      has_mirror_symmetry(settings_) && mirror_sign_of(settings_.scalars[number]) != 0;
+  const double size = alike ? (std::abs(flux[0]) + std::abs(flux[1])) / 2
+                            : std::abs(flux[0] != 0 ? flux[0] : flux[1]);
+  return size > 0 ? size / friction_velocity() : kUnknown;
 }
+
+bool Statistics::has_wall_units() const { return re_tau() > 0 && is_sheared(settings_); }
 
 double Statistics::wall_unit(Dimension dimension) const {
   const auto power = [](double base, int exponent) {
@@ -175,7 +189,9 @@ double Statistics::wall_unit(Dimension dimension) const {
     for (int n = 0; n < std::abs(exponent); ++n) product *= base;
     return exponent < 0 ? 1 / product : product;
   };
-  return power(friction_velocity(), dimension.velocity) * power(re_tau(), -dimension.length);
+  const double of_scalar = dimension.scalar != 0 ? friction_scalar(dimension.which_scalar) : 1;
+  return power(friction_velocity(), dimension.velocity) * power(re_tau(), -dimension.length) *
+         power(of_scalar, dimension.scalar);
 }
 
 Quantity Statistics::in_wall_units(Quantity quantity) const {

@@ -34,7 +34,7 @@ class Statistics {
   double re_tau_error() const;
   double friction_velocity() const;
 
-  bool has_wall_units() const { return re_tau() > 0; }
+  bool has_wall_units() const;
   Quantity in_wall_units(Quantity quantity) const;
   Coordinate in_wall_units(Coordinate coordinate) const;
 
@@ -51,6 +51,7 @@ class Statistics {
   // Both count among `windows()`.
   Averages average(Range windows, Range left_out = {}) const;
   void estimate_errors();
+  double friction_scalar(Index number) const;
   double wall_unit(Dimension dimension) const;
 
   const Case& settings_;

@@ -2,43 +2,66 @@
 
 #include <cmath>
 
-#include "physics/walls.hpp"
-
 namespace millrace::inline analysis {
 
 std::vector<FrictionWall> friction_walls(const Case& settings) {
   std::vector<FrictionWall> walls;
-  for (const Wall& wall : walls_of(settings)) {
-    const Ghost &u = wall.ghosts[kU], &w = wall.ghosts[kW];
-    if (u.mirror > 0) continue;
-    walls.push_back({std::max(wall.inside, wall.beyond), wall.inside,
-                     u.offset / 2 + settings.flow.frame_velocity, w.offset / 2,
-                     2 * settings.flow.viscosity / settings.grid.dy(wall.inside)});
-  }
+  for (const Wall& wall : walls_of(settings))
+    if (!wall.slips())
+      walls.push_back({std::max(wall.inside, wall.beyond), wall.inside,
+                       wall.ghosts[kU].offset / 2 + settings.flow.frame_velocity,
+                       wall.ghosts[kW].offset / 2,
+                       2 * settings.flow.viscosity / settings.grid.dy(wall.inside)});
   return walls;
 }
 
-double mirror_sign_above(const Case& settings) {
-  return walls_of(settings).back().ghosts[kU].mirror;
+double size_of_stress(InPlane stress, const Case& settings) {
+  if (!has_skewed_stress(settings)) return std::abs(stress[0]);
+  return std::sqrt(stress[0] * stress[0] + stress[1] * stress[1]);
 }
 
+bool is_sheared(const Case& settings) {
+  return settings.flow.expected_friction_velocity != 0 || !is_buoyant(settings);
+}
+
+// A mirror turns over gravity, and a rotation about x or z.
 bool has_mirror_symmetry(const Case& settings) {
-  const std::vector<FrictionWall> walls = friction_walls(settings);
   const std::vector<double>& faces = settings.grid.y_faces;
-  return walls.size() == 2 && walls[0].u == walls[1].u && walls[0].w == walls[1].w &&
-         std::equal(faces.begin(), faces.end(), faces.rbegin(),
-                    [](double lower, double upper) { return std::abs(lower + upper) < 1e-9; });
+  const auto turns_over = [](const ScalarSettings& scalar) {
+    return scalar.buoyancy == 0 || mirror_sign_of(scalar) < 0;
+  };
+  return std::equal(faces.begin(), faces.end(), faces.rbegin(),
+                    [](double lower, double upper) { return std::abs(lower + upper) < 1e-9; }) &&
+         sliding_velocity(settings) == InPlane{} && settings.canopy.drag == 0 &&
+         settings.flow.rotation[kU] == 0 && settings.flow.rotation[kW] == 0 &&
+         std::ranges::all_of(settings.scalars, turns_over);
 }
 
-bool has_straight_total_stress(const Case& /*settings*/) { return true; }
+double mirror_sign_of(const ScalarSettings& scalar) {
+  const auto [bottom, top] = scalar.values;
+  const auto [from_below, from_above] = scalar.fluxes;
+  if (bottom == top && from_below == from_above) return 1;
+  return bottom.has_value() == top.has_value() && from_below == -from_above && scalar.source == 0
+             ? -1
+             : 0;
+}
 
-std::vector<double> viscous_stress_on_faces(std::span<const double> u_mean, const Case& settings) {
+ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings) {
   const Grid& grid = settings.grid;
-  std::vector<double> stress(grid.ny() + 1);
-  for (Index j = 1; j < grid.ny(); ++j)
-    stress[j] = settings.flow.viscosity * (u_mean[j] - u_mean[j - 1]) / grid.gap(j);
+  const std::vector<double> zeros(grid.ny() + 1);
+  ShearStresses stress{zeros, zeros, zeros, zeros};
+  for (Index j = grid.ny() - 1; j >= 0; --j) {
+    if (j > 0)
+      stress.viscous[j] = settings.flow.viscosity * (means[j].u - means[j - 1].u) / grid.gap(j);
+    stress.canopy[j] = stress.canopy[j + 1] - grid.dy(j) * means[j].drag;
+    stress.coriolis[j] =
+        stress.coriolis[j + 1] + grid.dy(j) * 2 * settings.flow.rotation[kV] * means[j].w;
+  }
   for (const FrictionWall& wall : friction_walls(settings))
-    stress[wall.face] = (wall.face == 0 ? 1 : -1) * wall.stress(u_mean[wall.cell]);
+    stress.viscous[wall.face] = (wall.face == 0 ? 1 : -1) * wall.stress(means[wall.cell].u, 0)[0];
+  for (Index j = 0; j <= grid.ny(); ++j)
+    stress.total[j] = stress.viscous[j] - (j < grid.ny() ? means[j].uv : 0) + stress.canopy[j] +
+                      stress.coriolis[j];
   return stress;
 }
 

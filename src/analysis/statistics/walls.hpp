@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "analysis/variables.hpp"
-#include "case/case.hpp"
+#include "physics/walls.hpp"
 
 namespace millrace::inline analysis {
 
@@ -13,26 +13,41 @@ namespace millrace::inline analysis {
 struct FrictionWall {
   Index face;
   Index cell;       // the plane of cells that touches it
-  double u, w;      // its mean velocity
+  double u, w;      // its steady velocity
   double per_slip;  // its shear stress, over the cell's velocity relative to it
 
-  // Positive where the fluid pulls the wall along x.
-  double stress(double u_in_cell) const { return per_slip * (u_in_cell - u); }
+  // With which the fluid pulls the wall along.
+  InPlane stress(double u_in_cell, double w_in_cell) const {
+    return {per_slip * (u_in_cell - u), per_slip * (w_in_cell - w)};
+  }
 };
 
 // The lower first. A wall that is not among them has no stress.
 std::vector<FrictionWall> friction_walls(const Case& settings);
 
-// Beyond the upper wall, fluctuations of u and w continue as this times their mirror image.
-double mirror_sign_above(const Case& settings);
+// The square of the friction velocity that a mean stress gives.
+double size_of_stress(InPlane stress, const Case& settings);
+
+// False for a flow that only buoyancy stirs. Its mean stress is noise, and it has no wall units.
+bool is_sheared(const Case& settings);
 
 // Whether the two halves are mirror images on average, so that profiles may be folded.
 bool has_mirror_symmetry(const Case& settings);
+// Whether a scalar then departs from its value at the middle alike in both halves (1), oppositely
+// (-1), or neither (0).
+double mirror_sign_of(const ScalarSettings& scalar);
 
-// Whether the mean force along x is the same at every height.
-bool has_straight_total_stress(const Case& settings);
+// Means over time, at each height. u is in the walls' frame, and uv is on the lower faces.
+struct MeanMomentum {
+  double u, w, uv;
+  double drag;  // the canopy's force along x
+};
 
-// nu dU/dy, the walls included.
-std::vector<double> viscous_stress_on_faces(std::span<const double> u_mean, const Case& settings);
+// The shear stresses along x on all the faces. A force counts as the stress that would balance it
+// from that face upwards, so that the total is a straight line once the flow is steady.
+struct ShearStresses {
+  std::vector<double> viscous, canopy, coriolis, total;
+};
+ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings);
 
 }  // namespace millrace::inline analysis

@@ -18,7 +18,7 @@ void Window::join(const Window& later) {
 
 Windows Windows::for_case(const Case& settings) {
   // Start short, since the length only ever grows: the time to flow an eighth of a half-height.
-  const double speed = std::abs(settings.flow.expected_bulk_velocity);
+  const double speed = usual_speed(settings);
   Windows windows{settings.statistics.start_time.value_or(0),
                   settings.statistics.window.value_or(0.125 / (speed > 0 ? speed : 1))};
   return windows;
@@ -43,11 +43,12 @@ void Windows::join_pairs() {
   length *= 2;
 }
 
-void Windows::add(double time, double weight, bool with_costly) {
+void Windows::add(const Case& settings, double time, double weight, bool with_costly) {
   all.resize(static_cast<Index>((time - start_time) / length) + 1);
   all.back().join({time, time, 1, weight, with_costly ? 1 : 0});
   for (const StatisticKind& kind : kStatisticKinds) {
-    std::vector<double>& slots = weights(kind.statistic);
+    if (kind.width(settings) == 0) continue;
+    std::vector<double>& slots = weights(kind.statistic());
     slots.resize(ceil_div(count(), windows_in_slot(kind)));
     if (with_costly || !kind.costly) slots.back() += weight;
   }
@@ -65,19 +66,19 @@ MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples)
 void to_json(Json& json, const Windows& value) {
   json = {{"start_time", value.start_time}, {"length", value.length}, {"all", value.all}};
   for (const StatisticKind& kind : kStatisticKinds)
-    json["weights"][kind.name] = value.weights(kind.statistic);
+    json["weights"][kind.name] = value.weights(kind.statistic());
 }
 
 void from_json(const Json& json, Windows& value) {
   value = {json.at("start_time"), json.at("length"), json.at("all")};
   for (const StatisticKind& kind : kStatisticKinds)
-    read_member(json.at("weights"), kind.name, value.weights(kind.statistic));
+    read_member(json.at("weights"), kind.name, value.weights(kind.statistic()));
 }
 
-WindowSums::WindowSums(const StatisticKind& kind, StatisticArray array, const Grid& grid)
+WindowSums::WindowSums(const StatisticKind& kind, StatisticArray array, const Case& settings)
     : kind_(&kind),
       array_(std::move(array)),
-      width_(kind.width(grid)),
+      width_(kind.width(settings)),
       sums_(heights().size() * most_slots(kind) * width_) {}
 
 View WindowSums::view(Index slots) {

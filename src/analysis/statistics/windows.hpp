@@ -47,7 +47,7 @@ struct Windows {
   bool can_hold(double time) const { return (time - start_time) / length < kMostWindows; }
   void join_pairs();
   // Counts a sample, whose window is then the last.
-  void add(double time, double weight, bool with_costly);
+  void add(const Case& settings, double time, double weight, bool with_costly);
   Window total(Range windows = {0, kMostWindows}) const;
 };
 
@@ -56,7 +56,7 @@ MILLRACE_HAS_JSON(Windows);
 // The weighted sums of one statistic, for each slot and each of some heights.
 class WindowSums {
  public:
-  WindowSums(const StatisticKind& kind, StatisticArray array, const Grid& grid);
+  WindowSums(const StatisticKind& kind, StatisticArray array, const Case& settings);
 
   const StatisticKind& kind() const { return *kind_; }
   Range heights() const { return array_.heights; }
@@ -70,7 +70,7 @@ class WindowSums {
 
  private:
   Index slots_in(const Windows& windows) const {
-    return std::ssize(windows.weights(kind_->statistic));
+    return std::ssize(windows.weights(kind_->statistic()));
   }
   View view(Index slots);
 

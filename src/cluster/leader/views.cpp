@@ -1,6 +1,7 @@
 #include "cluster/leader/views.hpp"
 
 #include "base/json.hpp"
+#include "case/scales.hpp"
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
@@ -77,13 +78,19 @@ bool is_relaminarising(const Case& settings, const Row& row) {
   constexpr double kTransitionTime = 100;  // in half-heights over the bulk velocity
   constexpr double kQuietEnergy = 1e-4;    // of the squared bulk velocity; turbulence has 6e-3
   constexpr double kNearLaminar = 1.3;
-  const double bulk = std::abs(row.bulk_velocity);
+  // Buoyancy and rotation may rightly calm a flow.
+  if (is_buoyant(settings) || rotation_rate(settings) != 0) return false;
+  const double bulk = std::abs(row.bulk_velocity - mean_wall_velocity(settings)[0]);
+  const InPlane sliding = sliding_velocity(settings);
+  const double shearing = std::hypot(sliding[0], sliding[1]), speed = std::max(bulk, shearing);
   if (settings.initial.kind == StartKind::laminar || settings.initial.kind == StartKind::rest ||
-      row.time * bulk < kTransitionTime)
+      row.time * speed < kTransitionTime)
     return false;
-  const double laminar_stress = 3 * settings.flow.viscosity * bulk;
+  // A canopy takes most of the stress itself.
+  const double laminar_stress =
+      settings.canopy.drag != 0 ? 0 : settings.flow.viscosity * std::max(3 * bulk, shearing);
   return std::abs(row.wall_stress) < kNearLaminar * laminar_stress ||
-         row.turbulent_energy < kQuietEnergy * bulk * bulk;
+         row.turbulent_energy < kQuietEnergy * speed * speed;
 }
 
 std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {

@@ -44,7 +44,13 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
        {"job", "state", "reason", "layout", "layout_id", "pressure", "scheme", "seconds_per_step",
         "case", "build", "history", "lineages", "breaks", "parent", "snapshots", "warnings"})
     summary[key] = job.status().value(key, Json());
-  if (statistics != nullptr) summary["statistics"] = statistics->convergence();
+  if (statistics == nullptr) return summary;
+  summary["statistics"] = statistics->convergence();
+  for (const Quantity& quantity : statistics->quantities())
+    if (quantity.abscissae.front() == Abscissa::boundary_y) {
+      summary[Json::json_pointer("/" + quantity.name)] = quantity.values;
+      summary[Json::json_pointer("/" + quantity.name + "_error")] = quantity.errors;
+    }
   return summary;
 }
 

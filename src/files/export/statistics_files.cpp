@@ -98,7 +98,7 @@ void write_csv(const Table& table, const std::vector<Abscissa>& abscissae, std::
     file.cell(abscissa == Abscissa::spectra_y ? "y" : coordinates.back().name);
   }
   for (const Quantity& quantity : columns) {
-    std::string name = quantity.name.substr(group.size());
+    std::string name = quantity.name.substr(quantity.name.starts_with(group) ? group.size() : 0);
     std::ranges::replace(name, '/', '_');
     file.cell(name);
     file.cell(name + "_error");
@@ -149,6 +149,7 @@ void write_statistics(const JobResults& job, const Statistics& statistics, const
   add_table(file, table);
   if (statistics.total().samples > 0) add_windows(file, table);
   write_csv(table, {Abscissa::y}, "", folder / "statistics.csv");
+  write_csv(table, {Abscissa::boundary_y}, "", folder / "walls.csv");
   write_csv(table, {Abscissa::spectra_y, Abscissa::kx}, "spectra/x/", folder / "spectra_x.csv");
   write_csv(table, {Abscissa::spectra_y, Abscissa::kz}, "spectra/z/", folder / "spectra_z.csv");
 

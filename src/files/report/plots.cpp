@@ -3,11 +3,13 @@
 #include <cmath>
 #include <functional>
 
-#include "analysis/statistics/spectra.hpp"
+#include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/walls.hpp"
 #include "files/export/writers.hpp"
 #include "files/report/profile_figures.hpp"
 #include "files/report/slices.hpp"
 #include "files/report/spectrum_figures.hpp"
+#include "files/report/whole_height_figures.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -59,31 +61,36 @@ void add_history(JobResults& job, const Statistics* statistics, Json& figures) {
                            {curve("energy", time, column(&Row::turbulent_energy))}));
 }
 
-// Over the whole height.
-Json stress_balance(const Statistics& statistics, const Grid& grid) {
-  const auto in_wall_units = [&](std::string_view name) {
-    return statistics.in_wall_units(*statistics.find(name));
-  };
-  const Values y = centre_heights(grid, grid.cells().y);
-  Quantity turbulent = in_wall_units("uv");
-  for (double& value : turbulent.values) value = -value;
-  const Quantity viscous = in_wall_units("stress/viscous"), total = in_wall_units("stress/total");
-  return figure(
-      "Shear stress balance", linear("y / h"), linear("stress / uτ²"),
-      {curve("turbulent", y, turbulent.values, turbulent.errors),
-       curve("viscous", y, viscous.values, viscous.errors),
-       curve("total", y, total.values, total.errors),
-       guide("straight", {y.front(), y.back()}, {total.values.front(), total.values.back()})});
-}
-
 void add_profiles(const Statistics& statistics, const Case& settings, Json& figures) {
+  add_whole_height_figures(statistics, settings, figures);
+  if (!statistics.has_wall_units()) return;
   WallProfiles profiles = wall_profiles_of(statistics, settings);
   // A laminar flow's fluctuations are only rounding errors.
   const bool laminar = std::ranges::max(profiles.columns.at("vv")) < 1e-20;
-  if (laminar) std::erase_if(profiles.columns, [](const auto& of) { return of.first != "u_mean"; });
-  figures.push_back(stress_balance(statistics, settings.grid));
+  std::erase_if(profiles.columns, [&](const auto& of) {
+    return laminar && of.first != "u_mean" && of.first != "moments_speed";
+  });
   add_profile_figures(profiles, figures);
   if (!laminar) add_spectrum_figures(statistics, settings, figures);
+}
+
+// The numbers of the walls that a plain channel lacks, as in " The Nusselt number of heat is...".
+std::string about_walls(const Statistics& statistics, const Case& settings) {
+  std::string text;
+  const auto add = [&](const std::string& words, const std::string& name) {
+    const Quantity* quantity = statistics.find(name);
+    if (quantity == nullptr) return;
+    text += fmt::format(" {} is {:.4g} at the bottom", words, quantity->values[0]);
+    text +=
+        settings.walls.open ? "." : fmt::format(", and {:.4g} at the top.", quantity->values[1]);
+  };
+  if (!has_mirror_symmetry(settings) && statistics.has_wall_units()) add("Reτ", "walls/re_tau");
+  add("The stress's veer in degrees", "walls/veer");
+  add("The power spent on each unit of area", "walls/power");
+  add("The Obukhov length", "walls/obukhov_length");
+  for (const ScalarSettings& scalar : settings.scalars)
+    add("The Nusselt number of " + scalar.name, group_of(scalar) + "nusselt");
+  return text;
 }
 
 std::string note_on(const Statistics* statistics, const Case& settings) {
@@ -92,14 +99,15 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
     return fmt::format(
         "There are no statistics yet: they start at t = {:g}, with a sample every {} steps.",
         settings.statistics.start_time.value_or(0), settings.statistics.every_steps);
-  if (!statistics->has_wall_units()) return "There is no wall stress, and so no wall units.";
   const Convergence& convergence = statistics->convergence();
   return fmt::format(
-      "{} The average covers t = {:.5g} to {:.5g}, or {:.3g} eddy turnovers{}. Profiles against y⁺ "
-      "are {}. {}",
+      "{} The average covers t = {:.5g} to {:.5g}, or {:.3g} eddy turnovers{}.{} {} {}",
       convergence.verdict, convergence.total.first_time, convergence.total.last_time,
       convergence.turnovers, convergence.transient_end ? ", and leaves out the transient" : "",
-      statistics->find("folded/uu") != nullptr ? "folded over both halves" : "of the lower wall",
+      about_walls(*statistics, settings),
+      !statistics->has_wall_units()   ? "There is no mean wall stress, and so no wall units."
+      : has_mirror_symmetry(settings) ? "Profiles against y⁺ are folded over both halves."
+                                      : "Profiles against y⁺ are of the lower wall.",
       convergence.batches == 0
           ? "It is too short for error bands."
           : fmt::format("Bands are two standard errors, from {} batches.", convergence.batches));
@@ -112,7 +120,7 @@ Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* stat
   Json figures = Json::array();
   if (save != nullptr) figures.push_back(side_view(*save, units_of(settings)));
   add_history(job, statistics, figures);
-  if (statistics != nullptr && statistics->has_wall_units())
+  if (statistics != nullptr && statistics->total().samples > 0)
     add_profiles(*statistics, settings, figures);
   if (save != nullptr)
     figures.push_back(top_view(*save, spectra_planes(settings).front(), units_of(settings)));

@@ -2,6 +2,8 @@
 
 #include <cmath>
 #include <optional>
+#include <regex>
+#include <set>
 
 namespace millrace::inline files {
 namespace {
@@ -15,12 +17,12 @@ enum class Shown { plain, root, negated, indicator };
 
 struct DrawnColumn {
   const char* legend;
-  const char* column;
+  std::string column;
   Shown shown = Shown::plain;
 };
 
 struct ProfilePlot {
-  const char* title;
+  std::string title;
   const char* label;
   bool logarithmic_height;
   std::vector<DrawnColumn> lines;
@@ -63,6 +65,9 @@ const std::vector<ProfilePlot> kPlots{
       {"pressure diffusion", "budgets_k_pressure_diffusion"},
       {"turbulent diffusion", "budgets_k_turbulent_diffusion"},
       {"viscous diffusion", "budgets_k_viscous_diffusion"},
+      {"rotation", "budgets_k_rotation"},
+      {"drag", "budgets_k_drag"},
+      {"buoyancy", "budgets_k_buoyancy"},
       {"residual", "budgets_k_residual"}}},
     {"Skewness",
      "skewness",
@@ -73,6 +78,35 @@ const std::vector<ProfilePlot> kPlots{
      true,
      {{"u", "flatness_u"}, {"v", "flatness_v"}, {"w", "flatness_w"}, {"p", "flatness_p"}}},
 };
+
+// Those of every flow, and then those of each scalar that any source has.
+std::vector<ProfilePlot> plots_for(std::span<const WallProfiles> sources) {
+  static const std::regex kOfScalar("scalars_(.{1,32})_(from_wall|variance|flux_y)");
+  std::set<std::string> scalars;
+  for (const WallProfiles& source : sources)
+    for (const auto& [name, values] : source.columns)
+      if (std::smatch found; std::regex_match(name, found, kOfScalar)) scalars.insert(found[1]);
+  std::vector<ProfilePlot> plots = kPlots;
+  for (const std::string& scalar : scalars) {
+    const std::string group = "scalars_" + scalar + "_", budget = group + "budgets_variance_";
+    plots.push_back({"Mean of " + scalar, "from the wall⁺", true, {{"mean", group + "from_wall"}}});
+    plots.push_back({"Fluctuations of " + scalar,
+                     "wall units",
+                     false,
+                     {{"rms", group + "variance", Shown::root},
+                      {"flux in x", group + "flux_x"},
+                      {"flux in y", group + "flux_y"}}});
+    plots.push_back({"Budget of the variance of " + scalar,
+                     "wall units",
+                     true,
+                     {{"production", budget + "production"},
+                      {"dissipation", budget + "dissipation"},
+                      {"turbulent diffusion", budget + "turbulent_diffusion"},
+                      {"molecular diffusion", budget + "molecular_diffusion"},
+                      {"residual", budget + "residual"}}});
+  }
+  return plots;
+}
 
 // y dU/dy, between neighbouring heights.
 Json indicator(std::string_view name, const Values& y, const Values& u) {
@@ -89,7 +123,10 @@ std::optional<Json> curve_of(std::string_view name, const WallProfiles& profiles
   const auto column = [&](const std::string& wanted) {
     return profiles.columns.contains(wanted) ? profiles.columns.at(wanted) : Values();
   };
-  Values values = column(line.column), errors = column(std::string(line.column) + "_error");
+  // Where the wall moves or the wind turns, the law of the wall is about the relative speed.
+  const bool by_speed = line.column == "u_mean" && profiles.columns.contains("moments_speed");
+  const std::string shown = by_speed ? "moments_speed" : line.column;
+  Values values = column(shown), errors = column(shown + "_error");
   if (values.empty()) return std::nullopt;
   if (line.shown == Shown::indicator) return indicator(name, profiles.y_plus, values);
   for (std::size_t j = 0; j < values.size(); ++j) {
@@ -115,7 +152,7 @@ void add_figure(std::string_view title, const ProfilePlot& plot, std::vector<Jso
 }  // namespace
 
 void add_profile_figures(const WallProfiles& profiles, Json& figures) {
-  for (const ProfilePlot& plot : kPlots) {
+  for (const ProfilePlot& plot : plots_for({&profiles, 1})) {
     std::vector<Json> series;
     for (const DrawnColumn& line : plot.lines)
       if (const auto drawn = curve_of(line.legend, profiles, line)) series.push_back(*drawn);
@@ -124,7 +161,7 @@ void add_profile_figures(const WallProfiles& profiles, Json& figures) {
 }
 
 void add_overlaid_figures(const std::vector<WallProfiles>& sources, Json& figures) {
-  for (const ProfilePlot& plot : kPlots)
+  for (const ProfilePlot& plot : plots_for(sources))
     for (const DrawnColumn& line : plot.lines) {
       std::vector<Json> series;
       double highest = 0;
@@ -143,7 +180,7 @@ void add_overlaid_figures(const std::vector<WallProfiles>& sources, Json& figure
 }
 
 bool has_drawn_column(const WallProfiles& profiles) {
-  return std::ranges::any_of(kPlots, [&](const ProfilePlot& plot) {
+  return std::ranges::any_of(plots_for({&profiles, 1}), [&](const ProfilePlot& plot) {
     return std::ranges::any_of(plot.lines, [&](const DrawnColumn& line) {
       return profiles.columns.contains(line.column);
     });

@@ -89,7 +89,7 @@ void add_spectrum_figures(const Statistics& statistics, const Case& settings, Js
       figures.push_back(spectra_at(statistics, settings, axis, heights.part(n, shown).begin));
 
   const Grid& grid = settings.grid;
-  if (std::min({grid.nx, grid.ny(), grid.nz}) < kFewestCellsForMaps) return;
+  if (std::min({grid.nx, grid.nz, 2 * cell_at_height(grid, 0)}) < kFewestCellsForMaps) return;
   for (const Along axis : kAlongWalls)
     for (const std::string_view pair : {"uu", "vv", "ww", "uv"}) {
       const std::string name = fmt::format("spectrograms/{}/{}", name_of(axis), pair);

@@ -19,14 +19,14 @@ Convergence verdict_on(const Case& settings, double turnovers, const auto& stres
   const Grid& grid = settings.grid;
   const StatisticKind& kind = kind_of(Statistic::moments);
   Windows windows = Windows::for_case(settings);
-  WindowSums sums(kind, arrays_of(kind, settings).front(), grid);
+  WindowSums sums(kind, arrays_of(kind, settings).front(), settings);
   for (Index sample = 1; sample <= std::lround(turnovers * kSamplesInTurnover); ++sample) {
     const double now = static_cast<double>(sample) / kSamplesInTurnover;
     while (!windows.can_hold(now / kFriction)) {
       windows.join_pairs();
       sums.join_pairs();
     }
-    windows.add(now / kFriction, 1, false);
+    windows.add(settings, now / kFriction, 1, false);
     const double centre = stress(now) * kFriction * kFriction / (2 * settings.flow.viscosity);
     for (Index j = 0; j < grid.ny(); ++j) {
       const double u = centre * (1 - grid.y_faces[j] * grid.y_faces[j + 1]);
@@ -34,7 +34,10 @@ Convergence verdict_on(const Case& settings, double turnovers, const auto& stres
       sums.add(j, windows, 1, values_of_one(moments));
     }
   }
-  return judge(settings, windows, sums.array(windows).view, [](std::span<double>) {});
+  const auto own = [&](Statistic wanted) {
+    return wanted == Statistic::moments ? sums.array(windows).view : ConstView{};
+  };
+  return judge(settings, windows, own, [](std::span<double>) {});
 }
 
 // Scatter of 4%, which is remembered for half a turnover, as in a small box.

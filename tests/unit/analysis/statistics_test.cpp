@@ -148,8 +148,44 @@ TEST(Statistics, SpectraSumToTheVariances) {
     }
 }
 
-TEST(Statistics, EachBudgetSumsToItsStressesRateOfChange) {
-  Case settings = small_channel("[statistics]\nstart_time = 1e9");
+// Every kind of wall, force and scalar is in one of these.
+Case with_everything(bool open) {
+  return parse_case(fmt::format(R"(
+      [grid]
+      size = [6.283185307179586, {}, 3.0]
+      cells = [21, 19, 14]
+      stretch = 1.7
+      [flow]
+      re_bulk = 2800
+      rotation = [0.03, -0.02, 0.05]
+      [walls]
+      bottom_velocity = [0.1, -0.2]
+      oscillation = {{ amplitude = 0.3, period = 5.0, wavenumber = {} }}
+      {}
+      [canopy]
+      height = 0.3
+      drag = 0.5
+      [[scalars]]
+      name = "heat"
+      prandtl = 0.7
+      bottom_value = 300.0
+      top_value = 301.0
+      buoyancy = 0.1
+      noise = 0.1
+      [[scalars]]
+      name = "dust"
+      bottom_flux = 0.002
+      source = -0.001
+      noise = 0.1
+      [time]
+      steps = 1000)",
+                                open ? 1 : 2, open ? 0 : 2,
+                                open ? "top = 'free-slip'" : "top_velocity = [0.3, 0.1]"),
+                    "everything.toml");
+}
+
+void expect_budgets_to_close(Case settings) {
+  settings.statistics.start_time = 1e9;
   const MemorySave developed = last_save(settings, {.last_step = 60});
   // Each short step gets a window of its own. The ninth sample has budgets.
   constexpr double kStep = 1e-5;
@@ -165,16 +201,46 @@ TEST(Statistics, EachBudgetSumsToItsStressesRateOfChange) {
     return save.statistics(settings, time - kStep / 4, time + kStep / 4);
   };
   const Statistics before = at(8), now = at(9), after = at(10);
-  for (const std::string stress : {"uu", "vv", "ww", "uv"}) {
-    const double scale = largest(values(now, "budgets/" + stress + "/dissipation"));
+  // Each budget, a small one of its terms, and what it is the budget of.
+  std::vector<std::array<std::string, 3>> budgets;
+  for (const std::string stress : {"uu", "vv", "ww", "uv"})
+    budgets.push_back({"budgets/" + stress, "dissipation", stress});
+  for (const ScalarSettings& scalar : settings.scalars) {
+    const std::string group = "scalars/" + scalar.name;
+    budgets.push_back({group + "/budgets/variance", "dissipation", group + "/variance"});
+    budgets.push_back({group + "/budgets/flux_y", "molecular", group + "/flux_y"});
+  }
+  for (const auto& [budget, term, subject] : budgets) {
+    const double scale = largest(values(now, fmt::format("{}/{}", budget, term)));
     for (Index j = 0; j < settings.grid.ny(); ++j)
-      EXPECT_NEAR(values(now, "budgets/" + stress + "/residual")[j],
-                  (values(after, stress)[j] - values(before, stress)[j]) / (2 * kStep),
+      ASSERT_NEAR(values(now, budget + "/residual")[j],
+                  (values(after, subject)[j] - values(before, subject)[j]) / (2 * kStep),
                   1e-4 * scale)
-          << stress << " at " << j;
+          << budget << " at " << j;
   }
   EXPECT_LT(largest(values(now, "budgets/k/pressure_strain")),
             1e-10 * largest(values(now, "budgets/uu/pressure_strain")));
+}
+
+TEST(Statistics, EachBudgetSumsToItsStressesRateOfChange) {
+  expect_budgets_to_close(small_channel());
+}
+TEST(Statistics, BudgetsCloseWithForcesScalarsAndATravellingWave) {
+  expect_budgets_to_close(with_everything(false));
+}
+TEST(Statistics, BudgetsCloseInAnOpenChannel) { expect_budgets_to_close(with_everything(true)); }
+
+TEST(Statistics, ThoseOfEveryFlowHaveTheSameBitsAfterResumingAndSuitAnyLayout) {
+  Case settings = with_everything(false);
+  settings.statistics = {.start_time = 0, .every_steps = 2};
+  const auto saves =
+      run_observed(settings, {.last_step = 40, .in_x = 2, .in_z = 2, .save_every = 13});
+  const Statistics reference = saves.at(40).statistics(settings);
+  ObservedRun run{.last_step = 40, .in_x = 2, .in_z = 2, .threads = 3, .resume = &saves.at(13)};
+  expect_alike(reference, last_save(settings, run).statistics(settings), 0);
+  run.in_x = 5;
+  run.in_z = 1;
+  expect_alike(reference, last_save(settings, run).statistics(settings), 1e-7);
 }
 
 class Repeatability : public testing::Test {

@@ -1,0 +1,72 @@
+#include "analysis/sampling/flow_sampler.hpp"
+
+namespace millrace::inline analysis {
+
+FlowSampler::FlowSampler(const Case& settings, ThreadPool& threads, HeightSums& sums)
+    : settings_(settings),
+      threads_(threads),
+      sums_(sums),
+      scalars_(std::ssize(settings.scalars)),
+      per_cell_(1 / static_cast<double>(settings.grid.nx * settings.grid.nz)),
+      walls_(walls_of(settings)),
+      friction_walls_(friction_walls(settings)) {}
+
+template <class Record, class Sum>
+void FlowSampler::add_rows(Statistic statistic, Index count, std::vector<Record>& rows,
+                           const Sum& sum) {
+  if (kind_of(statistic).width(settings_) == 0) return;
+  const Index ny = settings_.grid.ny();
+  rows.resize(ny * count);
+  const auto row = [&](Index j) { return values_of(std::span(rows).subspan(j * count, count)); };
+  threads_.for_each(ny, [&](Index j, int) {
+    for (Index place = 0; place < count; ++place) rows[j * count + place] = sum(j, place);
+    for (double& value : row(j)) value *= per_cell_;
+  });
+  for (Index j = 0; j < ny; ++j) sums_.add(statistic, j, 0, row(j));
+}
+
+void FlowSampler::add_wall_waves(Statistic statistic, const Flow& flow) {
+  if (kind_of(statistic).width(settings_) == 0) return;
+  for (const FrictionWall& wall : friction_walls_) {
+    WallWaveSums<> sums = sum_wall_wave(flow, wall.cell, wall.face == 0 ? -1 : 1, wall.w);
+    for (double& value : values_of_one(sums)) value *= per_cell_;
+    sums_.add(statistic, wall.cell, 0, values_of_one(sums));
+  }
+}
+
+void FlowSampler::add(const Flow& flow) {
+  add_rows(Statistic::scalar_moments, scalars_, scalar_moments_,
+           [&](Index j, Index scalar) { return sum_scalar_moments(flow, settings_, scalar, j); });
+  add_rows(Statistic::drag, 1, drag_, [&](Index j, Index) { return sum_drag(flow, settings_, j); });
+  add_wall_waves(Statistic::wall_wave, flow);
+}
+
+double FlowSampler::part_of_mean(Index scalar, Index j) const {
+  return scalar_moments_[j * scalars_ + scalar].s.first;
+}
+
+MeansAround FlowSampler::means_around(std::span<const PlaneMeans> means, Index j) const {
+  const auto beyond = [&](const Wall& wall) {
+    PlaneMeans ghosts = means[wall.inside];
+    for (const int c : {kU, kW}) ghosts[c] = wall.ghosts[c].of(ghosts[c]);
+    for (Index n = 0; n < scalars_; ++n)
+      ghosts[kVariableCount + n] = wall.scalars[n].of(ghosts[kVariableCount + n]);
+    return ghosts;
+  };
+  return {j > 0 ? means[j - 1] : beyond(walls_[0]), means[j],
+          j + 1 < std::ssize(means) ? means[j + 1] : beyond(walls_[1])};
+}
+
+void FlowSampler::add_costly(const Flow& flow, std::span<const PlaneMeans> means) {
+  add_rows(Statistic::scalar_budgets, scalars_, scalar_budgets_, [&](Index j, Index scalar) {
+    return sum_scalar_budgets(flow, settings_.grid, scalar, j, means_around(means, j));
+  });
+  add_rows(Statistic::forces, std::ssize(kBodyForces), forces_, [&](Index j, Index place) {
+    return acts(kBodyForces[place], settings_)
+               ? sum_force(flow, settings_, kBodyForces[place], j, means_around(means, j))
+               : ForceSums<>{};
+  });
+  add_wall_waves(Statistic::travelling_wave, flow);
+}
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,45 @@
+// The part of a sample that only some flows have: scalars, body forces and walls that oscillate.
+#pragma once
+
+#include <vector>
+
+#include "analysis/sampling/height_sums.hpp"
+#include "analysis/statistics/flow_sums.hpp"
+#include "analysis/statistics/walls.hpp"
+
+namespace millrace::inline analysis {
+
+// Its sums are divided by the cells of a whole plane, so that the blocks' parts add up to means.
+class FlowSampler {
+ public:
+  FlowSampler(const Case& settings, ThreadPool& threads, HeightSums& sums);
+
+  void add(const Flow& flow);
+  // This block's part of a scalar's mean over a plane, about its origin. Only after `add`.
+  double part_of_mean(Index scalar, Index j) const;
+
+  // `means` has every height.
+  void add_costly(const Flow& flow, std::span<const PlaneMeans> means);
+
+ private:
+  // `sum(j, place)` gives each of a row's `count` records.
+  template <class Record, class Sum>
+  void add_rows(Statistic statistic, Index count, std::vector<Record>& rows, const Sum& sum);
+  void add_wall_waves(Statistic statistic, const Flow& flow);
+  MeansAround means_around(std::span<const PlaneMeans> means, Index j) const;
+
+  const Case& settings_;
+  ThreadPool& threads_;
+  HeightSums& sums_;
+  Index scalars_;
+  double per_cell_;
+  Walls walls_;
+  std::vector<FrictionWall> friction_walls_;
+
+  std::vector<ScalarMomentSums<>> scalar_moments_;
+  std::vector<ScalarBudgetSums<>> scalar_budgets_;
+  std::vector<ForceSums<>> forces_;
+  std::vector<DragSums<>> drag_;
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,149 @@
+#include "analysis/statistics/scalar_quantities.hpp"
+
+#include <cmath>
+
+#include "analysis/statistics/column.hpp"
+#include "analysis/statistics/wall_quantities.hpp"
+#include "analysis/statistics/walls.hpp"
+
+namespace millrace::inline analysis {
+namespace {
+
+constexpr double kKarman = 0.4;
+
+// Of the lower wall, and of the upper.
+using AtWalls = std::array<double, 2>;
+
+class ScalarProfiles {
+ public:
+  ScalarProfiles(const Averages& averages, const Case& settings, Index number)
+      : averages_(averages),
+        settings_(settings),
+        scalar_(settings.scalars[number]),
+        number_(number),
+        d_(settings.grid),
+        diffusivity_(scalar_.diffusivity(settings.flow)),
+        mean_(of([](const auto& at) { return at.s.first; }) + origin_of(scalar_)) {
+    for (std::size_t side = 0; const Wall& wall : walls_of(settings)) {
+      const Ghost ghost = wall.scalars[number];
+      wall_value_[side] = (ghost.of(mean_[wall.inside]) + mean_[wall.inside]) / 2;
+      wall_flux_[side++] =
+          flux_through(wall, settings.grid, ghost, diffusivity_, mean_[wall.inside]);
+    }
+  }
+
+  const AtWalls& wall_flux() const { return wall_flux_; }
+
+  void add_to(std::vector<Quantity>& quantities) const {
+    const double sign = mirror_sign_of(scalar_), even = sign * sign;
+    const auto add = [&](const char* name, int velocity, int power, double mirror,
+                         const WallNormalColumn& values) {
+      quantities.push_back({.name = group_of(scalar_) + name,
+                            .dimension = {velocity, 0, power, number_},
+                            .values = {std::begin(values), std::end(values)},
+                            .mirror = mirror});
+    };
+    const auto add_at_walls = [&](const char* name, Dimension dimension, AtWalls values) {
+      quantities.push_back(
+          {group_of(scalar_) + name, dimension, {values[0], values[1]}, {Abscissa::boundary_y}});
+    };
+    const WallNormalColumn variance = of([](const auto& at) { return std::max(at.s.second, 0.0); });
+    WallNormalColumn divisor = variance;
+    const WallNormalColumn about_origin = mean_ - origin_of(scalar_);
+    divisor[divisor <= kLeastRelativeVariance * about_origin * about_origin] = std::nan("");
+    const WallNormalColumn turbulent =
+        means(appended(of([](const auto& at) { return at.v_flux; }), 0));
+    WallNormalColumn conducted = -diffusivity_ * d_.slope_on_faces(mean_);
+    conducted[0] = wall_flux_[0];
+    conducted[conducted.size() - 1] = -wall_flux_[1];
+
+    add("mean", 0, 1, sign > 0 ? 1 : 0, mean_);
+    add_from_wall(quantities);
+    add("variance", 0, 2, even, variance);
+    add("flux_x", 1, 1, sign, of([](const auto& at) { return at.u_flux; }));
+    add("flux_y", 1, 1, -sign, turbulent);
+    add("flux_z", 1, 1, sign, of([](const auto& at) { return at.w_flux; }));
+    add("molecular_flux", 1, 1, -sign, means(conducted));
+    add("total_flux", 1, 1, -sign, means(conducted) + turbulent);
+    add("skewness", 0, 0, sign,
+        of([](const auto& at) { return at.s.third; }) / (divisor * std::sqrt(divisor)));
+    add("flatness", 0, 0, even,
+        of([](const auto& at) { return at.s.fourth; }) / (divisor * divisor));
+    add_at_walls("wall_value", {0, 0, 1, number_}, wall_value_);
+    add_at_walls("wall_flux", {1, 0, 1, number_}, wall_flux_);
+    add_at_walls("nusselt", {}, nusselt());
+  }
+
+ private:
+  WallNormalColumn of(const auto& value) const {
+    return column_of(records_in<ScalarMomentSums<>>(averages_(Statistic::scalar_moments)),
+                     {number_, std::ssize(settings_.scalars)}, value);
+  }
+
+  // Signed so that it rises from the lower wall. Where the halves are alike, the upper half counts
+  // from its own wall, so that it folds.
+  void add_from_wall(std::vector<Quantity>& quantities) const {
+    const bool folds = has_mirror_symmetry(settings_) && mirror_sign_of(scalar_) != 0;
+    Quantity rise{.name = group_of(scalar_) + "from_wall",
+                  .dimension = {0, 0, 1, number_},
+                  .mirror = folds ? 1.0 : 0.0};
+    for (Index j = 0; j < settings_.grid.ny(); ++j) {
+      const std::size_t side = folds && settings_.grid.y(j) > 0 ? 1 : 0;
+      rise.values.push_back((wall_flux_[side] < 0 ? -1 : 1) * (wall_value_[side] - mean_[j]));
+    }
+    quantities.push_back(std::move(rise));
+  }
+
+  // Weighted by the flow through the channel, if there is one.
+  double bulk() const {
+    WallNormalColumn weights = d_.dy;
+    const double walls = mean_wall_velocity(settings_)[0];
+    if (settings_.flow.expected_bulk_velocity != walls)
+      weights *= column_of(records_in<MomentSample>(averages_(Statistic::moments)),
+                           [&](const MomentSample& at) { return at.u.first - walls; });
+    return (weights * mean_).sum() / weights.sum();
+  }
+
+  AtWalls nusselt() const {
+    constexpr double kWholeHeight = 2;
+    const bool across = scalar_.source == 0 && mirror_sign_of(scalar_) < 0;
+    AtWalls numbers{};
+    for (const std::size_t side : {0, 1})
+      if (wall_flux_[side] != 0)
+        numbers[side] =
+            wall_flux_[side] * (across ? height_of(settings_.grid) : kWholeHeight) /
+            (diffusivity_ * (wall_value_[side] - (across ? wall_value_[1 - side] : bulk())));
+    return numbers;
+  }
+
+  const Averages& averages_;
+  const Case& settings_;
+  const ScalarSettings& scalar_;
+  Index number_;
+  Spacings d_;
+  double diffusivity_;
+  WallNormalColumn mean_;
+  AtWalls wall_value_{}, wall_flux_{};
+};
+
+}  // namespace
+
+void add_scalar_quantities(const Averages& averages, const Case& settings,
+                           std::vector<Quantity>& quantities) {
+  AtWalls rising_buoyancy{};
+  for (Index number = 0; number < std::ssize(settings.scalars); ++number) {
+    const ScalarProfiles profiles(averages, settings, number);
+    profiles.add_to(quantities);
+    rising_buoyancy[0] += settings.scalars[number].buoyancy * profiles.wall_flux()[0];
+    rising_buoyancy[1] -= settings.scalars[number].buoyancy * profiles.wall_flux()[1];
+  }
+  if (!is_buoyant(settings) || !is_sheared(settings)) return;
+  Quantity length{"walls/obukhov_length", {0, 1}, {}, {Abscissa::boundary_y}};
+  for (std::size_t side = 0; const InPlane stress : surface_stresses(averages, settings)) {
+    const double size = size_of_stress(stress, settings);
+    length.values.push_back(-size * std::sqrt(size) / (kKarman * rising_buoyancy[side++]));
+  }
+  quantities.push_back(std::move(length));
+}
+
+}  // namespace millrace::inline analysis

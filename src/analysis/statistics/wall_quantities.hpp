@@ -1,0 +1,18 @@
+// What the flow does to each wall.
+#pragma once
+
+#include "analysis/statistics/profiles.hpp"
+
+namespace millrace::inline analysis {
+
+// With which the fluid pulls the lower wall and its canopy, and the upper wall.
+std::array<InPlane, 2> surface_stresses(const Averages& averages, const Case& settings);
+
+// Those under "walls/": stresses, friction Reynolds numbers, the veer and the power spent.
+void add_wall_quantities(const Averages& averages, const Case& settings,
+                         std::vector<Quantity>& quantities);
+
+// From the x axis, or from the geostrophic wind, towards z. In degrees.
+double veer_of(InPlane direction, const Case& settings);
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,62 @@
+#include "files/report/whole_height_figures.hpp"
+
+#include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/walls.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+struct NamedCurve {
+  const char* legend;
+  std::string quantity;
+  double sign = 1;
+};
+
+}  // namespace
+
+void add_whole_height_figures(const Statistics& statistics, const Case& settings, Json& figures) {
+  const std::vector<double> y = coordinate_of(Abscissa::y, settings).values;
+  const auto curves = [&](const std::vector<NamedCurve>& wanted, bool wall_units = false) {
+    std::vector<Json> series;
+    for (const auto& [legend, name, sign] : wanted) {
+      const Quantity* found = statistics.find(name);
+      if (found == nullptr) continue;
+      Quantity quantity = wall_units ? statistics.in_wall_units(*found) : *found;
+      for (double& value : quantity.values) value *= sign;
+      series.push_back(curve(legend, y, quantity.values, quantity.errors));
+    }
+    return series;
+  };
+  const auto add = [&](const std::string& title, const char* label,
+                       const std::vector<Json>& series) {
+    figures.push_back(figure(title, linear("y / h"), linear(label), series));
+  };
+
+  if (statistics.has_wall_units()) {
+    std::vector<Json> series = curves({{"turbulent", "uv", -1},
+                                       {"viscous", "stress/viscous"},
+                                       {"total", "stress/total"},
+                                       {"canopy", "stress/canopy"},
+                                       {"Coriolis", "stress/coriolis"}},
+                                      true);
+    const auto total = statistics.in_wall_units(*statistics.find("stress/total")).values;
+    series.push_back(guide("straight", {y.front(), y.back()}, {total.front(), total.back()}));
+    add("Shear stress balance", "stress / uτ²", series);
+  }
+  if (!statistics.has_wall_units() || !has_mirror_symmetry(settings) ||
+      has_skewed_stress(settings)) {
+    add("Mean velocities", "velocity", curves({{"u", "u_mean"}, {"w", "moments/w_mean"}}));
+    add("Variances", "velocity²", curves({{"uu", "uu"}, {"vv", "vv"}, {"ww", "ww"}}));
+  }
+  for (const ScalarSettings& scalar : settings.scalars) {
+    const std::string group = group_of(scalar);
+    add("Profile of " + scalar.name, "mean", curves({{"mean", group + "mean"}}));
+    add("Variance of " + scalar.name, "variance", curves({{"variance", group + "variance"}}));
+    add("Upward flux of " + scalar.name, "flux",
+        curves({{"turbulent", group + "flux_y"},
+                {"molecular", group + "molecular_flux"},
+                {"total", group + "total_flux"}}));
+  }
+}
+
+}  // namespace millrace::inline files

@@ -1,0 +1,161 @@
+"""The results of flows with scalars, forces and other walls: exact solutions, and NumPy."""
+
+import json
+
+import h5py
+import numpy as np
+import pytest
+
+from cluster import millrace, read_summary
+
+
+def run(folder, text):
+    (folder / "case.toml").write_text(text)
+    millrace("run", folder / "case.toml", "--out", folder / "out", "--threads", 1)
+    return folder / "out"
+
+
+def laminar(folder, tables, height=2, end=60, statistics=""):
+    return run(folder, f"""
+        [grid]
+        size = [1.0, {height}, 1.0]
+        cells = [4, 64, 4]
+        stretch = 1.0
+        [initial]
+        kind = "rest"
+        [time]
+        end_time = {end}
+        dt = 0.02
+        [statistics]
+        start_time = {end - 8}
+        {statistics}
+        {tables}""")
+
+
+def titles_in(folder):
+    data = (folder / "report.html").read_text().partition("plots} = ")[2]
+    return {figure["title"] for figure in json.JSONDecoder().raw_decode(data)[0]["plots"]["figures"]}
+
+
+def test_couette_flow_with_conduction(tmp_path):
+    out = laminar(tmp_path, """
+        [flow]
+        viscosity = 0.1
+        pressure_gradient = 0
+        [walls]
+        bottom_velocity = [-0.6, -0.8]
+        top_velocity = [0.6, 0.8]
+        [[scalars]]
+        name = "heat"
+        prandtl = 0.5
+        bottom_value = 300
+        top_value = 304
+        buoyancy = 0.01""")
+    summary = read_summary(out)
+    walls, heat = summary["walls"], summary["scalars"]["heat"]
+    assert walls["stress_x"] == pytest.approx([0.06, -0.06], rel=1e-6)
+    assert walls["stress_z"] == pytest.approx([0.08, -0.08], rel=1e-6)
+    assert walls["power"] == pytest.approx([0.1, 0.1], rel=1e-6)
+    assert summary["statistics"]["re_tau"] == pytest.approx(10**0.5, rel=1e-6)
+    assert heat["wall_flux"] == pytest.approx([-0.4, 0.4], rel=1e-6)
+    assert heat["nusselt"] == pytest.approx([1, 1], rel=1e-6)
+    assert walls["obukhov_length"] == pytest.approx(2 * [0.1**1.5 / (0.4 * 0.01 * 0.4)], rel=1e-6)
+    assert not summary["warnings"]
+    with h5py.File(out / "statistics.h5") as file:
+        y_plus = file["wall_units/y_plus"][:]
+        np.testing.assert_allclose(file["wall_units/moments/speed"], y_plus, rtol=1e-6)
+        np.testing.assert_allclose(file["wall_units/scalars/heat/from_wall"], y_plus / 2, rtol=1e-6)
+        assert "folded" not in file
+
+
+def test_an_open_channel_has_one_wall_and_a_heated_one_its_nusselt_number(tmp_path):
+    out = laminar(tmp_path, """
+        [flow]
+        viscosity = 0.1
+        pressure_gradient = 1
+        [walls]
+        top = "free-slip"
+        [[scalars]]
+        name = "heat"
+        bottom_value = 0
+        source = 1""", height=1)
+    summary = read_summary(out)
+    assert summary["statistics"]["re_tau"] == pytest.approx(10, rel=1e-5)
+    assert summary["walls"]["stress_x"] == pytest.approx([1, 0], rel=1e-5)
+    assert summary["statistics"]["stress_balance_error"] < 1e-5
+    # The scalar is the same parabola as u, whose flow-weighted mean is 4.
+    assert summary["scalars"]["heat"]["nusselt"] == pytest.approx([5, 0], rel=1e-3)
+
+
+def test_the_stress_of_an_ekman_layer_is_turned_by_45_degrees(tmp_path):
+    out = laminar(tmp_path, """
+        [flow]
+        viscosity = 0.02
+        rotation = [0, 1.0, 0]
+        geostrophic_wind = [0.0, 1.0]
+        [walls]
+        top = "free-slip"
+        """, height=1, end=200)
+    summary = read_summary(out)
+    assert abs(summary["walls"]["veer"][0]) == pytest.approx(45, abs=0.3)
+    assert summary["statistics"]["re_tau"] == pytest.approx(0.2**0.5 / 0.02, rel=3e-3)
+    assert summary["statistics"]["stress_balance_error"] < 1e-3
+
+
+def test_oscillating_walls_spend_the_power_of_a_stokes_layer(tmp_path):
+    out = laminar(tmp_path, """
+        [flow]
+        viscosity = 0.02
+        pressure_gradient = 0
+        [walls]
+        oscillation = { amplitude = 0.5, period = 2.0 }""", statistics="every_steps = 1")
+    power = 0.5**2 / 2 * (0.02 * np.pi / 2) ** 0.5
+    assert read_summary(out)["walls"]["power"] == pytest.approx([power, power], rel=0.01)
+
+
+def test_a_canopy_counts_towards_the_friction_and_the_balance(tmp_path):
+    out = laminar(tmp_path, """
+        [flow]
+        viscosity = 0.1
+        pressure_gradient = 1
+        [walls]
+        top = "free-slip"
+        [canopy]
+        height = 0.3
+        drag = 2.0""", height=1)
+    statistics = read_summary(out)["statistics"]
+    assert statistics["re_tau"] == pytest.approx(10, rel=1e-4)
+    assert statistics["stress_balance_error"] < 1e-4
+    with h5py.File(out / "statistics.h5") as file:
+        assert file["stress/canopy"][0] > 0.3
+        np.testing.assert_allclose(file["stress/total"], -file["y"][:], atol=1e-4)
+
+
+def test_convection_has_no_wall_units_and_converges_by_its_nusselt_number(tmp_path):
+    out = run(tmp_path, """
+        [grid]
+        size = [4.0, 2.0, 0.2]
+        cells = [32, 32, 4]
+        [flow]
+        viscosity = 0.02828427
+        pressure_gradient = 0
+        [initial]
+        kind = "rest"
+        [[scalars]]
+        name = "heat"
+        bottom_value = 0.5
+        top_value = -0.5
+        buoyancy = 1
+        noise = 0.01
+        [time]
+        end_time = 5000
+        until_converged = 0.001""")
+    summary = read_summary(out)
+    assert summary["statistics"]["converged"] and summary["time"] < 1000
+    # Steady rolls at a Rayleigh number of 10,000.
+    assert summary["scalars"]["heat"]["nusselt"] == pytest.approx([2.65, 2.65], rel=0.03)
+    with h5py.File(out / "statistics.h5") as file:
+        assert "wall_units" not in file
+        np.testing.assert_allclose(file["folded/scalars/heat/total_flux"],
+                                   summary["scalars"]["heat"]["wall_flux"][0], rtol=1e-3)
+    assert {"Upward flux of heat", "Variances"} <= titles_in(out)
