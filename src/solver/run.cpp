@@ -53,6 +53,7 @@ std::optional<Takeover> Run::step_on() try {
   }
   for (bool last = false; !last;) {
     const Signal signal = step();
+    if (simulation_.flow().step == first_step_ + 1) finish_first_step();
     report_progress();
 
     last = at_end() || signal == Signal::stop;
@@ -92,6 +93,14 @@ Run::Signal Run::step() {
   observers_.observe(simulation_.flow());
   meter_->end_step();
   return received;
+}
+
+// Rows lag a step, which would lengthen the pause that users have just waited through.
+void Run::finish_first_step() {
+  simulation_.settle();
+  collect_rows();
+  worker_.pending().shards = std::move(held_shards_);
+  worker_.send();
 }
 
 Run::Signal Run::choose_signal() {
@@ -188,7 +197,7 @@ void Run::start_stepping(std::vector<WrittenShard> shards) {
   status().phase = SolverPhase::stepping;
   status().step = first_step_;
   status().first_step = first_step_;
-  worker_.pending().shards = std::move(shards);
+  held_shards_ = std::move(shards);
   worker_.send();
 }
 

@@ -43,6 +43,7 @@ class Run {
   enum class Signal { none, save, stop, takeover };
 
   Signal step();
+  void finish_first_step();
   Signal choose_signal();
   void report_progress();
   void collect_rows();
@@ -76,8 +77,9 @@ class Run {
   Observers observers_;
   Reduction verdict_;
   Step first_step_;
-  double passed_time_ = -1;  // the snapshots up to here have been taken
-  Takeover signalled_;       // by this rank, if it leads
+  double passed_time_ = -1;                // the snapshots up to here have been taken
+  std::vector<WrittenShard> held_shards_;  // of a takeover, until a step has been shown
+  Takeover signalled_;                     // by this rank, if it leads
   // Both start with the stepping.
   std::optional<SaveSchedule> schedule_;
   std::optional<StepMeter> meter_;

@@ -1,6 +1,7 @@
 """Spares take over ranks, and survivors of a crash go on, in the processes that they had."""
 
 import contextlib
+import os
 import signal
 from pathlib import Path
 
@@ -91,6 +92,18 @@ def test_survivors_of_a_crash_keep_their_processes(start_cluster, case, tmp_path
         assert all(after[name] == pid for name, pid in before.items() if name != lost)
     expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path)
     wait_until(lambda: not solvers_of(cluster))
+
+
+def test_a_survivors_solver_that_is_stuck_is_replaced(start_cluster, case):
+    cluster = start_cluster(workers=5)
+    job, status = start_job(cluster, case)
+    stuck, lost = status["nodes"][:2]
+    solver = solvers_of(cluster)[stuck]
+    os.kill(solver, signal.SIGSTOP)
+    cluster.kill(cluster.nodes(name=lost)[0])
+    last = cluster.wait_for(job, lambda now: now["attempt"] > 1)["step"]
+    assert stuck in cluster.wait_for(job, lambda now: now["step"] > last)["nodes"]
+    assert solvers_of(cluster)[stuck] != solver
 
 
 def test_logs_break_a_running_jobs_step_down_by_phase(start_cluster, case):

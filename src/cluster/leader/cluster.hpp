@@ -92,6 +92,7 @@ struct Straggler {
   double slowdown = 1;
   double since = 0;
   std::optional<double> gross_since;  // slower than sound machines ever wander
+  double gross_mean = 1;              // of `slowdown` since then
   double loss = 0;                    // the share of the job's time that it has cost lately
   bool named = false;                 // until then it is only a suspect
 };

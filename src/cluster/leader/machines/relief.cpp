@@ -10,6 +10,7 @@ namespace {
 constexpr double kSlowDiskSeconds = 300;  // before a spare takes its rank
 // Another layout gives other bits, so it needs far more evidence than a spare does.
 constexpr double kShrinkAfterSeconds = 45;
+constexpr double kSlowdownToShrink = 2.15;
 constexpr double kWorthShrinking = 0.8;  // of the step
 
 // The ranks that the job would be better without, the worst first.
@@ -52,7 +53,8 @@ std::optional<Relief> shrink(Cluster& cluster, Job& job, std::span<const Straggl
   const LiveAttempt& run = *job.run;
   std::set<NodeName> leaving;
   for (const Straggler& slow : culprits)
-    if (cluster.now - slow.gross_since.value_or(cluster.now) >= kShrinkAfterSeconds)
+    if (cluster.now - slow.gross_since.value_or(cluster.now) >= kShrinkAfterSeconds &&
+        slow.gross_mean >= kSlowdownToShrink)
       leaving.insert(slow.node);
   if (leaving.empty()) return std::nullopt;
   const auto crew = crew_without(cluster, job, leaving, {}, job.spec().fewest);

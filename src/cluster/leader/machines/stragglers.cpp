@@ -21,8 +21,8 @@ constexpr double kExcessSending = 2;
 constexpr double kShareOfStep = 0.15;
 // Sound machines wander by up to twofold, for seconds at a time. So a suspect is named soon only if
 // it is grossly slow. A milder one must last, and cost the job this share of its time.
-constexpr double kGrossSlowdown = 2.25;
-constexpr double kStillGrossSlowdown = 2.05;
+constexpr double kGrossSlowdown = 2.1;
+constexpr double kStillGrossSlowdown = 1.75;
 constexpr double kGrossSeconds = 8;
 constexpr double kGrossLinkSeconds = 20;  // longer than a save or a repair usually fills a link
 constexpr double kMildSeconds = 45;
@@ -100,9 +100,12 @@ void weigh(const Cluster& cluster, Straggler& suspect, double over_sound, double
   suspect.loss += (over_sound - suspect.loss) / std::min(lasted + 1, kMildSeconds);
   if (suspect.slowdown < kStillGrossSlowdown) suspect.gross_since.reset();
   if (suspect.slowdown > kGrossSlowdown && !suspect.gross_since) suspect.gross_since = cluster.now;
+  const double gross_for = cluster.now - suspect.gross_since.value_or(cluster.now);
+  suspect.gross_mean +=
+      (suspect.slowdown - suspect.gross_mean) / std::min(gross_for + 1, kMildSeconds);
   // Among a thousand machines, another may be nearly as slow.
-  const bool is_gross = cluster.now - suspect.gross_since.value_or(cluster.now) >=
-                        (suspect.resource == "network" ? kGrossLinkSeconds : kGrossSeconds);
+  const bool is_gross =
+      gross_for >= (suspect.resource == "network" ? kGrossLinkSeconds : kGrossSeconds);
   suspect.named = (is_gross && (suspect.named || over_mild > kShareOfStep)) ||
                   (lasted >= kMildSeconds && suspect.loss > kMildLoss);
 }
