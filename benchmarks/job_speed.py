@@ -73,7 +73,8 @@ def restarts(statuses: list[dict[str, Any]]) -> list[dict[str, Any]]:
 def typical_breakdown(statuses: list[dict[str, Any]]) -> dict[str, Any] | None:
     """Of all that were seen, the one with the median step."""
     seen = [status["step_breakdown"] for status in statuses if status.get("step_breakdown")]
-    return sorted(seen, key=lambda each: each["seconds"])[len(seen) // 2] if seen else None
+    seen.sort(key=lambda each: float(each["seconds"]))
+    return seen[len(seen) // 2] if seen else None
 
 
 def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str, Any]],
@@ -98,7 +99,7 @@ def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str
         "max_divergence": max(row["max_divergence"] for _, row in arrivals),
         "saves": [{"step": save["step"], "seconds": round(save["seconds"], 2),
                    "gigabytes": round(save["bytes"] / 1e9, 2)} for save in saves.values() if save],
-        "named_slow": sorted({each["node"] for status in statuses for each in status["stragglers"]}),
+        "named_slow": sorted({each["node"] for seen in statuses for each in seen["stragglers"]}),
         "takeovers": [{**takeover, "rows_stopped_for": gap_after(takeover["step"], arrivals)}
                       for takeover in statuses[-1].get("takeovers", [])],
         "restarts": restarts(statuses),

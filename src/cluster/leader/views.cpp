@@ -44,6 +44,7 @@ Json summary_view(const Job& job) {
   view["seconds_left"] = seconds_left(job, end, row);
   view["workers"] = progress.live ? attempt->machines() : 0;
   view["wanted_workers"] = spec->wanted;
+  view["stepping_workers"] = spec->wanted - spec->left_over;
   view["min_workers"] = spec->fewest;
   view["attempt"] = progress.attempt;
   view["submitted"] = spec->submitted;

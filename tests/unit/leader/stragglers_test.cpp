@@ -307,6 +307,19 @@ TEST(Spares, ALargeJobKeepsThemFromTheQueueForAWhile) {
   run.world.run_until(second, "running", 320);
 }
 
+TEST(Spares, ThoseOfAJobThatOvertookTheHeadDoNotKeepItWaiting) {
+  World world(40, 1);
+  const JobId blocker = world.submit(small_case(2, 100));
+  world.run_until(blocker, "running", 10);
+  Case all = small_case(40, 1000);
+  all.resources.min_workers = 40;
+  const JobId head = world.submit(all);
+  const JobId overtaker = world.submit(small_case(32, 1'000'000));
+  world.run_until(overtaker, "running", 10);
+  world.run_until(blocker, "finished", 60);
+  EXPECT_LT(world.run_until(head, "running", 60), 10);
+}
+
 TEST(Spares, ALargeJobThatAsksForTheWholeClusterLeavesSomeUnlessItNeedsThemAll) {
   for (const bool needs_all : {false, true}) {
     World world(50, 1);

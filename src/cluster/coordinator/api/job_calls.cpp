@@ -60,6 +60,20 @@ Json await_row(const Call& call, Step first, double deadline) {
   fail<Unavailable>("job {} is being deleted", call.arguments.at(0));
 }
 
+// Unlike the planner's warnings, this depends on how many workers the cluster has.
+std::optional<std::string> spares_warning(const Call& call, const JobId& job) {
+  const auto status =
+      call.leadership.view([&](const Leader& leader) { return leader.status(job); });
+  if (!status) return std::nullopt;
+  const Index wanted = status->at("wanted_workers"), stepping = status->at("stepping_workers");
+  if (stepping == wanted) return std::nullopt;
+  return fmt::format(
+      "it will step on {} workers of the {}, so that spares can take over from slow or lost ones; "
+      "to "
+      "use them all, set min_workers = {} or a layout",
+      stepping, wanted, wanted);
+}
+
 }  // namespace
 
 HttpResponse submit_job(const Call& call) {
@@ -71,6 +85,8 @@ HttpResponse submit_job(const Call& call) {
   Json& warnings = reply.body["warnings"] = resolution_warnings(settings);
   if (const auto warning = worker_count_warning(settings, call.site.settings.machine))
     warnings.push_back(*warning);
+  else if (const auto spares = spares_warning(call, reply.body.value("job", "")))
+    warnings.push_back(*spares);
   return response_for(reply);
 }
 

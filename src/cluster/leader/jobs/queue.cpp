@@ -298,10 +298,10 @@ class Round {
         continue;
       }
       show(cluster_, job, is_displaced(job) ? JobState::paused : JobState::queued,
-           what_it_waits_for(cluster_, job, open_to(job, free_), least));
+           what_it_waits_for(cluster_, job, open, least));
       if (head_ != nullptr) continue;
       head_ = &job;
-      if (make_way(job, least)) free_.clear();
+      if (make_way(job, least, open)) free_.clear();
     }
   }
 
@@ -309,11 +309,17 @@ class Round {
     return !still_searching() && cluster_.now - cluster_.arrived_at > kRollCallSeconds;
   }
 
-  // Returns whether `head` will soon have its workers.
-  bool make_way(Job& head, Index least) {
-    Workers expected = open_to(head, free_);
+  // Returns whether `head` will soon have its workers. `expected` are those that it could have now.
+  bool make_way(Job& head, Index least, Workers expected) {
     const auto expect = [&](const Workers& more) {
       expected.insert(expected.end(), more.begin(), more.end());
+    };
+    const auto expect_all_of = [&](const Job& job) {
+      expect(members_of(job));
+      for (const NodeName& name : job.run->spares)
+        if (Worker* const spare = &cluster_.workers.at(name);
+            std::ranges::count(expected, spare) == 0 && spare->idle)
+          expected.push_back(spare);
     };
     const auto suffices = [&] { return choose_crew(cluster_, head, expected, least, true); };
     const bool short_of_room = suffices().has_value();
@@ -322,7 +328,7 @@ class Round {
     for (Job* job : running_) {
       if (!job->run) continue;
       if (job->progress().stop == Stop::yield)
-        expect(members_of(*job));
+        expect_all_of(*job);
       else if (has_overtaken(*job))
         overtakers.push_back(job);
     }
@@ -334,7 +340,7 @@ class Round {
     std::size_t needed = 0;
     for (; !suffices(); ++needed) {
       if (needed == overtakers.size()) return false;
-      expect(members_of(*overtakers[needed]));
+      expect_all_of(*overtakers[needed]);
     }
     for (Job* job : std::span(overtakers).first(needed))
       stop_at_save(cluster_, *job, Stop::yield, fmt::format("making way for job {}", head.id));
