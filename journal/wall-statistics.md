@@ -31,7 +31,7 @@ face, rather than midway between two centres, which keeps the sum exact.
 | Dissipation, with 0.1.0's weights (12.1% more) | 0.247 |
 | Dissipation now | 0.2207 |
 | Viscosity times the variance of the vorticity, which must equal it at a wall | 0.2207 |
-| Flatness of v, on the first five faces | 46, 45, 44, 41, 39 |
+| Flatness of v, on the first five faces | 46, 45, 44, 42, 39 |
 
 ## What would have caught them
 

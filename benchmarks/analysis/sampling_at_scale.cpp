@@ -31,6 +31,7 @@ double thread_seconds() {
 
 void print(std::string_view what, const std::vector<RankUse>& ranks, const auto& value) {
   std::vector<double> values;
+  values.reserve(ranks.size());
   for (const RankUse& rank : ranks) values.push_back(static_cast<double>(value(rank)) / kSteps);
   std::ranges::sort(values);
   fmt::print("{:<34}{:>9.2f}{:>9.2f}\n", what, values[values.size() / 2], values.back());

@@ -7,7 +7,7 @@
 namespace millrace::inline analysis {
 
 // "u", "v" and "w" on the case's grid, with noise if the case gives a seed. A cell's noise depends
-// only on the seed and its place, is at most a thousandth of the bulk velocity, and fades to
+// only on the seed and its place, is at most a thousandth of the flow's speed, and fades to
 // nothing at the walls.
 class Perturbed : public ArraySource {
  public:

@@ -34,7 +34,8 @@ def laminar(folder, tables, height=2, end=60, statistics=""):
 
 def titles_in(folder):
     data = (folder / "report.html").read_text().partition("plots} = ")[2]
-    return {figure["title"] for figure in json.JSONDecoder().raw_decode(data)[0]["plots"]["figures"]}
+    plots = json.JSONDecoder().raw_decode(data)[0]["plots"]
+    return {figure["title"] for figure in plots["figures"]}
 
 
 def test_couette_flow_with_conduction(tmp_path):
