@@ -34,7 +34,10 @@ def timing(what):
 def footprint(worker):
     """The connections and the resident megabytes of a worker, and then of its solver."""
     tasks = Path(f"/proc/{worker['pid']}/task")
-    children = " ".join(path.read_text() for path in tasks.glob("*/children")).split()
+    children = []
+    for task in tasks.iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread has ended
+            children += (task / "children").read_text().split()
     for pid in [worker["pid"], *children]:
         sockets = 0
         for link in Path(f"/proc/{pid}/fd").iterdir():
