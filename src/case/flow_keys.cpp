@@ -19,7 +19,7 @@ InPlane in_plane(const Entry& entry) {
   return {parts[0].number(kFinite), parts[1].number(kFinite)};
 }
 
-double number_or(const Section& section, std::string_view key, const Interval& interval,
+double number_or(const Section& section, std::string_view key, const AllowedRange& interval,
                  double otherwise) {
   const auto entry = section.find(key);
   return entry ? entry->number(interval) : otherwise;

@@ -19,7 +19,7 @@ constexpr Index kMostCellsAcross = 1 << 14;
 // In thinner cells, the pressure's rounding errors leave a divergence that is far from negligible.
 constexpr double kThinnestCell = 1e-6;
 
-Interval heights_of(const Grid& grid) {
+AllowedRange heights_of(const Grid& grid) {
   const double top = grid.y_faces.back();
   return {-1, top, top == 0 ? "a height from -1 to 0" : "a height from -1 to 1"};
 }

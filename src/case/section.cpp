@@ -102,7 +102,7 @@ void Entry::expected(std::string_view what) const {
   reject(fmt::format("must be {}, but is {}", what, as_written(*node_)));
 }
 
-double Entry::number(const Interval& interval) const {
+double Entry::number(const AllowedRange& interval) const {
   const auto value = numeric(*node_);
   if (!value || !(*value >= interval.low && *value <= interval.high))
     expected(fmt::format("{}{}", interval.description, is_text() ? ", without quotes" : ""));
@@ -118,7 +118,7 @@ Index Entry::whole(Index low, Index high) const {
   return static_cast<Index>(*value);
 }
 
-std::vector<double> Entry::numbers(std::size_t longest, const Interval& interval) const {
+std::vector<double> Entry::numbers(std::size_t longest, const AllowedRange& interval) const {
   std::vector<double> values;
   for (const Entry& entry : list(longest)) values.push_back(entry.number(interval));
   return values;

@@ -18,7 +18,7 @@ namespace millrace::inline cases {
 toml::table parse_toml(std::string_view text, std::string_view file);
 
 // The numbers that a key accepts, and how to say so.
-struct Interval {
+struct AllowedRange {
   double low = std::numeric_limits<double>::lowest();
   double high = std::numeric_limits<double>::max();
   std::string_view description = "a finite number";
@@ -30,11 +30,11 @@ class Entry {
   Entry(const toml::node& node, std::string key, std::string_view file)
       : node_(&node), key_(std::move(key)), file_(file) {}
 
-  double number(const Interval& interval = {}) const;
+  double number(const AllowedRange& interval = {}) const;
   // Accepts 1e5 and 256.0 too.
   Index whole(Index low, Index high) const;
   Step step(Index low) const { return Step(whole(low, kMostSteps)); }
-  std::vector<double> numbers(std::size_t longest, const Interval& interval) const;
+  std::vector<double> numbers(std::size_t longest, const AllowedRange& interval) const;
   bool boolean() const;
   std::string text(std::size_t longest) const;
   bool is_text() const { return node_->is_string(); }

@@ -26,7 +26,7 @@ SeatId id_of(const Seat& seat) {
 }  // namespace
 
 // The lines, and the thread that serves them.
-class Links::Exchange {
+class PeerLinks::Exchange {
  public:
   Exchange(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
            MeshPort port)
@@ -175,7 +175,8 @@ namespace {
 
 class TcpMesh final : public Mesh {
  public:
-  TcpMesh(std::shared_ptr<Links::Exchange> exchange, Index epoch, const std::map<Rank, Seat>& peers)
+  TcpMesh(std::shared_ptr<PeerLinks::Exchange> exchange, Index epoch,
+          const std::map<Rank, Seat>& peers)
       : Mesh(exchange->rank(), exchange->pool()), exchange_(std::move(exchange)) {
     exchange_->join(*this, epoch, peers);
   }
@@ -243,27 +244,27 @@ class TcpMesh final : public Mesh {
     return *found->second;
   }
 
-  std::shared_ptr<Links::Exchange> exchange_;
+  std::shared_ptr<PeerLinks::Exchange> exchange_;
   std::vector<LineUsage> usage_;
 };
 
 }  // namespace
 
-Links::Links(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
-             MeshPort port)
+PeerLinks::PeerLinks(const std::string& job, const Seat& own, ClusterKey key,
+                     const MeshTimes& times, MeshPort port)
     : exchange_(std::make_shared<Exchange>(job, own, std::move(key), times, std::move(port))) {}
 
-std::unique_ptr<Mesh> Links::join(Index epoch, const std::map<Rank, Seat>& peers) {
+std::unique_ptr<Mesh> PeerLinks::join(Index epoch, const std::map<Rank, Seat>& peers) {
   return std::make_unique<TcpMesh>(exchange_, epoch, peers);
 }
 
-bool Links::is_connected() const {
+bool PeerLinks::is_connected() const {
   return std::ranges::all_of(exchange_->joined(), [](const auto& entry) {
     return entry.second->is_open() || !entry.second->is_wanted();
   });
 }
 
-void Links::dismiss(Rank peer) { exchange_->dismiss(peer); }
+void PeerLinks::dismiss(Rank peer) { exchange_->dismiss(peer); }
 
 std::map<Rank, Seat> seats_of(const std::map<Rank, Address>& peers, bool are_sole) {
   std::map<Rank, Seat> seats;
@@ -273,7 +274,7 @@ std::map<Rank, Seat> seats_of(const std::map<Rank, Address>& peers, bool are_sol
 
 std::unique_ptr<Mesh> make_tcp_mesh(const MeshMembership& membership, MeshPort port) {
   const Seat own{.rank = membership.rank, .is_sole = true};
-  return Links(membership.job, own, membership.key, membership.times, std::move(port))
+  return PeerLinks(membership.job, own, membership.key, membership.times, std::move(port))
       .join(membership.attempt.value, seats_of(membership.peers, true));
 }
 

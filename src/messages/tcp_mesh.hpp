@@ -36,11 +36,11 @@ struct Seat {
 
 // One process's connections to the other solvers of its job. It connects to a peer when it first
 // needs to, and keeps trying while that peer's port still belongs to another job.
-class Links {
+class PeerLinks {
  public:
   // `port` may have been used by earlier processes.
-  Links(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
-        MeshPort port);
+  PeerLinks(const std::string& job, const Seat& own, ClusterKey key, const MeshTimes& times,
+            MeshPort port);
 
   // Returns at once. `epoch` tells this mesh from the job's others, and `peers` are by the ranks
   // that the mesh knows them by. The last mesh may outlive this call, but only to be destroyed.

@@ -10,10 +10,10 @@ constexpr Seconds kLookAgainAfter{0.02};
 
 }  // namespace
 
-Part::Part(const SolverLaunch& launch, Links& links, WorkerLine& worker)
+RankPart::RankPart(const SolverLaunch& launch, PeerLinks& links, WorkerLine& worker)
     : launch_(launch), links_(links), worker_(worker) {}
 
-void Part::play() {
+void RankPart::play() {
   const Layout& layout = assignment_.layout;
   const Rank rank = assignment_.rank, counterpart = counterpart_in(layout);
   ThreadPool threads(launch_.threads);
@@ -50,14 +50,14 @@ void Part::play() {
   }
 }
 
-Tag Part::join(Index takeover, const std::map<Rank, Seat>& peers) {
+Tag RankPart::join(Index takeover, const std::map<Rank, Seat>& peers) {
   on_end_.reset();
   mesh_ = links_.join(assignment_.id.attempt.value * kEpochsPerAttempt + takeover, peers);
   on_end_.emplace(worker_.ended(), [this] { mesh_->abort("its worker has ended it"); });
   return mesh_->new_tag();
 }
 
-void Part::succeed(Run& run, Tag tag) {
+void RankPart::succeed(Run& run, Tag tag) {
   const Rank counterpart = counterpart_in(assignment_.layout);
   HandedState handed(*mesh_, counterpart, tag);
   while (!links_.is_connected()) worker_.sleep_for(kLookAgainAfter);

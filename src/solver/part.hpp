@@ -7,9 +7,9 @@
 namespace millrace::inline solver {
 
 // Its last mesh lasts as long as it does, since peers may still need it.
-class Part {
+class RankPart {
  public:
-  Part(const SolverLaunch& launch, Links& links, WorkerLine& worker);
+  RankPart(const SolverLaunch& launch, PeerLinks& links, WorkerLine& worker);
 
   // Returns once the last save is written. Throws BlowUp, Unreadable and MeshBroken; the last also
   // after it has handed its rank over, once the worker ends it.
@@ -22,7 +22,7 @@ class Part {
 
   const SolverLaunch& launch_;
   const Assignment& assignment_ = launch_.assignment;
-  Links& links_;
+  PeerLinks& links_;
   WorkerLine& worker_;
   std::unique_ptr<Mesh> mesh_;
   std::optional<std::stop_callback<std::function<void()>>> on_end_;

@@ -8,7 +8,7 @@ namespace {
 
 constexpr int kFirstPassage = 5;
 
-void play_and_report(Part& part, WorkerLine& worker) {
+void play_and_report(RankPart& part, WorkerLine& worker) {
   SolverStatus& status = worker.pending().status;
   const auto failed = [&](SolverPhase phase, const std::exception& error) {
     status.phase = phase;
@@ -41,10 +41,10 @@ void run_solver(Descriptor worker_socket, Descriptor mesh_listener) {
     port.guests[guest] = Descriptor(number++);
   const Assignment& first = launch->assignment;
   // Made before anything slow, so that peers can tell a long restore from a loss.
-  Links links(first.id.job, {launch->mesh, first.rank}, {launch->key},
-              MeshTimes::for_ranks(first.layout.ranks()), std::move(port));
+  PeerLinks links(first.id.job, {launch->mesh, first.rank}, {launch->key},
+                  MeshTimes::for_ranks(first.layout.ranks()), std::move(port));
   for (; launch; launch = worker.await_launch()) {
-    Part part(*launch, links, worker);
+    RankPart part(*launch, links, worker);
     play_and_report(part, worker);
     worker.await_end();
   }

@@ -28,7 +28,7 @@ class Ports {
     return links(rank, times).join(attempt, seats());
   }
 
-  Links links(Index rank, MeshTimes times = {}) const {
+  PeerLinks links(Index rank, MeshTimes times = {}) const {
     return {"job",
             {address(rank), Rank(rank)},
             {"key"},
@@ -161,7 +161,7 @@ TEST(TcpMesh, ConnectionsOutliveABrokenMeshAndCarryNothingOfItIntoTheNext) {
   Ports ports(2);
   const FaultyWire only_connection(ports.address(1));
   ports.divert(1, only_connection.address());
-  Links first = ports.links(0), second = ports.links(1);
+  PeerLinks first = ports.links(0), second = ports.links(1);
   for (Index epoch = 1; epoch <= 20; ++epoch) {
     const std::vector values(epoch * 20'000, static_cast<double>(epoch));
     const auto sender = first.join(epoch, ports.seats());
@@ -174,7 +174,7 @@ TEST(TcpMesh, ConnectionsOutliveABrokenMeshAndCarryNothingOfItIntoTheNext) {
 
 TEST(TcpMesh, APeerThatIsReplacedBetweenTwoMeshesIsCalledAgain) {
   const Ports ports(2);
-  Links survivor = ports.links(0);
+  PeerLinks survivor = ports.links(0);
   auto mesh = survivor.join(1, ports.seats());
   const Tag tag = mesh->new_tag();
   mesh->send(Rank(1), tag, {});
@@ -190,7 +190,7 @@ TEST(TcpMesh, APeerThatIsReplacedBetweenTwoMeshesIsCalledAgain) {
 
 TEST(TcpMesh, ASuccessorConnectsWhileItsRankIsStillInUse) {
   const Ports ports(2), spare(2);
-  Links survivor = ports.links(0), successor = spare.links(1);
+  PeerLinks survivor = ports.links(0), successor = spare.links(1);
   auto mesh = survivor.join(1, ports.seats());
   const Tag tag = mesh->new_tag();
   const auto leaving = ports.mesh(1, 1);
