@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "case/scales.hpp"
 #include "case/step_size.hpp"
 
 namespace millrace::inline cases {
@@ -19,19 +20,25 @@ constexpr double kGrowthPerDecade = 2.5;
 bool stays_laminar(const Case& settings) {
   const FlowSettings& flow = settings.flow;
   return settings.initial.kind == StartKind::laminar || settings.initial.kind == StartKind::rest ||
-         std::abs(flow.expected_bulk_velocity) < kLeastTurbulentReynolds * flow.viscosity;
+         std::abs(stirring_speed(settings)) < kLeastTurbulentReynolds * flow.viscosity;
 }
 
-// The peak of |u| / dx in the computing frame, if u runs from 0 at the walls to `fastest`.
+// The peak of |u| / dx in the computing frame, if u runs from the walls' to `fastest` more.
 double speed_along(const Case& settings, double fastest) {
-  const double frame = settings.flow.frame_velocity;
-  return std::max(std::abs(fastest - frame), std::abs(frame)) / settings.grid.dx();
+  const double frame = settings.flow.frame_velocity - mean_wall_velocity(settings)[0];
+  return std::max(std::abs(fastest - frame),
+                  std::abs(frame) + std::abs(sliding_velocity(settings)[0])) /
+         settings.grid.dx();
+}
+
+double bulk_past_walls(const Case& settings) {
+  return settings.flow.expected_bulk_velocity - mean_wall_velocity(settings)[0];
 }
 
 Peaks laminar_peaks(const Case& settings) {
   const FlowSettings& flow = settings.flow;
-  double centreline = 1.5 * flow.expected_bulk_velocity;
-  if (flow.pressure_gradient && flow.viscosity > 0) {
+  double centreline = 1.5 * bulk_past_walls(settings);
+  if (flow.pressure_gradient && flow.viscosity > 0 && flow.rotation[1] == 0) {
     // From rest, the force needs a time of about 1 / nu to reach the parabola's centreline speed.
     const double parabolic = 1 / (2 * flow.viscosity);
     const double time = settings.initial.kind == StartKind::rest
@@ -49,7 +56,7 @@ Peaks turbulent_peaks(const Case& settings) {
   const double friction = flow.expected_friction_velocity;
   const double decades =
       std::max(std::log10(static_cast<double>(grid.nx * grid.nz) / kCellsOfSmallPlane), 0.0);
-  const double along = speed_along(settings, 1.3 * flow.expected_bulk_velocity);
+  const double along = speed_along(settings, 1.3 * bulk_past_walls(settings));
   const double across = (kStrongestW + kGrowthPerDecade * decades) * friction / grid.dz();
   return {.speed = along + across,
           .broad_speed = along,

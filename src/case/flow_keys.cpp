@@ -37,8 +37,9 @@ std::string scalar_name(const Entry& entry, const Case& c) {
   std::string name = entry.text(32);
   if (!std::regex_match(name, std::regex("[A-Za-z][A-Za-z0-9_]*")))
     entry.reject("must begin with a letter, and hold only letters, digits and _");
-  if (std::regex_match(name, std::regex("[uvwp]|[xyz](_.*)?")))
-    entry.reject(fmt::format("cannot be \"{}\", which field files use; choose another", name));
+  if (std::regex_match(
+          name, std::regex("[uvwp]|[xyz](_.*)?|time|step|probe|velocity|pressure|component")))
+    entry.reject(fmt::format("cannot be \"{}\", which the result files use; choose another", name));
   if (std::ranges::count(c.scalars, name, &ScalarSettings::name) > 0)
     entry.reject(fmt::format("\"{}\" is given to two scalars; rename one", name));
   return name;

@@ -159,6 +159,19 @@ std::optional<double> Object::number(const std::string& attribute) const {
   return value;
 }
 
+std::optional<std::string> Object::text(const std::string& attribute) const {
+  if (checked(H5Aexists(id(), attribute.c_str())) == 0) return std::nullopt;
+  const Object opened(H5Aopen(id(), attribute.c_str(), H5P_DEFAULT));
+  const Object type(H5Aget_type(opened.id()));
+  char* read = nullptr;
+  if (H5Sget_simple_extent_npoints(Object(H5Aget_space(opened.id())).id()) != 1 ||
+      H5Tis_variable_str(type.id()) <= 0 || H5Aread(opened.id(), type.id(), &read) < 0 ||
+      read == nullptr)
+    return std::nullopt;
+  const std::unique_ptr<char, decltype(&H5free_memory)> owned(read, H5free_memory);
+  return owned.get();
+}
+
 Shape Dataset::shape() const {
   const Object space(H5Dget_space(id()));
   std::vector<hsize_t> sizes(checked(H5Sget_simple_extent_ndims(space.id())));

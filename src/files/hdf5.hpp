@@ -26,6 +26,8 @@ class Object {
   void set(const std::string& attribute, const std::string& value) const;
   // Nothing unless the attribute is a single number.
   std::optional<double> number(const std::string& attribute) const;
+  // Nothing unless it is one text, as `set` writes it.
+  std::optional<std::string> text(const std::string& attribute) const;
 
   std::int64_t id() const { return *id_; }
 

@@ -13,13 +13,14 @@ Resolution resolution_of(const Case& settings) {
   const double re_tau = settings.flow.expected_friction_velocity / settings.flow.viscosity;
   double largest = 0;
   for (Index j = 0; j < grid.ny(); ++j) largest = std::max(largest, grid.dy(j));
-  return {.re_tau = re_tau,
-          .dx = re_tau * grid.dx(),
-          .dz = re_tau * grid.dz(),
-          .dy_wall = re_tau * std::max(grid.dy(0), grid.dy(grid.ny() - 1)),
-          .dy_largest = re_tau * largest,
-          .lx = re_tau * grid.lx,
-          .lz = re_tau * grid.lz};
+  return {
+      .re_tau = re_tau,
+      .dx = re_tau * grid.dx(),
+      .dz = re_tau * grid.dz(),
+      .dy_wall = re_tau * std::max(grid.dy(0), settings.walls.open ? 0 : grid.dy(grid.ny() - 1)),
+      .dy_largest = re_tau * largest,
+      .lx = re_tau * grid.lx,
+      .lz = re_tau * grid.lz};
 }
 
 std::vector<std::string> resolution_warnings(const Case& settings) {

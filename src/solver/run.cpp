@@ -146,7 +146,9 @@ void Run::begin() {
       const auto on_this_grid = regridded(start->header.field, arrays, settings_);
       WholeLines field(*on_this_grid, *start, settings_.grid, team_);
       Perturbed velocity(field, settings_);
-      simulation_.start_from(velocity);
+      simulation_.start_from(velocity, [&](std::string_view name) {
+        return std::ranges::count(start->shards.front().pieces, name, &Piece::array) > 0;
+      });
     });
   } else {
     simulation_.start();

@@ -38,6 +38,14 @@ std::string arithmetic_fingerprint() {
         std::pair(PressureMethod::transpose2, Scheme::rk3_one_solve),
         std::pair(PressureMethod::surface, Scheme::rk3_one_solve)})
     hash = hash_of_run(settings, Layout::even(settings.grid, 3, 2, pressure, scheme), hash);
+  Case forced = settings;
+  forced.flow.rotation = {0.1, 0.2, 0.3};
+  forced.walls.oscillation = {0.2, 3};
+  forced.canopy = {0.5, 1};
+  forced.scalars = {{"heat", 0.7, {0.0, 1.0}, {}, 0, 0.5}};
+  hash = hash_of_run(
+      forced, Layout::even(forced.grid, 1, 1, PressureMethod::surface, Scheme::rk3_one_solve),
+      hash);
   return fmt::format("{:016x}", hash);
 }
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "physics/forces.hpp"
 #include "physics/scalar_starts.hpp"
 #include "physics/starts.hpp"
 #include "stepping/columns.hpp"
@@ -196,6 +197,11 @@ void Simulation::State::begin() {
 void Simulation::State::find_first_pressure() {
   history.force = settings.flow.pressure_gradient.value_or(0);
   const double dt = history.next_dt;
+  // The trials converge too slowly for a hydrostatic pressure, which may dwarf the rest.
+  if (has_forces(settings)) {
+    stepper.balance_forces(means, p);
+    stepper.fill_ghosts(now, p, history.time);
+  }
   for (int trial = 0; trial < kFirstTrials; ++trial) {
     const StageTask task{kStages[0], dt, history.force, kTakeP, end_of(0, dt)};
     predict({{&task, 1}, now, {}, p, p_before, means, !measured},

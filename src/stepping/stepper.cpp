@@ -1,5 +1,7 @@
 #include "stepping/stepper.hpp"
 
+#include <cmath>
+
 namespace millrace::inline stepping {
 
 Stepper::Stepper(const Block& block, const Case& settings, const Band& band, Index depth)
@@ -129,6 +131,26 @@ Measures Stepper::measure(const Fields& fields, std::span<const Horizontal> mean
   run(sweep);
   totals_.start(sweep, tables_, 0, 0);
   return totals_.finish(sweep).measures;
+}
+
+void Stepper::balance_forces(std::span<const Horizontal> means, const View& p) const {
+  const Box& box = block_.box;
+  double pressure = 0;
+  for (Index j = 1; j < std::ssize(tables_.forces); ++j) {
+    const ForceWeights& w = tables_.forces[j];
+    const auto turning = [&](Horizontal mean) {
+      return w.twice_rotation[kU] * mean.w - w.twice_rotation[kW] * mean.u;
+    };
+    double force =
+        w.uniform[kV] + std::lerp(turning(means[j]), turning(means[j - 1]), w.share_below);
+    for (const ScalarTables& scalar : tables_.scalars) {
+      const std::vector<double>& mean = scalar_means_[scalar.number];
+      force += scalar.settings.buoyancy * (mean[j - 1] + mean[j]) / 2;
+    }
+    pressure += force * block_.grid.gap(j);
+    for (Index k = box.z.begin; k < box.z.end; ++k)
+      std::fill_n(p.line(j, k), box.x.size(), pressure);
+  }
 }
 
 void Stepper::fill_ghosts(const Fields& fields, const View& pressure, double time) {

@@ -41,6 +41,10 @@ class Stepper {
   // The scalars are those of the last correction.
   Measures measure(const Fields& fields, std::span<const Horizontal> means, double time);
 
+  // Fills `p` with the pressure that balances the planes' mean forces on v. `means` and the scalars
+  // are those of the last correction.
+  void balance_forces(std::span<const Horizontal> means, const View& p) const;
+
   void fill_ghosts(const Fields& fields, const View& pressure, double time);
   void mirror_at_walls(const Fields& fields, double time);
 

@@ -17,7 +17,8 @@ enum JobValue {
   kSquaredGradient,
   kWorkOfForces,
   kWorkOfWalls,
-  kCanopyStress,
+  kCanopyStressX,
+  kCanopyStressZ,
   kSignal,
   kCornerPressure,
   kDivergenceOfFirst,
@@ -77,8 +78,8 @@ void Totals::start(const Sweep& sweep, const SweepTables& tables, int signal,
         sweep.measures && tables.measures_work() ? tables.work.total(j) : CellWork{};
     std::ranges::copy(
         std::array{first.departure, first.squared_departure, first.squared_gradient, work.of_forces,
-                   work.of_walls, work.canopy_stress, 0.0, 0.0, first.largest_divergence,
-                   last.largest_divergence, last.largest_speed},
+                   work.of_walls, work.canopy_stress.u, work.canopy_stress.w, 0.0, 0.0,
+                   first.largest_divergence, last.largest_divergence, last.largest_speed},
         &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
@@ -112,12 +113,14 @@ void Totals::finish_measures(const Sweep& sweep) {
   const double* job = this->job();
   const double height = height_of(grid);
   const double share = 1 / (height * static_cast<double>(grid.nx * grid.nz));
-  Measures measures{.bulk_velocity = share * job[kDeparture],
-                    .turbulent_energy = share * job[kSquaredDeparture] / 2,
-                    .dissipation = share * flow_.viscosity * job[kSquaredGradient],
-                    .max_divergence = job[kDivergenceOfFirst],
-                    .work = {share * job[kWorkOfForces], share * job[kWorkOfWalls],
-                             height * share * job[kCanopyStress]}};
+  Measures measures{
+      .bulk_velocity = share * job[kDeparture],
+      .turbulent_energy = share * job[kSquaredDeparture] / 2,
+      .dissipation = share * flow_.viscosity * job[kSquaredGradient],
+      .max_divergence = job[kDivergenceOfFirst],
+      .work = {share * job[kWorkOfForces],
+               share * job[kWorkOfWalls],
+               {height * share * job[kCanopyStressX], height * share * job[kCanopyStressZ]}}};
   measures.kinetic_energy = measures.turbulent_energy;
   for (Index j = 0; j < grid.ny(); ++j) {
     const double u = means[j].u + flow_.frame_velocity;
@@ -144,9 +147,10 @@ void Totals::measure_walls(const Sweep& sweep, Measures& measures) {
                        sweep.scalar_means[n][wall.inside]);
     if (wall.slips()) continue;
     const Horizontal inside = sweep.means[wall.inside];
-    const Horizontal stress{-flux_through(wall, grid, wall.ghosts[kU], flow_.viscosity, inside.u),
-                            -flux_through(wall, grid, wall.ghosts[kW], flow_.viscosity,
-                                          inside.w - (uniform_wave ? wave_.at(0) : 0))};
+    Horizontal stress{-flux_through(wall, grid, wall.ghosts[kU], flow_.viscosity, inside.u),
+                      -flux_through(wall, grid, wall.ghosts[kW], flow_.viscosity,
+                                    inside.w - (uniform_wave ? wave_.at(0) : 0))};
+    if (side == 0 && settings_.canopy.drag != 0) stress.add(measures.work.canopy_stress);
     measures.stresses[side] = stress;
     measures.wall_stress += (has_skewed_stress(settings_) ? magnitude(stress) : stress.u) /
                             (settings_.walls.open ? 1 : 2);

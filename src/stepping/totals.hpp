@@ -22,7 +22,7 @@ struct Measures {
   double dissipation = 0;
   double max_divergence = 0;
   CellWork work;                       // the canopy's stress is for each unit of area
-  std::array<Horizontal, 2> stresses;  // of the fluid on each wall
+  std::array<Horizontal, 2> stresses;  // of the fluid on each wall, with its canopy
   std::array<ScalarMeasures, kMostScalars> scalars;
 };
 

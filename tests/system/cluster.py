@@ -33,7 +33,9 @@ def write_case(path, name="test", **tables):
     """Writes a small turbulent case. Each table given replaces the whole of the usual one."""
     lines = [f"name = {toml_value(name)}"]
     for table, keys in {**SMALL_CASE, **tables}.items():
-        lines += [f"[{table}]", *(f"{key} = {toml_value(value)}" for key, value in keys.items())]
+        header = f"[[{table}]]" if isinstance(keys, list) else f"[{table}]"
+        for each in keys if isinstance(keys, list) else [keys]:
+            lines += [header, *(f"{key} = {toml_value(value)}" for key, value in each.items())]
     Path(path).write_text("\n".join(lines) + "\n")
     return Path(path)
 

@@ -8,8 +8,20 @@ namespace millrace::inline cli {
 std::string StartFiles::key_of(const CaseInput& input) {
   const Case& settings = input.settings;
   const FlowSettings& flow = settings.flow;
-  const Json facts{settings.grid,      settings.initial.scale, flow.expected_bulk_velocity,
-                   flow.bulk_velocity, flow.pressure_gradient, flow.viscosity > 0};
+  std::vector<std::string> scalars;
+  for (const ScalarSettings& scalar : settings.scalars) scalars.push_back(scalar.name);
+  const Json facts{settings.grid,
+                   settings.initial.scale,
+                   flow.expected_bulk_velocity,
+                   flow.bulk_velocity,
+                   flow.pressure_gradient,
+                   flow.viscosity > 0,
+                   settings.walls.bottom_velocity,
+                   settings.walls.top_velocity,
+                   flow.geostrophic_wind,
+                   flow.rotation[1] != 0,
+                   settings.canopy.drag != 0,
+                   scalars};
   return input.initial_file().string() + facts.dump();
 }
 

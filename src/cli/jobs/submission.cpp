@@ -89,7 +89,8 @@ std::string Submitter::send_with_field(const CaseInput& input, Json request) {
   }
   const std::uint64_t fingerprint = start_fingerprint(input);
   const StartField& field = files_.open(input);
-  request["upload"] = upload = upload_velocity(client_, field.grid, *field.arrays, fingerprint);
+  request["upload"] = upload =
+      upload_velocity(client_, field.grid, *field.arrays, fingerprint, field.scalars);
   return send(request);
 }
 

@@ -54,7 +54,8 @@ void DiagnosticsFile::add(const Row& row) {
 // After the first row this means writing the file again, as when a newer build takes a job over.
 void DiagnosticsFile::add_column(const std::string& name) {
   extra_.push_back(name);
-  if (!has_rows_) return void(pending_.insert(pending_.size() - 1, "," + name));
+  if (!has_rows_ && !pending_.empty())
+    return void(pending_.insert(pending_.size() - 1, "," + name));
   trim();
   const Path path = file_.path(), wider = Path(path) += ".part";
   std::ifstream from(path);
@@ -69,7 +70,12 @@ void DiagnosticsFile::add_column(const std::string& name) {
   right_ = size_ = file_.size();
 }
 
+// The header waits for the first row, which may bring more columns.
 void DiagnosticsFile::flush() {
+  if (has_rows_) write_pending();
+}
+
+void DiagnosticsFile::write_pending() {
   std::string present(std::min<Index>(size_ - right_, std::ssize(pending_)), '\0');
   file_.read_at(right_, writable_bytes_of(std::span(present)));
   const Index same =
@@ -84,7 +90,7 @@ void DiagnosticsFile::flush() {
 }
 
 void DiagnosticsFile::trim() {
-  flush();
+  write_pending();
   cut_at(right_);
 }
 

@@ -25,6 +25,7 @@ class DiagnosticsFile {
 
  private:
   void add_column(const std::string& name);
+  void write_pending();
   void cut_at(Index size);
 
   std::vector<Break> breaks_;

@@ -64,12 +64,13 @@ Index points_in_an_upload(const Grid& grid) {
 }
 
 // Reads the slab when it is first wanted, under the lock.
-Payload velocity_over(const Box& slab, ArraySource& velocity, std::mutex& reading) {
+Payload velocity_over(const Box& slab, ArraySource& velocity, const std::vector<std::string>& names,
+                      std::mutex& reading) {
   return [&, values = std::vector<double>()](const auto& add) mutable {
     if (values.empty()) {
-      values.resize(3 * slab.size());
+      values.resize(names.size() * slab.size());
       const std::lock_guard lock(reading);
-      for (double* next = values.data(); const char* name : {"u", "v", "w"})
+      for (double* next = values.data(); const std::string& name : names)
         velocity.read(name, View::packed(std::exchange(next, next + slab.size()), slab));
     }
     add(bytes_of(std::span(values)));
@@ -162,8 +163,11 @@ void send_slabs(Transfer& transfer, const std::string& upload, std::span<const S
 }
 
 std::string upload_velocity(const Client& client, const Grid& grid, ArraySource& velocity,
-                            std::uint64_t fingerprint) {
-  const std::vector<Box> slabs = slabs_of(grid.cells(), points_in_an_upload(grid));
+                            std::uint64_t fingerprint, const std::vector<std::string>& scalars) {
+  std::vector<std::string> names{"u", "v", "w"};
+  names.insert(names.end(), scalars.begin(), scalars.end());
+  const Index count = std::ssize(names);
+  const std::vector<Box> slabs = slabs_of(grid.cells(), points_in_an_upload(grid) * 3 / count);
   Transfer transfer(client);
   UploadNote note(client.folder(), fingerprint);
   std::string upload = note.earlier();
@@ -171,7 +175,9 @@ std::string upload_velocity(const Client& client, const Grid& grid, ArraySource&
   for (int fresh_starts = 0;;) {
     Json begun;
     transfer.persist([&](Client& lane) {
-      begun = lane.post("/v1/uploads", {{"grid", grid}, {"slabs", slabs}, {"resume", upload}});
+      begun =
+          lane.post("/v1/uploads",
+                    {{"grid", grid}, {"slabs", slabs}, {"scalars", scalars}, {"resume", upload}});
     });
     if (begun.at("upload") != upload) ++fresh_starts;
     note.keep(upload = begun.at("upload"));
@@ -181,9 +187,10 @@ std::string upload_velocity(const Client& client, const Grid& grid, ArraySource&
     try {
       std::vector<Slab> missing;
       for (Index number = stored; number < std::ssize(slabs); ++number)
-        missing.push_back({number, 3 * slabs[number].size() * Index{sizeof(double)}});
-      send_slabs(transfer, upload, missing,
-                 [&](Index number) { return velocity_over(slabs[number], velocity, reading); });
+        missing.push_back({number, count * slabs[number].size() * Index{sizeof(double)}});
+      send_slabs(transfer, upload, missing, [&](Index number) {
+        return velocity_over(slabs[number], velocity, names, reading);
+      });
       note.discard();
       return upload;
     } catch (const NotFound& lost) {

@@ -18,9 +18,10 @@ struct Slab {
 void send_slabs(Transfer& transfer, const std::string& upload, std::span<const Slab> slabs,
                 const std::function<Payload(Index number)>& open);
 
-// Sends u, v and w, and gives the upload's id. It goes on from an interrupted upload with the same
-// `fingerprint`, which must differ whenever the field does.
+// Sends u, v, w and the arrays named in `scalars`, and gives the upload's id. It goes on from an
+// interrupted upload with the same `fingerprint`, which must differ whenever the field does.
 std::string upload_velocity(const Client& client, const Grid& grid, ArraySource& velocity,
-                            std::uint64_t fingerprint);
+                            std::uint64_t fingerprint,
+                            const std::vector<std::string>& scalars = {});
 
 }  // namespace millrace::inline client

@@ -27,8 +27,12 @@ void shift_lines(std::span<double> lines, Index count, double cells) {
 
 }  // namespace
 
-AlignedCells::AlignedCells(ArraySource& stored, const FieldInfo& field, const Box& cells)
-    : stored_(stored), field_(field), cells_{cells.y, cells.z, field.grid.cells().x} {}
+AlignedCells::AlignedCells(ArraySource& stored, const FieldInfo& field, const Case& settings,
+                           const Box& cells)
+    : stored_(stored),
+      field_(field),
+      settings_(settings),
+      cells_{cells.y, cells.z, field.grid.cells().x} {}
 
 const View& AlignedCells::values_of(Variable variable) {
   View& view = views_[index_of(variable)];
@@ -40,11 +44,11 @@ const View& AlignedCells::values_of(Variable variable) {
   std::vector<double>& values = storage_[index_of(variable)];
   values.resize(box.size());  // which leaves v at the upper wall 0
   const View all = View::packed(values.data(), box);
-  stored_.read(name_of(variable), all.sub(box.intersect(grid.cells())));
+  stored_.read(array_of(variable, settings_), all.sub(box.intersect(grid.cells())));
   if (box.z.end > grid.nz) {
     View first_lines = all.sub({box.y, {grid.nz, grid.nz + 1}, box.x});
     first_lines.box.z = {0, 1};
-    stored_.read(name_of(variable), first_lines);
+    stored_.read(array_of(variable, settings_), first_lines);
   }
   if (const double moved = std::fmod(field_.frame_velocity * field_.time, grid.lx); moved != 0)
     shift_lines(values, grid.nx, moved / grid.dx());
@@ -52,8 +56,8 @@ const View& AlignedCells::values_of(Variable variable) {
 }
 
 void AlignedCells::read(std::string_view name, const View& into) {
-  for (const Variable variable : kVariables)
-    if (name == name_of(variable)) copy_overlap(values_of(variable), into);
+  for (const Variable variable : variables_of(settings_))
+    if (name == array_of(variable, settings_)) copy_overlap(values_of(variable), into);
 }
 
 double AlignedCells::at_centre(Variable variable, Index j, Index k, Index i) {

@@ -15,10 +15,10 @@ namespace millrace::inline files {
 class AlignedCells : public ArraySource {
  public:
   // It serves every x at the heights and spanwise places of `cells`.
-  AlignedCells(ArraySource& stored, const FieldInfo& field, const Box& cells);
+  AlignedCells(ArraySource& stored, const FieldInfo& field, const Case& settings, const Box& cells);
 
   void read(std::string_view name, const View& into) override;
-  // The mean of the values on the cell's two faces, or p itself.
+  // The mean of the values on the cell's two faces, or one at its centre itself.
   double at_centre(Variable variable, Index j, Index k, Index i);
 
  private:
@@ -26,9 +26,10 @@ class AlignedCells : public ArraySource {
 
   ArraySource& stored_;
   const FieldInfo& field_;
+  const Case& settings_;
   Box cells_;
-  std::array<std::vector<double>, kVariableCount> storage_;
-  std::array<View, kVariableCount> views_;
+  std::array<std::vector<double>, kMostVariables> storage_;
+  std::array<View, kMostVariables> views_;
 };
 
 }  // namespace millrace::inline files

@@ -21,15 +21,15 @@ struct Target {
 };
 
 // Copies the tile, plus `added`, in runs that are as long as the target allows.
-void copy_tile(ArraySource& arrays, const Tile& tile, const Selection& selection, double added,
-               File& file, const Target& target) {
+void copy_tile(ArraySource& arrays, const std::string& name, const Tile& tile,
+               const Selection& selection, double added, File& file, const Target& target) {
   static_assert(std::endian::native == std::endian::little);
   const auto& [variable, region, source, places] = tile;
   // New pages for each tile would cost more than its copying.
   thread_local std::vector<double> values;
   values.resize(std::max<std::size_t>(values.size(), source.size()));
   const View read = View::packed(values.data(), source);
-  arrays.read(name_of(variable), read);
+  arrays.read(name, read);
   double* kept = values.data();
   if (source.size() == places.size()) {
     for (double& value : std::span(kept, source.size())) value += added;
@@ -69,17 +69,21 @@ struct Array {
 };
 
 // The staggered ones come first, in the order of their variables.
-std::vector<Array> arrays_in_a_field(bool aligned) {
+std::vector<Array> arrays_in_a_field(const Case& settings, bool aligned) {
   std::vector<Array> arrays;
-  for (const Variable variable : kVariables) arrays.push_back({name_of(variable), {variable}});
+  const std::vector<Variable> variables = variables_of(settings);
+  for (const Variable variable : variables)
+    arrays.push_back({name_of(variable, settings), {variable}});
   if (!aligned) return arrays;
   arrays.push_back({"velocity", {Variable::u, Variable::v, Variable::w}, true});
   arrays.push_back({"pressure", {Variable::p}, true});
+  for (const Variable variable : std::span(variables).subspan(kVariableCount))
+    arrays.push_back({centred_name(name_of(variable, settings)), {variable}, true});
   return arrays;
 }
 
 // What takes each stored variable to the walls' frame, and p to a mean of zero.
-using Offsets = std::array<double, kVariableCount>;
+using Offsets = std::array<double, kMostVariables>;
 
 void copy_centres(AlignedCells& cells, const Array& array, const Tile& tile,
                   const Selection& selection, const Offsets& added, File& file,
@@ -112,7 +116,8 @@ class FieldExport {
         path_(path),
         part_(options.part),
         aligned_(options.aligned),
-        arrays_(arrays_in_a_field(aligned_)),
+        variables_(variables_of(job.settings())),
+        arrays_(arrays_in_a_field(job.settings(), aligned_)),
         selection_{options.box.value_or(field_.grid.cells()), options.stride[0], options.stride[1],
                    options.stride[2]},
         facts_{kFileFormat, field_, save.header.scalars.at("simulation"), selection_.box,
@@ -168,6 +173,10 @@ class FieldExport {
     file.set("whole_field", Index{selection_.written() == field_.grid.cells()});
     file.set("aligned", Index{aligned_});
     file.set("identity", identity());
+    std::string scalars;
+    for (const ScalarSettings& scalar : job_.settings().scalars)
+      scalars += (scalars.empty() ? "" : " ") + scalar.name;
+    if (!scalars.empty()) file.set("scalars", scalars);
     if (part_) file.set("parts", part_->count);
   }
 
@@ -194,6 +203,10 @@ class FieldExport {
     const auto z_face = along_z("z_face", 0);
     Axes axes{
         {"u", {y, z, x_face}}, {"v", {y_face, z, x}}, {"w", {y, z_face, x}}, {"p", {y, z, x}}};
+    for (const ScalarSettings& scalar : job_.settings().scalars) {
+      axes[scalar.name] = {y, z, x};
+      if (aligned_) axes[centred_name(scalar.name)] = {z, y, x};
+    }
     if (!aligned_) return axes;
     const std::array components{0.0, 1.0, 2.0};
     axes["velocity"] = {z, y, x,
@@ -236,7 +249,8 @@ class FieldExport {
     Offsets added{};
     added[index_of(Variable::u)] = field_.frame_velocity;
     added[index_of(Variable::p)] = -observed_in(save_).mean_pressure;
-    std::vector<Tile> tiles = tiles_of(regions, selection_, save_.blocks, field_.grid.ny());
+    std::vector<Tile> tiles =
+        tiles_of(regions, selection_, save_.blocks, field_.grid.ny(), variables_);
     // A tile of p then stands for all the arrays in its cells, so that each is fetched once.
     if (aligned_)
       std::erase_if(tiles, [&](const Tile& tile) {
@@ -250,14 +264,15 @@ class FieldExport {
   void write_tile(const Tile& tile, const Offsets& added, File& file,
                   const Targets& targets) const {
     const auto copy = [&](ArraySource& from, Variable variable) {
-      copy_tile(from, {variable, tile.region, tile.source, tile.places}, selection_,
+      copy_tile(from, array_of(variable, job_.settings()),
+                {variable, tile.region, tile.source, tile.places}, selection_,
                 added[index_of(variable)], file, targets[index_of(variable)]);
     };
     if (!aligned_) return copy(*save_.arrays, tile.variable);
-    AlignedCells cells(*save_.arrays, field_, tile.source);
+    AlignedCells cells(*save_.arrays, field_, job_.settings(), tile.source);
     if (tile.variable != Variable::p) return copy(cells, tile.variable);
-    for (const Variable variable : kVariables) copy(cells, variable);
-    for (Index array = kVariableCount; array < std::ssize(arrays_); ++array)
+    for (const Variable variable : variables_) copy(cells, variable);
+    for (Index array = std::ssize(variables_); array < std::ssize(arrays_); ++array)
       copy_centres(cells, arrays_[array], tile, selection_, added, file, targets[array]);
   }
 
@@ -286,6 +301,7 @@ class FieldExport {
   Path path_;
   std::optional<Part> part_;
   bool aligned_;
+  std::vector<Variable> variables_;
   std::vector<Array> arrays_;
   Selection selection_;
   Json facts_;  // that decide the values, and how they are cut

@@ -99,7 +99,8 @@ std::vector<Box> regions_of(const Part& part, const Selection& selection,
 }
 
 std::vector<Tile> tiles_of(const std::vector<Box>& regions, const Selection& selection,
-                           const std::vector<Box>& blocks, Index ny) {
+                           const std::vector<Box>& blocks, Index ny,
+                           const std::vector<Variable>& variables) {
   const std::vector<Box> held = places_in(blocks, selection);
   std::map<std::array<Index, 4>, Tile> ordered;  // by group, turn, variable and row
   Index machines_before = 0;
@@ -110,7 +111,7 @@ std::vector<Tile> tiles_of(const std::vector<Box>& regions, const Selection& sel
         const auto is_in_row = [&](const Box& block) { return !block.intersect(row).empty(); };
         const Index machines = std::max<Index>(std::ranges::count_if(held, is_in_row), 1);
         const Index group = machines_before / kMachinesAtOnce;
-        for (const Variable variable : kVariables)
+        for (const Variable variable : variables)
           for (Index turn = 0;
                const Tile& tile : tiles_in(row, machines, variable, region, selection, ny))
             ordered[{group, turn++, index_of(variable), machines_before}] = tile;

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <iterator>
 #include <map>
 #include <regex>
+#include <sstream>
 
 #include "analysis/variables.hpp"
 #include "files/hdf5.hpp"
@@ -19,8 +21,8 @@ struct Axis {
 };
 
 struct Attribute {
-  const char* name;
-  const char* dataset;
+  std::string name;
+  std::string dataset;
   bool is_vector = false;
 };
 
@@ -34,6 +36,11 @@ struct FieldFile {
     const auto link = contents.external_link(dataset);
     return link ? fmt::format("{}:{}", (name.parent_path() / link->first).string(), link->second)
                 : fmt::format("{}:/{}", name.string(), dataset);
+  }
+
+  std::vector<std::string> scalars() const {
+    std::istringstream names(contents.text("scalars").value_or(""));
+    return {std::istream_iterator<std::string>(names), {}};
   }
 };
 
@@ -66,21 +73,26 @@ std::string mesh_of(const FieldFile& file, std::string_view name, const std::arr
 std::string time_element(double time) { return fmt::format("      <Time Value=\"{}\"/>\n", time); }
 
 std::string centred_mesh(const FieldFile& file, const Box& cells, double time) {
+  std::vector<Attribute> attributes{{"velocity", "velocity", true}, {"p", "pressure"}};
+  for (const std::string& name : file.scalars()) attributes.push_back({name, centred_name(name)});
   return mesh_of(file, "channel",
                  {{{"x", cells.x.size()}, {"y", cells.y.size()}, {"z", cells.z.size()}}},
-                 {{"velocity", "velocity", true}, {"p", "pressure"}}, "  " + time_element(time));
+                 attributes, "  " + time_element(time));
 }
 
-// Each variable is its own block, on its own points.
+// Each variable is its own block, on its own points. The scalars share those of p.
 std::string staggered_meshes(const FieldFile& file, const Box& cells) {
   std::string meshes;
   for (const Variable variable : kVariables) {
     const bool is_v = variable == Variable::v;
+    std::vector<Attribute> attributes{{name_of(variable), name_of(variable)}};
+    if (variable == Variable::p)
+      for (const std::string& name : file.scalars()) attributes.push_back({name, name});
     meshes += mesh_of(file, name_of(variable),
                       {{{variable == Variable::u ? "x_face" : "x", cells.x.size()},
                         {variable == Variable::w ? "z_face" : "z", cells.z.size()},
                         {is_v ? "y_face" : "y", cells.y.size() + (is_v ? 1 : 0)}}},
-                      {{name_of(variable), name_of(variable)}});
+                      attributes);
   }
   return meshes;
 }

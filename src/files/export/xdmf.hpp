@@ -8,6 +8,10 @@
 
 namespace millrace::inline files {
 
+// The dataset of an aligned field that has a scalar in the order (z, y, x). No scalar's own name
+// begins so.
+inline std::string centred_name(const std::string& scalar) { return "z_y_x_" + scalar; }
+
 // For the field at `path`, which lies beside the XDMF file and has those cells.
 std::string xdmf_of(const Path& path, const Box& cells, double time, bool aligned);
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "case/scales.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -24,6 +25,16 @@ bool has_right_units(double ratio, const Case& settings) {
   return ratio > 0.2 && ratio < std::max(3.0, 2 * laminar / flow.expected_bulk_velocity);
 }
 
+bool has_walls_at_rest(const Case& settings) {
+  return settings.walls.bottom_velocity == InPlane{} && settings.walls.top_velocity == InPlane{};
+}
+
+// Sliding walls or a turning wind may leave any bulk velocity, unless the case imposes one.
+bool bulk_tells_units(const Case& settings) {
+  return has_walls_at_rest(settings) &&
+         (settings.flow.bulk_velocity || settings.flow.rotation[1] == 0);
+}
+
 void require_two_walls(const std::vector<double>& mean_u, double rest) {
   const auto [lowest, highest] = std::ranges::minmax(mean_u);
   const double difference = std::abs(mean_u.back() - mean_u.front());
@@ -39,7 +50,8 @@ void require_two_walls(const std::vector<double>& mean_u, double rest) {
 void require_right_units(double bulk_velocity, const Case& settings) {
   const double expected = settings.flow.expected_bulk_velocity;
   const double scaled = bulk_velocity * settings.initial.scale.value_or(1);
-  if (expected == 0 || has_right_units(scaled / expected, settings)) return;
+  if (expected == 0 || !bulk_tells_units(settings) || has_right_units(scaled / expected, settings))
+    return;
   const std::string remedy =
       std::abs(bulk_velocity) < 1e-3 * std::abs(expected)
           ? "A start needs the mean flow too, in the walls' frame"
@@ -51,13 +63,28 @@ void require_right_units(double bulk_velocity, const Case& settings) {
        settings.flow.bulk_velocity ? "" : "; if it is meant, set initial.scale = 1");
 }
 
+void require_lid(const Survey& survey, const Case& settings) {
+  const FlowSettings& flow = settings.flow;
+  if (flow.expected_bulk_velocity == 0 || !bulk_tells_units(settings) ||
+      settings.initial.scale.value_or(1) * std::abs(survey.bulk_velocity) <
+          0.2 * std::abs(flow.expected_bulk_velocity))
+    return;
+  if (survey.mean_u.back() / survey.bulk_velocity < 0.5)
+    fail(
+        "the mean of u is only {:.3g} in the highest cells, so it has a wall there, and this case "
+        "has a free-slip lid. To start from the lower half of a closed channel, give its y_face",
+        survey.mean_u.back());
+}
+
 void require_plausible(const Survey& survey, const Case& settings) {
   if (survey.is_transposed)
     fail(
         "it is free of divergence only with x and z exchanged, so its axes are (ny, nx, nz); store "
         "it as (ny, nz, nx), or name its dimensions");
   const double scale = settings.initial.scale.value_or(1);
-  const double expected = std::abs(settings.flow.expected_bulk_velocity);
+  const double expected = has_walls_at_rest(settings) && !settings.flow.geostrophic_wind
+                              ? std::abs(settings.flow.expected_bulk_velocity)
+                              : usual_speed(settings);
   if (settings.flow.bulk_velocity == 0.0 && std::abs(survey.bulk_velocity) > survey.rms_u / 2)
     fail("its bulk velocity is {:.4g}, but the case's is 0", scale * survey.bulk_velocity);
   // Without a mean flow there is nothing else to measure a field against.
@@ -76,7 +103,9 @@ void require_plausible(const Survey& survey, const Case& settings) {
       scale * std::abs(survey.bulk_velocity) > kAtRest * expected)
     fail("u is exactly 0 in {:.0f}% of the channel; its writer may have stopped early",
          100 * survey.empty_share);
-  if (settings.flow.viscosity > 0) require_two_walls(survey.mean_u, kAtRest * expected / scale);
+  if (settings.flow.viscosity > 0 && has_walls_at_rest(settings) && !settings.walls.open &&
+      settings.canopy.drag == 0)
+    require_two_walls(survey.mean_u, kAtRest * expected / scale);
   require_right_units(survey.bulk_velocity, settings);
   if (scale * survey.projection_change > kLargestProjection * bulk)
     fail(

@@ -10,6 +10,9 @@ namespace millrace::inline files {
 // `survey` is of the field before initial.scale.
 void require_plausible(const Survey& survey, const Case& settings);
 
+// For a field that is to fill an open channel.
+void require_lid(const Survey& survey, const Case& settings);
+
 // The part of that which needs only the bulk velocity, also before initial.scale.
 void require_right_units(double bulk_velocity, const Case& settings);
 

@@ -6,12 +6,14 @@
 #include "base/error.hpp"
 #include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
+#include "files/slabs.hpp"
 
 namespace millrace::inline files {
 namespace {
 
 // Coordinates are often stored in single precision.
 constexpr double kRounding = 2e-6;
+constexpr Index kSlabPoints = 1 << 20;
 
 [[noreturn]] void refuse(const Path& path, const std::exception& cause) {
   fail<BadInput>("cannot start from {}: {}", path.string(), cause.what());
@@ -23,6 +25,7 @@ class CheckedField : public ArraySource {
   // The solvers apply initial.scale, as they do to a job's field.
   CheckedField(const FoundField& found, Path path, const Case& settings)
       : arrays_(found.arrays),
+        scalars_(found.scalars),
         grid_(found.grid),
         path_(std::move(path)),
         settings_(settings),
@@ -31,7 +34,10 @@ class CheckedField : public ArraySource {
   void check_values() {
     try {
       arrays_->require_whole();
-      require_plausible(survey_of(grid_, *this), settings_);
+      const Survey survey = survey_of(grid_, *this);
+      require_plausible(survey, settings_);
+      if (grid_.y_faces.back() == 0) require_lid(survey, settings_);
+      for (const std::string& name : scalars_) require_finite(name);
     } catch (const BadInput&) {
       throw;
     } catch (const std::runtime_error& error) {
@@ -45,8 +51,9 @@ class CheckedField : public ArraySource {
     } catch (const std::runtime_error& error) {
       fail<BadInput>("cannot read {} from {}: {}", name, path_.string(), error.what());
     }
+    const bool is_scalar = std::ranges::count(scalars_, name) > 0;
     for (Index j = into.box.y.begin; j < into.box.y.end; ++j) {
-      const double factor = name == "v" && j == 0 ? 0 : factor_;
+      const double factor = is_scalar ? 1 : name == "v" && j == 0 ? 0 : factor_;
       for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
         for (Index i = into.box.x.begin; i < into.box.x.end; ++i) {
           double& value = into(j, k, i);
@@ -59,20 +66,31 @@ class CheckedField : public ArraySource {
   }
 
  private:
+  void require_finite(const std::string& name) {
+    std::vector<double> values;
+    for (const Box& slab : slabs_of(grid_.cells(), kSlabPoints)) {
+      values.resize(slab.size());
+      read(name, View::packed(values.data(), slab));
+    }
+  }
+
   std::shared_ptr<StoredVelocity> arrays_;
+  std::vector<std::string> scalars_;
   Grid grid_;
   Path path_;
   Case settings_;
   double factor_;
 };
 
-void check_grid(const Grid& grid) {
+// An open channel may start from the lower half of a closed one.
+void check_grid(const Grid& grid, bool open) {
   if (!(grid.lx > 0 && grid.lz > 0 && std::isfinite(grid.lx + grid.lz)))
     fail("its coordinates in x and z must rise");
+  const double top = open && grid.y_faces.back() < 0.5 ? 0 : 1;
   if (!(std::abs(grid.y_faces.front() + 1) < kRounding &&
-        std::abs(grid.y_faces.back() - 1) < kRounding))
-    fail("its faces run from y = {} to {}, but the walls are at -1 and 1", grid.y_faces.front(),
-         grid.y_faces.back());
+        std::abs(grid.y_faces.back() - top) < kRounding))
+    fail("its faces run from y = {} to {}, but the walls are at -1 and {}", grid.y_faces.front(),
+         grid.y_faces.back(), open ? 0 : 1);
   for (Index j = 0; j < grid.ny(); ++j)
     if (!(grid.dy(j) > 0))
       fail("its faces in y must rise, but {} is followed by {}", grid.y_faces[j],
@@ -84,7 +102,7 @@ void snap(Grid& grid, const Grid& wanted) {
   if (std::abs(grid.lx / wanted.lx - 1) < kRounding) grid.lx = wanted.lx;
   if (std::abs(grid.lz / wanted.lz - 1) < kRounding) grid.lz = wanted.lz;
   grid.y_faces.front() = -1;
-  grid.y_faces.back() = 1;
+  grid.y_faces.back() = grid.y_faces.back() < 0.5 ? 0 : 1;
   if (same_positions(grid.y_faces, wanted.y_faces)) grid.y_faces = wanted.y_faces;
 }
 
@@ -98,12 +116,12 @@ bool same_positions(const std::vector<double>& a, const std::vector<double>& b) 
 StartField open_start_field(const Path& path, const Case& settings) {
   try {
     if (!std::filesystem::exists(path)) fail("there is no such file");
-    FoundField found = std::filesystem::is_directory(path) ? open_cans_restart(path, settings.grid)
+    FoundField found = std::filesystem::is_directory(path) ? open_cans_restart(path, settings)
                                                            : open_field_file(path, settings);
-    check_grid(found.grid);
+    check_grid(found.grid, settings.walls.open);
     snap(found.grid, settings.grid);
     const auto field = std::make_shared<CheckedField>(found, path, settings);
-    return {found.grid, field, [field] { field->check_values(); }};
+    return {found.grid, field, [field] { field->check_values(); }, found.scalars};
   } catch (const std::runtime_error& error) {
     refuse(path, error);
   }

@@ -17,6 +17,8 @@ struct StartField {
   std::shared_ptr<ArraySource> arrays;
   // Reads the values, and throws BadInput if they cannot be a flow of the case.
   std::function<void()> check_values;
+  // The names by which `arrays` also gives those of the case's scalars that the file holds.
+  std::vector<std::string> scalars;
 };
 
 // `path` is an HDF5 field file, or a folder of CaNS restart files. Unless the case gives a scale, a

@@ -17,12 +17,13 @@ class StoredVelocity : public ArraySource {
 struct FoundField {
   Grid grid;  // not yet checked
   std::shared_ptr<StoredVelocity> arrays;
-  double bulk_velocity = 0;  // as the case that wrote it expected; 0 if unknown
+  double bulk_velocity = 0;          // as the case that wrote it expected; 0 if unknown
+  std::vector<std::string> scalars;  // the arrays of those of the case's that it holds
 };
 
 // Each throws the cause, in words that follow the file's name.
 FoundField open_field_file(const Path& path, const Case& settings);
-FoundField open_cans_restart(const Path& folder, const Grid& wanted);
+FoundField open_cans_restart(const Path& folder, const Case& settings);
 
 // But for rounding to single precision.
 bool same_positions(const std::vector<double>& a, const std::vector<double>& b);

@@ -13,6 +13,7 @@
 
 #include "analysis/cubic.hpp"
 #include "base/error.hpp"
+#include "case/scales.hpp"
 #include "files/import/start_formats.hpp"
 
 namespace millrace::inline files {
@@ -57,7 +58,7 @@ Grid grid_of(const Path& folder, const Grid& wanted, Index width) {
   Grid grid = wanted;
   grid.y_faces.assign(ny + 1, 0);
   reals.read((kGridArrays - 1) * ny, std::span(grid.y_faces).subspan(1));
-  const double half_height = grid.y_faces.back() / 2;
+  const double half_height = grid.y_faces.back() / height_of(wanted);
   for (double& face : grid.y_faces) face = face / half_height - 1;
 
   const Path geometry = folder / "geometry.out";
@@ -97,13 +98,13 @@ Component open_component(const Path& folder, const Grid& grid, Index width, Inde
 
 class CansRestart : public StoredVelocity {
  public:
-  CansRestart(const Path& folder, Grid grid, Index width)
+  CansRestart(const Path& folder, Grid grid, Index width, double true_wall_velocity)
       : grid_(std::move(grid)),
         u_(open_component(folder, grid_, width, 0)),
         v_(open_component(folder, grid_, width, 2)),
         w_(open_component(folder, grid_, width, 1)),
         line_(grid_.nx) {
-    wall_velocity_ = find_wall_velocity();
+    wall_velocity_ = find_wall_velocity(true_wall_velocity);
   }
 
   // A cell's lower face is the upper face of the cell before it. The wall before the first cell has
@@ -151,13 +152,14 @@ class CansRestart : public StoredVelocity {
 
   // A CaNS channel is often computed in a moving frame, which its files do not record. The mean
   // profile, continued to the lower wall, shows it.
-  double find_wall_velocity() {
+  double find_wall_velocity(double true_velocity) {
     const Index count = std::min<Index>(grid_.ny(), 3);
     const Cubic to_wall = Cubic::through(0, count, -1, [&](Index j) { return grid_.y(j); });
     double wall = 0;
     for (Index j = 0; j < count; ++j) wall += to_wall.weights[j] * mean_u(j);
     const double across = mean_u(grid_.ny() / 2) - wall;
-    return std::abs(wall) > kSlowestFrame * std::abs(across) ? wall : 0;
+    return std::abs(wall - true_velocity) > kSlowestFrame * std::abs(across) ? wall - true_velocity
+                                                                             : 0;
   }
 
   Grid grid_;
@@ -168,10 +170,11 @@ class CansRestart : public StoredVelocity {
 
 }  // namespace
 
-FoundField open_cans_restart(const Path& folder, const Grid& wanted) {
+FoundField open_cans_restart(const Path& folder, const Case& settings) {
   const auto open = [&](Index width) -> FoundField {
-    const Grid grid = grid_of(folder, wanted, width);
-    return {grid, std::make_shared<CansRestart>(folder, grid, width)};
+    const Grid grid = grid_of(folder, settings.grid, width);
+    return {grid,
+            std::make_shared<CansRestart>(folder, grid, width, settings.walls.bottom_velocity[0])};
   };
   try {
     return open(sizeof(double));

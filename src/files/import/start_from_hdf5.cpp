@@ -74,12 +74,28 @@ class FieldFile : public StoredVelocity {
     }
   }
 
+  // Gives the names of their arrays.
+  std::vector<std::string> find_scalars(const Case& settings) {
+    std::vector<std::string> found;
+    for (const ScalarSettings& scalar : settings.scalars) {
+      const auto variable = Hdf5Variable::find(file_, scalar.name);
+      if (!variable) continue;
+      const StoredComponent& stored =
+          scalars_.emplace(scalar.array_name(), *variable).first->second;
+      require_shape(scalar.name, stored, velocity_.at("u").shape(), "(ny, nz, nx)");
+      found.push_back(scalar.array_name());
+    }
+    return found;
+  }
+
   void read(std::string_view name, const View& into) override {
-    velocity_.at(std::string(name)).read(into);
+    const std::string key(name);
+    (velocity_.contains(key) ? velocity_ : scalars_).at(key).read(into);
   }
 
   void require_whole() const override {
     for (const auto& [name, component] : velocity_) component.variable().require_written();
+    for (const auto& [name, scalar] : scalars_) scalar.variable().require_written();
   }
 
   Grid grid(const Grid& wanted) const {
@@ -110,13 +126,14 @@ class FieldFile : public StoredVelocity {
 
  private:
   void require_shapes(const hdf5::Shape& shape) const {
-    require_shape("v", {shape[0] + 1, shape[1], shape[2]}, "(ny + 1, nz, nx), with both walls");
-    require_shape("w", shape, "(ny, nz, nx)");
+    require_shape("v", velocity_.at("v"), {shape[0] + 1, shape[1], shape[2]},
+                  "(ny + 1, nz, nx), with both walls");
+    require_shape("w", velocity_.at("w"), shape, "(ny, nz, nx)");
   }
 
-  void require_shape(const std::string& name, const hdf5::Shape& needed,
-                     std::string_view form) const {
-    if (const hdf5::Shape shape = velocity_.at(name).shape(); shape != needed)
+  static void require_shape(const std::string& name, const StoredComponent& stored,
+                            const hdf5::Shape& needed, std::string_view form) {
+    if (const hdf5::Shape shape = stored.shape(); shape != needed)
       fail(
           "{} has shape ({}), but needs ({}), which is {}, where u is (ny, nz, nx) and y is across "
           "the channel",
@@ -143,14 +160,14 @@ class FieldFile : public StoredVelocity {
   }
 
   hdf5::Reader file_;
-  std::map<std::string, StoredComponent> velocity_;
+  std::map<std::string, StoredComponent> velocity_, scalars_;
 };
 
 }  // namespace
 
 FoundField open_field_file(const Path& path, const Case& settings) {
   const auto file = std::make_shared<FieldFile>(path);
-  return {file->grid(settings.grid), file, file->bulk_velocity()};
+  return {file->grid(settings.grid), file, file->bulk_velocity(), file->find_scalars(settings)};
 }
 
 }  // namespace millrace::inline files

@@ -91,7 +91,8 @@ HWY_FLATTEN void sum_work(const ForceSheets& sheets, const ForceWeights& weights
   const Vector wind_force = all(w.uniform[kW] - w.twice_rotation[kV] * frame_velocity);
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
     LineSum work;
-    LineSum stress;
+    LineSum along_x;
+    LineSum along_z;
     for (Index row = rows.begin; row < rows.end; ++row) {
       along_line(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Cells<> cells{planes, row, i};
@@ -101,13 +102,15 @@ HWY_FLATTEN void sum_work(const ForceSheets& sheets, const ForceWeights& weights
 #pragma GCC unroll 3
         for (int c = 0; c < kComponents; ++c)
           if (drags) force[c] = force[c] - drag_on(cells, w, c);
-        stress.add(inside(force[kU]));
+        along_x.add(inside(force[kU]));
+        along_z.add(inside(force[kW] - wind_force));
         work.add(inside(multiply_add(
             force[kU], cells.at(kU) + all(frame_velocity),
             multiply_add(force[kV] * v_height, cells.at(kV), force[kW] * cells.at(kW)))));
       });
     }
-    groups[group] = {.of_forces = dy * work.total(), .canopy_stress = -dy * stress.total()};
+    groups[group] = {.of_forces = dy * work.total(),
+                     .canopy_stress = {-dy * along_x.total(), -dy * along_z.total()}};
   });
 }
 

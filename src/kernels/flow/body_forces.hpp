@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "kernels/flow/sheet.hpp"
+#include "kernels/flow/measure.hpp"
 
 namespace millrace::inline kernels {
 
@@ -39,12 +39,12 @@ void add_forces(const ForceSheets& sheets, const ForceWeights& weights, double s
 struct CellWork {
   double of_forces = 0;
   double of_walls = 0;
-  double canopy_stress = 0;  // against x
+  Horizontal canopy_stress;  // of the fluid on it
 
   void add(const CellWork& more) {
     of_forces += more.of_forces;
     of_walls += more.of_walls;
-    canopy_stress += more.canopy_stress;
+    canopy_stress.add(more.canopy_stress);
   }
 };
 

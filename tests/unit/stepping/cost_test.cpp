@@ -5,19 +5,20 @@ namespace millrace {
 namespace {
 
 TEST_P(EachScheme, AStepAllocatesNothing) {
-  const Case settings = channel({4, 2, 20, 18, tanh_faces(36, 3)}, 1e-3);
-  const Layout layout = Layout::even(settings.grid, 4, 2, PressureMethod::surface, GetParam());
-  run_in_process(layout, 1, [&](Team& team) {
-    Simulation simulation(settings, team);
-    simulation.start();
-    Index before = 0;
-    for (int step = 0; step < 20; ++step) {
-      if (step == 3) before = allocations_on_this_thread;
-      simulation.advance();
-      while (simulation.take_row()) continue;
-    }
-    EXPECT_EQ(allocations_on_this_thread, before);
-  });
+  for (const Case& settings :
+       {channel({4, 2, 20, 18, tanh_faces(36, 3)}, 1e-3), every_flow_at_once()}) {
+    const Layout layout = Layout::even(settings.grid, 4, 2, PressureMethod::surface, GetParam());
+    run_in_process(layout, 1, [&](Team& team) {
+      Simulation simulation(settings, team);
+      simulation.start();
+      for (int step = 0; step < 20; ++step) {
+        const Index before = allocations_on_this_thread;
+        simulation.advance();
+        EXPECT_TRUE(step < 3 || allocations_on_this_thread == before) << step;
+        while (simulation.take_row()) continue;
+      }
+    });
+  }
 }
 
 // Of the rank that sends the most.

@@ -3,7 +3,6 @@
 #include <cmath>
 #include <mutex>
 
-#include "base/error.hpp"
 #include "case/case_file.hpp"
 
 namespace millrace {
@@ -38,7 +37,7 @@ Outcome simulate(const Case& settings, const Plan& plan) {
     } else {
       simulation.start();
     }
-    for (Index step = 1; step <= plan.steps; ++step) {
+    for (Index step = 1; step <= plan.steps && simulation.flow().time < plan.end_time; ++step) {
       simulation.advance(
           0, step <= std::ssize(plan.sizes) ? std::optional(plan.sizes[step - 1]) : std::nullopt);
       if (plan.settle_every > 0 && step % plan.settle_every == 0) simulation.settle();
@@ -56,6 +55,44 @@ Outcome simulate(const Case& settings, const Plan& plan) {
     while (const std::optional<Row> row = simulation.take_row()) outcome.rows.push_back(*row);
   });
   return outcome;
+}
+
+Outcome simulate_until(const Case& settings, Scheme scheme, double time, Arrays* start) {
+  return simulate(settings,
+                  {.scheme = scheme, .steps = kMostSteps, .velocity = start, .end_time = time});
+}
+
+Case every_flow_at_once() {
+  return case_of("size = [4, 1, 2]\ncells = [21, 36, 22]\nstretch = 3", R"(
+    [walls]
+    top = "free-slip"
+    bottom_velocity = [0.1, -0.1]
+    oscillation = { amplitude = 0.2, period = 3.0, wavenumber = 1.57 }
+    [flow]
+    viscosity = 1e-3
+    geostrophic_wind = [1.0, 0.2]
+    rotation = [0.02, 0.05, -0.03]
+    [canopy]
+    height = 0.1
+    drag = 2.0
+    [[scalars]]
+    name = "heat"
+    prandtl = 0.7
+    bottom_value = 0.0
+    top_value = 1.0
+    buoyancy = 0.2
+    [[scalars]]
+    name = "salt"
+    prandtl = 5.0
+    bottom_flux = 1e-4
+    buoyancy = -0.1
+    noise = 0.1
+    [[scalars]]
+    name = "age"
+    source = 1.0
+    top_value = 0.0
+    [[scalars]]
+    name = "none")");
 }
 
 Case channel(Grid grid, double viscosity, double frame_velocity) {
@@ -76,17 +113,47 @@ Case driven_by_gradient(Case settings, double gradient) {
   return settings;
 }
 
+namespace {
+
+// Calls visit(value, x, y, z) for each cell of a field that sits on the faces across `axis`.
+template <class Visit>
+void visit_cells(const Grid& grid, const View& field, int axis, const Visit& visit) {
+  for (Index j = 0; j < grid.ny(); ++j)
+    for (Index k = 0; k < grid.nz; ++k)
+      for (Index i = 0; i < grid.nx; ++i)
+        visit(field(j, k, i), (i + (axis == kU ? 0 : 0.5)) * grid.dx(),
+              axis == kV ? grid.y_faces[j] : grid.y(j), (k + (axis == kW ? 0 : 0.5)) * grid.dz());
+}
+
+constexpr int kCentres = -1;
+
+}  // namespace
+
 Arrays sample(const Grid& grid, const std::function<double(int, double, double, double)>& value) {
   Arrays arrays(grid);
-  const std::array fields{arrays["u"], arrays["v"], arrays["w"]};
-  for (int c = 0; c < 3; ++c)
-    for (Index j = 0; j < grid.ny(); ++j)
-      for (Index k = 0; k < grid.nz; ++k)
-        for (Index i = 0; i < grid.nx; ++i)
-          fields[c](j, k, i) =
-              value(c, (i + (c == 0 ? 0 : 0.5)) * grid.dx(), c == 1 ? grid.y_faces[j] : grid.y(j),
-                    (k + (c == 2 ? 0 : 0.5)) * grid.dz());
+  for (int c = 0; c < kComponents; ++c)
+    visit_cells(grid, arrays[std::string(1, "uvw"[c])], c,
+                [&](double& cell, double x, double y, double z) { cell = value(c, x, y, z); });
   return arrays;
+}
+
+void sample_scalar(const Grid& grid, const View& into, const Formula& value) {
+  visit_cells(grid, into, kCentres,
+              [&](double& cell, double x, double y, double z) { cell = value(x, y, z); });
+}
+
+double error_in(Outcome& outcome, const Case& settings, const std::string& name,
+                const Formula& exact) {
+  const double frame = settings.flow.frame_velocity;
+  const double moved = frame * outcome.rows.back().time;
+  double largest = 0;
+  visit_cells(settings.grid, outcome.arrays[name], name.size() == 1 ? name[0] - 'u' : kCentres,
+              [&](double cell, double x, double y, double z) {
+                const double error =
+                    std::abs(cell + (name == "u" ? frame : 0) - exact(x + moved, y, z));
+                largest = std::isnan(error) ? INFINITY : std::max(largest, error);
+              });
+  return largest;
 }
 
 double distance(const Arrays& a, const Arrays& b) {

@@ -3,9 +3,12 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <functional>
 #include <map>
 
+#include "base/error.hpp"
+#include "grid/velocity.hpp"
 #include "stepping/simulation.hpp"
 
 namespace millrace {
@@ -41,18 +44,29 @@ struct Plan {
   Outcome* saved = nullptr;    // to resume from
   std::vector<double> sizes;   // of the first steps
   Index settle_every = 0;
+  double end_time = INFINITY;  // ends it sooner than `steps`
 };
 
 Outcome simulate(const Case& settings, const Plan& plan);
+Outcome simulate_until(const Case& settings, Scheme scheme, double time, Arrays* start = nullptr);
 
 // Driven at a bulk velocity of 1.
 Case channel(Grid grid, double viscosity, double frame_velocity = 0.8);
 // From the lines of [grid], and whole tables but [time].
 Case case_of(std::string_view grid, std::string_view rest);
+// An open channel with every kind of force and wall, and four scalars.
+Case every_flow_at_once();
 Case driven_by_gradient(Case settings, double gradient);
 
 // Samples value(component, x, y, z) where each component lives.
 Arrays sample(const Grid& grid, const std::function<double(int, double, double, double)>& value);
+
+// Of x, y and z in the walls' frame.
+using Formula = std::function<double(double, double, double)>;
+void sample_scalar(const Grid& grid, const View& into, const Formula& value);
+// The largest in one array, at the end of a run.
+double error_in(Outcome& outcome, const Case& settings, const std::string& name,
+                const Formula& exact);
 
 // The largest difference in u, v, w or a scalar.
 double distance(const Arrays& a, const Arrays& b);

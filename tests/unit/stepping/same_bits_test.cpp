@@ -28,6 +28,23 @@ TEST_P(EachScheme, BitsAreTheSameForAnyVectorWidth) {
   }
 }
 
+TEST_P(EachScheme, EveryFlowKeepsItsBitsOnAnyThreadsAndVectors) {
+  const Case settings = every_flow_at_once();
+  const Outcome first = simulate(settings, {GetParam(), 6, 2, 2});
+  for (const int bits : {64, 128, 256, 512}) {
+    limit_vector_width(bits);
+    const Outcome again = simulate(settings, {.scheme = GetParam(),
+                                              .steps = 6,
+                                              .in_x = 2,
+                                              .in_z = 2,
+                                              .threads = bits / 128 + 1,
+                                              .settle_every = 2});
+    EXPECT_TRUE(same_bits(first, again)) << bits;
+    EXPECT_EQ(first.rows, again.rows) << bits;
+  }
+  EXPECT_LT(distance(first.arrays, simulate(settings, {GetParam(), 6, 1, 3}).arrays), 1e-11);
+}
+
 TEST(Fingerprint, IsTheSameForAnyVectorWidth) {
   const std::string widest = arithmetic_fingerprint();
   for (const int bits : {64, 128, 256, 512}) {
@@ -46,7 +63,8 @@ TEST_P(EachScheme, SettlingChangesNoBit) {
 }
 
 TEST_P(EachScheme, AResumedRunHasTheBitsOfAnUnbrokenOne) {
-  for (const Case& settings : {awkward_case(), driven_by_gradient(awkward_case(), 0.005)}) {
+  for (const Case& settings :
+       {awkward_case(), driven_by_gradient(awkward_case(), 0.005), every_flow_at_once()}) {
     const Outcome whole = simulate(settings, {GetParam(), 12, 4, 3});
     for (const Index saved_at : {0, 1, 7}) {
       Outcome first = simulate(settings, {GetParam(), saved_at, 4, 3});

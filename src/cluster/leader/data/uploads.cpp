@@ -82,17 +82,25 @@ void require_possible(const Grid& grid, Index slabs) {
     fail<BadInput>("an upload has from 1 to {} slabs", kMostSlabs);
 }
 
-Manifest plan_of_velocity(const Grid& grid, const std::vector<Box>& slabs) {
+Manifest plan_of_velocity(const Grid& grid, const std::vector<Box>& slabs,
+                          const std::vector<std::string>& scalars) {
   require_possible(grid, std::ssize(slabs));
+  const auto is_scalar = [&](const std::string& name) {
+    return name.starts_with("scalar_") && name.size() < 64 &&
+           std::ranges::count(scalars, name) == 1;
+  };
+  if (std::ssize(scalars) > kMostScalars || !std::ranges::all_of(scalars, is_scalar))
+    fail<BadInput>("an upload has at most {} different scalars, each as scalar_NAME", kMostScalars);
   Manifest plan{.header = {.field = {.grid = grid}}};
   Index left = grid.points();
   for (const Box& slab : slabs) {
     if (slab.empty() || slab.intersect(grid.cells()) != slab)
       fail<BadInput>("a slab is empty, or reaches outside the grid");
     if ((left -= slab.size()) < 0) break;
-    plan.shards.push_back({Rank(std::ssize(plan.shards)),
-                           {{"u", slab}, {"v", slab}, {"w", slab}},
-                           3 * slab.size() * Index{sizeof(double)}});
+    std::vector<Piece> pieces{{"u", slab}, {"v", slab}, {"w", slab}};
+    for (const std::string& name : scalars) pieces.push_back({name, slab});
+    plan.shards.push_back({Rank(std::ssize(plan.shards)), pieces,
+                           std::ssize(pieces) * slab.size() * Index{sizeof(double)}});
   }
   if (left != 0) fail<BadInput>("the slabs must cover the grid exactly once");
   return plan;
@@ -120,7 +128,8 @@ void require_storage(const Cluster& cluster) {
 
 Json begin_upload(Cluster& cluster, const Request& request) {
   Upload upload{request.user,
-                plan_of_velocity(request.body.at("grid"), request.body.at("slabs")),
+                plan_of_velocity(request.body.at("grid"), request.body.at("slabs"),
+                                 request.body.value("scalars", std::vector<std::string>())),
                 {},
                 cluster.now,
                 cluster.now};

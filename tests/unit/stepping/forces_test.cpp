@@ -1,0 +1,99 @@
+// Rotation, the geostrophic wind and the canopy, against exact solutions and budgets.
+#include <complex>
+
+#include "stepping/harness.hpp"
+
+namespace millrace {
+namespace {
+
+TEST_P(EachScheme, AGeostrophicWindMakesTheEkmanSpiral) {
+  for (const auto& [start, time] : {std::pair("laminar", 1.0), {"rest", 250.0}}) {
+    const Case settings =
+        case_of("size = [9, 1, 9]\ncells = [4, 48, 4]\nstretch = 1.5", fmt::format(R"(
+      [walls]
+      top = "free-slip"
+      [flow]
+      viscosity = 0.02
+      rotation = [0.2, 0.5, -0.1]
+      geostrophic_wind = [0.8, 0.6]
+      [initial]
+      kind = "{}")",
+                                                                                   start));
+    const std::complex<double> decay = std::sqrt(std::complex(0.0, -1 / 0.02));
+    const auto spiral = [&](double y) {
+      return std::complex(0.8, 0.6) * (1.0 - std::cosh(decay * y) / std::cosh(decay));
+    };
+    Outcome outcome = simulate_until(settings, GetParam(), time);
+    EXPECT_LT(error_in(outcome, settings, "u",
+                       [&](double, double y, double) { return spiral(y).real(); }),
+              2e-3);
+    EXPECT_LT(error_in(outcome, settings, "w",
+                       [&](double, double y, double) { return spiral(y).imag(); }),
+              2e-3);
+    // The stress lies 45 degrees to the left of the wind, which is towards -z.
+    Row last = outcome.rows.back();
+    EXPECT_NEAR(std::atan2(0.6, 0.8) - std::atan2(last["bottom_stress_z"], last["bottom_stress_x"]),
+                M_PI / 4, 0.003);
+  }
+}
+
+TEST_P(EachScheme, AFluidAtRestMakesAnInertialOscillation) {
+  const Case settings = case_of("size = [90, 2, 90]\ncells = [4, 8, 4]", R"(
+    [flow]
+    viscosity = 0
+    rotation = [0.0, 0.5, 0.0]
+    geostrophic_wind = [1.0, 0.0]
+    [initial]
+    kind = "rest")");
+  Outcome outcome = simulate_until(settings, GetParam(), 7);
+  const double time = outcome.rows.back().time;
+  EXPECT_LT(
+      error_in(outcome, settings, "u", [&](double, double, double) { return 1 - std::cos(time); }),
+      5e-3);
+  EXPECT_LT(
+      error_in(outcome, settings, "w", [&](double, double, double) { return -std::sin(time); }),
+      5e-3);
+}
+
+std::string canopy_tables(double drag, std::string_view start) {
+  return fmt::format(R"(
+    [walls]
+    top = "free-slip"
+    [canopy]
+    height = 0.23
+    drag = {}
+    [flow]
+    viscosity = 0.002
+    pressure_gradient = 0.01
+    [initial]
+    kind = "{}")",
+                     drag, start);
+}
+
+TEST_P(EachScheme, TheMomentumBudgetClosesOverACanopy) {
+  const char* grid = "size = [4, 1, 2]\ncells = [16, 24, 12]\nstretch = 1.5";
+  std::vector<Row> rows =
+      simulate(case_of(grid, canopy_tables(2, "turbulent")), {GetParam(), 200, 2}).rows;
+  double impulse = 0;
+  for (std::size_t n = 1; n < rows.size(); ++n)
+    impulse += rows[n].dt * (0.01 - (rows[n].wall_stress + rows[n - 1].wall_stress) / 2);
+  EXPECT_NEAR((rows.back().bulk_velocity - rows.front().bulk_velocity) / impulse, 1, 2e-3);
+  EXPECT_GT(rows.back()["canopy_stress"], rows.back().wall_stress / 2);
+
+  // Even the densest canopy leaves its steady flow steady.
+  for (const double drag : {2.0, 5000.0}) {
+    rows = simulate(case_of(grid, canopy_tables(drag, "laminar")), {GetParam(), 100}).rows;
+    EXPECT_NEAR(rows.back().wall_stress, 0.01, 1e-9) << drag;
+  }
+}
+
+TEST_P(EachScheme, TheEnergyBudgetTakesInEveryForceAndWall) {
+  Case settings = every_flow_at_once();
+  settings.time.dt = 0.005;
+  const std::vector<Row> rows = simulate(settings, {GetParam(), 80, 2, 2}).rows;
+  for (const Row& row : std::span(rows).last(20))
+    EXPECT_LT(std::abs(row.energy_residual), 1e-3 * row.dissipation);
+}
+
+}  // namespace
+}  // namespace millrace
