@@ -101,11 +101,16 @@ HWY_INLINE Triple per_cell_length(const Spacing& spacing, double scale = 1) {
   return {all(scale * spacing.per_dx), all(scale * spacing.per_dy), all(scale * spacing.per_dz)};
 }
 
+// Of the first vector that meets a patch. No margin is wider than four cells.
+constexpr Index first_cell(Patch patch) {
+  return patch.cells.begin < 0 ? -std::max<Index>(kLanes, 4) : 0;
+}
+
 // Calls body(row, i) for each aligned vector that meets the patch.
 template <class Body>
 HWY_INLINE void for_each_vector(Patch patch, const Body& body) {
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-    for (Index i = patch.first_cell(); i < patch.cells.end; i += kLanes) body(row, i);
+    for (Index i = first_cell(patch); i < patch.cells.end; i += kLanes) body(row, i);
 }
 
 // Calls body(i, inside) for each vector of a line of `count` cells, and a few more, so that there

@@ -108,7 +108,7 @@ HWY_FLATTEN void advance_patch(const MomentumSheets& sheets, const MomentumWeigh
   const Stencil older_planes = sheets.older;
   double* const next = sheets.next.slots[0];
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
-    for (Index i = patch.first_cell(); i < patch.cells.end; i += kLanes) {
+    for (Index i = first_cell(patch); i < patch.cells.end; i += kLanes) {
       if (!kInScratch && (kLanes == kVectorDoubles || i % kVectorDoubles == 0))
         fetch_next_plane(now_planes, pressure_planes.here, row, i);
       const Index place = row * kScratchPitch + i;

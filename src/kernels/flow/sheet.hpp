@@ -27,9 +27,6 @@ struct Stencil {
 // Part of a sheet.
 struct Patch {
   Range rows, cells;
-
-  // Of the first vector that meets it.
-  Index first_cell() const { return cells.begin < 0 ? -kVectorDoubles : 0; }
 };
 
 // The widest margin, in x and in z. The far side has one more row and cell, for the velocity on the
@@ -40,7 +37,7 @@ inline constexpr Index kMargin = 3;
 // cell's whole stencil from three pointers.
 inline constexpr Index kScratchPitch = 112;
 inline constexpr Index kWidestTile = kScratchPitch - kVectorDoubles - kMargin;
-inline constexpr Index kDeepestTile = 46;
+inline constexpr Index kDeepestTile = 30;
 inline constexpr Index kSheetRows = kDeepestTile + 2 * kMargin + 1;
 inline constexpr Index kSlotDoubles = kScratchPitch * (kSheetRows - 1) + kVectorDoubles;
 
