@@ -1,0 +1,88 @@
+# A step that the wall-normal grid does not limit
+
+## The problem
+
+0.1.0's step followed the worst burst of v near a wall, so refining y shortened it. Its rule had five limits, and
+none for accuracy.
+
+## The excess and the band share one solve
+
+Advection by the excess of v is rare, so I wanted it as a separate, sparse solve after the band's, whose pivots are
+tabulated. The largest amplification of a step, for a CFL number c in y and a viscous number d, says no:
+
+| d | Joint, any c up to 30 | Band first, c = 3 and 8 | Excess first, c = 3 and 8 |
+| --- | --- | --- | --- |
+| 3 | 1.00 | 1.00, 1.08 | 1.00, 1.00 |
+| 10 | 1.00 | 1.54, 3.25 | 1.00, 1.39 |
+| 100 | 1.00 | 3.23, 5.48 | 1.72, 2.43 |
+
+Cells of a quarter of a wall unit have d = 9 and c = 6. So the solve is joint. Eight lines at a time use the tabulated
+pivots until they meet an excess, and their own from there on, with the same bits either way.
+
+## Each part's own gain
+
+Mean dt over 6 time units from one field at Re_tau 550, on 96 x 256 x 64 with `stretch` 2.2. So small a box has mild
+bursts, and large ones gain more ([performance](../docs/performance.md)).
+
+| Each row adds to the one above | dt |
+| --- | --- |
+| All explicit, pointwise relaxation, CFL 2.3, frame 0.8 | 0.0205 |
+| The excess is implicit | 0.0222 |
+| Relaxation along lines | 0.0222 |
+| Frame 0.72 | 0.0243 |
+| CFL 2.6 in the worst cell | 0.0247 |
+| The limit for accuracy | 0.0200 |
+
+Lines matter only near the limit of stability, in strong bursts. At Re_tau 1000 on 192 x 512 x 180, with a fixed step of
+0.014, which is a CFL number of 2.3 to 3.1, dt max|div| over 4 time units was:
+
+| Planes are joined where dy is under this multiple of (2/dx² + 2/dz²)^-1/2 | Mean | Largest |
+| --- | --- | --- |
+| None | 1.34 | 10.1 |
+| 0.7 | 0.56 | 3.7 |
+| **1** | **0.288** | **1.13** |
+| All | 0.288 | 1.13 |
+
+So whole lines are not needed, which is what lets the core of the channel stay in the cache. In the same test an explicit
+CFL number in y of 0.5 did as well as 1, and 1.4 blew up. Relaxing by 2.2 or 3 in place of 1.5 was no steadier.
+
+## The frame
+
+The change in rms dv/dx, in per cent, after 2.4 time units at Re_tau 550, for a step of 0.55 viscous units against one a
+quarter as long:
+
+| Frame | Below y+ = 5 | y+ 10 to 30 | Above y+ = 150 |
+| --- | --- | --- | --- |
+| 0.55 | -0.04 | -0.21 | -3.64 |
+| 0.62 | +0.12 | -0.04 | -2.26 |
+| 0.7 | +0.30 | +0.08 | -1.11 |
+| 0.8 | +0.48 | +0.19 | -0.35 |
+
+There are two errors. One solve a step feeds small scales at the wall (`rk3` has -0.06 there). And any three-stage scheme
+damps small scales that the core carries through the grid (`rk3` has -1.26 at 0.7). The first builds up over a long run, by
+about seven times in earlier trials, and the second is near its final size within this test. 0.72 balances them, and lowers the
+CFL number at the wall by a tenth. Relaxing by 2.2 lowered the wall's error to 0.27, and a mean-flow share of 0.55 to 0.25,
+but with both 3 of 179 random cases then grew noise, all laminar and limited by viscosity. So those constants stayed.
+
+## The rule
+
+One CFL number cannot serve. Smooth flows are stable up to 1.49, and the gain wanted in a large box needs about 2.5 in its worst
+cell. 0.1.0 told the two apart by peak speed over peak strain, over the whole box, so a spot beside a smooth region fooled it. A mean
+over patches would be better, but would make dt depend on the layout. The mean plus two standard deviations of each plane does not.
+It is the peak of a smooth flow, and far below that of a turbulent one.
+
+The limit for accuracy is on dt times the mean shear, which needs no Reynolds number. It also replaces 0.1.0's limit for long cells,
+which was a fit to the same effect in laminar flows.
+
+## Taking a step again
+
+A blow-up in a run of weeks must not be final. Going back to a save would need rows and saves to be held until later steps had proved
+them sound, and the leader to remember the caution. But the deep exchange leaves a step's input whole, and its peaks reach every rank
+during the solve, before anything is overwritten. So a step is checked and dropped in memory. The next step's size depends only on the
+accepted step, so there is no state to save. `rk3` keeps a third velocity for this, and checks its first two stages.
+
+## Showing the error
+
+A direct test, the default against half its step, would have needed about 90 core-hours for the smallest box alone: rms dv/dx at the
+wall has a standard error of 6% after 650 time units. So the ensembles use steps on both sides of the default, and a longer one where it
+is stable, and scale the difference. [Validation](../docs/validation.md#the-error-of-the-time-step) has the result.
