@@ -1,11 +1,14 @@
 // step_scan FIRST END tries the adaptive step on the random cases with those seeds. Each runs with
 // both schemes, and with `rk3` at half the step as the truth. A line for each says whether a scheme
 // blew up, grew energy that the truth does not have, or lost its step. It exits with 1 if any did.
+//
+// step_scan FIRST END flows does the same for laminar cases of the other flows.
 #include <cmath>
 #include <random>
 
 #include "case/case_file.hpp"
 #include "case/step_size.hpp"
+#include "physics/starts.hpp"
 #include "stepping/simulation.hpp"
 
 namespace millrace {
@@ -46,6 +49,82 @@ class Start : public ArraySource {
   std::mt19937 random_{1};
   std::uniform_real_distribution<double> noise_{-1, 1};
 };
+
+// The case's own laminar flow, with faint noise.
+class LaminarStart : public ArraySource {
+ public:
+  explicit LaminarStart(const Case& settings) : settings_(settings) {}
+
+  void read(std::string_view name, const View& into) override {
+    std::vector<double> unused(into.box.size());
+    Velocity velocity;
+    velocity.fill(View::packed(unused.data(), into.box));
+    velocity[name[0] - 'u'] = into;
+    fill_start(settings_, velocity);
+    for (Index j = 0; j < into.box.y.end; ++j)
+      for (Index k = 0; k < into.box.z.end; ++k)
+        for (double& value : std::span(into.line(j, k), into.box.x.size()))
+          value += noise_(random_);
+  }
+
+ private:
+  const Case& settings_;
+  std::mt19937 random_{1};
+  std::uniform_real_distribution<double> noise_{-1e-8, 1e-8};
+};
+
+constexpr std::array kFlowNames{"open",   "sliding",    "oscillating", "rotating", "ekman",
+                                "canopy", "stratified", "still",       "heated"};
+
+Case draw_flow(int seed) {
+  std::mt19937 random(seed);
+  const auto draw = [&](double least, double most) {
+    return least * std::pow(most / least, random() / 4294967296.0);
+  };
+  const auto either = [&](double size) { return random() % 2 == 0 ? size : -size; };
+  const std::string_view flow = kFlowNames[seed % kFlowNames.size()];
+  const bool open = flow == "open" || (flow != "sliding" && random() % 2 == 0);
+  const int nx = static_cast<int>(draw(10, 32));
+  const int nz = static_cast<int>(draw(6, 24));
+  const double lx = nx * draw(0.03, 1.5);
+  const double viscosity = 1 / draw(100, 3700);
+  std::string drive = "bulk_velocity = 1";
+  std::string walls = open ? "top = 'free-slip'" : "";
+  std::string more;
+  if (flow == "sliding") {
+    walls = fmt::format("bottom_velocity = [{}, {}]\ntop_velocity = [1, {}]", -draw(0.01, 1),
+                        either(draw(0.01, 1)), either(draw(0.01, 2)));
+    if (random() % 2 == 0) drive = "";
+  } else if (flow == "oscillating") {
+    walls += fmt::format("\noscillation = {{amplitude = {}, period = {}, wavenumber = {}}}",
+                         draw(0.1, 1.5), draw(1, 30), random() % 3 / 2 * either(2 * M_PI / lx));
+  } else if (flow == "rotating") {
+    drive += fmt::format("\nrotation = [{}, {}, {}]", either(draw(0.001, 3)),
+                         either(draw(0.001, 3)), either(draw(0.001, 3)));
+  } else if (flow == "ekman") {
+    const double angle = draw(1, 7.3);
+    const double depth = viscosity * draw(20, 120);
+    drive = fmt::format("geostrophic_wind = [{}, {}]\nrotation = [0, {}, 0]", std::cos(angle),
+                        std::sin(angle), either(viscosity / (depth * depth)));
+  } else if (flow == "canopy") {
+    more = fmt::format("[canopy]\nheight = {}\ndrag = {}", draw(0.02, 1), draw(0.1, 300));
+  } else if (flow != "open") {
+    if (flow == "still") drive = "";
+    const double buoyancy =
+        flow == "heated" ? -draw(10, 100) * viscosity * viscosity : draw(0.01, 100);
+    more = fmt::format(
+        "[[scalars]]\nname = 's'\nprandtl = {}\nbottom_value = 0\ntop_value = 1\nbuoyancy = {}",
+        draw(0.3, 7), buoyancy);
+  }
+  return parse_case(
+      fmt::format(
+          "name = '{}'\n[grid]\nsize = [{}, {}, {}]\ncells = [{}, {}, {}]\nstretch = "
+          "{}\n[walls]\n{}\n"
+          "[flow]\nviscosity = {}\n{}\n{}\n[initial]\nkind = 'laminar'\n[time]\nsteps = 1\n",
+          flow, lx, open ? 1 : 2, nz * draw(0.03, 3), nx, static_cast<int>(draw(24, 96)), nz,
+          draw(1.2, 2.8), walls, viscosity, drive, more),
+      "scan");
+}
 
 Case draw_case(int seed, Kind kind) {
   std::mt19937 random(seed);
@@ -89,18 +168,24 @@ struct Ending {
 Ending run(const Case& settings, Kind kind, Scheme scheme, std::optional<double> end) {
   std::vector<Row> rows;
   try {
-    run_in_process(
-        Layout::even(settings.grid, 1, 1, PressureMethod::surface, scheme), 1, [&](Team& team) {
-          Simulation simulation(settings, team);
-          Start start(settings.grid, kind);
-          kind == kLaminar || kind == kSpot || kind == kBand ? simulation.start_from(start)
-                                                             : simulation.start();
-          while (end ? simulation.flow().time < *end && rows.size() < 20 * kSteps
-                     : rows.size() < kSteps) {
-            simulation.advance();
-            while (const std::optional<Row> row = simulation.take_row()) rows.push_back(*row);
-          }
-        });
+    run_in_process(Layout::even(settings.grid, 1, 1, PressureMethod::surface, scheme), 1,
+                   [&](Team& team) {
+                     Simulation simulation(settings, team);
+                     Start start(settings.grid, kind);
+                     LaminarStart laminar(settings);
+                     if (settings.initial.kind == StartKind::laminar)
+                       simulation.start_from(laminar);
+                     else if (kind == kLaminar || kind == kSpot || kind == kBand)
+                       simulation.start_from(start);
+                     else
+                       simulation.start();
+                     while (end ? simulation.flow().time < *end && rows.size() < 20 * kSteps
+                                : rows.size() < kSteps) {
+                       simulation.advance();
+                       while (const std::optional<Row> row = simulation.take_row())
+                         rows.push_back(*row);
+                     }
+                   });
   } catch (const BlowUp&) {
     return {.blew_up = true};
   }
@@ -124,9 +209,9 @@ std::string_view verdict(const Ending& run, const Ending& truth, Kind kind) {
   return "sound";
 }
 
-bool try_case(int seed) {
-  const auto kind = static_cast<Kind>(seed % kKinds);
-  const Case settings = draw_case(seed, kind);
+bool try_case(int seed, bool other_flows) {
+  const auto kind = other_flows ? kLaminar : static_cast<Kind>(seed % kKinds);
+  const Case settings = other_flows ? draw_flow(seed) : draw_case(seed, kind);
   Case careful = settings;
   careful.time.cfl = kDefaultCfl / 2;
   const Ending three = run(settings, kind, Scheme::rk3, std::nullopt);
@@ -136,9 +221,9 @@ bool try_case(int seed) {
   fmt::print(
       "{} {} {}x{}x{} dx {:.3f} dz {:.3f} wall {:.1e} re {:.0f} frame {:.2f} time {:.1f}; truth dt "
       "{:.4f} energy {:.1e}",
-      seed, kKindNames[kind], grid.nx, grid.ny(), grid.nz, grid.dx(), grid.dz(), grid.dy(0),
-      1 / settings.flow.viscosity, settings.flow.frame_velocity, three.time, truth.dt,
-      truth.energy);
+      seed, other_flows ? settings.name : kKindNames[kind], grid.nx, grid.ny(), grid.nz, grid.dx(),
+      grid.dz(), grid.dy(0), 1 / settings.flow.viscosity, settings.flow.frame_velocity, three.time,
+      truth.dt, truth.energy);
   bool sound = true;
   for (const auto& [name, ending] : {std::pair{"rk3", three}, {"one solve", one}}) {
     fmt::print("; {} {} dt {:.4f} energy {:.1e} made {:.4f}", name, verdict(ending, truth, kind),
@@ -157,6 +242,6 @@ int main(int count, char** arguments) {
   const std::vector<std::string> words(arguments + 1, arguments + count);
   bool sound = true;
   for (int seed = std::stoi(words.at(0)); seed < std::stoi(words.at(1)); ++seed)
-    sound = millrace::try_case(seed) && sound;
+    sound = millrace::try_case(seed, words.size() > 2 && words[2] == "flows") && sound;
   return sound ? 0 : 1;
 }

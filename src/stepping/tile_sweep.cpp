@@ -191,7 +191,7 @@ ForceSheets TileSweep::force_sheets(int level, Index j) {
   for (ScalarSweep& scalar : scalars_)
     if (const double buoyancy = scalar.tables().settings.buoyancy; buoyancy != 0)
       buoyant_[count++] = {scalar.level(level).around(j), buoyancy};
-  return {levels_[level].sheets.around(j), std::span(buoyant_).first(count)};
+  return {levels_[level].sheets.around(j), std::span(buoyant_).first(count), level > 0};
 }
 
 void TileSweep::solve_system(int stage, Range planes) {

@@ -12,7 +12,7 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 using namespace flow;
 
 // The velocity along `axis`, where component c lives.
-HWY_INLINE Vector velocity_at(const Cells<>& cells, const ForceWeights& w, int c, int axis) {
+HWY_INLINE Vector velocity_at(const auto& cells, const ForceWeights& w, int c, int axis) {
   if (axis == c) return cells.at(c);
   const Vector behind = cells.at(axis, -along(c)) + cells.at(axis, along(axis) - along(c));
   const Vector here = cells.at(axis) + cells.ahead(axis);
@@ -20,7 +20,7 @@ HWY_INLINE Vector velocity_at(const Cells<>& cells, const ForceWeights& w, int c
   return multiply_add(all(w.share_below / 2), behind, all((1 - w.share_below) / 2) * here);
 }
 
-HWY_INLINE Vector drag_on(const Cells<>& cells, const ForceWeights& w, int c) {
+HWY_INLINE Vector drag_on(const auto& cells, const ForceWeights& w, int c) {
   Triple relative;
 #pragma GCC unroll 3
   for (int axis = 0; axis < kComponents; ++axis)
@@ -31,7 +31,7 @@ HWY_INLINE Vector drag_on(const Cells<>& cells, const ForceWeights& w, int c) {
   return all(w.drag[c]) * hn::Sqrt(squared) * relative[c];
 }
 
-HWY_INLINE Vector turning_of(const Cells<>& cells, const ForceWeights& w, int c) {
+HWY_INLINE Vector turning_of(const auto& cells, const ForceWeights& w, int c) {
   const int a = (c + 1) % kComponents;
   const int b = (c + 2) % kComponents;
   return negated_multiply_add(
@@ -44,31 +44,37 @@ HWY_INLINE Vector lift_of(const Buoyant& buoyant, Index row, Index i) {
   return all(buoyant.buoyancy / 2) * (cells.at(0) + cells.at(0, -along(kV)));
 }
 
-// next += step term(cells, c), for every component that is free to move.
-template <class Term>
-HWY_INLINE void add_term(const Stencil planes, bool on_wall, double step, double* next, Patch patch,
-                         const Term& term) {
-  const std::array steps{step, on_wall ? 0 : step, step};
-  for_each_vector(patch, [&](Index row, Index i) HWY_ATTR {
-    const Cells<> cells{planes, row, i};
-    const Triple force{term(cells, kU), term(cells, kV), term(cells, kW)};
+// Adds the drag, or else the rotation's force, to every component that is free to move.
+template <bool kInScratch, bool kDrag>
+HWY_FLATTEN void add_term(const Stencil& velocity, const ForceWeights& weights, double step,
+                          double* next, Patch patch) {
+  const Stencil planes = velocity;
+  const ForceWeights w = weights;
+  const std::array steps{step, w.on_wall ? 0 : step, step};
+  for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
+    for (Index i = patch.first_cell(); i < patch.cells.end; i += kLanes) {
+      const Cells<kInScratch> cells{planes, row, i};
+      Triple force;
 #pragma GCC unroll 3
-    for (int c = 0; c < kComponents; ++c) {
-      double* const to = next + c * kSlotDoubles + row * kScratchPitch + i;
-      store(multiply_add(all(steps[c]), force[c], load(to)), to);
+      for (int c = 0; c < kComponents; ++c)
+        force[c] = kDrag ? drag_on(cells, w, c) : turning_of(cells, w, c);
+#pragma GCC unroll 3
+      for (int c = 0; c < kComponents; ++c) {
+        double* const to = next + c * kSlotDoubles + row * kScratchPitch + i;
+        store(multiply_add(all(steps[c]), force[c], load(to)), to);
+      }
     }
-  });
+  }
 }
 
-HWY_FLATTEN void add_forces(const ForceSheets& sheets, const ForceWeights& weights, double step,
-                            Sheet next, Patch patch) {
-  const ForceWeights w = weights;
+void add_forces(const ForceSheets& sheets, const ForceWeights& w, double step, Sheet next,
+                Patch patch) {
   if (w.twice_rotation != ForceWeights::Vector{})
-    add_term(sheets.velocity, w.on_wall, step, next.slots[0], patch,
-             [&](const Cells<>& cells, int c) HWY_ATTR { return turning_of(cells, w, c); });
+    (sheets.in_scratch ? add_term<true, false> : add_term<false, false>)(sheets.velocity, w, step,
+                                                                         next.slots[0], patch);
   if (w.drag != ForceWeights::Vector{})
-    add_term(sheets.velocity, w.on_wall, -step, next.slots[0], patch,
-             [&](const Cells<>& cells, int c) HWY_ATTR { return drag_on(cells, w, c); });
+    (sheets.in_scratch ? add_term<true, true> : add_term<false, true>)(sheets.velocity, w, -step,
+                                                                       next.slots[0], patch);
   if (w.on_wall) return;
   for (const Buoyant& given : sheets.buoyant) {
     const Buoyant buoyant = given;  // which no store can touch

@@ -29,6 +29,7 @@ struct Buoyant {
 struct ForceSheets {
   Stencil velocity;
   std::span<const Buoyant> buoyant;
+  bool in_scratch = false;
 };
 
 // next += step F. `next` is a scratch sheet. Reads what advance_momentum does.

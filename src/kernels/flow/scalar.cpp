@@ -21,7 +21,7 @@ HWY_FLATTEN void advance_scalar_patch(const ScalarSheets& given, const MomentumW
   const Triple advect{all(2 * w.advect_x), all(2 * w.centre.advect), all(2 * w.advect_z)};
   const Triple behind{all(w.viscous_x), all(w.centre.viscous_below), all(w.viscous_z)};
   const Triple ahead{all(w.viscous_x), all(w.centre.viscous_above), all(w.viscous_z)};
-  const auto advance = [&](Index row, Index i) HWY_ATTR {
+  const auto advance = [&](Index row, Index i) HWY_ATTR __attribute__((always_inline)) {
     const Cells<kInScratch> velocity{sheets.velocity, row, i};
     const Cells<kInScratch> now{sheets.now, row, i};
     const Cells<> older{sheets.older, row, i};
