@@ -54,6 +54,12 @@ bool has_skewed_stress(const Case& settings) {
   return sliding_velocity(settings) != InPlane{} || settings.flow.rotation[1] != 0;
 }
 
+bool has_cross_flow(const Case& settings) {
+  const WallSettings& walls = settings.walls;
+  return walls.bottom_velocity[1] != 0 || walls.top_velocity[1] != 0 || walls.oscillation ||
+         settings.flow.rotation[0] != 0 || settings.flow.rotation[1] != 0;
+}
+
 double rotation_rate(const Case& settings) {
   const auto [x, y, z] = settings.flow.rotation;
   return 2 * std::sqrt(x * x + y * y + z * z);

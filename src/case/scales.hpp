@@ -14,6 +14,9 @@ bool is_buoyant(const Case& settings);
 // against each other. Their magnitude then sets the wall units.
 bool has_skewed_stress(const Case& settings);
 
+// Whether the mean flow has a part along z.
+bool has_cross_flow(const Case& settings);
+
 // Twice the magnitude of the rotation: the highest frequency of its waves.
 double rotation_rate(const Case& settings);
 // Of the walls' oscillation, as the cells of the computing frame see it.

@@ -4,6 +4,7 @@
 #include <numbers>
 #include <utility>
 
+#include "case/scales.hpp"
 #include "case/step_size.hpp"
 #include "physics/forces.hpp"
 #include "physics/scheme.hpp"
@@ -237,6 +238,7 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
   };
 
   const std::vector<double> mean_u = op.plane_means(flow.velocity[kU]);
+  const std::vector<double> mean_w = op.plane_means(flow.velocity[kW]);
   Level now{{flow.velocity.begin(), flow.velocity.end()}, flow.time};
   std::vector<Band> bands(kComponents, band);
   for (const WholeField& scalar : flow.scalars) {
@@ -255,10 +257,10 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
       const WholeField change = op.solve_lines([&](Cell cell) {
         double source = c < kComponents ? body_force(op, now, c, cell) - op.grad(p, c, cell)
                                         : settings.scalars[c - kComponents].source;
-        if (c == kU)
-          source += extrapolated(flow.force, flow.force_before, stage.node * h) +
-                    kMeanFlowShare * mean_u[cell[1]] *
-                        (op.div(now, cell) + op.div(now, moved(cell, kU, -1))) / 2;
+        if (c == kU) source += extrapolated(flow.force, flow.force_before, stage.node * h);
+        if (c == kU || (c == kW && has_cross_flow(settings)))
+          source += kMeanFlowShare * (c == kU ? mean_u : mean_w)[cell[1]] *
+                    (op.div(now, cell) + op.div(now, moved(cell, c, -1))) / 2;
         return stage_equation(op, bands[c], stage, h, next.time, now, older, c, cell, source);
       });
       next.fields.push_back(

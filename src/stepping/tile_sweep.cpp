@@ -22,6 +22,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       band(implicit_band),
       walls(walls_of(settings)),
       walls_move(has_moving_walls(settings)),
+      cross_flow(has_cross_flow(settings)),
       relaxation(relaxation_rows(grid)),
       forces(force_weights(settings)),
       weights(kStages.size(), StageWeights(grid, band)),
@@ -137,9 +138,12 @@ bool TileSweep::try_stage(int stage) {
     sheets.older = (stage > 0 ? levels_[stage - 1].sheets : older_).as_older(j, tables_.band);
   advance_momentum(sheets, weights.momentum[j], patch);
   for (ScalarSweep& scalar : scalars_) scalar.advance(stage, tile_, j, sheets.now, patch);
+  const double step = weights.task.stage.rate * weights.task.dt;
   if (!tables_.forces.empty())
-    add_forces(force_sheets(stage, j), tables_.forces[j], weights.task.stage.rate * weights.task.dt,
-               sheets.next, patch);
+    add_forces(force_sheets(stage, j), tables_.forces[j], step, sheets.next, patch);
+  if (tables_.cross_flow && weights.task.divergent)
+    add_divergence_to_w(sheets.next.slots[kW], step * kMeanFlowShare * sweep_->means[j].w / 2,
+                        sheets.now, tables_.spacings[j], patch);
   if (stage == 0) measure(j);
   if (weights.task.drifts())
     sum_drift(sheets.now, tables_.spacings[j], own_, tables_.drift.of(tile_, j));

@@ -43,6 +43,7 @@ struct SweepTables {
   const Band& band;
   const Walls walls;
   const bool walls_move;
+  const bool cross_flow;
   const std::vector<BandRow> relaxation;
   const std::vector<ForceWeights> forces;
   std::vector<Spacing> spacings;

@@ -29,6 +29,18 @@ HWY_FLATTEN void add_divergence(double* to, double weight, const double* from, d
   });
 }
 
+HWY_FLATTEN void add_divergence_to_w(double* w, double scale, const Stencil& velocity,
+                                     const Spacing& spacing, Patch patch) {
+  const Triple per_length = per_cell_length(spacing, scale);
+  const Stencil planes = velocity;
+  for_each_vector(patch, [&](Index row, Index i) HWY_ATTR {
+    const Index place = row * kScratchPitch + i;
+    const Vector both = Cells<true>{planes, row - 1, i}.divergence(per_length) +
+                        Cells<true>{planes, row, i}.divergence(per_length);
+    store(load(w + place) + both, w + place);
+  });
+}
+
 HWY_FLATTEN void substitute_and_add(double* x, double weight, const double* above, double* total,
                                     Patch patch) {
   for_each_vector(patch, [&](Index row, Index i) HWY_ATTR {
@@ -47,6 +59,7 @@ namespace millrace::inline kernels {
 
 HWY_EXPORT(mirror_slot);
 HWY_EXPORT(add_divergence);
+HWY_EXPORT(add_divergence_to_w);
 HWY_EXPORT(substitute_and_add);
 
 void mirror_slot(double* to, double weight, const double* from, const double* line, Patch patch) {
@@ -56,6 +69,11 @@ void mirror_slot(double* to, double weight, const double* from, const double* li
 void add_divergence(double* to, double weight, const double* from, double scale,
                     const Stencil& velocity, const Spacing& spacing, Patch patch) {
   HWY_DYNAMIC_DISPATCH(add_divergence)(to, weight, from, scale, velocity, spacing, patch);
+}
+
+void add_divergence_to_w(double* w, double scale, const Stencil& velocity, const Spacing& spacing,
+                         Patch patch) {
+  HWY_DYNAMIC_DISPATCH(add_divergence_to_w)(w, scale, velocity, spacing, patch);
 }
 
 void substitute_and_add(double* x, double weight, const double* above, double* total, Patch patch) {

@@ -11,6 +11,9 @@ void mirror_slot(double* to, double weight, const double* from, const double* li
 // to = weight from + scale div(velocity). `from` may be `to`.
 void add_divergence(double* to, double weight, const double* from, double scale,
                     const Stencil& velocity, const Spacing& spacing, Patch patch);
+// w += scale (div(velocity) on either side of its face).
+void add_divergence_to_w(double* w, double scale, const Stencil& velocity, const Spacing& spacing,
+                         Patch patch);
 // x += weight above, and then total += x.
 void substitute_and_add(double* x, double weight, const double* above, double* total, Patch patch);
 

@@ -74,6 +74,21 @@ TEST_P(EachScheme, CouetteFlowStartsUpAsItsSeriesSays) {
   EXPECT_NEAR(steady["wall_power"], steady.dissipation, 1e-6);
 }
 
+TEST(OneSolve, KeepsASmoothFlowAlongZSmooth) {
+  const Case settings = case_of("size = [8, 2, 2]\ncells = [8, 24, 16]\nstretch = 1.5", R"(
+    [walls]
+    bottom_velocity = [0.0, 1.0]
+    top_velocity = [0.0, 1.0]
+    [flow]
+    viscosity = 1e-3)");
+  Arrays start = sample(settings.grid, [](int c, double x, double y, double z) {
+    return (c == kW ? 1 : 0) + 1e-8 * std::sin(1e3 * (x * x + y + z * z + c));
+  });
+  const std::vector<Row> rows =
+      simulate(settings, {.scheme = Scheme::rk3_one_solve, .steps = 400, .velocity = &start}).rows;
+  EXPECT_LT(rows.back().turbulent_energy, rows.front().turbulent_energy);
+}
+
 // In a frame that moves, so that its cells see another frequency than the walls do.
 TEST_P(EachScheme, OscillatingWallsMakeAStokesLayer) {
   for (const double k : {0.0, 1.0}) {
