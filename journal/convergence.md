@@ -30,6 +30,10 @@ with a factor of 1.25 and 800 with 1. A factor of 2 did a little better at time 
 bias of a whole standard error stay. The fourth rule is as good here, but it cannot see a slow trend,
 which widens the deviation that it is measured by. The last rule was kept.
 
+In a short run that rule still went past the half by chance, in 45 runs of 100 at time 120. A cut
+past the half must now gain a factor of 4, which took the error there from 2.6 to 2.2, and changed
+nothing at 400.
+
 The cut is doubled because the tail is inside the noise. After the burst, Re_tau dips to 172 near
 time 50, which no single run can tell from chance, and the fourth rule left a bias of -0.75% in the
 stress at time 120.

@@ -22,6 +22,7 @@ constexpr double kTurnoversOfPlumes = 0.3;
 constexpr double kFewestTurnoversToCut = 2;
 // A later cut must be this much better, or chance would often throw most of a run away.
 constexpr double kGainOfALaterCut = 1.5;
+constexpr double kGainOfACutPastHalf = 4;
 // Relative changes below this are steady for every purpose.
 constexpr double kSteady = 1e-4;
 
@@ -57,9 +58,9 @@ struct Series {
   }
 };
 
-// Where the rest's mean has nearly the least apparent variance (the marginal standard error rule).
-// Changes well below `scale` do not count.
-Index end_of_transient(const Series& series, double scale) {
+// Where the rest's mean first has an apparent variance within `gain` times the least (the marginal
+// standard error rule). Changes well below `scale` do not count.
+Index end_of_transient(const Series& series, double scale, double gain) {
   std::vector<double> variances;
   for (Index first = 0; first <= std::min(3 * series.size() / 4, series.size() - 2); ++first) {
     const double mean = series.mean({first, series.size()});
@@ -72,7 +73,7 @@ Index end_of_transient(const Series& series, double scale) {
     variances.push_back(squares / (weight * weight));
   }
   if (variances.empty()) return 0;
-  const double good = kGainOfALaterCut * std::ranges::min(variances);
+  const double good = gain * std::ranges::min(variances);
   return std::ranges::find_if(variances, [&](double variance) { return !(variance > good); }) -
          variances.begin();
 }
@@ -206,16 +207,22 @@ class Judge {
     found_.turnovers = (found_.total.last_time - found_.total.first_time) * turnover_speed_;
   }
 
-  void leave_out_transient() {
-    Index end = std::max(end_of_transient(watched(), watched().mean(kept_)),
-                         end_of_transient(turbulent_energy_, turnover_speed_ * turnover_speed_));
+  Index end_of_all_transients(double gain) const {
+    Index end =
+        std::max(end_of_transient(watched(), watched().mean(kept_), gain),
+                 end_of_transient(turbulent_energy_, turnover_speed_ * turnover_speed_, gain));
     for (const Series& series : profiles_)
-      end = std::max(end, end_of_transient(series, series.mean(kept_)));
+      end = std::max(end, end_of_transient(series, series.mean(kept_), gain));
+    return end;
+  }
+
+  void leave_out_transient() {
+    const Index end = end_of_all_transients(kGainOfALaterCut);
     if (end == 0) return;
     // A transient's tail hides in the noise, so as much again goes too, up to half of the run.
     const Index half = kept_.size() / 2;
     settling_ = end > half;
-    average_from(std::max(end, std::min(2 * end, half)));
+    average_from(std::max(end_of_all_transients(kGainOfACutPastHalf), std::min(2 * end, half)));
     found_.transient_end = found_.total.first_time;
   }
 
