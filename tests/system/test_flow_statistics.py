@@ -5,8 +5,10 @@ import json
 import h5py
 import numpy as np
 import pytest
+import xarray as xr
 
 from cluster import millrace, read_summary
+from textbook import X, Z, Snapshot, between, mean, mirrored, prime, to_centres
 
 
 def run(folder, text):
@@ -160,3 +162,59 @@ def test_convection_has_no_wall_units_and_converges_by_its_nusselt_number(tmp_pa
         np.testing.assert_allclose(file["folded/scalars/heat/total_flux"],
                                    summary["scalars"]["heat"]["wall_flux"][0], rtol=1e-3)
     assert {"Upward flux of heat", "Variances"} <= titles_in(out)
+
+
+def test_a_scalars_statistics_planes_and_probes_are_those_of_its_field(tmp_path):
+    out = run(tmp_path, """
+        [grid]
+        size = [4.0, 2.0, 2.0]
+        cells = [21, 24, 18]
+        stretch = 1.5
+        [flow]
+        re_bulk = 2800
+        [[scalars]]
+        name = "dust"
+        bottom_flux = 0.01
+        [[scalars]]
+        name = "heat"
+        bottom_value = 300
+        top_value = 300
+        source = 1
+        noise = 0.1
+        [time]
+        steps = 80
+        [statistics]
+        every_steps = 80
+        [resources]
+        layout = [2, 2]
+        [output]
+        probes = [[1.0, 0.3, 1.0]]
+        planes = [{normal = "x", position = 1.0, every_steps = 80},
+                  {normal = "y", position = 0.3, every_steps = 80, variables = ["heat"]}]""")
+    field, across_x, across_y, probes = (
+        xr.load_dataset(out / f"{name}.h5", engine="h5netcdf")
+        for name in ("final", "planes/x_1", "planes/y_1", "probes"))
+    snapshot = Snapshot(field)
+    with h5py.File(out / "statistics.h5") as file:
+        heights = np.searchsorted(file["y"], file["spectra_y"])
+        for name in "dust", "heat":
+            s, found = prime(field[name].values), file["scalars"][name]
+            expected = {
+                "mean": mean(field[name].values), "variance": mean(s * s),
+                "flux_x": mean(to_centres(snapshot.u, X) * s),
+                "flux_y": between(mean(snapshot.v * between(mirrored(s, 1)))),
+                "flux_z": mean(to_centres(snapshot.w, Z) * s)}
+            for axis, along in ("x", X), ("z", Z):
+                energies = snapshot.cospectrum(s, s, along)
+                expected |= {f"spectrograms/{axis}": energies, f"spectra/{axis}": energies[heights]}
+            for path, values in expected.items():
+                np.testing.assert_allclose(found[path], values, atol=1e-9 * np.abs(values).max(),
+                                           err_msg=f"{name}/{path}")
+        s = prime(field.heat.values)
+        np.testing.assert_allclose(file["scalars/heat/flatness"], mean(s**4) / mean(s * s) ** 2,
+                                   rtol=1e-5)
+        assert "heat" in file["folded/scalars"] and "dust" not in file["folded/scalars"]
+    assert "u" not in across_y
+    np.testing.assert_allclose(across_y.heat[0], field.heat.sel(y=across_y.attrs["position"]))
+    np.testing.assert_allclose(probes.heat[-1], across_x.heat[0].sel(y=probes.y, z=probes.z))
+    assert {"Mean of heat", "Budget of the variance of dust"} <= titles_in(out)
