@@ -14,9 +14,9 @@ namespace millrace::inline client {
 namespace {
 
 constexpr Index kReaders = 6;
-constexpr Index kLanesOfARead = 3;
+constexpr Index kLanesOfARead = 2;
 // New links are made side by side, since each may have to wait for its route to wake.
-constexpr Index kLanesOfAFirstRead = 48;
+constexpr Index kLinksAtOnce = 48;
 constexpr std::size_t kMostOpenShards = 128;
 constexpr double kRenewalSeconds = kRightSeconds / 5;
 // For which a shard that has failed is read through a coordinator. It doubles while shards fail.
@@ -54,7 +54,7 @@ class Access {
     return monotonic_seconds() > std::min(made_at_ + kRenewalSeconds, failed_at_ + detour_seconds);
   }
   bool is_direct(Transfer& transfer) const { return transfer.reaches_workers(directory_, right_); }
-  bool is_open(const Part& part) const { return slots_[part.shard].is_open; }
+  bool is_open(Index shard) const { return slots_[shard].is_open; }
 
   // Empty unless the shards hold all of the box.
   std::vector<Part> parts_of(std::string_view name, const Box& box) const {
@@ -135,27 +135,46 @@ class RemoteArrays : public ArraySource {
 
   void read(std::string_view name, const View& into) override {
     const std::shared_ptr<Access> access = fresh_access();
-    const std::vector<Access::Part> parts = access->parts_of(name, into.box);
-    const bool is_direct = access->is_direct(*transfer_);
-    if (parts.empty() || (!is_direct && into.box.size() <= kSlabPoints)) return relay(name, into);
+    std::vector<Access::Part> parts = access->parts_of(name, into.box);
+    if (parts.empty() || (!access->is_direct(*transfer_) && into.box.size() <= kSlabPoints))
+      return relay(name, into);
 
     // Reads that began at the same shard would march through the workers together, and each
     // worker's job would feel them all in one step.
     const Index count = std::ssize(parts);
-    const Index first = count * (reads_++ % kReaders) / kReaders;
-    const bool is_first = is_direct && !std::ranges::all_of(parts, [&](const Access::Part& part) {
-                            return access->is_open(part);
-                          });
-    for_each_in_lanes(0, count, is_first ? kLanesOfAFirstRead : kLanesOfARead, [&](Index number) {
-      const Access::Part& part = parts[(first + number) % count];
-      if (access->is_direct(*transfer_) && access->read(part.shard, name, into.sub(part.box)))
-        transfer_->note_progress();
-      else
-        relay(name, into.sub(part.box));
-    });
+    std::rotate(parts.begin(), parts.begin() + count * (reads_++ % kReaders) / kReaders,
+                parts.end());
+    for (Index first = 0; first < count; first += kLinksAtOnce) {
+      const auto some = std::span(parts).subspan(first, std::min(kLinksAtOnce, count - first));
+      if (some.size() > 1 && access->is_direct(*transfer_)) open_links(*access, some, name, into);
+      for_each_in_lanes(0, std::ssize(some), kLanesOfARead, [&](Index number) {
+        read_part(*access, some[number].shard, name, into.sub(some[number].box));
+      });
+    }
   }
 
  private:
+  void read_part(Access& access, Index shard, std::string_view name, const View& into) {
+    if (access.is_direct(*transfer_) && access.read(shard, name, into))
+      transfer_->note_progress();
+    else
+      relay(name, into);
+  }
+
+  // Each new link reads one cell, whose chunk its reader keeps. So many whole parts at once would
+  // overflow a slow link's queue, and some would then wait for seconds to be sent again.
+  void open_links(Access& access, std::span<const Access::Part> parts, std::string_view name,
+                  const View& into) {
+    std::vector<Access::Part> cells;
+    const auto first_of = [](Range range) { return Range{range.begin, range.begin + 1}; };
+    for (const auto& [shard, box] : parts)
+      if (!access.is_open(shard))
+        cells.push_back({shard, {first_of(box.y), first_of(box.z), first_of(box.x)}});
+    for_each_in_lanes(0, std::ssize(cells), kLinksAtOnce, [&](Index number) {
+      read_part(access, cells[number].shard, name, into.sub(cells[number].box));
+    });
+  }
+
   std::shared_ptr<Access> fresh_access() {
     const std::lock_guard lock(mutex_);
     if (access_ && !access_->is_stale(detour_seconds_)) return access_;

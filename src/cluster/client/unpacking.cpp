@@ -88,9 +88,8 @@ class Unpacking {
     std::vector<Slab> slabs;
     std::map<Index, Payload> payloads;
     for (const Source& source : sources_) {
-      for (const PackedShard& shard :
-           std::ranges::equal_range(source.shards, number, {}, &PackedShard::dataset)) {
-        if (!missing.contains(shard.shard)) continue;
+      for (const PackedShard& shard : source.shards) {
+        if (shard.dataset != number || !missing.contains(shard.shard)) continue;
         slabs.push_back({shard.shard, pack_.record_of(shard).bytes});
         payloads[shard.shard] = payload_in(source.data, shard.offset, slabs.back().bytes);
       }

@@ -14,8 +14,8 @@ namespace {
 
 constexpr int kMostFreshStarts = 4;
 // A slab waits longer for its fragments than it takes to send, and is not held meanwhile.
-constexpr Index kLanes = 16;
-constexpr Index kSlabsInMemory = 6;
+constexpr Index kLanes = 24;
+constexpr Index kBytesInMemory = Index{300} << 20;
 constexpr Index kLargestRelayedSlab = Index{64} << 20;
 constexpr double kLeastPatienceSeconds = 5;
 // A worker paces the fragments while its job steps, and may first have its own save to protect.
@@ -121,7 +121,9 @@ void report_sent(Client& client, const std::string& path, Index bytes, std::uint
 
 void send_slabs(Transfer& transfer, const std::string& upload, std::span<const Slab> slabs,
                 const std::function<Payload(Index number)>& open) {
-  std::counting_semaphore<> turns(kSlabsInMemory);
+  if (slabs.empty()) return;
+  std::counting_semaphore<> turns(std::clamp<Index>(
+      kBytesInMemory / std::max<Index>(slabs.front().bytes, 1), kLanes / 4, kLanes / 2));
   const auto take_turn = [&] {
     turns.acquire();
     return std::shared_ptr<void>(&turns, [](auto* held) { held->release(); });

@@ -17,6 +17,7 @@ std::vector<Range> stretches_of(Range whole, const std::vector<Box>& blocks, Ran
     for (const Index edge : {(block.*axis).begin, (block.*axis).end})
       if (whole.begin < edge && edge < whole.end) edges.insert(edge);
   std::vector<Range> stretches;
+  stretches.reserve(edges.size());
   for (Index begin = whole.begin; const Index end : edges)
     stretches.push_back({std::exchange(begin, end), end});
   return stretches;
