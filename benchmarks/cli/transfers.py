@@ -1,8 +1,8 @@
 """Times exports, packs and uploads between one-core hosts on slow links.
 
-Each host is a network namespace of this machine, so it needs root, iproute2 and nftables. By default
-the job is one row along x of the pencils that 960 workers would have, cut short in y. The fault is a
-power cut, which closes no connection, of every worker and two coordinators.
+Each host is a network namespace of this machine, so it needs root, iproute2 and nftables. By
+default the job is one row along x of the pencils that 960 workers would have, cut short in y. The
+fault is a power cut, which closes no connection, of every worker and two coordinators.
 """
 
 import argparse
@@ -118,7 +118,8 @@ class Site:
                  for before, after in zip(samples, samples[1:])]
         moved = sum(rates) * STEP_SECONDS
         busy = statistics.median([rate for rate in rates if rate > max(rates) / 20] or [0])
-        print(f"{name}: {seconds:.1f} s, {size / seconds / 1e6:.1f} MB/s ({busy / 1e6:.1f} while busy),"
+        print(f"{name}: {seconds:.1f} s, {size / seconds / 1e6:.1f} MB/s"
+              f" ({busy / 1e6:.1f} while busy),"
               f" status {max(command.returncode for command in running)};"
               f" clients moved {moved / size:.3f} times the data, at {work / size * 1e9:.1f} ns a"
               f" byte; the busiest worker of each {STEP_SECONDS} s moved a mean of"

@@ -96,8 +96,8 @@ def check_chain(folder, steps):
     assert not list(folder.glob("scratch-*/millrace-*"))
     run(BINARY, "run", case, "--out", folder / "unbroken", "--workers", 3)
     assert data_in(out / "results") == data_in(folder / "unbroken")
-    print(f"{int(fact('Restarts')) + 1} allocations gave the files of an unbroken run; they began at"
-          f" steps {[entry['from_step'] for entry in read_summary(out / 'results')['history']]}")
+    starts = [entry["from_step"] for entry in read_summary(out / "results")["history"]]
+    print(f"Attempts that began at steps {starts} gave the files of an unbroken run")
 
 
 def main():

@@ -165,7 +165,8 @@ def test_a_smaller_cluster_needs_another_count_and_says_what_that_changes(
     done = small.command("unpack", tmp_path / "pack", "--workers", 2)
     assert "round-off" in done.stderr
     saved = old.status(job)["saved_step"]
-    assert small.wait_for(done.stdout.strip(), lambda status: status["step"] > saved)["lineage"] == 2
+    status = small.wait_for(done.stdout.strip(), lambda status: status["step"] > saved)
+    assert status["lineage"] == 2
 
 
 def test_an_unpacking_goes_on_under_a_new_leader(old, new, case, tmp_path):

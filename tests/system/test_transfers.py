@@ -93,7 +93,8 @@ def test_a_client_rebuilds_the_shard_of_a_worker_that_is_down(cluster, job, rela
     assert "/v1/datasets/read" not in asked
 
 
-@pytest.mark.parametrize("count, options", [(1, []), (3, ["--aligned"]), (19, ["--box", "3:17,2:,1:"]),
+@pytest.mark.parametrize("count, options", [(1, []), (3, ["--aligned"]),
+                                            (19, ["--box", "3:17,2:,1:"]),
                                             (7, ["--stride", "2,7,3"])])
 def test_parts_from_separate_folders_open_as_the_whole_field(
         cluster, job, tmp_path, count, options):

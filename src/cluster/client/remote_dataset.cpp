@@ -151,14 +151,13 @@ class RemoteArrays : public ArraySource {
         read_part(*access, some[number].shard, name, into.sub(some[number].box));
       });
     }
+    // Only now, or a save that was lost before the transfer began would be waited for.
+    transfer_->note_progress();
   }
 
  private:
   void read_part(Access& access, Index shard, std::string_view name, const View& into) {
-    if (access.is_direct(*transfer_) && access.read(shard, name, into))
-      transfer_->note_progress();
-    else
-      relay(name, into);
+    if (!access.is_direct(*transfer_) || !access.read(shard, name, into)) relay(name, into);
   }
 
   // Each new link reads one cell, whose chunk its reader keeps. So many whole parts at once would

@@ -129,6 +129,7 @@ JobRecord record_in_pack(const Cluster& cluster, const Request& request) {
     progress.state = JobState::finished;
     progress.reason.clear();
     progress.active = false;
+    progress.met_error = packed.met_error;
     progress.ended = packed.ended.value_or(cluster.date);
   }
   return record;

@@ -120,6 +120,9 @@ Json carry_out(Cluster& cluster, const Request& request) {
   if (stage == "dataset") {
     Manifest plan = request.body.at("manifest");
     plan.id = id_in(*job, plan.id);
+    // The job's status will show this, so it must be readable.
+    if (const Bytes* verdict = find(plan.header.scalars, std::string("convergence")))
+      parse_cbor(*verdict);
     return open_packed_dataset(cluster, request.user, std::move(plan));
   }
   if (stage != "rows") throw Rejection(404, fmt::format("unpacking has no stage {}", stage));
