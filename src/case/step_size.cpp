@@ -92,7 +92,8 @@ double StepSize::choose(Peaks peaks, double previous) const {
   double rate =
       std::max({advective_rate(peaks), peaks.shear / kMostShear, peaks.buoyancy / kMostTurn}) /
       scale_;
-  if (peaks.drag > 0) rate = std::max(rate, 1 / longest_ + peaks.drag / kMostDrag);
+  if (peaks.drag > 0)
+    rate = std::max(rate, 1 / longest_ + peaks.drag / (kMostDrag * std::min(scale_, 1.0)));
   if (previous > 0) {
     // The divergence goes as the fourth power of the step.
     const double excess = std::sqrt(std::sqrt(previous * peaks.divergence / kMostDivergence));

@@ -20,6 +20,11 @@ def test_the_example_case_and_its_additions_are_accepted(tmp_path):
     assert "256 x 128 x 128" in millrace("plan", tmp_path / "case.toml").stdout
 
 
+def test_the_example_surface_layer_is_accepted(tmp_path):
+    (tmp_path / "case.toml").write_text(*examples((ROOT / "docs" / "flows.md").read_text(), "toml"))
+    assert millrace("plan", tmp_path / "case.toml").stderr == ""
+
+
 def test_the_example_mistake_gives_the_example_message(tmp_path):
     whole = examples(CASE_FILES, "toml")[0]
     (tmp_path / "retau180.toml").write_text(whole.replace("re_bulk", "re_blk"))
