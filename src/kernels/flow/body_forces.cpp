@@ -52,7 +52,7 @@ HWY_FLATTEN void add_term(const Stencil& velocity, const ForceWeights& weights, 
   const ForceWeights w = weights;
   const std::array steps{step, w.on_wall ? 0 : step, step};
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
-    for (Index i = patch.first_cell(); i < patch.cells.end; i += kLanes) {
+    for (Index i = first_cell(patch); i < patch.cells.end; i += kLanes) {
       const Cells<kInScratch> cells{planes, row, i};
       Triple force;
 #pragma GCC unroll 3
