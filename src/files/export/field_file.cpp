@@ -72,6 +72,7 @@ struct Array {
 std::vector<Array> arrays_in_a_field(const Case& settings, bool aligned) {
   std::vector<Array> arrays;
   const std::vector<Variable> variables = variables_of(settings);
+  arrays.reserve(variables.size());
   for (const Variable variable : variables)
     arrays.push_back({name_of(variable, settings), {variable}});
   if (!aligned) return arrays;
