@@ -8,13 +8,13 @@
 namespace millrace::inline stepping {
 namespace {
 
-// Measured on the reference core: for each cell of a stage's sheets, for each cell of a block in a
-// projection, and at both ends for each ghost value.
+// Measured on the reference core: for each cell of a stage's sheets, more if its plane is joined,
+// for each cell of a block in a projection, and at both ends for each ghost value.
 constexpr double kStageSeconds = 3.6e-9;
-constexpr double kBandSeconds = 2.5e-9;
+constexpr double kJoinedSeconds = 2.5e-9;
 constexpr double kProjectionSeconds = 6e-9;
 constexpr double kGhostSeconds = 4e-9;
-constexpr double kGhostBytes = 4.2;
+constexpr double kGhostBytes = 4.4;
 // Of the stages' time.
 constexpr double kShareOfScalar = 0.4;
 constexpr double kShareOfForces = 0.25;
@@ -37,11 +37,23 @@ double cells_swept(const Box& block, Index stages) {
   return static_cast<double>(cells) * block.size() / corner.size();
 }
 
-Index planes_in_band(const Case& settings) {
+// The planes that the band or the relaxation joins. An excess of v is nearly always among them.
+struct JoinedPlanes {
+  double count = 0;
+  double tallest_system = 0;
+};
+
+JoinedPlanes joined_planes(const Case& settings) {
   const Band band(settings, StepSize(settings).longest());
-  Index planes = 0;
-  for (Index j = 0; j < settings.grid.ny(); ++j) planes += band.joins(j) ? 1 : 0;
-  return planes;
+  JoinedPlanes joined;
+  double system = 0;
+  for (Index j = 0; j < settings.grid.ny(); ++j) {
+    const bool joins = band.joins(j) || relaxation_joins(settings.grid, j);
+    system = joins ? system + 1 : 0;
+    joined.count += joins ? 1 : 0;
+    joined.tallest_system = std::max(joined.tallest_system, system);
+  }
+  return joined;
 }
 
 }  // namespace
@@ -54,7 +66,7 @@ StepWork step_work(const Case& settings, const Layout& layout) {
   const double solves = one_solve ? 1 : stages;
   const double points = block.size();
   const double ny = block.y.size();
-  const double band = planes_in_band(settings);
+  const JoinedPlanes joined = joined_planes(settings);
 
   const double scalars = settings.scalars.size();
   const double fields = kComponents + scalars;
@@ -71,20 +83,19 @@ StepWork step_work(const Case& settings, const Layout& layout) {
 
   const PressureWork solve = pressure_work(settings.grid, layout, settings.solver.exchange);
   const double arrays = (one_solve ? 2 : 3) * fields + 2;
-  const double sheets = (4 + scalars) * (band / 2 + 2 * stages);
-  return {
-      .arithmetic_seconds =
-          effort * stages * cells_swept(block, depth) * (ny * kStageSeconds + band * kBandSeconds) +
-          solves *
-              (points * kProjectionSeconds + ghosts * kGhostSeconds + solve.arithmetic_seconds),
-      .bytes = solves *
-               (ghosts * kGhostBytes + sums * totals_sent(settings) * sizeof(double) + solve.bytes),
-      .messages = solves * (2 * neighbours + sums + solve.messages),
-      .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
-      .memory_bytes = sizeof(double) *
-                          (arrays * Field::doubles_for(block) + sheets * SheetPool::kSheetDoubles) +
-                      2 * ghosts * kGhostBytes + solve.memory_bytes,
-      .state_bytes = sizeof(double) * saved_fields * points};
+  const double sheets = (4 + scalars) * (joined.tallest_system + 2 * stages);
+  return {.arithmetic_seconds = effort * stages * cells_swept(block, depth) *
+                                    (ny * kStageSeconds + joined.count * kJoinedSeconds) +
+                                solves * (points * kProjectionSeconds + ghosts * kGhostSeconds +
+                                          solve.arithmetic_seconds),
+          .bytes = solves * (ghosts * kGhostBytes + sums * totals_sent(settings) * sizeof(double) +
+                             solve.bytes),
+          .messages = solves * (2 * neighbours + sums + solve.messages),
+          .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
+          .memory_bytes = sizeof(double) * (arrays * Field::doubles_for(block) +
+                                            sheets * SheetPool::kSheetDoubles) +
+                          2 * ghosts * kGhostBytes + solve.memory_bytes,
+          .state_bytes = sizeof(double) * saved_fields * points};
 }
 
 }  // namespace millrace::inline stepping
