@@ -1,10 +1,10 @@
-"""Compares two ensembles of step_error runs: the default step, and a smaller one.
+"""Compares two ensembles of step_error runs: one with a longer step, and one with a shorter.
 
-    step_error.py --default FILE... --smaller FILE... [--ratio 0.5]
+    step_error.py --longer FILE... --shorter FILE... [--power 3]
 
-Prints, for each quantity, how far the default is from the limit of small steps, in per cent and
-with its standard error, at a few heights and at the worst. The two halves of the channel are
-averaged. The error is taken to fall as the cube of the step.
+Prints, for each quantity, how far a run at the default step is from the limit of small steps, in
+per cent and with its standard error, at a few heights and at the worst. The two halves of the
+channel are averaged. The error is taken to go as a power of the step.
 """
 
 import argparse
@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 Array = NDArray[np.float64]
 BATCH = 200.0  # time units, which outlast the largest eddies
+DEFAULT_STEP = 0.55  # in viscous time units
 HEIGHTS = (0, 5, 15, 40, 100, 300, 1000)  # in wall units; 0 is the first cell
 COLUMNS = {"mean u": 0, **{f"rms {name}": 1 + 5 * c for c, name in enumerate("uvw")},
            **{f"rms d{name}/d{axis}": 3 + 5 * c + n
@@ -53,23 +54,26 @@ def folded(window: dict[str, Any], name: str) -> Array:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--default", nargs="+", required=True)
-    parser.add_argument("--smaller", nargs="+", required=True)
-    parser.add_argument("--ratio", type=float, default=0.5, help="of the two steps")
+    parser.add_argument("--longer", nargs="+", required=True)
+    parser.add_argument("--shorter", nargs="+", required=True)
+    parser.add_argument("--power", type=float, default=3)
     options = parser.parse_args()
-    grid, default = batches_of(options.default)
-    _, smaller = batches_of(options.smaller)
+    grid, longer = batches_of(options.longer)
+    _, shorter = batches_of(options.shorter)
 
-    def error(value: Any, power: float) -> tuple[Array, Array]:
-        (a, a_error), (b, b_error) = mean_of(default, value), mean_of(smaller, value)
-        scale = 100 * power / (1 - options.ratio**3)
+    stress = float(mean_of(shorter, lambda window: window["wall_stress"])[0])
+    sizes = []
+    for name, batches in (("longer", longer), ("shorter", shorter)):
+        time, steps = (sum(w[key] for batch in batches for w in batch) for key in ("span", "steps"))
+        sizes.append(time / steps * stress / grid["viscosity"])
+        print(f"{name}: {time:.0f} time units, in steps of {sizes[-1]:.2f} viscous units")
+    share = DEFAULT_STEP**options.power / (sizes[0]**options.power - sizes[1]**options.power)
+
+    def error(value: Any, root: float) -> tuple[Array, Array]:
+        (a, a_error), (b, b_error) = mean_of(longer, value), mean_of(shorter, value)
+        scale = 100 * root * share
         return scale * (a / b - 1), scale * np.hypot(a_error / a, b_error / b)
 
-    stress = float(mean_of(smaller, lambda window: window["wall_stress"])[0])
-    for name, batches in (("default", default), ("smaller", smaller)):
-        time, steps = (sum(w[key] for batch in batches for w in batch) for key in ("span", "steps"))
-        print(f"{name}: {time:.0f} time units, dt {time / steps:.4f}, "
-              f"or {time / steps * stress / grid['viscosity']:.2f} viscous units")
     print("friction velocity {:+.2f} +- {:.2f}".format(*error(lambda w: w["wall_stress"], 0.5)))
     heights = (1 + np.array(grid["y_faces"][1:])) * np.sqrt(stress) / grid["viscosity"]
     print(" " * 10 + "".join(f"{height:>13}" for height in HEIGHTS) + "   worst")
