@@ -55,6 +55,26 @@ TEST_P(EachScheme, AFluidAtRestMakesAnInertialOscillation) {
       5e-3);
 }
 
+// The flow across is many times the flow along, and the band must be made for the step that it
+// sets.
+TEST_P(EachScheme, ALaminarFlowThatRotationTurnsStaysSmooth) {
+  const Case settings = case_of("size = [2.75, 1, 1.35]\ncells = [15, 30, 15]\nstretch = 1.8", R"(
+    [walls]
+    top = "free-slip"
+    [flow]
+    re_bulk = 295
+    rotation = [0.0, -0.063, 0.0]
+    [initial]
+    kind = "laminar")");
+  Arrays start = simulate(settings, {GetParam(), 0}).arrays;
+  const View u = start["u"];
+  for (Index n = 0; n < u.box.size(); ++n)
+    u.first[n] += settings.flow.frame_velocity + 1e-8 * std::sin(n * n);
+  const std::vector<Row> rows =
+      simulate(settings, {.scheme = GetParam(), .steps = 400, .velocity = &start}).rows;
+  EXPECT_LT(rows.back().turbulent_energy, 100 * rows.front().turbulent_energy);
+}
+
 std::string canopy_tables(double drag, std::string_view start) {
   return fmt::format(R"(
     [walls]
