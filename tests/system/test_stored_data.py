@@ -123,6 +123,9 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored):
     # It was cut off with steps unsaved, which only its own build could compute again.
     stranded = ada.wait_for(CUT_OFF, lambda status: "--new-realisation" in status["reason"])
     assert was[CUT_OFF]["build"] in stranded["reason"]
+    # Going back to that build is no cure, so nothing may advise it.
+    assert stranded["shown_by"] is None and "old build" not in stranded["reason"]
+    assert not any("build" in warning for warning in stranded["warnings"])
     assert stranded["saved_step"] == was[CUT_OFF]["saved_step"]
     Cluster(stored / "run" / "cluster").command("resume", CUT_OFF, "--new-realisation")
 

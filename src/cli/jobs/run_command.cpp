@@ -174,12 +174,14 @@ class Run {
 
   static void require_way_on(const Json& status) {
     if (status.at("state") != "paused" || status.at("departed_step").is_null()) return;
+    const Json& build = status.at("shown_by");
     fail(
         "steps {} to {} were shown but not saved, and step {} came out differently this time. "
-        "Run it again with the old build, {}; or with --new-realisation, which gives up those "
-        "steps and marks the break",
+        "Run it again {}with --new-realisation, which gives up those steps and marks the break",
         status.at("saved_step").get<Index>() + 1, status.at("step").get<Index>(),
-        status.at("departed_step").get<Index>(), status.at("shown_by").get<std::string>());
+        status.at("departed_step").get<Index>(),
+        build.is_null() ? ""
+                        : fmt::format("with the old build, {}; or ", build.get<std::string>()));
   }
 
   void write_snapshots(const Client& model, const std::stop_token& stop) const {

@@ -68,7 +68,7 @@ bool Timeline::is_listening() const {
 
 std::string Timeline::complaint() const {
   return fmt::format(
-      "the coordinators' records are older than those that {} has seen, so nothing is shown, "
+      "the coordinators' records are older than those seen by {}, so nothing is shown, "
       "started or deleted. Bring back the coordinators' newest data folders; if they are gone, "
       "`millrace cluster accept-loss` goes on from the older records and deletes all newer saves",
       list_of(ahead_));

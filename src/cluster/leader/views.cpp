@@ -112,7 +112,8 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
       record.progress.verified < shown)
     warnings.push_back(fmt::format("it is computing steps up to {} again, and has reached {}",
                                    shown, record.progress.verified));
-  if (record.progress.state == JobState::paused && shown > record.progress.resumes_after())
+  if (record.progress.state == JobState::paused && !record.progress.departed &&
+      shown > record.progress.resumes_after())
     warnings.push_back(fmt::format(
         "its steps after {} are not saved, so it should run again before its build is replaced",
         record.progress.resumes_after()));
@@ -222,9 +223,11 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
   view["breaks"] = progress.breaks;
   view["departed_step"] = progress.departed;
-  view["shown_by"] = progress.departed && attempt->shown_by
-                         ? Json(attempt->shown_by->arithmetic.build)
-                         : view["build"];
+  view["shown_by"] = view["build"];
+  // Release 0.1.0 can neither open these records nor take an attempt, so nobody is sent back to it.
+  if (progress.departed && attempt->shown_by)
+    view["shown_by"] =
+        attempt->shown_by->layout.upright ? Json(attempt->shown_by->arithmetic.build) : Json();
   Json& nodes = view["nodes"] = Json::array();
   if (progress.live)
     for (const Member& member : attempt->members) nodes.push_back(member.name);

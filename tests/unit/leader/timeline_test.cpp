@@ -46,7 +46,7 @@ TEST_F(Timeline, ALeaderWithOldRecordsDoesNothingUntilTheLatestReturn) {
   world.store = backup;
   start_workers();
   world.run_for(120);
-  EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("older than those that w0000"));
+  EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("older than those seen by w0000"));
   EXPECT_EQ(world.ask("pause", job).status, 503);
   EXPECT_EQ(world.store.batches, backup.batches);
   EXPECT_TRUE(disks() == before);
