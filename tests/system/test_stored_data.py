@@ -102,11 +102,11 @@ def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
             assert [row[name] for row in rows] == pytest.approx(
                 [row[name] for row in reference], rel=1e-4)
     # The two releases' steps differ by their errors in time.
-    assert_holds(stored / "run" / "final.h5", stored / "reference" / "final.h5", 1e-5)
-    assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 1e-6,
+    assert_holds(stored / "run" / "final.h5", stored / "reference" / "final.h5", 2e-6)
+    assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 1e-7,
                  ["u_mean", "uu", "vv", "ww", "uv", "spectra/x/uu", "budgets/k/production"])
     for file in "probes.h5", "planes/x_1.h5", "planes/y_1.h5", "planes/z_1.h5":
-        assert_holds(stored / "run" / file, stored / "reference" / file, 1e-5)
+        assert_holds(stored / "run" / file, stored / "reference" / file, 2e-6)
     assert [path.name for path in (stored / "run" / "snapshots").glob("*.h5")] == [
         "step_000000015.h5"]
 

@@ -50,7 +50,7 @@ TEST(Observers, AllocateNothingDuringAStep) {
 TEST(Observers, SendAFractionOfAByteAPointAStep) {
   Case settings = small_channel();
   settings.grid = {5, 3, 192, 256, tanh_faces(128, 1.7)};
-  observe_steps(settings, 2, 3, [](Index, double bytes) { EXPECT_LT(bytes, 0.3); });
+  observe_steps(settings, 2, 3, [](Index, double bytes) { EXPECT_LT(bytes, 0.17); });
 }
 
 TEST(Observers, AskForASaveBeforeTheRecordsOverflow) {

@@ -135,7 +135,7 @@ TEST(Stragglers, WithoutASpareAJobShrinksEvenly) {
     Timed run(workers, 0);
     run.world.machine(1).speed = 1.0 / 3;
     run.world.run_for(120);
-    EXPECT_GE(run.speed(), 0.74) << workers;
+    EXPECT_GE(run.speed(), workers == 4 ? 0.74 : 0.8) << workers;
     EXPECT_LT(run.status()["workers"], workers);
     EXPECT_TRUE(run.status()["stragglers"].empty());
     EXPECT_EQ(run.world.leader().workers()[1]["slow"], "processor");
@@ -339,6 +339,19 @@ TEST(Stragglers, APinnedLayoutNeverChanges) {
   run.world.machine(3).speed = 1.0 / 3;
   run.expect_no_more_changes();
   EXPECT_EQ(run.status()["stragglers"].size(), 1);
+}
+
+TEST(Stragglers, ASlownessThatWandersChangesTheLayoutEverLessOften) {
+  Timed run(4, 0);
+  std::size_t at_half_time = 0;
+  for (Index turn = 0; turn < 40; ++turn) {
+    if (turn == 20) at_half_time = run.changes();
+    run.world.machine(turn % 4).speed = 0.4;
+    run.world.run_for(90);
+    run.world.machine(turn % 4).speed = 1;
+  }
+  EXPECT_LE(run.status()["lineage"], 9);
+  EXPECT_LE(run.changes(), at_half_time + 2);
 }
 
 }  // namespace

@@ -62,7 +62,8 @@ TEST(Planner, ALargeJobOnAPrimeCountCostsWithinATenthOfAConvenientOne) {
     return estimate(settings, layout, {}).seconds_per_step * static_cast<double>(wanted);
   };
   // A point costs more in a smaller block, so each is held to a convenient count that is near it.
-  const std::map<Index, Index> near{{13, 12}, {37, 36}, {41, 40}, {47, 48}, {53, 54}, {59, 60}};
+  const std::map<Index, Index> near{{13, 12}, {37, 36}, {41, 40}, {43, 42},
+                                    {47, 48}, {53, 54}, {59, 60}};
   for (const auto& [prime, convenient] : near)
     EXPECT_LT(cost(prime), 1.1 * cost(convenient)) << prime;
   EXPECT_EQ(stepping_workers(settings, 48, {}), 48);
