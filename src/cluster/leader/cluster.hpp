@@ -128,6 +128,7 @@ struct LiveAttempt {
 
   std::vector<double> busy;  // each rank's seconds a step, smoothed
   std::vector<double> sending;
+  double calm_busy = 0;  // the median of `busy`, while no machine was grossly slow
   double measured_since = 0;
   std::deque<std::vector<double>> samples;  // of the ranks' busy times, in the latest seconds
   bool has_new_sample = false;

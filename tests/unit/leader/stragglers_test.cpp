@@ -144,6 +144,14 @@ TEST(Stragglers, WithoutASpareAJobShrinksEvenly) {
   }
 }
 
+TEST(Stragglers, ASlowMachineIsLeftOutThoughTheOthersSeemBusierWhileTheyWaitForIt) {
+  Timed run(8, 0);
+  for (auto& [name, machine] : run.world.machines.all) machine.speed = 1 / 1.5;
+  run.world.machine(3).speed = 1.0 / 3;
+  EXPECT_LT(run.seconds_until_named("w0003", "processor"), 15);
+  run.world.run_until([&] { return run.status()["workers"] == 7; }, 60);
+}
+
 TEST(Stragglers, SpeedsSpreadOverTwofoldNeverChangeTheBits) {
   for (const Index workers : {4, 16, 48}) {
     Timed run(workers, 0);

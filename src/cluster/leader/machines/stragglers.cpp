@@ -26,6 +26,8 @@ constexpr double kStillGrossSlowdown = 1.75;
 constexpr double kGrossSeconds = 8;
 constexpr double kGrossLinkSeconds = 20;  // longer than a save or a repair usually fills a link
 constexpr double kMildSeconds = 45;
+constexpr double kCalmSeconds = 15;  // over which the median's usual time is remembered
+constexpr double kMostInflation = 1.5;
 constexpr double kMildLoss = 0.1;
 constexpr double kSoonAfterSeconds = 180;
 constexpr double kDistrustLinksSeconds = 6 * 3600;
@@ -93,6 +95,16 @@ double pace_without(const LiveAttempt& run, const auto& is_left_out) {
   return pace;
 }
 
+// A machine that waits for a slow one seems busier than it is, since whatever else its core does
+// meanwhile counts. This gives the factor by which the median has risen for that reason.
+double inflation_of(LiveAttempt& run, double usual_busy) {
+  const bool is_calm = std::ranges::none_of(
+      run.stragglers, [](const auto& entry) { return entry.second.gross_since.has_value(); });
+  if (run.calm_busy == 0) run.calm_busy = usual_busy;
+  if (is_calm) run.calm_busy += (usual_busy - run.calm_busy) / kCalmSeconds;
+  return std::clamp(usual_busy / run.calm_busy, 1.0, kMostInflation);
+}
+
 // The shares of this second's steps by which it was slower than all that are not lasting suspects,
 // and than all that are not grossly slow.
 void weigh(const Cluster& cluster, Straggler& suspect, double over_sound, double over_mild) {
@@ -156,6 +168,7 @@ void measure_speeds(Cluster& cluster, Job& job) {
   const std::vector<double> slowdowns = slowdowns_of(job, run.busy);
   const double usual_busy = median(run.busy);
   const double usual_sending = median(run.sending);
+  const double inflation = inflation_of(run, usual_busy);
   const double sound_pace = pace_without(
       run, [&](const Straggler& each) { return cluster.now - each.since >= kGrossSeconds; });
   const double mild_pace =
@@ -172,7 +185,7 @@ void measure_speeds(Cluster& cluster, Job& job) {
     if (slowdowns[rank] - 1 > bar * kExcessCost &&
         run.busy[rank] - usual_busy > bar * kShareOfStep * step) {
       suspect.resource = "processor";
-      suspect.slowdown = slowdowns[rank];
+      suspect.slowdown = slowdowns[rank] * inflation;
     } else if (trusts_links &&
                held_up > bar * std::max(kExcessSending * usual_sending, kShareOfStep * step) &&
                !has_slower_peer(job, rank)) {
