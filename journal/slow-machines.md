@@ -1,5 +1,7 @@
 # A slow machine and no spare
 
+Cutting by speed has since been removed; [takeovers.md](takeovers.md) says why, and what took its place.
+
 ## The problem
 
 With one machine at a third of its speed and no spare, a job must get back to 80%. With speeds spread
