@@ -10,7 +10,7 @@
 namespace millrace::inline cases {
 namespace {
 
-constexpr double kFrameShareOfBulk = 0.72;
+constexpr double kFrameShareOfBulk = 0.77;
 // Turbulent Couette flow has the friction of a channel whose bulk is this part of its walls' speed.
 constexpr double kBulkLikeSliding = 0.88;
 constexpr double kLeastTurbulentSliding = 330;  // as a Reynolds number

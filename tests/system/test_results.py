@@ -66,7 +66,7 @@ def test_the_final_field_is_the_flow_that_the_diagnostics_describe(results):
     assert not v[[0, -1]].any()
     assert (u * dy).mean() / dy.mean() == pytest.approx(row["bulk_velocity"], rel=1e-13)
     assert abs((p * dy).mean()) < 1e-15 and p.std() > 1e-3
-    assert field.x_face[0] == pytest.approx(0.72 * row["time"])
+    assert field.x_face[0] == pytest.approx(0.77 * row["time"])
 
 
 def test_every_file_carries_its_case_and_build(results):

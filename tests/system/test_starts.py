@@ -162,7 +162,7 @@ def test_the_synthetic_start_is_turbulent_at_once_on_any_layout(case, tmp_path, 
     assert lasts[0]["turbulent_energy"] == pytest.approx(lasts[1]["turbulent_energy"], rel=1e-11)
     with h5py.File(out / "statistics.h5") as statistics:
         near_the_lower_wall = statistics["uv"][np.searchsorted(statistics["y"], -0.83)]
-    assert -gradient * near_the_lower_wall == pytest.approx(0.72, abs=0.25)
+    assert -gradient * near_the_lower_wall == pytest.approx(0.77, abs=0.25)
 
 
 def test_the_synthetic_start_is_refused_without_viscosity(case):

@@ -100,7 +100,7 @@ TEST(CaseFile, ReynoldsNumbersSetViscosityAndForcing) {
   const FlowSettings bulk = parse(kSmallest).flow;
   EXPECT_EQ(bulk.viscosity, 1.0 / 2800);
   EXPECT_EQ(bulk.bulk_velocity, 1.0);
-  EXPECT_EQ(bulk.frame_velocity, 0.72);
+  EXPECT_EQ(bulk.frame_velocity, 0.77);
   EXPECT_NEAR(bulk.expected_friction_velocity / bulk.viscosity, 179, 2);
 
   const FlowSettings friction = parse(with("re_bulk = 2800", "re_tau = 5186")).flow;

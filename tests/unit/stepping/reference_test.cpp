@@ -99,7 +99,8 @@ TEST(FusedStep, AgreesWithThePlainReference) {
                                               .in_z = draw(1, 2),
                                               .saved = &start,
                                               .sizes = sizes});
-    EXPECT_LT(distance(fused.arrays, after_reference_steps(settings, start, sizes)), 1e-12)
+    // Cells a thousand times longer than high magnify round-off.
+    EXPECT_LT(distance(fused.arrays, after_reference_steps(settings, start, sizes)), 1e-11)
         << trial;
     with_excess +=
         largest_cfl_in_y(settings.grid, fused.arrays, 0.2) > 1.5 * kExplicitCflInY ? 1 : 0;
