@@ -12,8 +12,9 @@
 namespace millrace::inline local {
 namespace {
 
+// Below the ports that systems give to outgoing connections, which begin at 16384 on some.
 constexpr int kLowestPort = 10'000;
-constexpr int kHighestPort = 32'000;
+constexpr int kHighestPort = 16'000;
 
 }  // namespace
 
