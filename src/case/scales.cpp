@@ -158,19 +158,6 @@ void expect_velocities(Case& settings) {
   }
 }
 
-double expected_cross_flow(const Case& settings) {
-  const FlowSettings& flow = settings.flow;
-  if (flow.geostrophic_wind) return std::abs((*flow.geostrophic_wind)[1]);
-  const double along = std::abs(flow.expected_bulk_velocity);
-  const double force = 2 * std::abs(flow.rotation[1]) * along;
-  if (force == 0 || flow.viscosity == 0) return 0;
-  // Friction balances that force. While w is small, it has the coefficient that u gives it.
-  const double friction = flow.expected_friction_velocity;
-  const double unturned = flow.bulk_velocity ? along : bulk_velocity_for(friction, flow.viscosity);
-  const double alone = bulk_velocity_for(std::sqrt(force), flow.viscosity);
-  return friction > 0 ? std::min(alone, force * unturned / (friction * friction)) : alone;
-}
-
 double automatic_frame(const Case& settings) {
   const double walls = mean_wall_velocity(settings)[0];
   return walls + kFrameShareOfBulk * (settings.flow.expected_bulk_velocity - walls);

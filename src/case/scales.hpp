@@ -39,8 +39,6 @@ double usual_speed(const Case& settings);
 
 // Sets flow.expected_bulk_velocity and flow.expected_friction_velocity.
 void expect_velocities(Case& settings);
-// The size of the mean w that the wind has, or that rotation about y makes of a flow along x.
-double expected_cross_flow(const Case& settings);
 double automatic_frame(const Case& settings);
 
 }  // namespace millrace::inline cases

@@ -42,7 +42,7 @@ double crossing_rate(const Case& settings, double reach) {
                 std::abs(top[0] - flow.frame_velocity),
                 std::abs(base + 1.1 * (flow.expected_bulk_velocity - base) - flow.frame_velocity)});
   const double across = std::max({std::abs(walls.bottom_velocity[1]), std::abs(top[1]),
-                                  expected_cross_flow(settings)}) +
+                                  std::abs(flow.geostrophic_wind.value_or(InPlane{})[1])}) +
                         std::abs(walls.oscillation.value_or(Oscillation{}).amplitude);
   return std::max(along / (reach * grid.dx()), across / (reach * grid.dz()));
 }

@@ -1,5 +1,7 @@
 #include "physics/band.hpp"
 
+#include "case/scales.hpp"
+#include "physics/forces.hpp"
 #include "physics/scheme.hpp"
 
 namespace millrace::inline physics {
@@ -8,6 +10,19 @@ namespace {
 // The largest step times viscous eigenvalue in y that stays explicit. The stages are stable up to
 // 2.5, and the rest is for x and z.
 constexpr double kExplicitInY = 1.5;
+// The largest step of W times the viscous eigenvalue in x and z together.
+constexpr double kWeightInPlane = 0.3;
+
+// A force or a moving wall can keep the steps far below the longest. If W were then small over a
+// depth like the cells' width, a projection would correct the pressure too much, and errors grow.
+double step_of_weight(const Case& settings, double longest_step) {
+  if (settings.time.dt || !(has_forces(settings) || has_moving_walls(settings)))
+    return longest_step;
+  const Grid& grid = settings.grid;
+  const double rate =
+      4 * settings.flow.viscosity * (1 / (grid.dx() * grid.dx()) + 1 / (grid.dz() * grid.dz()));
+  return rate * longest_step > kWeightInPlane ? kWeightInPlane / rate : longest_step;
+}
 
 }  // namespace
 
@@ -32,7 +47,7 @@ Band::Band(const Case& settings, double longest_step, std::optional<Index> scala
   }
 
   // Thomas's algorithm for (1 - b h nu d2/dy2) W = 1.
-  const double step = kStages.back().viscous.next * longest_step;
+  const double step = kStages.back().viscous.next * step_of_weight(settings, longest_step);
   std::vector<double> back(ny);
   weight_.assign(ny, 1.0);
   for (Index j = 0; j < ny; ++j) {

@@ -55,8 +55,7 @@ TEST_P(EachScheme, AFluidAtRestMakesAnInertialOscillation) {
       5e-3);
 }
 
-// The flow across is many times the flow along, and the band must be made for the step that it
-// sets.
+// The flow across is many times the flow along, so the steps are far below the longest.
 TEST_P(EachScheme, ALaminarFlowThatRotationTurnsStaysSmooth) {
   const Case settings = case_of("size = [2.75, 1, 1.35]\ncells = [15, 30, 15]\nstretch = 1.8", R"(
     [walls]
