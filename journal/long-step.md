@@ -60,9 +60,9 @@ quarter as long:
 
 There are two errors. One solve a step feeds small scales at the wall (`rk3` has -0.06 there). And any three-stage scheme
 damps small scales that the core carries through the grid (`rk3` has -1.26 at 0.7). The first builds up over a long run, by
-about seven times in earlier trials, and the second is near its final size within this test. 0.72 balances them, and lowers the
+about seven times in earlier trials, and the second is near its final size within this test. 0.72 seemed to balance them, and lowers the
 CFL number at the wall by a tenth. Relaxing by 2.2 lowered the wall's error to 0.27, and a mean-flow share of 0.55 to 0.25,
-but with both 3 of 179 random cases then grew noise, all laminar and limited by viscosity. So those constants stayed.
+but with both 3 of 179 random cases then grew noise, all laminar and limited by viscosity. So at first those constants stayed.
 
 ## The rule
 
@@ -85,4 +85,30 @@ accepted step, so there is no state to save. `rk3` keeps a third velocity for th
 
 A direct test, the default against half its step, would have needed about 90 core-hours for the smallest box alone: rms dv/dx at the
 wall has a standard error of 6% after 650 time units. So the ensembles use steps on both sides of the default, and a longer one where it
-is stable, and scale the difference. [Validation](../docs/validation.md#the-error-of-the-time-step) has the result.
+is stable, and scale the difference. At Re_tau 180 the steps were 1.07 and 0.54 viscous units, and at 550 they were 0.73 and 0.36. The errors at 0.55, in per cent, scaled as the
+cube of the step, with frame 0.72 and a mean-flow share of 3/8 (074b097):
+
+| Box | Time units, both steps | Friction velocity | Worst rms velocity | rms dv/dx at the wall | Worst gradient in the core |
+| --- | --- | --- | --- | --- | --- |
+| Re_tau 180, small | 45,500 | +0.01 ± 0.01 | +0.19 ± 0.07 | +0.60 ± 0.12 | -0.76 ± 0.04 |
+| Re_tau 180, large | 21,200 | +0.03 ± 0.01 | +0.24 ± 0.06 | +0.58 ± 0.10 | -0.64 ± 0.04 |
+| Re_tau 550, small | 77,500 | +0.07 ± 0.04 | +0.73 ± 0.21 | **+2.95 ± 0.36** | **-3.91 ± 0.31** |
+| Re_tau 550, large | 8,400 | -0.01 ± 0.07 | +0.72 ± 0.24 | **+2.04 ± 0.34** | -1.49 ± 0.43 |
+
+The aim was 2% for gradients, so that missed. The narrow box is not special in its physics, as had been feared. It has the shortest cells,
+and both errors follow the CFL number of the mean flow through the grid: 0.57, 0.82 and 1.07 at the wall in these boxes. Its centreline is
+also faster. A limit on that number would have cost the main case a quarter of its step.
+
+So I went back to the short test, where I had stopped too soon. It was the stronger relaxation that grew noise, and not the mean-flow term:
+
+| Change in rms dv/dx, % | Below y+ = 5 | Above y+ = 150 |
+| --- | --- | --- |
+| Frame 0.72, share 3/8 | +0.31 | -0.86 |
+| Frame 0.72, share 0.6, 0.8, 1, 1.3 | +0.19, +0.08, -0.03, -0.20 | -0.84 to -0.80 |
+| Frame 0.77, share 3/8 | +0.39 | -0.49 |
+| **Frame 0.77, share 3/4** | **-0.09** | **-0.47** |
+
+The wall's error is the divergence being swept along at the wall's speed, and the term that slows it can cancel it. That frees the frame to
+serve the core. 0.1.0 had found 3/4 less stable on long cells, but the limit on shear now covers those: 78 of 78 random laminar cases were
+sound, and near the limit of stability the divergence is only a tenth larger. The faster frame costs 6% of the step on grids where the planes'
+limit binds. [The manual](../docs/step-error.md) has the figures with these constants.

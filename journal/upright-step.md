@@ -93,6 +93,12 @@ Not built, in the order in which I would try them:
 | A band that follows the step in hand. It is sized for the longest, which can be twice as long | About 2 ns there |
 | The correction folded into the next step's first stage | 56 of about 250 bytes a point of memory traffic |
 
+**On 12 machines of 8 cores a step is 1.37 times dearer than 0.1.0's** (0.57 s against 0.42), for equal processor time and fewer bytes. There the
+link is the limit and not the core: 39 MB take about 200 ms, and nothing runs meanwhile, where 0.1.0 hid its halos behind the waves. I had
+designed for one core, on which bytes and arithmetic cannot overlap. The cure that I would build: leave the halo in flight at the end of a step;
+send the faces across x first; sweep the tiles that touch no edge, then those that touch only an edge in x, then thin tiles along the edges in z.
+By count that hides 100 ms. It needs `flow()` to finish the halo for the observers, on every rank alike.
+
 ## Sums that do not depend on threads
 
 Tiles must shrink when there are many threads and a small block, but sums must keep their bits. So cuts in x
