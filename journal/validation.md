@@ -66,6 +66,11 @@ reference's to 0.2% at the wall and the peak, and 2% low at the centre, with sta
 The skewness is 0.41 at y+ = 1 and 0.04 at 5. Every velocity figure is within 0.7%. The shipped case keeps
 its grid, which meets every limit at a fifth of the cost.
 
+**The flatness in that table is wrong.** Both millrace and the NumPy average of CaNS divided moments
+that had been averaged to the centres, which nearly doubles it at y+ = 1
+([wall-statistics.md](wall-statistics.md)). That is why halving dy seemed to help. Formed on the faces,
+it is 37 on the base grid and 25 +- 3 with half dz, against the reference's 23.
+
 ## The other cases
 
 Neither has been averaged. With default settings at 515cfb5, `retau550.toml` ran 480 steps, to
