@@ -99,6 +99,7 @@ Run::Signal Run::step() {
 void Run::finish_first_step() {
   simulation_.settle();
   collect_rows();
+  meter_->report(status());  // the worker paces fragments by the step
   worker_.pending().shards = std::move(held_shards_);
   worker_.send();
 }

@@ -59,7 +59,7 @@ TEST(Stragglers, ASlowProcessorIsNamedThenSwappedForASpareWithTheSameBits) {
 TEST(Stragglers, SeveralSlowMachinesAreSwappedInOneMove) {
   Timed run(16, 4, true);
   for (const Index slow : {2, 7, 11}) run.world.machine(slow).speed = 0.65;
-  run.world.run_for(22);
+  run.world.run_for(34);
   EXPECT_GT(run.speed(), 0.99);
   EXPECT_EQ(run.changes(), 1);
   EXPECT_EQ(run.status()["attempt"], 1);
@@ -196,7 +196,7 @@ double rate_on_shared_machines(Index workers, Index spares, double spell_seconds
   settings.grid = {6, 3, 16 * workers, 1024, tanh_faces(256, 0)};
   settings.resources.min_workers = workers;
   world.machines.seconds_per_cell = 0.25 * workers / settings.grid.points();
-  world.machines.handover_seconds = 3;
+  world.machines.handover_seconds = 5;
   for (auto& [name, machine] : world.machines.all) machine.protect_seconds = 8;
   const JobId job = world.submit(settings);
 
@@ -223,7 +223,7 @@ double rate_on_shared_machines(Index workers, Index spares, double spell_seconds
 
 TEST(Stragglers, OnSharedMachinesSparesGainFromLongSpellsAndLoseLittleToShortOnes) {
   constexpr Index workers = 96, spares = 4;
-  for (const auto& [spell, least] : {std::pair{15, 0.96}, {90, 1.1}, {600, 1.15}})
+  for (const auto& [spell, least] : {std::pair{15, 0.96}, {90, 1.03}, {600, 1.15}})
     EXPECT_GT(rate_on_shared_machines(workers, spares, spell),
               least * rate_on_shared_machines(workers, 0, spell));
 }

@@ -13,11 +13,12 @@ namespace {
 
 // A machine must have been this much slower than the median in both halves of the samples. Quick
 // wander is forgotten within about 6 s, so it seldom passes both.
-constexpr std::size_t kSamples = 16;
+constexpr std::size_t kSamples = 28;
 constexpr double kLeastSlowdown = 1.3;
 // A save loads machines unequally, so samples leave out this part of each.
 constexpr double kSaveFrom = 1;
-constexpr double kSaveUntil = 12;
+constexpr double kSaveUntil = 20;
+constexpr double kSettlingSeconds = 12;  // so do the first steps after a start or a takeover
 // What a spare is taken to need, over what is remembered of it; that fades with this half-life.
 constexpr double kDoubtOfSpares = 1.15;
 constexpr double kMemorySeconds = 60;
@@ -78,10 +79,12 @@ double pace_of(const Samples& samples) {
   return pace_of(samples, std::vector(samples.front().size(), 1.0));
 }
 
-// The handover, and what its save takes from the steps beside it.
-double cost_of_takeover(const Cluster& cluster, const Estimate& estimate) {
-  return 1 + static_cast<double>(estimate.state_bytes) / cluster.machine.network_bytes_per_second +
-         estimate.seconds_per_last_save / 2;
+// The handover, which goes at the pace of the slowest machine that leaves, and what its save takes
+// from the steps beside it.
+double cost_of_takeover(const Cluster& cluster, const Estimate& estimate, double slowdown) {
+  const double sending =
+      static_cast<double>(estimate.state_bytes) / cluster.machine.network_bytes_per_second;
+  return 1 + slowdown * sending + estimate.seconds_per_last_save;
 }
 
 void judge_last_swap(Cluster& cluster, Job& job) {
@@ -102,7 +105,9 @@ void judge_last_swap(Cluster& cluster, Job& job) {
 void sample_pace(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
   const double saving = run.saves.empty() ? 0 : cluster.now - run.saves.begin()->second.since;
-  if (job.next.attempt->takeover || (kSaveFrom < saving && saving < kSaveUntil)) return;
+  if (job.next.attempt->takeover || cluster.now - run.measured_since < kSettlingSeconds ||
+      (kSaveFrom < saving && saving < kSaveUntil))
+    return;
   if (run.samples.size() == kSamples) run.samples.pop_front();
   std::vector<double>& busy = run.samples.emplace_back();
   for (const SolverStatus& status : run.statuses) busy.push_back(status.busy_seconds_per_step);
@@ -140,7 +145,9 @@ std::optional<Relief> relieve_pace_setters(Cluster& cluster, Job& job,
 
   const double before = pace_of(run.samples), gained = before - pace_of(run.samples, factors);
   const double gain = gained / std::max(job.seconds_per_step, before);
-  if (gain < std::max(kLeastGain, cost_of_takeover(cluster, run.estimate) / kRepaySeconds))
+  if (gain <
+      std::max(kLeastGain,
+               cost_of_takeover(cluster, run.estimate, leaving.front().slowdown) / kRepaySeconds))
     return std::nullopt;
   std::set<NodeName> names;
   for (const auto& [rank, slowdown] : leaving) {

@@ -8,17 +8,22 @@ namespace millrace::leader {
 namespace {
 
 constexpr double kSlowDiskSeconds = 300;  // before a spare takes its rank
+constexpr double kBeyondWander = 2.15;    // times the median machine's time
 // Another layout gives other bits, so it needs far more evidence than a spare does.
 constexpr double kShrinkAfterSeconds = 45;
-constexpr double kSlowdownToShrink = 2.15;
 constexpr double kWorthShrinking = 0.8;  // of the step
+
+// Any milder processor is left to `relieve_pace_setters`, which weighs the cost.
+bool is_beyond_wander(const Straggler& slow) {
+  return slow.gross_since && slow.gross_mean >= kBeyondWander;
+}
 
 // The ranks that the job would be better without, the worst first.
 std::vector<Straggler> culprits_of(Cluster& cluster, Job& job) {
   std::vector<Straggler> culprits = stragglers_of(job);
   std::erase_if(culprits, [&](const Straggler& slow) {
     return job_of(cluster, cluster.workers.at(slow.node)) != &job ||
-           (slow.resource == "processor" && !slow.gross_since) ||  // left to pace_setters
+           (slow.resource == "processor" && !is_beyond_wander(slow)) ||
            (slow.resource == "disk" && cluster.now - slow.since < kSlowDiskSeconds);
   });
   return culprits;
@@ -54,7 +59,7 @@ std::optional<Relief> shrink(Cluster& cluster, Job& job, std::span<const Straggl
   std::set<NodeName> leaving;
   for (const Straggler& slow : culprits)
     if (cluster.now - slow.gross_since.value_or(cluster.now) >= kShrinkAfterSeconds &&
-        slow.gross_mean >= kSlowdownToShrink)
+        is_beyond_wander(slow))
       leaving.insert(slow.node);
   if (leaving.empty()) return std::nullopt;
   const auto crew = crew_without(cluster, job, leaving, {}, job.spec().fewest);
