@@ -60,6 +60,17 @@ void Observers::observe(const Flow& flow) {
   state_->recorder.observe(flow);
 }
 
+int Observers::step_and_observe(Simulation& simulation, int signal) {
+  const Case& settings = state_->settings;
+  const bool reads_cells =
+      !settings.output.planes.empty() || !settings.output.probes.empty() ||
+      (simulation.flow().step.value + 1) % settings.statistics.every_steps == 0;
+  const int received =
+      reads_cells ? simulation.advance(signal) : simulation.advance_unwatched(signal);
+  observe(simulation.flow());
+  return received;
+}
+
 bool Observers::needs_save() const { return !state_->records_given && state_->recorder.full(); }
 bool Observers::end_job() const { return state_->ends_job; }
 

@@ -31,6 +31,8 @@ class Observers {
   void begin(const Flow& flow);
   // Call after every step.
   void observe(const Flow& flow);
+  // Takes a step and observes it. Returns what `Simulation::advance` does.
+  int step_and_observe(Simulation& simulation, int signal);
 
   // True, on every rank alike, once the records fill their buffer: this step must be saved.
   bool needs_save() const;

@@ -89,8 +89,8 @@ Run::Signal Run::step() {
   const Signal sent = leads() ? choose_signal() : Signal::none;
   const Profile::Phase phase(team_.profile, "other");
   meter_->begin_step();
-  const auto received = static_cast<Signal>(simulation_.advance(static_cast<int>(sent)));
-  observers_.observe(simulation_.flow());
+  const auto received =
+      static_cast<Signal>(observers_.step_and_observe(simulation_, static_cast<int>(sent)));
   meter_->end_step();
   return received;
 }

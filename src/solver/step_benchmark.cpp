@@ -64,8 +64,7 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
 
   const auto step = [&](bool time_is_up) {
     const Profile::Phase phase(team.profile, "other");
-    const bool stop = simulation.advance(time_is_up ? 1 : 0) != 0;
-    observers.observe(simulation.flow());
+    const bool stop = observers.step_and_observe(simulation, time_is_up ? 1 : 0) != 0;
     if (observers.needs_save()) observers.state(simulation.flow());
     return stop;
   };

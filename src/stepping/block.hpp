@@ -6,6 +6,10 @@
 
 namespace millrace::inline stepping {
 
+// A part of the halo, in the order in which they arrive: nothing, the two faces across x, and all.
+enum class HaloPart { none, across_x, all };
+inline constexpr std::array kHaloParts{HaloPart::none, HaloPart::across_x, HaloPart::all};
+
 struct Block {
   Block(const Grid& whole, Team& members)
       : grid(whole), team(members), box(team.layout.block(team.rank(), grid)) {}

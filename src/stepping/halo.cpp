@@ -36,6 +36,7 @@ Halo::Stream::Stream(Tag given_tag, Boxes given, std::span<const double> usual_s
 Halo::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
     : rank(halo.block_.team.layout.rank(halo.block_.team.x_place() + x,
                                         halo.block_.team.z_place() + z)),
+      part(z == 0 ? HaloPart::across_x : HaloPart::all),
       out(to, halo.boxes_towards(x, z, false), halo.usual_sizes_, halo.block_.team.threads.size()),
       in(from, halo.boxes_towards(x, z, true), halo.usual_sizes_, halo.block_.team.threads.size()) {
 }
@@ -59,6 +60,11 @@ Halo::Halo(const Block& block, Index depth, const Case& settings)
       continue;
     team.mesh.prepare(neighbours_.emplace_back(*this, x, z, tags[n], tags[8 - n]).rank, tags[n]);
   }
+  // With several cores, the faces across x have the link to themselves first, so that the tiles
+  // that need only those can be swept while the rest travels.
+  for (Neighbour& neighbour : neighbours_)
+    if (threads > 1 && team.layout.in_x() > 1 && neighbour.part == HaloPart::all)
+      neighbour.held.resize(chunks_);
   expected_.reserve(neighbours_.size());
   arrivals_.reserve(neighbours_.size() * block.box.y.size());
 }
@@ -95,23 +101,37 @@ void Halo::add_plane(const HaloFields& fields, Index j, int thread) {
   for (Index field = 0; field < count(); ++field) wrap_uncut(fields, field, j, block_.box);
 }
 
-void Halo::send_messages(int thread) {
+void Halo::send_messages(Index chunk, int thread) {
   for (Neighbour& neighbour : neighbours_) {
     Message& message = neighbour.out.messages[thread];
     message.shrink(kHeaderBytes + neighbour.out.coders[thread].bytes());
-    block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
+    if (neighbour.held.empty())
+      block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
+    else
+      neighbour.held[chunk] = std::move(message);
   }
 }
 
+// Once the neighbours' faces across x are here, ours have probably left.
+void Halo::send_held() {
+  for (const Neighbour& neighbour : neighbours_)
+    if (neighbour.part == HaloPart::across_x && neighbour.planes_awaited > 0) return;
+  for (Neighbour& neighbour : neighbours_)
+    for (Message& message : neighbour.held)
+      if (message.allocated())
+        block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
+}
+
 // A sender cuts its planes into chunks to suit its threads, and sends them in any order.
-void Halo::receive(const HaloFields& fields) {
+void Halo::receive(const HaloFields& fields, HaloPart part) {
   const Profile::Phase phase(block_.team.profile, "halo");
   Mesh& mesh = block_.team.mesh;
-  for (Neighbour& neighbour : neighbours_) neighbour.planes_awaited = block_.box.y.size();
+
   for (;;) {
     expected_.clear();
     for (const Neighbour& neighbour : neighbours_)
-      if (neighbour.planes_awaited > 0) expected_.push_back({neighbour.rank, neighbour.in.tag});
+      if (neighbour.part <= part && neighbour.planes_awaited > 0)
+        expected_.push_back({neighbour.rank, neighbour.in.tag});
     if (expected_.empty()) return;
     mesh.wait_any(expected_);
     for (Neighbour& neighbour : neighbours_) {
@@ -122,6 +142,7 @@ void Halo::receive(const HaloFields& fields) {
         arrivals_.push_back({&neighbour.in, std::move(*message)});
       }
     }
+    send_held();
     block_.team.threads.for_each(
         std::ssize(arrivals_), [&](Index n, int thread) { unpack(fields, arrivals_[n], thread); });
     arrivals_.clear();

@@ -25,6 +25,7 @@ class Halo {
   // Calls prepare(j), from any thread, just before plane j is read, and so codes it from the cache.
   template <class Prepare>
   void send(const HaloFields& fields, const Prepare& prepare) {
+    for (Neighbour& neighbour : neighbours_) neighbour.planes_awaited = block_.box.y.size();
     block_.team.threads.for_each(chunks_, [&](Index chunk, int thread) {
       const Range y = block_.box.y.part(chunk, chunks_);
       begin_messages(y, thread);
@@ -32,10 +33,11 @@ class Halo {
         prepare(j);
         add_plane(fields, j, thread);
       }
-      send_messages(thread);
+      send_messages(chunk, thread);
     });
   }
-  void receive(const HaloFields& fields);
+  // Waits for as much of the last `send`'s halo as `part`. All must be received before the next.
+  void receive(const HaloFields& fields, HaloPart part = HaloPart::all);
 
   void exchange(const HaloFields& fields) {
     send(fields, [](Index) {});
@@ -59,7 +61,9 @@ class Halo {
     Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from);
 
     Rank rank;
+    HaloPart part;  // the first that includes its ghosts
     Stream out, in;
+    std::vector<Message> held;  // for each chunk
     Index planes_awaited = 0;
   };
   struct Arrival {
@@ -74,7 +78,8 @@ class Halo {
   Boxes boxes_towards(Index x, Index z, bool ghosts) const;
   void begin_messages(Range y, int thread);
   void add_plane(const HaloFields& fields, Index j, int thread);
-  void send_messages(int thread);
+  void send_messages(Index chunk, int thread);
+  void send_held();
   void unpack(const HaloFields& fields, const Arrival& arrival, int thread) const;
   void wrap_uncut(const HaloFields& fields, Index field, Index j, Box filled) const;
   Spacing spacing_below(Index j) const { return {block_.grid, std::max<Index>(j - 1, 0)}; }

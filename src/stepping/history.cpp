@@ -44,18 +44,18 @@ Row History::record_measures(const Measures& measures, double viscosity, double 
   const double gain = dt > 0 ? (measures.kinetic_energy - kinetic_energy) / dt : 0;
   const double power = mean_force * (measures.bulk_velocity + bulk_velocity) / 2;
   const double new_loss = measures.dissipation - measures.work.of_walls - measures.work.of_forces;
-  const Row row{step,
-                time,
-                dt,
-                dt * speed,
-                measures.bulk_velocity,
-                mean_force,
-                measures.wall_stress,
-                viscosity > 0 ? std::sqrt(std::abs(measures.wall_stress)) / viscosity : 0,
-                measures.turbulent_energy,
-                measures.max_divergence,
-                measures.dissipation,
-                gain - (power - (new_loss + loss) / 2)};
+  Row row{step,
+          time,
+          dt,
+          dt * speed,
+          measures.bulk_velocity,
+          mean_force,
+          measures.wall_stress,
+          viscosity > 0 ? std::sqrt(std::abs(measures.wall_stress)) / viscosity : 0,
+          measures.turbulent_energy,
+          measures.max_divergence,
+          measures.dissipation,
+          gain - (power - (new_loss + loss) / 2)};
   kinetic_energy = measures.kinetic_energy;
   loss = new_loss;
   bulk_velocity = measures.bulk_velocity;

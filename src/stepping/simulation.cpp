@@ -281,6 +281,14 @@ void Simulation::renumber(Step step, double time) {
 }
 
 int Simulation::advance(int signal, std::optional<double> size) {
+  const int received = take_step(signal, size);
+  state_->stepper.await_ghosts();
+  return received;
+}
+
+int Simulation::advance_unwatched(int signal) { return take_step(signal, std::nullopt); }
+
+int Simulation::take_step(int signal, std::optional<double> size) {
   State& s = *state_;
   s.signal_out = signal;
   s.pressure_times = s.history.pressure_times(s.block.team.layout.scheme);

@@ -63,6 +63,8 @@ class Simulation {
   // Takes one step, of its own choice unless a size is given, and halves it for as long as it goes
   // wrong. Rank 0's `signal` is returned on every rank. Throws BlowUp, on every rank.
   int advance(int signal = 0, std::optional<double> size = std::nullopt);
+  // Likewise, but the flow's ghosts are not valid until `settle`. They travel during the next step.
+  int advance_unwatched(int signal);
 
   // Waits for the diagnostics of every step so far. It changes no later bit.
   void settle();
@@ -76,6 +78,8 @@ class Simulation {
 
  private:
   struct State;
+  int take_step(int signal, std::optional<double> size);
+
   std::unique_ptr<State> state_;
 };
 

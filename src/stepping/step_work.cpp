@@ -30,7 +30,7 @@ double cells_swept(const Box& block, Index stages) {
   constexpr Index kLongestSide = 1024;
   const Box corner = block.intersect({block.y, {0, kLongestSide}, {0, kLongestSide}});
   Index cells = 0;
-  for (const Tile& tile : Tiling(corner, 1).tiles)
+  for (const Tile& tile : Tiling(corner, Layout::of_ranks(1, 1), 1).tiles)
     cells +=
         (tile.z.size() + stages) *
         round_up(tile.x.size() + stages + (stages - 1) * kVectorDoubles / stages, kVectorDoubles);

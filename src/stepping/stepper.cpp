@@ -8,7 +8,7 @@ Stepper::Stepper(const Block& block, const Case& settings, const Band& band, Ind
     : block_(block),
       flow_(settings.flow),
       band_(band),
-      tiling_(block.box, block.team.threads.size()),
+      tiling_(block.box, block.team.layout, block.team.threads.size()),
       tables_(settings, band, tiling_, block.box.x),
       solver_(make_pressure_solver(block.grid, band.weight(), block.team)),
       totals_(block, settings),
@@ -32,9 +32,19 @@ void Stepper::run(const Sweep& sweep) {
       scalar.weights[stage].prepare(task, sweep.means);
     }
   });
-  threads.for_each(std::ssize(tiling_.tiles), [&](Index tile, int thread) {
-    sweeps_[thread].run(sweep, tiling_.tiles[tile]);
-  });
+  for (const HaloPart part : kHaloParts) {
+    const std::span<const Tile> tiles = tiling_.needing(part);
+    if (!tiles.empty() || part == HaloPart::all) await_ghosts(part);
+    threads.for_each(std::ssize(tiles),
+                     [&](Index tile, int thread) { sweeps_[thread].run(sweep, tiles[tile]); });
+  }
+}
+
+void Stepper::await_ghosts(HaloPart part) {
+  if (!in_flight_) return;
+  halo_.receive(halo_fields(in_flight_->fields, in_flight_->pressure), part);
+  mirror_at_walls(in_flight_->fields, in_flight_->time);
+  if (part == HaloPart::all) in_flight_.reset();
 }
 
 const SweepTotals& Stepper::predict(Sweep sweep, const Projection& projection, double dt,
@@ -78,8 +88,7 @@ double Stepper::correct(std::span<Horizontal> new_means) {
     for (std::size_t n = 0; n < scalar_shifts_.size(); ++n)
       shift_plane(next_[kComponents + n], j, scalar_shifts_[n][j]);
   });
-  halo_.receive(fields);
-  mirror_at_walls(next_, next_time_);
+  in_flight_ = {next_, correction_.p_before, next_time_};
   return added / correction_.step;
 }
 
@@ -154,6 +163,7 @@ void Stepper::balance_forces(std::span<const Horizontal> means, const View& p) c
 }
 
 void Stepper::fill_ghosts(const Fields& fields, const View& pressure, double time) {
+  await_ghosts();
   halo_.exchange(halo_fields(fields, pressure));
   mirror_at_walls(fields, time);
 }

@@ -35,8 +35,10 @@ class Stepper {
   // Sweeps into projection.next and solves for phi, and changes nothing else. So a step that has
   // gone wrong can be dropped. `dt` is the size of the whole step.
   const SweepTotals& predict(Sweep sweep, const Projection& projection, double dt, int signal);
-  // Completes the last prediction, ghosts included. Returns the force that the flow rate needed.
+  // Completes the last prediction, and returns the force that the flow rate needed. Its ghosts
+  // travel until they are awaited, as the next sweep does when it needs them.
   double correct(std::span<Horizontal> new_means);
+  void await_ghosts(HaloPart part = HaloPart::all);
 
   // The scalars are those of the last correction.
   Measures measure(const Fields& fields, std::span<const Horizontal> means, double time);
@@ -63,6 +65,13 @@ class Stepper {
   Totals totals_;
   Halo halo_;
   WallWave wave_;
+
+  struct InFlight {
+    Fields fields;
+    View pressure;
+    double time = 0;
+  };
+  std::optional<InFlight> in_flight_;
 
   // Of the last prediction.
   Correction correction_;

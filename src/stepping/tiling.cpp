@@ -18,15 +18,16 @@ std::vector<Range> cuts_in_x(Range x) {
 }
 
 // The count of tiles in z that the threads finish soonest. A tile repeats a few rows of its
-// neighbours, and deep tiles repeat the least.
-Index count_in_z(Index groups, Index count_in_x, int threads) {
+// neighbours, and deep tiles repeat the least. The inner tiles in x go before the outer ones.
+Index count_in_z(Index groups, Index inner_in_x, Index outer_in_x, int threads) {
   constexpr Index kRepeatedRows = 4;
   Index best = 0;
   Index least_rows = 0;
 
   for (Index count = ceil_div(groups, kDeepestTile / kRowsInGroup); count <= groups; ++count) {
-    const Index rows = ceil_div(count * count_in_x, threads) *
-                       (ceil_div(groups, count) * kRowsInGroup + kRepeatedRows);
+    const Index rows =
+        (ceil_div(count * inner_in_x, threads) + ceil_div(count * outer_in_x, threads)) *
+        (ceil_div(groups, count) * kRowsInGroup + kRepeatedRows);
     if (best != 0 && rows >= least_rows) continue;
     best = count;
     least_rows = rows;
@@ -36,19 +37,42 @@ Index count_in_z(Index groups, Index count_in_x, int threads) {
 
 }  // namespace
 
-Tiling::Tiling(const Box& block, int threads) {
+Tiling::Tiling(const Box& block, const Layout& layout, int threads) {
+  const auto reaches_out = [](Range tile, Range own, Index pencils) {
+    return pencils > 1 && (tile.begin - kMargin < own.begin || tile.end + kMargin >= own.end);
+  };
   const std::vector<Range> in_x = cuts_in_x(block.x);
-  const Range in_z{0, ceil_div(block.z.size(), kRowsInGroup)};
-  const Index count = count_in_z(in_z.size(), std::ssize(in_x), threads);
-  groups = in_z.size() * std::ssize(in_x);
-  for (Index n = 0; n < count; ++n) {
-    const Range part = in_z.part(n, count);
+  const Index outer =
+      std::ranges::count_if(in_x, [&](Range x) { return reaches_out(x, block.x, layout.in_x()); });
+  const Range all{0, ceil_div(block.z.size(), kRowsInGroup)};
+  groups = all.size() * std::ssize(in_x);
+
+  // With several cores the link is the limit, and work that needs no ghosts can hide it. Thin tiles
+  // along the edges in z leave the most of that.
+  constexpr Index kEdgeGroups = 3;
+  const bool thin_edges = threads > 1 && layout.in_z() > 1 && block.z.size() > 2 * kDeepestTile;
+  const Range middle = thin_edges ? Range{kEdgeGroups, all.end - kEdgeGroups} : all;
+  std::vector<Range> in_z{{0, middle.begin}, {middle.end, all.end}};
+  const Index count = count_in_z(middle.size(), std::ssize(in_x) - outer, outer, threads);
+  for (Index n = 0; n < count; ++n) in_z.push_back(middle.part(n, count));
+
+  for (const Range part : in_z) {
     const Range z =
         Range{block.z.begin + part.begin * kRowsInGroup, block.z.begin + part.end * kRowsInGroup}
             .intersect(block.z);
-    for (Index place = 0; place < std::ssize(in_x); ++place)
-      tiles.push_back({z, in_x[place], place * in_z.size() + part.begin});
+    for (Index place = 0; place < std::ssize(in_x) && !part.empty(); ++place) {
+      const HaloPart needs = reaches_out(z, block.z, layout.in_z())             ? HaloPart::all
+                             : reaches_out(in_x[place], block.x, layout.in_x()) ? HaloPart::across_x
+                                                                                : HaloPart::none;
+      tiles.push_back({z, in_x[place], place * all.size() + part.begin, needs});
+    }
   }
+  std::ranges::stable_sort(tiles, {}, &Tile::needs);
+}
+
+std::span<const Tile> Tiling::needing(HaloPart part) const {
+  const auto found = std::ranges::equal_range(tiles, part, {}, &Tile::needs);
+  return {found.begin(), found.end()};
 }
 
 }  // namespace millrace::inline stepping

@@ -3,22 +3,26 @@
 
 #include <vector>
 
-#include "kernels/flow/sheet.hpp"
+#include "stepping/block.hpp"
 
 namespace millrace::inline stepping {
 
 struct Tile {
   Range z, x;
   Index first_group = 0;  // among the groups of rows of one of the block's planes
+  HaloPart needs = HaloPart::all;
 };
 
 // The cuts in x depend on the block alone. Those in z depend on the threads too, but fall between
 // groups of rows, so no bit depends on them.
 struct Tiling {
-  Tiling(const Box& block, int threads);
+  Tiling(const Box& block, const Layout& layout, int threads);
 
-  std::vector<Tile> tiles;
-  Index groups = 0;  // in a plane
+  // Those that need this part of the halo, and no more.
+  std::span<const Tile> needing(HaloPart part) const;
+
+  std::vector<Tile> tiles;  // in order of their needs
+  Index groups = 0;         // in a plane
 };
 
 // A T for each group of rows in each plane of a block.

@@ -38,8 +38,11 @@ Outcome simulate(const Case& settings, const Plan& plan) {
       simulation.start();
     }
     for (Index step = 1; step <= plan.steps && simulation.flow().time < plan.end_time; ++step) {
-      simulation.advance(
-          0, step <= std::ssize(plan.sizes) ? std::optional(plan.sizes[step - 1]) : std::nullopt);
+      if (plan.watched)
+        simulation.advance(
+            0, step <= std::ssize(plan.sizes) ? std::optional(plan.sizes[step - 1]) : std::nullopt);
+      else
+        simulation.advance_unwatched(0);
       if (plan.settle_every > 0 && step % plan.settle_every == 0) simulation.settle();
     }
     simulation.settle();

@@ -44,6 +44,7 @@ struct Plan {
   Outcome* saved = nullptr;    // to resume from
   std::vector<double> sizes;   // of the first steps
   Index settle_every = 0;
+  bool watched = true;
   double end_time = INFINITY;  // ends it sooner than `steps`
 };
 

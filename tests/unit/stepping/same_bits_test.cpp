@@ -53,6 +53,20 @@ TEST(Fingerprint, IsTheSameForAnyVectorWidth) {
   }
 }
 
+// The blocks are wide enough to have tiles that need no ghosts, and tiles that need only some.
+TEST_P(EachScheme, SweepingWhileTheHaloTravelsChangesNoBit) {
+  const Case settings = channel({40, 12, 2 * 197, 2 * 67, tanh_faces(6, 2)}, 1e-3);
+  for (const auto& [in_x, in_z] : {std::pair{2, 2}, {1, 2}, {2, 1}}) {
+    Plan plan{GetParam(), 4, in_x, in_z};
+    const Outcome waited = simulate(settings, plan);
+    plan.watched = false;
+    for (const int threads : {1, 3}) {
+      plan.threads = threads;
+      EXPECT_TRUE(same_bits(waited, simulate(settings, plan))) << in_x << in_z << threads;
+    }
+  }
+}
+
 TEST_P(EachScheme, SettlingChangesNoBit) {
   const Outcome plain = simulate(awkward_case(), {GetParam(), 9, 2, 2});
   Plan plan{GetParam(), 9, 2, 2};
