@@ -428,6 +428,7 @@ def job_must_shrink_far_from_its_save(cluster: Injector) -> None:
     idle = lost - set(before["nodes"])
     for name in idle:
         cluster.order("drain", name)
+    time.sleep(2)  # for the record to show that they are no longer spares
     with cluster.crashed([node for node in cluster.hosts.workers if node.name in lost - idle]):
         cluster.until(has_caught_up, f"job {before['job']} did not save its shown steps")
     for name in idle:

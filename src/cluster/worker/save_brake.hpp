@@ -10,12 +10,15 @@ class SaveBrake {
   // The mean time of the latest few steps, and whether a save was being sent meanwhile.
   void on_steps(double seconds, bool is_saving);
 
-  // How many times longer than planned the fragments are to take. It carries over to the next save.
+  // How many times longer than planned the fragments are to take. The next save starts with
+  // this one's mean.
   double stretch() const { return stretch_; }
 
  private:
   double quiet_seconds_ = 0;
   double stretch_ = 1;
+  double stretch_sum_ = 0;  // over this save's reports
+  int reports_ = 0;
   bool was_saving_ = false;
 };
 

@@ -38,10 +38,17 @@ TEST(SaveBrake, HoldsTheStepsOfADearSaveUnderTwiceTheUsual) {
   EXPECT_LT(brake.stretch(), 2.3);
 }
 
+TEST(SaveBrake, IsNotMisledByASlowFirstStep) {
+  SaveBrake brake;
+  brake.on_steps(1e6, false);
+  steps_during_save(brake, 5);
+  EXPECT_GT(brake.stretch(), 1.8);
+}
+
 TEST(SaveBrake, LetsGoOnceSavesAreCheapAgain) {
   SaveBrake brake;
   steps_during_save(brake, 5);
-  steps_during_save(brake, 1);
+  for (int save = 0; save < 2; ++save) steps_during_save(brake, 1);
   EXPECT_EQ(brake.stretch(), 1);
 }
 

@@ -1,0 +1,57 @@
+# How often to save, and how gently
+
+## The interval
+
+0.1.0 saved after 33 times a save's time to commit. That bounds the cost, but it knows nothing of failures, and it makes a
+gentler save a rarer one: 17 s to commit would have meant nine minutes of work at risk.
+
+The interval is now Young's, from the stepping time that a save loses and the failures that the leader has counted.
+
+- **The cost** is the time from a save's start to its commit, less what its steps took before. One measurement is good to
+  about a second, as the tables below show. So it is a mean of eight, and the limit is 2.5% to keep 3% safe.
+- **The rate of failure** needs a guess until there has been one. A guess worth a whole failure in a machine-year would
+  hardly move: on 1,000 machines the first real failure would take the interval from 430 s to 310 s. Worth a tenth of a
+  failure, it goes from 300 s to about 110 s.
+- **A lower limit of 0.5%** is there because Young's formula gives a small job on a sound cluster ten minutes or more.
+  Exports and branches see only saved steps, so that would be a poor trade for 0.2% of the time.
+
+These are calculations and unit tests. No long run has compared the two rules.
+
+## Steps within twice the median
+
+A save is 176 MB, and sending it takes the slowest of 960 one-core machines some 4 s of its core. Within the planned 7.5 s,
+that doubles the 30 steps meanwhile, which are over 1% of all steps. So a commit within 10 s and steps within twice the
+median cannot both hold on such a machine.
+
+| Option | Why, or why not |
+| --- | --- |
+| Send at full speed, so that under 1% of steps are touched | It meets the letter of the target by stopping the rows for seconds |
+| Always take 20 s | Machines that can afford 8 s would lose 12 s more at each failure |
+| **Plan for 7.5 s, and stretch that while steps take over 1.45 times as long** | Every worker sees the same steps, so none has to tell another |
+
+Three saves each, on three one-core namespaces with pencils of 96 x 512 x 90. The machine's load average was 20 to 80.
+
+| | Step, s | Usual step in a save, in steps | Commit, s | Lost, s |
+| --- | --- | --- | --- | --- |
+| The fixed pace | 0.30 to 0.44 | 1.5 to 1.85 | 7.6 to 7.9 | 3.2 to 3.7 |
+| Stretched, going on from where the last save ended | 0.31 to 0.35 | 1.1 to 1.4 | 12.6 to 16.2 | 3.4 to 4.5 |
+| **Stretched, going on from the last save's mean** | 0.33 to 0.36 | 1.25 to 1.4 | 13.0 to 17.8 | 3.9 to 5.4 |
+
+The time lost does not fall, and may rise by a second; part of that is the statistics, below. What remains at about twice
+the median is the one step with the copy, which is 0.2% of the steps or less. I left the copy alone: it took 0.05 to 0.16 s.
+
+## Wrong turns
+
+- **The benchmark could not make a save dearer.** Doubling the tunnel's cost for a byte changed nothing. The stand-in had
+  a session of its own and, it seems, got at most half of the core, which the halos already used up. With a higher
+  priority in the same session, a save lost 3.7 s, as on real machines.
+- **Only rank 0 braked in a job's first save.** The first "step" that a worker times includes its start. Other ranks
+  report half as often, so their mean of quiet steps was still far too long 150 steps later.
+- **A long step near every commit** looked like the deletion of the old save. It came at steps 169, 329 and 489, so it
+  is something that recurs every 160 steps, probably the dearer samples of the statistics.
+
+## Rebuilding
+
+The leader gave a worker two repairs at a time, and looked again a second later. So the time went by the count of
+datasets, and a job with a probe keeps one for every save. It now gives up to 32 that come to 32 MiB, and fills each place
+as it comes free. With about 205 datasets and 4.6 MB on the lost worker, rebuilding took 108 s in 0.1.0 and takes 2.8 s.
