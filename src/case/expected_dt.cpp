@@ -66,8 +66,11 @@ Peaks turbulent_peaks(const Case& settings) {
 }  // namespace
 
 double expected_dt(const Case& settings) {
-  return StepSize(settings).choose(
-      stays_laminar(settings) ? laminar_peaks(settings) : turbulent_peaks(settings), 0);
+  Peaks peaks = stays_laminar(settings) ? laminar_peaks(settings) : turbulent_peaks(settings);
+  const double plumes =
+      2 * convective_speed(settings) * (1 / settings.grid.dx() + 1 / settings.grid.dz());
+  peaks.broad_speed = std::max(peaks.broad_speed, plumes);
+  return StepSize(settings).choose(peaks, 0);
 }
 
 double expected_steps(const Case& settings) {

@@ -1,6 +1,7 @@
 #include "cluster/leader/jobs/shown_steps.hpp"
 
 #include <cmath>
+#include "case/scales.hpp"
 
 #include "cluster/leader/machines/staffing.hpp"
 
@@ -10,8 +11,8 @@ namespace {
 // A value below this share of the squared bulk velocity is held to the tolerance of that share.
 constexpr double kSmallValue = 1e-3;
 
-bool is_close(const Row& a, const Row& b, double bulk_velocity) {
-  const auto close = [floor = kSmallValue * bulk_velocity * bulk_velocity](double x, double y) {
+bool is_close(const Row& a, const Row& b, double speed) {
+  const auto close = [floor = kSmallValue * speed * speed](double x, double y) {
     return std::abs(x - y) <= kRowTolerance * std::max({std::abs(x), std::abs(y), floor});
   };
   for (const auto& [name, value] : a.extra)
@@ -109,7 +110,7 @@ std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
 bool agrees_with_log(const Job& job, const Row& row) {
   const Row& shown = job.log.at(row.step);
   if (row.step >= job.next.attempt->lineages.back().first_step) return row.hash() == shown.hash();
-  return is_close(row, shown, job.spec().settings.flow.expected_bulk_velocity);
+  return is_close(row, shown, usual_speed(job.spec().settings));
 }
 
 void depart_from_log(Cluster& cluster, Job& job, Step step) {
