@@ -46,6 +46,10 @@ Lines matter only near the limit of stability, in strong bursts. At Re_tau 1000 
 So whole lines are not needed, which is what lets the core of the channel stay in the cache. In the same test an explicit
 CFL number in y of 0.5 did as well as 1, and 1.4 blew up. Relaxing by 2.2 or 3 in place of 1.5 was no steadier.
 
+Lines still cost dearly where every cell is flat. On 384 x 192 x 180 at Re_tau 180, the whole height was one system, and a step on one core
+took 488 ms against 0.1.0's 299. So they are now used only after a step whose dt max|div| passed 0.1, which gives 315 ms there. Large boxes at
+high Reynolds numbers mostly stay above that, and keep them.
+
 ## The frame
 
 The change in rms dv/dx, in per cent, after 2.4 time units at Re_tau 550, for a step of 0.55 viscous units against one a

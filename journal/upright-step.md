@@ -81,7 +81,7 @@ nor did 1, 2 or 8 messages a face (564; 630 and 551; 635). Only less work, or sw
 
 On one machine this is no faster than 0.1.0, and on one core it is slower; [performance](../docs/performance.md)
 has the figures. A block of 256 x 128 x 128 repeats 25 to 30% of its stages in margins that 0.1.0 did not need,
-and at Re_tau 180 nearly every plane is flat enough to be joined. On a Zen 3, whose 16 vector registers spill,
+and at Re_tau 180 nearly every plane was joined, until lines became conditional ([long-step.md](long-step.md)). On a Zen 3, whose 16 vector registers spill,
 the stages took 150 to 175 ms there against 92, and still 135 to 160 with no excess and no lines.
 
 Not built, in the order in which I would try them:
@@ -89,15 +89,19 @@ Not built, in the order in which I would try them:
 | Idea | Would save |
 | --- | --- |
 | Tiles that hand their margins to the next in z, in place of repeating them | About 10% of the stages |
-| Pointwise relaxation when the step is far from its limit of stability, as at Re_tau 180 | 10 to 25% of the stages there |
 | A band that follows the step in hand. It is sized for the longest, which can be twice as long | About 2 ns there |
 | The correction folded into the next step's first stage | 56 of about 250 bytes a point of memory traffic |
 
-**On 12 machines of 8 cores a step is 1.37 times dearer than 0.1.0's** (0.57 s against 0.42), for equal processor time and fewer bytes. There the
-link is the limit and not the core: 39 MB take about 200 ms, and nothing runs meanwhile, where 0.1.0 hid its halos behind the waves. I had
-designed for one core, on which bytes and arithmetic cannot overlap. The cure that I would build: leave the halo in flight at the end of a step;
-send the faces across x first; sweep the tiles that touch no edge, then those that touch only an edge in x, then thin tiles along the edges in z.
-By count that hides 100 ms. It needs `flow()` to finish the halo for the observers, on every rank alike.
+## Hiding the halo
+
+On 12 machines of 8 cores a step was at first 1.37 times dearer than 0.1.0's (0.57 s against 0.42), for equal processor time and fewer bytes.
+There the link is the limit and not the core: 39 MB take about 200 ms, and nothing ran meanwhile, where 0.1.0 hid its halos behind the waves. I had
+designed for one core, on which bytes and arithmetic cannot overlap.
+
+Now the halo is left in flight at the end of a step, unless statistics or records will read it. With several threads the faces across x go first.
+The next step sweeps the tiles that touch no edge, then those that touch only an edge in x, then thin tiles along the edges in z. No bit changes.
+On four namespaces of four threads at 900 Mbit/s, 512 x 128 x 540, in turn: 233, 270 and 286 ms before, and 187, 208 and 179 after. The wait fell from
+72 ms to 29.
 
 ## Sums that do not depend on threads
 

@@ -97,7 +97,8 @@ Case draw_flow(int seed) {
     if (random() % 2 == 0) drive = "";
   } else if (flow == "oscillating") {
     walls += fmt::format("\noscillation = {{amplitude = {}, period = {}, wavenumber = {}}}",
-                         draw(0.1, 1.5), draw(1, 30), random() % 3 / 2 * either(2 * M_PI / lx));
+                         draw(0.1, 1.5), draw(1, 30),
+                         (random() % 3 == 2 ? 1 : 0) * either(2 * M_PI / lx));
   } else if (flow == "rotating") {
     drive += fmt::format("\nrotation = [{}, {}, {}]", either(draw(0.001, 3)),
                          either(draw(0.001, 3)), either(draw(0.001, 3)));

@@ -86,10 +86,20 @@ double Band::link_to_walls(int component, Index j) const {
          (j + 1 == grid_.ny() ? mirrors_[1] * link.above : 0);
 }
 
-bool relaxation_joins(const Grid& grid, Index j) {
+RelaxationRow relaxation_row(const Case& settings, Index j, bool along_lines) {
+  const Grid& grid = settings.grid;
   const double in_plane = 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz());
-
-  return j > 0 && j < grid.ny() && grid.gap(j) * grid.gap(j) * in_plane < 1;
+  const auto joins = [&](Index face) {
+    return along_lines && grid.gap(face) * grid.gap(face) * in_plane < 1;
+  };
+  const Links link = links_in_y(grid, kU, j);
+  RelaxationRow row{in_plane};
+  if (j > 0) (joins(j) ? row.below : row.rest) += link.below;
+  if (j + 1 < grid.ny()) (joins(j + 1) ? row.above : row.rest) += link.above;
+  // An open channel's top is the centre of a closed one, where a joined link carries nothing.
+  else if (settings.walls.open && !joins(j + 1))
+    row.rest += link.above;
+  return row;
 }
 
 }  // namespace millrace::inline physics

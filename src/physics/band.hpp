@@ -47,8 +47,16 @@ class Band {
   std::vector<double> weight_;
 };
 
-// Whether the relaxation of the pressure joins planes j - 1 and j. It does where cells are flat,
-// since there a sweep that takes each cell by itself would change next to nothing.
-bool relaxation_joins(const Grid& grid, Index j);
+// Plane j's row of the relaxation's equation: own x - below x[j - 1] - above x[j + 1] = -div, where
+// own is `rest` + `below` + `above`. Along lines, planes are joined where cells are flat, since
+// there a sweep that takes each cell by itself changes next to nothing. A link that is left out
+// stays in `rest`.
+struct RelaxationRow {
+  double rest = 0;
+  double below = 0;
+  double above = 0;
+};
+
+RelaxationRow relaxation_row(const Case& settings, Index j, bool along_lines);
 
 }  // namespace millrace::inline physics

@@ -209,15 +209,10 @@ WholeField conserved(const Operators& op, const Band& band, double h, const Leve
 }
 
 // An estimate of the phi that would remove a velocity's divergence.
-WholeField relaxed(const Operators& op, const Level& u) {
-  const Grid& grid = op.grid;
+WholeField relaxed(const Case& settings, const Operators& op, const Level& u, bool along_lines) {
   return op.solve_lines([&](Cell cell) -> Equation {
-    const Index j = cell[1];
-    const Links link = links_in_y(grid, kU, j);
-    return {2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz()) + (j > 0 ? link.below : 0) +
-                (j + 1 < grid.ny() ? link.above : 0),
-            relaxation_joins(grid, j) ? link.below : 0,
-            relaxation_joins(grid, j + 1) ? link.above : 0, -op.div(u, cell)};
+    const auto [rest, below, above] = relaxation_row(settings, cell[1], along_lines);
+    return {rest + below + above, below, above, -op.div(u, cell)};
   });
 }
 
@@ -248,7 +243,7 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
   Level older = now;
   for (std::size_t n = 0; n < kStages.size(); ++n) {
     const Stage& stage = kStages[n];
-    const WholeField phi = relaxed(op, now);
+    const WholeField phi = relaxed(settings, op, now, flow.noise > kNoiseThatNeedsLines);
     const WholeField p = op.field([&](Cell cell) {
       return pressure_at(stage.node * h, cell) + stage.relaxation / h * op.at(phi, cell);
     });
@@ -295,7 +290,10 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
   }
 
   // Project.
-  const WholeField phi = solve(op.field([&](Cell cell) { return op.div(now, cell) / h; }));
+  const WholeField source = op.field([&](Cell cell) { return op.div(now, cell) / h; });
+  const auto [least, most] = std::ranges::minmax(source);
+  flow.noise = h * h * std::max(-least, most);
+  const WholeField phi = solve(source);
   for (int c = 0; c < kComponents; ++c)
     flow.velocity[c] = op.field([&](Cell cell) {
       return op.at(now, c, cell) +

@@ -22,6 +22,7 @@ struct ReferenceFlow {
   double dt = 0;
   double dt_before = 0;
   double time = 0;
+  double noise = 0;  // the last step times its largest divergence before the projection
   std::vector<WholeField> scalars;
 };
 

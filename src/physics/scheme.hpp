@@ -36,6 +36,10 @@ inline constexpr std::array<Stage, 3> kStages{{
     {2.0 / 3, -1.0, 3.0 / 4, {4.0 / 15, 5.0 / 24}, {0.2691, 0.2184}, 3.0 / 4},
 }};
 
+// The relaxation is solved along vertical lines only after a step whose size times its largest
+// divergence was above this. Lines matter only in strong bursts, and keep planes out of the cache.
+inline constexpr double kNoiseThatNeedsLines = 0.1;
+
 // The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
 // pressure. Adding this much of mean u times the divergence to du/dt slows it, which keeps smooth
 // flows stable in any frame. Its size also cancels the growth of small scales at a wall, which one

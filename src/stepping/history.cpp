@@ -7,7 +7,7 @@
 namespace millrace::inline stepping {
 namespace {
 
-constexpr Index kFormat = 1;
+constexpr Index kFormat = 2;
 
 // Every member is 8 bytes, so there is no padding.
 struct Stored {
@@ -75,9 +75,9 @@ SavedHistory decode_history(ByteView bytes) {
   if (stored.format > kFormat)
     fail("the save's stepping state has format {}, and this millrace reads up to {}: upgrade it",
          stored.format, kFormat);
-  if (bytes.size() != sizeof stored)
-    fail("the save's stepping state has {} bytes, where {} are expected", bytes.size(),
-         sizeof stored);
+  const std::size_t expected = sizeof stored - (stored.format == 1 ? sizeof(History::noise) : 0);
+  if (bytes.size() != expected)
+    fail("the save's stepping state has {} bytes, where {} are expected", bytes.size(), expected);
   return {stored.history, stored.has_p_before != 0};
 }
 

@@ -29,6 +29,8 @@ struct History {
   double kinetic_energy = 0;
   double loss = 0;  // the dissipation, less the work of the walls and of the body forces
   double bulk_velocity = 0;
+  // The last step times its largest divergence before the projection. Format 1 ends before it.
+  double noise = 0;
 
   PressureTimes pressure_times(Scheme scheme) const;
   double force_at(PressureGuess guess) const;

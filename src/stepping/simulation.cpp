@@ -86,7 +86,13 @@ bool Simulation::State::step_one_solve(double dt) {
   std::array<StageTask, kStages.size()> tasks;
   for (std::size_t n = 0; n < kStages.size(); ++n) {
     const PressureGuess guess = pressure_times.extrapolate(kStages[n].node * dt);
-    tasks[n] = {kStages[n], dt, history.force_at(guess), guess, end_of(n, dt), n > 0};
+    tasks[n] = {kStages[n],
+                dt,
+                history.force_at(guess),
+                guess,
+                end_of(n, dt),
+                n > 0,
+                history.noise > kNoiseThatNeedsLines};
   }
   const PressureGuess mean = pressure_times.extrapolate(dt / 2);
   if (!predict({tasks, now, {}, p, p_before, means, !measured}, {other, dt, p_before, mean}, dt))
@@ -298,6 +304,7 @@ int Simulation::take_step(int signal, std::optional<double> size) {
   if (s.step_size.is_runaway(s.peaks.speed)) s.blow_up();
   s.peaks.shear = s.steepest_shear();
   s.history.record_step(dt, s.step_size.choose(s.peaks, dt));
+  s.history.noise = dt * s.peaks.divergence;
   s.measured = false;
   return s.signal_in;
 }

@@ -86,16 +86,12 @@ std::vector<ForceWeights> force_weights(const Case& settings) {
   return planes;
 }
 
-std::vector<BandRow> relaxation_rows(const Grid& grid) {
-  std::vector<BandRow> rows(grid.ny());
-  for (Index j = 0; j < grid.ny(); ++j) {
-    const Spacing s(grid, j);
-    const Links link = links_in_y(grid, kU, j);
-    BandRow& row = rows[j];
-    row.own = 2 * (s.per_dx * s.per_dx + s.per_dz * s.per_dz);
-    if (j > 0) (relaxation_joins(grid, j) ? row.lower : row.own) += link.below;
-    if (j + 1 < grid.ny()) (relaxation_joins(grid, j + 1) ? row.upper : row.own) += link.above;
-    eliminate(row, j > 0 ? rows[j - 1].back : 0);
+std::vector<BandRow> relaxation_rows(const Case& settings, bool along_lines) {
+  std::vector<BandRow> rows(settings.grid.ny());
+  for (Index j = 0; j < settings.grid.ny(); ++j) {
+    const auto [rest, below, above] = relaxation_row(settings, j, along_lines);
+    rows[j] = {below, above, rest};
+    eliminate(rows[j], j > 0 ? rows[j - 1].back : 0);
   }
   return rows;
 }

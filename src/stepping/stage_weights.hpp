@@ -19,8 +19,9 @@ struct StageTask {
   double dt = 0;
   double force = 0;  // -dp/dx, or a scalar's source
   PressureGuess pressure;
-  double end_time = 0;     // that of its result
-  bool divergent = false;  // whether the stage before it went without a projection
+  double end_time = 0;       // that of its result
+  bool divergent = false;    // whether the stage before it went without a projection
+  bool along_lines = false;  // whether its relaxation joins flat cells
 
   bool has_older() const { return stage.carry != 0; }
   bool relaxes() const { return divergent && stage.relaxation != 0; }
@@ -52,8 +53,7 @@ struct StageWeights {
 // For each plane, or none if the case has no forces.
 std::vector<ForceWeights> force_weights(const Case& settings);
 
-// The relaxation solves (2/dx^2 + 2/dz^2 - d2/dy2) x = r along each vertical line. This is Thomas's
-// elimination of it, with a row for each plane. A link that is left out stays in the diagonal.
-std::vector<BandRow> relaxation_rows(const Grid& grid);
+// Thomas's elimination of the relaxation's equation, with a row for each plane.
+std::vector<BandRow> relaxation_rows(const Case& settings, bool along_lines);
 
 }  // namespace millrace::inline stepping

@@ -23,7 +23,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       walls(walls_of(settings)),
       walls_move(has_moving_walls(settings)),
       cross_flow(has_cross_flow(settings)),
-      relaxation(relaxation_rows(grid)),
+      relaxation{relaxation_rows(settings, false), relaxation_rows(settings, true)},
       forces(force_weights(settings)),
       weights(kStages.size(), StageWeights(grid, band)),
       waves(kStages.size(), WallWave(settings, {x.begin - kVectorDoubles, x.end + kScratchPitch})),
@@ -244,7 +244,8 @@ bool TileSweep::try_relaxation(int stage) {
   const StageTask& task = tables_.weights[stage].task;
   const Index j = relaxing_.end;
   if (!task.relaxes() || j + 1 >= levels_[stage].finished) return false;
-  const BandRow& row = tables_.relaxation[relaxing_.end++];
+  const std::vector<BandRow>& rows = tables_.relaxation[task.along_lines ? 1 : 0];
+  const BandRow& row = rows[relaxing_.end++];
   Patch patch = patch_of(stage);
   --patch.rows.end;
   const auto pressure = [&](Index plane) { return pressure_[plane].slots[stage - 1]; };
@@ -260,8 +261,8 @@ bool TileSweep::try_relaxation(int stage) {
     eliminate(solution(j), row.pivot * row.lower, row.lower != 0 ? solution(j - 1) : pressure(j));
     if (row.upper != 0) return true;
     for (Index plane = j; plane >= relaxing_.begin; --plane)
-      substitute_and_add(solution(plane), tables_.relaxation[plane].back,
-                         solution(std::min(plane + 1, j)), pressure(plane), patch);
+      substitute_and_add(solution(plane), rows[plane].back, solution(std::min(plane + 1, j)),
+                         pressure(plane), patch);
   }
   relaxing_.begin = j + 1;
   return true;

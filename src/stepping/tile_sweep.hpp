@@ -44,7 +44,7 @@ struct SweepTables {
   const Walls walls;
   const bool walls_move;
   const bool cross_flow;
-  const std::vector<BandRow> relaxation;
+  const std::array<std::vector<BandRow>, 2> relaxation;  // cell by cell, and along lines
   const std::vector<ForceWeights> forces;
   std::vector<Spacing> spacings;
   // For each stage of the sweep.

@@ -94,7 +94,7 @@ TEST(FlowKeys, ACombinationWithNoMeaningIsRefusedByItsKeys) {
            {2, plain, "[[scalars]]\nname = '../a'", "scalars.name", "letter"},
            {2, plain, "[[scalars]]\n[[scalars]]\n[[scalars]]\n[[scalars]]\n[[scalars]]", "scalars",
             "at most 4"}})
-    EXPECT_THAT([&] { flow_of(height, flow, rest); },
+    EXPECT_THAT(std::bind_front(flow_of, height, flow, rest),
                 testing::ThrowsMessage<BadInput>(AllOf(HasSubstr(first), HasSubstr(second))))
         << flow << rest;
 }

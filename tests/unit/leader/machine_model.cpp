@@ -203,7 +203,9 @@ void Machines::join(Machine& machine, const Duty& duty) {
 // Returns whether the ranks can step again.
 bool Machines::hand_over(Team& team, double seconds) {
   std::vector<Solver*> ranks = team.ranks;
-  for (const auto& [rank, address] : team.handover->successors) {
+  for (const auto& successor : team.handover->successors) {
+    const Rank rank = successor.first;
+    const Address& address = successor.second;
     const auto found = std::ranges::find_if(team.successors, [&](const Solver* solver) {
       return solver->report.joined == team.handover->number && solver->report.rank == rank &&
              solver->machine->info.mesh == address &&

@@ -21,7 +21,8 @@ Arrays after_reference_steps(const Case& settings, const Outcome& start,
                      past.force_before,
                      past.dt,
                      past.dt_before,
-                     past.time};
+                     past.time,
+                     past.noise};
   for (const ScalarSettings& scalar : settings.scalars)
     flow.scalars.push_back(saved.at(scalar.array_name()));
   const Box cells = settings.grid.cells();
@@ -74,6 +75,7 @@ TEST(FusedStep, AgreesWithThePlainReference) {
     return least + static_cast<Index>(random() % (most - least + 1));
   };
   int with_excess = 0;
+
   for (int trial = 0; trial < 44; ++trial) {
     const Index nx = trial % 8 == 0 ? draw(97, 110) : draw(8, 30);
     const Index nz = trial % 8 == 1 ? draw(31, 40) : draw(8, 13);
@@ -92,6 +94,11 @@ TEST(FusedStep, AgreesWithThePlainReference) {
     Outcome start = simulate(
         settings,
         {.scheme = Scheme::rk3_one_solve, .steps = 2, .velocity = &rolls, .sizes = {0.02, 0.03}});
+    if (trial % 4 < 2) {
+      SavedHistory saved = decode_history(start.scalars);
+      saved.history.noise = 1;
+      start.scalars = encode(saved);
+    }
     const std::vector<double> sizes{0.1, 0.2};
     const Outcome fused = simulate(settings, {.scheme = Scheme::rk3_one_solve,
                                               .steps = 2,
