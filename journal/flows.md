@@ -58,3 +58,13 @@ pressure brought the difference under 1e-9.
    overshoots, and the extrapolation amplifies that. W is now made for at most a third of the step that
    viscosity in x and z allows. That alone cures both cases, so the estimate went again. The plain channel is left
    as it was; a laminar one at Re_tau 200, with its step far below the longest, did not grow.
+
+After both cures, and with the mean flow's share at 3/4, seeds 90 to 449 are all sound. Two canopy cases had
+been flagged only because `cfl` did not scale the drag's limit, so that the "truth" took the same step.
+
+## Turbulent checks
+
+`docs/validation.md` has the figures. The stratified channel's velocity settles in 100 time units, but its
+Nusselt number needs 400: in windows of 50 it read 11.2, 10.2, 9.4, 8.8, 8.7, 8.3, 8.4, 8.0, and then 7.7 to 8.0.
+The verdict, which looks at the friction, called a run converged while that number was still falling.
+I set the Couette case's wall Reynolds number of 1500 from memory of Lee and Moser's paper, which I could not open.
