@@ -116,3 +116,14 @@ The wall's error is the divergence being swept along at the wall's speed, and th
 serve the core. 0.1.0 had found 3/4 less stable on long cells, but the limit on shear now covers those: 78 of 78 random laminar cases were
 sound, and near the limit of stability the divergence is only a tenth larger. The faster frame costs 6% of the step on grids where the planes'
 limit binds. [The manual](../docs/step-error.md) has the figures with these constants.
+
+## The case that the scan called sound
+
+Of 600 random cases, one was flagged: number 437, with 235 cells in y at `stretch = 4.25`. Reading its line showed something worse than the
+flag. `rk3` had run away to an energy of 10,000 with a step of nearly zero, and the scan had called that sound, because it looked for a
+collapse only where the energy stayed small. The scan now flags any step under a tenth of the truth's.
+
+I suspected `rk3`'s new extrapolation of the pressure. But both schemes showed the same growth, doubling at each step from step 10, at a CFL
+number of 1.9. They share the implicit advection, and the start's rolls cross many of those thin cells in a step. `rk3-one-solve` saw the
+noise in its divergence, and had shortened the step by the time the residual reached 5% of the dissipation. `rk3` ignored its divergence, and reached 70%.
+It now obeys the same limit, and peaks at 4%. In five other cases its dt max|div| stayed under 0.12, so the limit costs it nothing there.

@@ -204,6 +204,7 @@ Ending run(const Case& settings, Kind kind, Scheme scheme, std::optional<double>
 // steps made it.
 std::string_view verdict(const Ending& run, const Ending& truth, Kind kind) {
   if (run.blew_up) return "BLEW-UP";
+  if (run.dt < truth.dt / 10) return "RAN-AWAY";
   if (kind == kLaminar ? run.energy > 10 * truth.energy + 1e-24 : run.made_energy > 0.005)
     return "GREW";
   if (run.dt < truth.dt && run.energy < 3 * truth.energy + 1e-6) return "COLLAPSED";

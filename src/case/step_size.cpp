@@ -13,8 +13,8 @@ namespace {
 constexpr double kBroadCfl = 1.45;
 // For accuracy. The mean shear peaks at a wall, so this is the step in viscous time units.
 constexpr double kMostShear = 0.55;
-// With one solve a step, grid noise shows in dt div(u) long before it shows in the speeds.
-// Turbulence has 0.05 to 0.4, and an explosion begins at about 2.
+// Grid noise shows in dt div(u) before a projection long before it shows in the speeds. With one
+// solve a step, turbulence has 0.05 to 0.4, and an explosion begins at about 2.
 constexpr double kMostDivergence = 0.5;
 // The pressure is extrapolated from the last two steps.
 constexpr double kFastestGrowth = 1.1;

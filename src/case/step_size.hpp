@@ -15,7 +15,7 @@ struct Peaks {
   double speed = 0;        // in any cell
   double broad_speed = 0;  // the mean plus two standard deviations, in any plane
   double shear = 0;        // of the mean flow, between any two planes
-  double divergence = 0;   // that a whole step without projections gathered, or 0
+  double divergence = 0;   // just before the last projection
   double buoyancy = 0;     // the frequency, or rate of growth, that the scalars give
   double drag = 0;         // the rate at which the canopy damps a gust
 };

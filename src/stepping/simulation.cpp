@@ -138,7 +138,8 @@ bool Simulation::State::predict(Sweep sweep, const Projection& projection, doubl
   signal_in = totals.signal;
   if (sweep.measures) take_measures(totals.measures);
   peaks = totals.peaks;
-  if (sweep.stages.size() < kStages.size()) peaks.divergence = 0;
+  if (sweep.stages.empty()) peaks.divergence = 0;
+
   return step_size.accepts(peaks, dt);
 }
 

@@ -48,6 +48,13 @@ TEST_P(EachScheme, AZigzagOfThePressureInThinWallCellsDiesAway) {
   EXPECT_NEAR(bend_after(disturbed), bend_after(calm), 0.01 * kZigzag);
 }
 
+// Where v crosses many thin cells in a step, noise can grow at CFL numbers that are otherwise safe.
+TEST_P(EachScheme, NoiseThatTheImplicitAdvectionGrowsShortensTheStep) {
+  const Case settings = channel({4.16, 0.445, 45, 11, tanh_faces(235, 4.25)}, 1.0 / 3453, 0.72);
+  for (const Row& row : simulate(settings, {GetParam(), 40}).rows)
+    EXPECT_LT(row.energy_residual, 0.1 * row.dissipation) << row.time;
+}
+
 // Without slip, v grows as the square of the height and w in proportion to it, so neither's shape
 // changes across the first cells.
 TEST_P(EachScheme, TheProjectionLeavesNoSlipInTheFirstCells) {
