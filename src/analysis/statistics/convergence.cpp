@@ -187,8 +187,11 @@ class Judge {
                                           total.sum * total.sum / height_of(settings_.grid));
       }
     }
-    // Without shear the mean flow is only noise.
-    if (!sheared_) profiles_.erase(profiles_.begin());
+    // Without shear the mean flow is only noise. With it, buoyancy can settle long after friction.
+    if (sheared_)
+      profiles_.push_back(transfer_);
+    else
+      profiles_.erase(profiles_.begin());
   }
 
   // The number whose error is judged is this series' mean, or with shear its root.
@@ -341,7 +344,7 @@ class Judge {
   std::vector<Index> places_;
   std::vector<double> weights_;
   Series stress_, transfer_, turbulent_energy_;
-  std::vector<Series> profiles_;  // the squares of the mean velocity, and of each scalar's mean
+  std::vector<Series> profiles_;  // what must be steady, besides the watched series
   Range kept_;                    // among those
 
   double turnover_speed_ = 0;

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "analysis/observed_run.hpp"
+#include "case/case_file.hpp"
 
 namespace millrace {
 namespace {
@@ -14,17 +15,24 @@ namespace {
 constexpr double kFriction = 0.06;  // the true friction velocity
 constexpr double kSamplesInTurnover = 10;
 
-// A parabola whose wall stress, over the true one, is `stress(turnovers)`.
-Convergence verdict_on(const Case& settings, double turnovers, const auto& stress) {
+// A parabola whose wall stress, over the true one, is `stress(turnovers)`. If the case has a
+// scalar, that is 1 and -1 in the two halves, less `fading` for each turnover.
+Convergence verdict_on(const Case& settings, double turnovers, const auto& stress,
+                       double fading = 0) {
   const Grid& grid = settings.grid;
   const StatisticKind& kind = kind_of(Statistic::moments);
   Windows windows = Windows::for_case(settings);
   WindowSums sums(kind, arrays_of(kind, settings).front(), settings);
+  const StatisticKind& scalar_kind = kind_of(Statistic::scalar_moments);
+  std::optional<WindowSums> scalars;
+  if (!settings.scalars.empty())
+    scalars.emplace(scalar_kind, arrays_of(scalar_kind, settings).front(), settings);
   for (Index sample = 1; sample <= std::lround(turnovers * kSamplesInTurnover); ++sample) {
     const double now = static_cast<double>(sample) / kSamplesInTurnover;
     while (!windows.can_hold(now / kFriction)) {
       windows.join_pairs();
       sums.join_pairs();
+      if (scalars) scalars->join_pairs();
     }
     windows.add(settings, now / kFriction, 1, false);
     const double centre = stress(now) * kFriction * kFriction / (2 * settings.flow.viscosity);
@@ -32,9 +40,13 @@ Convergence verdict_on(const Case& settings, double turnovers, const auto& stres
       const double u = centre * (1 - grid.y_faces[j] * grid.y_faces[j + 1]);
       MomentSample moments{.u = {u, u * u}};
       sums.add(j, windows, 1, values_of_one(moments));
+      ScalarMomentSums<> scalar{};
+      scalar.s.first = 1.001 + std::copysign(1 - fading * now, grid.y(j));
+      if (scalars) scalars->add(j, windows, 1, values_of_one(scalar));
     }
   }
   const auto own = [&](Statistic wanted) {
+    if (scalars && wanted == Statistic::scalar_moments) return scalars->array(windows).view;
     return wanted == Statistic::moments ? sums.array(windows).view : ConstView{};
   };
   return judge(settings, windows, own, [](std::span<double>) {});
@@ -109,6 +121,21 @@ TEST(Convergence, ASlowTrendIsNeverConverged) {
   EXPECT_LT(found.friction_error, 0.005);
   EXPECT_FALSE(found.converged);
   EXPECT_NEAR(found.drift.value(), 0.005, 5e-4);
+}
+
+TEST(Convergence, ADriftingFluxOfBuoyancyCountsThoughFrictionAndProfilesAreSteady) {
+  Case settings = channel();
+  settings.statistics.start_time = 0;
+  settings.scalars = parse_case(R"(
+      grid = {size = [1, 2, 1], cells = [8, 8, 8]}
+      flow.re_bulk = 1000
+      time.steps = 1
+      scalars = [{name = 's', prandtl = 1, bottom_value = -1.001, top_value = 1.001, buoyancy = 1}])",
+                                "test")
+                         .scalars;
+  const auto steady = [](double) { return 1.0; };
+  EXPECT_TRUE(verdict_on(settings, 200, steady).converged);
+  EXPECT_FALSE(verdict_on(settings, 200, steady, 1e-7).converged);
 }
 
 TEST(Convergence, TheTimeStillNeededIsAboutRight) {
