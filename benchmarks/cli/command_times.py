@@ -57,6 +57,7 @@ def finish(job: str) -> None:
 
 
 def field_times(folder: Path, cells: list[int]) -> Times:
+    folder.mkdir()
     case = write_case(folder / "case.toml", cells, 12, 4)
     times = {"plan": timed("plan", case)}
     start = time.monotonic()
@@ -94,7 +95,7 @@ def log_times(folder: Path, steps: int) -> Times:
     return {
         "watch from step 1": timed("watch", job, "--json"),
         "status, long log": timed("status", job),
-        "export, long log": timed("export", job, "--out", folder / "log"),
+        "export, long log": timed("export", job, "--out", folder / f"log-{steps}"),
     }
 
 
@@ -104,8 +105,8 @@ def main() -> None:
     os.environ["MILLRACE_CLUSTER"] = str(folder / "cluster")
     millrace("cluster", "up", "--dir", folder / "cluster", "--workers", 4, "--threads", 2)
     try:
-        small = field_times(folder, [64, 40, 64]) | log_times(folder, 1_000)
-        large = field_times(folder, [320, 160, 320]) | log_times(folder, 100_000)
+        small = field_times(folder / "small", [64, 40, 64]) | log_times(folder, 1_000)
+        large = field_times(folder / "large", [320, 160, 320]) | log_times(folder, 100_000)
     finally:
         millrace("cluster", "down", "--dir", folder / "cluster")
         shutil.rmtree(folder)
