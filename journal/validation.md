@@ -78,3 +78,18 @@ t = 10.6, with Re_tau from 514 to 561. The cells of `retau1000.toml`, in a box o
 ran 824 steps to t = 10, and ended at Re_tau 989. From the synthetic start, the same cells (128 x 512 x 144) held Re_tau
 between 962 and 1003 for 500 steps, and those of `retau5200.toml` (96 x 1408 x 96) between 5000 and
 5350 for 300.
+
+## The frame moves the friction
+
+With the longer step and a frame at 0.72, the shipped case missed the limit on mean velocity in two of three seeds. The step was the obvious
+suspect, but its ensembles had put its effect on the friction at 0.03% or less. The runs below, of 63 turnovers each with errors of 0.2,
+point to the frame, which changes the error of the differences in x. It had been moved to 0.77 for another reason ([long-step.md](long-step.md)).
+
+| Frame | Re_tau, by seed | Worst U |
+| --- | --- | --- |
+| 0.72 | 176.1, 175.9, 176.5 | +1.5%, +1.9%, +1.3% |
+| **0.77** (44a7227) | 176.6, 176.5, 176.7 | +1.1%, +1.4%, +1.1% |
+| 0.8 (44a7227) | 176.6 | +1.2% |
+| 0.8, in 0.1.0 | 176.7 to 177.0 | +1.0 to +1.2% |
+
+The mean-flow share changed from 3/8 to 3/4 together with the frame, and the two were not varied apart.

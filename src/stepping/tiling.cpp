@@ -71,8 +71,9 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads) {
 }
 
 std::span<const Tile> Tiling::needing(HaloPart part) const {
-  const auto found = std::ranges::equal_range(tiles, part, {}, &Tile::needs);
-  return {found.begin(), found.end()};
+  const auto first = std::ranges::lower_bound(tiles, part, {}, &Tile::needs);
+  const auto last = std::ranges::upper_bound(tiles, part, {}, &Tile::needs);
+  return {first, last};
 }
 
 }  // namespace millrace::inline stepping
