@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 Array = NDArray[np.float64]
 BATCH = 200.0  # time units, which outlast the largest eddies
-DEFAULT_STEP = 0.55  # in viscous time units
+DEFAULT_STEP = 0.45  # in viscous time units
 HEIGHTS = (0, 5, 15, 40, 100, 300, 1000)  # in wall units; 0 is the first cell
 COLUMNS = {"mean u": 0, **{f"rms {name}": 1 + 5 * c for c, name in enumerate("uvw")},
            **{f"rms d{name}/d{axis}": 3 + 5 * c + n

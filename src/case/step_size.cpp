@@ -12,7 +12,7 @@ namespace {
 // can take more, since a burst is a few cells wide and soon gone.
 constexpr double kBroadCfl = 1.45;
 // For accuracy. The mean shear peaks at a wall, so this is the step in viscous time units.
-constexpr double kMostShear = 0.55;
+constexpr double kMostShear = 0.45;
 // Grid noise shows in dt div(u) before a projection long before it shows in the speeds. With one
 // solve a step, turbulence has 0.05 to 0.4, and an explosion begins at about 2.
 constexpr double kMostDivergence = 0.5;

@@ -42,9 +42,8 @@ inline constexpr double kNoiseThatNeedsLines = 0.1;
 
 // The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
 // pressure. Adding this much of mean u times the divergence to du/dt slows it, which keeps smooth
-// flows stable in any frame. Its size also cancels the growth of small scales at a wall, which one
-// solve a step would cause (journal/long-step.md). A case with a mean flow along z does the same
-// for w.
-inline constexpr double kMeanFlowShare = 3.0 / 4;
+// flows stable in any frame. More of it feeds small scales in thin wall cells
+// (journal/long-step.md). A case with a mean flow along z does the same for w.
+inline constexpr double kMeanFlowShare = 3.0 / 8;
 
 }  // namespace millrace::inline physics
