@@ -115,7 +115,30 @@ So I went back to the short test, where I had stopped too soon. It was the stron
 The wall's error is the divergence being swept along at the wall's speed, and the term that slows it can cancel it. That frees the frame to
 serve the core. 0.1.0 had found 3/4 less stable on long cells, but the limit on shear now covers those: 78 of 78 random laminar cases were
 sound, and near the limit of stability the divergence is only a tenth larger. The faster frame costs 6% of the step on grids where the planes'
-limit binds. [The manual](../docs/step-error.md) has the figures with these constants.
+limit binds.
+
+**That was wrong.** The ensemble of the narrow box was run again with those constants (a32f8b6, 36,800 time units). The core improved as promised, from
+-3.9% to -3.0%. But the wall got worse: rms dv/dx went from +2.95% to +5.5 ± 0.5%, and du/dx in the first cell from +1.3% to +4.3%. My short test had
+used one field on a tanh grid, and an average below y+ = 5. I repeated it on the ensemble's own grid, from two fields, at frame 0.77. This is the change in
+rms du/dx in the first cell, in per cent, over the first time unit, for a step of about 0.73 viscous units:
+
+| Share | 0.2 | **3/8** | 0.55 | 3/4 |
+| --- | --- | --- | --- | --- |
+| One field | +1.20 | +1.68 | +2.39 | +3.48 |
+| The other | +0.15 | +0.72 | +1.78 | +3.80 |
+
+So the share is 3/8 again. 0.2 is better still here, but no scan has tried its stability. I do not know why the tanh grid gave the opposite sign.
+
+With no trick left, the bound of 2% costs time. Both errors go as the cube of the step:
+
+| Option | Narrow box: wall, core | The main case's step |
+| --- | --- | --- |
+| Keep 0.55 viscous units, and state the miss | +3.0%, -3.0% | 0.0104 |
+| Add a limit of 0.95 on the walls' CFL number | About +1.9%, -1.7%; but the large box stays above 2% | 0.0081 |
+| **0.45 viscous units** | **+1.6%, -1.6%** | **0.0085** |
+
+The figure that matters is speed at equal accuracy, so the step is 18% shorter than the one with which the separate machines were timed.
+At Re_tau 180, with longer cells, that is more caution than is needed. A limit that knows dx could give it back.
 
 ## The case that the scan called sound
 

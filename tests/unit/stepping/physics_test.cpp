@@ -220,8 +220,8 @@ TEST_P(EachScheme, TheStepDoesNotShrinkWithTheWallNormalGrid) {
   settings.initial.kind = StartKind::synthetic;
   Outcome outcome = simulate(settings, {GetParam(), 30});
   const Row& last = outcome.rows.back();
-  EXPECT_GT(last.dt * last.wall_stress * 2800, 0.5);
-  EXPECT_GT(largest_cfl_in_y(settings.grid, outcome.arrays, last.dt), 3);
+  EXPECT_GT(last.dt * last.wall_stress * 2800, 0.43);
+  EXPECT_GT(largest_cfl_in_y(settings.grid, outcome.arrays, last.dt), 2.5);
 }
 
 TEST_P(EachScheme, ABlowUpNamesItsStepAndCause) {
