@@ -116,6 +116,7 @@ struct LiveAttempt {
 
   std::map<Rank, SolverStatus> successors;  // of the planned takeover
   double successor_changed_at = 0;
+  double takeover_began = 0;
   std::vector<NodeName> spares;  // that the queue holds for it
 
   Index placed_as_of = -1;  // Cluster::storage_changes
@@ -179,6 +180,7 @@ struct Job {
   std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
   std::optional<CrewPlan> move;                    // for the next attempt
   double swap_after = kLongAgo;
+  double rested_at = kLongAgo;  // from its last takeover; slow processors wait until then
   double swap_gap = 0;
   std::pair<NodeName, double> left_for_its_link;  // the last such machine, and when
   double links_misled_at = kLongAgo;              // when that last proved to be no cure

@@ -228,6 +228,22 @@ TEST(Stragglers, OnSharedMachinesSparesGainFromLongSpellsAndLoseLittleToShortOne
               least * rate_on_shared_machines(workers, 0, spell));
 }
 
+// As among a thousand shared machines: some are always three times too slow, but not for long.
+TEST(Stragglers, AChangingCrowdOfVerySlowMachinesCausesNoStormOfTakeovers) {
+  const auto steps_with = [](Index spares) {
+    Timed run(48, spares, true);
+    run.world.machines.handover_seconds = 12;
+    const Index first = run.status()["step"];
+    for (Index turn = 0; turn < 90; ++turn) {
+      for (Index slow = 0; slow < 48; ++slow)
+        run.world.machine(slow).speed = (slow + turn) % 48 < 4 ? 1.0 / 3 : 1;
+      run.world.run_for(10);
+    }
+    return static_cast<double>(run.status()["step"].get<Index>() - first);
+  };
+  EXPECT_GT(steps_with(6), 0.93 * steps_with(0));
+}
+
 TEST(Stragglers, TakeoversThatDoNotPayComeEverMoreSeldom) {
   Timed run(8, 4);
   while (run.world.now < 3600) {

@@ -119,7 +119,7 @@ std::optional<Relief> relieve_pace_setters(Cluster& cluster, Job& job,
                                            std::span<Worker* const> spares) {
   LiveAttempt& run = *job.run;
   if (!std::exchange(run.has_new_sample, false) || run.samples.size() < kSamples ||
-      cluster.now < job.swap_after || spares.empty())
+      cluster.now < std::max(job.swap_after, job.rested_at) || spares.empty())
     return std::nullopt;
   std::vector<Worker*> best_first(spares.begin(), spares.end());
   std::erase_if(best_first,

@@ -11,6 +11,8 @@ namespace {
 
 // A successor also breaks when a member fails, which the members' own reports explain better.
 constexpr double kHearingSeconds = 3;
+// A job rests this many times as long as a takeover took, which bounds their share of its time.
+constexpr double kRestInTakeovers = 20;
 constexpr std::size_t kMostRemembered = 100;
 
 const PlannedTakeover* plan_in(const JobRecord& record) {
@@ -64,6 +66,7 @@ void complete(Cluster& cluster, Job& job, Step step) {
   run.samples.clear();
   run.unwritable.reset();
   run.advanced_at = run.heeded_at = cluster.now;
+  job.rested_at = cluster.now + kRestInTakeovers * (cluster.now - run.takeover_began);
   run.placed_as_of = -1;
   place_saves(cluster, job);
   tell(cluster, job, "machine",
@@ -123,7 +126,7 @@ bool plan_takeover(Cluster& cluster, Job& job, const Crew& crew, const std::stri
 
 void adopt_takeover(Cluster& cluster, Job& job) {
   job.run->successors.clear();
-  job.run->successor_changed_at = cluster.now;
+  job.run->successor_changed_at = job.run->takeover_began = cluster.now;
   for (const NodeName& name : names_in(job.next)) {
     Worker& worker = cluster.workers[name];
     worker.record.info.name = name;  // the stored roster can be older than the attempt
