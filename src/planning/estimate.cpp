@@ -34,9 +34,9 @@ double statistics_bytes(const Case& settings, const Layout& layout) {
 }  // namespace
 
 double slowest_machine_factor(Index workers) {
-  constexpr double kPerDoubling = 0.112;  // fitted to jobs on 16 and on 48 shared machines
-  constexpr double kMostUnaffected = 3;
-  return 1 + kPerDoubling * std::max(std::log2(workers / kMostUnaffected), 0.0);
+  constexpr double kPower = 0.213;  // fitted to jobs on 16 and on 960 shared machines
+  constexpr double kMostUnaffected = 4.3;
+  return std::pow(std::max(workers / kMostUnaffected, 1.0), kPower);
 }
 
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine) {
