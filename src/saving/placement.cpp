@@ -213,9 +213,7 @@ Placement replace_lost(const Placement& placement, std::span<const StorageNode> 
   std::iota(all.begin(), all.end(), 0);
   choice.fill(better.holders, all, start);
 
-  const Protection after = protection_on(census, better);
-  return std::pair(after.workers, after.rack) > std::pair(before.workers, before.rack) ? better
-                                                                                       : placement;
+  return protection_on(census, better) > before ? better : placement;
 }
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up) {
@@ -229,15 +227,24 @@ double storage_factor(const Placement& placement) {
                  static_cast<double>(std::max<Index>(placement.data_fragments, 1));
 }
 
+std::partial_ordering Protection::operator<=>(const Protection& other) const {
+  if (*this == other) return std::partial_ordering::equivalent;
+  const Protection least = weakest(*this, other);
+  if (least == other) return std::partial_ordering::greater;
+  return least == *this ? std::partial_ordering::less : std::partial_ordering::unordered;
+}
+
+Protection weakest(const Protection& a, const Protection& b) {
+  return {std::min(a.workers, b.workers), a.rack && b.rack};
+}
+
 Protection protection_of(std::span<const Placement> placements,
                          std::span<const StorageNode> nodes) {
   if (placements.empty()) return {};
   const Census census(nodes);
   Protection least{census.size(), true};
-  for (const Placement& placement : placements) {
-    const Protection protection = protection_on(census, placement);
-    least = {std::min(least.workers, protection.workers), least.rack && protection.rack};
-  }
+  for (const Placement& placement : placements)
+    least = weakest(least, protection_on(census, placement));
   return least;
 }
 

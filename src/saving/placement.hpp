@@ -1,6 +1,7 @@
 // Where fragments go, and what losses that survives. Pure functions.
 #pragma once
 
+#include <compare>
 #include <functional>
 #include <span>
 #include <string>
@@ -32,12 +33,17 @@ bool is_readable(const Placement& placement, const std::function<bool(const Node
 // The bytes that all copies of a shard take, the owner's included, for each byte of the shard.
 double storage_factor(const Placement& placement);
 
-// The least over all the shards, counting only copies on `nodes`.
 struct Protection {
   Index workers = 0;  // any this many can be lost; -1 if a shard is already unreadable
   bool rack = false;  // any one rack can be lost
   bool operator==(const Protection&) const = default;
+  // Neither part makes up for the other. So two can be unordered, and `!(a >= b)`, not `a < b`,
+  // says that going from b to a gives something up.
+  std::partial_ordering operator<=>(const Protection& other) const;
 };
+// What both survive.
+Protection weakest(const Protection& a, const Protection& b);
+// The least over all the shards, counting only copies on `nodes`.
 Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
 
 }  // namespace millrace::inline saving

@@ -123,6 +123,13 @@ TEST(Placement, ReplacingLostNodesRestoresTheMostProtectionAndThenRests) {
   }
 }
 
+TEST(Placement, NoNumberOfWorkersMakesUpForARack) {
+  const Protection full{3, true}, many{3, false}, spread{1, true};
+  EXPECT_TRUE(full > many && full > spread && full >= full);
+  EXPECT_FALSE(many >= spread || spread >= many);
+  EXPECT_EQ(weakest(many, spread), (Protection{1, false}));
+}
+
 TEST(Placement, ReplacingMovesOnlyTheLostCopy) {
   const auto all = nodes_in_racks(std::vector<Index>(8, 5));
   const Placement before = place_shards(names_of(all), all).front();
