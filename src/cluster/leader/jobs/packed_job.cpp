@@ -42,16 +42,16 @@ void require_possible(const JobSpec& spec) {
 }
 
 JobSpec spec_in(const Cluster& cluster, const Request& request) {
-  const auto packed = record_named<JobSpec>(request, "spec");
-  require_possible(packed);
-  JobSpec spec{.user = request.user,
-               .file_name = packed.file_name,
-               .case_text = packed.case_text,
-               .settings = packed.settings,
-               .wanted = packed.wanted,
-               .fewest = packed.fewest,
-               .left_over = packed.left_over,
-               .submitted = cluster.date};
+  auto spec = record_named<JobSpec>(request, "spec");
+  require_possible(spec);
+  // All is kept but what had a meaning only in the old cluster.
+  spec.user = request.user;
+  spec.request_id.clear();
+  spec.request_sum.reset();
+  spec.start.reset();
+  spec.submitted = cluster.date;
+  spec.revision = 0;
+  spec.after = {};
   if (const Index workers = field<Index>(request.body, "workers").value_or(spec.wanted);
       workers != spec.wanted) {
     override_workers(spec.settings, workers);
