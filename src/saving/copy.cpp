@@ -1,7 +1,9 @@
 #include "saving/copy.hpp"
 
 #include <bit>
+#include <charconv>
 #include <cstring>
+#include <optional>
 
 #include "base/json.hpp"
 
@@ -20,6 +22,17 @@ bool is_within_limits(const Box& box) {
     cells *= static_cast<double>(std::max<Index>(range.size(), 1));
   }
   return cells <= static_cast<double>(kLargestShard);
+}
+
+// The number on the header's line that has this label.
+std::optional<std::uint64_t> number_after(std::string_view label, ByteView header, int base) {
+  const std::string text(header.begin(), header.end());
+  const std::size_t start = text.find(label);
+  if (start == std::string::npos) return std::nullopt;
+  std::uint64_t number = 0;
+  const auto [end, error] =
+      std::from_chars(text.data() + start + label.size(), text.data() + text.size(), number, base);
+  return error == std::errc() && *end == '\n' ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace
@@ -45,6 +58,16 @@ Bytes Copy::header() const {
   Bytes bytes(text.begin(), text.end());
   bytes.resize(kCopyHeaderBytes);
   return bytes;
+}
+
+// Damage that leaves a number readable changes few of its bits. Two checksums differ in about 32,
+// and in 8 or fewer once in three billion times.
+bool Copy::is_foreign(ByteView stored_header) const {
+  constexpr int kMostDamagedBits = 8;
+  const auto version = number_after("millrace copy ", stored_header, 10).value_or(kFormatVersion);
+  const auto sum = number_after("\nchecksum ", stored_header, 16).value_or(shard_checksum);
+  return std::popcount(version ^ kFormatVersion) > 1 ||
+         std::popcount(sum ^ shard_checksum) > kMostDamagedBits;
 }
 
 void Copy::validate() const {

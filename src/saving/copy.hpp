@@ -47,6 +47,9 @@ struct Copy {
   // As in "save-JOB-2-1500/7.shard" and "save-JOB-2-1500/7.fragment-8-9".
   std::string name() const;
   Bytes header() const;
+  // Whether a header that is not this copy's was written for other contents, or in a newer format.
+  // Otherwise it is only damaged.
+  bool is_foreign(ByteView stored_header) const;
 
   // Throws unless every number is within the format's limits.
   void validate() const;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <regex>
 
 #include "base/error.hpp"
 
@@ -23,11 +24,10 @@ File open_copy(const Path& path, const Copy& copy) {
   try {
     return {path, O_RDONLY};
   } catch (const std::system_error& error) {
-    // Too many open files, for example, says nothing about the copy.
     if (error.code() == std::errc::no_such_file_or_directory)
       fail<BadCopy>("{} is missing", copy.name());
-    if (error.code() == std::errc::io_error) fail<BadCopy>("{} cannot be opened", copy.name());
-    throw;
+    if (!is_fault_of_disk(error.code())) throw;
+    fail<BadCopy>("{} cannot be opened: {}", copy.name(), error.code().message());
   }
 }
 
@@ -48,6 +48,12 @@ bool reserve(const File& file, Index bytes) {
 
 }  // namespace
 
+bool is_fault_of_disk(const std::error_code& error) {
+  return error != std::errc::too_many_files_open &&
+         error != std::errc::too_many_files_open_in_system &&
+         error != std::errc::not_enough_memory && error != std::errc::interrupted;
+}
+
 Path final_path(const Path& folder, const Copy& copy) { return folder / copy.name(); }
 Path unsynced_path(const Path& folder, const Copy& copy) {
   return folder / (copy.name() + ".unsynced");
@@ -55,12 +61,33 @@ Path unsynced_path(const Path& folder, const Copy& copy) {
 Path incoming_folder(const Path& folder) { return folder / "incoming"; }
 Path spare_path(const Path& folder) { return folder / "spare"; }
 
+bool may_exist(const Path& path) {
+  std::error_code error;
+  return std::filesystem::exists(path, error) || error;
+}
+
+Listing list_copies(const Path& folder, const DatasetId& dataset) {
+  static const std::regex pattern(R"((\d{1,9})\.(shard|fragment-(\d{1,2})-(\d{1,2})))");
+  Listing listing{dataset};
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder / dataset.text(), error), end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    std::smatch parts;
+    if (!std::regex_match(name, parts, pattern)) continue;
+    listing.copies.emplace_back(
+        Rank(std::stoi(parts[1])),
+        parts[3].matched ? CopyKind{std::stoi(parts[3]), std::stoi(parts[4])} : CopyKind{});
+  }
+  return listing;
+}
+
 Index room_for_copies(Index free, Index capacity) {
   return std::max<Index>(free - reserve_of(capacity), 0);
 }
 
 File create_copy_file(const Path& folder, const Path& path, const Copy& copy) {
-  std::filesystem::create_directories(path.parent_path());
+  std::filesystem::create_directory(path.parent_path());
   std::filesystem::space_info space = std::filesystem::space(folder);
   const std::uintmax_t needed = room_for(copy.file_bytes(), space);
   if (space.available < needed && std::filesystem::remove(spare_path(folder)))
@@ -95,7 +122,7 @@ bool can_write(const Path& folder, Index bytes) {
 File create_shard_file(const Path& folder, const Copy& copy) {
   const Path path = unsynced_path(folder, copy);
   if (copy.is_bulk() && copy.shard.dataset.kind == DatasetKind::save) {
-    std::filesystem::create_directories(path.parent_path());
+    std::filesystem::create_directory(path.parent_path());
     if (::rename(spare_path(folder).c_str(), path.c_str()) == 0) {
       File file(path, O_WRONLY);
       const Index growth = copy.file_bytes() - file.size();
@@ -110,7 +137,7 @@ File create_shard_file(const Path& folder, const Copy& copy) {
 
 bool create_spare(const Path& folder, Index bytes) {
   if (!has_room(folder, bytes)) return false;
-  std::filesystem::create_directories(incoming_folder(folder));
+  std::filesystem::create_directory(incoming_folder(folder));
   const File file(incoming_folder(folder) / "spare", O_WRONLY | O_CREAT | O_TRUNC);
   if (::fallocate(file.descriptor(), 0, 0, bytes) == 0 &&
       ::rename(file.path().c_str(), spare_path(folder).c_str()) == 0)
@@ -153,10 +180,14 @@ CopyReader::CopyReader(const Path& path, const Copy& copy)
   try {
     file_.read_at(0, header);
   } catch (const std::system_error& error) {
-    fail<BadCopy>("the header of {} cannot be read: {}", copy.name(), error.code().message());
+    damage_ =
+        fmt::format("the header of {} cannot be read: {}", copy.name(), error.code().message());
+    return;
   }
-  if (header != copy.header())
-    fail<BadCopy>("the header of {} is damaged, or a newer millrace wrote it", copy.name());
+  if (header == copy.header()) return;
+  if (copy.is_foreign(header))
+    fail<BadCopy>("{} has other contents, or a newer millrace wrote it", copy.name());
+  damage_ = fmt::format("the header of {} is damaged", copy.name());
 }
 
 void CopyReader::read(Index first, Chunks into) const {
@@ -174,6 +205,7 @@ void CopyReader::begin_sync(Index first, Index count) const {
 }
 
 void CopyReader::verify(const std::function<void()>& on_progress) const {
+  if (!damage_.empty()) throw BadCopy(damage_);
   const Seal seal(copy_);
   const Index batch = std::min(kDiskBatchBytes / kChunkBytes, copy_.chunks());
   Bytes buffer(batch * kChunkBytes);

@@ -16,13 +16,23 @@ struct BadCopy : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// These take a node's storage folder.
+// Whether a call failed because of the file or its disk. Too many open files, for example, says
+// nothing about either.
+bool is_fault_of_disk(const std::error_code& error);
+
+// These take a node's storage folder. Nothing here makes that again once it has gone, since no
+// later start would look there.
 Path final_path(const Path& folder, const Copy& copy);
 Path unsynced_path(const Path& folder, const Copy& copy);  // where a solver leaves its shard
 Path incoming_folder(const Path& folder);
 // The file that the next save's shard overwrites: a dead save's, or one made for the purpose. Its
 // pages are already in the cache, and on a virtual machine new ones can take ten times as long.
 Path spare_path(const Path& folder);
+
+// False only if the disk says that there is no such file.
+bool may_exist(const Path& path);
+// The copies that have their final names. Leaves out what the disk cannot tell.
+Listing list_copies(const Path& folder, const DatasetId& dataset);
 
 // How much of a disk's `free` bytes copies may take.
 Index room_for_copies(Index free, Index capacity);
@@ -50,8 +60,11 @@ void sync_name(const Path& folder, const Copy& copy);
 
 class CopyReader {
  public:
-  // Throws BadCopy unless the file starts with this copy's header.
+  // Throws BadCopy if the file cannot be opened, or its header is another copy's.
   CopyReader(const Path& path, const Copy& copy);
+
+  // What is wrong with the header, if anything. The chunks vouch for themselves without it.
+  const std::string& damage() const { return damage_; }
 
   // Does not check the chunks. Any that the disk cannot give come back as zeros, which no seal
   // holds.
@@ -60,7 +73,7 @@ class CopyReader {
   // Sets the disk to work on these chunks, so that a later sync has little to wait for.
   void begin_sync(Index first, Index count) const;
 
-  // Checks every chunk. Throws BadCopy.
+  // Checks the header and every chunk. Throws BadCopy.
   void verify(const std::function<void()>& on_progress) const;
 
   File& file() { return file_; }
@@ -68,6 +81,7 @@ class CopyReader {
  private:
   Copy copy_;
   File file_;
+  std::string damage_;
 };
 
 // Checks a stored copy as the disk has it, rather than the cache. Throws BadCopy.

@@ -60,11 +60,11 @@ void CopySource::ask(Peer& peer, const Fetch& fetch) const {
     peer.is_fresh = true;
     peer.link.emplace(connect_to_keeper(peer.node, directory_, key_, peer.patience, stop_));
   }
-  send(*peer.link, StorageRequest{StorageVerb::read, fetch.copy, fetch.runs});
+  send(*peer.link, StorageRequest{StorageVerb::read, fetch.copy, fetch.runs, {}, peer.node});
 }
 
 void CopySource::collect(Peer& peer, Fetch& fetch) {
-  await_reply(*peer.link);
+  fetch.damage = await_reply(*peer.link).damage;
   take_checked(fetch, [&](Index /*first*/, Index most) {
     receive_chunks(*peer.link, most, frame_);
     return ByteView(frame_);
@@ -73,6 +73,7 @@ void CopySource::collect(Peer& peer, Fetch& fetch) {
 
 void CopySource::read_local(Fetch& fetch) {
   const CopyReader reader(final_path(folder_, fetch.copy), fetch.copy);
+  fetch.damage = reader.damage();
   take_checked(fetch, [&](Index first, Index most) {
     frame_.resize(std::min(most, kChunksInFrame) * kChunkBytes);
     reader.read(first, frame_);
@@ -118,7 +119,7 @@ void CopySource::fetch(std::span<Fetch> fetches, Seconds patience) {
       fetch.error = fetch.damage = error.what();
     } catch (const StorageRefusal& error) {
       fetch.error = error.what();
-      if (error.is_damage) fetch.damage = error.what();
+      fetch.damage = error.reply.damage;
       peer->link.reset();
     } catch (const std::exception& error) {
       fetch.error = error.what();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/json.hpp"
 
@@ -33,7 +34,32 @@ Index take_last_number(std::string_view& text) {
   return number;
 }
 
+// Adds boxes that together are what `part` leaves of `box`.
+void add_remainder(Box box, const Box& part, std::vector<Box>& remainder) {
+  const Box common = box.intersect(part);
+  if (common.empty()) return remainder.push_back(box);
+  for (const auto axis : {&Box::y, &Box::z, &Box::x}) {
+    const Range whole = box.*axis, inner = common.*axis;
+    for (const Range side : {Range{whole.begin, inner.begin}, Range{inner.end, whole.end}}) {
+      box.*axis = side;
+      if (!side.empty()) remainder.push_back(box);
+    }
+    box.*axis = inner;
+  }
+}
+
 }  // namespace
+
+Index cells_held(std::span<const ShardRecord> shards, std::string_view array, const Box& box) {
+  std::vector<Box> lacking{box};
+  for (const ShardRecord& shard : shards)
+    for (const Piece& piece : shard.pieces)
+      if (!piece.box.intersect(box).empty() && piece.array == array)
+        for (const Box& gap : std::exchange(lacking, {})) add_remainder(gap, piece.box, lacking);
+  Index cells = box.size();
+  for (const Box& gap : lacking) cells -= gap.size();
+  return cells;
+}
 
 std::string DatasetId::text() const {
   if (!is_plain(*this)) fail("\"{:.128}\" cannot name a dataset", job);
@@ -94,6 +120,8 @@ void from_json(const Json& json, Piece& value) {
 
 MILLRACE_JSON(ShardRecord, rank, pieces, bytes, checksum, placement)
 MILLRACE_JSON(Damage, shard, node, what)
+MILLRACE_JSON(CopyKind, data_fragments, fragment)
+MILLRACE_JSON(Listing, dataset, copies)
 
 // Hexadecimal would double the scalars, and an array of numbers takes 16 bytes for each in memory.
 void to_json(Json& json, const DatasetHeader& value) {

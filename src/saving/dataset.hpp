@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,7 +42,8 @@ struct ShardId {
   auto operator<=>(const ShardId&) const = default;
 };
 
-// Where a shard's copies belong. Any `data_fragments` of its fragments rebuild it.
+// Where a shard's copies belong. Any `data_fragments` of its fragments rebuild it. A place that has
+// no copy has no name.
 struct Placement {
   NodeName owner;
   Index data_fragments = 0;
@@ -94,6 +96,9 @@ struct Manifest {
   Index format() const;
 };
 
+// How many cells of `box` the shards hold of that array. One that several hold counts once.
+Index cells_held(std::span<const ShardRecord> shards, std::string_view array, const Box& box);
+
 // The storage addresses of nodes that are thought to be up.
 using Directory = std::map<NodeName, Address>;
 
@@ -102,6 +107,19 @@ struct Damage {
   ShardId shard;
   NodeName node;
   std::string what;
+};
+
+// Which of a shard's copies a file is. By default, the whole shard.
+struct CopyKind {
+  Index data_fragments = 1;
+  Index fragment = 0;
+  auto operator<=>(const CopyKind&) const = default;
+};
+
+// The files of a dataset that one disk has, whether or not they are sound.
+struct Listing {
+  DatasetId dataset;
+  std::vector<std::pair<Rank, CopyKind>> copies;
 };
 
 MILLRACE_HAS_JSON(DatasetKind);
@@ -113,5 +131,7 @@ MILLRACE_HAS_JSON(ShardRecord);
 MILLRACE_HAS_JSON(DatasetHeader);
 MILLRACE_HAS_JSON(Manifest);  // versioned: a newer one is refused
 MILLRACE_HAS_JSON(Damage);
+MILLRACE_HAS_JSON(CopyKind);
+MILLRACE_HAS_JSON(Listing);
 
 }  // namespace millrace::inline saving

@@ -116,20 +116,17 @@ struct DatasetReader::State {
 
   void for_each_piece(std::string_view name, const Box& box,
                       const std::function<void(PieceReader)>& visit) {
-    Index cells = 0;
+    if (const Index cells = cells_held(manifest.shards, name, box); cells < box.size())
+      fail<Unreadable>("{} holds only {} of the {} wanted cells of \"{}\"", manifest.id.text(),
+                       cells, box.size(), name);
     for (const ShardRecord& shard : manifest.shards) {
       Index start = 0;
       for (const Piece& piece : shard.pieces) {
-        if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name) {
+        if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name)
           visit({{fetcher, manifest.id, shard}, start, piece, part});
-          cells += part.size();
-        }
         start += piece.bytes();
       }
     }
-    if (cells < box.size())
-      fail<Unreadable>("{} holds only {} of the {} wanted cells of \"{}\"", manifest.id.text(),
-                       cells, box.size(), name);
   }
 
   Manifest manifest;

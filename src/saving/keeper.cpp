@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/clock.hpp"
 #include "base/json.hpp"
 #include "saving/protection_run.hpp"
 #include "saving/storage_server.hpp"
@@ -28,12 +29,19 @@ class TaskQueue {
     Entry entry{std::move(task), std::move(done)};
     // A new shard's placement changes when a holder is lost: do not wait for that holder first.
     for (Entry& older : entries_)
-      if (older.shard() == entry.shard() && !older.is_repair() &&
-          older.task.record.placement != entry.task.record.placement)
+      if (older.shard() == entry.shard() &&
+          (older.is_repair() || older.task.record.placement != entry.task.record.placement))
         older.stop.request_stop();
     if (is_closing_) entry.stop.request_stop();
     entries_.push_back(std::move(entry));
     dispatch();
+  }
+
+  bool has_stuck_repair() {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::any_of(entries_, [now = monotonic_seconds()](const Entry& entry) {
+      return entry.is_repair() && now > *entry.deadline;
+    });
   }
 
  private:
@@ -44,6 +52,7 @@ class TaskQueue {
     ProtectTask task;
     std::function<void(ProtectResult)> done;
     std::stop_source stop;
+    std::unique_ptr<Deadline> deadline = std::make_unique<Deadline>(kNoDeadline);
     std::jthread thread;  // once it runs
 
     ShardId shard() const { return {task.dataset, task.record.rank}; }
@@ -97,9 +106,9 @@ class TaskQueue {
     ProtectResult result{entry.task.dataset, entry.task.record};
     try {
       const Store::Use use(store_, entry.task.dataset, entry.stop);
-      store_.note(entry.task.dataset);
+      if (!entry.task.only_checks) store_.note(entry.task.dataset);
       if (!entry.is_repair()) store_.note_written(Copy::whole(result.dataset, result.record));
-      result = run_protection(home_, entry.task, entry.stop.get_token());
+      result = run_protection(home_, entry.task, entry.stop.get_token(), *entry.deadline);
     } catch (const std::exception& error) {
       result.error = error.what();
     }
@@ -119,10 +128,10 @@ class TaskQueue {
 }  // namespace
 
 struct Keeper::State {
-  State(NodeName name, const Path& folder, Descriptor listener, ClusterKey key)
+  State(const NodeName& name, const Path& folder, Descriptor listener, ClusterKey key)
       : store(folder, key),
-        queue({std::move(name), folder, key, foreground}, store),
-        server(store, std::move(listener), std::move(key),
+        queue({name, folder, key, foreground}, store),
+        server(name, store, std::move(listener), std::move(key),
                std::bind_front(&TaskQueue::add, &queue)) {}
 
   SharedForeground foreground;
@@ -131,9 +140,8 @@ struct Keeper::State {
   StorageServer server;
 };
 
-Keeper::Keeper(NodeName name, const Path& folder, Descriptor listener, ClusterKey key)
-    : state_(
-          std::make_unique<State>(std::move(name), folder, std::move(listener), std::move(key))) {}
+Keeper::Keeper(const NodeName& name, const Path& folder, Descriptor listener, ClusterKey key)
+    : state_(std::make_unique<State>(name, folder, std::move(listener), std::move(key))) {}
 
 Keeper::~Keeper() = default;
 
@@ -142,6 +150,8 @@ const std::string& Keeper::disk_id() const { return state_->store.disk_id(); }
 void Keeper::protect(ProtectTask task, std::function<void(ProtectResult)> done) {
   state_->queue.add(std::move(task), std::move(done));
 }
+
+bool Keeper::has_stuck_repair() const { return state_->queue.has_stuck_repair(); }
 
 void Keeper::make_way_for(const Foreground& foreground) {
   state_->foreground.step_seconds = foreground.step_seconds;
@@ -152,6 +162,8 @@ void Keeper::make_way_for(const Foreground& foreground) {
 void Keeper::expect_shard(Index bytes) { state_->store.expect_shard(bytes); }
 
 std::vector<DatasetId> Keeper::inventory() const { return state_->store.inventory(); }
+void Keeper::list(const std::vector<DatasetId>& datasets) { state_->store.list(datasets); }
+std::vector<Listing> Keeper::listings() const { return state_->store.listings(); }
 void Keeper::remove(const DatasetId& dataset) { state_->store.remove(dataset); }
 void Keeper::note_failed_write(Index bytes) { state_->store.note_failed_write(bytes); }
 bool Keeper::is_unwritable() const { return state_->store.is_unwritable(); }
@@ -159,7 +171,8 @@ Index Keeper::free_bytes() const { return state_->store.free_bytes(); }
 Index Keeper::total_bytes() const { return state_->store.total_bytes(); }
 std::optional<Index> Keeper::stored_bytes() const { return state_->store.stored_bytes(); }
 
-MILLRACE_JSON(ProtectTask, dataset, record, source, directory)
-MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage)
+MILLRACE_JSON(ProtectTask, dataset, record, source, directory, only_checks)
+MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage, sound,
+              failed)
 
 }  // namespace millrace::inline saving

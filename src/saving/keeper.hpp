@@ -24,6 +24,7 @@ struct ProtectTask {
   ShardRecord record;
   std::optional<Placement> source;  // nothing for a shard that was just written
   Directory directory;
+  bool only_checks = false;  // it writes nothing, and any worker can run it
 };
 
 struct ProtectResult {
@@ -33,7 +34,10 @@ struct ProtectResult {
   NodeName culprit;    // the node whose disk or link caused the error, if known
   NodeName slowest;    // the node that it waited for longest
   double seconds = 0;  // without the pauses that it made for the steps
-  std::vector<Damage> damage;
+  // Each copy has its own verdict. One that is in none of these was not tried.
+  std::vector<Damage> damage;    // as it was found, even if it has been written again
+  std::vector<NodeName> sound;   // checked, or written durably
+  std::vector<NodeName> failed;  // out of reach, or damaged or missing and not written again
 };
 
 // What the job on this machine needs of its link and core. Tasks on large shards make way for it.
@@ -47,15 +51,18 @@ struct Foreground {
 class Keeper {
  public:
   // Throws BadInput if `folder` holds another cluster's datasets.
-  Keeper(NodeName name, const Path& folder, Descriptor listener, ClusterKey key);
+  Keeper(const NodeName& name, const Path& folder, Descriptor listener, ClusterKey key);
   ~Keeper();
 
   // New for each empty folder, so that a replaced disk can be told from one that has returned.
   const std::string& disk_id() const;
 
   // Calls `done` once, from any thread, by the destructor's end; it must not call back here. New
-  // saves go before repairs. A new shard's task is cancelled by a later one with another placement.
+  // saves go before repairs. A new shard's task is cancelled by a later one with another placement,
+  // and a repair by any later one of its shard.
   void protect(ProtectTask task, std::function<void(ProtectResult)> done);
+  // A repair has waited so long for this node's own disk that none can be expected to end.
+  bool has_stuck_repair() const;
 
   void make_way_for(const Foreground& foreground);
 
@@ -65,6 +72,10 @@ class Keeper {
 
   // Every dataset that has a shard or fragment here, whole or not.
   std::vector<DatasetId> inventory() const;
+
+  // Has the copies of these datasets listed in the background, and forgets any other listings.
+  void list(const std::vector<DatasetId>& datasets);
+  std::vector<Listing> listings() const;  // those that are ready
 
   // Deletes all of a dead dataset, and ends the tasks that work on it.
   void remove(const DatasetId& dataset);

@@ -19,13 +19,16 @@ namespace {
 constexpr double kLongestYieldSeconds = 1.5 * kStoragePatience.count();
 constexpr Seconds kYieldSlice{0.05};
 constexpr double kQuickCallSeconds = 0.25;
+// Between signs of progress. One batch of chunks may have to wait for every copy in turn.
+constexpr double kDiskPatienceSeconds = 1.5 * kStoragePatience.count();
+constexpr double kFetchPatienceSeconds = 15 * kStoragePatience.count();
 
 // One node's part in the task.
 struct Party {
   NodeName node;
   Copy copy;
   std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
-  StorageReply first_reply;
+  bool is_sound = false;
   double waited = 0;
   std::string error;
 
@@ -60,24 +63,34 @@ class Phases {
 
 class ProtectionRun {
  public:
-  ProtectionRun(const Home& home, const ProtectTask& task, std::stop_token stop,
+  ProtectionRun(const Home& home, const ProtectTask& task, std::stop_token stop, Deadline& deadline,
                 ProtectResult& result)
       : home_(home),
         task_(task),
         placement_(task.record.placement),
         stop_(std::move(stop)),
+        deadline_(deadline),
         result_(result),
         whole_(Copy::whole(task.dataset, task.record)),
         owner_{home.name, whole_} {
-    for (const NodeName& holder : placement_.holders)
-      holders_.push_back(
-          {holder, whole_.fragment_copy(placement_.data_fragments, std::ssize(holders_))});
+    for (Index i = 0; i < std::ssize(placement_.holders); ++i)
+      if (!placement_.holders[i].empty())
+        holders_.push_back(
+            {placement_.holders[i], whole_.fragment_copy(placement_.data_fragments, i)});
+  }
+
+  void check() {
+    if (!placement_.owner.empty()) holders_.push_back({placement_.owner, whole_});
+    offer();
+    move_on();
+    report();
   }
 
   void run() {
     Phases phases;
+    move_on();
     const Path unsynced = unsynced_path(home_.folder, whole_);
-    const bool is_new = std::filesystem::exists(unsynced);
+    const bool is_new = !task_.source && std::filesystem::exists(unsynced);
     if (!is_new) {
       check_own_copy();
       phases.end("checking its own copy");
@@ -86,18 +99,26 @@ class ProtectionRun {
     const double called_at = monotonic_seconds();
     offer();
     phases.end("calling holders");
-    stream(shard, called_at);
+    move_on();
+    const bool is_checked = stream(shard, called_at);
     phases.end("sending");
-    if (is_new && holders_.empty()) shard.verify([&] { throw_if_stopped(); });
-    throw_if_stopped();
+    if (is_new && !is_checked) shard.verify([&] { move_on(); });
+    move_on();
     owner_.attempt([&] {
       is_new ? publish(shard.file(), home_.folder, whole_) : sync_name(home_.folder, whole_);
     });
+    // The name of a committed copy is durable already, so a read-only disk can vouch for it.
+    if (is_expected(home_.name, whole_)) owner_.error.clear();
+    owner_.is_sound = owner_.error.empty();
     phases.end("its own sync");
-    for (Party& holder : holders_)
-      if (holder.link) holder.attempt([&] { await_reply(*holder.link); });
+    move_on(kNoDeadline);
+    for (Party& holder : holders_) {
+      if (!holder.link) continue;
+      holder.attempt([&] { await_reply(*holder.link); });
+      holder.is_sound = holder.error.empty();
+    }
     phases.end("holders' syncs");
-    throw_if_stopped();
+    move_on();
     report();
     if (whole_.is_bulk() && moved_ > 0)
       spdlog::info("{}: {}; moved {} MB, pausing {:.2f} s for the job; waited longest for {}",
@@ -108,8 +129,10 @@ class ProtectionRun {
   double seconds_paused() const { return paused_ + yielded_; }
 
  private:
-  void throw_if_stopped() const {
+  // Begins the next piece of work, which should end within `seconds`.
+  void move_on(double seconds = kDiskPatienceSeconds) {
     if (stop_.stop_requested()) fail("stopped");
+    deadline_ = monotonic_seconds() + seconds;
   }
 
   // Whether a committed manifest says that `node` has `copy`.
@@ -133,10 +156,24 @@ class ProtectionRun {
       yield_if_repair();
       verify_on_disk(home_.folder, whole_, [&] { yield_if_repair(); });
     } catch (const BadCopy& error) {
-      if (std::filesystem::exists(final_path(home_.folder, whole_)) ||
-          is_expected(home_.name, whole_))
+      if (may_exist(final_path(home_.folder, whole_)) || is_expected(home_.name, whole_))
         add_damage(home_.name, error.what());
-      rebuild_own_copy();
+      if (!salvage_own_copy()) rebuild_own_copy();
+    }
+  }
+
+  // A disk that has gone back in time may have the shard as its solver left it, whole or not.
+  bool salvage_own_copy() {
+    const Path unsynced = unsynced_path(home_.folder, whole_);
+    try {
+      CopyReader shard(unsynced, whole_);
+      shard.verify([&] { yield_if_repair(); });
+      publish(shard.file(), home_.folder, whole_);
+      return true;
+    } catch (const BadCopy&) {
+      std::error_code ignored;  // it goes with its dataset
+      std::filesystem::remove(unsynced, ignored);
+      return false;
     }
   }
 
@@ -153,13 +190,15 @@ class ProtectionRun {
       for (Index first = 0; first < whole_.chunks(); first += ShardFetcher::kBatchChunks) {
         std::vector<Index> numbers(std::min(ShardFetcher::kBatchChunks, whole_.chunks() - first));
         std::iota(numbers.begin(), numbers.end(), first);
+        move_on(kFetchPatienceSeconds);
         const Chunks chunks = fetcher.fetch(whole_, task_.source.value_or(placement_), numbers);
+        move_on();
         seal.apply(first, chunks);
         sum = add_to_shard_checksum(sum, chunks);
         writer.append(chunks);
         keep_pace(pace, std::ssize(chunks));
       }
-    } catch (const Unreadable&) {
+    } catch (const std::exception&) {
       add_fetchers_damage();
       throw;
     }
@@ -169,40 +208,73 @@ class ProtectionRun {
     writer.finish();
   }
 
+  // A holder that wants chunks hangs up if the others take long to check theirs.
   void offer() {
-    const auto call = [this](Party& holder) {
+    move_on(kNoDeadline);
+    const double start = monotonic_seconds();
+    std::vector<Party*> parties;
+    parties.reserve(holders_.size());
+    for (Party& holder : holders_) parties.push_back(&holder);
+    ask(parties, false);
+    if (monotonic_seconds() - start < kStoragePatience.count()) return;
+    std::erase_if(parties, [](const Party* holder) { return !holder->link; });
+    for (Party* const holder : parties) holder->link.reset();
+    ask(parties, true);
+  }
+
+  void ask(std::span<Party* const> parties, bool is_known_bad) {
+    const auto call = [&](Party& holder) {
       holder.attempt([&] {
         holder.link.emplace(
             connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
         lower_link_priority(*holder.link);
-        send(*holder.link, StorageRequest{StorageVerb::store, holder.copy});
+        send(*holder.link, StorageRequest{.verb = StorageVerb::store,
+                                          .copy = holder.copy,
+                                          .addressee = holder.node,
+                                          .is_committed = is_expected(holder.node, holder.copy),
+                                          .only_checks = task_.only_checks,
+                                          .is_known_bad = is_known_bad});
       });
     };
     // On a large network, a link that has lain idle can take seconds to wake, so calls go side by
     // side. Small shards are spared the threads for as long as their calls are quick.
     std::vector<std::jthread> callers;
     bool is_quick = !whole_.is_bulk();
-    for (Party& holder : holders_) {
+    for (Party* const holder : parties) {
       if (is_quick) {
-        call(holder);
-        is_quick = holder.waited < kQuickCallSeconds;
+        call(*holder);
+        is_quick = holder->waited < kQuickCallSeconds;
       } else {
-        callers.emplace_back(call, std::ref(holder));
+        callers.emplace_back(call, std::ref(*holder));
       }
     }
     callers.clear();
-    for (Party& holder : holders_) {
-      if (!holder.link) continue;
-      holder.attempt([&] {
-        holder.first_reply = await_reply(*holder.link);
-        if (holder.first_reply.outcome == StorageOutcome::done) holder.link.reset();
-      });
+    for (Party* const holder : parties)
+      if (holder->link) holder->attempt([&] { await_verdict(*holder); });
+  }
+
+  void await_verdict(Party& holder) {
+    const auto take_damage = [&](const StorageReply& reply) {
+      if (!reply.damage.empty() && (!reply.missing || is_expected(holder.node, holder.copy)))
+        add_damage(holder.node, reply.damage);
+    };
+    try {
+      const StorageReply reply = await_reply(*holder.link);
+      take_damage(reply);
+      holder.is_sound = reply.outcome == StorageOutcome::done;
+      // A keeper of an earlier release is ready for chunks even when it is only asked to check.
+      if (!holder.is_sound && task_.only_checks) throw BadCopy(reply.damage);
+    } catch (const StorageRefusal& refusal) {
+      take_damage(refusal.reply);
+      throw;
     }
+    if (holder.is_sound) holder.link.reset();
   }
 
   // Reads the shard once, a few stripes at a time, and gives each holder its chunks of them.
-  void stream(const CopyReader& shard, double called_at) {
-    if (holders_.empty()) return;
+  // Returns whether it has read and checked all of it.
+  bool stream(const CopyReader& shard, double called_at) {
+    if (holders_.empty()) return false;
     const Index k = placement_.data_fragments;
     const Index stripes = holders_.front().copy.chunks();
     const Index batch = std::min(kChunksInFrame, stripes);
@@ -218,7 +290,7 @@ class ProtectionRun {
     for (Index i = 0; i < batch * k; ++i) data[i] = &input[i * kChunkBytes];
 
     for (Index first = 0; first < stripes; first += batch) {
-      if (std::none_of(holders_.begin(), holders_.end(), wants_chunks)) return;
+      if (std::none_of(holders_.begin(), holders_.end(), wants_chunks)) return false;
       read_stripes(shard, first * k, input);
       const Chunks frame = chunks_at(Chunks(output), 0, std::min(batch, stripes - first));
       for (std::size_t i = 0; i < holders_.size(); ++i) {
@@ -230,10 +302,12 @@ class ProtectionRun {
         keep_pace(pace, std::ssize(frame));
       }
     }
+    return shard.damage().empty();
   }
 
   void keep_pace(Pace& pace, Index bytes) {
     moved_ += bytes;
+    move_on();
     if (!whole_.is_bulk()) return;
     const double pause = pace.pause_after(bytes, home_.foreground.step_seconds, monotonic_seconds(),
                                           home_.foreground.stretch);
@@ -245,12 +319,12 @@ class ProtectionRun {
   // The job waits for a restore or a last save, and any save makes the repair of the one before
   // needless.
   void yield_if_repair() {
-    throw_if_stopped();
+    move_on();
     if (!task_.source || !whole_.is_bulk()) return;
     while (home_.foreground.is_moving_state && yielded_ < kLongestYieldSeconds) {
       std::this_thread::sleep_for(kYieldSlice);
       yielded_ += kYieldSlice.count();
-      throw_if_stopped();
+      move_on();
     }
   }
 
@@ -266,27 +340,27 @@ class ProtectionRun {
   }
 
   void report() {
-    for (const Party& holder : holders_) {
-      const StorageReply& reply = holder.first_reply;
-      if (!reply.damage.empty() && (!reply.missing || is_expected(holder.node, holder.copy)))
-        add_damage(holder.node, reply.damage);
-    }
     const Party* slowest = &owner_;
-    const Party* failed = owner_.error.empty() ? nullptr : &owner_;
-    for (const Party& holder : holders_) {
-      if (holder.waited > slowest->waited) slowest = &holder;
-      if (failed == nullptr && !holder.error.empty()) failed = &holder;
-    }
+    const auto add = [&](const Party& party) {
+      if (party.waited > slowest->waited) slowest = &party;
+      if (party.is_sound) result_.sound.push_back(party.node);
+      if (party.error.empty()) return;
+      result_.failed.push_back(party.node);
+      if (!result_.error.empty()) return;
+      result_.culprit = party.node;
+      result_.error = fmt::format("cannot {} a copy on {}: {}",
+                                  task_.only_checks ? "check" : "store", party.node, party.error);
+    };
+    add(owner_);
+    std::ranges::for_each(holders_, add);
     result_.slowest = slowest->node;
-    if (failed == nullptr) return;
-    result_.culprit = failed->node;
-    result_.error = fmt::format("cannot store a copy on {}: {}", failed->node, failed->error);
   }
 
   const Home& home_;
   const ProtectTask& task_;
   const Placement& placement_;
   std::stop_token stop_;
+  Deadline& deadline_;
   ProtectResult& result_;
   Copy whole_;
   Party owner_;
@@ -300,31 +374,33 @@ void check_task(const Home& home, const ProtectTask& task) {
   validate(task.record);
   Copy::whole(task.dataset, task.record).validate();
   if (task.source) validate(*task.source);
-  if (task.record.placement.owner != home.name)
+  if (!task.only_checks && task.record.placement.owner != home.name)
     fail("the shard belongs to {}", task.record.placement.owner);
 }
 
 }  // namespace
 
-ProtectResult run_protection(const Home& home, const ProtectTask& task,
-                             const std::stop_token& stop) {
+ProtectResult run_protection(const Home& home, const ProtectTask& task, const std::stop_token& stop,
+                             Deadline& deadline) {
   const double start = monotonic_seconds();
   ProtectResult result{task.dataset, task.record};
   double paused = 0;
   try {
     check_task(home, task);
-    ProtectionRun run(home, task, stop, result);
-    run.run();
+    ProtectionRun run(home, task, stop, deadline, result);
+    task.only_checks ? run.check() : run.run();
     paused = run.seconds_paused();
   } catch (const Unreadable& error) {
     result.error = error.what();
   } catch (const std::exception& error) {
     result.error = fmt::format("cannot store a copy on {}: {}", home.name, error.what());
     result.culprit = home.name;
+    result.failed = {home.name};
   }
   if (stop.stop_requested() && !result.error.empty()) {
     result.error = "the task was cancelled";
     result.culprit.clear();
+    result.failed.clear();
   }
   result.seconds = monotonic_seconds() - start - paused;
   return result;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <limits>
 #include <stop_token>
 
 #include "saving/keeper.hpp"
@@ -23,9 +24,13 @@ struct Home {
   const SharedForeground& foreground;
 };
 
+// The time by which a task will have moved on, unless its own disk hangs.
+using Deadline = std::atomic<double>;
+inline constexpr double kNoDeadline = std::numeric_limits<double>::infinity();
+
 // It reports every failure in the result. One holder's failure does not keep the others from their
 // fragments, so a second try has less to do.
-ProtectResult run_protection(const Home& home, const ProtectTask& task,
-                             const std::stop_token& stop);
+ProtectResult run_protection(const Home& home, const ProtectTask& task, const std::stop_token& stop,
+                             Deadline& deadline);
 
 }  // namespace millrace::inline saving::storage

@@ -168,7 +168,7 @@ void ShardFetcher::fetch_fragments(Batch& batch, const Placement& placement) {
 }
 
 bool ShardFetcher::is_worth_asking(const NodeName& node, const Copy& copy) const {
-  return !silent_.contains(node) && !refused_.contains({node, copy.name()});
+  return !node.empty() && !silent_.contains(node) && !refused_.contains({node, copy.name()});
 }
 
 void ShardFetcher::run(Batch& batch, std::span<Fetch> fetches) {

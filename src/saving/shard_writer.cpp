@@ -125,7 +125,7 @@ std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payl
 void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,
                 const Directory& directory, const LinkKey& key, Seconds patience) {
   BlockingLink link = connect_to_keeper(owner, directory, key, patience, {});
-  send(link, StorageRequest{StorageVerb::store, copy});
+  send(link, StorageRequest{StorageVerb::store, copy, {}, {}, owner});
   if (await_reply(link).outcome != StorageOutcome::ready) return;
   // The keeper cannot tell a payload that has changed, so it must not get the end of one.
   std::uint64_t sent = 0;
@@ -145,7 +145,8 @@ void protect_sent_shard(const DatasetId& dataset, const ShardRecord& record,
   send(link, StorageRequest{StorageVerb::protect,
                             Copy::whole(dataset, record),
                             {},
-                            ProtectTask{dataset, record, {}, directory}});
+                            ProtectTask{dataset, record, {}, directory},
+                            record.placement.owner});
   await_reply(link);
 }
 

@@ -10,7 +10,8 @@ namespace millrace::inline saving::storage {
 
 MILLRACE_JSON_ENUM(StorageVerb, {StorageVerb::read, "read"}, {StorageVerb::store, "store"},
                    {StorageVerb::protect, "protect"})
-MILLRACE_JSON(StorageRequest, verb, copy, runs, task)
+MILLRACE_JSON(StorageRequest, verb, copy, runs, task, addressee, is_committed, only_checks,
+              is_known_bad)
 MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::ready, "ready"}, {StorageOutcome::done, "done"},
                    {StorageOutcome::failed, "failed"})

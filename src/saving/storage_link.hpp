@@ -6,6 +6,7 @@
 //   protect   reply `done` once the task has succeeded.
 //
 // Any reply may be `failed` instead. Any number of `working` replies may come first, to show life.
+// `ready` and `failed` both tell of any damage that the keeper has found.
 // A client's link is encrypted, and carries only the requests that its right allows (rights.hpp).
 #pragma once
 
@@ -33,6 +34,12 @@ struct StorageRequest {
   Copy copy;
   std::vector<Range> runs;  // of chunks, to read
   std::optional<ProtectTask> task;
+  NodeName addressee;  // any other keeper refuses it
+
+  // For `store`.
+  bool is_committed = false;  // its name is durable already, so a read-only disk can vouch for it
+  bool only_checks = false;   // the reply is `failed` in place of `ready`
+  bool is_known_bad = false;  // the keeper has just checked it, and need not again
 };
 
 enum class StorageOutcome { working, ready, done, failed };
@@ -46,9 +53,9 @@ struct StorageReply {
 
 // The keeper answered `failed`.
 struct StorageRefusal : std::runtime_error {
-  explicit StorageRefusal(const StorageReply& reply)
-      : std::runtime_error(reply.error), is_damage(!reply.damage.empty()) {}
-  bool is_damage;
+  explicit StorageRefusal(const StorageReply& given)
+      : std::runtime_error(given.error), reply(given) {}
+  StorageReply reply;
 };
 
 // Throws LinkError, also for a node that is not in the directory.

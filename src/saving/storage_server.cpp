@@ -26,9 +26,13 @@ constexpr double kBusy = std::numeric_limits<double>::infinity();
 // The requests of one link.
 class Conversation {
  public:
-  Conversation(BlockingLink link, Store& store, const StorageServer::Protect& protect,
-               std::stop_source stop)
-      : link_(std::move(link)), store_(store), protect_(protect), stop_(std::move(stop)) {
+  Conversation(BlockingLink link, const NodeName& name, Store& store,
+               const StorageServer::Protect& protect, std::stop_source stop)
+      : link_(std::move(link)),
+        name_(name),
+        store_(store),
+        protect_(protect),
+        stop_(std::move(stop)) {
     if (is_client()) lower_link_priority(link_);
   }
 
@@ -37,6 +41,9 @@ class Conversation {
   void answer() {
     try {
       const StorageRequest request = parse_storage_request(frame_);
+      // Machines behind address translation can share an address, and then each reaches itself.
+      if (!request.addressee.empty() && request.addressee != name_)
+        fail("its address leads to {}; give each worker a --host that the others can reach", name_);
       if (is_client()) require_right(*link_.identity(), request, unix_seconds());
       const Store::Use use(store_, request.copy.shard.dataset, stop_);
       last_sign_ = monotonic_seconds();
@@ -44,7 +51,7 @@ class Conversation {
         case StorageVerb::read:
           return read(request.copy, request.runs);
         case StorageVerb::store:
-          return store(request.copy);
+          return store(request);
         case StorageVerb::protect:
           return protect(*request.task);
       }
@@ -69,7 +76,7 @@ class Conversation {
 
   void read(const Copy& copy, std::span<const Range> runs) {
     const CopyReader reader(final_path(store_.folder(), copy), copy);
-    send(link_, StorageReply{StorageOutcome::ready});
+    send(link_, StorageReply{StorageOutcome::ready, "", reader.damage()});
     for (const Range& run : runs) {
       for (Index first = run.begin; first < run.end; first += kChunksInFrame) {
         frame_.resize(std::min(kChunksInFrame, run.end - first) * kChunkBytes);
@@ -79,19 +86,39 @@ class Conversation {
     }
   }
 
-  void store(const Copy& copy) {
-    store_.note(copy.shard.dataset);
+  void store(const StorageRequest& request) {
+    const Copy& copy = request.copy;
     StorageReply reply{StorageOutcome::ready};
-    reply.missing = !std::filesystem::exists(final_path(store_.folder(), copy));
+    reply.missing = !may_exist(final_path(store_.folder(), copy));
+    if (!request.is_known_bad || is_client()) {
+      try {
+        verify_on_disk(store_.folder(), copy, [&] { show_life(); });
+        return vouch_for(request);
+      } catch (const BadCopy& error) {
+        reply.damage = error.what();
+      }
+    }
+    std::optional<CopyWriter> writer;
     try {
-      verify_on_disk(store_.folder(), copy, [&] { show_life(); });
-      sync_name(store_.folder(), copy);
-    } catch (const BadCopy& error) {
-      reply.damage = error.what();
-      std::optional<CopyWriter> writer;
+      if (request.only_checks) throw BadCopy(reply.damage);
+      store_.note(copy.shard.dataset);
       write(copy, [&] { writer.emplace(store_.folder(), copy); });
-      send(link_, reply);
-      receive_copy(copy, *writer);
+    } catch (const std::runtime_error& error) {
+      reply.outcome = StorageOutcome::failed;
+      reply.error = error.what();
+    }
+    send(link_, reply);
+    if (!writer) return;
+    receive_copy(copy, *writer);
+    send(link_, StorageReply{StorageOutcome::done});
+  }
+
+  void vouch_for(const StorageRequest& request) {
+    store_.note(request.copy.shard.dataset);
+    try {
+      write(request.copy, [&] { sync_name(store_.folder(), request.copy); });
+    } catch (const std::runtime_error&) {
+      if (!request.is_committed) throw;
     }
     send(link_, StorageReply{StorageOutcome::done});
   }
@@ -133,6 +160,7 @@ class Conversation {
   }
 
   BlockingLink link_;
+  const NodeName& name_;
   Store& store_;
   const StorageServer::Protect& protect_;
   std::stop_source stop_;
@@ -161,7 +189,7 @@ class StorageServer::Session {
     try {
       Conversation conversation(BlockingLink::accepted(std::move(socket), server.key_,
                                                        kSessionPatience, stop_.get_token()),
-                                server.store_, server.protect_, stop_);
+                                server.name_, server.store_, server.protect_, stop_);
       for (;;) {
         conversation.await_request();
         idle_since_ = kBusy;
@@ -180,8 +208,10 @@ class StorageServer::Session {
   std::thread thread_;
 };
 
-StorageServer::StorageServer(Store& store, Descriptor listener, ClusterKey key, Protect protect)
-    : store_(store),
+StorageServer::StorageServer(NodeName name, Store& store, Descriptor listener, ClusterKey key,
+                             Protect protect)
+    : name_(std::move(name)),
+      store_(store),
       listener_(std::move(listener)),
       key_(std::move(key)),
       protect_(std::move(protect)),

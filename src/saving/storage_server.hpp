@@ -12,7 +12,7 @@ class StorageServer {
  public:
   using Protect = std::function<void(ProtectTask, std::function<void(ProtectResult)>)>;
 
-  StorageServer(Store& store, Descriptor listener, ClusterKey key, Protect protect);
+  StorageServer(NodeName name, Store& store, Descriptor listener, ClusterKey key, Protect protect);
   ~StorageServer();
 
  private:
@@ -21,6 +21,7 @@ class StorageServer {
   void accept_links(const std::stop_token& stop);
   bool make_room();
 
+  NodeName name_;
   Store& store_;
   Descriptor listener_;
   ClusterKey key_;

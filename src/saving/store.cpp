@@ -1,5 +1,6 @@
 #include "saving/store.hpp"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
@@ -112,12 +113,40 @@ void Store::note_failed_write(Index bytes) {
 
 bool Store::is_unwritable() const {
   const std::lock_guard lock(mutex_);
-  return failed_bytes_.has_value();
+  return failed_bytes_.has_value() || is_dead_;
 }
 
 std::vector<DatasetId> Store::inventory() const {
   const std::lock_guard lock(mutex_);
+  if (is_dead_) return {};
   return {held_.begin(), held_.end()};
+}
+
+void Store::list(const std::vector<DatasetId>& datasets) {
+  const std::lock_guard lock(mutex_);
+  auto earlier = std::exchange(listings_, {});
+  for (const DatasetId& dataset : datasets) listings_[dataset] = std::move(earlier[dataset]);
+}
+
+std::vector<Listing> Store::listings() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Listing> ready;
+  for (const auto& [dataset, listing] : listings_)
+    if (listing) ready.push_back(*listing);
+  return ready;
+}
+
+void Store::make_listings() {
+  std::unique_lock lock(mutex_);
+  std::vector<DatasetId> wanted;
+  for (const auto& [dataset, listing] : listings_)
+    if (!listing) wanted.push_back(dataset);
+  for (const DatasetId& dataset : wanted) {
+    lock.unlock();
+    Listing listing = list_copies(folder_, dataset);
+    lock.lock();
+    if (listings_.contains(dataset)) listings_[dataset] = std::move(listing);
+  }
 }
 
 std::optional<Index> Store::stored_bytes() const {
@@ -156,6 +185,13 @@ void Store::keep_house(const std::stop_token& stop) {
         recycle(dataset);
         std::filesystem::remove_all(folder_ / dataset.text(), ignored);
       }
+      make_listings();
+      // Before anything that a dead disk would cut short.
+      const bool surveys = monotonic_seconds() - last_survey > kSurveyInterval.count();
+      if (surveys) {
+        last_survey = monotonic_seconds();
+        survey();
+      }
       try_writing();
       prepare_spare();
       if (spare_until_ > 0 && (is_last || monotonic_seconds() > spare_until_)) {
@@ -163,11 +199,6 @@ void Store::keep_house(const std::stop_token& stop) {
         spare_until_ = 0;
       }
       measure();
-      const bool surveys = monotonic_seconds() - last_survey > kSurveyInterval.count();
-      if (surveys) {
-        last_survey = monotonic_seconds();
-        survey();
-      }
       if (!is_last) count_stored(surveys);
     } catch (const std::exception& error) {
       spdlog::warn("cannot look after {}: {}", folder_.string(), error.what());
@@ -207,14 +238,23 @@ void Store::prepare_spare() {
   uncached_.begin = cache_spare(folder_, {uncached_.begin, end}) ? end : uncached_.end;
 }
 
-// Finds what other processes have written, such as a solver that died before it could say so.
+// Finds what other processes have written, such as a solver that died before it could say so. A
+// disk that has died may still list its files from the cache, but it opens none.
 void Store::survey() {
   std::set<DatasetId> found;
-  for (const auto& entry : std::filesystem::directory_iterator(folder_))
-    if (const auto dataset = DatasetId::parse(entry.path().filename().string()))
-      found.insert(*dataset);
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(folder_))
+      if (const auto dataset = DatasetId::parse(entry.path().filename().string()))
+        found.insert(*dataset);
+    if (const Path id = folder_ / "disk-id"; may_exist(id)) const File opened(id, O_RDONLY);
+  } catch (const std::system_error& error) {
+    const std::lock_guard lock(mutex_);
+    is_dead_ = is_dead_ || is_fault_of_disk(error.code());
+    throw;
+  }
 
   const std::lock_guard lock(mutex_);
+  is_dead_ = false;
   for (const DatasetId& dataset : dead_)
     if (found.erase(dataset) > 0) to_delete_.insert(dataset);
   held_ = std::move(found);

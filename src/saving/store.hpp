@@ -53,6 +53,8 @@ class Store {
   void note_failed_write(Index bytes);
   bool is_unwritable() const;
   std::vector<DatasetId> inventory() const;
+  void list(const std::vector<DatasetId>& datasets);
+  std::vector<Listing> listings() const;
   void remove(const DatasetId& dataset);
 
  private:
@@ -61,6 +63,7 @@ class Store {
   void recycle(const DatasetId& dead);
   void prepare_spare();
   void survey();
+  void make_listings();
   void measure();
   void try_writing();
   void count_stored(bool has_surveyed);
@@ -79,6 +82,8 @@ class Store {
   std::set<DatasetId> dead_;
   std::deque<DatasetId> dead_in_order_;
   std::set<DatasetId> to_delete_;
+  std::map<DatasetId, std::optional<Listing>> listings_;  // that are wanted
+  bool is_dead_ = false;                                  // the last survey could not read the disk
   std::map<DatasetId, Path> written_;
   std::list<std::pair<DatasetId, std::stop_source>> uses_;
   std::optional<Index> expected_bytes_;  // until the housekeeper has acted on it

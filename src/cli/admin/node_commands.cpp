@@ -68,6 +68,10 @@ void worker(const NodeOptions& options) {
   require_range("--port", options.port, 0, UINT16_MAX - 1);
   require_range("--threads", options.threads, 1, kMostThreads);
   const ClusterFolder cluster = cluster_folder(options.cluster);
+  // A worker that called 0.0.0.0 would reach itself.
+  const bool names_machine =
+      !options.host.empty() && resolve({options.host, 0}).sin_addr.s_addr != INADDR_ANY;
+  const std::string known_as = names_machine ? options.host : own_address(cluster.settings());
   return_freed_blocks();
   std::string fingerprint;
   run_in_small_pages([&] { fingerprint = arithmetic_fingerprint(); });
@@ -75,7 +79,8 @@ void worker(const NodeOptions& options) {
               .name = options.name.empty() ? host_name() : options.name,
               .rack = options.rack,
               .data = options.data,
-              .host = options.host.empty() ? own_address(cluster.settings()) : options.host,
+              .host = options.host.empty() ? known_as : options.host,
+              .known_as = known_as,
               .port = static_cast<std::uint16_t>(options.port),
               .threads = static_cast<int>(options.threads),
               .fingerprint = fingerprint});

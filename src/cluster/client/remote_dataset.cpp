@@ -98,14 +98,12 @@ class Access {
   // Empty unless the shards hold all of the box.
   std::vector<Part> parts_of(std::string_view name, const Box& box) const {
     std::vector<Part> parts;
-    Index cells = 0;
+    if (cells_held(shards_, name, box) < box.size()) return parts;
     for (Index shard = 0; shard < std::ssize(shards_); ++shard)
       for (const Piece& piece : shards_[shard].pieces)
-        if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name) {
+        if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name)
           parts.push_back({shard, part});
-          cells += part.size();
-        }
-    return cells < box.size() ? std::vector<Part>() : parts;
+    return parts;
   }
 
   // False if a coordinator must read it. That includes any new damage, since the leader takes no

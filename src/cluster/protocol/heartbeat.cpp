@@ -38,10 +38,10 @@ MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards, j
 MILLRACE_JSON(Repair, id, task)
 MILLRACE_JSON(RepairReport, id, result)
 JSON_WITH_LIST(Heartbeat, ranks, "attempt", info, term, free_disk_bytes, leaving, repairs,
-               inventory, testimony, sound_pace, pace, stored_disk_bytes, is_unwritable)
+               inventory, testimony, sound_pace, pace, stored_disk_bytes, is_unwritable, listings)
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined, rank)
 JSON_WITH_LIST(Orders, duties, "duty", term, repairs, dead, mark, keeps_solver, measures_speed,
-               rehearsal, heartbeat_seconds)
+               rehearsal, heartbeat_seconds, to_list)
 MILLRACE_JSON(CoordinatorReply, orders, refusal, ages)
 
 }  // namespace millrace::inline protocol

@@ -78,6 +78,7 @@ struct Heartbeat {
   std::optional<Testimony> testimony;      // with the ages only while it has no leader
   std::optional<Index> stored_disk_bytes;  // in its datasets
   bool is_unwritable = false;              // its disk has refused a copy, and every trial since
+  std::vector<Listing> listings;           // of those in the last Orders, once they are ready
 };
 
 struct Duty {
@@ -102,6 +103,7 @@ struct Orders {
   bool measures_speed = false;  // it was found slow, and may have recovered
   std::optional<Rehearsal> rehearsal;  // with no duty: it is a spare of this job
   double heartbeat_seconds = kHeartbeatSeconds;
+  std::vector<DatasetId> to_list;  // the leader is looking for copies that no manifest names
 };
 
 // A coordinator's frame to a worker.

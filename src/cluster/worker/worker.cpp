@@ -64,8 +64,8 @@ class Worker {
         info_{.name = options.name,
               .rack = options.rack.empty() ? options.name : options.rack,
               .boot_id = to_hex(random_bytes(8)),
-              .storage = {options.host, port_of(listeners.storage)},
-              .mesh = {options.host, port_of(listeners.mesh)},
+              .storage = {options.known_as, port_of(listeners.storage)},
+              .mesh = {options.known_as, port_of(listeners.mesh)},
               .pid = ::getpid(),
               .data_dir = std::filesystem::absolute(options.data),
               .build = build_id(),
@@ -115,6 +115,7 @@ class Worker {
         inbox_.post([this] { has_news_ = true; });
       });
     follow(orders.term, orders.repairs);
+    keeper_.list(orders.to_list);
   }
 
   void follow(Index term, const std::vector<Repair>& repairs) {
@@ -144,8 +145,14 @@ class Worker {
     beat.sound_pace = probe_.sound_pace();
     beat.pace = probe_.take_pace();
     beat.ranks = ranks_.reports();
-    for (const auto& [key, result] : repairs_)
+    const bool is_stuck = keeper_.has_stuck_repair();
+    for (auto& [key, result] : repairs_) {
+      if (!result && is_stuck)
+        result = {
+            .error = "its disk does not answer", .culprit = info_.name, .failed = {info_.name}};
       if (result) beat.repairs.push_back({key.second, *result});
+    }
+    beat.listings = keeper_.listings();
 
     std::vector<DatasetId> inventory = keeper_.inventory();
     // Whoever hears a search may be a new leader, which knows nothing of earlier heartbeats.

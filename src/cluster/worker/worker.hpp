@@ -13,7 +13,8 @@ struct WorkerOptions {
   std::string name;
   std::string rack;  // empty: a rack of its own
   Path data;
-  std::string host;        // listened on, and told to the others
+  std::string host;        // listened on
+  std::string known_as;    // the address that is told to the others
   std::uint16_t port = 0;  // for storage; solvers take the next. 0 takes free ones
   int threads = 1;
   std::string fingerprint;

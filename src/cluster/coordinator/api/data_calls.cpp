@@ -31,11 +31,7 @@ void require_transferable(const Box& box) {
 }
 
 void require_stored(const Manifest& manifest, const std::string& array, const Box& box) {
-  Index cells = 0;
-  for (const ShardRecord& shard : manifest.shards)
-    for (const Piece& piece : shard.pieces)
-      if (piece.array == array) cells += piece.box.intersect(box).size();
-  if (cells < box.size())
+  if (cells_held(manifest.shards, array, box) < box.size())
     fail<BadInput>("dataset {} has no array {} over that box", manifest.id.text(), array);
 }
 
