@@ -36,6 +36,7 @@ struct Worker {
   std::set<std::pair<Rank, Index>> reported;  // in that attempt, with Member::joined
   bool idle = false;                          // has reported no solver since it was last claimed
   bool leaving = false;
+  double leaving_since = 0;
   JobId takeover_in;  // the last job in which it was to give or take a rank
   JobId reserved_for;
   double reserved_until = kLongAgo;
@@ -44,8 +45,10 @@ struct Worker {
 
   double strikes = 0;  // failures laid at its door, fading with age
   double struck_at = kLongAgo;
-  double unfit_until = kLongAgo;  // to be given fragments
-  std::string note;               // the last thing that went wrong with it
+  double unfit_until = kLongAgo;  // to be given fragments, where others will do as well
+  std::set<NodeName> unreached;   // holders on which it has failed to store a copy
+  double unreached_until = kLongAgo;
+  std::string note;  // the last thing that went wrong with it
 
   std::vector<float> times;      // as Load has them, since it joined its attempt
   std::optional<double> probed;  // the worst that it has timed since it worked; 1 once it is sound
@@ -76,6 +79,7 @@ struct Worker {
 
 struct PendingSave {
   double since = 0;
+  double placed_at = 0;    // when a shard last had to start again with other holders
   double begun_after = 0;  // a steady date
   std::optional<SaveNotice> notice;
   std::map<Rank, ShardRecord> shards;  // those whose every copy is durable
@@ -110,7 +114,7 @@ struct LiveAttempt {
   double last_row_at = 0;
   std::vector<NodeName> spares;  // that the queue holds for it
 
-  Index placed_as_of = -1;  // Cluster::storage_changes
+  Index placed_as_of = -1;  // Cluster::storage_changes and health_changes
   bool patched = false;     // the placements are not those that a fresh choice would give
   std::map<Step, PendingSave> saves;
   // The dates of its last two commits. A save that is first heard of began after the older.
@@ -172,6 +176,8 @@ struct Job {
   Index setbacks = 0;   // failed attempts since the last save
   Index fruitless = 0;  // and since the last new row, lost machines aside
   double seconds_per_step = 0;
+  std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
+  std::optional<double> unreadable_since;  // its last save, while it has a fallback
   std::set<NodeName> damaged_on;
   KeptBytes kept;
   std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name
@@ -259,6 +265,7 @@ struct Cluster {
 
   std::vector<StorageNode> storage;  // where new copies may go
   Index storage_changes = 0;
+  bool has_new_failed_links = false;  // that `storage_changes` has yet to count
   Index health_changes = 0;
   double arrived_at = kLongAgo;  // when a worker last joined or returned
   bool reschedule = true;

@@ -1,8 +1,10 @@
 #include "cluster/leader/leader.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
+#include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/data/transfers.hpp"
 #include "cluster/leader/data/uploads.hpp"
@@ -89,6 +91,7 @@ struct Leader::State {
     for (auto& [id, job] : cluster.jobs) {
       if (job.run) measure_speeds(cluster, job);
       if (job.run) tell_pause(cluster, job);
+      tend_fallback(cluster, job);
     }
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);
@@ -168,8 +171,10 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
     lose_member(cluster, worker, "it restarted");
 
   take_disk_report(cluster, worker, heartbeat);
-  if (std::exchange(worker.leaving, heartbeat.leaving) != heartbeat.leaving)
+  if (std::exchange(worker.leaving, heartbeat.leaving) != heartbeat.leaving) {
+    worker.leaving_since = cluster.now;
     cluster.reschedule = true;
+  }
   worker.running.reset();
   worker.reported.clear();
   for (const AttemptReport& report : heartbeat.ranks) {

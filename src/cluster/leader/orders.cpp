@@ -159,6 +159,18 @@ bool is_about_to_restart(const Cluster& cluster, const Worker& worker) {
   return job != nullptr && is_restarting(*job);
 }
 
+// Workers that are stopped together hear of it one by one, and the saves that their jobs must then
+// make need holders.
+bool may_be_needed_as_holder(const Cluster& cluster, const Worker& worker) {
+  constexpr double kStoppedTogetherSeconds = 3;
+  const bool is_early =
+      !worker.leaving || cluster.now - worker.leaving_since < kStoppedTogetherSeconds;
+  return std::ranges::any_of(cluster.jobs, [&](const auto& entry) {
+    const std::optional<LiveAttempt>& run = entry.second.run;
+    return run && (is_early || std::ranges::any_of(run->members, &Worker::leaving));
+  });
+}
+
 }  // namespace
 
 Orders orders_for(const Cluster& cluster, const Worker& worker) {
@@ -169,6 +181,7 @@ Orders orders_for(const Cluster& cluster, const Worker& worker) {
     orders.keeps_solver = is_about_to_restart(cluster, worker);
     orders.rehearsal = rehearsal_for(cluster, worker);
   }
+  orders.stays_for_saves = may_be_needed_as_holder(cluster, worker);
   orders.measures_speed = may_have_recovered(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
   return orders;

@@ -27,10 +27,11 @@ MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "
 MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
 MILLRACE_JSON(JobEvent, number, state, reason)
 MILLRACE_JSON(SharedTransfer, name, save, contents, done, lapsed)
-MILLRACE_JSON(Progress, unannounced, transfers, state, reason, cause, active, blown_up, attempt,
-              live, stop, verified, abandoned, save, saved_row, saved_date, save_seconds,
-              seconds_per_step, started, ended, departed, may_break, breaks, met_error,
-              pauses_repaid, shrank_at)
+MILLRACE_JSON(SavePoint, save, row)
+MILLRACE_JSON(Progress, fallback, lost, unannounced, transfers, state, reason, cause, active,
+              blown_up, attempt, live, stop, verified, abandoned, save, saved_row, saved_date,
+              save_seconds, seconds_per_step, started, ended, departed, may_break, breaks,
+              met_error, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked)
 MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_since, measured, damaged,
               speed, down_since, down_cause)

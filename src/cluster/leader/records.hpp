@@ -135,6 +135,13 @@ struct SharedTransfer {
   bool operator==(const SharedTransfer&) const = default;
 };
 
+// A point from which a job can go on.
+struct SavePoint {
+  std::optional<DatasetId> save;  // nothing for the job's start
+  Row row;
+  bool operator==(const SavePoint&) const = default;
+};
+
 // The part of a job that changes with every save.
 struct Progress {
   JobState state = JobState::queued;
@@ -155,6 +162,10 @@ struct Progress {
 
   std::optional<DatasetId> save;
   Row saved_row;
+  std::optional<SavePoint> fallback;  // an earlier one, kept while `save` is less well protected
+  // A later one that was shown as saved, and is being computed again. Its dataset is named for as
+  // long as it would still be of use if its machines returned.
+  std::optional<SavePoint> lost;
   double saved_date = 0;
   double save_seconds = 0;
   double seconds_per_step = 0;      // at that save
@@ -168,6 +179,10 @@ struct Progress {
   std::vector<SharedTransfer> transfers;  // the oldest first
 
   Step saved() const { return saved_row.step; }
+  // Users never see it go back.
+  const Row& shown_saved_row() const { return lost ? lost->row : saved_row; }
+  // The rows after this one may have to be computed again.
+  const Row& earliest_row() const { return fallback ? fallback->row : saved_row; }
   // The break that follows the last save, if one does.
   std::optional<Break> gap() const {
     if (breaks.empty() || breaks.back().saved_step != saved()) return std::nullopt;

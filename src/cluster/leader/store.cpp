@@ -31,7 +31,7 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, Byte
   if (const auto events = load_file<std::vector<Event>>(stored, key(kEventsPrefix, id)))
     job.events = *events;
   const std::vector<Row>* rows = find(stored.unsaved_rows, id);
-  job.log = Log(job.progress().saved_row, rows ? std::span(*rows) : std::span<const Row>());
+  job.log = Log(job.progress().earliest_row(), rows ? std::span(*rows) : std::span<const Row>());
 
   if (!job.next.attempt && job.progress().live) {
     job.progress().live = false;
@@ -147,14 +147,16 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
   }
   if (after.progress != before.progress)
     batch.records[key(kProgressPrefix, id)] = pack(after.progress);
-  if (after.progress.save != before.progress.save) change.saved = after.progress.saved();
+  if (const Step earliest = after.progress.earliest_row().step;
+      earliest != before.progress.earliest_row().step)
+    change.saved = earliest;
   if (change.saved || !change.append.empty()) batch.logs.push_back(std::move(change));
   if (whole)
     for (const DatasetId& dataset : std::exchange(job->new_datasets, {})) write(dataset, batch);
 
   effects_.emplace_back([this, job, before, after, logged] {
     job->durable = after;
-    job->log.on_durable(logged, after.progress.saved());
+    job->log.on_durable(logged, after.progress.earliest_row().step);
     tell_changes(cluster_, *job, before);
     on_durable(cluster_, *job, before);
     commit_ready_save(cluster_, *job);

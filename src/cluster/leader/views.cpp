@@ -4,6 +4,8 @@
 #include "case/scales.hpp"
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/drains.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
@@ -40,7 +42,7 @@ Json summary_view(const Job& job) {
   view["waits"] = progress.state == JobState::paused && progress.active;
   view["pausing"] = is_pausing(progress);
   view["time"] = row.time;
-  view["saved_time"] = progress.saved_row.time;
+  view["saved_time"] = progress.shown_saved_row().time;
   view["end"] = {
       {"steps", end.steps}, {"end_time", end.end_time}, {"until_converged", end.until_converged}};
   view["progress"] = progress.state == JobState::finished ? 1 : fraction_done(end, row);
@@ -110,6 +112,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
         "value; raise the Reynolds number or enlarge the box");
   if (job.run)
     if (const auto delay = save_delay(cluster, job)) warnings.push_back(*delay);
+  if (const auto weak = fallback_warning(record.progress)) warnings.push_back(*weak);
   if (record.progress.live &&
       record.attempt->machines() < record.spec->wanted - record.spec->left_over)
     warnings.push_back(fmt::format("it has {} of the {} workers that it wants",
@@ -137,6 +140,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
 
 // The least over all that the job keeps, since older datasets can be rebuilt later than its save.
 std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
+  if (job.durable->progress.lost) return Protection{-1, false};
   const std::optional<DatasetId>& latest = beginning(*job.durable);
   if (!latest) return std::nullopt;
   std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
@@ -147,8 +151,7 @@ std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& 
   for (const DatasetId& id : ids) {
     const Dataset* const dataset = find(cluster.datasets, id);
     if (dataset == nullptr || !dataset->protection) return std::nullopt;
-    weakest = {std::min(weakest.workers, dataset->protection->workers),
-               weakest.rack && dataset->protection->rack};
+    weakest = saving::weakest(weakest, *dataset->protection);
   }
   return weakest;
 }
@@ -157,7 +160,7 @@ void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
   view["last_save"] = nullptr;
   view["statistics"] = {{"converged", false}, {"verdict", "Not judged until the next save."}};
   const Dataset* const save = progress.save ? find(cluster.datasets, *progress.save) : nullptr;
-  if (save == nullptr) return;
+  if (save == nullptr || progress.lost) return;
   if (const Bytes* const verdict =
           find(save->durable->manifest.header.scalars, std::string("convergence")))
     view["statistics"] = parse_cbor(*verdict);
@@ -194,6 +197,7 @@ void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, 
 std::string standing_note(const Cluster& cluster, const Worker& worker) {
   if (worker.record.down) return worker.record.down_cause;
   if (is_full(worker)) return "its disk is full, or cannot be written";
+  if (const auto why = why_still_draining(cluster, worker)) return *why;
   if (worker.unfit_until > cluster.now) return worker.note;
   if (worker.is_outdated()) return "it takes no new job until it has the coordinators' build";
   if (is_repeat_offender(cluster, worker)) return "it keeps failing; last, " + worker.note;
@@ -202,12 +206,7 @@ std::string standing_note(const Cluster& cluster, const Worker& worker) {
 
 std::string_view state_of(const Cluster& cluster, const Worker& worker) {
   if (worker.record.down) return "down";
-  if (worker.record.drained) {
-    const bool has_data =
-        std::any_of(cluster.datasets.begin(), cluster.datasets.end(),
-                    [&](const auto& entry) { return entry.second.nodes.contains(worker.name()); });
-    return worker.claim || is_in_takeover(cluster, worker) || has_data ? "draining" : "drained";
-  }
+  if (worker.record.drained) return is_in_use(cluster, worker) ? "draining" : "drained";
   if (!is_responsive(cluster, worker)) return "suspect";
   return shown_claim(cluster, worker) || is_in_takeover(cluster, worker) ? "busy" : "idle";
 }
@@ -216,7 +215,9 @@ std::string_view state_of(const Cluster& cluster, const Worker& worker) {
 
 Json position_view(const Job& job) {
   const Progress& progress = job.durable->progress;
-  return {{"state", progress.state}, {"step", job.log.durable()}, {"saved_step", progress.saved()}};
+  return {{"state", progress.state},
+          {"step", job.log.durable()},
+          {"saved_step", progress.shown_saved_row().step}};
 }
 
 Json status_view(const Cluster& cluster, const Job& job) {

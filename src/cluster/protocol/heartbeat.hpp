@@ -67,7 +67,7 @@ struct Heartbeat {
   WorkerInfo info;
   Index term = 0;  // of the newest leader that the worker has obeyed
   Index free_disk_bytes = 0;
-  bool leaving = false;              // has been told to end, and stays only for its job to save
+  bool leaving = false;              // has been told to end, and stays only for jobs to save
   std::vector<AttemptReport> ranks;  // all of one attempt
   double sound_pace = 0;  // at a fixed task, when it started, for each second of processor time
   std::optional<double>
@@ -104,6 +104,7 @@ struct Orders {
   std::optional<Rehearsal> rehearsal;  // with no duty: it is a spare of this job
   double heartbeat_seconds = kHeartbeatSeconds;
   std::vector<DatasetId> to_list;  // the leader is looking for copies that no manifest names
+  bool stays_for_saves = false;    // if it is told to end, since a job's last save may need it
 };
 
 // A coordinator's frame to a worker.

@@ -88,12 +88,16 @@ class Worker {
   }
 
   // It lets its job stop at a save first, so that no step is left that only this build could
-  // compute again, and for that waits out an election. A second signal ends it at once.
+  // compute again, and for that waits out an election. It also stays to hold the fragments of jobs
+  // whose workers are ending with it. A second signal ends it at once.
   bool may_end() {
     if (stop_signals == 0) return false;
-    if (stop_signals > 1 || ranks_.empty()) return true;
+    if (stop_signals > 1 || (ranks_.empty() && !stays_for_saves_)) return true;
     if (!leaving_since_) {
-      spdlog::info("ending once job {} has saved", ranks_.job());
+      if (ranks_.empty())
+        spdlog::info("ending once no job's last save needs this disk");
+      else
+        spdlog::info("ending once job {} has saved", ranks_.job());
       leaving_since_ = monotonic_seconds();
       has_news_ = true;
     }
@@ -108,6 +112,7 @@ class Worker {
       inventory_due_ = 0;
     }
     ranks_.obey(orders);
+    stays_for_saves_ = orders.stays_for_saves;
     if (orders.measures_speed) probe_.start_if_due();
     if (!orders.dead.empty())
       witness_.when_durable([this, dead = orders.dead] {
@@ -178,6 +183,7 @@ class Worker {
   Ranks ranks_;
   SpeedProbe probe_;
   std::optional<double> leaving_since_;
+  bool stays_for_saves_ = false;
   Repairs repairs_;
   std::vector<DatasetId> inventory_;  // as last sent
   double inventory_due_ = 0;

@@ -88,7 +88,13 @@ void Machines::wipe(Machine& machine) {
   machine.info.disk_id = std::to_string(++boots_);
 }
 
+void Machines::cut(Machine& one, Machine& other, double until) {
+  one.cut_until[other.info.name] = other.cut_until[one.info.name] = until;
+}
+
 bool Machines::reaches(const Machine& from, const Machine& to) const {
+  const auto cut = from.cut_until.find(to.info.name);
+  if (cut != from.cut_until.end() && cut->second > now_) return false;
   return &from == &to || (to.up && to.frozen_until <= now_ && from.isolated_until <= now_ &&
                           to.isolated_until <= now_);
 }
@@ -108,10 +114,15 @@ bool Machines::read(const Machine& reader, const DatasetId& id, const ShardRecor
 }
 
 bool Machines::exists(const Manifest& manifest, bool within_reach) const {
+  return exists_on(manifest, [&](const Machine& machine) { return machine.up || !within_reach; });
+}
+
+bool Machines::exists_on(const Manifest& manifest,
+                         const std::function<bool(const Machine&)>& counts) const {
   return std::all_of(manifest.shards.begin(), manifest.shards.end(), [&](const auto& shard) {
     Index fragments = 0;
     for (const auto& [node, copy] : copies_of(manifest.id, shard))
-      if (all.at(node).disk.contains(copy) && (all.at(node).up || !within_reach) &&
+      if (all.at(node).disk.contains(copy) && counts(all.at(node)) &&
           (copy.data_fragments == 0 || ++fragments == copy.data_fragments))
         return true;
     return false;
@@ -294,6 +305,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
 
   end_solvers(machine, orders.duties);
   machine.measures_speed = orders.measures_speed;
+  machine.stays_for_saves = orders.stays_for_saves;
   machine.keeps_solver = orders.keeps_solver;
   machine.rehearses = orders.rehearsal.has_value();
   for (const Duty& duty : orders.duties) {

@@ -62,19 +62,22 @@ struct Machine {
   double disk_seconds = 0;  // as reported for each copy that it stores
   // Each fault lasts until its time.
   double frozen_until = 0;
-  double mute_until = 0;      // the leader does not hear it
-  double deaf_until = 0;      // it does not hear the leader
-  double isolated_until = 0;  // from other workers
+  double mute_until = 0;                 // the leader does not hear it
+  double deaf_until = 0;                 // it does not hear the leader
+  double isolated_until = 0;             // from other workers
+  std::map<NodeName, double> cut_until;  // from each of these
   double full_until = 0;
   bool hides_fullness = false;  // it still reports free space, as under a quota
   bool has_refused = false;     // a copy, since it filled
   Index foreign_bytes = 0;      // of other programs' files
   bool crashes_solvers = false;
   bool flips_a_bit = false;
+  double absent_at = -1e9;  // when the leader last could not have heard from it
 
   Mark mark;  // on its disk
   Index term = 0;
   bool leaving = false;
+  bool stays_for_saves = false;
   std::list<Solver> solvers;
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
   bool searches = false;  // no leader answers it
@@ -102,6 +105,7 @@ class Machines {
   void stop(Machine& machine);
   void start(Machine& machine);
   void wipe(Machine& machine);
+  static void cut(Machine& one, Machine& other, double until);
 
   void advance(double now, double seconds);
   std::optional<Heartbeat> heartbeat(Machine& machine);
@@ -109,6 +113,7 @@ class Machines {
 
   // By the disks' true contents, whether or not their machines are up, unless `within_reach`.
   bool exists(const Manifest& manifest, bool within_reach = false) const;
+  bool exists_on(const Manifest& manifest, const std::function<bool(const Machine&)>& counts) const;
   bool is_whole(const Manifest& manifest) const;
   ProtectResult protect(Machine& owner, const ProtectTask& task);
 

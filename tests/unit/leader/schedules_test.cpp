@@ -39,6 +39,7 @@ class Schedule {
     audit_.emplace(world_);
   }
   Index claims() const { return audit_->claims(); }
+  std::string story() const { return fmt::format("{}", fmt::join(world_.notes, "\n")); }
   Index handovers() const { return world_.machines.handovers; }
 
   // Fills, slows and removes machines for good, and judges the jobs before anything is healed.
@@ -391,11 +392,11 @@ class Schedules : public testing::TestWithParam<Index> {
     const Index count = from_environment("MILLRACE_SCHEDULES", 10'000) / rarity;
     const Index first = from_environment("MILLRACE_FIRST_SEED", 0);
     for (Index seed = first + GetParam(); seed < first + count; seed += kShards) {
+      Schedule schedule(seed);
       try {
-        Schedule schedule(seed);
         use(schedule);
       } catch (const std::exception& error) {
-        ADD_FAILURE() << "seed " << seed << ": " << error.what();
+        ADD_FAILURE() << "seed " << seed << ": " << error.what() << "\n" << schedule.story();
         break;
       }
     }

@@ -1,5 +1,7 @@
 #include "leader/world.hpp"
 
+#include <cmath>
+
 namespace millrace::model {
 
 Case small_case(Index workers, Index steps, Index save_every) {
@@ -35,6 +37,7 @@ void World::tick() {
     if (seat.frozen_until <= now) serve(seat);
   const bool is_shown = has_leader() && !leader().is_listening() && !leader().complaint();
   if (is_shown) poll();
+  look_for_lost_saves();
   for (const auto& watcher : watchers) watcher(is_shown && seats_.back().frozen_until <= now);
 }
 
@@ -105,6 +108,9 @@ void World::exchange_messages() {
       machine.has_news = machine.inventory_changed = true;
     }
     machine.searches = link.is_unanswered;
+    if (!machine.up || link.term != term_ ||
+        std::max(machine.frozen_until, machine.mute_until) > now)
+      machine.absent_at = now;
     std::optional<Heartbeat> beat = machines.heartbeat(machine);
     if (!beat || machine.mute_until > now) continue;
     link.up_at = std::max(link.up_at, now + uniform(-1, 1) * longest_message_seconds);
@@ -178,8 +184,8 @@ void World::check_assignment(const Assignment& assignment) {
   if (assignment.predecessor) return;
   const JobId& job = assignment.id.job;
   const Index from = assignment.save ? assignment.save->id.step.value : 0;
-  require(from >= seen[job].saved_step, "job {} resumes from step {}, but step {} was saved", job,
-          from, seen[job].saved_step);
+  require(from >= seen[job].saved_step || lost_saves_[job] == seen[job].saved_step,
+          "job {} resumes from step {}, but step {} was saved", job, from, seen[job].saved_step);
   require(!assignment.save || store.manifest(assignment.save->id) != nullptr,
           "job {} resumes from a save that is not committed", job);
   const std::vector<Row>& log = store.logs[job];
@@ -191,6 +197,18 @@ void World::check_assignment(const Assignment& assignment) {
   require(shape == resources.layout.value_or(shape), "job {} left its pinned layout", job);
   require(assignment.layout.ranks() >= resources.min_workers.value_or(1),
           "job {} runs on too few workers", job);
+}
+
+// The leader may need some seconds to hear that a machine is back.
+void World::look_for_lost_saves() {
+  const auto is_present = [&](const Machine& machine) { return now - machine.absent_at > 5; };
+  if (std::exchange(looked_at_, std::floor(now / 4)) == std::floor(now / 4)) return;
+  for (const auto& [key, manifest] : store.manifests)
+    if (const auto last = seen.find(manifest.id.job);
+        last != seen.end() && manifest.id.kind == DatasetKind::save &&
+        manifest.id.step.value == last->second.saved_step &&
+        !machines.exists_on(manifest, is_present))
+      lost_saves_[last->first] = last->second.saved_step;
 }
 
 void World::follow(const JobId& job) {

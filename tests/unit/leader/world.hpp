@@ -101,6 +101,7 @@ class World {
   void check_assignment(const Assignment& assignment);
   void exchange_messages();
   void poll();
+  void look_for_lost_saves();
 
   Index term_ = 0;
   double elect_at_ = 0;
@@ -110,6 +111,9 @@ class World {
   std::map<Index, Sent> requests_;
   std::set<JobId> deletable_;
   std::set<AttemptId> assigned_;
+  // The step of each job's last save that could not be read. Only then may it use an older one.
+  std::map<JobId, Index> lost_saves_;
+  double looked_at_ = 0;
   Index requests_sent_ = 0;
   Index polled_batches_ = -1;
 };

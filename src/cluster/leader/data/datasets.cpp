@@ -17,7 +17,8 @@ bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& datas
   if (dataset.next.kept && cluster.jobs.contains(id.job)) return true;
   return std::any_of(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
     const Job& job = entry.second;
-    return beginning(job.next) == id || (job.durable && beginning(*job.durable) == id);
+    return std::ranges::count(possible_beginnings(job.next), id) > 0 ||
+           (job.durable && std::ranges::count(possible_beginnings(*job.durable), id) > 0);
   });
 }
 
@@ -144,18 +145,27 @@ Dataset* find_committed(Cluster& cluster, const DatasetId& id) {
 }
 
 std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, DatasetKind kind) {
-  // Later attempts commit only later steps, so the map's order is that of the steps.
   std::vector<DatasetId> kept;
   for (auto entry = cluster.datasets.lower_bound(DatasetId{job});
        entry != cluster.datasets.end() && entry->first.job == job; ++entry)
     if (entry->first.kind == kind && entry->second.durable && !entry->second.deleted &&
         entry->second.durable->kept)
       kept.push_back(entry->first);
+  std::ranges::stable_sort(kept, {}, &DatasetId::step);
   return kept;
 }
 
 const std::optional<DatasetId>& beginning(const JobRecord& record) {
   return record.progress.save ? record.progress.save : record.spec->start;
+}
+
+std::array<std::optional<DatasetId>, 3> possible_beginnings(const JobRecord& record) {
+  const Progress& progress = record.progress;
+  std::array<std::optional<DatasetId>, 3> ids{beginning(record)};
+  if (const auto& earlier = progress.fallback)
+    ids[1] = earlier->save ? earlier->save : record.spec->start;
+  if (progress.lost) ids[2] = progress.lost->save;
+  return ids;
 }
 
 void collect_garbage(Cluster& cluster) {
@@ -285,6 +295,17 @@ void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank) {
   const auto& [node, id] = dataset.repairs.at(rank);
   cluster.workers.at(node).repairs.erase(id);
   dataset.repairs.erase(rank);
+}
+
+Protection protection_on(const DatasetRecord& record, std::span<const StorageNode> nodes) {
+  std::vector<Placement> placements;
+  for (const ShardRecord& shard : record.manifest.shards) {
+    Placement& sound = placements.emplace_back(shard.placement);
+    if (record.bad.contains({shard.rank, sound.owner})) sound.owner.clear();
+    for (NodeName& holder : sound.holders)
+      if (record.bad.contains({shard.rank, holder})) holder.clear();
+  }
+  return protection_of(placements, nodes);
 }
 
 }  // namespace millrace::leader

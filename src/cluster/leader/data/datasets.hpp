@@ -28,6 +28,9 @@ std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, D
 // What an attempt of `record` would begin at, if not the case's built-in start.
 const std::optional<DatasetId>& beginning(const JobRecord& record);
 
+// That, and those of its fallback and of its lost save.
+std::array<std::optional<DatasetId>, 3> possible_beginnings(const JobRecord& record);
+
 // Deletes the manifests of datasets that no job or hold needs.
 void collect_garbage(Cluster& cluster);
 
@@ -64,5 +67,8 @@ bool is_unclaimed_upload(const Cluster& cluster, const Dataset& dataset);
 
 // The node's copies count no more, even if it returns, unless a repair finds them sound.
 void give_up_copies(Cluster& cluster, const NodeName& node);
+
+// What its copies on `nodes` give, apart from those that are bad.
+Protection protection_on(const DatasetRecord& record, std::span<const StorageNode> nodes);
 
 }  // namespace millrace::leader

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/holds.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/transfers.hpp"
 #include "cluster/leader/jobs/packed_job.hpp"
 #include "cluster/leader/views.hpp"
@@ -46,6 +47,7 @@ class Holding {
   }
 
   Json make() {
+    require_latest_save(job_);
     const Json records = is_set("pack") ? records_to_pack(job_) : Json();
     const Contents contents = contents_for_a_new_hold();
     const std::string name =

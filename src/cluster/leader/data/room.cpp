@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader/machines/health.hpp"
 #include "saving/copy_file.hpp"
 
 namespace millrace::leader {
@@ -22,7 +23,9 @@ void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbe
   worker.free_disk_bytes = heartbeat.free_disk_bytes;
   worker.stored_disk_bytes = heartbeat.stored_disk_bytes;
   worker.is_unwritable = heartbeat.is_unwritable;
-  if (is_full(worker) != was_full) worker.disk_changed_at = cluster.now;
+  if (is_full(worker) == was_full) return;
+  worker.disk_changed_at = cluster.now;
+  forget_failed_copies_on(cluster, worker);
 }
 
 bool is_full(const Worker& worker) {

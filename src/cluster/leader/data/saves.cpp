@@ -1,11 +1,14 @@
 #include "cluster/leader/data/saves.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/room.hpp"
+#include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/failures.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/placing.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 
 namespace millrace::leader {
@@ -17,12 +20,16 @@ constexpr double kLeastWaitForRoomSeconds = 5;
 // Without a step for this long, a job would rather shrink. If only its saves are held up, or it
 // would have to give up all its workers, it waits kPatienceWithDisks times as long.
 constexpr double kRoomSeconds = 60;
+// After this long the cluster is taken to have become smaller, and weaker saves commit.
+constexpr double kLongestShortageSeconds = kPatienceWithDisks * kRoomSeconds;
 
 // Null for a step whose save has committed or never will.
 PendingSave* pending(const Cluster& cluster, Job& job, Step step) {
   if (step <= std::max(job.progress().saved(), job.progress().abandoned)) return nullptr;
   const auto [entry, is_new] = job.run->saves.try_emplace(step);
-  if (is_new) entry->second = {.since = cluster.now, .begun_after = job.run->committed[0]};
+  if (is_new)
+    entry->second = {
+        .since = cluster.now, .placed_at = cluster.now, .begun_after = job.run->committed[0]};
   return &entry->second;
 }
 
@@ -31,17 +38,13 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
   if (id.job != job.id || id.attempt != job.progress().attempt || result.record.rank != rank)
     return;
   PendingSave* const save = pending(cluster, job, id.step);
-  if (save == nullptr) return;
+  // An earlier placement may protect less, or name a machine that has been lost.
+  if (save == nullptr || result.record.placement != job.placements[rank.value]) return;
   if (!result.error.empty()) {
     save->errors[rank] = result.error;
-    // A full disk speaks for itself, and says when it has room again.
-    const Worker* const culprit = find(cluster.workers, result.culprit);
-    if (culprit != job.run->members[rank.value] && culprit != nullptr && !is_full(*culprit))
-      mark_unfit(cluster, result.culprit, result.error);
+    note_failed_copies(cluster, *job.run->members[rank.value], result);
     return;
   }
-  // An earlier placement may protect less, or name a machine that has been lost.
-  if (result.record.placement != job.placements[rank.value]) return;
   save->errors.erase(rank);
   if (save->unwritten == rank) save->unwritten.reset();
   auto& shards = id.kind == DatasetKind::records ? save->records : save->shards;
@@ -72,6 +75,7 @@ void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind
   // A fragment that was durable when it was reported may have gone with its disk since.
   for (const auto& [name, worker] : cluster.workers)
     if (worker.record.restarted > save.begun_after) mark_copies_bad(record, name);
+  if (record.kept) replace_earlier_output(cluster, job, record.manifest.id);
   job.new_datasets.push_back(record.manifest.id);
   add_dataset(cluster, std::move(record));
 }
@@ -93,9 +97,9 @@ void commit(Cluster& cluster, Job& job, Step step) {
                     job.id, step, cluster.now - save.since, save.first_safe_at - save.since,
                     job.members()[save.last_safe.value].name, save.last_safe_at - save.since));
   add_to_job(cluster, job, save, DatasetKind::save);
+  if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
+  advance_save(cluster, job, {job.new_datasets.front(), job.log.at(step)});
   Progress& progress = job.progress();
-  progress.save = job.new_datasets.back();
-  progress.saved_row = job.log.at(step);
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
   const TimeSettings& end = job.spec().settings.time;
@@ -104,7 +108,6 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.met_error = converged ? end.until_converged : std::nullopt;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
-  if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
   run.committed = {run.committed[1], cluster.steady_date()};
   cluster.touch(job.id);
   if (save.notice->last || is_complete(job))
@@ -129,66 +132,50 @@ double seconds_to_wait_for_room(const Cluster& cluster, const Job& job, const Pe
   return std::clamp(unsaved, kLeastWaitForRoomSeconds, kRoomSeconds);
 }
 
-// A fragment can fill a nearly full disk, which has room again once that fragment is called off. So
-// a save does not go back to a holder that it has dropped, unless it would be the weaker without.
-std::vector<Placement> place_again(const Cluster& cluster, std::span<const NodeName> owners,
-                                   std::span<const StorageNode> members, const PendingSave& save) {
-  std::vector<Placement> on_all = place_shards(owners, cluster.storage, members);
-  std::vector<StorageNode> rest = cluster.storage;
-  const auto was_dropped = [&](const StorageNode& node) {
-    return save.dropped.contains(node.name);
-  };
-  if (std::erase_if(rest, was_dropped) == 0 || rest.empty()) return on_all;
-  std::vector<Placement> on_rest = place_shards(owners, rest, members);
-  const Protection best = protection_of(on_all, cluster.storage);
-  const Protection left = protection_of(on_rest, cluster.storage);
-  return left.workers >= best.workers && left.rack >= best.rack ? on_rest : on_all;
+void abandon_oldest_save(Cluster& cluster, Job& job) {
+  job.progress().abandoned = job.run->saves.begin()->first;
+  job.run->saves.erase(job.run->saves.begin());
+  cluster.touch(job.id);
+}
+
+// From now on the job leaves that rank's worker as soon as it can do without it.
+void name_unwritable(const Cluster& cluster, LiveAttempt& run, Rank rank, double since) {
+  if (!run.unwritable) run.unwritable_since = since;
+  run.unwritable = rank;
+  run.unwritable_at = cluster.now;
+}
+
+// One that fails to reach most holders is itself the one that is cut off.
+std::optional<Rank> find_cut_off_rank(const Cluster& cluster, const LiveAttempt& run) {
+  for (Rank rank; rank.value < std::ssize(run.members); ++rank)
+    if (2 * run.members[rank.value]->unreached.size() > cluster.storage.size()) return rank;
+  return std::nullopt;
+}
+
+// While a shortage of holders may pass, a routine save that is weaker than the last is dropped. A
+// required one is tried again only for as long as another worker might do better.
+bool puts_off_weak_save(Cluster& cluster, Job& job, Step step) {
+  if (!would_weaken(cluster, job)) return false;
+  LiveAttempt& run = *job.run;
+  job.held_up_since = job.held_up_since.value_or(cluster.now);
+  const double waited = cluster.now - *job.held_up_since;
+  if (waited > kLongestShortageSeconds) return false;
+  const bool required = run.saves.at(step).notice->required();
+  const std::optional<Rank> cut_off = find_cut_off_rank(cluster, run);
+  if (required && (!cut_off || run.unwritable || must_move(job) || !job.progress().active))
+    return false;
+  if (cut_off && waited > patience(job)) {
+    name_unwritable(cluster, run, *cut_off, *job.held_up_since);
+    run.save_trouble = fmt::format("the save of step {} failed on {}", step,
+                                   trouble_of(job, *cut_off, "it cannot reach most other workers"));
+    cluster.reschedule = true;
+  }
+  for (Worker* const member : run.members) retry_holders(cluster, *member);
+  while (!required && run.saves.contains(step)) abandon_oldest_save(cluster, job);
+  return true;
 }
 
 }  // namespace
-
-void place_saves(Cluster& cluster, Job& job) {
-  LiveAttempt& run = *job.run;
-  const bool in_flight = !run.saves.empty();
-  if (run.placed_as_of == cluster.storage_changes && (!run.patched || in_flight)) return;
-  std::vector<NodeName> owners;
-  for (const Member& member : job.members()) owners.push_back(member.name);
-  std::vector<StorageNode> members;
-  for (const Worker* member : run.members) members.push_back({member->name(), member->info().rack});
-  std::vector<Placement> placements;
-
-  // A shard in flight starts again when its placement changes, so change only those that must.
-  if (!in_flight) {
-    placements = place_shards(owners, cluster.storage, members);
-  } else {
-    std::set<std::string_view> usable;
-    for (const StorageNode& node : cluster.storage) usable.insert(node.name);
-    PendingSave& oldest = run.saves.begin()->second;
-    for (const Placement& placement : job.placements)
-      for (const NodeName& holder : placement.holders)
-        if (!usable.contains(holder)) oldest.dropped.insert(holder);
-    placements = place_again(cluster, owners, members, oldest);
-    for (std::size_t rank = 0; rank < owners.size(); ++rank) {
-      const std::vector<NodeName>& holders = job.placements[rank].holders;
-      if (job.placements[rank].owner == owners[rank] &&
-          holders.size() >= placements[rank].holders.size() &&
-          std::all_of(holders.begin(), holders.end(),
-                      [&](const NodeName& holder) { return usable.contains(holder); }))
-        placements[rank] = job.placements[rank];
-    }
-  }
-  for (Rank rank; rank.value < std::ssize(job.placements); ++rank) {
-    if (placements[rank.value] == job.placements[rank.value]) continue;
-    cluster.to_order.insert(owners[rank.value]);
-    for (auto& [step, save] : run.saves) {
-      save.shards.erase(rank);
-      save.records.erase(rank);
-    }
-  }
-  job.placements = std::move(placements);
-  run.placed_as_of = cluster.storage_changes;
-  run.patched = in_flight;
-}
 
 void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
   const Step settled = std::max(job.durable->progress.saved(), job.durable->progress.abandoned);
@@ -225,7 +212,7 @@ void commit_ready_save(Cluster& cluster, Job& job) {
     if (is_ready(job, step, save)) newest = step;
     if (!save.notice || save.notice->required()) break;
   }
-  if (newest) commit(cluster, job, *newest);
+  if (newest && !puts_off_weak_save(cluster, job, *newest)) commit(cluster, job, *newest);
 }
 
 void watch_saves(Cluster& cluster, Job& job) {
@@ -238,19 +225,17 @@ void watch_saves(Cluster& cluster, Job& job) {
   const bool required = save.notice->required();
   const double waited = cluster.now - save.since;
   const bool lacks_room = save.unwritten || is_full(*run.members[rank.value]);
-  if (waited < (lacks_room ? seconds_to_wait_for_room(cluster, job, save) : patience(job))) return;
+  // Failures of holders are not the owner's, while there are others to try.
+  if (lacks_room ? waited < seconds_to_wait_for_room(cluster, job, save)
+                 : cluster.now - save.placed_at < patience(job))
+    return;
 
-  if (required || !run.save_trouble.empty()) {
-    if (!run.unwritable) run.unwritable_since = save.since;
-    run.unwritable = rank;
-    run.unwritable_at = cluster.now;
-  }
+  job.held_up_since = job.held_up_since.value_or(save.since);
+  if (required || !run.save_trouble.empty()) name_unwritable(cluster, run, rank, save.since);
   run.save_trouble =
       fmt::format("the save of step {} failed on {}", step, trouble_of(job, rank, error));
   if (!required) {
-    job.progress().abandoned = step;
-    run.saves.erase(run.saves.begin());
-    cluster.touch(job.id);
+    abandon_oldest_save(cluster, job);
   } else if (!job.progress().active || job.next.attempt->takeover ||
              waited > kPatienceWithDisks * (lacks_room ? kRoomSeconds : patience(job))) {
     give_up_on_saves(cluster, job);
@@ -276,6 +261,11 @@ void give_up_on_saves(Cluster& cluster, Job& job) {
 std::optional<std::string> save_delay(const Cluster& cluster, const Job& job) {
   const LiveAttempt& run = *job.run;
   if (!run.save_trouble.empty()) return run.save_trouble;
+  if (job.held_up_since && would_weaken(cluster, job))
+    return fmt::format(
+        "its saves have been put off for {:.0f} s, since they would be less well protected than "
+        "the last while workers are full, away or out of reach; `millrace nodes` says which",
+        cluster.now - *job.held_up_since);
   if (run.saves.empty()) return std::nullopt;
   const auto& [step, save] = *run.saves.begin();
   if (!save.errors.empty()) {

@@ -1,17 +1,15 @@
-// Deciding where a running job's shards go, and when a save counts.
+// Deciding when a save counts, and when it never will.
 #pragma once
 
 #include "cluster/leader/cluster.hpp"
 
 namespace millrace::leader {
 
-// Brings the placements of a live job's new shards up to date with Cluster::storage.
-void place_saves(Cluster& cluster, Job& job);
-
 // Takes in what one rank says of its saves.
 void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report);
 
-// Commits a save whose every shard and fragment is durable, and whose rows are all in the log.
+// Commits a save whose every shard and fragment is durable, and whose rows are all in the log,
+// unless it is put off for being weaker than the last.
 void commit_ready_save(Cluster& cluster, Job& job);
 
 // Gives up on a save that cannot commit, and on the attempt if it cannot do without it.

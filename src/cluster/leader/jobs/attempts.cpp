@@ -2,7 +2,8 @@
 
 #include <cmath>
 
-#include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/placing.hpp"
@@ -136,9 +137,10 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
     show(cluster, job, JobState::running, "");
   else if (job.fruitless < kFailuresShownAsPause)
     show(cluster, job, JobState::recovering, progress.cause);
-  if (crew.only_catches_up || !progress.active) progress.stop = Stop::restart;
+  const bool only_catches_up = crew.only_catches_up || progress.lost;
+  if (only_catches_up || !progress.active) progress.stop = Stop::restart;
   // The next attempt follows from this one's planned end, not from the loss a second time.
-  if (crew.only_catches_up) progress.cause = "it has caught up with the steps that it had shown";
+  if (only_catches_up) progress.cause = "it has caught up with the steps that it had shown";
   open_run(cluster, job);
 }
 
@@ -301,9 +303,10 @@ void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
   }
   order_takeover(cluster, job, before);
   if (!after.progress.live) cluster.reschedule = true;
-  if (after.progress.save != before.progress.save)
-    if (const auto& old = before.progress.save ? before.progress.save : after.spec->start)
-      cluster.loose.insert(*old);
+  if (!before.spec) return;
+  const auto needed = possible_beginnings(after);
+  for (const std::optional<DatasetId>& old : possible_beginnings(before))
+    if (old && std::ranges::count(needed, old) == 0) cluster.loose.insert(*old);
 }
 
 }  // namespace millrace::leader

@@ -42,7 +42,7 @@ void tell_changes(Cluster& cluster, Job& job, const JobRecord& before) {
   const JobRecord& after = *job.durable;
   const Progress &was = before.progress, &is = after.progress;
   if (!before.spec) add(cluster, job, "state", fmt::format("submitted by {}", after.spec->user));
-  if (is.save != was.save)
+  if (is.save != was.save && !is.lost)
     add(cluster, job, "save",
         fmt::format("saved step {} in {:.2g} s; a step takes {:.3g} s", is.saved(), is.save_seconds,
                     is.seconds_per_step));

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 
 namespace millrace::leader {
@@ -23,6 +24,7 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial) {
   const Job* const parent = existing_job(cluster, initial.job);
   if (parent == nullptr)
     fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
+  require_latest_save(*parent);
   const std::optional<DatasetId>& latest = parent->durable->progress.save;
   if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
   if (initial.step.value_or(latest->step) == latest->step) return *latest;

@@ -49,10 +49,16 @@ void make_break(Cluster& cluster, Job& job) {
   progress.breaks.push_back({progress.saved(), progress.saved_row.time, last.step, last.time});
   progress.departed.reset();
   progress.may_break = false;
+  // Neither leads to the rows that follow the break.
+  progress.fallback.reset();
+  if (progress.lost) progress.lost->save.reset();
   progress.cause = fmt::format("it goes on as a new realisation after step {}", last.step);
   cluster.touch(job.id);
   cluster.reschedule = true;
 }
+
+// Stands for the several layouts or builds that steps were computed with. No machine has it.
+const Arithmetic kSeveral{.build = "several"};
 
 }  // namespace
 
@@ -87,9 +93,14 @@ std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
   if (!progress.departed) return std::nullopt;
   const std::vector<Worker*> healthy = healthy_workers(cluster);
   const auto best = choose_crew(cluster, job, healthy, job.spec().fewest, true);
-  if (authors_crew(cluster, job, healthy, true) || (best && !is_refuted(job, *best)))
-    return std::nullopt;
+  if (has_authors_crew(cluster, job) || (best && !is_refuted(job, *best))) return std::nullopt;
   const Author author = author_of(job);
+  if (author.arithmetic == kSeveral)
+    return fmt::format(
+        "steps {} to {} were lost with a save, and step {} came out differently, since they were "
+        "not all computed with one layout and build. `millrace resume {} --new-realisation` goes "
+        "on from the earlier save, and marks the break",
+        progress.resumes_after() + 1, job.log.end(), *progress.departed, job.id);
   if (!author.layout.upright)
     return fmt::format(
         "steps {} to {} were shown by build {} but not saved, and this release cannot "
@@ -108,6 +119,39 @@ std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
       progress.resumes_after() + 1, job.log.end(), *progress.departed,
       ranks == 1 ? "1 machine" : fmt::format("{} machines", ranks), author.arithmetic.build,
       ranks == 1 ? "is" : "are", alike, job.id);
+}
+
+bool has_one_author_after(const Job& job, Step save) {
+  const std::vector<Lineage>& lineages = job.next.attempt->lineages;
+  const std::vector<Break>& breaks = job.progress().breaks;
+  if (!breaks.empty() && breaks.back().saved_step == save) save = breaks.back().step;
+  return lineages.rbegin()[is_on_trial(job) ? 1 : 0].first_step <= save + 1;
+}
+
+bool has_authors_crew(Cluster& cluster, Job& job) {
+  return authors_crew(cluster, job, healthy_workers(cluster), true).has_value();
+}
+
+void resume_from(Cluster& cluster, Job& job, const SavePoint& point) {
+  AttemptRecord attempt = *job.next.attempt;
+  const bool was_on_trial = is_on_trial(job);
+  if (!was_on_trial) attempt.shown_by.reset();
+  if (!has_one_author_after(job, point.row.step)) {
+    // It is left as after a trial, whose lineage the next attempt replaces.
+    if (!was_on_trial) attempt.lineages.push_back(Lineage(attempt.lineages.back()));
+    attempt.shown_by = {attempt.layout, kSeveral};
+    attempt.replay_to = job.log.end();
+  }
+  attempt.from = point.row.step;
+  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
+  Progress& progress = job.progress();
+  progress.save = point.save;
+  progress.saved_row = point.row;
+  progress.departed.reset();
+  job.retry_at = kLongAgo;
+  job.fruitless = 0;
+  cluster.touch(job.id);
+  cluster.reschedule = true;
 }
 
 bool agrees_with_log(const Job& job, const Row& row) {

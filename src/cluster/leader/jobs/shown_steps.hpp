@@ -33,6 +33,14 @@ std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted
 // Why `job` could not go on even if it had every healthy machine, and what would cure that.
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job);
 
+// Whether one layout and build computed every step that was shown after that save.
+bool has_one_author_after(const Job& job, Step save);
+// Whether the healthy machines could compute as `author_of` did.
+bool has_authors_crew(Cluster& cluster, Job& job);
+// Makes `point` the last save of a job that has had an attempt, and has none now. Every step after
+// it is then one that was shown but not saved.
+void resume_from(Cluster& cluster, Job& job, const SavePoint& point);
+
 // Whether a recomputed row is the one in the log.
 bool agrees_with_log(const Job& job, const Row& row);
 

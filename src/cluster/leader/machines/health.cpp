@@ -41,6 +41,12 @@ void note_change(Cluster& cluster) {
   cluster.reschedule = true;
 }
 
+// A save that went back to holders which had failed it might never end.
+bool is_saving(const Cluster& cluster, const Worker& worker) {
+  const Job* const job = worker.claim ? find(cluster.jobs, worker.claim->id.job) : nullptr;
+  return job != nullptr && job->run && !job->run->saves.empty();
+}
+
 // No job may take an upload that has lost a slab. Its client is told to send that slab again, so
 // there is no rebuilding of it to wait for.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
@@ -77,10 +83,11 @@ Worker& greet(Cluster& cluster, const WorkerInfo& info) {
   if (worker.record.down || worker.info() != info) {
     // The doubt runs from its return, or a machine that flaps slowly would never be doubted.
     if (worker.heard) add_strikes(cluster, worker, kLossStrikes);
+    if (worker.heard) forget_failed_copies_on(cluster, worker);
+    retry_holders(cluster, worker);
     worker.record.info = info;
     worker.record.down = false;
     cluster.arrived_at = cluster.now;
-    worker.unfit_until = kLongAgo;
     cluster.touch(Singleton::roster);
     note_change(cluster);
   }
@@ -187,41 +194,101 @@ void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why) 
   worker->note = why;
 }
 
+void note_failed_copy(Cluster& cluster, Worker& sender, const NodeName& holder,
+                      const std::string& why) {
+  // A full disk speaks for itself, and says when it has room again.
+  const Worker* const accused = find(cluster.workers, holder);
+  if (accused == nullptr || accused == &sender || is_full(*accused) ||
+      !sender.unreached.insert(holder).second)
+    return;
+  // They return together, or the first could be back before the last had been named.
+  sender.unreached_until = cluster.now + kUnfitSeconds;
+  cluster.has_new_failed_links = true;
+  mark_unfit(cluster, holder, why);
+}
+
+void note_failed_copies(Cluster& cluster, Worker& sender, const ProtectResult& result) {
+  note_failed_copy(cluster, sender, result.culprit, result.error);
+  for (const NodeName& holder : result.failed)
+    note_failed_copy(cluster, sender, holder,
+                     fmt::format("{} cannot store a copy on it", sender.name()));
+}
+
+void retry_holders(Cluster& cluster, Worker& sender) {
+  if (!std::exchange(sender.unreached, {}).empty()) ++cluster.storage_changes;
+}
+
+void forget_failed_copies_on(Cluster& cluster, Worker& holder) {
+  holder.unfit_until = kLongAgo;
+  for (auto& [name, sender] : cluster.workers) sender.unreached.erase(holder.name());
+  cluster.has_new_failed_links = true;
+}
+
 void update_storage(Cluster& cluster) {
-  std::vector<const Worker*> nodes, unfit, full, drained;
+  std::vector<StorageNode> nodes, unfit, full;
   bool disks_are_changing = false;
-  for (const auto& [name, worker] : cluster.workers) {
+  for (auto& [name, worker] : cluster.workers) {
+    if (!worker.unreached.empty() && worker.unreached_until <= cluster.now &&
+        !is_saving(cluster, worker))
+      retry_holders(cluster, worker);
     // No save commits without the members of its attempt, so waiting for them costs nothing.
-    if (worker.record.down ||
+    if (worker.record.down || worker.record.drained ||
         (!worker.heard && !worker.claim && cluster.now > kPresumedStorageSeconds))
       continue;
     disks_are_changing = disks_are_changing || has_disk_just_changed(cluster, worker);
-    if (worker.record.drained)
-      drained.push_back(&worker);
-    else if (is_full(worker))
-      full.push_back(&worker);
-    else
-      (worker.unfit_until > cluster.now ? unfit : nodes).push_back(&worker);
+    (is_full(worker)                    ? full
+     : worker.unfit_until > cluster.now ? unfit
+                                        : nodes)
+        .push_back({name, worker.info().rack});
   }
-  const auto admit = [&](const std::vector<const Worker*>& more) {
-    const auto first = nodes.insert(nodes.end(), more.begin(), more.end());
-    std::ranges::inplace_merge(nodes, first, {}, &Worker::name);
+  const auto with = [&](const std::vector<StorageNode>& more) {
+    std::vector<StorageNode> all;
+    std::ranges::merge(nodes, more, std::back_inserter(all), {}, &StorageNode::name,
+                       &StorageNode::name);
+    return all;
   };
-  // A machine that is cut off accuses all the others. Believing it would leave saves unprotected.
-  if (unfit.size() >= nodes.size()) admit(unfit);
+  // A machine that is cut off accuses sound ones, and must not weaken the saves of all the others.
+  if (!unfit.empty() &&
+      (unfit.size() >= nodes.size() || !(best_protection(nodes) >= best_protection(with(unfit)))))
+    nodes = with(unfit);
   // A full disk is its own witness, so it counts as lost however many do. But a save that would be
   // the weaker for that waits until the disks have had their say.
-  if (nodes.empty() || (nodes.size() < kNodesForFullProtection && disks_are_changing)) admit(full);
-  if (nodes.empty()) admit(drained);
-  if (std::equal(nodes.begin(), nodes.end(), cluster.storage.begin(), cluster.storage.end(),
-                 [](const Worker* worker, const StorageNode& node) {
-                   return worker->name() == node.name && worker->info().rack == node.rack;
-                 }))
-    return;
-  cluster.storage.clear();
-  for (const Worker* worker : nodes)
-    cluster.storage.push_back({worker->name(), worker->info().rack});
-  ++cluster.storage_changes;
+  if (nodes.empty() || (nodes.size() < kNodesForFullProtection && disks_are_changing))
+    nodes = with(full);
+  const auto is_same = [](const StorageNode& a, const StorageNode& b) {
+    return a.name == b.name && a.rack == b.rack;
+  };
+  if (std::exchange(cluster.has_new_failed_links, false) ||
+      !std::ranges::equal(nodes, cluster.storage, is_same))
+    ++cluster.storage_changes;
+  cluster.storage = std::move(nodes);
+}
+
+std::vector<StorageNode> within_reach(const Worker& sender, std::vector<StorageNode> nodes) {
+  std::erase_if(nodes, [&](auto& node) { return sender.unreached.contains(node.name); });
+  return nodes;
+}
+
+std::vector<StorageNode> nodes_where(const Cluster& cluster,
+                                     const std::function<bool(const Worker&)>& holds) {
+  std::vector<StorageNode> nodes;
+  for (const auto& [name, worker] : cluster.workers)
+    if (holds(worker)) nodes.push_back({name, worker.info().rack});
+  return nodes;
+}
+
+std::vector<StorageNode> up_nodes(const Cluster& cluster) {
+  return nodes_where(cluster, [](const Worker& worker) { return !worker.record.down; });
+}
+
+// A shard in the largest rack has the fewest holders to choose from.
+Protection best_protection(std::span<const StorageNode> nodes) {
+  std::map<std::string_view, Index> sizes;
+  for (const StorageNode& node : nodes) ++sizes[node.rack];
+  const auto owner = std::ranges::max_element(
+      nodes, {}, [&](const StorageNode& node) { return sizes[node.rack]; });
+  return owner == nodes.end() ? Protection{}
+                              : protection_of(place_shards({&owner->name, 1}, nodes), nodes);
 }
 
 void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory) {

@@ -41,9 +41,26 @@ bool is_repeat_offender(const Cluster& cluster, const Worker& worker);
 // How many healthy workers have each, the commonest first.
 std::vector<std::pair<Arithmetic, Index>> count_arithmetics(const Cluster& cluster);
 
-// Keeps new fragments away from a node for a while.
+// Keeps new fragments away from a node for a while, as far as that costs no protection.
 void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why);
+// The fault may lie with either, or between them. So only this sender is kept from that holder, and
+// for all others the holder is merely unfit.
+void note_failed_copy(Cluster& cluster, Worker& sender, const NodeName& holder,
+                      const std::string& why);
+void note_failed_copies(Cluster& cluster, Worker& sender, const ProtectResult& result);
+// Lets `sender` try every holder again.
+void retry_holders(Cluster& cluster, Worker& sender);
+// For a holder that has returned, or whose disk has spoken for itself.
+void forget_failed_copies_on(Cluster& cluster, Worker& holder);
 void update_storage(Cluster& cluster);
+// Those of `nodes` that `sender` has not failed to reach.
+std::vector<StorageNode> within_reach(const Worker& sender, std::vector<StorageNode> nodes);
+
+std::vector<StorageNode> nodes_where(const Cluster& cluster,
+                                     const std::function<bool(const Worker&)>& holds);
+std::vector<StorageNode> up_nodes(const Cluster& cluster);  // as far as is known
+// What a shard survives if it is placed afresh on `nodes`, whichever of them owns it.
+Protection best_protection(std::span<const StorageNode> nodes);
 
 // The storage addresses of those of `placement`'s nodes that may be up.
 void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory);

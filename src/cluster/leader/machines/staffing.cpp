@@ -39,13 +39,14 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
   std::set<std::string_view> former;
   if (job.next.attempt)
     for (const Member& member : job.members()) former.insert(member.name);
-  using Key = std::tuple<bool, bool, bool, bool, bool, double>;
+  using Key = std::tuple<bool, bool, bool, bool, bool, bool, double>;
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
   for (Worker* const worker : candidates)
     keyed.emplace_back(Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
                            is_slow(cluster, *worker), !former.contains(worker->name()),
-                           !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
+                           worker->unfit_until > cluster.now, !stands_by(cluster, *worker, job),
+                           slowness_of(cluster, *worker)),
                        worker);
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;

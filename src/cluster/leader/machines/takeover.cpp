@@ -1,7 +1,7 @@
 #include "cluster/leader/machines/takeover.hpp"
 
 #include "cluster/leader/data/room.hpp"
-#include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/failures.hpp"
 #include "cluster/leader/machines/health.hpp"

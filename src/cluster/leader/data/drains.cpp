@@ -1,0 +1,51 @@
+#include "cluster/leader/data/drains.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/takeover.hpp"
+
+namespace millrace::leader {
+namespace {
+
+bool names(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
+  const auto is_sent = [&](const auto& entry) {
+    const auto& [runner, id] = entry.second;
+    return has_copy(cluster.workers.at(runner).repairs.at(id).task.record.placement, node);
+  };
+  return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
+         std::ranges::any_of(dataset.next.manifest.shards, [&](const ShardRecord& shard) {
+           return has_copy(shard.placement, node);
+         });
+}
+
+bool saves_on(const Job& job, const NodeName& node) {
+  return job.run && std::ranges::any_of(job.placements, [&](const Placement& placement) {
+           return has_copy(placement, node);
+         });
+}
+
+}  // namespace
+
+bool is_in_use(const Cluster& cluster, const Worker& worker) {
+  const NodeName& name = worker.name();
+  return worker.claim || is_in_takeover(cluster, worker) || !worker.repairs.empty() ||
+         std::ranges::any_of(cluster.datasets,
+                             [&](auto& entry) { return names(cluster, entry.second, name); }) ||
+         std::ranges::any_of(cluster.jobs,
+                             [&](auto& entry) { return saves_on(entry.second, name); });
+}
+
+std::optional<std::string> why_still_draining(const Cluster& cluster, const Worker& worker) {
+  if (!worker.record.drained) return std::nullopt;
+  const Protection elsewhere = best_protection(cluster.storage);
+  for (const auto& [id, dataset] : cluster.datasets)
+    if (dataset.nodes.contains(worker.name()) && dataset.protection && dataset.repairs.empty() &&
+        !(elsewhere >= *dataset.protection))
+      return fmt::format(
+          "the other workers that have room cannot protect the data of {} {} as well; add a worker "
+          "or free a disk, or else stop it and `millrace node remove` it to accept less protection",
+          id.kind == DatasetKind::upload ? "upload" : "job", id.job);
+  return std::nullopt;
+}
+
+}  // namespace millrace::leader

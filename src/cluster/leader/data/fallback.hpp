@@ -1,0 +1,29 @@
+// A weaker save never costs a safer one. Until a job's last save is as well protected as the one
+// before it, that one is kept as its *fallback*. If the weak save is lost meanwhile, the job
+// computes it again from the fallback, as it does any steps that were shown but not saved.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// Whether a new save with the job's present placements would survive less than its last one does.
+bool would_weaken(const Cluster& cluster, const Job& job);
+
+// Makes a save that has just been added to the datasets the job's last.
+void advance_save(Cluster& cluster, Job& job, const SavePoint& save);
+
+// Lets go of what an earlier attempt made of the steps that `remade` has been computed again for.
+void replace_earlier_output(Cluster& cluster, Job& job, const DatasetId& remade);
+
+// Lets a fallback go once it is needless, or goes back to it. To be called every second or so.
+void tend_fallback(Cluster& cluster, Job& job);
+
+// Throws Rejection while the job's latest save is being computed again, so that nobody is given an
+// older one.
+void require_latest_save(const Job& job);
+
+// A sentence for a job that has a fallback, or has gone back to it.
+std::optional<std::string> fallback_warning(const Progress& progress);
+
+}  // namespace millrace::leader

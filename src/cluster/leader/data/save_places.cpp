@@ -1,0 +1,112 @@
+#include "cluster/leader/data/save_places.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/room.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+using Nodes = std::vector<StorageNode>;
+using Placements = std::vector<Placement>;
+
+bool reaches_all(const Worker& owner, const Placement& placement) {
+  return std::ranges::none_of(placement.holders,
+                              [&](const NodeName& name) { return owner.unreached.contains(name); });
+}
+
+Placements place_on(const Job& job, const Nodes& nodes) {
+  std::vector<NodeName> owners;
+  Nodes members;
+  for (const Worker* member : job.run->members) {
+    owners.push_back(member->name());
+    members.push_back({member->name(), member->info().rack});
+  }
+  Placements placements = place_shards(owners, nodes, members);
+  for (std::size_t rank = 0; rank < owners.size(); ++rank)
+    if (const Worker& owner = *job.run->members[rank]; !reaches_all(owner, placements[rank]))
+      placements[rank] = place_shards({&owners[rank], 1}, within_reach(owner, nodes), members)[0];
+  return placements;
+}
+
+bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others) {
+  const Nodes up = up_nodes(cluster);
+  return protection_of(these, up) >= protection_of(others, up);
+}
+
+// Workers that are being drained keep their part in a job's saves while those would be weaker
+// without them. One that has no copy of the last save may already have been shown as drained.
+Nodes holders_for(const Cluster& cluster, const Job& job) {
+  const std::optional<DatasetId>& id = beginning(job.next);
+  const Dataset* const last = id ? find(cluster.datasets, *id) : nullptr;
+  if (last == nullptr) return cluster.storage;
+  Nodes all = nodes_where(cluster, [&](const Worker& worker) {
+    return worker.record.drained && !worker.record.down && !is_full(worker) &&
+           std::ranges::any_of(last->next.manifest.shards, [&](const ShardRecord& shard) {
+             return has_copy(shard.placement, worker.name());
+           });
+  });
+  if (all.empty()) return cluster.storage;
+  // Cluster::storage learns of a drain at the next tick.
+  for (const StorageNode& node : cluster.storage)
+    if (std::ranges::count(all, node.name, &StorageNode::name) == 0) all.push_back(node);
+  return is_as_safe(cluster, place_on(job, cluster.storage), place_on(job, all)) ? cluster.storage
+                                                                                 : all;
+}
+
+// A shard in flight starts again when its placement changes, so change only those that must.
+Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
+  std::set<std::string_view> usable;
+  for (const StorageNode& node : nodes) usable.insert(node.name);
+  const auto is_usable = [&](const NodeName& holder) { return usable.contains(holder); };
+  std::set<NodeName>& dropped = job.run->saves.begin()->second.dropped;
+  for (const Placement& placement : job.placements)
+    std::ranges::remove_copy_if(placement.holders, std::inserter(dropped, dropped.end()),
+                                is_usable);
+
+  // A fragment can fill a nearly full disk, which has room again once that fragment is called off.
+  // So a save does not go back to a holder that it has dropped, unless it would be the weaker
+  // without.
+  Placements fresh = place_on(job, nodes);
+  Nodes rest = nodes;
+  if (std::erase_if(rest, [&](const StorageNode& node) { return dropped.contains(node.name); }) > 0)
+    if (Placements on_rest = place_on(job, rest); is_as_safe(cluster, on_rest, fresh))
+      fresh = std::move(on_rest);
+
+  Placements patched = fresh;
+  for (std::size_t rank = 0; rank < fresh.size(); ++rank) {
+    const Placement& present = job.placements[rank];
+    if (present.owner == fresh[rank].owner &&
+        present.holders.size() >= fresh[rank].holders.size() &&
+        std::ranges::all_of(present.holders, is_usable) &&
+        reaches_all(*job.run->members[rank], present))
+      patched[rank] = present;
+  }
+  return is_as_safe(cluster, patched, fresh) ? patched : fresh;
+}
+
+}  // namespace
+
+void place_saves(Cluster& cluster, Job& job) {
+  LiveAttempt& run = *job.run;
+  const bool in_flight = !run.saves.empty();
+  const Index changes = cluster.storage_changes + cluster.health_changes;
+  if (run.placed_as_of == changes && (!run.patched || in_flight)) return;
+  const Nodes nodes = holders_for(cluster, job);
+  Placements placements = in_flight ? place_again(cluster, job, nodes) : place_on(job, nodes);
+  for (Rank rank; rank.value < std::ssize(job.placements); ++rank) {
+    if (placements[rank.value] == job.placements[rank.value]) continue;
+    cluster.to_order.insert(placements[rank.value].owner);
+    for (auto& [step, save] : run.saves) {
+      save.shards.erase(rank);
+      save.records.erase(rank);
+      if (save.unwritten != rank) save.errors.erase(rank);
+      save.placed_at = cluster.now;
+    }
+  }
+  job.placements = std::move(placements);
+  run.placed_as_of = changes;
+  run.patched = in_flight;
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,57 @@
+"""A save that is made while workers are away never costs the safe one before it."""
+
+import shutil
+import signal
+
+from cluster import wait_until
+from test_lost_saves import destroy
+
+CASE = {
+    "time": {"steps": 10**7},
+    "checkpoint": {"every_steps": 500},
+    "resources": {"workers": 1},
+}
+
+
+def is_safe(status):
+    return status["saved_step"] > 0 and (status["protection"] or {}).get("workers") == 3
+
+
+def test_an_orderly_shutdown_leaves_a_fully_protected_save(start_cluster, case):
+    cluster = start_cluster(workers=6)
+    job = cluster.submit(case(**CASE))
+    cluster.wait_for(job, is_safe)
+    members = cluster.nodes(job=job)
+    for node in cluster.nodes(role="worker", job=None) + members:
+        cluster.kill(node, signal.SIGTERM)
+    wait_until(lambda: len(cluster.nodes(role="worker", state="down")) == 6)
+    stopped = cluster.status(job)
+    assert stopped["saved_step"] == stopped["step"]
+    shutil.rmtree(members[0]["data_dir"])
+    cluster.up()
+    status = cluster.wait_for(job, lambda status: status["step"] > stopped["step"], 60)
+    assert status["history"][-1]["from_step"] == stopped["step"]
+
+
+def test_a_weak_save_that_is_lost_comes_back_with_the_same_bits(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=5)
+    output = {"probes": [[1.0, 0.0, 1.0]], "probe_every_steps": 10}
+    path = case(**CASE, output=output)
+    job = cluster.submit(path)
+    cluster.wait_for(job, is_safe)
+    for node in cluster.nodes(role="worker", job=None):
+        cluster.kill(node)
+    alone = cluster.status(job)["step"]
+    weak = cluster.wait_for(job, lambda status: status["saved_step"] > alone + 1000)
+    destroy(cluster, cluster.nodes(job=job))
+    cluster.up()
+
+    def has_caught_up(status):
+        assert status["saved_step"] >= weak["saved_step"]
+        return is_safe(status) and status["attempt"] > 1
+
+    cluster.wait_for(job, has_caught_up, 60)
+    twin = cluster.finish_with_a_twin(job, path, weak["step"])
+    folders = [cluster.export(each, tmp_path / each) for each in (job, twin)]
+    for name in "diagnostics.csv", "probes.csv", "final.h5", "statistics.h5":
+        assert len({(folder / name).read_bytes() for folder in folders}) == 1, name

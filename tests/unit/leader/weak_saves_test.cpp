@@ -1,0 +1,191 @@
+// Saves that are less well protected than the one before them.
+#include <gmock/gmock.h>
+
+#include "leader/running_job.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr double kForEver = 1e9;
+
+// A job on the first of six workers, which has a save that survives any three.
+class WeakSaves : public testing::Test {
+ protected:
+  void start(const Case& settings = small_case(1, kEndless)) {
+    job_ = world_.submit(settings);
+    world_.run_until([&] { return saved() >= 20; }, 30);
+    ASSERT_EQ(protection(), 3);
+  }
+  Json status() { return world_.status(job_); }
+  Index saved() { return world_.seen[job_].saved_step; }
+  Index protection() { return status()["protection"]["workers"]; }
+  void fill_others(double seconds) {
+    for (Index number = 1; number < 6; ++number)
+      world_.machine(number).full_until = world_.now + seconds;
+  }
+  void stop_others() {
+    for (Index number = 1; number < 6; ++number) world_.crash(world_.machine(number));
+  }
+  void start_others() {
+    for (Index number = 1; number < 6; ++number) world_.machines.start(world_.machine(number));
+  }
+  void await_weak_save(double limit) {
+    const Index later = world_.seen[job_].step + 60;
+    world_.run_until([&] { return saved() > later; }, limit);
+    ASSERT_EQ(protection(), 0);
+  }
+  void lose_own_disk() {
+    world_.crash(world_.machine(0));
+    world_.machines.wipe(world_.machine(0));
+  }
+  void await_a_new_save(double limit) {
+    const Index later = world_.seen[job_].step + 20;
+    world_.run_until([&] { return saved() > later; }, limit);
+  }
+
+  World world_{6, 1};
+  JobId job_;
+};
+
+TEST_F(WeakSaves, RoutineOnesArePutOffWhileDisksAreFullAndStatusSaysSo) {
+  start();
+  fill_others(200);
+  for (const double end = world_.now + 190; world_.now < end; world_.tick())
+    ASSERT_EQ(protection(), 3);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("less well protected"));
+  await_a_new_save(30);
+  EXPECT_EQ(status()["attempt"], 1);
+  EXPECT_EQ(status()["warnings"], Json::array());
+}
+
+TEST_F(WeakSaves, AClusterThatStaysSmallerSavesAgainAndKeepsTheSafeOneUntilItIsAsSafe) {
+  start();
+  fill_others(700);
+  await_weak_save(630);
+  world_.run_for(10);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("which is kept"));
+  EXPECT_FALSE(world_.machine(1).disk.empty());
+  world_.ask("pause", job_);
+  world_.run_for(200);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(world_.store.manifests.size(), 1);
+}
+
+TEST_F(WeakSaves, OneThatIsLostIsComputedAgainFromTheSafeOneAndNoOlderIsShown) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  lose_own_disk();
+  world_.replace_leader(1);
+  start_others();
+  world_.run_until([&] { return world_.has_leader() && status()["attempt"] > 1; }, 40);
+  EXPECT_EQ(world_.ask("hold", job_).status, 503);
+  world_.replace_leader(1);
+  await_a_new_save(60);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(status()["lineage"], 1);
+  EXPECT_EQ(world_.ask("hold", job_).status, 200);
+}
+
+TEST_F(WeakSaves, AFinishedJobGetsItsLastSaveSnapshotsAndRecordsBack) {
+  Case settings = small_case(1, 100);
+  settings.output.probes = {{1, 0, 1}};
+  settings.output.snapshot_times = {10, 70};
+  start(settings);
+  fill_others(40);
+  world_.run_until(job_, "finished", 39);
+  ASSERT_EQ(protection(), 0);
+  const auto field = world_.store.manifest({job_, Attempt(1), Step(100)})->header.scalars;
+  lose_own_disk();
+  world_.machines.start(world_.machine(0));
+  world_.run_until([&] { return status()["attempt"] > 1; }, 20);
+  world_.run_until(job_, "finished", 100);
+  world_.run_for(60);
+  EXPECT_EQ(status()["snapshots"], Json({10, 70}));
+  EXPECT_EQ(protection(), 3);
+  const Json held = world_.ask("hold", job_).body;
+  EXPECT_EQ(held["records"].size(), 10);
+  EXPECT_EQ(world_.store.manifest(held["save"])->header.scalars, field);
+}
+
+TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.ask("pause", job_);
+  world_.run_until(job_, "paused", 10);
+  lose_own_disk();
+  start_others();
+  world_.run_until([&] { return status()["attempt"] > 1; }, 30);
+  world_.run_until(job_, "paused", 60);
+  EXPECT_EQ(status()["saved_step"], status()["step"]);
+  EXPECT_EQ(protection(), 3);
+}
+
+TEST_F(WeakSaves, AFirstSaveDoesNotCostTheStart) {
+  stop_others();
+  job_ = world_.submit(small_case(1, kEndless));
+  await_weak_save(40);
+  lose_own_disk();
+  start_others();
+  await_a_new_save(60);
+}
+
+TEST_F(WeakSaves, OneWhoseMachineReturnsIsTakenUpAgain) {
+  start();
+  stop_others();
+  world_.run_for(200);
+  world_.crash(world_.machine(0));
+  start_others();
+  world_.run_for(60);
+  EXPECT_EQ(status()["attempt"], 1) << "it is worth waiting for";
+  world_.run_until([&] { return status()["attempt"] > 1; }, 60);
+  world_.machines.start(world_.machine(0));
+  await_a_new_save(30);
+}
+
+TEST_F(WeakSaves, StepsOfSeveralLayoutsAreComputedAgainOnTrial) {
+  for (const double spread : {1e-12, 0.1}) {
+    World world(6, 1);
+    world.machines.spread = spread;
+    Case settings = small_case(2, kEndless);
+    settings.resources.min_workers = 1;
+    const JobId job = world.submit(settings);
+    world.run_for(10);
+    for (Index number = 1; number < 6; ++number) world.machine(number).full_until = kForEver;
+    world.ask("resize", job, {{"workers", 1}});
+    world.run_until([&] { return world.status(job)["lineage"] == 2; }, 200);
+    world.run_for(10);
+    world.machines.wipe(world.machine(0));
+    world.machines.start(world.machine(0));
+    for (auto& [name, machine] : world.machines.all) machine.full_until = 0;
+    const Index shown = world.seen[job].step;
+    world.run_for(200);
+    if (spread == 0.1) {
+      EXPECT_THAT(world.status(job).value("reason", ""), HasSubstr("--new-realisation"));
+      world.ask("resume", job, {{"new_realisation", true}});
+    }
+    world.run_until([&] { return world.seen[job].saved_step > shown + 20; }, 30);
+    EXPECT_EQ(world.status(job)["breaks"].size(), spread == 0.1 ? 1 : 0);
+  }
+}
+
+TEST(OrderlyStop, IdleWorkersAreAskedToStayOnlyUntilTheJobsThatStopWithThemHaveSaved) {
+  Running run(4, small_case(4, kEndless, 1000));
+  for (Index number = 0; number < 4; ++number) run.world.machine(number).protect_seconds = 8;
+  for (Index number = 7; number >= 0; --number) {
+    run.world.machine(number).leaving = true;
+    run.world.run_for(0.25);
+  }
+  run.world.run_until([&] { return !run.world.machine(7).stays_for_saves; }, 30);
+  EXPECT_EQ(run.status()["saved_step"], run.status()["step"]);
+
+  Running other(4);
+  other.world.machine(7).leaving = true;
+  other.world.run_until([&] { return !other.world.machine(7).stays_for_saves; }, 6);
+}
+
+}  // namespace
+}  // namespace millrace::model
