@@ -86,7 +86,7 @@ void run_coordinator(const CoordinatorOptions& options) {
       member.require_viable();
       election.poll(std::bind_front(&WorkerLinks::send, &links));
       links.poll();
-      peers.set_workers(links.heard());
+      peers.set(&Greeting::workers, links.heard());
     } while (!stop_signals.arrive_within(peers.own().ready ? 100ms : 20ms));
   } catch (...) {
     election.resign();

@@ -30,90 +30,151 @@ std::string whom_to_start(const Site& site, const Peers& peers) {
 
 }  // namespace
 
+// A member that has skipped a transaction skips all later ones, though its head may look sound.
+bool Election::lags_behind(const Head& head) const {
+  const Index ready = peers_.count(&Greeting::ready);
+  return ready > 0 && ready == peers_.count([&](const Greeting& other) {
+    return other.ready && other.sequence > head.sequence;
+  });
+}
+
 bool Election::should_claim(const std::optional<Head>& head, double now) {
   if (!head) return true;
   const double still = now - head_moved_;
-  if (peers_.faster_peer() || (head->format < kStoreFormat && peers_.has_older_peer()))
+  if (lags_behind(*head)) {
+    if (std::min(still, now - quorum_since_.value_or(now)) >= kStuckSeconds) throw HeadDamaged();
+    return false;
+  }
+  // Its claim stops every coordinator that reads only earlier formats.
+  const Index older = peers_.count([&](const Greeting& other) {
+    return head->format < kStoreFormat && other.store_format < kStoreFormat;
+  });
+  if (std::ssize(peers_.answering()) - older + 1 < site_.majority() && head->format < kStoreFormat)
+    return false;
+  // Until the others have read their heads, it cannot tell whether its own lags.
+  if (older > 0 || peers_.count(&Greeting::has_quorum) + 1 < site_.majority())
     return still >= 2 * kStuckSeconds;
+  const double abandoned = (peers_.faster_peer() ? 3 : 1) * kAbandonedSeconds;
   if (head->leader == site_.own.name) {
     // The data folder is locked, so the process that wrote this has gone. After a term that failed
     // here, the others get the first chance.
-    return !has_claimed_ || still >= (site_.alone() ? 1 : 2) * kAbandonedSeconds;
+    return !has_claimed_ || still >= (site_.alone() ? 1 : 2) * abandoned;
   }
+  if (site_.alone()) return true;
   const auto others = peers_.answering();
   const auto leader = others.find(head->leader);
-  if (leader == others.end() || !leader->second.leading) return still >= kAbandonedSeconds;
+  if (leader == others.end() || !leader->second.leading) return still >= abandoned;
   return std::min(still, now - quorum_since_.value_or(now)) >= kStuckSeconds ||
-         should_rescue(leader->second, now);
+         should_rescue(leader->second, now) || should_relieve(leader->second, now);
 }
 
 bool Election::should_rescue(const Greeting& leader, double now) {
   const Index stranded = peers_.own().workers;
-  if (stranded == 0 || stranded < leader.workers)
+  if (stranded == 0 || stranded < leader.workers || leader.loading)
     rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds);
   if (now < rescue_at_) return false;
   spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", stranded);
   return true;
 }
 
+// The slow one never resigns, for it cannot know that another is able to lead.
+bool Election::should_relieve(const Greeting& leader, double now) {
+  if (now < relieve_at_ || !peers_.own().is_much_faster_than(leader)) return false;
+  relieve_at_ = now + kRescueGapSeconds;
+  spdlog::warn("the leader's disk is slow, and this coordinator's is not");
+  return true;
+}
+
 // Only workers can vouch for them. A coordinator that has run ever since passes that on, for it
 // would know an old disk among the others by its age.
-bool Election::are_records_vouched_for() const {
-  if (!peers_.own().unvouched) return true;
-  if (const auto own = leadership()) return own->is_vouched_for();
-  return std::ranges::any_of(peers_.answering(),
-                             [](const auto& other) { return !other.second.unvouched; });
+leader::Records Election::standing_of_records() const {
+  const Greeting own = peers_.own();
+  const auto leading = leadership();
+  if (!own.unvouched ||
+      (leading ? leading->is_vouched_for()
+               : peers_.count([](const Greeting& other) { return !other.unvouched; }) > 0))
+    return leader::Records::current;
+  const Index copies = peers_.count(&Greeting::is_copy) + Index{own.is_copy};
+  const bool are_others_enough = std::ssize(peers_.answering()) + 1 - copies >= site_.majority();
+  return copies == 0 || are_others_enough ? leader::Records::maybe_old : leader::Records::copied;
+}
+
+void Election::step_down() {
+  peers_.set(&Greeting::leading, false);
+  peers_.set(&Greeting::refuted, std::nullopt);
+  const std::lock_guard lock(mutex_);
+  if (!leadership_) return;
+  leadership_->end();
+  past_.push_back(std::exchange(leadership_, nullptr));
+}
+
+void Election::on_damaged_head() {
+  step_down();
+  peers_.set(&Greeting::ready, false);
+  if (!peers_.own().has_damaged_head) spdlog::error("{}", HeadDamaged().what());
+  peers_.set(&Greeting::has_damaged_head, true);
+  try {
+    if (site_.alone()) replace_head(etcd_);
+  } catch (const Unavailable& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+void Election::claim(const std::optional<Head>& head, leader::Records records,
+                     const Leadership::SendOrders& send_orders) {
+  const double now = monotonic_seconds();
+  has_claimed_ = true;
+  const std::optional<Head> claimed = claim_head(etcd_, head, site_.own.name);
+  if (!claimed) return;
+  // Two halves of the workers that each reach one coordinator must not swap leaders all the time.
+  if (now >= rescue_at_) rescue_at_ = now + kRescueGapSeconds;
+  peers_.set(&Greeting::loading, true);
+  peers_.set(&Greeting::leading, true);
+  auto begun = std::make_shared<Leadership>(site_, etcd_, files_, *claimed, records, send_orders);
+  const std::lock_guard lock(mutex_);
+  leadership_ = std::move(begun);
 }
 
 void Election::poll(const Leadership::SendOrders& send_orders) {
-  if (leadership_ && (leadership_->is_over() || peers_.faster_peer())) {
-    leadership_->end();
-    peers_.set_leading(false);
-    const std::lock_guard lock(mutex_);
-    past_.push_back(std::exchange(leadership_, nullptr));
-  }
+  if (leadership_ && leadership_->is_over()) step_down();
   std::erase_if(past_, [](const auto& past) { return past.use_count() == 1; });
 
   try {
     if (const std::string obstacle = member_.obstacle(); !obstacle.empty())
       throw Unavailable(obstacle);
+    // Before the head is read, since the workers refute a leader that has been deposed too.
+    const auto serving = leadership();
+    const std::optional<bool> refuted = serving ? serving->is_refuted() : std::nullopt;
     const std::optional<Head> head = read_head(etcd_, kPollPatience);
     const double now = monotonic_seconds();
     if (!quorum_since_) quorum_since_ = now;
     if (head.value_or(Head{}).term != head_.value_or(Head{}).term)
       rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds);
     if (std::exchange(head_, head) != head) head_moved_ = now;
-    const bool is_vouched_for = are_records_vouched_for();
-    if (is_vouched_for) peers_.set_vouched();
-    peers_.set_ready(true);
+    const leader::Records records = standing_of_records();
+    if (records == leader::Records::current) peers_.set(&Greeting::unvouched, false);
+    const bool claims = !leadership_ && should_claim(head, now);
+    peers_.set(&Greeting::sequence, head.value_or(Head{}).sequence);
+    peers_.set(&Greeting::ready, true);
+    peers_.set(&Greeting::has_damaged_head, false);
 
-    if (leadership_) {
-      if (head.value_or(Head{}).term != leadership_->term()) leadership_->end();
-      return;
-    }
-    if (!should_claim(head, now)) return;
-    has_claimed_ = true;
-    const std::optional<Head> claimed = claim_head(etcd_, head, site_.own.name);
-    if (!claimed) return;
-    // Two halves of the workers that each reach one coordinator must not swap leaders all the time.
-    if (now >= rescue_at_) rescue_at_ = now + kRescueGapSeconds;
-    peers_.set_leading(true);
-    const auto records = is_vouched_for ? leader::Records::current : leader::Records::maybe_old;
-    auto begun = std::make_shared<Leadership>(site_, etcd_, files_, *claimed, records, send_orders);
-    const std::lock_guard lock(mutex_);
-    leadership_ = std::move(begun);
+    if (claims) return claim(head, records, send_orders);
+    if (!leadership_) return;
+    if (head.value_or(Head{}).term != leadership_->term()) return step_down();
+    peers_.set(&Greeting::loading, !serving);
+    peers_.set(&Greeting::refuted, refuted);
+  } catch (const HeadDamaged&) {
+    on_damaged_head();
   } catch (const Unavailable& error) {
     if (quorum_since_) spdlog::warn("no quorum: {}", error.what());
     quorum_since_.reset();
-    peers_.set_ready(false);
+    peers_.set(&Greeting::ready, false);
+    peers_.set(&Greeting::has_damaged_head, false);
   }
 }
 
 void Election::resign() {
-  peers_.set_leading(false);
-  std::unique_lock lock(mutex_);
-  if (leadership_) past_.push_back(std::exchange(leadership_, nullptr));
-  lock.unlock();
+  step_down();
   for (const auto& past : past_) past->stop();
 }
 
@@ -133,6 +194,7 @@ std::string Election::excuse() const {
     return fmt::format("{} does not lead; {} does", site_.own.name, leader->name);
   const std::string advice = whom_to_start(site_, peers_);
   if (const std::string obstacle = member_.obstacle(); !obstacle.empty()) return obstacle + advice;
+  if (peers_.own().has_damaged_head) return HeadDamaged().what() + advice;
   if (peers_.own().ready) return "the coordinators are choosing a leader";
   return site_.alone() ? "this coordinator's etcd does not answer yet"
                        : std::string(kNoQuorum) + advice;

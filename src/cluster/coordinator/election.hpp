@@ -29,9 +29,15 @@ class Election {
   std::string excuse() const;
 
  private:
+  void claim(const std::optional<Head>& head, leader::Records records,
+             const Leadership::SendOrders& send_orders);
+  void step_down();
+  void on_damaged_head();
+  bool lags_behind(const Head& head) const;
   bool should_claim(const std::optional<Head>& head, double now);
   bool should_rescue(const Greeting& leader, double now);
-  bool are_records_vouched_for() const;
+  bool should_relieve(const Greeting& leader, double now);
+  leader::Records standing_of_records() const;
 
   const Site& site_;
   EtcdClient& etcd_;
@@ -43,6 +49,7 @@ class Election {
   double head_moved_ = 0;
   std::optional<double> quorum_since_;
   double rescue_at_ = 0;
+  double relieve_at_ = 0;
   bool has_claimed_ = false;
   std::vector<std::shared_ptr<Leadership>> past_;  // until their last users have left
 

@@ -24,7 +24,7 @@ Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, con
       records_(records),
       send_orders_(std::move(send_orders)),
       term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience, !site.alone()),
-      store_(etcd, files, term_),
+      store_(site, etcd, files, term_),
       decider_("deciding", [this] { return guarded(&Leadership::decide); }),
       committer_("committing", [this] { return guarded(&Leadership::commit); }) {
   started_ = true;
@@ -65,7 +65,7 @@ void Leadership::load() {
   const std::lock_guard lock(mutex_);
   const double now = monotonic_seconds();
   leader_.emplace(term(), stored, site_.settings.machine, now, unix_seconds() - now, records_);
-  if (records_ == leader::Records::maybe_old && !site_.job_to_pause.empty())
+  if (records_ != leader::Records::current && !site_.job_to_pause.empty())
     leader_->on_request(now, ++last_request_,
                         {.administrator = true,
                          .action = "pause",
@@ -80,6 +80,7 @@ Seconds Leadership::decide() {
   std::unique_lock lock(mutex_);
   const double now = monotonic_seconds();
   if (now - ticked_ >= kTickSeconds) {
+    leader_->set_unix_offset(unix_seconds() - monotonic_seconds());
     leader_->on_tick(now);
     ticked_ = now;
   }
@@ -173,9 +174,18 @@ bool Leadership::is_vouched_for() const {
   return view([](const Leader& leader) { return !leader.is_listening() && !leader.complaint(); });
 }
 
+std::optional<bool> Leadership::is_refuted() const {
+  if (view(std::mem_fn(&Leader::is_refuted))) return true;
+  return is_vouched_for() ? std::optional(false) : std::nullopt;
+}
+
+// The leader's mark then advances, so that workers can tell records that lack this change.
 void Leadership::set_user(const std::string& name, const std::optional<std::string>& token_digest) {
-  const std::lock_guard lock(store_mutex_);
+  std::unique_lock lock(store_mutex_);
   store_.set_user(name, token_digest);
+  lock.unlock();
+  if (const Reply reply = submit({.administrator = true, .action = "mark"}); reply.status != 200)
+    throw Unavailable(reply.body.at("error").get<std::string>());
 }
 
 void Leadership::await_commit(Seconds patience, const std::function<bool()>& ready) {

@@ -50,6 +50,8 @@ class Leadership {
   std::optional<std::string> await_workers() const;
   // Whether it has listened to them, and none has seen later records.
   bool is_vouched_for() const;
+  // Whether one has. Nothing while that is open.
+  std::optional<bool> is_refuted() const;
   std::optional<std::string> complaint() const { return view(std::mem_fn(&Leader::complaint)); }
 
   void set_user(const std::string& name, const std::optional<std::string>& token_digest);

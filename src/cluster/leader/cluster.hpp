@@ -246,6 +246,7 @@ struct NumericOrder {
 
 struct Cluster {
   Index term = 0;
+  Index author = 0;  // as in Mark; unlike `term`, it is not used again after a restore
   MachineFigures machine;
   double now = 0;        // seconds for which this leader has been awake
   double date = 0;       // seconds since 1970, by this leader's clock
@@ -255,6 +256,8 @@ struct Cluster {
   std::map<JobId, Job, NumericOrder> jobs;
   std::map<std::pair<std::string, std::string>, JobId> submissions;  // by user and request id
   std::map<DatasetId, Dataset> datasets;
+  // Those whose manifests are lost, and whether a user has given them up. Their data is kept.
+  std::map<DatasetId, bool> lost_datasets;
   std::set<DatasetId> loose;          // datasets that may no longer be needed
   std::vector<DatasetId> unmeasured;  // just written, so that their protection is not yet known
   std::map<JobId, Upload> uploads;

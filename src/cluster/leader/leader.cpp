@@ -29,6 +29,7 @@ namespace {
 
 // A longer gap between calls means that the leader itself was frozen, which is nobody's silence.
 constexpr double kLongestGapSeconds = 1;
+constexpr double kLeastClockJumpSeconds = 0.5;
 constexpr double kRoundSeconds = 1;
 constexpr double kScheduleGapSeconds = 50e-6;  // for each worker and job
 constexpr double kLedgerSeconds = 2;
@@ -138,6 +139,7 @@ Leader::Leader(Index term, const StoredState& stored, const MachineFigures& mach
   cluster.term = term;
   cluster.machine = machine;
   cluster.date = unix_offset + now;
+  cluster.author = static_cast<Index>(1e6 * cluster.date);
   state_->unix_offset = unix_offset;
   state_->called_at = now;
   load(cluster, stored);
@@ -224,6 +226,15 @@ void Leader::on_committed(double now) {
   collect_garbage(state_->cluster);
 }
 
+// Steady dates go on as if it had not been set.
+void Leader::set_unix_offset(double unix_offset) {
+  const double jump = unix_offset - state_->unix_offset;
+  if (std::abs(jump) < kLeastClockJumpSeconds) return;
+  state_->unix_offset = unix_offset;
+  state_->cluster.date += jump;
+  state_->cluster.clock_lag -= jump;
+}
+
 void Leader::on_tick(double now) {
   state_->advance(now);
   if (state_->timeline.is_behind()) return;
@@ -280,6 +291,8 @@ std::optional<std::string> Leader::missing_witnesses() const {
 std::optional<std::string> Leader::complaint() const {
   return state_->timeline.is_behind() ? std::optional(state_->timeline.complaint()) : std::nullopt;
 }
+
+bool Leader::is_refuted() const { return state_->timeline.is_refuted(); }
 
 std::optional<Json> Leader::status(const JobId& id) const {
   const Job* const job = state_->shown(id);

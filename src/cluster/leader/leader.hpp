@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct StoredState {
   std::map<std::string, Bytes> records;
   std::map<std::string, Bytes> files;
   std::map<JobId, std::vector<Row>> unsaved_rows;  // those after the job's last `LogChange::saved`
+  std::set<std::string> lost;  // the keys of records and files of which every copy is damaged
+  bool is_complete = true;     // otherwise something else is lost too, and nothing says what
 };
 
 struct LogChange {
@@ -77,6 +80,7 @@ struct Namesake {
 enum class Records {
   current,    // a coordinator has been running since workers last vouched for them
   maybe_old,  // every coordinator has started since, perhaps from a backup
+  copied,     // the same, and their folders are known to be copies
 };
 
 // Times are seconds on a monotonic clock. Nothing leaves it, as an order, a reply or a view,
@@ -101,6 +105,8 @@ class Leader {
   void on_request(double now, Index request_id, const Request& request);
   // There is no "failed": when a batch cannot be committed, this object is discarded.
   void on_committed(double now);
+  // The system's clock may be set at any time.
+  void set_unix_offset(double unix_offset);
   // About ten times a second.
   void on_tick(double now);
   // Call after any run of the above.
@@ -110,9 +116,11 @@ class Leader {
   bool is_listening() const;
   // While it listens on for records that may be old, a sentence that names the workers it awaits.
   std::optional<std::string> missing_witnesses() const;
-  // If any has seen later records, a sentence that says so. It then takes only the request
-  // "accept-loss". In none of these states may its views be shown.
+  // If any has seen later records, or these are damaged beyond repair, a sentence that says so. It
+  // then takes only the request "accept-loss". In none of these states may its views be shown.
   std::optional<std::string> complaint() const;
+  // Whether it complains for the first of those reasons.
+  bool is_refuted() const;
 
   // Views of durable state, as the HTTP API gives them.
   std::optional<Json> status(const JobId& job) const;

@@ -1,5 +1,7 @@
 #include "cluster/leader/records.hpp"
 
+#include <regex>
+
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "planning/planner.hpp"
@@ -44,6 +46,15 @@ MILLRACE_JSON(Ledger, unannounced, failures, next_job, usage, charges, deletions
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,
                      static_cast<int>(id.kind));
+}
+
+std::optional<DatasetId> dataset_with_key(const std::string& key) {
+  static const std::regex pattern(std::string(kDatasetPrefix) +
+                                  R"((.+)/(\d{1,18})\.(\d{1,18})\.([0-2]))");
+  std::smatch parts;
+  if (!std::regex_match(key, parts, pattern)) return std::nullopt;
+  return DatasetId{parts[1], Attempt(std::stoll(parts[2])), Step(std::stoll(parts[3])),
+                   static_cast<DatasetKind>(std::stoi(parts[4]))};
 }
 
 namespace {

@@ -275,6 +275,7 @@ inline constexpr std::string_view kEventsPrefix = "events/";
 inline constexpr std::string_view kDatasetPrefix = "dataset/";
 
 std::string dataset_key(const DatasetId& id);
+std::optional<DatasetId> dataset_with_key(const std::string& key);
 
 // For Progress, JobSpec, AttemptRecord, DatasetRecord, Ledger and vectors of WorkerRecords and
 // Events.

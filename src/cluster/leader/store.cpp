@@ -5,6 +5,7 @@
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -22,12 +23,11 @@ std::shared_ptr<const T> load_file(const StoredState& stored, const std::string&
   return bytes ? std::make_shared<const T>(unpack<T>(*bytes)) : nullptr;
 }
 
-void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, ByteView progress) {
+void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, Progress progress) {
   Job& job = cluster.jobs[id];
   job.id = id;
   job.next = {load_file<JobSpec>(stored, key(kSpecPrefix, id)),
-              load_file<AttemptRecord>(stored, key(kAttemptPrefix, id)),
-              unpack<Progress>(progress)};
+              load_file<AttemptRecord>(stored, key(kAttemptPrefix, id)), std::move(progress)};
   if (const auto events = load_file<std::vector<Event>>(stored, key(kEventsPrefix, id)))
     job.events = *events;
   const std::vector<Row>* rows = find(stored.unsaved_rows, id);
@@ -78,7 +78,17 @@ void load(Cluster& cluster, const StoredState& stored) {
     if (name.starts_with(kDatasetPrefix)) adopt(cluster, unpack<DatasetRecord>(bytes));
   for (const auto& [name, bytes] : stored.records)
     if (name.starts_with(kProgressPrefix))
-      load_job(cluster, stored, name.substr(kProgressPrefix.size()), bytes);
+      load_job(cluster, stored, name.substr(kProgressPrefix.size()), unpack<Progress>(bytes));
+  for (const std::string& name : stored.lost)
+    if (const auto id = dataset_with_key(name)) cluster.lost_datasets[*id] = false;
+  for (const std::string& name : stored.lost)
+    if (name.starts_with(kProgressPrefix)) {
+      const JobId id = name.substr(kProgressPrefix.size());
+      load_job(cluster, stored, id, salvaged_progress(cluster, id));
+    }
+  if (!cluster.jobs.empty())
+    cluster.ledger.next_job =
+        std::max(cluster.ledger.next_job, number_of(cluster.jobs.rbegin()->first) + 1);
   outrun_stored_dates(cluster);
 }
 
@@ -182,7 +192,14 @@ void BatchWriter::erase(Job& job, Batch& batch) {
 
 bool BatchWriter::write(const DatasetId& id, Batch& batch) {
   Dataset* const dataset = find(cluster_.datasets, id);
-  if (dataset == nullptr) return true;
+  if (dataset == nullptr) {
+    if (const bool* const is_given_up = find(cluster_.lost_datasets, id);
+        is_given_up && *is_given_up) {
+      batch.files[dataset_key(id)] = std::nullopt;
+      effects_.emplace_back([this, id] { cluster_.lost_datasets.erase(id); });
+    }
+    return true;
+  }
   if (dataset->deleted) {
     batch.files[dataset_key(id)] = std::nullopt;
     effects_.emplace_back([this, id] { forget(cluster_, id); });

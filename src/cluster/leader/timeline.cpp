@@ -13,6 +13,7 @@ constexpr double kListeningSeconds = 1.25;
 // The first witness may have failed just after a backup was made. The rest get this long.
 constexpr double kWitnessesSeconds = 10;
 constexpr std::size_t kMostTermsRemembered = 1000;
+constexpr Index kJobsInAnEra = 100'000;
 
 const std::string kMarkKey = "mark";
 const std::string kPastKey = "past";
@@ -26,7 +27,12 @@ void Timeline::load(const StoredState& stored, Records records) {
   past_.push_back(written_);
   durable_ = written_;
   era_ = latest_era_ = written_.era;
-  author_ = static_cast<Index>(1e6 * cluster_.date);
+  is_copy_ = records == Records::copied;
+  is_damaged_ = !stored.is_complete;
+  for (const std::string& key :
+       {kMarkKey, kPastKey, std::string(kLedgerKey), std::string(kRosterKey)})
+    if (stored.lost.contains(key)) is_damaged_ = true;
+  if (is_damaged_) cluster_.notes.push_back(complaint());
   expected_ = std::ranges::count_if(cluster_.workers,
                                     [](const auto& entry) { return !entry.second.record.down; });
   if (records == Records::current) return;
@@ -38,7 +44,7 @@ void Timeline::load(const StoredState& stored, Records records) {
 
 void Timeline::stamp(Batch& batch) {
   if (written_ == past_.back()) batch.records[kPastKey] = pack(past_);
-  written_ = {era_, written_.commit + 1, author_};
+  written_ = {era_, written_.commit + 1, cluster_.author};
   batch.records[kMarkKey] = pack(written_);
 }
 
@@ -70,7 +76,7 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (mark.era == era_ && heartbeat.term <= cluster_.term && has_passed(mark))
     return Standing::current;
 
-  if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1)
+  if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
   latest_era_ = std::max(latest_era_, mark.era);
   const auto note = [&](const auto& id) {
@@ -86,22 +92,34 @@ bool Timeline::is_listening() const {
          (!is_behind() && cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_);
 }
 
+// Of the workers that were up when a copy was made, any one may be the only one to know better.
+bool Timeline::awaits_all() const {
+  return is_copy_ &&
+         std::ranges::any_of(witnesses_, [](const auto& entry) { return !entry.second.down; });
+}
+
 bool Timeline::lacks_witnesses() const {
-  return !is_behind() && !witnesses_.empty() && 2 * testified_ < expected_ &&
-         cluster_.now < kWitnessesSeconds;
+  if (is_behind() || witnesses_.empty()) return false;
+  return awaits_all() || (2 * testified_ < expected_ && cluster_.now < kWitnessesSeconds);
 }
 
 std::string Timeline::call_for_witnesses() const {
   std::set<NodeName> names;
-  for (const auto& [name, record] : witnesses_) names.insert(name);
+  for (const auto& [name, record] : witnesses_)
+    if (!record.down || !awaits_all()) names.insert(name);
   return fmt::format(
-      "the coordinators have started again, and only the workers can tell whether their records "
+      "the coordinators have started again{}, and only the workers can tell whether their records "
       "are the newest. It waits to hear from {}. If they are gone for good, `millrace cluster "
       "accept-loss` goes on without them",
-      list_of(names));
+      is_copy_ ? " from a copy of their data" : "", list_of(names));
 }
 
 std::string Timeline::complaint() const {
+  if (is_damaged_)
+    return "every copy of some of the coordinators' records is damaged, so nothing is shown, "
+           "started or deleted. Start any coordinator that is down, or restore a backup; failing "
+           "that, `millrace cluster accept-loss` goes on from the records that are left, and "
+           "deletes all saves that they do not name";
   return fmt::format(
       "the coordinators' records are older than those seen by {}, so nothing is shown, "
       "started or deleted. Bring back the coordinators' newest data folders; if they are gone, "
@@ -109,14 +127,24 @@ std::string Timeline::complaint() const {
       list_of(ahead_));
 }
 
+// No worker need have heard of a job that was only queued, so each era has ids of its own, well
+// beyond all that are known.
+void Timeline::skip_job_ids() {
+  Index& next = cluster_.ledger.next_job;
+  next = std::max(era_, (next + kJobsInAnEra / 2) / kJobsInAnEra + 1) * kJobsInAnEra + 1;
+  cluster_.touch(Singleton::ledger);
+}
+
 bool Timeline::accept_loss() {
   // Nothing newer is known of, so nothing is given up: a witness that calls later is still heeded.
   const bool was_waiting = lacks_witnesses();
   witnesses_.clear();
+  if (was_waiting && is_copy_) skip_job_ids();
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   era_ = ++latest_era_;
   ahead_.clear();
+  if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);
   for (auto& [id, job] : cluster_.jobs)
     if (job.run) fail_attempt(cluster_, job, "the cluster went back to older records");
   // Each worker is recalled before it is given anything.
@@ -129,7 +157,7 @@ bool Timeline::accept_loss() {
       cluster_.touch(id);
     }
   }
-  cluster_.touch(Singleton::ledger);
+  skip_job_ids();
   return true;
 }
 
@@ -137,7 +165,8 @@ std::optional<Orders> Timeline::recall(const Heartbeat& heartbeat) const {
   if (is_behind() || durable_.era != era_ || !heartbeat.inventory) return std::nullopt;
   Orders orders{.term = cluster_.term, .mark = durable_};
   for (const DatasetId& id : *heartbeat.inventory)
-    if (!cluster_.datasets.contains(id)) orders.dead.push_back(id);
+    if (!cluster_.datasets.contains(id) && !cluster_.lost_datasets.contains(id))
+      orders.dead.push_back(id);
   return orders;
 }
 

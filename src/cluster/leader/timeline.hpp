@@ -35,8 +35,12 @@ class Timeline {
   // A sentence for people, if it does.
   std::string call_for_witnesses() const;
   // No time passes for a leader that can do nothing but wait for people or machines.
-  bool stands_still() const { return is_behind() || (lacks_witnesses() && !has_witness_); }
-  bool is_behind() const { return !ahead_.empty(); }
+  bool stands_still() const {
+    return is_behind() || awaits_all() || (lacks_witnesses() && !has_witness_);
+  }
+  bool is_refuted() const { return !ahead_.empty(); }
+  // Of the workers, or of what the records were before they were damaged.
+  bool is_behind() const { return is_refuted() || is_damaged_; }
   // A sentence for people, if it is behind.
   std::string complaint() const;
 
@@ -50,9 +54,12 @@ class Timeline {
  private:
   bool has_passed(const Mark& mark) const;
   void count_witness(const WorkerInfo& info);
+  bool awaits_all() const;
+  void skip_job_ids();
 
   Cluster& cluster_;
-  Index author_ = 0;
+  bool is_copy_ = false;
+  bool is_damaged_ = false;
   Index era_ = 0;
   Mark written_;
   Mark durable_;

@@ -9,6 +9,7 @@
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
+#include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
@@ -132,6 +133,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
         "it is a new realisation after step {} (time {:.6g}); the rows of steps {} to {} are of a "
         "flow that was lost, and have no statistics, planes or probes",
         gap.step, gap.time, gap.saved_step + 1, gap.step));
+  if (auto loss = loss_of(cluster, job)) warnings.push_back(std::move(*loss));
   if (!job.damaged_on.empty())
     warnings.push_back(
         fmt::format("damaged pieces of its saves were found on {}", list_of(job.damaged_on)));

@@ -100,8 +100,13 @@ TEST(RecordStore, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {
   TestCluster cluster(1);
   cluster.start_all();
   TestLeader(cluster[0]).store.commit({.records = {{"a", Bytes{1}}}, .files = {{"b", kLarge}}});
-  damage(files_of(cluster, 0).at(0));
+  const Path name = files_of(cluster, 0).at(0).filename();
+  cluster.stop(0);
+  for (const char* folder : {"files", "spare-files"})
+    damage(cluster.data_folder(0) / folder / name);
+  cluster.start_all();
   const TestLeader next(cluster[0]);
+  EXPECT_TRUE(next.loaded.lost.contains("b"));
   EXPECT_EQ(next.loaded.records.size(), 1U);
   EXPECT_TRUE(next.loaded.files.empty());
 }

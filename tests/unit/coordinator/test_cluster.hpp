@@ -26,15 +26,24 @@ inline bool eventually(const std::function<bool()>& holds, double seconds = 60) 
 
 struct TestNode {
   explicit TestNode(Site where) : site(std::move(where)) {
-    peers.hear_worker("one that remembers nothing", {});
+    peers.hear_worker("one that remembers no age of this disk", {{"another", 1}});
   }
 
   HttpResponse answer(const IncomingRequest& request) {
     return request.path.ends_with("/hello") ? json_response(peers.own()) : files.answer(request);
   }
+  // As Election does.
   Seconds watch_quorum() {
-    peers.set_ready(eventually(
-        [&] { return member.obstacle().empty() && (read_head(etcd, Seconds(1)), true); }, 0.01));
+    bool is_ready = false, is_damaged = false;
+    try {
+      is_ready = member.obstacle().empty() && (read_head(etcd, Seconds(1)), true);
+    } catch (const HeadDamaged&) {
+      is_damaged = true;
+      if (site.alone()) replace_head(etcd);
+    } catch (const Unavailable&) {
+    }
+    peers.set(&Greeting::ready, is_ready);
+    peers.set(&Greeting::has_damaged_head, is_damaged);
     return Seconds(0.05);
   }
 
@@ -54,7 +63,7 @@ struct TestNode {
 struct TestLeader {
   explicit TestLeader(TestNode& node)
       : term(node.etcd, claim(node), Seconds(20)),
-        store(node.etcd, node.files, term),
+        store(node.site, node.etcd, node.files, term),
         loaded(store.load()) {}
 
   static Head claim(TestNode& node) {

@@ -38,7 +38,8 @@ Json nodes_of(const Call& call) {
     const auto found = greetings.find(coordinator.name);
     nodes.push_back(describe(
         call, coordinator, found == greetings.end() ? std::nullopt : std::optional(found->second)));
-    nodes.back()["note"] = found == greetings.end() ? silent[coordinator.name] : "";
+    nodes.back()["note"] =
+        found == greetings.end() ? silent[coordinator.name] : found->second.trouble();
   }
   return nodes;
 }

@@ -30,9 +30,11 @@ std::string from_base64(std::string_view coded) {
 
 // The keys from `first` on that begin with `prefix`, whose last byte is ASCII.
 Json key_range(const std::string& prefix, const std::string& first) {
+  const std::string open(1, '\0');  // at either end
   std::string end = prefix;
-  ++end.back();
-  return {{"key", to_base64(first)}, {"range_end", to_base64(end)}};
+  if (!end.empty()) ++end.back();
+  return {{"key", to_base64(first.empty() ? open : first)},
+          {"range_end", to_base64(end.empty() ? open : end)}};
 }
 
 // The gateway leaves out whatever is empty, zero or false.
@@ -57,8 +59,12 @@ Json EtcdClient::call(const std::string& method, const Json& request, Seconds pa
                     answer.is_object() ? answer.value("message", response.body) : response.body);
 }
 
-std::optional<std::string> EtcdClient::get(const std::string& key, Seconds patience) {
-  return only_value(call("kv/range", {{"key", to_base64(key)}}, patience));
+LookedUp EtcdClient::look_up(const std::string& key, Seconds patience) {
+  const Json range = call("kv/range", {{"key", to_base64(key)}}, patience);
+  const auto number = [&](const char* path) {
+    return std::stoll(range.value(Json::json_pointer(path), "0"));
+  };
+  return {only_value(range), number("/kvs/0/mod_revision"), number("/header/revision")};
 }
 
 // The put is in a branch that is never taken. It only keeps etcd from treating this as a read.
@@ -69,17 +75,26 @@ std::optional<std::string> EtcdClient::get_latest(const std::string& key, Second
   return only_value(call("kv/txn", request, patience).at("responses").at(0).at("response_range"));
 }
 
-std::map<std::string, std::string> EtcdClient::list(const std::string& prefix) {
-  std::map<std::string, std::string> found;
+Values EtcdClient::list(const std::string& prefix) {
+  Values found;
+  scan(prefix, 0, [&](const std::string& key, std::string value) {
+    found.emplace_hint(found.end(), key, std::move(value));
+  });
+  return found;
+}
+
+void EtcdClient::scan(const std::string& prefix, Index revision,
+                      const std::function<void(const std::string&, std::string)>& visit) {
   for (std::string first = prefix;;) {
     Json request = key_range(prefix, first);
     request["limit"] = kPageKeys;
+    request["revision"] = revision;
     Json page = call("kv/range", request, kPagePatience);
     for (const Json& pair : page["kvs"]) {
       first = from_base64(pair.at("key").get<std::string>());
-      found.emplace(first.substr(prefix.size()), value_of(pair));
+      visit(first.substr(prefix.size()), value_of(pair));
     }
-    if (!page.value("more", false)) return found;
+    if (!page.value("more", false)) return;
     first.push_back('\0');
   }
 }
@@ -152,6 +167,15 @@ void EtcdClient::hand_over(const std::string& id) {
 
 void EtcdClient::promote(const std::string& id) {
   call("cluster/member/promote", {{"ID", id}}, kMemberPatience);
+}
+
+std::vector<EtcdMemberInfo> members_known_to(const Address& peer, const ClusterFolder& cluster) {
+  const HttpResponse response = HttpsClient(peer, cluster).get("/members", "", kMemberPatience);
+  if (response.status != 200) fail<Unavailable>("etcd answered members with {}", response.body);
+  std::vector<EtcdMemberInfo> found;
+  for (const Json& member : Json::parse(response.body))
+    found.push_back({"", member.at("peerURLs").at(0), member.value("isLearner", false)});
+  return found;
 }
 
 }  // namespace millrace::coordinator

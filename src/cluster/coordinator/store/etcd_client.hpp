@@ -1,6 +1,7 @@
 // The few etcd calls that a coordinator needs, through etcd's JSON gateway.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -10,10 +11,19 @@
 
 namespace millrace::coordinator {
 
+using Values = std::map<std::string, std::string>;
+
 // No key may be both put and removed.
 struct Changes {
   std::map<std::string, std::optional<std::string>> values;  // nothing removes the key
   std::vector<std::string> removed_prefixes;
+};
+
+// A revision counts the transactions that have changed anything.
+struct LookedUp {
+  std::optional<std::string> value;
+  Index revision = 0;  // that last changed it
+  Index store_revision = 0;
 };
 
 struct EtcdMemberInfo {
@@ -32,11 +42,17 @@ class EtcdClient {
  public:
   EtcdClient(const Address& address, const ClusterFolder& cluster) : https_(address, cluster) {}
 
-  std::optional<std::string> get(const std::string& key, Seconds patience);
+  LookedUp look_up(const std::string& key, Seconds patience);
+  std::optional<std::string> get(const std::string& key, Seconds patience) {
+    return look_up(key, patience).value;
+  }
   // Misses nothing, for it passes through etcd's log as a change does.
   std::optional<std::string> get_latest(const std::string& key, Seconds patience);
   // The keys without `prefix`. Read in pages, each no older than the one before.
-  std::map<std::string, std::string> list(const std::string& prefix);
+  Values list(const std::string& prefix);
+  // The same, one by one, and as they were at `revision` unless that is 0.
+  void scan(const std::string& prefix, Index revision,
+            const std::function<void(const std::string& key, std::string value)>& visit);
   // If `key` holds `expected` (nothing: is absent), sets it to `next` and makes `changes`, all at
   // once. Returns what `key` then holds.
   std::optional<std::string> swap(const std::string& key,
@@ -66,5 +82,8 @@ class EtcdClient {
 
   HttpsClient https_;
 };
+
+// Without their ids, as the member at `peer` last heard. It needs no quorum.
+std::vector<EtcdMemberInfo> members_known_to(const Address& peer, const ClusterFolder& cluster);
 
 }  // namespace millrace::coordinator

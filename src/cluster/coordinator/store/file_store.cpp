@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "cluster/coordinator/store/peers.hpp"
+#include "cluster/coordinator/store/seals.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -37,6 +38,47 @@ std::string contents_of(const std::string& name, std::string stored) {
   return stored;
 }
 
+std::optional<std::string> read_if_sound(const Path& file) {
+  try {
+    if (std::string stored = read_file(file); is_sound(file.filename(), stored)) return stored;
+    spdlog::warn("{} is damaged", file.string());
+  } catch (const std::system_error& error) {
+    // Anything else, such as a lack of descriptors, says nothing about the file.
+    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error)
+      throw Unavailable(error.what());
+  }
+  return std::nullopt;
+}
+
+void mend(const Path& file, std::string_view stored) {
+  try {
+    write_file_durably(file, bytes_of(stored));
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+struct References {
+  std::set<std::string> names;
+  bool are_sound = true;  // otherwise a file that they do not name may be wanted too
+};
+
+// Until they have seals, damage does not show, and a lone coordinator has the only copies.
+References references_in(EtcdClient& etcd, const Site& site, const Head& head) {
+  References found{.are_sound = head.digest || !site.alone()};
+  for (const std::string& copy : {std::string(), kSpares})
+    if (copy.empty() || site.alone())
+      etcd.scan(copy + kReferencePrefix, 0, [&](const std::string& rest, std::string stored) {
+        const std::string key = kReferencePrefix + rest;
+        if (!head.digest) stored = with_seal(key, std::move(stored));
+        if (const auto name = unsealed(key, stored); name && transaction_of(std::string(*name)))
+          found.names.emplace(*name);
+        else
+          found.are_sound = false;
+      });
+  return found;
+}
+
 std::string path_for(std::string_view action, const std::string& name) {
   return fmt::format("{}files/{}?name={}", kPeerPrefix, action, name);
 }
@@ -59,8 +101,9 @@ struct FileStore::Replica {
   std::optional<Background> sender;
 };
 
-FileStore::FileStore(const Site& site) : site_(site), folder_(site.data_folder / "files") {
-  create_folders(folder_);
+FileStore::FileStore(const Site& site) : site_(site), folders_{site.data_folder / kFilesFolder} {
+  if (site.alone()) folders_.push_back(site.data_folder / "spare-files");
+  for (const Path& folder : folders_) create_folders(folder);
   for (const auto& other : site.others()) {
     Replica& replica = replicas_.emplace_back(other.api, site.cluster);
     replica.sender.emplace("copying to " + other.name,
@@ -104,7 +147,8 @@ std::string FileStore::write(const Head& transaction, std::string_view contents)
   lock.unlock();
   std::string own_error;
   try {
-    write_file_durably(folder_ / copying->name, bytes_of(copying->stored));
+    for (const Path& folder : folders_)
+      write_file_durably(folder / copying->name, bytes_of(copying->stored));
   } catch (const std::system_error& error) {
     own_error = fmt::format(" ({})", error.what());
   }
@@ -121,15 +165,17 @@ std::string FileStore::write(const Head& transaction, std::string_view contents)
 }
 
 std::optional<std::string> FileStore::sound_copy(const std::string& name) const {
-  try {
-    if (std::string stored = read_file(folder_ / name); is_sound(name, stored)) return stored;
-    spdlog::warn("{} is damaged", (folder_ / name).string());
-  } catch (const std::system_error& error) {
-    // Anything else, such as a lack of descriptors, says nothing about the file.
-    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error)
-      throw Unavailable(error.what());
+  std::optional<std::string> sound;
+  std::vector<Path> unsound;
+  for (const Path& folder : folders_) {
+    if (auto stored = read_if_sound(folder / name))
+      sound = std::move(stored);
+    else
+      unsound.push_back(folder / name);
   }
-  return std::nullopt;
+  if (sound)
+    for (const Path& file : unsound) mend(file, *sound);
+  return sound;
 }
 
 std::string FileStore::read(const std::string& name) {
@@ -140,11 +186,7 @@ std::string FileStore::read(const std::string& name) {
       HttpResponse response = replica.client.post(path_for("read", name), "", kCopyPatience);
       if (response.status == 404) continue;
       if (!is_sound(name, response.body)) throw Unavailable("no sound copy came");
-      try {
-        write_file_durably(folder_ / name, bytes_of(response.body));
-      } catch (const std::system_error& error) {
-        spdlog::warn("{}", error.what());
-      }
+      mend(folders_.front() / name, response.body);
       return contents_of(name, std::move(response.body));
     } catch (const Unavailable&) {
       all_answered = false;
@@ -158,16 +200,19 @@ void FileStore::reconcile(EtcdClient& etcd) {
   // The head comes first: a file of a transaction up to it that is not referred to later never
   // will be.
   const Head head = read_head(etcd, kCopyPatience).value_or(Head{});
-  std::set<std::string> wanted;
-  for (const auto& [key, name] : etcd.list(kReferencePrefix)) wanted.insert(name);
+  const auto [wanted, are_sound] = references_in(etcd, site_, head);
 
-  std::set<std::string> doubtful = wanted;
-  for (const auto& entry : std::filesystem::directory_iterator(folder_)) {
-    const std::string name = entry.path().filename();
-    if (doubtful.erase(name) > 0) continue;
-    const auto made_for = transaction_of(name);
-    if (made_for && (made_for->term < head.term || made_for->sequence <= head.sequence))
-      std::filesystem::remove(entry.path());
+  std::set<std::string> doubtful;
+  for (const Path& folder : folders_) {
+    std::set<std::string> missing = wanted;
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      const std::string name = entry.path().filename();
+      if (missing.erase(name) > 0 || !are_sound) continue;
+      const auto made_for = transaction_of(name);
+      if (made_for && (made_for->term < head.term || made_for->sequence <= head.sequence))
+        std::filesystem::remove(entry.path());
+    }
+    doubtful.merge(missing);
   }
   const auto next = wanted.upper_bound(last_checked_);
   last_checked_ = next == wanted.end() ? "" : *doubtful.insert(*next).first;
@@ -188,7 +233,7 @@ HttpResponse FileStore::answer(const IncomingRequest& request) {
   const std::string& name = named->second;
   if (request.path.ends_with("/write")) {
     if (!is_sound(name, request.body)) fail<BadInput>("file {} was damaged on its way", name);
-    write_file_durably(folder_ / name, bytes_of(request.body));
+    write_file_durably(folders_.front() / name, bytes_of(request.body));
     return {200, "{}"};
   }
   auto stored = sound_copy(name);

@@ -1,5 +1,5 @@
 // Immutable files, kept on a majority of coordinators before etcd refers to them, and on all of
-// them soon after.
+// them soon after. A lone coordinator keeps each twice.
 #pragma once
 
 #include <deque>
@@ -15,6 +15,9 @@ namespace millrace::coordinator {
 // The value of each etcd key that begins with this is the name of a file. Any other file is
 // garbage.
 inline constexpr const char* kReferencePrefix = "ref/";
+
+// In a coordinator's data folder.
+inline constexpr const char* kFilesFolder = "files";
 
 // Every coordinator has answered, and none has a sound copy.
 struct FileLost : std::runtime_error {
@@ -40,17 +43,16 @@ class FileStore {
   // Answers another coordinator's request under /peer/files/.
   HttpResponse answer(const IncomingRequest& request);
 
-  bool is_alone() const { return site_.alone(); }
-
  private:
   struct Copying;
   struct Replica;
 
+  // From any of the folders, in which it mends the other copies.
   std::optional<std::string> sound_copy(const std::string& name) const;
   Seconds send_next(Replica& replica);
 
   const Site& site_;
-  Path folder_;
+  std::vector<Path> folders_;  // each with a copy of every file
   std::atomic<Index> files_written_ = 0;
   std::string last_checked_;
   std::mutex mutex_;

@@ -7,39 +7,73 @@
 namespace millrace::coordinator {
 namespace {
 
-constexpr const char* kHeadKey = "head";
 constexpr Seconds kCheckPatience(4);
+constexpr Seconds kClaimPatience(5);
+constexpr Index kFirstFormatWithSums = 3;
 
+// As a release of that format wrote it, for it is compared as text.
 std::string text_of_head(const Head& head) {
-  return Json{{"format", head.format},
+  Json stored{{"format", head.format},
               {"leader", head.leader},
               {"term", head.term},
-              {"sequence", head.sequence}}
-      .dump();
-}
-
-std::optional<Head> head_in(const std::optional<std::string>& text) {
-  if (!text) return std::nullopt;
-  const Json stored = Json::parse(*text);
-  if (stored.at("format").get<Index>() > kStoreFormat)
-    fail<BadInput>("this cluster's records were written by a newer millrace");
-  return Head{stored.at("leader"), stored.at("term"), stored.at("sequence"), stored.at("format")};
+              {"sequence", head.sequence}};
+  if (head.format < kFirstFormatWithSums) return stored.dump();
+  stored["digest"] = head.digest;
+  const std::uint64_t sum = checksum(bytes_of(stored.dump()));
+  stored["sum"] = sum;
+  return stored.dump();
 }
 
 }  // namespace
 
+Head head_in(const std::string& text) {
+  try {
+    Json stored = Json::parse(text);
+    const Index format = stored.at("format");
+    if (format > kStoreFormat) {
+      const Json sum = stored.at("sum");
+      stored.erase("sum");
+      if (sum != checksum(bytes_of(stored.dump()))) throw HeadDamaged();
+      fail<BadInput>("this cluster's records were written by a newer millrace");
+    }
+    Head head{stored.at("leader"), stored.at("term"), stored.at("sequence"), format};
+    read_member(stored, "digest", head.digest);
+    if (text_of_head(head) != text) throw HeadDamaged();
+    return head;
+  } catch (const Json::exception&) {
+    throw HeadDamaged();
+  }
+}
+
+// Every transaction writes the head. One that is absent or older is what damage to its key leaves.
 std::optional<Head> read_head(EtcdClient& etcd, Seconds patience) {
-  return head_in(etcd.get(kHeadKey, patience));
+  constexpr Index kEmptyRevision = 1;
+  const LookedUp found = etcd.look_up(kHeadKey, patience);
+  if (found.store_revision != (found.value ? found.revision : kEmptyRevision)) throw HeadDamaged();
+  return found.value ? std::optional(head_in(*found.value)) : std::nullopt;
+}
+
+// Neither the terms nor the transactions so far can outnumber the revisions.
+void replace_head(EtcdClient& etcd) {
+  const LookedUp found = etcd.look_up(kHeadKey, kCheckPatience);
+  const Head fresh{.term = found.store_revision, .sequence = found.store_revision};
+  etcd.swap(kHeadKey, found.value, text_of_head(fresh), {}, kClaimPatience);
 }
 
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
                                const std::string& name) {
   const Head last = seen.value_or(Head{});
-  Head claimed{name, last.term + 1, last.sequence + 1};
+  Head claimed{name, last.term + 1, last.sequence + 1, kStoreFormat, last.digest};
   const std::string text = text_of_head(claimed);
   const auto expected = seen ? std::optional(text_of_head(*seen)) : std::nullopt;
-  if (etcd.swap(kHeadKey, expected, text, {}, Seconds(5)) != text) return std::nullopt;
+  if (etcd.swap(kHeadKey, expected, text, {}, kClaimPatience) != text) return std::nullopt;
   return claimed;
+}
+
+Head Term::next_head() const {
+  Head next = head_;
+  ++next.sequence;
+  return next;
 }
 
 void Term::require_lasting() const {
@@ -51,8 +85,10 @@ double Term::stalled_seconds() const {
   return began > 0 ? monotonic_seconds() - began : 0;
 }
 
-void Term::commit(const Changes& changes) {
-  const std::string next = text_of_head(next_head());
+void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
+  Head advanced = next_head();
+  if (digest) advanced.digest = digest;
+  const std::string next = text_of_head(advanced);
   commit_began_ = monotonic_seconds();
   for (Seconds wait = patience_ / 7;; wait = std::min(2 * wait, patience_ / 2)) {
     require_lasting();
@@ -70,7 +106,7 @@ void Term::commit(const Changes& changes) {
       throw;
     }
     require_lasting();
-    ++head_.sequence;
+    head_ = std::move(advanced);
     commit_began_ = 0;
     return;
   }
@@ -79,10 +115,12 @@ void Term::commit(const Changes& changes) {
 void Term::confirm() {
   const bool has_quorum = check_.get([&] {
     try {
+      if (over_) return true;
       const auto read = has_rivals_ ? &EtcdClient::get_latest : &EtcdClient::get;
-      if (!over_ &&
-          head_in((etcd_.*read)(kHeadKey, kCheckPatience)).value_or(Head{}).term != number_)
-        end();
+      if (head_in((etcd_.*read)(kHeadKey, kCheckPatience).value_or("")).term != number_) end();
+      return true;
+    } catch (const HeadDamaged&) {
+      end();
       return true;
     } catch (const Unavailable&) {
       return false;

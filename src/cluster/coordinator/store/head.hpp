@@ -16,18 +16,33 @@ inline constexpr std::string_view kNoQuorum =
     "there is no quorum: a majority of the coordinators must be up and reach each other";
 
 // Of every key in etcd. A leader reads earlier formats, and its claim raises the store to this one.
-inline constexpr Index kStoreFormat = 2;
+inline constexpr Index kStoreFormat = 3;
+
+inline constexpr const char* kHeadKey = "head";
 
 struct Head {
   std::string leader;
   Index term = 0;
   Index sequence = 0;  // of transactions, over all terms
   Index format = kStoreFormat;
+  std::optional<std::uint64_t> digest;  // as in seals.hpp, once every entry has its seal
   bool operator==(const Head&) const = default;
 };
 
-// Perhaps a moment old. Nothing in a new cluster. Throws BadInput if the store has a newer format.
+// Each member judges a transaction by its own copy of the head. So one whose head is damaged takes
+// no more changes, and any that it made would be made there alone.
+struct HeadDamaged : Unavailable {
+  HeadDamaged() : Unavailable("this coordinator's record of the leadership is damaged") {}
+};
+
+// Throws HeadDamaged, or BadInput if the store has a newer format.
+Head head_in(const std::string& text);
+
+// Perhaps a moment old. Nothing in a new cluster. Throws as `head_in` does.
 std::optional<Head> read_head(EtcdClient& etcd, Seconds patience);
+
+// For a lone coordinator whose head is damaged. The new one has no digest.
+void replace_head(EtcdClient& etcd);
 
 // Begins the next term, unless the head is no longer `seen`.
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
@@ -51,9 +66,9 @@ class Term {
   double stalled_seconds() const;
 
   // For one thread. `commit` returns once the changes are durable, or ends the term and throws
-  // Unavailable.
-  Head next_head() const { return {head_.leader, number_, head_.sequence + 1}; }
-  void commit(const Changes& changes);
+  // Unavailable. The head keeps its digest unless it is given another.
+  Head next_head() const;
+  void commit(const Changes& changes, std::optional<std::uint64_t> digest = std::nullopt);
 
   // Returns once a quorum has shown that the term still lasted at some moment after this call
   // began, or throws Unavailable. No clock is trusted. Threads that call together share one read.

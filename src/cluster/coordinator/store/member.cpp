@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/file_lock.hpp"
+#include "cluster/coordinator/store/entries.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -14,6 +15,7 @@ constexpr Index kExitsBeforeJoining = 3;
 constexpr Index kExitsBeforeFailing = 10;
 constexpr double kAgeingSeconds = 1;
 constexpr double kHeldBackSeconds = 1;
+constexpr double kCheckingSeconds = 20;
 
 std::map<std::string, EtcdClient> clients_of_others(const Site& site) {
   std::map<std::string, EtcdClient> clients;
@@ -32,6 +34,10 @@ bool has_taken_part(const std::pair<const std::string, Greeting>& other) {
   return other.second.disk.age > 0;
 }
 
+bool has_etcd_data(const Site& site) {
+  return std::filesystem::exists(etcd_folder(site) / "member" / "wal");
+}
+
 // An administrator makes this file when the other coordinators' disks are gone for good.
 Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"; }
 
@@ -43,6 +49,7 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
       peers_(peers),
       files_(files),
       others_(clients_of_others(site)),
+      checker_("checking the records", [this] { return check_entries(); }),
       supervisor_("looking after etcd", [this] { return supervise(); }),
       janitor_("tidying files", [this] {
         if (!peers_.own().ready) return Seconds(0.2);
@@ -59,6 +66,7 @@ EtcdMember::~EtcdMember() { stop(); }
 
 void EtcdMember::stop() {
   janitor_.stop();
+  checker_.stop();
   supervisor_.join();
   process_.reset();
 }
@@ -81,22 +89,48 @@ void EtcdMember::require_viable() const {
         "etcd needs file locks, and the file system of {} has none; use a folder on a local disk, "
         "and export to this one",
         site_.data_folder.string());
-  fail("etcd keeps stopping; {} says why", etcd_log(site_).string());
+  fail("etcd keeps stopping; {}",
+       lack_of_room(site_).value_or(fmt::format("{} says why", etcd_log(site_).string())));
+}
+
+// Neither being killed nor a full disk says anything against its data.
+Seconds EtcdMember::note_exit(int status) {
+  process_.reset();
+  if (const auto lack = has_etcd_data(site_) ? lack_of_room(site_) : std::nullopt) {
+    set_obstacle(fmt::format(
+        "this coordinator's etcd stopped, for {}. Make room; `nodes` shows it as joining while it "
+        "is catching up",
+        *lack));
+    early_exits_ = 0;
+    return Seconds(kHeldBackSeconds);
+  }
+  set_obstacle(fmt::format("this coordinator's etcd stopped with status {}; see {}", status,
+                           etcd_log(site_).string()));
+  const bool early = monotonic_seconds() - started_ < kEarlyExitSeconds && status != 128 + SIGKILL;
+  early_exits_ = early ? early_exits_ + 1 : 0;
+  return Seconds(std::min(0.1 * static_cast<double>(early_exits_), 5.0));
 }
 
 Seconds EtcdMember::supervise() {
-  if (peers_.own().ready) std::filesystem::remove(survivor_file(site_));
-  peers_.set_sole_survivor(std::filesystem::exists(survivor_file(site_)));
-  const double now = monotonic_seconds();
-  if (const auto status = process_ ? process_->exit_status() : std::nullopt) {
-    set_obstacle(fmt::format("this coordinator's etcd stopped with status {}; see {}", *status,
-                             etcd_log(site_).string()));
-    // Being killed says nothing against its data.
-    const bool early = now - started_ < kEarlyExitSeconds && *status != 128 + SIGKILL;
-    early_exits_ = early ? early_exits_ + 1 : 0;
-    process_.reset();
-    return Seconds(std::min(0.1 * static_cast<double>(early_exits_), 5.0));
+  peers_.set(&Greeting::lack_of_room, lack_of_room(site_).value_or(""));
+  if (const auto status = process_ ? process_->exit_status() : std::nullopt)
+    return note_exit(*status);
+  if (peers_.own().disk.doubted && peers_.count(&Greeting::prevails) > 0) give_way();
+  if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
+    peers_.set(&Greeting::unvouched, true);
+    peers_.set_doubted();
+    std::filesystem::remove(survivor_file(site_));
   }
+  // A survivor may lack the last commits, however long it has been running.
+  const bool is_sole = std::filesystem::exists(survivor_file(site_));
+  peers_.set(&Greeting::sole_survivor, is_sole);
+  if (is_sole) peers_.set(&Greeting::unvouched, true);
+  if (process_ && should_rejoin()) {
+    set_obstacle("this coordinator's records are damaged; it fetches them again from the others");
+    process_.reset();
+    rejoins_ = true;
+  }
+  const double now = monotonic_seconds();
   if (!process_) {
     started_ = now;
     held_back_ = false;
@@ -105,10 +139,11 @@ Seconds EtcdMember::supervise() {
   }
   process_->trim_log();
   if (!voting_) catch_up();
+  peers_.follow_verdict();
   if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
     peers_.grow_older();
     aged_ = monotonic_seconds();
-    spare_a_slow_disk();
+    hand_over_etcd();
   }
   return Seconds(0.1);
 }
@@ -121,12 +156,15 @@ void EtcdMember::start() {
   };
   if (site_.alone()) return resume_or_found();
 
-  const bool has_data = std::filesystem::exists(etcd_folder(site_) / "member" / "wal");
+  if (std::exchange(rejoins_, false)) return join();
+  const bool has_data = has_etcd_data(site_);
 
   // It needs the others for a quorum anyway, so waiting for witnesses costs nothing.
   if (!peers_.has_asked_all()) return;
   const auto others = peers_.answering();
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
+
+  if (awaits_newer_disks()) return;
 
   if (has_data && !peers_.has_witnesses())
     return set_obstacle(
@@ -145,16 +183,85 @@ void EtcdMember::start() {
     return has_helper() && early_exits_ >= kExitsBeforeJoining ? join() : resume_or_found();
   }
 
-  if (!has_data && is_called_by_survivor()) {
-    set_obstacle("this coordinator is catching up from the sole survivor");
-    process_.emplace(site_, site_.settings.coordinators, EtcdStart::join);
-    voting_ = false;
-    return;
-  }
+  if (!has_data && join_survivor()) return;
   if (disk.age > 0 || std::ranges::any_of(others, has_taken_part)) return join();
   // Two empty disks must not found a second cluster while the third holds the first.
   if (others.size() + 1 == site_.settings.coordinators.size()) return resume_or_found();
   set_obstacle("there is no quorum yet: a new cluster begins once all its coordinators are up");
+}
+
+// The two must never meet in etcd, where the log that has had more elections overwrites the other.
+bool EtcdMember::awaits_newer_disks() {
+  const DiskRecord own = peers_.own().disk;
+  std::map<std::string, DiskRecord> disks{{site_.own.name, own}};
+  for (const auto& [name, greeting] : peers_.answering()) disks[name] = greeting.disk;
+  const std::vector<std::string> newer = newer_disks(disks, site_.majority());
+  const bool have_quorum =
+      peers_.count([](const Greeting& other) { return other.ready && !other.disk.doubted; }) > 0;
+  const bool is_newer =
+      !have_quorum && has_etcd_data(site_) && std::ranges::count(newer, site_.own.name) > 0;
+  const bool is_sole = std::ssize(newer) < site_.majority();
+  const bool prevails = is_newer && (!is_sole || peers_.silent().empty());
+  if (prevails && is_sole && !std::filesystem::exists(survivor_file(site_)))
+    write_file_durably(survivor_file(site_), {});
+  peers_.set(&Greeting::prevails, prevails);
+
+  // A survivor that waits for nobody has called this one.
+  const bool is_called = peers_.count([](const Greeting& other) {
+    return other.sole_survivor && !other.prevails;
+  }) > 0;
+  if (!is_newer && (newer.empty() || !own.doubted || is_called)) return false;
+  if (have_quorum)
+    join();
+  else
+    set_obstacle(fmt::format(
+        "there is no quorum yet: the coordinators go back to the newer records of {}, for which "
+        "all of them must be up",
+        fmt::join(newer, " and ")));
+  return true;
+}
+
+void EtcdMember::give_way() {
+  set_obstacle("this coordinator's records give way to newer ones");
+  process_.reset();
+  const std::lock_guard lock(reconciling_);
+  set_aside(site_);
+  std::filesystem::remove_all(etcd_folder(site_));
+  std::filesystem::remove(survivor_file(site_));
+  peers_.set(&Greeting::unvouched, true);
+  peers_.forget_disk();
+}
+
+// A lone coordinator's entries are checked and mended as each term begins.
+Seconds EtcdMember::check_entries() {
+  if (site_.alone()) return Seconds(3600);
+  if (!peers_.own().ready) return Seconds(0.2);
+  const double began = monotonic_seconds();
+  const Index joins = joins_;
+  const bool is_sound = has_sound_entries(etcd_);
+  if (joins != joins_) return Seconds(0);
+  if (!is_sound && !peers_.own().is_damaged())
+    spdlog::error("some of this coordinator's records are damaged");
+  peers_.set(&Greeting::has_sound_entries, is_sound);
+  return Seconds(std::max(kCheckingSeconds, 100 * (monotonic_seconds() - began)));
+}
+
+// Until the others can do without its vote, it is of more use as it is. They go one at a time.
+bool EtcdMember::should_rejoin() const {
+  const Greeting own = peers_.own();
+  if (!own.is_damaged() || !own.has_quorum()) return false;
+  for (const auto& [name, other] : peers_.answering())
+    if (other.is_damaged() && other.has_quorum() && name < site_.own.name &&
+        (other.has_damaged_head || !own.has_damaged_head))
+      return false;
+  const auto can_help = [&](const Greeting& other) {
+    return other.ready && (own.has_damaged_head || other.has_sound_entries == true);
+  };
+  const auto goes_first = [&](const Greeting& other) {
+    return other.has_damaged_head && !own.has_damaged_head;
+  };
+  return peers_.count(&Greeting::has_quorum) >= site_.majority() && peers_.count(can_help) > 0 &&
+         peers_.count(goes_first) == 0;
 }
 
 std::optional<std::string> EtcdMember::reason_to_hold_back() {
@@ -181,12 +288,16 @@ void EtcdMember::mend_stored_members() {
 }
 
 // Every commit and every read waits for the disk of etcd's leader, but only for the faster of its
-// two followers.
-void EtcdMember::spare_a_slow_disk() {
-  const auto faster = peers_.faster_peer();
-  if (!faster || !etcd_.leads()) return;
-  spdlog::warn("this coordinator's disk is slow, so etcd's leadership goes to {}", *faster);
-  if (const auto entry = entry_for(site_.find(*faster).value(), etcd_)) etcd_.hand_over(entry->id);
+// two followers. It is also the leader's database that a new member is given.
+void EtcdMember::hand_over_etcd() {
+  const bool is_damaged = peers_.own().is_damaged();
+  auto better = peers_.faster_peer();
+  for (const auto& [name, other] : peers_.answering())
+    if (is_damaged && other.ready && other.has_sound_entries == true) better = name;
+  if (!better || !etcd_.leads()) return;
+  spdlog::warn("this coordinator's disk is {}, so etcd's leadership goes to {}",
+               is_damaged ? "damaged" : "slow", *better);
+  if (const auto entry = entry_for(site_.find(*better).value(), etcd_)) etcd_.hand_over(entry->id);
 }
 
 bool EtcdMember::has_helper() const {
@@ -200,8 +311,8 @@ EtcdClient& EtcdMember::helper() {
   fail<Unavailable>("the other coordinators have no quorum");
 }
 
-// As a new member, and at first as a learner, which has no vote. The old data goes only after the
-// others have shown that they have a quorum without it.
+// As a new member, and at first as a learner, which has no vote. The old data is set aside only
+// after the others have shown that they have a quorum without it.
 void EtcdMember::join() {
   set_obstacle(
       "this coordinator's disk is empty or out of date; it is catching up, for which the others "
@@ -214,11 +325,21 @@ void EtcdMember::join() {
           return url_of(other.etcd_peer) == member.peer_url;
         }))
       etcd.remove_member(member.id);
+  if (!peers_.own().disk.joining) set_aside(site_);
   peers_.begin_joining();
   std::filesystem::remove_all(etcd_folder(site_));
+  if (peers_.count([](const Greeting& other) {
+        return other.ready && !other.unvouched && !other.disk.doubted;
+      }) > 0)
+    thin_set_aside(site_);
+  ++joins_;
+  peers_.set(&Greeting::has_sound_entries, std::nullopt);
+  checker_.wake();
   etcd.add_learner(url_of(site_.own.etcd_peer));
+  start_beside(etcd.members());
+}
 
-  const auto listed = etcd.members();
+void EtcdMember::start_beside(const std::vector<EtcdMemberInfo>& listed) {
   auto members = site_.settings.coordinators;
   std::erase_if(members, [&](const CoordinatorSettings& coordinator) {
     return std::ranges::count(listed, url_of(coordinator.etcd_peer), &EtcdMemberInfo::peer_url) ==
@@ -231,16 +352,27 @@ void EtcdMember::join() {
 
 // Just enough empty members take their old places to elect a sole survivor, and too few to elect
 // one of themselves. etcd's own --force-new-cluster would drop the survivor's last commits.
-bool EtcdMember::is_called_by_survivor() const {
+bool EtcdMember::join_survivor() {
   const auto others = peers_.answering();
-  const auto survivor = std::ranges::find_if(others, has_taken_part);
-  if (survivor == others.end() || !survivor->second.sole_survivor || survivor->second.ready)
-    return false;
-  Index places = site_.majority() - 1;
+  const auto survivor = std::ranges::find_if(others, [](const auto& other) {
+    return has_taken_part(other) && other.second.sole_survivor;
+  });
+  if (survivor == others.end() || survivor->second.ready) return false;
+  // One of the lost may have been removed, or have had no vote yet.
+  const auto listed = members_known_to(site_.find(survivor->first)->etcd_peer, site_.cluster);
+  std::vector<std::string> voters;
   for (const auto& coordinator : site_.settings.coordinators)
-    if (coordinator.name != survivor->first && places-- > 0 && coordinator.name == site_.own.name)
-      return true;
-  return false;
+    for (const EtcdMemberInfo& member : listed)
+      if (!member.learner && member.peer_url == url_of(coordinator.etcd_peer) &&
+          coordinator.name != survivor->first)
+        voters.push_back(coordinator.name);
+  voters.resize(std::min<std::size_t>(
+      voters.size(), std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2));
+  if (std::ranges::count(voters, site_.own.name) == 0) return false;
+  set_obstacle("this coordinator is catching up from the sole survivor");
+  peers_.set_doubted();
+  start_beside(listed);
+  return true;
 }
 
 void EtcdMember::catch_up() {

@@ -1,5 +1,6 @@
 // Keeps this coordinator's etcd member running, and keeps it from voting with a disk that has
-// forgotten what it promised.
+// forgotten what it promised. One whose records are old or damaged sets them aside and joins
+// afresh.
 #pragma once
 
 #include "cluster/coordinator/store/etcd_process.hpp"
@@ -24,17 +25,25 @@ class EtcdMember {
 
  private:
   Seconds supervise();
+  Seconds note_exit(int status);
   void start();
+  // Whether its start must wait until some disks have given way to others.
+  bool awaits_newer_disks();
+  void give_way();
+  Seconds check_entries();
+  bool should_rejoin() const;
   // Why the installed etcd must not run beside the others'.
   std::optional<std::string> reason_to_hold_back();
   void join();
-  bool is_called_by_survivor() const;
+  // Returns false unless a sole survivor needs this one's vote.
+  bool join_survivor();
+  void start_beside(const std::vector<EtcdMemberInfo>& listed);
   void catch_up();
   void mend_stored_members();
   // The etcd member of another coordinator that has a quorum.
   EtcdClient& helper();
   bool has_helper() const;
-  void spare_a_slow_disk();
+  void hand_over_etcd();
   void set_obstacle(std::string text);
 
   const Site& site_;
@@ -48,12 +57,15 @@ class EtcdMember {
   double aged_ = 0;
   bool voting_ = false;
   bool held_back_ = false;
+  bool rejoins_ = false;                // at its next start
   std::atomic<bool> unmended_ = false;  // since etcd last started
   std::atomic<Index> early_exits_ = 0;  // in a row
+  std::atomic<Index> joins_ = 0;
   mutable std::mutex mutex_;
   std::string obstacle_ = "this coordinator is starting";
 
   std::mutex reconciling_;
+  Background checker_;
   Background supervisor_;
   Background janitor_;
 };

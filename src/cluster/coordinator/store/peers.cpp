@@ -11,52 +11,50 @@
 namespace millrace::coordinator {
 namespace {
 
-constexpr Index kDiskFormat = 1;
 constexpr Seconds kGreetingPatience(1);
-
 constexpr double kMuchFaster = 5;
-
-Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
-
-std::string checksum_of(Json record) {
-  record.erase("checksum");
-  return fmt::format("{:016x}", checksum(bytes_of(record.dump())));
-}
-
-// Nothing if it is missing or damaged.
-std::optional<Json> read_record(const Path& file) {
-  if (!std::filesystem::exists(file)) return std::nullopt;
-  Json stored = Json::parse(read_file(file), nullptr, false);
-  if (!stored.is_object() || stored["checksum"] != checksum_of(stored)) {
-    spdlog::warn("{} is damaged", file.string());
-    return std::nullopt;
-  }
-  if (stored.at("format") > kDiskFormat)
-    fail<BadInput>("{} was written by a newer millrace", file.string());
-  return stored;
-}
+constexpr double kHangingSeconds = 10;
 
 }  // namespace
 
-MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining)
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
-              build, store_format, unvouched)
+              build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
+              has_damaged_head, has_sound_entries, lack_of_room)
+
+bool Greeting::is_much_faster_than(const Greeting& other) const {
+  return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
+         kMuchFaster * write_seconds < other.write_seconds;
+}
+
+std::string Greeting::trouble() const {
+  if (!lack_of_room.empty()) return lack_of_room;
+  if (write_seconds >= kHangingSeconds) return "its disk hangs";
+  if (is_damaged()) return "its records are damaged; it fetches them again once the others are up";
+  return "";
+}
 
 std::string peer_token(const ClusterFolder& cluster) {
   return digest_of("peer " + read_file(cluster.private_key_file()));
 }
 
-Peers::Peers(const Site& site) : site_(site) {
+Peers::Peers(const Site& site)
+    : site_(site),
+      own_{.pid = ::getpid(),
+           .data_dir = site.data_folder,
+           .build = build_id(),
+           .store_format = kStoreFormat,
+           .unvouched = true} {
   const std::string owner =
       fmt::format("{} of cluster {:.12}", site.own.name, cluster_identity(site.cluster));
   // A damaged record counts as none, so that the disk is taken for an old one.
-  if (const auto stored = read_record(record_file(site)))
-    stored->get_to(disk_);
+  if (auto stored = read_disk_record(site))
+    own_.disk = std::move(*stored);
   else
     store({.owner = owner});
-  if (disk_.owner != owner)
+  if (own_.disk.owner != owner)
     fail<BadInput>("{} belongs to {}, and this is {}; give it a folder of its own",
-                   site.data_folder.string(), disk_.owner, owner);
+                   site.data_folder.string(), own_.disk.owner, owner);
+  own_.is_copy = own_.disk.stamp != 0 && own_.disk.stamp != folder_stamp(site);
 
   for (const auto& other : site.others()) {
     HttpsClient& client = clients_.emplace_back(other.api, site.cluster, peer_token(site.cluster));
@@ -87,23 +85,17 @@ Seconds Peers::greet(const std::string& name, HttpsClient& client) {
 
 Greeting Peers::own() const {
   const std::lock_guard lock(mutex_);
-  return {::getpid(),
-          site_.data_folder,
-          ready_,
-          leading_,
-          sole_survivor_,
-          workers_,
-          std::ranges::min(write_seconds_),
-          disk_,
-          build_id(),
-          kStoreFormat,
-          unvouched_};
+  Greeting greeting = own_;
+  greeting.write_seconds = std::ranges::min(write_seconds_);
+  if (const double waited = writing_since_ ? monotonic_seconds() - *writing_since_ : 0;
+      waited >= kHangingSeconds)
+    greeting.write_seconds = waited;
+  return greeting;
 }
 
-// A survivor may lack the last commits, however long it has been running.
-void Peers::set_sole_survivor(bool sole) {
-  sole_survivor_ = sole;
-  if (sole) unvouched_ = true;
+Index Peers::count(const std::function<bool(const Greeting&)>& passes) const {
+  return std::ranges::count_if(answering(),
+                               [&](const auto& other) { return passes(other.second); });
 }
 
 std::map<std::string, Greeting> Peers::answering() const {
@@ -127,28 +119,22 @@ bool Peers::has_asked_all() const {
   return heard_.size() + 1 == site_.settings.coordinators.size();
 }
 
-bool Peers::has_older_peer() const {
-  return std::ranges::any_of(
-      answering(), [](const auto& other) { return other.second.store_format < kStoreFormat; });
-}
-
 std::optional<std::string> Peers::faster_peer() const {
   const Greeting self = own();
-  if (!self.has_slow_disk()) return std::nullopt;
   for (const auto& [name, greeting] : answering())
-    if (greeting.write_seconds > 0 && kMuchFaster * greeting.write_seconds < self.write_seconds)
-      return name;
+    if (greeting.is_much_faster_than(self)) return name;
   return std::nullopt;
 }
 
 DiskAges Peers::ages() const {
   const std::lock_guard lock(mutex_);
-  DiskAges ages = disk_.witnessed;
-  ages[site_.own.name] = disk_.age;
+  DiskAges ages = own_.disk.witnessed;
+  ages[site_.own.name] = own_.disk.age;
   return ages;
 }
 
 void Peers::hear_worker(const std::string& name, const DiskAges& ages) {
+  if (ages.empty()) return;
   const auto own = ages.find(site_.own.name);
   witnesses_.hear(name, own == ages.end() ? 0 : own->second);
 }
@@ -160,14 +146,15 @@ bool Peers::needs_workers() const {
          std::ranges::none_of(
              others,
              [](const auto& other) { return other.second.ready || other.second.sole_survivor; }) &&
-         !sole_survivor_;
+         !own().sole_survivor;
 }
 
 bool Peers::has_witnesses() const {
   Index workers = own().disk.workers;
   for (const auto& [name, greeting] : answering())
     workers = std::max(workers, greeting.disk.workers);
-  return !needs_workers() || witnesses_.suffice(workers);
+  return !needs_workers() ||
+         (own().is_copy ? witnesses_.are_all(workers) : witnesses_.suffice(workers));
 }
 
 Index Peers::age_witnessed() const {
@@ -178,10 +165,12 @@ Index Peers::age_witnessed() const {
 }
 
 void Peers::grow_older() {
-  DiskRecord record = own().disk;
+  const Greeting self = own();
+  DiskRecord record = self.disk;
   record.age = std::max({record.age, age_witnessed(), witnesses_.age()}) + 1;
   record.joining = false;
-  Index workers = workers_;
+  if (self.ready && !self.unvouched && !record.doubted) record.vouched_age = record.age;
+  Index workers = self.workers;
   for (const auto& [name, greeting] : answering()) {
     record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
     workers = std::max(workers, greeting.workers);
@@ -193,18 +182,50 @@ void Peers::grow_older() {
 void Peers::begin_joining() {
   DiskRecord record = own().disk;
   record.joining = true;
+  record.doubted = count([](const Greeting& other) {
+                     return other.ready && (other.disk.doubted || other.sole_survivor);
+                   }) > 0;
   store(std::move(record));
 }
 
+void Peers::set_doubted() {
+  DiskRecord record = own().disk;
+  if (!std::exchange(record.doubted, true)) store(std::move(record));
+}
+
+void Peers::follow_verdict() {
+  const Greeting self = own();
+  if (!self.ready) return;
+  DiskRecord record = self.disk;
+  record.doubted = self.refuted.value_or(record.doubted);
+  for (const auto& [name, other] : answering())
+    if (other.ready && other.refuted) record.doubted = *other.refuted;
+  if (!self.unvouched && !record.doubted && (self.is_copy || record.stamp == 0)) {
+    make_stamp(site_);
+    record.stamp = folder_stamp(site_);
+  }
+  if (record != self.disk) store(std::move(record));
+}
+
+void Peers::forget_disk() { store({.owner = own().disk.owner}); }
+
 // Durable before anybody is told, or a power cut would look like an old disk.
 void Peers::store(DiskRecord record) {
-  Json stored = record;
-  stored["format"] = kDiskFormat;
-  stored["checksum"] = checksum_of(stored);
   const double began = monotonic_seconds();
-  write_file_durably(record_file(site_), bytes_of(stored.dump() + "\n"));
-  const std::lock_guard lock(mutex_);
-  disk_ = std::move(record);
+  std::unique_lock lock(mutex_);
+  writing_since_ = began;
+  lock.unlock();
+  try {
+    write_disk_record(site_, record);
+  } catch (const std::exception&) {
+    lock.lock();
+    writing_since_.reset();
+    throw;
+  }
+  lock.lock();
+  writing_since_.reset();
+  if (record.stamp != own_.disk.stamp) own_.is_copy = false;
+  own_.disk = std::move(record);
   std::shift_left(write_seconds_.begin(), write_seconds_.end(), 1);
   write_seconds_.back() = monotonic_seconds() - began;
 }

@@ -6,27 +6,16 @@
 // emptied.
 #pragma once
 
-#include <atomic>
 #include <list>
 #include <map>
 #include <mutex>
 
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/https_client.hpp"
-#include "cluster/coordinator/site.hpp"
+#include "cluster/coordinator/store/disk.hpp"
 #include "cluster/coordinator/store/witnesses.hpp"
-#include "cluster/protocol/testimony.hpp"
 
 namespace millrace::coordinator {
-
-// Stored in the data folder.
-struct DiskRecord {
-  std::string owner;  // the coordinator and its cluster
-  Index age = 0;
-  DiskAges witnessed;
-  Index workers = 0;     // that the cluster had, when it last had any
-  bool joining = false;  // its etcd data, if any, is of a learner that has not caught up
-};
 
 struct Greeting {
   Index pid = 0;
@@ -41,8 +30,21 @@ struct Greeting {
   Index store_format = 1;  // the newest that it reads
   // Since it started, nobody has shown that the cluster's records are not a backup.
   bool unvouched = false;
+  bool is_copy = false;           // its folder is a copy of the one that they last vouched for
+  bool loading = false;           // it leads, but has yet to read the records
+  std::optional<bool> refuted;    // by the workers, if it leads and has listened to them
+  bool prevails = false;          // its disk is one of newer_disks, and waits for the doubted
+  Index sequence = 0;             // of its head, as it last read that
+  bool has_damaged_head = false;  // its etcd member votes, but takes no changes
+  std::optional<bool> has_sound_entries;  // once it has checked them
+  std::string lack_of_room;
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
+  bool is_much_faster_than(const Greeting& other) const;
+  bool has_quorum() const { return ready || has_damaged_head; }
+  bool is_damaged() const { return has_damaged_head || has_sound_entries == false; }
+  // What is wrong with it, for people. Empty if nothing is.
+  std::string trouble() const;
 };
 
 MILLRACE_HAS_JSON(Greeting);
@@ -60,32 +62,41 @@ class Peers {
   ~Peers();
 
   Greeting own() const;
-  void set_ready(bool ready) { ready_ = ready; }
-  void set_leading(bool leading) { leading_ = leading; }
-  void set_sole_survivor(bool sole);
-  void set_vouched() { unvouched_ = false; }
-  void set_workers(Index count) { workers_ = count; }
+  // Any member of its greeting but `disk` and `write_seconds`.
+  template <class T>
+  void set(T Greeting::*member, std::type_identity_t<T> value) {
+    const std::lock_guard lock(mutex_);
+    own_.*member = std::move(value);
+  }
 
   // Of the others that answered when last asked.
   std::map<std::string, Greeting> answering() const;
+  // How many of those pass the test.
+  Index count(const std::function<bool(const Greeting&)>& passes) const;
   // For each of the others that did not, why.
   std::map<std::string, std::string> silent() const;
   bool has_asked_all() const;
-  // Whether one that could lead reads only earlier formats, and so would stop if this one led.
-  bool has_older_peer() const;
-  // If this coordinator's disk is slow, another whose disk is much faster.
+  // If this coordinator's disk is slow, another that takes part and whose disk is much faster.
   std::optional<std::string> faster_peer() const;
 
   // Those that this coordinator has stored, its own included.
   DiskAges ages() const;
+  // One that remembers no age, as after the loss of its disk, is no witness.
   void hear_worker(const std::string& name, const DiskAges& ages);
   // Whether somebody has been heard who would know if this disk were an old copy.
   bool has_witnesses() const;
   // The greatest age of this coordinator's disk that a witness remembers.
   Index age_witnessed() const;
-  // Raises the age beyond that, ends `joining`, and stores the others' ages.
+
+  // These change the DiskRecord, and are for one thread.
+  // Raises the age beyond any that is witnessed, ends `joining`, and stores the others' ages.
   void grow_older();
   void begin_joining();
+  void set_doubted();
+  // Stores what the workers have told the leader about the records.
+  void follow_verdict();
+  // Makes it the record of an empty disk.
+  void forget_disk();
 
  private:
   struct Answer {
@@ -98,14 +109,10 @@ class Peers {
   void store(DiskRecord record);
 
   const Site& site_;
-  std::atomic<bool> ready_ = false;
-  std::atomic<bool> leading_ = false;
-  std::atomic<bool> sole_survivor_ = false;
-  std::atomic<bool> unvouched_ = true;
-  std::atomic<Index> workers_ = 0;
   mutable std::mutex mutex_;
+  Greeting own_;
   std::array<double, 3> write_seconds_{};
-  DiskRecord disk_;
+  std::optional<double> writing_since_;
   std::map<std::string, Answer> heard_;
   Witnesses witnesses_;
   std::list<HttpsClient> clients_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "case/packed_rows.hpp"
+#include "cluster/leader/jobs/log.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -16,6 +17,8 @@ constexpr double kRetrySeconds = 5;
 const std::string kSegments = std::string(kReferencePrefix) + "rows/";
 const std::string kTails = "tail/";
 const std::string kSaved = "saved/";
+// Of a file that no coordinator has, for a segment whose name is lost.
+const std::string kLostName = "0-0-0-0000000000000000";
 
 std::string pack(const std::vector<Row>& rows) { return std::string(text_of(pack_rows(rows))); }
 
@@ -30,29 +33,51 @@ std::pair<JobId, Step> split_key(const std::string& key) {
 
 }  // namespace
 
-std::map<JobId, std::vector<Row>> RowLog::load(EtcdClient& etcd) {
-  for (const auto& [key, name] : etcd.list(kSegments)) {
-    const auto [job, last] = split_key(key);
-    logs_[job].segments.emplace(last, name);
-  }
-  for (const auto& [key, packed] : etcd.list(kTails)) {
-    const JobId job = split_key(key).first;
+// Where the rows of a damaged key end is told by the next key, or else by their size.
+void RowLog::load_tails(LoadedEntries& entries) {
+  Values tails = take_under(kTails, entries.sound);
+  const Values lost = take_under(kTails, entries.lost);
+  tails.insert(lost.begin(), lost.end());
+  for (auto entry = tails.begin(); entry != tails.end(); ++entry) {
+    const auto [job, first] = split_key(entry->first);
+    const bool is_lost = lost.contains(entry->first);
+    const auto next = std::next(entry);
+    std::vector<Row> rows;
+    if (!is_lost) {
+      unpack_rows(bytes_of(entry->second), rows);
+    } else if (next != tails.end() && split_key(next->first).first == job) {
+      rows.resize(split_key(next->first).second - first);
+    } else {
+      try {
+        unpack_rows(bytes_of(entry->second), rows);
+      } catch (const std::exception&) {
+        entries.is_complete = false;
+      }
+    }
     Log& log = logs_[job];
-    unpack_rows(bytes_of(packed), log.tail);
+    while (log.last() + 1 < first) log.tail.push_back(leader::lost_row(log.last() + 1));
+    for (Row& row : rows)
+      log.tail.push_back(is_lost ? leader::lost_row(log.last() + 1) : std::move(row));
     ++log.tail_keys;
     log.appended = monotonic_seconds();
     with_tails_.insert(job);
   }
-  const auto saved_steps = etcd.list(kSaved);
+}
+
+std::map<JobId, std::vector<Row>> RowLog::load(LoadedEntries& entries) {
+  Values segments = take_under(kSegments, entries.sound);
+  for (const auto& [key, name] : take_under(kSegments, entries.lost)) segments[key] = kLostName;
+  for (const auto& [key, name] : segments) {
+    const auto [job, last] = split_key(key);
+    logs_[job].segments.emplace(last, name);
+  }
+  load_tails(entries);
+  const Values saved_steps = take_under(kSaved, entries.sound);
   std::map<JobId, std::vector<Row>> unsaved;
   for (const auto& [job, log] : logs_) {
     const auto found = saved_steps.find(job);
     const Step saved(found == saved_steps.end() ? 0 : std::stoll(found->second));
-    try {
-      if (log.last() > saved) unsaved[job] = read(job, saved + 1, log.last());
-    } catch (const FileLost& error) {
-      spdlog::error("job {} has lost rows: {}", job, error.what());
-    }
+    if (log.last() > saved) unsaved[job] = read_or_lost(job, saved + 1, log.last());
   }
   return unsaved;
 }
@@ -141,20 +166,33 @@ std::vector<Row> RowLog::run_around(const JobId& job, Step step) const {
     if (found == logs_.end() || step > found->second.last()) return {};
     const Log& log = found->second;
     if (step > log.sealed()) return {log.tail.begin() + (step - log.sealed() - 1), log.tail.end()};
-    const std::string name = log.segments.lower_bound(step)->second;
+    const auto segment = log.segments.lower_bound(step);
+    const auto [last, name] = std::pair(*segment);
     lock.unlock();
+    std::vector<Row> rows;
     try {
-      std::vector<Row> rows;
       unpack_rows(bytes_of(files_.read(name)), rows);
-      return rows;
-    } catch (const FileLost&) {
+    } catch (const FileLost& error) {
       // A longer segment may have replaced it meanwhile.
-      if (std::exchange(missing, name) == name) throw;
+      if (std::exchange(missing, name) != name) continue;
+      spdlog::error("job {} has lost rows: {}", job, error.what());
+      for (Step each = step; each <= last; ++each) rows.push_back(leader::lost_row(each));
     }
+    return rows;
   }
 }
 
 std::vector<Row> RowLog::read(const JobId& job, Step first, Step last) const {
+  std::vector<Row> rows = read_or_lost(job, first, last);
+  const auto lost = std::ranges::find_if(rows, leader::is_lost_row);
+  if (lost == rows.end()) return rows;
+  fail<FileLost>(
+      "the diagnostics of steps {} to {} of job {} are lost, for every copy on the coordinators' "
+      "disks is damaged or missing",
+      lost->step, std::prev(std::find_if_not(lost, rows.end(), leader::is_lost_row))->step, job);
+}
+
+std::vector<Row> RowLog::read_or_lost(const JobId& job, Step first, Step last) const {
   std::vector<Row> rows;
   for (Step next = first; next <= last; next = first + std::ssize(rows)) {
     const std::vector<Row> run = run_around(job, next);

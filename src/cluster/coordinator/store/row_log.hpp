@@ -2,6 +2,7 @@
 // *tail* is sealed into a file, so etcd holds one short key for some 8,000 rows.
 #pragma once
 
+#include "cluster/coordinator/store/entries.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
 #include "cluster/leader/leader.hpp"
 
@@ -15,15 +16,16 @@ class RowLog {
  public:
   explicit RowLog(FileStore& files) : files_(files) {}
 
-  // Returns each job's rows after its last `LogChange::saved`.
-  std::map<JobId, std::vector<Row>> load(EtcdClient& etcd);
+  // Takes its own out of `entries`, and returns each job's rows after its last `LogChange::saved`.
+  // Any of those may be a leader::lost_row.
+  std::map<JobId, std::vector<Row>> load(LoadedEntries& entries);
 
   void apply(const std::vector<LogChange>& logs, Changes& into);
   // The changes that seal one tail, if any is due. It writes a file for `transaction`.
   std::optional<Changes> seal(const Head& transaction);
 
   Step last(const JobId& job) const;
-  // The rows from `first` to `last` that the log has.
+  // The rows from `first` to `last` that the log has. Throws FileLost if one of them is lost.
   std::vector<Row> read(const JobId& job, Step first, Step last) const;
 
  private:
@@ -37,6 +39,8 @@ class RowLog {
     Step last() const { return sealed() + std::ssize(tail); }
   };
 
+  void load_tails(LoadedEntries& entries);
+  std::vector<Row> read_or_lost(const JobId& job, Step first, Step last) const;
   // Some rows that include `step`, or none if it is not in the log.
   std::vector<Row> run_around(const JobId& job, Step step) const;
 

@@ -9,14 +9,15 @@ using leader::Batch, leader::StoredState;
 
 class RecordStore {
  public:
-  RecordStore(EtcdClient& etcd, FileStore& files, Term& term)
-      : etcd_(etcd), files_(files), term_(term), rows_(files) {}
+  RecordStore(const Site& site, EtcdClient& etcd, FileStore& files, Term& term)
+      : entries_(site, etcd, term), files_(files), term_(term), rows_(files) {}
 
   // Call once, before any change.
   StoredState load();
   // One transaction. If it throws, the batch may have committed or not, and the term must end.
   void commit(const Batch& batch);
-  // Moves one job's rows from etcd to a file, if that is due. Throws as `commit` does.
+  // Mends what `load` found damaged, and moves one job's rows from etcd to a file, if that is due.
+  // Throws as `commit` does.
   void tidy();
 
   // Replaces the user's token, or with none removes the user. Throws as `commit` does.
@@ -28,10 +29,8 @@ class RecordStore {
   std::vector<std::string> users() const;
 
  private:
-  std::map<std::string, Bytes> load_records(const std::string& prefix);
-  void put_record(const std::string& key, const std::optional<Bytes>& record, Changes& into) const;
-
-  EtcdClient& etcd_;
+  Entries entries_;
+  bool is_mendable_ = false;
   FileStore& files_;
   Term& term_;
   RowLog rows_;

@@ -23,7 +23,7 @@ bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& datas
 }
 
 bool is_dead(const Cluster& cluster, const DatasetId& id) {
-  if (cluster.datasets.contains(id)) return false;
+  if (cluster.datasets.contains(id) || cluster.lost_datasets.contains(id)) return false;
   // An upload's `attempt` is the term of the only leader that can make its dataset.
   if (id.kind == DatasetKind::upload)
     return id.attempt.value <= cluster.term && !cluster.uploads.contains(id.job);

@@ -4,6 +4,7 @@
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/transfers.hpp"
 #include "cluster/leader/jobs/packed_job.hpp"
+#include "cluster/leader/losses.hpp"
 #include "cluster/leader/views.hpp"
 
 namespace millrace::leader {
@@ -48,6 +49,7 @@ class Holding {
 
   Json make() {
     require_latest_save(job_);
+    require_nothing_lost(cluster_, job_);
     const Json records = is_set("pack") ? records_to_pack(job_) : Json();
     const Contents contents = contents_for_a_new_hold();
     const std::string name =

@@ -154,7 +154,7 @@ Json begin_upload(Cluster& cluster, const Request& request) {
                !has_had_every_slab(cluster, entry.second);
       }) >= kMostOpenUploads)
     fail<Refused>("a user may have {} unfinished uploads at once", kMostOpenUploads);
-  const JobId name = fmt::format("u{}-{}", cluster.term, ++cluster.serial);
+  const JobId name = fmt::format("u{:x}-{}", cluster.author, ++cluster.serial);
   upload.plan.id = {name, Attempt(cluster.term), Step(), DatasetKind::upload};
   return progress_of(cluster, name, cluster.uploads[name] = std::move(upload));
 }

@@ -266,6 +266,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
   for (const Row& row : rows) {
     if (row.step != reached + 1) continue;
     if (row.step <= job.log.end()) {
+      if (is_finite(row)) job.log.restore(row);
       if (!agrees_with_log(job, row)) return depart_from_log(cluster, job, row.step);
       job.progress().verified = row.step;
     } else if (is_finite(row)) {

@@ -6,9 +6,17 @@
 namespace millrace::leader {
 
 Log::Log(const Row& saved, std::span<const Row> rows) : rows_{saved} {
-  for (const Row& row : rows)
-    if (row.step == end() + 1) append(row);
+  for (const Row& row : rows) {
+    if (row.step != end() + 1) continue;
+    append(is_lost_row(row) ? Row(last()) : row);
+    rows_.back().step = row.step;
+    if (is_lost_row(row)) lost_.insert(row.step);
+  }
   durable_ = end();
+}
+
+void Log::restore(const Row& row) {
+  if (lost_.erase(row.step) > 0) rows_.at(row.step - rows_.front().step) = row;
 }
 
 std::vector<Row> Log::unwritten(Index& values_left) const {
@@ -28,5 +36,9 @@ bool is_finite(const Row& row) {
   row.for_each_column([&](std::string_view, double value) { finite &= std::isfinite(value); });
   return finite;
 }
+
+Row lost_row(Step step) { return {.step = step, .time = std::nan("")}; }
+
+bool is_lost_row(const Row& row) { return std::isnan(row.time); }
 
 }  // namespace millrace::leader

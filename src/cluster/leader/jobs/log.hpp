@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,8 @@ class Log {
   Step durable() const { return durable_; }
 
   void append(const Row& row) { rows_.push_back(row); }
+  // A row that is lost has the values of the one before, until it has been computed again.
+  void restore(const Row& row);
   // The first rows that are not durable. Their values count against `values_left`.
   std::vector<Row> unwritten(Index& values_left) const;
   void on_durable(Step logged, Step saved);
@@ -29,8 +32,13 @@ class Log {
  private:
   std::deque<Row> rows_{Row{}};
   Step durable_;
+  std::set<Step> lost_;
 };
 
 bool is_finite(const Row& row);
+
+// Holds the place of a row of which every copy is damaged. No other row in a log has a NaN.
+Row lost_row(Step step);
+bool is_lost_row(const Row& row);
 
 }  // namespace millrace::leader

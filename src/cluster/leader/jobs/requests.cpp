@@ -11,6 +11,7 @@
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/jobs/unpacking.hpp"
+#include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 #include "cluster/leader/views.hpp"
@@ -190,6 +191,7 @@ void erase(Cluster& cluster, Job& job, const Request& request) {
     if (marks.size() == kDeletionsRemembered) marks.erase(marks.begin());
     marks.push_back(*mark);
   }
+  give_up_lost(cluster, job.id, [](const DatasetId&) { return true; });
   job.deleted = true;
   cluster.touch(job.id);
 }
@@ -200,9 +202,13 @@ void forget_data(Cluster& cluster, Job& job, const Request& request) {
   const auto last = field<Index>(request.body, "records_to");
   if (step.has_value() == last.has_value())
     fail<BadInput>("give either the step of the snapshot to forget, or records_to");
-  for (const DatasetId& id :
-       kept_datasets(cluster, job.id, step ? DatasetKind::save : DatasetKind::records)) {
-    if (step ? id.step != Step(*step) : id.step > Step(*last)) continue;
+  const DatasetKind kind = step ? DatasetKind::save : DatasetKind::records;
+  const auto is_meant = [&](const DatasetId& id) {
+    return id.kind == kind && (step ? id.step == Step(*step) : id.step <= Step(*last));
+  };
+  give_up_lost(cluster, job.id, is_meant);
+  for (const DatasetId& id : kept_datasets(cluster, job.id, kind)) {
+    if (!is_meant(id)) continue;
     cluster.datasets.at(id).next.kept = false;
     cluster.touch(id);
     cluster.loose.insert(id);
@@ -340,6 +346,10 @@ Answer dispatch(Cluster& cluster, const Request& request) {
   if (action == "upload") return answer(begin_upload(cluster, request));
   if (action == "slab_place") return answer(place_slab(cluster, request));
   if (action == "slab_done") return answer(take_slab(cluster, request));
+  if (action == "mark") {
+    cluster.touch(Singleton::ledger);
+    return answer(Json::object());
+  }
   if (action == "announced") {
     mark_announced(cluster, request.target, request.body);
     return answer(Json::object());

@@ -1,0 +1,122 @@
+#include "cluster/coordinator/store/disk.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "base/json.hpp"
+#include "cluster/coordinator/store/etcd_process.hpp"
+#include "cluster/coordinator/store/file_store.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Index kDiskFormat = 1;
+// How far what one coordinator has stored of another's age may lag.
+constexpr Index kAgeLag = 3;
+constexpr std::uintmax_t kEtcdLogBytes = 66'000'000;
+
+Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
+Path stamp_file(const Site& site) { return site.data_folder / "stamp"; }
+Path aside_folder(const Site& site) { return site.data_folder / "set-aside"; }
+
+std::string checksum_of(Json record) {
+  record.erase("checksum");
+  return fmt::format("{:016x}", checksum(bytes_of(record.dump())));
+}
+
+// The oldest first.
+std::set<Path> folders_set_aside(const Site& site) {
+  std::error_code absent;
+  return {fs::directory_iterator(aside_folder(site), absent), fs::directory_iterator()};
+}
+
+}  // namespace
+
+MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, vouched_age, stamp)
+
+std::optional<DiskRecord> read_disk_record(const Site& site) {
+  const Path file = record_file(site);
+  if (!fs::exists(file)) return std::nullopt;
+  Json stored = Json::parse(read_file(file), nullptr, false);
+  if (!stored.is_object() || stored["checksum"] != checksum_of(stored)) {
+    spdlog::warn("{} is damaged", file.string());
+    return std::nullopt;
+  }
+  if (stored.at("format") > kDiskFormat)
+    fail<BadInput>("{} was written by a newer millrace", file.string());
+  stored.emplace("vouched_age", stored.at("age"));
+  return stored.get<DiskRecord>();
+}
+
+void write_disk_record(const Site& site, const DiskRecord& record) {
+  Json stored = record;
+  stored["format"] = kDiskFormat;
+  stored["checksum"] = checksum_of(stored);
+  write_file_durably(record_file(site), bytes_of(stored.dump() + "\n"));
+}
+
+Index folder_stamp(const Site& site) {
+  struct stat status {};
+  if (::stat(stamp_file(site).c_str(), &status) != 0) return 0;
+  return status.st_ctim.tv_sec * Index{1'000'000'000} + status.st_ctim.tv_nsec;
+}
+
+void make_stamp(const Site& site) {
+  if (!fs::exists(stamp_file(site))) write_file_durably(stamp_file(site), {});
+}
+
+std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
+                                     Index majority) {
+  if (std::ranges::none_of(disks, [](const auto& disk) { return disk.second.doubted; })) return {};
+  std::vector<std::string> names;
+  for (const auto& [name, disk] : disks)
+    if (!disk.doubted && !disk.joining && disk.age > 0) names.push_back(name);
+  if (std::ssize(names) >= majority) return names;
+  for (const std::string& name : names) {
+    DiskAges seen = disks.at(name).witnessed;
+    if (std::ranges::all_of(disks, [&](const auto& other) {
+          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age;
+        }))
+      return {name};
+  }
+  return {};
+}
+
+std::optional<std::string> lack_of_room(const Site& site) {
+  const std::uintmax_t room = fs::space(site.data_folder).available;
+  if (room >= kEtcdLogBytes) return std::nullopt;
+  return fmt::format("its disk is full: {} MB are free, and etcd needs {}", room / 1'000'000,
+                     kEtcdLogBytes / 1'000'000);
+}
+
+void set_aside(const Site& site) {
+  if (!fs::exists(etcd_folder(site) / "member" / "wal")) return;
+  const std::set<Path> earlier = folders_set_aside(site);
+  const Index last = earlier.empty() ? 0 : std::atoll(earlier.rbegin()->filename().c_str());
+  const Path aside = aside_folder(site) / fmt::format("{:06}", last + 1);
+  create_folders(aside / kFilesFolder);
+  write_file_durably(aside / record_file(site).filename(), bytes_of(read_file(record_file(site))));
+  for (const auto& file : fs::directory_iterator(site.data_folder / kFilesFolder)) {
+    const Path link = aside / kFilesFolder / file.path().filename();
+    std::error_code failed;
+    fs::create_hard_link(file, link, failed);
+    if (failed && fs::exists(file)) fs::copy_file(file, link);
+  }
+  sync_folder(aside / kFilesFolder);
+  fs::rename(etcd_folder(site), aside / etcd_folder(site).filename());
+  for (const Path& folder : {aside, site.data_folder}) sync_folder(folder);
+  spdlog::warn("this coordinator's records have been set aside in {}", aside.string());
+}
+
+void thin_set_aside(const Site& site) {
+  std::set<Path> folders = folders_set_aside(site);
+  if (!folders.empty() && fs::space(site.data_folder).available >= 3 * kEtcdLogBytes)
+    folders.erase(std::prev(folders.end()));
+  for (const Path& folder : folders) fs::remove_all(folder);
+}
+
+}  // namespace millrace::coordinator

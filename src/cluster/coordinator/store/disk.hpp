@@ -1,0 +1,54 @@
+// A coordinator's data folder as a whole: what is known of its history, and putting it aside.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/site.hpp"
+#include "cluster/protocol/testimony.hpp"
+
+namespace millrace::coordinator {
+
+// Stored in the data folder. peers.hpp says what an age is.
+struct DiskRecord {
+  std::string owner;  // the coordinator and its cluster
+  Index age = 0;
+  DiskAges witnessed;
+  Index workers = 0;     // that the cluster had, when it last had any
+  bool joining = false;  // its etcd data, if any, is of a learner that has not caught up
+  // Its records are a sole survivor's, or workers have refuted them, and none has vouched since.
+  bool doubted = false;
+  Index vouched_age = 0;  // its last age at which workers stood by its records
+  Index stamp = 0;        // of the folder in which they last did
+  bool operator==(const DiskRecord&) const = default;
+};
+
+MILLRACE_HAS_JSON(DiskRecord);
+
+// Nothing if it is missing or damaged. Throws BadInput if a newer millrace wrote it.
+std::optional<DiskRecord> read_disk_record(const Site& site);
+void write_disk_record(const Site& site, const DiskRecord& record);
+
+// The time at which the kernel last changed a file that nothing changes. No program can copy that,
+// so it tells the folder from a copy of its files, though not from a snapshot of its whole volume.
+// It is 0 until `make_stamp`.
+Index folder_stamp(const Site& site);
+void make_stamp(const Site& site);
+
+// Doubted disks go on ageing, so ages alone would take the newer folders for old ones when they are
+// put back. Of `disks`, by name, these are the ones that the doubted must give way to: a majority,
+// or else one that has seen all that was ever vouched for on the doubted. Empty if there are none.
+std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
+                                     Index majority);
+
+// Nothing if it has room for etcd to begin another log file.
+std::optional<std::string> lack_of_room(const Site& site);
+
+// Moves the etcd data into a new folder under set-aside/, which is a whole data folder.
+void set_aside(const Site& site);
+// For when workers have vouched for other records. It keeps the newest one, if there is room.
+void thin_set_aside(const Site& site);
+
+}  // namespace millrace::coordinator

@@ -1,0 +1,172 @@
+#include "cluster/coordinator/store/entries.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/coordinator/store/seals.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+// In one transaction of mending.
+constexpr std::size_t kMostKeys = 1000;
+constexpr std::size_t kMostBytes = 1 << 20;
+constexpr Seconds kHeadPatience(3);
+
+// It is written once every entry has a seal, and says so even if the head's digest is lost.
+const std::string kSealedKey = "sealed";
+
+Values entries_of(EtcdClient& etcd) {
+  Values entries = etcd.list("");
+  entries.erase(kHeadKey);
+  return entries;
+}
+
+Values without_seals(Values entries) {
+  for (auto& [key, stored] : entries)
+    stored.resize(stored.size() - std::min(stored.size(), sizeof(std::uint64_t)));
+  return entries;
+}
+
+// At `revision`, or if that is 0, while they change.
+bool are_sound(EtcdClient& etcd, Index revision, bool has_seals) {
+  bool is_sound = true;
+  std::uint64_t digest = 0;
+  std::optional<Head> head;
+  etcd.scan("", revision, [&](const std::string& key, std::string stored) {
+    if (key == kHeadKey) return void(head = head_in(stored));
+    if (!has_seals) stored = with_seal(key, std::move(stored));
+    if (!unsealed(key, stored)) is_sound = false;
+    digest += share_of_digest(key, stored);
+  });
+  return is_sound && (revision == 0 || !head || head->digest.value_or(digest) == digest);
+}
+
+}  // namespace
+
+Values take_under(const std::string& prefix, Values& values) {
+  Values taken;
+  for (auto next = values.lower_bound(prefix);
+       next != values.end() && next->first.starts_with(prefix);) {
+    auto entry = values.extract(next++);
+    entry.key().erase(0, prefix.size());
+    taken.insert(taken.end(), std::move(entry));
+  }
+  return taken;
+}
+
+// A member that has missed this term's claim has stopped taking changes, and is no copy.
+std::vector<Values> Entries::copies_of_others() const {
+  std::vector<Values> copies;
+  for (const CoordinatorSettings& other : site_.others()) {
+    try {
+      EtcdClient etcd(other.etcd_client, site_.cluster);
+      if (read_head(etcd, kHeadPatience).value_or(Head{}).term == term_.number())
+        copies.push_back(entries_of(etcd));
+    } catch (const Unavailable& error) {
+      spdlog::warn("cannot compare the records with those of {}: {}", other.name, error.what());
+    }
+  }
+  return copies;
+}
+
+// Only this term can change the entries, so the pages are consistent while it lasts.
+LoadedEntries Entries::load() {
+  std::vector<Values> copies(1);
+  copies[0] = entries_of(etcd_);
+  if (site_.alone()) copies.push_back(take_under(kSpares, copies[0]));
+  const bool has_seals = claimed_digest_ || std::ranges::any_of(copies, [](const Values& copy) {
+                           return copy.contains(kSealedKey);
+                         });
+
+  Recovered found;
+  if (has_seals) found = recover(copies, claimed_digest_);
+  const bool is_flawless = has_seals && found.is_complete && found.sound == copies[0];
+  if (!site_.alone() && !is_flawless && (has_seals || !copies[0].empty()))
+    std::ranges::move(copies_of_others(), std::back_inserter(copies));
+  if (!is_flawless) {
+    if (!has_seals)
+      for (Values& copy : copies)
+        for (auto& [key, stored] : copy) stored = with_seal(key, std::move(stored));
+    // Before there were seals, only some entries had spares.
+    if (!has_seals && site_.alone()) copies[1].insert(copies[0].begin(), copies[0].end());
+    found = recover(copies, claimed_digest_);
+  }
+  term_.confirm();
+
+  for (const Values* entries : {&found.sound, &found.lost})
+    for (const auto& [key, stored] : *entries) {
+      digest_ += shares_[key] = share_of_digest(key, stored);
+      const bool differs =
+          std::ranges::any_of(copies, [&, &key = key, &stored = stored](const Values& copy) {
+            return !copy.contains(key) || copy.at(key) != stored;
+          });
+      if (differs || !has_seals) to_mend_[key] = stored;
+      if (entries == &found.lost)
+        spdlog::error("every copy of the record {} is damaged", key);
+      else if (differs && has_seals)
+        spdlog::error("the record {} is damaged; it is mended from {}", key,
+                      site_.alone() ? "its spare copy" : "another coordinator's copy");
+    }
+  for (const Values& copy : copies)
+    for (const auto& [key, stored] : copy)
+      if (!shares_.contains(key)) to_mend_[key] = std::nullopt;
+  return {without_seals(std::move(found.sound)), without_seals(std::move(found.lost)),
+          found.is_complete};
+}
+
+void Entries::write(const std::string& key, std::optional<std::string> stored,
+                    Changes& into) const {
+  if (site_.alone()) into.values[kSpares + key] = stored;
+  into.values[key] = std::move(stored);
+}
+
+// The digest goes in last, so a term that ends half way leaves the rest to the next.
+void Entries::mend() {
+  while (!to_mend_.empty()) {
+    Changes changes;
+    for (std::size_t bytes = 0;
+         !to_mend_.empty() && changes.values.size() < kMostKeys && bytes < kMostBytes;) {
+      auto entry = to_mend_.extract(to_mend_.begin());
+      bytes += entry.mapped() ? entry.mapped()->size() : 0;
+      write(entry.key(), std::move(entry.mapped()), changes);
+    }
+    term_.commit(changes);
+  }
+  if (term_.next_head().digest != digest_ || !shares_.contains(kSealedKey))
+    commit({{{kSealedKey, ""}}});
+}
+
+void Entries::commit(const Changes& changes) {
+  Changes sent;
+  for (const std::string& prefix : changes.removed_prefixes) {
+    for (auto next = shares_.lower_bound(prefix);
+         next != shares_.end() && next->first.starts_with(prefix); next = shares_.erase(next))
+      digest_ -= next->second;
+    sent.removed_prefixes.push_back(prefix);
+    if (site_.alone()) sent.removed_prefixes.push_back(kSpares + prefix);
+  }
+  for (const auto& [key, value] : changes.values) {
+    const auto before = shares_.extract(key);
+    if (before) digest_ -= before.mapped();
+    if (!value) {
+      if (before) write(key, std::nullopt, sent);
+      continue;
+    }
+    std::string stored = sealed(key, *value);
+    digest_ += shares_[key] = share_of_digest(key, stored);
+    write(key, std::move(stored), sent);
+  }
+  term_.commit(sent, digest_);
+}
+
+bool has_sound_entries(EtcdClient& etcd) {
+  const bool has_seals = read_head(etcd, kHeadPatience).value_or(Head{}).digest.has_value();
+  try {
+    return are_sound(etcd, etcd.look_up(kHeadKey, kHeadPatience).store_revision, has_seals);
+  } catch (const Unavailable&) {
+    // etcd keeps a revision only for some seconds, which is too short for a very large store.
+    return are_sound(etcd, 0, has_seals);
+  }
+}
+
+}  // namespace millrace::coordinator

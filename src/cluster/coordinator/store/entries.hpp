@@ -1,0 +1,50 @@
+// etcd's entries as a term reads and changes them: checked, mended from their other copies, and
+// sealed.
+#pragma once
+
+#include "cluster/coordinator/site.hpp"
+#include "cluster/coordinator/store/head.hpp"
+
+namespace millrace::coordinator {
+
+// Without their seals.
+struct LoadedEntries {
+  Values sound;
+  Values lost;              // damaged in every copy, as they lie in one
+  bool is_complete = true;  // otherwise something else is lost too, and nothing says what
+};
+
+// Takes those that begin with `prefix` out of `values`, and the prefix off their keys.
+Values take_under(const std::string& prefix, Values& values);
+
+// For one thread at a time.
+class Entries {
+ public:
+  Entries(const Site& site, EtcdClient& etcd, Term& term)
+      : site_(site), etcd_(etcd), term_(term), claimed_digest_(term.next_head().digest) {}
+
+  // Call once, before any change. It changes nothing, so the term may pulse meanwhile.
+  LoadedEntries load();
+  // Writes again whatever `load` found damaged, or without a seal. It does so even for entries that
+  // are not complete, after which they count as complete. Throws as Term::commit does.
+  void mend();
+  // One transaction, after `mend`. Throws as Term::commit does.
+  void commit(const Changes& changes);
+
+ private:
+  std::vector<Values> copies_of_others() const;
+  void write(const std::string& key, std::optional<std::string> stored, Changes& into) const;
+
+  const Site& site_;
+  EtcdClient& etcd_;
+  Term& term_;
+  std::optional<std::uint64_t> claimed_digest_;
+  std::map<std::string, std::uint64_t> shares_;  // of the digest, by key
+  std::uint64_t digest_ = 0;
+  std::map<std::string, std::optional<std::string>> to_mend_;
+};
+
+// Whether this member's entries show no damage. It may be called during any term, or between them.
+bool has_sound_entries(EtcdClient& etcd);
+
+}  // namespace millrace::coordinator

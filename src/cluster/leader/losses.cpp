@@ -1,0 +1,52 @@
+#include "cluster/leader/losses.hpp"
+
+#include "cluster/leader/jobs/requests.hpp"
+
+namespace millrace::leader {
+
+Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
+  Progress progress{.state = JobState::failed,
+                    .reason =
+                        "every coordinator has lost the record of its state; a new job can start "
+                        "from its last save",
+                    .active = false,
+                    .blown_up = true,  // so that it cannot be resumed
+                    .ended = cluster.date};
+  for (const auto& [id, dataset] : cluster.datasets) {
+    if (id.job != job || id.kind != DatasetKind::save) continue;
+    progress.attempt = id.attempt;
+    progress.save = id;
+    progress.saved_row = {.step = id.step, .time = dataset.next.manifest.header.field.time};
+  }
+  return progress;
+}
+
+std::optional<std::string> loss_of(const Cluster& cluster, const Job& job) {
+  const auto lost = cluster.lost_datasets.lower_bound(DatasetId{job.id});
+  if (lost == cluster.lost_datasets.end() || lost->first.job != job.id) return std::nullopt;
+  const DatasetId& id = lost->first;
+  const bool is_field = id.kind == DatasetKind::save;
+  return fmt::format(
+      "every coordinator has lost the manifest of its {} step {}, though the workers keep the "
+      "data. Restore a coordinator's backup, or give {} up by sending {{\"{}\": {}}} to "
+      "/v1/jobs/{}/forget",
+      is_field ? "field at" : "planes and probes before", id.step,
+      is_field ? "that field" : "all before that step", is_field ? "step" : "records_to", id.step,
+      job.id);
+}
+
+void require_nothing_lost(const Cluster& cluster, const Job& job) {
+  if (const auto loss = loss_of(cluster, job))
+    throw Rejection(500, fmt::format("job {} is not whole: {}", job.id, *loss));
+}
+
+void give_up_lost(Cluster& cluster, const JobId& job,
+                  const std::function<bool(const DatasetId&)>& is_meant) {
+  for (auto& [id, is_given_up] : cluster.lost_datasets) {
+    if (id.job != job || !is_meant(id)) continue;
+    is_given_up = true;
+    cluster.touch(id);
+  }
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,23 @@
+// What becomes of a job when every copy of one of its records is damaged. Nothing of it is deleted,
+// whatever needs that record says why it fails, and other jobs go on.
+#pragma once
+
+#include <functional>
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// For a job whose Progress is lost, once the datasets are loaded: it has failed, at its last save.
+Progress salvaged_progress(const Cluster& cluster, const JobId& job);
+
+// A sentence, if a manifest of the job is lost.
+std::optional<std::string> loss_of(const Cluster& cluster, const Job& job);
+// Throws Rejection with that sentence, since results must not be handed over without that dataset.
+void require_nothing_lost(const Cluster& cluster, const Job& job);
+
+// Lets the workers delete those of the job's datasets without a manifest that are meant.
+void give_up_lost(Cluster& cluster, const JobId& job,
+                  const std::function<bool(const DatasetId&)>& is_meant);
+
+}  // namespace millrace::leader

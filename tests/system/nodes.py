@@ -1,0 +1,76 @@
+"""Stops and starts the nodes of a local cluster one by one, as an administrator does."""
+
+import contextlib
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from api import Api
+from cluster import background, living_processes, wait_until
+
+
+class Nodes(contextlib.ExitStack):
+    """Those that it starts end with it."""
+
+    def __init__(self, cluster):
+        super().__init__()
+        self.cluster = cluster
+        self.coordinators = [node["name"] for node in cluster.nodes(role="coordinator")]
+        self.workers = [node["name"] for node in cluster.nodes(role="worker")]
+
+    def data(self, name):
+        return self.cluster.folder / "nodes" / name
+
+    def start(self, *names, **options):
+        for name in names:
+            role = name.partition("-")[0]
+            words = [role, "--data", self.data(name), "--name", name]
+            words += ["--cluster", self.cluster.folder]
+            words += ["--threads", 1] if role == "worker" else []
+            log = self.enter_context(open(self.cluster.folder / "logs" / f"{name}.log", "a"))
+            self.enter_context(background(*words, stderr=log, start_new_session=True, **options))
+
+    def groups(self, *names):
+        """Each node is a process group, with its etcd or its solvers."""
+        wanted = [f"\0--data\0{self.data(name)}\0" for name in names]
+        return {group for group, words in living_processes() if any(w in words for w in wanted)}
+
+    def signal(self, number, *names):
+        for group in self.groups(*names):
+            os.killpg(group, number)
+
+    def kill(self, *names):
+        groups = self.groups(*names)
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            self.signal(number, *names)
+        wait_until(lambda: not groups & {group for group, _ in living_processes()})
+
+    def put_back(self, name, copy: Path):
+        shutil.rmtree(self.data(name), ignore_errors=True)
+        shutil.copytree(copy, self.data(name))
+
+    def answers(self, path="/v1/jobs", token=None):
+        """The status and body from each coordinator that is listening."""
+        found = []
+        for name in self.coordinators:
+            with contextlib.suppress(OSError):
+                found.append(Api(self.cluster, name, token).get(path))
+        return found
+
+    def wait_for_refusal(self, words):
+        """Nothing may be shown meanwhile."""
+
+        def says():
+            answers = self.answers()
+            assert all(status == 503 for status, _ in answers), answers
+            return any(words in body["error"] for _, body in answers)
+
+        wait_until(says)
+
+    def wait_for_all(self):
+        def are_up(nodes):
+            return all(node["state"] == "up" for node in nodes if node["role"] == "coordinator")
+
+        wait_until(lambda: any(status == 200 and are_up(body)
+                               for status, body in self.answers("/v1/nodes")))

@@ -1,0 +1,132 @@
+"""Backups, sole survivors and folders that are put back, as docs/coordinators.md has them."""
+
+import json
+import shutil
+import signal
+
+import pytest
+
+from cluster import wait_until
+from nodes import Nodes
+
+ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
+
+
+def age(nodes, name):
+    return json.loads((nodes.data(name) / "disk.json").read_text())["age"]
+
+
+@pytest.mark.parametrize("returning", [1, 2])
+def test_newer_folders_can_be_put_back_after_a_sole_survivor(
+    start_cluster, case, tmp_path, returning
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *lost, survivor = nodes.coordinators
+        wait_until(lambda: all(age(nodes, name) > 1 for name in nodes.coordinators))
+        nodes.kill(survivor)
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        nodes.kill(*lost)
+        newest = max(age(nodes, name) for name in lost)
+        for name in lost:
+            nodes.data(name).rename(tmp_path / name)
+        (nodes.data(survivor) / "sole-survivor").touch()
+        nodes.start(*nodes.coordinators)
+        nodes.wait_for_refusal("Bring back the coordinators' newest data folders")
+        wait_until(lambda: all(age(nodes, name) > newest + 2 for name in nodes.coordinators))
+
+        nodes.kill(*nodes.coordinators)
+        for name in lost[:returning]:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*nodes.coordinators)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+        assert list(nodes.data(survivor).glob("set-aside/*/etcd/member/snap/db"))
+
+
+def test_a_sole_survivor_goes_on_though_a_lost_one_had_begun_to_rejoin(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        first, second, survivor = nodes.coordinators
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        nodes.kill(first)
+        shutil.rmtree(nodes.data(first))
+        (nodes.data(first) / "etcd.log").mkdir(parents=True)  # so its etcd cannot be started
+        nodes.start(first)
+        log = cluster.folder / "logs" / f"{first}.log"
+        wait_until(lambda: "etcd.log: Is a directory" in log.read_text())
+        nodes.kill(first)
+        cluster.status(job)  # passes through etcd's log, behind the change of members
+        nodes.kill(second, survivor)
+        for name in first, second:
+            shutil.rmtree(nodes.data(name))
+        (nodes.data(survivor) / "sole-survivor").touch()
+        nodes.start(*nodes.coordinators)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
+def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, late = nodes.coordinators
+        (worker,) = nodes.workers
+        cluster.watch(cluster.submit(case()))
+        wait_until(lambda: all(age(nodes, name) > 1 for name in nodes.coordinators))
+        nodes.kill(*nodes.coordinators, worker)
+        shutil.rmtree(nodes.data(worker))
+        nodes.start(*pair, worker)
+
+        def both_wait():
+            return ["start the workers" in body["error"] for _, body in nodes.answers()] == [1, 1]
+
+        wait_until(both_wait)
+        # Beyond the 10 s after which any one witness is enough.
+        with pytest.raises(AssertionError, match="still false"):
+            wait_until(lambda: not both_wait(), timeout=13)
+        nodes.start(late)
+        nodes.wait_for_all()
+
+
+def test_a_backup_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=2)
+    job = cluster.submit(case(**ENDLESS), "--workers", 1)
+    (busy,) = cluster.wait_for(job, lambda status: status["saved_step"] > 0)["nodes"]
+    with Nodes(cluster) as nodes:
+        (lone,), (idle,) = nodes.coordinators, set(nodes.workers) - {busy}
+        nodes.kill(lone, idle)
+        shutil.copytree(nodes.data(lone), tmp_path / "backup")
+        nodes.start(lone)
+        step = cluster.status(job)["step"]
+        cluster.wait_for(job, lambda status: status["saved_step"] > step + 400)
+        nodes.kill(lone, busy)
+        nodes.put_back(lone, tmp_path / "backup")
+        nodes.start(lone, idle)
+        nodes.wait_for_refusal(f"waits to hear from {busy}.")
+        nodes.start(busy)
+        nodes.wait_for_refusal("older than those seen")
+
+
+def test_records_that_lack_only_changes_of_users_are_known_to_be_old(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    with Nodes(cluster) as nodes:
+        (lone,), (worker,) = nodes.coordinators, nodes.workers
+        cluster.command("user", "add", "ada", "--out", tmp_path / "ada")
+        testimony = nodes.data(worker) / "testimony.json"
+        wait_until(testimony.exists)
+        nodes.signal(signal.SIGSTOP, lone)
+        shutil.copytree(nodes.data(lone), tmp_path / "snapshot")
+        nodes.signal(signal.SIGCONT, lone)
+        # The first change of the worker's note may be of a mark from before the snapshot.
+        for change in ["add", "bo", "--out", tmp_path / "bo"], ["remove", "ada"]:
+            before = testimony.read_text()
+            cluster.command("user", *change)
+            wait_until(lambda: testimony.read_text() != before, timeout=30)
+        nodes.kill(lone)
+        nodes.put_back(lone, tmp_path / "snapshot")
+        nodes.start(lone)
+        nodes.wait_for_refusal("older than those seen")

@@ -1,0 +1,262 @@
+// Flipped bits in what a coordinator stores, made in etcd's own database file while it is stopped.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "cluster/coordinator/store/seals.hpp"
+#include "cluster/leader/jobs/log.hpp"
+#include "cluster/leader/records.hpp"
+#include "coordinator/test_cluster.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr Index kSealedRows = 9000;
+
+std::vector<Row> rows_between(Index first, Index last) {
+  std::vector<Row> rows;
+  for (Index step = first; step <= last; ++step)
+    rows.push_back({.step = Step(step), .time = 0.1 * static_cast<double>(step)});
+  return rows;
+}
+
+// A store with one entry or file of every kind.
+struct Filled {
+  explicit Filled(int count) : cluster(count) {
+    cluster.start_all();
+    TestLeader leader(cluster[0]);
+    leader.store.commit(
+        {.records = {{"job/1", leader::pack(leader::Progress{})}},
+         .files = {{"small", leader::pack(leader::Ledger{})}, {"large", Bytes(100'000, 7)}},
+         .logs = {{"1", rows_between(1, kSealedRows), Step(kSealedRows - 2)}}});
+    leader.store.tidy();
+    leader.store.commit({.logs = {{"1", rows_between(kSealedRows + 1, kSealedRows + 3)}}});
+    leader.store.set_user("ada", "her digest");
+    sound = TestLeader(cluster[0]).loaded;
+  }
+
+  Path database(int index) const { return cluster.data_folder(index) / "etcd/member/snap/db"; }
+
+  // etcd writes its database lazily.
+  Values stop(int index) {
+    Values entries = cluster[index].etcd.list("");
+    EXPECT_TRUE(eventually([&] {
+      return read_file(database(index)).find(entries.at(kHeadKey)) != std::string::npos;
+    }));
+    for (std::string last; std::exchange(last, read_file(database(index))) != last;)
+      std::this_thread::sleep_for(Seconds(0.15));
+    cluster.stop(index);
+    return entries;
+  }
+
+  // One bit of that key, or of its value, wherever its present revision lies.
+  void flip(int index, const std::string& key, const std::string& value, bool in_key) {
+    std::string contents = read_file(database(index));
+    const std::string label = fmt::format("\x0a{:c}{}\x10", static_cast<char>(key.size()), key);
+    const std::size_t offset = random() % (in_key ? key : value).size();
+    const int bit = 1 << random() % 8;
+    Index flips = 0;
+    for (auto at = contents.find(label); at != std::string::npos;
+         at = contents.find(label, at + 1)) {
+      const auto found = contents.find(value, at + label.size());
+      if (found - at > label.size() + 20) continue;
+      char& byte = contents[(in_key ? at + 2 : found) + offset];
+      byte = static_cast<char>(byte ^ bit);
+      ++flips;
+    }
+    ASSERT_GT(flips, 0) << key;
+    write_file_durably(database(index), bytes_of(contents));
+  }
+
+  void flip(const Path& file) {
+    std::string contents = read_file(file);
+    contents[random() % contents.size()] ^= 1;
+    write_file_durably(file, bytes_of(contents));
+  }
+
+  void expect_whole(int index) {
+    TestLeader next(cluster[index]);
+    EXPECT_EQ(next.loaded.records, sound.records);
+    EXPECT_EQ(next.loaded.files, sound.files);
+    EXPECT_EQ(next.loaded.unsaved_rows, sound.unsaved_rows);
+    EXPECT_TRUE(next.loaded.is_complete && next.loaded.lost.empty());
+    EXPECT_EQ(next.store.user_with("her digest"), "ada");
+    EXPECT_EQ(next.store.rows().read("1", Step(1), Step(kSealedRows + 3)),
+              rows_between(1, kSealedRows + 3));
+    next.store.tidy();
+  }
+
+  TestCluster cluster;
+  StoredState sound;
+  std::mt19937 random{1};
+};
+
+std::vector<std::string> keys_of(const Values& entries) {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : entries) keys.push_back(key);
+  return keys;
+}
+
+// Each is mended before the next, or else a later one would meet its twin.
+TEST(Damage, ALoneCoordinatorLosesNothingToAnyOneKeyValueOrFile) {
+  Filled store(1);
+  const std::vector<std::string> keys = keys_of(store.cluster[0].etcd.list(""));
+  ASSERT_EQ(keys.size(), 17U);
+  for (const std::string& key : keys) {
+    for (const bool in_key : {true, false}) {
+      SCOPED_TRACE(key + (in_key ? " itself" : "'s value"));
+      store.flip(0, key, store.stop(0).at(key), in_key);
+      store.cluster.start_all();
+      store.expect_whole(0);
+      ASSERT_EQ(keys_of(store.cluster[0].etcd.list("")), keys);
+    }
+  }
+  for (const char* folder : {"files", "spare-files"}) {
+    const std::vector<Path> files{fs::directory_iterator(store.cluster.data_folder(0) / folder),
+                                  {}};
+    ASSERT_EQ(files.size(), 2U);
+    for (const Path& file : files) store.flip(file);
+    store.expect_whole(0);
+  }
+}
+
+TEST(Damage, WhatIsDamagedInBothCopiesIsNamedAndKept) {
+  Filled store(1);
+  const Values entries = store.stop(0);
+  for (const std::string key : {"record/job/1", "ref/file/large", "tail/1/000000000000009001"}) {
+    std::string value = entries.at(key);
+    value.resize(value.size() - 8);  // the seal stays
+    for (const std::string& copy : {key, kSpares + key}) store.flip(0, copy, value, false);
+  }
+  store.cluster.start_all();
+  for (int term = 0; term < 2; ++term) {
+    TestLeader next(store.cluster[0]);
+    EXPECT_EQ(next.loaded.lost, (std::set<std::string>{"job/1", "large"}));
+    EXPECT_TRUE(next.loaded.is_complete);
+    const std::vector<Row>& rows = next.loaded.unsaved_rows.at("1");
+    EXPECT_EQ(rows.back().step, Step(kSealedRows + 3));
+    EXPECT_EQ(std::ranges::count_if(rows, leader::is_lost_row), 3);
+    EXPECT_THAT([&] { next.store.rows().read("1", Step(1), Step(kSealedRows + 3)); },
+                testing::ThrowsMessage<FileLost>(HasSubstr("steps 9001 to 9003 of job 1")));
+    next.store.commit({.logs = {{"2", rows_between(term + 1, term + 1)}}});
+  }
+  FileStore(store.cluster[0].site).reconcile(store.cluster[0].etcd);
+  EXPECT_EQ(std::distance(fs::directory_iterator(store.cluster.data_folder(0) / "files"), {}), 2);
+}
+
+TEST(Damage, AKeyThatIsGoneFromBothCopiesIsMissedUntilALeaderCommits) {
+  Filled store(1);
+  const Values entries = store.stop(0);
+  for (const std::string key : {"inline/small", "spare/inline/small"})
+    store.flip(0, key, entries.at(key), true);
+  store.cluster.start_all();
+  TestLeader(store.cluster[0]).store.tidy();
+  TestLeader next(store.cluster[0]);
+  EXPECT_FALSE(next.loaded.is_complete);
+  next.store.commit({});
+  EXPECT_TRUE(TestLeader(store.cluster[0]).loaded.is_complete);
+}
+
+TEST(Damage, LostRowsKeepTheirPlacesInTheLog) {
+  Filled store(1);
+  for (const char* folder : {"files", "spare-files"})
+    for (const auto& file : fs::directory_iterator(store.cluster.data_folder(0) / folder))
+      store.flip(file);
+  TestLeader next(store.cluster[0]);
+  const leader::Log log({.step = Step(kSealedRows - 2)}, next.loaded.unsaved_rows.at("1"));
+  EXPECT_EQ(log.end(), Step(kSealedRows + 3));
+  next.store.commit({.logs = {{"1", rows_between(kSealedRows + 4, kSealedRows + 4)}}});
+  EXPECT_THROW(next.store.rows().read("1", Step(5), Step(5)), FileLost);
+}
+
+class OneOfThree : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+
+TEST_P(OneOfThree, MendsItselfAndKeepsWhatItHad) {
+  const auto& [prefix, in_key] = GetParam();
+  Filled store(3);
+  const Values entries = store.stop(1);
+  const auto& [key, value] = *entries.lower_bound(prefix);
+  store.flip(1, key, value, in_key);
+  store.cluster.start(1);
+  EXPECT_TRUE(eventually(
+      [&] { return store.cluster.is_ready(1) && store.cluster[1].etcd.list("") == entries; }));
+  EXPECT_TRUE(fs::exists(store.cluster.data_folder(1) / "set-aside/000001/etcd/member/snap/db"));
+  store.expect_whole(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Damage, OneOfThree,
+                         testing::Combine(testing::Values("head", "record/", "inline/", "ref/file/",
+                                                          "ref/rows/", "tail/", "saved/", "user/"),
+                                          testing::Bool()));
+
+TEST(Damage, ThreeThatAreEachDamagedElsewhereMendEachOther) {
+  Filled store(3);
+  const std::vector<std::string> keys{"record/job/1", "inline/small", "user/ada"};
+  Values entries;
+  for (const int index : {0, 1}) {
+    entries = store.stop(index);
+    store.cluster.start_all();
+  }
+  store.stop(2);
+  for (const int index : {0, 1}) store.cluster.stop(index);
+  for (const int index : {0, 1, 2})
+    store.flip(index, keys[index], entries.at(keys[index]), index == 0);
+  store.cluster.start_all();
+  store.expect_whole(0);
+  for (const int index : {0, 1, 2})
+    EXPECT_TRUE(eventually([&] { return has_sound_entries(store.cluster[index].etcd); }));
+}
+
+TEST(Head, NoFlippedBitIsBelieved) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  TestLeader(cluster[0]).store.tidy();
+  const std::string sound = cluster[0].etcd.get(kHeadKey, Seconds(5)).value();
+  EXPECT_TRUE(head_in(sound).digest);
+  for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    std::string damaged = sound;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
+    EXPECT_THROW(head_in(damaged), HeadDamaged) << damaged;
+  }
+}
+
+// A term may end after any of the transactions that give a store of format 2 its seals.
+TEST(Seals, AStoreWithoutThemIsGivenThemEvenIfThatIsInterrupted) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  const Bytes record = leader::pack(leader::Ledger{});
+  const std::string text(text_of(record));
+  Changes old{
+      {{"user/ada", "her digest"}, {"saved/1", "0"}, {"record/done", sealed("record/done", text)}}};
+  for (int job = 0; job < 1500; ++job) old.values[fmt::format("record/job/{}", job)] = text;
+  old.values["spare/record/job/7"] = text;
+  old.values["record/job/7"]->at(20) ^= 1;
+  cluster[0].etcd.swap(kHeadKey, std::nullopt,
+                       R"({"format":2,"leader":"c0","sequence":1,"term":1})", old, Seconds(20));
+  for (int term = 0; term < 2; ++term) {
+    TestLeader leader(cluster[0]);
+    EXPECT_EQ(leader.loaded.records.size(), 1501U);
+    for (const auto& [key, value] : leader.loaded.records) EXPECT_EQ(value, record) << key;
+    EXPECT_EQ(leader.store.user_with("her digest"), "ada");
+    leader.store.tidy();
+    EXPECT_TRUE(read_head(cluster[0].etcd, Seconds(5)).value().digest);
+  }
+}
+
+TEST(NewerDisks, AreThoseThatHaveSeenAllThatWasVouchedForOrAMajority) {
+  const DiskRecord survivor{.age = 500, .doubted = true, .vouched_age = 100};
+  const DiskRecord emptied{.age = 500, .doubted = true};
+  const DiskRecord newer{.age = 200, .witnessed = {{"s", 99}}};
+  const DiskRecord older{.age = 200, .witnessed = {{"s", 50}}};
+  using Names = std::vector<std::string>;
+  EXPECT_EQ(newer_disks({{"a", newer}, {"b", emptied}, {"s", survivor}}, 2), Names{"a"});
+  EXPECT_EQ(newer_disks({{"a", older}, {"b", emptied}, {"s", survivor}}, 2), Names{});
+  EXPECT_EQ(newer_disks({{"a", older}, {"b", older}, {"s", survivor}}, 2), (Names{"a", "b"}));
+  EXPECT_EQ(newer_disks({{"a", newer}, {"b", older}}, 2), Names{});
+}
+
+}  // namespace
+}  // namespace millrace::coordinator
