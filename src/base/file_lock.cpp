@@ -30,6 +30,8 @@ bool try_lock(const File& file, Lock kind) { return lock(file, kind, LOCK_NB); }
 
 void wait_for_lock(const File& file, Lock kind) { lock(file, kind, 0); }
 
+void unlock(const File& file) { ::flock(file.descriptor(), LOCK_UN); }
+
 bool has_locks(const Path& folder) {
   const File probe(partial_path(folder / "lock"), O_RDWR | O_CREAT);
   const bool found = ::flock(probe.descriptor(), LOCK_EX | LOCK_NB) == 0 || !means_no_locks(errno);

@@ -11,6 +11,7 @@ enum class Lock { shared, exclusive };
 // False if another holder is in the way.
 bool try_lock(const File& file, Lock kind);
 void wait_for_lock(const File& file, Lock kind);
+void unlock(const File& file);
 
 bool has_locks(const Path& folder);
 

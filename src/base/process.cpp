@@ -18,9 +18,9 @@ constexpr int kFirstPassed = 3;
 
 // Runs between fork and exec, so it makes only async-signal-safe calls. `descriptors` become 0, 1,
 // 2, 3, ...; the last of them is the pipe that takes errno if the program cannot be run.
-[[noreturn]] void become(const char* program, char* const* arguments, char* const* environment,
-                         std::span<int> descriptors, bool detached, pid_t parent) {
-  if (detached) {
+[[noreturn]] void become(const Launch& launch, char* const* arguments, char* const* environment,
+                         std::span<int> descriptors, pid_t parent) {
+  if (launch.detached) {
     ::setsid();
   } else if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) {
     ::_exit(127);
@@ -35,7 +35,8 @@ constexpr int kFirstPassed = 3;
   ::closefrom(count);
   const int report = count - 1;
   ::fcntl(report, F_SETFD, FD_CLOEXEC);
-  ::execve(program, arguments, environment);
+  if (launch.folder.empty() || ::chdir(launch.folder.c_str()) == 0)
+    ::execve(launch.program.c_str(), arguments, environment);
   const int code = errno;
   ::_exit(::write(report, &code, sizeof code) > 0 ? 127 : 126);
 }
@@ -77,9 +78,7 @@ pid_t launch(const Launch& launch) {
   const pid_t parent = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) fail_errno("cannot start {}", launch.program.string());
-  if (pid == 0)
-    become(launch.program.c_str(), arguments.data(), environment.data(), descriptors,
-           launch.detached, parent);
+  if (pid == 0) become(launch, arguments.data(), environment.data(), descriptors, parent);
 
   writer = Descriptor();
   int code = 0;
@@ -112,6 +111,15 @@ void Child::reap(int options) {
   int raw = 0;
   if (status_ || TEMP_FAILURE_RETRY(::waitpid(pid_, &raw, options)) != pid_) return;
   status_ = WIFEXITED(raw) ? WEXITSTATUS(raw) : 128 + WTERMSIG(raw);
+}
+
+Path target_of(const Path& proc_link) {
+  constexpr std::string_view kDeleted = " (deleted)";
+  std::error_code ignored;
+  std::string target = std::filesystem::read_symlink(proc_link, ignored);
+  if (target.ends_with(kDeleted) && !std::filesystem::exists(target, ignored))
+    target.resize(target.size() - kDeleted.size());
+  return target;
 }
 
 Path own_program() {

@@ -17,6 +17,7 @@ struct Launch {
   std::vector<std::string> arguments;    // without the program's name
   std::vector<std::string> environment;  // NAME=VALUE, on top of this process's
   std::vector<int> descriptors;          // become 3, 4, ... in the child; all others are closed
+  Path folder;                           // its working folder; empty: ours
   Path log;                              // takes standard output and error; empty: as ours
   // True: the child leads a new session and process group, and outlives this process. False: it
   // stays in our group, and is killed when the *thread* that started it ends.
@@ -48,6 +49,10 @@ class Child {
   pid_t pid_;
   std::optional<int> status_;
 };
+
+// Where the file or folder that a link under /proc stands for is now, or was when it was deleted.
+// Empty if that cannot be told.
+Path target_of(const Path& proc_link);
 
 // The running millrace binary.
 Path own_program();

@@ -19,6 +19,10 @@ struct Part {
   static Part parse(std::string_view text);
   // As in "03-of-16".
   std::string name() const;
+  // Whether a file's name has that of this part or a sibling, at its end or before a dot.
+  bool is_named_in(const std::string& file) const {
+    return (file + ".").find("-of-" + std::to_string(count) + ".") != std::string::npos;
+  }
   Range of(Range whole) const { return whole.part(number - 1, count); }
 };
 

@@ -26,7 +26,7 @@ STATUS_FIELDS = (
 BULKY_FIELDS = ("history", "lineages", "nodes", "warnings", "last_save", "stragglers")
 PROFILES = ("u_mean", "uu", "vv", "ww", "uv")
 # These two tell of the job's history and pace, so they differ from run to run.
-UNREPEATABLE_FILES = (".millrace-job", "summary.json", "report.html")
+UNREPEATABLE_FILES = (".millrace-job", ".millrace-history", "summary.json", "report.html")
 COMMAND_SECONDS = 900
 
 

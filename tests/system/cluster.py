@@ -105,11 +105,12 @@ def free_ports(count=4):
 
 
 def living_processes():
-    """Gives (process group, command line) for each process that is not a zombie."""
+    """Gives (process group, command line and working folder) for each that is not a zombie."""
     for folder in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             if command_line := (folder / "cmdline").read_bytes():
-                yield os.getpgid(int(folder.name)), os.fsdecode(command_line)
+                line = os.fsdecode(command_line) + os.readlink(folder / "cwd")
+                yield os.getpgid(int(folder.name)), line
 
 
 class Cluster:

@@ -1,3 +1,8 @@
+import errno
+import os
+import subprocess
+from pathlib import Path
+
 import pytest
 
 from builds import write_other_build
@@ -33,3 +38,22 @@ def case(tmp_path):
 def other_build(tmp_path):
     """A copy of millrace that counts as another build."""
     return write_other_build(BINARY, tmp_path / "millrace")
+
+
+@pytest.fixture
+def library(tmp_path):
+    """library("no_locks") compiles that C file of this folder, for LD_PRELOAD."""
+
+    def compiled(name):
+        source, path = Path(__file__).with_name(f"{name}.c"), tmp_path / f"{name}.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", path, source], check=True)
+        return str(path)
+
+    return compiled
+
+
+@pytest.fixture
+def without_locks(library):
+    """without_locks() gives an environment in which every flock fails."""
+    return lambda error=errno.ENOSYS: {
+        **os.environ, "LD_PRELOAD": library("no_locks"), "FLOCK_ERROR": str(error)}

@@ -63,6 +63,7 @@ def finished_run(folder, write, workers):
         cluster.down()
         (cluster.folder / "node.key").write_text("not-a-secret\n")
         shutil.rmtree(cluster.folder / "nodes")
+        (cluster.folder / "run.lock").touch()  # as if a run had made it
 
         millrace("run", write(folder / "long.toml", 80), "--out", folder / "reference")
         for path in (folder / "reference").iterdir():

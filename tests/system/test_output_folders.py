@@ -79,15 +79,12 @@ def test_a_signal_to_every_process_of_a_run_saves_it(case, tmp_path, number):
         assert final.attrs["step"] == summary["steps"] == len(read_rows(out)) > shown
 
 
-def test_export_and_import_need_no_locks(start_cluster, case, tmp_path):
-    library = tmp_path / "no_locks.so"
-    source = Path(__file__).with_name("no_locks.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+def test_export_and_import_need_no_locks(start_cluster, case, tmp_path, without_locks):
     cluster = start_cluster(workers=1)
     job = finished(cluster, case(time={"steps": 3}, output=OUTPUT))
     final = (cluster.export(job, tmp_path / "locked") / "final.h5").read_bytes()
     for error in errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, 524:
-        env = {**os.environ, "LD_PRELOAD": str(library), "FLOCK_ERROR": str(error)}
+        env = without_locks(error)
         out = tmp_path / str(error)
         cluster.command("export", job, "--out", out, env=env)
         assert (out / "final.h5").read_bytes() == final

@@ -28,8 +28,8 @@ struct ArchiveOptions {
 // often it is done.
 class RecordsDrain {
  public:
-  RecordsDrain(Client& client, const ArchiveOptions& options, Path folder)
-      : client_(client), options_(options), folder_(std::move(folder)) {}
+  RecordsDrain(Client& client, const ArchiveOptions& options, Path folder, FolderUser user)
+      : client_(client), options_(options), folder_(std::move(folder)), user_(std::move(user)) {}
 
   void catch_up(Step saved, bool is_last) {
     constexpr double kRestToWork = 4;
@@ -37,7 +37,7 @@ class RecordsDrain {
     if (saved == looked_at_ || (began < due_ && !is_last)) return;
     HeldJob job(client_, options_.job);
     if (const std::vector<DatasetId> records = job.records(); !records.empty()) {
-      export_records(job, folder_);
+      export_records(job, FolderLock(folder_, user_));
       const Step last = records.back().step;
       if (!options_.keep) client_.post(job_path(options_.job) + "/forget", {{"records_to", last}});
       fmt::print("The planes and probes up to step {} are in {}\n", last, folder_.string());
@@ -51,6 +51,7 @@ class RecordsDrain {
   Client& client_;
   const ArchiveOptions& options_;
   Path folder_;
+  FolderUser user_;
   Step looked_at_;
   double due_ = 0;
 };
@@ -97,14 +98,18 @@ void archive(Client& client, const ArchiveOptions& options) {
   // Job numbers repeat between clusters, and an archive may hold the only copy of a snapshot.
   const Path folder = options.out / fmt::format("job-{}-{:.0f}", first.at("job").get<std::string>(),
                                                 first.at("submitted").get<double>());
-  const File claim = claim_output_folder(folder, first, Unmarked::adopt);
-  SnapshotDrain drain(client, options.job, folder, {.aligned = options.aligned});
+  create_output_folder(folder);
+  const FolderUser user = folder_user(FolderUser::Command::archive, options.job, [] {});
+  const auto following = follow_into(folder, user);
+  claim_output_folder(folder, first, user, Unmarked::adopt);
+  SnapshotDrain drain(client, user, folder, {.aligned = options.aligned});
   ProgressLine progress;
   SnapshotRelease release(client, options, folder);
-  RecordsDrain records(client, options, folder);
+  RecordsDrain records(client, options, folder, user);
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     try {
       const Json status = client.get(path);
+      following->require_held();
       drain.catch_up(status, [&](Step step) { release.add(step); });
       release.flush();
       const bool is_last = has_ended(status.at("state").get<std::string>());

@@ -5,7 +5,6 @@
 #include "cli/jobs/output_folder.hpp"
 #include "cli/jobs/part_tries.hpp"
 #include "cli/jobs/run_folder.hpp"
-#include "cluster/client/diagnostics_file.hpp"
 #include "cluster/client/held_job.hpp"
 
 namespace millrace::inline cli {
@@ -62,16 +61,15 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
   return options;
 }
 
-void export_held(const ExportRequest& request, HeldJob& job, const std::string& id,
+void export_held(const ExportRequest& request, HeldJob& job, const FolderLock& lock,
                  const std::optional<Part>& part) {
   ExportOptions options = options_for(request, job.settings().grid);
   options.part = part;
   options.aligned = request.aligned;
-  const File claim = claim_output_folder(request.out, job.status());
-  if (options.has_all_files()) write_diagnostics(job, request.out);
-  export_results(job, request.out, options);
+  claim_output_folder(request.out, job.status(), lock.user());
+  export_results(job, lock, options);
   fmt::print("Exported {}job {} as of step {}\n",
-             part ? fmt::format("part {} of ", request.part) : "", id,
+             part ? fmt::format("part {} of ", request.part) : "", lock.user().job,
              job.status().at("saved_step").get<Index>());
   point_to_results(request.out);
 }
@@ -80,9 +78,13 @@ void export_job(const ExportRequest& request, Client& client, const std::string&
   const auto part = request.part.empty() ? std::nullopt : std::optional(Part::parse(request.part));
   if (part && request.no_fields)
     throw BadInput("--part cuts the fields, so it rules out --no-fields");
+  create_output_folder(request.out);
+  // Before the hold, so that an older save cannot follow a newer one into the folder.
+  const FolderLock lock(
+      request.out, folder_user(FolderUser::Command::transfer, id, [&] { client.check(); }), part);
   try_part(request.out, part.value_or(Part{}), [&](Try turn) {
     HeldJob job(client, id, part, HeldFor::results, turn);
-    export_held(request, job, id, part);
+    export_held(request, job, lock, part);
   });
 }
 

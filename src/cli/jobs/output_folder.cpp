@@ -6,9 +6,10 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/clock.hpp"
 #include "base/error.hpp"
-#include "base/file_lock.hpp"
 #include "base/json.hpp"
+#include "cli/text.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -76,37 +77,39 @@ bool holds_results(const Path& folder) {
                              is_used);
 }
 
-File claim_output_folder(const Path& folder, const Json& status, Unmarked unmarked) {
-  create_output_folder(folder);
+void claim_output_folder(const Path& folder, const Json& status, const FolderUser& user,
+                         Unmarked unmarked) {
   const Path path = folder / ".millrace-job";
   const Json own = mark_of(status);
-  if (unmarked == Unmarked::refuse && holds_results(folder) && read_object(path).is_null())
+  // In this order, since a sibling part marks the folder before it writes any results.
+  const bool is_used = holds_results(folder);
+  const Json found = read_object(path);
+  if (found == own) return;
+  if (is_used && !found.is_null()) refuse(folder, found, status);
+  if (is_used && unmarked == Unmarked::refuse)
     if (const Json summary = read_object(folder / "summary.json"); !is_summary_of(summary, status))
       refuse(folder, summary, status);
-
-  // It is written in place, since the locks are on it.
-  File mark(path, O_RDWR | O_CREAT);
-  if (try_lock(mark, Lock::exclusive)) {
-    const Json found = read_object(path);
-    if (found.is_null() || (found != own && !holds_results(folder))) {
-      const std::string text = own.dump() + "\n";
-      mark.write_at(0, bytes_of(text));
-      fs::resize_file(path, text.size());
-      mark.sync();
-      sync_folder(folder);
-    }
-  }
-  wait_for_lock(mark, Lock::shared);
-  if (const Json found = read_object(path); found != own) refuse(folder, found, status);
-  return mark;
+  if (is_used_for_another_job(folder, user.job)) refuse(folder, found, status);
+  // Not under a partial name in the folder, which part 1 might clear away.
+  const Path written = fmt::format("{}.{}", path.string(), to_hex(random_bytes(4)));
+  File mark(written, O_WRONLY | O_CREAT | O_EXCL);
+  mark.write_at(0, bytes_of(own.dump() + "\n"));
+  mark.sync();
+  fs::rename(written, path);
+  sync_folder(folder);
 }
 
-void set_final_field_aside(const Path& folder) {
-  for (const char* name : {"final.h5", "final.xdmf"}) {
-    if (!std::filesystem::exists(folder / name)) continue;
-    create_folders(folder / "earlier");
-    std::filesystem::rename(folder / name, folder / "earlier" / name);
-  }
+FolderUser folder_user(FolderUser::Command command, std::string job, std::function<void()> check) {
+  constexpr double kQuietSeconds = 3;
+  return {command, std::move(job),
+          [check = std::move(check), began = 0.0, last = 0.0](const Path& folder) mutable {
+            check();
+            const double now = monotonic_seconds();
+            if (now - last > kQuietSeconds) began = now;
+            if (last - began < kQuietSeconds && now - began >= kQuietSeconds)
+              remark(fmt::format("Waiting: another command is writing into {}", folder.string()));
+            last = now;
+          }};
 }
 
 void point_to_results(const Path& folder) {

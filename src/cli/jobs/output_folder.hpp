@@ -4,6 +4,7 @@
 
 #include "base/file.hpp"
 #include "base/json_fwd.hpp"
+#include "files/export/folder_lock.hpp"
 
 namespace millrace::inline cli {
 
@@ -15,14 +16,13 @@ bool holds_results(const Path& folder);
 // What to make of results that do not say whose they are.
 enum class Unmarked { refuse, adopt };
 
-// Creates the folder, and keeps it for the job with that status: while the returned file is open,
-// and afterwards while it holds results. Several commands may share it for one job. Throws BadInput
-// if it is another job's.
-[[nodiscard]] File claim_output_folder(const Path& folder, const Json& status,
-                                       Unmarked unmarked = Unmarked::refuse);
+// Keeps the folder for the job with that status while it is locked or holds results.
+// The caller has a lock of it. Throws BadInput if it is another job's.
+void claim_output_folder(const Path& folder, const Json& status, const FolderUser& user,
+                         Unmarked unmarked = Unmarked::refuse);
 
-// Moves an earlier run's final field into `earlier`, where it cannot pass for this run's.
-void set_final_field_aside(const Path& folder);
+// It tells the user if it has to wait long for its turn, and calls `check` meanwhile.
+FolderUser folder_user(FolderUser::Command command, std::string job, std::function<void()> check);
 
 // Prints where the report is, or else the folder.
 void point_to_results(const Path& folder);

@@ -3,13 +3,11 @@
 #include <fcntl.h>
 
 #include "base/error.hpp"
-#include "cli/jobs/output_folder.hpp"
 
 namespace millrace::inline cli {
 
 void try_part(const Path& folder, const Part& part, const std::function<void(Try)>& work) {
   if (part.count == 1) return work(Try::first);
-  create_output_folder(folder);
   const Path note = folder / (".tried-" + part.name());
   const Try turn = std::filesystem::exists(note) ? Try::repeat : Try::first;
   File(note, O_WRONLY | O_CREAT).sync();

@@ -1,4 +1,5 @@
 #include "base/machine.hpp"
+#include "base/pause.hpp"
 #include "case/case_file.hpp"
 #include "case/idle_keys.hpp"
 #include "cli/client_command.hpp"
@@ -12,12 +13,11 @@
 #include "cli/jobs/status_text.hpp"
 #include "cli/jobs/submission.hpp"
 #include "cli/text.hpp"
-#include "cluster/client/diagnostics_file.hpp"
 #include "cluster/client/held_job.hpp"
-#include "cluster/client/pause.hpp"
 #include "cluster/client/snapshot_drain.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "files/export/breaks.hpp"
+#include "files/export/diagnostics_file.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -56,14 +56,19 @@ class Run {
 
   void carry_out() {
     create_output_folder(options_.out);
-    const RunCluster own(cluster_);
+    RunCluster own(cluster_, RunCluster::Use::run);
     load_record();
     start(own);
     Client client(cluster_.folder(), give_up_if_interrupted_twice);
     client.set_announcer(remark);
-    const File claim = claim_output_folder(options_.out, client.get(job()), Unmarked::adopt);
-    follow(client);
-    write_results(client);
+    const FolderUser user =
+        folder_user(FolderUser::Command::run, record_.job, give_up_if_interrupted_twice);
+    const auto following = follow_into(options_.out, user);
+    claim_output_folder(options_.out, client.get(job()), user, Unmarked::adopt);
+    // An export that began before this must not replace the diagnostics once they are open.
+    FolderLock(options_.out, user).require_held();
+    follow(client, own);
+    write_results(client, FolderLock(options_.out, user));
   }
 
  private:
@@ -81,7 +86,8 @@ class Run {
       require_continuation(parse_begun_case(record_.case_text, record_file_.string()),
                            input_.settings);
       // Keeping the count keeps the layout, and so the bits.
-      if (!input_.settings.resources.workers && !input_.settings.resources.min_workers) {
+      if (!input_.settings.resources.workers &&
+          record_.workers >= input_.settings.resources.min_workers.value_or(1)) {
         input_.workers = record_.workers;
         override_workers(input_.settings, record_.workers);
       }
@@ -114,7 +120,7 @@ class Run {
     return shape;
   }
 
-  void start(const RunCluster& own) {
+  void start(RunCluster& own) {
     // A run that was killed leaves its nodes behind, perhaps of another build or thread count.
     cluster_.stop();
     cluster_.set_shape(shape());
@@ -149,7 +155,7 @@ class Run {
 
   void resume(Client& client) {
     const Json before = client.get(job());
-    if (before.at("state") == "failed" || before.at("state") == "cancelled") return;
+    if (before.at("state") == "cancelled" || before.value("blown_up", false)) return;
     client.post(job() + "/amend", case_request(input_));
     if (client.post(job() + "/resume", {{"new_realisation", options_.new_realisation}})
             .at("state") != "finished")
@@ -157,12 +163,14 @@ class Run {
   }
 
   // Until the job ends, or has saved and paused after an interrupt.
-  void follow(Client& client) {
+  void follow(Client& client, const RunCluster& own) {
     DiagnosticsFile diagnostics(options_.out / "diagnostics.csv", breaks_in(client.get(job())));
     JobFollower follower(client, record_.job, Step(1));
-    std::jthread snapshots([&](const std::stop_token& stop) { write_snapshots(client, stop); });
+    std::jthread snapshots(
+        [&](const std::stop_token& stop) { write_snapshots(client, own, stop); });
     bool pausing = false;
     while (!follower.has_ended() && !(pausing && follower.is_paused())) {
+      stop_if_moved(own);
       if (interrupts() > 0 && !std::exchange(pausing, true)) {
         follower.progress().announce("Saving, then stopping. Ctrl-C again stops without saving.");
         client.post(job() + "/pause");
@@ -173,6 +181,22 @@ class Run {
       if (follower.is_paused() && !pausing) require_way_on(client.get(job()));
     }
     diagnostics.sync();
+    stop_if_moved(own);
+  }
+
+  bool has_moved(const RunCluster& own) const { return own.place() != cluster_.folder().path; }
+
+  // Its nodes go on in the new place, so it can still save there.
+  void stop_if_moved(const RunCluster& own) const {
+    if (!has_moved(own)) return;
+    Client client({own.place()}, give_up_if_interrupted_twice);
+    JobFollower follower(client, record_.job, client.get(job()).at("step").get<Step>() + 1);
+    client.post(job() + "/pause");
+    while (!follower.has_ended() && !follower.is_paused()) follower.poll();
+    fail(
+        "the run's saves have been moved to {}, so it has saved there and stopped; run it again "
+        "with --out {}",
+        own.place().string(), own.place().parent_path().string());
   }
 
   static void require_way_on(const Json& status) {
@@ -187,12 +211,15 @@ class Run {
                         : fmt::format("with the old build, {}; or ", build.get<std::string>()));
   }
 
-  void write_snapshots(const Client& model, const std::stop_token& stop) const {
+  void write_snapshots(const Client& model, const RunCluster& own,
+                       const std::stop_token& stop) const {
     const OutputSettings& output = input_.settings.output;
     if (output.snapshot_times.empty() && !output.snapshot_interval) return;
     Client client = model.another(0);
-    SnapshotDrain drain(client, record_.job, options_.out, {});
-    while (pause_unless_stopped(stop, kSnapshotPollInterval)) {
+    const FolderUser user{FolderUser::Command::run, record_.job,
+                          [](const Path&) { fail("an export is writing them"); }};
+    SnapshotDrain drain(client, user, options_.out, {});
+    while (pause_unless_stopped(stop, kSnapshotPollInterval) && !has_moved(own)) {
       try {
         drain.catch_up(client.get(job()), [](Step) {});
       } catch (const std::exception&) {
@@ -201,13 +228,15 @@ class Run {
     }
   }
 
-  void write_results(const Client& client) const {
+  void write_results(const Client& client, const FolderLock& lock) const {
     HeldJob results(client, record_.job);
     const Json& status = results.status();
-    if (!input_.settings.output.final_field) set_final_field_aside(options_.out);
     if (!breaks_in(status).empty()) write_diagnostics(results, options_.out);
-    export_results(results, options_.out, {});
+    export_results(results, lock, {});
     require_success(status);
+    if (const Index saved = status.at("saved_step"); status.at("step") > saved)
+      fail("steps {} to {} could not be saved; run the same command again to compute them anew",
+           saved + 1, status.at("step").get<Index>());
     fmt::print("{} at step {}, time {:.6g}{}\n",
                status.at("state") == "finished" ? "Finished" : "Saved",
                status.at("saved_step").get<Index>(), status.at("saved_time").get<double>(),

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
+#include "base/file_lock.hpp"
 #include "base/json.hpp"
 #include "cli/client_command.hpp"
 #include "cli/interrupts.hpp"
@@ -14,13 +16,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
-File lock_of(const LocalCluster& cluster) {
+constexpr const char* kUsersFile = "run.lock";
+
+File entered(const LocalCluster& cluster) {
+  const Path& folder = cluster.folder().path;
+  if (cluster.shape() && !fs::exists(folder / kUsersFile) &&
+      !fs::exists(RunCluster::record_in(folder)))
+    fail<BadInput>("{} is a cluster that no run has made; name another --out, or submit to it",
+                   folder.string());
   cluster.create_folder();
-  File lock(cluster.folder().path / "run.lock", O_RDWR | O_CREAT);
-  if (!lock.try_lock())
-    fail<BadInput>("another run is using {}; wait for it, or name another --out",
-                   cluster.folder().path.parent_path().string());
-  return lock;
+  File door(folder, O_RDONLY | O_DIRECTORY);
+  wait_for_lock(door, Lock::exclusive);
+  return door;
+}
+
+void set_size(const File& file, Index size) {
+  if (::ftruncate(file.descriptor(), size) != 0)
+    fail_errno("cannot write {}", file.path().string());
 }
 
 void give_up_if_interrupted() {
@@ -38,7 +50,16 @@ std::string job_of_run(const Path& out) {
 
 }  // namespace
 
-RunCluster::RunCluster(LocalCluster& cluster) : cluster_(cluster), lock_(lock_of(cluster)) {
+RunCluster::RunCluster(LocalCluster& cluster, Use use)
+    : cluster_(cluster),
+      door_(entered(cluster)),
+      users_(cluster.folder().path / kUsersFile, O_RDWR | O_CREAT) {
+  if (try_lock(users_, Lock::exclusive))
+    set_size(users_, 0);
+  else if (use == Use::run)
+    fail<BadInput>("another run or an export is using {}; wait for it, or name another --out",
+                   cluster.folder().path.parent_path().string());
+  try_lock(users_, Lock::shared);
   count_interrupts();
   // Solvers and etcd that lose their parents then come to this process, which reaps them.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -47,10 +68,26 @@ RunCluster::RunCluster(LocalCluster& cluster) : cluster_(cluster), lock_(lock_of
 
 RunCluster::~RunCluster() {
   try {
-    cluster_.stop();
+    wait_for_lock(door_, Lock::exclusive);
+    if (has_started_) set_size(users_, 1);
+    if (try_lock(users_, Lock::exclusive) && users_.size() > 0) LocalCluster(place()).stop();
   } catch (const std::exception& error) {
     remark(fmt::format("Warning: {}", error.what()));
   }
+}
+
+void RunCluster::start(const std::string& job) {
+  has_started_ = true;
+  cluster_.start(job);
+  unlock(door_);
+}
+
+void RunCluster::start_if_down(const std::string& job) {
+  cluster_.is_running() ? unlock(door_) : start(job);
+}
+
+Path RunCluster::place() const {
+  return target_of(fmt::format("/proc/self/fd/{}", door_.descriptor()));
 }
 
 void reach_job(const std::string& job, const Path& cluster,
@@ -63,10 +100,9 @@ void reach_job(const std::string& job, const Path& cluster,
     folder = RunCluster::folder_in(folder);
 
   LocalCluster local(folder, give_up_if_interrupted);
-  std::optional<RunCluster> started;
-  if (const auto record = RunRecord::read(RunCluster::record_in(folder));
-      record && !local.is_running())
-    started.emplace(local).start(record->job);
+  std::optional<RunCluster> shared;
+  if (const auto record = RunRecord::read(RunCluster::record_in(folder)))
+    shared.emplace(local, RunCluster::Use::read).start_if_down(record->job);
   Client client({folder}, give_up_if_interrupted);
   client.set_announcer(remark);
   use(client, id);

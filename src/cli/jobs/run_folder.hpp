@@ -8,12 +8,14 @@
 
 namespace millrace::inline cli {
 
-// Has a run's cluster to itself, and stops it however the command ends. From now on, interrupts are
-// only counted.
+// One command's use of a run's cluster. If any of its users has started it, the last of them to end
+// stops it, however it ends. From now on, interrupts are only counted.
 class RunCluster {
  public:
-  // Throws BadInput if another command has it.
-  explicit RunCluster(LocalCluster& cluster);
+  enum class Use { run, read };
+
+  // For a run, throws BadInput if another command is using it, or if no run has made it.
+  RunCluster(LocalCluster& cluster, Use use);
   RunCluster(const RunCluster&) = delete;
   RunCluster& operator=(const RunCluster&) = delete;
   ~RunCluster();
@@ -21,12 +23,19 @@ class RunCluster {
   static Path folder_in(const Path& out) { return out / "cluster"; }
   static Path record_in(const Path& cluster_folder) { return cluster_folder / "run.json"; }
 
-  // Starts every node. `job`, unless it is empty, is paused before it can take a step.
-  void start(const std::string& job) const { cluster_.start(job); }
+  // No other command gets in until one of these has returned. The first starts every node, and
+  // pauses `job`, unless it is empty, before that can take a step.
+  void start(const std::string& job);
+  void start_if_down(const std::string& job);
+
+  // Where the cluster's folder is now, for it may have been moved.
+  Path place() const;
 
  private:
   LocalCluster& cluster_;
-  File lock_;
+  File door_;   // locked while a command arrives or leaves
+  File users_;  // each has a shared lock, and it is not empty if the last must stop the cluster
+  bool has_started_ = false;
 };
 
 // Calls `use` with a client and a job's id. `job` is an id on `cluster`, or the folder of a run. A

@@ -1,7 +1,7 @@
 #include "cluster/client/held_job.hpp"
 
 #include "base/clock.hpp"
-#include "cluster/client/pause.hpp"
+#include "base/pause.hpp"
 #include "cluster/client/remote_dataset.hpp"
 #include "cluster/client/row_stream.hpp"
 

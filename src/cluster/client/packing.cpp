@@ -89,9 +89,8 @@ std::vector<Run> runs_of(const PackIndex& index) {
   return runs;
 }
 
-void fetch_data(HeldJob& job, const PackIndex& index, const Path& path,
-                const UnfinishedFolder& unfinished) {
-  ResumableFile file(unfinished, "data", path, checksum(bytes_of(index.id() + build_id())),
+void fetch_data(HeldJob& job, const PackIndex& index, const Path& path, const FolderLock& lock) {
+  ResumableFile file(lock, "data", path, checksum(bytes_of(index.id() + build_id())),
                      [&](const Path& partial) {
                        const File made(partial, O_WRONLY | O_CREAT | O_TRUNC);
                        fs::resize_file(partial, index.data_bytes());
@@ -151,13 +150,13 @@ std::vector<PackedRows> write_rows(HeldJob& job, const Path& path) {
 
 Step pack_job(const Client& client, const std::string& job, const Path& folder, const Part& part,
               Try turn) {
+  const FolderLock lock(folder, {.job = job}, part);
   HeldJob held(client, job, part.count > 1 ? std::optional(part) : std::nullopt, HeldFor::pack,
                turn);
   PackIndex index = index_of(held, part);
-  const UnfinishedFolder unfinished(folder, part);
   const std::optional<PackIndex> replaced = pack_to_replace(index, folder);
   if (!has_sound_data(index, folder)) {
-    fetch_data(held, index, index.data_path(folder), unfinished);
+    fetch_data(held, index, index.data_path(folder), lock);
     verify_data(index, folder);
   }
   if (part.number == 1) index.rows = write_rows(held, index.rows_path(folder));

@@ -10,7 +10,7 @@ namespace millrace::inline client {
 
 class SnapshotDrain {
  public:
-  SnapshotDrain(const Client& client, std::string job, Path folder, ExportOptions options);
+  SnapshotDrain(const Client& client, FolderUser user, Path folder, ExportOptions options);
 
   // Durably writes the snapshots in `status` that it has not yet written, and calls `written` after
   // each.
@@ -18,10 +18,11 @@ class SnapshotDrain {
 
  private:
   const Client& client_;
-  std::string job_;
+  FolderUser user_;
   Path folder_;
   ExportOptions options_;
   std::set<Step> written_;
+  bool is_series_due_ = true;  // an earlier command may have been killed before it wrote that
 };
 
 }  // namespace millrace::inline client

@@ -34,7 +34,7 @@ Seconds Announcer::announce_next() {
 // the rest of its time, since `mail` returns before its message has gone.
 void Announcer::run_hook(const leader::Announcement& announcement) const {
   try {
-    ProcessGroup hook({.program = hook_,
+    ProcessGroup hook({.program = std::filesystem::absolute(hook_).lexically_normal(),
                        .environment = {"MILLRACE_JOB=" + announcement.job,
                                        "MILLRACE_JOB_STATE=" + announcement.state,
                                        "MILLRACE_JOB_REASON=" + announcement.reason,

@@ -15,9 +15,9 @@ namespace millrace::coordinator {
 namespace {
 
 Site site_of(const CoordinatorOptions& options) {
-  Site site{.cluster = {std::filesystem::absolute(options.cluster.path)},
+  Site site{.cluster = options.cluster,
             .settings = options.cluster.settings(),
-            .data_folder = std::filesystem::absolute(options.data_folder),
+            .data_folder = options.data_folder,
             .job_to_pause = options.job_to_pause};
   const auto own = site.find(options.name);
   if (!own)

@@ -235,6 +235,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["takeovers"] = attempt ? Json(attempt->past_takeovers) : Json::array();
   view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
   view["breaks"] = progress.breaks;
+  view["blown_up"] = progress.blown_up;
   view["departed_step"] = progress.departed;
   view["shown_by"] = view["build"];
   // Release 0.1.0 can neither open these records nor take an attempt, so nobody is sent back to it.

@@ -206,11 +206,13 @@ Index LocalCluster::stop() const {
   return std::ssize(coordinators) + std::ssize(workers);
 }
 
+// Its paths are relative, so that they still lead to its files if the folder is moved.
 LocalCluster::Starting LocalCluster::start_node(const std::string& role, const std::string& name,
                                                 const std::vector<std::string>& options) const {
   Launch node{.program = own_program(),
-              .arguments = {role, "--data", nodes_folder() / name, "--name", name, "--cluster",
-                            folder_.path},
+              .arguments = {role, "--data", nodes_folder().filename() / name, "--name", name,
+                            "--cluster", "."},
+              .folder = folder_.path,
               .log = log_file(name),
               .detached = true};
   if (sheltered_) node.environment.push_back(shelter_setting());

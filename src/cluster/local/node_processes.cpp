@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
+#include "base/process.hpp"
 
 namespace millrace::inline local {
 namespace {
@@ -71,8 +72,8 @@ std::vector<NodeProcess> running_nodes(const Path& nodes_folder) {
     std::string program, role, option, data;
     for (std::string* word : {&program, &role, &option, &data})
       std::getline(command_line, *word, '\0');
-    if ((role == "worker" || role == "coordinator") && option == "--data" &&
-        Path(data).parent_path() == nodes_folder)
+    if ((role != "worker" && role != "coordinator") || option != "--data") continue;
+    if ((target_of(fmt::format("/proc/{}/cwd", process.pid)) / data).parent_path() == nodes_folder)
       nodes.push_back({role, Path(data).filename(), process.pid, is_killed(process.pid)});
   }
   return nodes;

@@ -20,7 +20,8 @@ struct NodeProcess {
   bool killed = false;  // and about to go
 };
 
-// The group leaders that were started as `millrace ROLE --data NODES_FOLDER/NAME ...`.
+// The group leaders that were started as `millrace ROLE --data DATA ...`, where DATA now leads to
+// NODES_FOLDER/NAME.
 std::vector<NodeProcess> running_nodes(const Path& nodes_folder);
 
 // Sends `signal` to each node, and after a few seconds kills what is left of their groups. Returns

@@ -60,7 +60,7 @@ class Worker {
   Worker(const WorkerOptions& options, Listeners listeners)
       : lock_(lock_folder(options.data)),
         key_(options.cluster.key()),
-        storage_(std::filesystem::absolute(options.data) / "storage"),
+        storage_(options.data / "storage"),
         info_{.name = options.name,
               .rack = options.rack.empty() ? options.name : options.rack,
               .boot_id = to_hex(random_bytes(8)),

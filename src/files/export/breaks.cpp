@@ -19,7 +19,7 @@ void mark_breaks(const hdf5::Writer& file, std::span<const Break> breaks) {
 }
 
 void write_breaks_csv(std::span<const Break> breaks, const Path& folder) {
-  if (breaks.empty()) return;
+  if (breaks.empty()) return void(std::filesystem::remove(folder / "breaks.csv"));
   std::string text = "realisation,saved_step,saved_time,step,time\n";
   for (const Break& gap : breaks)
     text += fmt::format("{},{},{},{},{}\n", realisation_at(breaks, gap.step + 1), gap.saved_step,

@@ -4,6 +4,7 @@
 #include "case/units.hpp"
 #include "files/export/breaks.hpp"
 #include "files/export/dataset_sequence.hpp"
+#include "files/export/diagnostics_file.hpp"
 #include "files/export/labels.hpp"
 #include "files/export/writers.hpp"
 #include "files/export/xdmf.hpp"
@@ -103,39 +104,49 @@ std::vector<double> centre_heights(const Grid& grid, Range cells, Index stride) 
 }
 
 void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, const Path& folder,
-                      const ExportOptions& options, const std::function<void(Step)>& written) {
+                      const FolderUser& user, const ExportOptions& options,
+                      const std::function<void(Step)>& written) {
   if (snapshots.empty()) return;
   check(options, job.settings().grid);
   // One of their own, as their folder may be a link to another file system.
-  const UnfinishedFolder unfinished(folder / "snapshots", options.part);
+  const FolderLock lock(folder / "snapshots", user, options.part);
+  // The cluster may let go of what an archive has written at any moment, or has done so since.
+  const Path mark = lock.results() / ".archived";
+  const bool is_archived = std::filesystem::exists(mark);
+  const bool archives = user.command == FolderUser::Command::archive;
+  if (archives && !is_archived) write_file_durably(mark, {});
   DatasetSequence stored(job, snapshots);
-  for (Index number = 0; const DatasetId& snapshot : snapshots) {
-    write_field(job, stored.open(number++), snapshot_path(folder, snapshot), options, unfinished);
-    written(snapshot.step);
+  for (Index number = 0; number < std::ssize(snapshots); ++number) {
+    const Path path = snapshot_path(folder, snapshots[number]);
+    if (archives || !is_archived || !is_whole_field(path))
+      write_field(job, stored.open(number), path, options, lock);
+    written(snapshots[number].step);
   }
 }
 
-void export_records(JobResults& job, const Path& folder) {
-  const UnfinishedFolder unfinished(folder);
-  write_planes_and_probes(job, folder);
-}
-
-void export_results(JobResults& job, const Path& folder, const ExportOptions& options) {
+void export_results(JobResults& job, const FolderLock& lock, const ExportOptions& options) {
   const Case& settings = job.settings();
+  const Path& folder = lock.results();
   check(options, settings.grid);
-  const UnfinishedFolder unfinished(folder, options.part);
   const std::optional<DatasetId> id = job.save();
   if (!id && options.part)
     fail<BadInput>("the job has not saved yet, so it has no field to export by parts");
-  if (!id) return write_overview(job, nullptr, nullptr, folder);
+  const auto begin_writing = [&] {
+    if (!is_followed_by_a_run(folder)) write_diagnostics(job, folder);
+    const bool has_field = id && settings.output.final_field;
+    if (!has_field || !options.fields)
+      set_final_field_aside(folder, has_field ? std::optional(id->step) : std::nullopt);
+  };
+  if (!id) {
+    begin_writing();
+    return write_overview(job, nullptr, nullptr, folder);
+  }
 
   const StoredDataset save = job.open(*id);
   const auto write_fields = [&] {
     if (!options.fields) return;
-    if (settings.output.final_field)
-      write_field(job, save, folder / "final.h5", options, unfinished);
-    export_snapshots(job, job.snapshots(), folder, options, [](Step /*written*/) {});
-    if (options.has_all_files()) write_series(folder);
+    if (settings.output.final_field) write_field(job, save, folder / "final.h5", options, lock);
+    export_snapshots(job, job.snapshots(), folder, lock.user(), options, [](Step /*written*/) {});
   };
   if (!options.has_all_files()) return write_fields();
 
@@ -144,9 +155,12 @@ void export_results(JobResults& job, const Path& folder, const ExportOptions& op
                         {options.statistics_from, options.statistics_to});
   require_samples(statistics, windows);
   statistics.add_bulky(*save.arrays);
+  begin_writing();
   write_statistics(job, statistics, folder);
   write_fields();
-  if (options.fields) write_planes_and_probes(job, folder);
+  write_series(folder);
+  if (options.fields) export_records(job, lock);
+  lock.require_held();
   write_overview(job, &save, &statistics, folder);
 }
 

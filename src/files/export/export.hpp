@@ -10,7 +10,7 @@
 #include "base/file.hpp"
 #include "case/case.hpp"
 #include "case/row.hpp"
-#include "files/part.hpp"
+#include "files/export/folder_lock.hpp"
 #include "grid/view.hpp"
 #include "saving/dataset.hpp"
 
@@ -52,16 +52,18 @@ struct ExportOptions {
   bool has_all_files() const { return !part || part->number == 1; }
 };
 
-// Writes summary.json, the fields, the statistics, planes, probes and the report. The caller writes
-// diagnostics.csv. Each file appears whole or not at all, and no whole field is held in memory.
-// It keeps the fields that the folder has already, and goes on with those that were interrupted.
-void export_results(JobResults& job, const Path& folder, const ExportOptions& options);
+// Writes summary.json, the diagnostics, fields, statistics, planes, probes and the report, into the
+// folder that is locked for `options.part`. A `run` that is at work there keeps its own
+// diagnostics. Each file appears whole or not at all, and no whole field is held in memory. It
+// keeps the fields that the folder has already, and goes on with those that were interrupted.
+void export_results(JobResults& job, const FolderLock& lock, const ExportOptions& options);
 
 // Brings the folder's planes and probes up to date, as export_results would.
-void export_records(JobResults& job, const Path& folder);
+void export_records(JobResults& job, const FolderLock& lock);
 
 // Writes those snapshots as export_results would, and tells of each once it is durable.
 void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, const Path& folder,
-                      const ExportOptions& options, const std::function<void(Step)>& written);
+                      const FolderUser& user, const ExportOptions& options,
+                      const std::function<void(Step)>& written);
 
 }  // namespace millrace::inline files

@@ -2,9 +2,11 @@
 
 #include <cmath>
 #include <numeric>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "files/export/field_parts.hpp"
+#include "files/export/xdmf.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -15,18 +17,21 @@ class BoxCheck {
       : file_(file), group_(std::move(group)), sums_(sums) {}
 
   void run() {
-    const hdf5::Dataset u = open("u"), v = open("v"), w = open("w"), p = open("p");
+    const hdf5::Dataset u = open("u"), v = open("v"), w = open("w");
     const std::vector<double> y = open("y").read_all(), y_face = open("y_face").read_all();
     nz_ = u.shape().at(1);
     nx_ = u.shape().at(2);
+    for (const hdf5::Shape& shape : {u.shape(), v.shape(), w.shape()})
+      if (shape != hdf5::Shape{shape.at(0), nz_, nx_}) fail("its u, v and w differ in shape");
     dx_ = file_.number("lx").value() / static_cast<double>(nx_);
     dz_ = 2 * (open("z").read_all().at(0) - open("z_face").read_all().at(0));
+    is_whole_in_z_ = (static_cast<double>(nz_) + 0.5) * dz_ > file_.number("lz").value();
     note_speed(file_.number("expected_bulk_velocity").value_or(0));
+    for (const std::string& name : further_arrays()) read_through(open(name));
     read(v, 0, above_);
     for (Index j = 0; j < std::ssize(y); ++j) {
       const double dy = 2 * (y[j] - y_face.at(j));
       below_.swap(above_);
-      read(p, j, u_);
       read(w, j, w_);
       sums_.u_integral += read(u, j, u_) * dx_ * dy * dz_;
       sums_.volume += static_cast<double>(nz_ * nx_) * dx_ * dy * dz_;
@@ -43,10 +48,33 @@ class BoxCheck {
     fail("it has no dataset {}", group_ + name);
   }
 
-  // Returns the plane's sum.
-  double read(const hdf5::Dataset& variable, Index j, std::vector<double>& plane) {
-    plane.resize(nz_ * nx_);
-    variable.read({{j, j + 1}, {0, nz_}, {0, nx_}}, plane.data());
+  // Those that the divergence leaves out.
+  std::vector<std::string> further_arrays() const {
+    const bool is_aligned = file_.number("aligned") == 1.0;
+    std::vector<std::string> names{"p"};
+    if (is_aligned) names.insert(names.end(), {"velocity", "pressure"});
+    std::istringstream scalars(file_.text("scalars").value_or(""));
+    for (std::string name; scalars >> name;) {
+      names.push_back(name);
+      if (is_aligned) names.push_back(centred_name(name));
+    }
+    return names;
+  }
+
+  void read_through(const hdf5::Dataset& array) {
+    const Index layers = array.shape().at(0);
+    for (Index layer = 0; layer < layers; ++layer) read(array, layer, u_);
+  }
+
+  // Reads one place along the first axis, and returns its sum.
+  double read(const hdf5::Dataset& array, Index place, std::vector<double>& plane) {
+    std::vector<Range> part;
+    for (const Index size : array.shape()) part.push_back({0, size});
+    part.at(0) = {place, place + 1};
+    Index count = 1;
+    for (const Range& range : part) count *= range.size();
+    plane.resize(count);
+    array.read(part, plane.data());
     const double sum = std::reduce(plane.begin(), plane.end());
     sums_.is_finite = sums_.is_finite && std::isfinite(sum);
     return sum;
@@ -61,10 +89,12 @@ class BoxCheck {
     double divergence = sums_.max_divergence;
     double gradient = sums_.max_gradient;
     const double per_x = 1 / dx_, per_y = 1 / dy, per_z = 1 / dz_;
-    for (Index line = 0; line < (nz_ - 1) * nx_; line += nx_) {
+    for (Index line = 0; line < (is_whole_in_z_ ? nz_ : nz_ - 1) * nx_; line += nx_) {
+      const Index to_next = line + nx_ < nz_ * nx_ ? nx_ : -line;
       for (Index at = line; at < line + nx_; ++at) {
         const double along_x = (u_[at + 1 < line + nx_ ? at + 1 : line] - u_[at]) * per_x;
-        const double across = (above_[at] - below_[at]) * per_y + (w_[at + nx_] - w_[at]) * per_z;
+        const double across =
+            (above_[at] - below_[at]) * per_y + (w_[at + to_next] - w_[at]) * per_z;
         divergence = std::max(divergence, std::abs(along_x + across));
         gradient = std::max(gradient, std::abs(along_x));
         speed = std::max({speed, std::abs(u_[at]), std::abs(above_[at]), std::abs(w_[at])});
@@ -80,6 +110,7 @@ class BoxCheck {
   FieldCheck& sums_;
   Index nz_ = 0, nx_ = 0;
   double dx_ = 0, dz_ = 0;
+  bool is_whole_in_z_ = false;                 // so that its last cells end at its first faces
   std::vector<double> u_, w_, below_, above_;  // planes; the last two are of v
 };
 

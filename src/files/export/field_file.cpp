@@ -129,16 +129,23 @@ class FieldExport {
     parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()));
   }
 
-  void write(const UnfinishedFolder& unfinished) const {
+  void write(const FolderLock& lock) const {
     const Path path = part_ ? parts_->path_of(part_->number) : path_;
     const Path xdmf = Path(path_).replace_extension(".xdmf");
-    FieldParts::remove_others(path_, part_ ? part_->count : 0);
-    if (!is_current(path, xdmf)) write_values(path, unfinished);
-    if (part_) write_index(unfinished);
-    const Path written = unfinished.path() / xdmf.filename();
+    // The parts share the XDMF file, so each needs a stamp of its own.
+    const Path stamp = part_ ? parts_->stamp_of(part_->number) : xdmf;
+    if (!is_current(path, stamp)) write_values(path, lock);
+    lock.require_held();
+    if (part_) {
+      create_folders(stamp.parent_path());
+      write_file_durably(stamp, {});
+      write_index(lock);
+    }
+    const Path written = lock.unfinished() / xdmf.filename();
     write_file_durably(written,
                        bytes_of(xdmf_of(path_, selection_.written(), field_.time, aligned_)));
     move_into_place(written, xdmf);
+    FieldParts::remove_others(path_, part_ ? part_->count : 0);
   }
 
  private:
@@ -149,11 +156,11 @@ class FieldExport {
   // holds it exactly.
   Index identity() const { return static_cast<Index>(checksum(Json::to_cbor(facts_)) >> 11); }
 
-  // The XDMF file is written last, so a file that is newer has been changed since.
-  bool is_current(const Path& path, const Path& xdmf) const {
+  // The stamp is written after it, so a file that is newer has been changed since.
+  bool is_current(const Path& path, const Path& stamp) const {
     try {
       const hdf5::Reader file(path);
-      return fs::last_write_time(path) <= fs::last_write_time(xdmf) &&
+      return fs::last_write_time(path) <= fs::last_write_time(stamp) &&
              file.number("identity") == static_cast<double>(identity()) &&
              (!part_ || file.number("part") == static_cast<double>(part_->number));
     } catch (const std::runtime_error&) {
@@ -234,12 +241,12 @@ class FieldExport {
   }
 
   // The library is for one thread, so the values are written past it, several tiles at once.
-  void write_values(const Path& path, const UnfinishedFolder& unfinished) const {
+  void write_values(const Path& path, const FolderLock& lock) const {
     const std::vector<Box> regions = regions_of(part_.value_or(Part{}), selection_, save_.blocks);
     Json facts{identity(), build_id(), save_.blocks};
     for (const char* key : {"job", "submitted", "case", "build"})
       facts.push_back(job_.status().value(key, Json()));
-    ResumableFile file(unfinished, path_.filename(), path, checksum(Json::to_cbor(facts)),
+    ResumableFile file(lock, path_.filename(), path, checksum(Json::to_cbor(facts)),
                        [&](const Path& partial) { lay_out(partial, regions); });
 
     std::vector<Targets> targets(regions.size());
@@ -277,11 +284,11 @@ class FieldExport {
       copy_centres(cells, arrays_[array], tile, selection_, added, file, targets[array]);
   }
 
-  void write_index(const UnfinishedFolder& unfinished) const {
+  void write_index(const FolderLock& lock) const {
     std::vector<std::vector<Box>> regions;
     for (Index number = 1; number <= part_->count; ++number)
       regions.push_back(regions_of({number, part_->count}, selection_, save_.blocks));
-    const Path written = unfinished.path() / path_.filename();
+    const Path written = lock.unfinished() / path_.filename();
     hdf5::Writer file(written);
     set_attributes(file);
     const Axes axes = add_axes(file, "", selection_.written());
@@ -312,8 +319,33 @@ class FieldExport {
 }  // namespace
 
 void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
-                 const ExportOptions& options, const UnfinishedFolder& unfinished) {
-  FieldExport(job, save, path, options).write(unfinished);
+                 const ExportOptions& options, const FolderLock& lock) {
+  FieldExport(job, save, path, options).write(lock);
+}
+
+bool is_whole_field(const Path& path) {
+  try {
+    const hdf5::Reader file(path);
+    return file.number("whole_field") == 1.0 && !file.number("parts");
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+void set_final_field_aside(const Path& folder, std::optional<Step> step) {
+  const Path field = folder / "final.h5", earlier = folder / "earlier";
+  if (!fs::exists(field)) return;
+  try {
+    if (step && hdf5::Reader(field).number("step") == static_cast<double>(step->value)) return;
+  } catch (const std::runtime_error&) {
+    // Then it is not known to be of that step.
+  }
+  create_folders(earlier);
+  for (const Path& path : {FieldParts::folder_of(field), folder / "final.xdmf", field}) {
+    if (!fs::exists(path)) continue;
+    if (fs::is_directory(path)) fs::remove_all(earlier / path.filename());
+    fs::rename(path, earlier / path.filename());
+  }
 }
 
 }  // namespace millrace::inline files

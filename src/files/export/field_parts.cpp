@@ -7,15 +7,21 @@ namespace millrace::inline files {
 namespace fs = std::filesystem;
 
 void FieldParts::remove_others(const Path& index, Index count) {
-  const Path folder = folder_of(index);
   std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(folder, ignored)) {
-    const std::string name = entry.path().filename();
-    if (name.find("-of-") != std::string::npos && name.ends_with(".h5") &&
-        !name.ends_with(fmt::format("-of-{}.h5", count)))
-      fs::remove(entry.path(), ignored);
+  for (const auto& [folder, ending] :
+       {std::pair(folder_of(index), ".h5"), {stamps_of(index), ""}}) {
+    for (const auto& entry : fs::directory_iterator(folder, ignored)) {
+      const std::string name = entry.path().filename();
+      if (name.find("-of-") != std::string::npos && name.ends_with(ending) &&
+          !Part{1, count}.is_named_in(name))
+        fs::remove(entry.path(), ignored);
+    }
+    if (count == 0) fs::remove(folder, ignored);
   }
-  if (count == 0) fs::remove(folder, ignored);
+}
+
+Path FieldParts::stamps_of(const Path& index) {
+  return index.parent_path() / fmt::format(".{}.stamps", index.stem().string());
 }
 
 Path FieldParts::relative_path(Index number) const {

@@ -25,6 +25,8 @@ class FieldParts {
   static std::string group_of(Index region) { return fmt::format("box_{}/", region); }
 
   Path path_of(Index number) const { return index_.parent_path() / relative_path(number); }
+  // An empty file, whose date is that at which the part was last known to be right.
+  Path stamp_of(Index number) const { return stamps_of(index_) / Part{number, count_}.name(); }
 
   void link_part(const hdf5::Writer& file, Index number) const;
   // `boxes[part][region]` gives the variable's places along each axis, with the parts from 0.
@@ -33,6 +35,7 @@ class FieldParts {
                     const std::vector<std::vector<std::vector<Range>>>& boxes) const;
 
  private:
+  static Path stamps_of(const Path& index);
   Path relative_path(Index number) const;
   std::string route_past(Index parts) const;
 

@@ -1,138 +1,86 @@
-// Planes and probes, joined from all of a job's records into one file each. The records that a
-// file has already are copied from it, for the cluster may have let them go.
-#include <functional>
-#include <numeric>
+// The files of planes and probes.
+#include <cmath>
 
-#include "analysis/records/records.hpp"
 #include "analysis/variables.hpp"
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "files/export/aligned_cells.hpp"
 #include "files/export/dataset_sequence.hpp"
+#include "files/export/history_note.hpp"
+#include "files/export/record_series.hpp"
 #include "files/export/writers.hpp"
 
 namespace millrace::inline files {
 namespace {
 
-constexpr Index kValuesAtOnce = Index{4} << 20;
-
-struct Instant {
-  Step step;
-  double time, mean_pressure;
-  Index plane = kAtAStep;
-};
-
-// One dataset's share of a plane or of the probes.
-struct Stretch {
-  DatasetId dataset;
-  std::vector<Instant> instants;
-  Index plane = 0;
-  std::vector<Rank> owners;  // of each probe
-};
-
-template <class What>
-struct Series {
-  What what;
-  std::optional<hdf5::Reader> earlier;  // the file as it is in the folder
-  std::vector<Instant> kept;            // its records
-  std::vector<Stretch> stretches;       // that follow them
-  Path path;
-
-  Step last_kept() const { return kept.empty() ? Step(-1) : kept.back().step; }
-
-  std::vector<DatasetId> datasets() const {
-    std::vector<DatasetId> ids(stretches.size());
-    std::ranges::transform(stretches, ids.begin(), &Stretch::dataset);
-    return ids;
-  }
-};
+namespace fs = std::filesystem;
 
 using Places = std::vector<std::array<double, 3>>;
 
-std::vector<double> read_box(ArraySource& arrays, const std::string& name, const Box& box) {
-  std::vector<double> values(box.size());
-  arrays.read(name, View::packed(values.data(), box));
-  return values;
-}
-
-std::vector<Instant> instants_of(const RecordsIndex& index, ArraySource& arrays) {
-  const Index width = index.values_in_instant;
-  const auto when = read_box(arrays, kInstantsArray, {{0, index.instants}, {0, 1}, {0, width}});
-  std::vector<Instant> instants;
-  const Index at_once = std::max<Index>(kValuesAtOnce / index.ranks, 1);
-  for (Index first = 0; first < index.instants; first += at_once) {
-    const Range some{first, std::min(first + at_once, index.instants)};
-    const auto parts = read_box(arrays, kPressurePartsArray, {some, {0, index.ranks}, {0, 1}});
-    for (Index instant = some.begin; instant < some.end; ++instant) {
-      const auto own = parts.begin() + (instant - first) * index.ranks;
-      const double* at = &when[width * instant];
-      instants.push_back({Step(static_cast<Index>(at[0])), at[1],
-                          std::accumulate(own, own + index.ranks, 0.0),
-                          width > 2 ? static_cast<Index>(at[2]) : kAtAStep});
-    }
-  }
-  return instants;
-}
-
-// `instants` gives those of the stretch's dataset, and is called only if any may be new.
-// `is_own` picks those of `what`, which lie at multiples of `every_steps`.
-template <class What, class Instants>
-void extend(std::vector<Series<What>>& all, const What& what, Stretch stretch, Index every_steps,
-            const Instants& instants, const auto& is_own) {
-  auto series = std::ranges::find(all, what, &Series<What>::what);
-  // Even with no record yet, so that files are numbered in the case's order.
-  if (series == all.end()) series = all.insert(all.end(), {what});
-  const Step known = series->last_kept();
-  if (known >= Step(0) && known.value / every_steps >= stretch.dataset.step.value / every_steps)
-    return;
-  for (const Instant& instant : instants())
-    if (instant.step > known && is_own(instant)) stretch.instants.push_back(instant);
-  if (stretch.instants.empty()) return;
-  // Two planes of a case may fall in the same cells.
-  if (series->stretches.empty() || series->stretches.back().dataset != stretch.dataset)
-    series->stretches.push_back(std::move(stretch));
-}
-
-template <class What, class Value>
-std::vector<double> of_instants(const Series<What>& series, const Value& value) {
-  std::vector<double> values;
-  for (const Instant& instant : series.kept) values.push_back(value(instant));
-  for (const Stretch& stretch : series.stretches)
-    for (const Instant& instant : stretch.instants) values.push_back(value(instant));
-  return values;
-}
-
 template <class What>
-hdf5::Dataset add_time_axis(const hdf5::Writer& file, const Series<What>& series) {
-  auto time = file.axis("time", of_instants(series, [](const Instant& at) { return at.time; }));
+struct SeriesOf : Series {
+  What what;
+};
+
+// Two planes of a case may fall in the same cells, and each has its file. `twins` is how many have
+// come before this one.
+template <class What>
+Series& series_for(std::vector<SeriesOf<What>>& all, const What& what, Index twins = 0) {
+  for (SeriesOf<What>& series : all)
+    if (series.what == what && twins-- == 0) return series;
+  // Even with no record yet, so that files are numbered in the case's order.
+  return all.emplace_back(SeriesOf<What>{{}, what});
+}
+
+hdf5::Dataset add_time_axis(const hdf5::Writer& file, const Series& series) {
+  auto time = file.axis("time", series.of_instants([](const Instant& at) { return at.time; }));
   file.set("records", time.shape().front());
-  file.add(
-      "step", {time},
-      of_instants(series, [](const Instant& at) { return static_cast<double>(at.step.value); }),
-      hdf5::Writer::Numbers::whole);
+  file.add("step", {time},
+           series.of_instants([](const Instant& at) { return static_cast<double>(at.step.value); }),
+           hdf5::Writer::Numbers::whole);
   return time;
 }
 
-hdf5::Dataset dataset_in(const hdf5::Reader& file, const std::string& name) {
-  if (auto dataset = file.find(name)) return std::move(*dataset);
-  fail("it has no dataset {}", name);
-}
-
-// Adds the file's series to the list, where `what_in` says what it records. It leaves out a file of
-// version 0.1.0, all of whose records are still on the cluster.
+// Adds the file's series to the list, where `what_in` says what it records.
 template <class What, class WhatIn>
-void add_earlier(std::vector<Series<What>>& all, const Path& path, const WhatIn& what_in) {
+void add_earlier(std::vector<SeriesOf<What>>& all, const Path& path, const WhatIn& what_in) {
   try {
-    const hdf5::Reader file(path);
-    if (!file.number("records")) return;
-    Series<What> series{what_in(file), file, {}, {}, path};
-    const std::vector<double> times = dataset_in(file, "time").read_all();
-    for (const double step : dataset_in(file, "step").read_all())
-      series.kept.push_back({Step(static_cast<Index>(step)), times.at(series.kept.size()), 0});
-    all.push_back(std::move(series));
+    Series series;
+    if (!series.begin_with(path)) return;
+    What what = what_in(*series.earlier);
+    all.push_back({std::move(series), std::move(what)});
   } catch (const std::exception& error) {
     fail<BadInput>("cannot add to {}: {}. It may be the only copy, so move it away yourself",
                    path.string(), error.what());
   }
+}
+
+// Another build may round an export's last bits differently.
+constexpr double kAlike = 1e-13;
+
+bool are_alike(std::span<const double> values, std::span<const double> kept, double tolerance) {
+  double largest = 0;
+  for (const double value : values) largest = std::max(largest, std::abs(value));
+  return std::ranges::equal(values, kept, [&](double one, double other) {
+    return !(std::abs(one - other) > tolerance * largest);
+  });
+}
+
+// The records that the job has given up may have no other copy, so they go into `earlier`.
+void commit(hdf5::Writer& file, const Series& series, const FolderLock& lock) {
+  lock.require_held();
+  if (series.has_departed) {
+    const Path folder = lock.results() / "earlier";
+    const auto name = [&](Index number) {
+      return folder / fmt::format("{}.{}.h5", series.path.stem().string(), number);
+    };
+    Index number = 1;
+    while (fs::exists(name(number))) ++number;
+    PendingFile copy(name(number));
+    fs::copy_file(series.path, copy.temporary());
+    copy.commit();
+  }
+  file.commit();
 }
 
 std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const Case& settings,
@@ -171,7 +119,62 @@ std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const
   return datasets;
 }
 
-void write_plane(JobResults& job, const Series<PlaneSettings>& series) {
+// Calls `visit` with each variable of those records of the stretch, as the file is to have it.
+using PlaneVisitor = std::function<void(Index record, Index variable, std::span<const double>)>;
+void read_plane(ArraySource& arrays, const Stretch& stretch, Range records, const Case& settings,
+                const PlaneVisitor& visit) {
+  const PlaneSettings& plane = stretch.index->planes[stretch.plane.value()];
+  const std::vector<Variable> variables = variables_of(plane, settings);
+  const auto [first_axis, second_axis] = axes_of(plane, settings.grid.cells());
+  const Index size = first_axis.size() * second_axis.size();
+  const Index at_once = std::max<Index>(kRecordedValuesAtOnce / size, 1);
+  const Index in_layer = plane.single_precision ? 2 : 1;
+  const Index end = plane.layers() * (stretch.first + records.end);
+  std::vector<double> own(size);
+  for (Index first = plane.layers() * (stretch.first + records.begin); first < end;
+       first += at_once) {
+    const Range some{first, std::min(first + at_once, end)};
+    const auto values =
+        read_box(arrays, plane_array(*stretch.plane), {some, first_axis, second_axis});
+    for (Index layer = some.begin; layer < some.end; ++layer) {
+      const Index record = layer / plane.layers() - stretch.first;
+      const Index place = layer % plane.layers() * in_layer;
+      const Instant& at = stretch.instants[record];
+      for (Index half = 0; half < std::min(in_layer, std::ssize(variables) - place); ++half) {
+        const double mean = variables[place + half] == Variable::p ? at.mean_pressure : 0;
+        std::ranges::transform(
+            std::span(values).subspan((layer - first) * size, size), own.begin(),
+            [&](double value) {
+              return (plane.single_precision ? std::bit_cast<SinglePair>(value)[half] : value) -
+                     mean;
+            });
+        if (plane.aligned && plane.normal != "x")
+          shift_to_walls(own, settings.grid, settings.flow.frame_velocity, at.time);
+        visit(record, place + half, own);
+      }
+    }
+  }
+}
+
+void compare_plane(JobResults& job, SeriesOf<PlaneSettings>& series) {
+  const Case& settings = job.settings();
+  const PlaneSettings& plane = series.what;
+  const std::array<Range, 2> axes = axes_of(plane, settings.grid.cells());
+  series.compare(job, [&](ArraySource& arrays, const Stretch& stretch, Index record, Index kept) {
+    bool is_same = true;
+    read_plane(
+        arrays, stretch, {record, record + 1}, settings,
+        [&](Index /*record*/, Index variable, std::span<const double> values) {
+          std::vector<double> old(values.size());
+          dataset_in(*series.earlier, name_of(variables_of(plane, settings)[variable], settings))
+              .read({{kept, kept + 1}, axes[0], axes[1]}, old.data());
+          is_same = is_same && are_alike(values, old, plane.single_precision ? 1e-6 : kAlike);
+        });
+    return is_same;
+  });
+}
+
+void write_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const FolderLock& lock) {
   const PlaneSettings& plane = series.what;
   const Case& settings = job.settings();
   hdf5::Writer file(series.path);
@@ -185,14 +188,14 @@ void write_plane(JobResults& job, const Series<PlaneSettings>& series) {
   file.set("aligned", Index{plane.aligned});
   const hdf5::Dataset time = add_time_axis(file, series);
   if (plane.normal != "x" && !plane.aligned)
-    file.add("x_shift", {time}, of_instants(series, [&](const Instant& at) {
-               return settings.flow.frame_velocity * at.time;
-             }));
+    file.add("x_shift", {time}, series.of_instants([&](const Instant& at) {
+      return settings.flow.frame_velocity * at.time;
+    }));
   const auto datasets = create_plane_datasets(file, settings, plane, time);
 
-  const auto [first_axis, second_axis] = axes_of(plane, settings.grid.cells());
-  const Index size = first_axis.size() * second_axis.size();
-  const Index at_once = std::max<Index>(kValuesAtOnce / size, 1);
+  const std::array<Range, 2> axes = axes_of(plane, settings.grid.cells());
+  const Index size = axes[0].size() * axes[1].size();
+  const Index at_once = std::max<Index>(kRecordedValuesAtOnce / size, 1);
   const std::vector<Variable> variables = variables_of(plane, settings);
   Index written = std::ssize(series.kept);
   for (Index first = 0; first < written; first += at_once) {
@@ -200,55 +203,35 @@ void write_plane(JobResults& job, const Series<PlaneSettings>& series) {
     std::vector<double> values(some.size() * size);
     for (std::size_t place = 0; place < variables.size(); ++place) {
       dataset_in(*series.earlier, name_of(variables[place], settings))
-          .read({some, first_axis, second_axis}, values.data());
-      datasets[place].write({some, first_axis, second_axis}, values.data());
+          .read({some, axes[0], axes[1]}, values.data());
+      datasets[place].write({some, axes[0], axes[1]}, values.data());
     }
   }
-  const Index in_layer = plane.single_precision ? 2 : 1;
-  std::vector<double> own(size);
   DatasetSequence sources(job, series.datasets());
   for (Index number = 0; const Stretch& stretch : series.stretches) {
-    const StoredDataset stored = sources.open(number++);
-    const Index layers = plane.layers() * std::ssize(stretch.instants);
-    for (Index first = 0; first < layers; first += at_once) {
-      const Range some{first, std::min(first + at_once, layers)};
-      const auto values =
-          read_box(*stored.arrays, plane_array(stretch.plane), {some, first_axis, second_axis});
-      for (Index layer = some.begin; layer < some.end; ++layer) {
-        const Index record = layer / plane.layers(), place = layer % plane.layers() * in_layer;
-        for (Index half = 0; half < std::min(in_layer, std::ssize(variables) - place); ++half) {
-          const double mean =
-              variables[place + half] == Variable::p ? stretch.instants[record].mean_pressure : 0;
-          std::ranges::transform(
-              std::span(values).subspan((layer - first) * size, size), own.begin(),
-              [&](double value) {
-                return (plane.single_precision ? std::bit_cast<SinglePair>(value)[half] : value) -
-                       mean;
-              });
-          if (plane.aligned && plane.normal != "x")
-            shift_to_walls(own, settings.grid, settings.flow.frame_velocity,
-                           stretch.instants[record].time);
-          datasets[place + half].write(
-              {{written + record, written + record + 1}, first_axis, second_axis}, own.data());
-        }
-      }
-    }
+    read_plane(*sources.open(number++).arrays, stretch, {0, std::ssize(stretch.instants)}, settings,
+               [&](Index record, Index variable, std::span<const double> values) {
+                 datasets[variable].write(
+                     {{written + record, written + record + 1}, axes[0], axes[1]}, values.data());
+               });
     written += std::ssize(stretch.instants);
   }
-  file.commit();
+  commit(file, series, lock);
 }
 
 // Fills `into`, whose axes are (variable, record, probe).
 void read_probes(ArraySource& arrays, const Stretch& stretch, const View& into) {
   std::map<Rank, std::vector<Index>> owned;
-  for (Index probe = 0; probe < std::ssize(stretch.owners); ++probe)
-    owned[stretch.owners[probe]].push_back(probe);
+  for (Index probe = 0; probe < std::ssize(stretch.index->probes); ++probe)
+    owned[stretch.index->probes[probe].owner].push_back(probe);
   const Range records = into.box.z;
   const Index count = into.box.y.size();
   for (const auto& [rank, probes] : owned) {
     const auto values =
         read_box(arrays, probes_array(rank),
-                 {{count * records.begin, count * records.end}, {0, 1}, {0, std::ssize(probes)}});
+                 {{count * (stretch.first + records.begin), count * (stretch.first + records.end)},
+                  {0, 1},
+                  {0, std::ssize(probes)}});
     auto value = values.begin();
     for (Index record = records.begin; record < records.end; ++record)
       for (Index variable = 0; variable < count; ++variable)
@@ -257,6 +240,20 @@ void read_probes(ArraySource& arrays, const Stretch& stretch, const View& into) 
               *value++ -
               (variable == index_of(Variable::p) ? stretch.instants[record].mean_pressure : 0);
   }
+}
+
+void compare_probes(JobResults& job, SeriesOf<Places>& series) {
+  const Range probes{0, std::ssize(series.what)};
+  const std::vector<Variable> variables = variables_of(job.settings());
+  series.compare(job, [&](ArraySource& arrays, const Stretch& stretch, Index record, Index kept) {
+    const Box box{{0, std::ssize(variables)}, {record, record + 1}, probes};
+    std::vector<double> values(box.size()), old(box.size());
+    read_probes(arrays, stretch, View::packed(values.data(), box));
+    for (const Variable variable : variables)
+      dataset_in(*series.earlier, name_of(variable, job.settings()))
+          .read({{kept, kept + 1}, probes}, &old[index_of(variable) * probes.size()]);
+    return are_alike(values, old, kAlike);
+  });
 }
 
 void add_probe_rows(CsvFile& table, std::span<const Instant> instants, const ConstView& values) {
@@ -271,7 +268,7 @@ void add_probe_rows(CsvFile& table, std::span<const Instant> instants, const Con
     }
 }
 
-void write_probes(JobResults& job, const Series<Places>& series) {
+void write_probes(JobResults& job, const SeriesOf<Places>& series, const FolderLock& lock) {
   const Range probes{0, std::ssize(series.what)};
   const std::vector<Variable> variables = variables_of(job.settings());
   hdf5::Writer file(series.path);
@@ -304,7 +301,8 @@ void write_probes(JobResults& job, const Series<Places>& series) {
     add_probe_rows(table, instants, values);
     written += box.z.end;
   };
-  const Index at_once = std::max<Index>(kValuesAtOnce / std::ssize(variables) / probes.size(), 1);
+  const Index at_once =
+      std::max<Index>(kRecordedValuesAtOnce / std::ssize(variables) / probes.size(), 1);
   for (const Index kept = std::ssize(series.kept); written < kept;)
     add(std::span(series.kept).subspan(written, std::min(at_once, kept - written)),
         [&](const std::vector<Range>& part, const View& into) {
@@ -318,8 +316,9 @@ void write_probes(JobResults& job, const Series<Places>& series) {
     add(stretch.instants, [&](const std::vector<Range>& /*part*/, const View& into) {
       read_probes(*sources.open(number++).arrays, stretch, into);
     });
+  lock.require_held();
   table.commit();
-  file.commit();
+  commit(file, series, lock);
 }
 
 Path probes_path(const Path& folder, Index number) {
@@ -332,7 +331,7 @@ std::vector<Path> numbered_files(const PathOf& path_of) {
   constexpr Index kLongestGap = 64;
   std::vector<Path> found;
   for (Index number = 1, last = 0; number <= last + kLongestGap; ++number) {
-    if (!std::filesystem::exists(path_of(number))) continue;
+    if (!fs::exists(path_of(number))) continue;
     found.push_back(path_of(last = number));
   }
   return found;
@@ -340,13 +339,13 @@ std::vector<Path> numbered_files(const PathOf& path_of) {
 
 // The first name that no series has.
 template <class What, class PathOf>
-Path free_path(const std::vector<Series<What>>& all, const PathOf& path_of) {
+Path free_path(const std::vector<SeriesOf<What>>& all, const PathOf& path_of) {
   for (Index number = 1;; ++number)
-    if (std::ranges::count(all, path_of(number), &Series<What>::path) == 0) return path_of(number);
+    if (std::ranges::count(all, path_of(number), &Series::path) == 0) return path_of(number);
 }
 
-std::vector<Series<PlaneSettings>> earlier_planes(const Path& folder, const Case& settings) {
-  std::vector<Series<PlaneSettings>> planes;
+std::vector<SeriesOf<PlaneSettings>> earlier_planes(const Path& folder, const Case& settings) {
+  std::vector<SeriesOf<PlaneSettings>> planes;
   for (const std::string normal : {"x", "y", "z"})
     for (const Path& path : plane_files(folder, normal))
       add_earlier(planes, path, [&](const hdf5::Reader& file) {
@@ -366,8 +365,8 @@ std::vector<Series<PlaneSettings>> earlier_planes(const Path& folder, const Case
   return planes;
 }
 
-std::vector<Series<Places>> earlier_probes(const Path& folder) {
-  std::vector<Series<Places>> probes;
+std::vector<SeriesOf<Places>> earlier_probes(const Path& folder) {
+  std::vector<SeriesOf<Places>> probes;
   for (const Path& path : numbered_files(std::bind_front(probes_path, folder)))
     add_earlier(probes, path, [&](const hdf5::Reader& file) {
       Places places(dataset_in(file, "probe").shape().at(0));
@@ -389,51 +388,55 @@ std::vector<Path> plane_files(const Path& folder, const std::string& normal) {
   return numbered_files(std::bind_front(plane_path, folder, normal));
 }
 
-void write_planes_and_probes(JobResults& job, const Path& folder) {
+void export_records(JobResults& job, const FolderLock& lock) {
+  const Path& folder = lock.results();
   std::vector<DatasetId> ids = job.records();
   std::sort(ids.begin(), ids.end(), [](const auto& a, const auto& b) { return a.step < b.step; });
-  std::vector<Series<PlaneSettings>> planes = earlier_planes(folder, job.settings());
-  std::vector<Series<Places>> probes = earlier_probes(folder);
+  std::vector<SeriesOf<PlaneSettings>> planes = earlier_planes(folder, job.settings());
+  std::vector<SeriesOf<Places>> probes = earlier_probes(folder);
   DatasetSequence sources(job, ids);
   for (Index place = 0; const DatasetId& id : ids) {
     const StoredDataset stored = sources.open(place++);
-    const RecordsIndex index = RecordsIndex::decoded(stored.header.scalars.at("records"));
-    const auto instants = [&, read = std::make_shared<std::vector<Instant>>() ]() -> const auto& {
-      if (read->empty()) *read = instants_of(index, *stored.arrays);
-      return *read;
+    const auto index = std::make_shared<const RecordsIndex>(
+        RecordsIndex::decoded(stored.header.scalars.at("records")));
+    std::vector<Instant> read;
+    const auto instants = [&]() -> std::span<const Instant> {
+      if (read.empty()) read = instants_of(*index, *stored.arrays);
+      return read;
     };
-    for (Index number = 0; number < std::ssize(index.planes); ++number) {
-      const PlaneSettings& plane = index.planes[number];
-      extend(planes, plane, {id, {}, number}, plane.every_time ? 1 : plane.every_steps, instants,
-             [&](const Instant& at) {
-               return at.plane == kAtAStep ? is_recorded_at(plane, at.step, at.time)
-                                           : at.plane == number;
-             });
-    }
-    if (index.probes.empty()) continue;
+    const auto first = index->planes.begin();
+    for (auto plane = first; plane != index->planes.end(); ++plane)
+      series_for(planes, *plane, std::count(first, plane, *plane))
+          .add({id, index, plane - first}, instants);
     Places places;
-    Stretch stretch{id};
-    for (const RecordedProbe& probe : index.probes) {
-      places.push_back({probe.x, probe.y, probe.z});
-      stretch.owners.push_back(probe.owner);
-    }
-    extend(probes, places, std::move(stretch), index.probe_every_steps, instants,
-           [&](const Instant& at) {
-             return at.plane == kAtAStep && at.step.value % index.probe_every_steps == 0;
-           });
+    for (const RecordedProbe& probe : index->probes) places.push_back({probe.x, probe.y, probe.z});
+    if (!places.empty()) series_for(probes, places).add({id, index}, instants);
   }
 
+  const bool is_doubtful = !follows_note(job, folder);
   for (auto& series : planes) {
+    if (is_doubtful) compare_plane(job, series);
+    series.join(job);
     if (series.path.empty())
       series.path = free_path(planes, std::bind_front(plane_path, folder, series.what.normal));
-    if (!series.stretches.empty()) write_plane(job, series);
+    if (!series.stretches.empty()) write_plane(job, series, lock);
   }
   for (auto& series : probes) {
+    if (is_doubtful) compare_probes(job, series);
+    series.join(job);
     if (series.path.empty() && series.stretches.empty()) continue;
     if (series.path.empty()) series.path = free_path(probes, std::bind_front(probes_path, folder));
-    const bool has_table = std::filesystem::exists(Path(series.path).replace_extension(".csv"));
-    if (!series.stretches.empty() || !has_table) write_probes(job, series);
+    const bool has_table = fs::exists(Path(series.path).replace_extension(".csv"));
+    if (!series.stretches.empty() || !has_table) write_probes(job, series, lock);
   }
+  // Records that lie beyond the job's save have yet to be compared.
+  const auto is_ahead = [saved = job.status().at("saved_step").get<Step>()](const Series& series) {
+    return !series.kept.empty() && series.kept.back().step > saved;
+  };
+  if (std::ranges::any_of(planes, is_ahead) || std::ranges::any_of(probes, is_ahead))
+    remove_note(folder);
+  else if (!ids.empty())
+    write_note(job, folder);
 }
 
 }  // namespace millrace::inline files

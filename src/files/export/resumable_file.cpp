@@ -17,42 +17,14 @@ namespace fs = std::filesystem;
 // Syncing this often also keeps the disk working while the network does.
 constexpr double kNoteSeconds = 1;
 
-std::vector<Path> files_in(const Path& folder, std::string_view extension) {
-  std::vector<Path> found;
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(folder, ignored))
-    if (entry.path().extension() == extension) found.push_back(entry.path());
-  return found;
-}
-
 }  // namespace
 
-UnfinishedFolder::UnfinishedFolder(const Path& results, const std::optional<Part>& part)
-    : path_(results / (part ? ".unfinished-" + part->name() : ".unfinished")) {
-  const bool was_interrupted = fs::exists(path_);
-  create_folders(path_);
-  lock_.emplace(path_ / "lock", O_RDWR | O_CREAT);
-  if (!lock_->try_lock())
-    fail<BadInput>("another export is writing into {}; wait for it, or name another folder",
-                   results.string());
-  if (!was_interrupted || (part && part->number > 1)) return;
-  for (const Path& folder : {results, results / "planes"})
-    for (const Path& file : files_in(folder, ".partial"))
-      if (is_partial_path(file)) fs::remove(file);
-}
-
-UnfinishedFolder::~UnfinishedFolder() {
-  std::error_code ignored;
-  if (!files_in(path_, ".part").empty()) return;
-  lock_.reset();  // NFS keeps a folder while a file in it is open
-  fs::remove_all(path_, ignored);
-}
-
-ResumableFile::ResumableFile(const UnfinishedFolder& folder, const Path& name, Path path,
+ResumableFile::ResumableFile(const FolderLock& lock, const Path& name, Path path,
                              std::uint64_t identity,
                              const std::function<void(const Path&)>& lay_out)
-    : path_(std::move(path)),
-      partial_((folder.path() / name).concat(".part")),
+    : lock_(lock),
+      path_(std::move(path)),
+      partial_((lock.unfinished() / name).concat(".part")),
       note_(Path(partial_).replace_extension(".json")),
       identity_(identity) {
   // Another build has another identity, so a note needs no format number.
@@ -60,13 +32,19 @@ ResumableFile::ResumableFile(const UnfinishedFolder& folder, const Path& name, P
   if (note.is_object() && note.value("identity", Json()) == identity && fs::exists(partial_))
     written_ = noted_ = note.value("parts", Index{0});
   if (noted_ > 0) return;
-  if (fs::remove(note_)) sync_folder(folder.path());
+  lock.require_held();
+  if (fs::remove(note_)) sync_folder(lock.unfinished());
   lay_out(partial_);
 }
 
 ResumableFile::~ResumableFile() {
-  std::error_code ignored;
-  if (noted_ == 0) fs::remove(partial_, ignored);
+  try {
+    if (noted_ > 0) return;
+    lock_.require_held();
+    fs::remove(partial_);
+  } catch (const std::runtime_error&) {
+    // It is another's by now, or else is laid out anew next time.
+  }
 }
 
 void ResumableFile::fill(Index parts, Index lanes,
@@ -80,6 +58,7 @@ void ResumableFile::fill(Index parts, Index lanes,
   file.sync();
   const Path folder = fs::absolute(path_).parent_path();
   create_folders(folder);
+  lock_.require_held();
   fs::rename(partial_, path_);
   sync_folder(folder);
 }
@@ -101,6 +80,7 @@ void ResumableFile::on_written(Index part, File& file) {
 
 void ResumableFile::write_note(Index parts) {
   const Json note{{"identity", identity_}, {"parts", parts}};
+  lock_.require_held();
   write_file_durably(note_, bytes_of(note.dump()));
   const std::lock_guard lock(mutex_);
   noted_ = parts;

@@ -7,36 +7,17 @@
 #include <set>
 
 #include "base/file.hpp"
-#include "files/part.hpp"
+#include "files/export/folder_lock.hpp"
 
 namespace millrace::inline files {
-
-// The hidden folder that holds an export's unfinished files, and its notes of how far each has got.
-// It belongs to this object while that lives, and is removed once the export is whole.
-class UnfinishedFolder {
- public:
-  // Throws BadInput if another export is writing that part into `results`. Removes the small files
-  // that an export left half written when it was killed.
-  explicit UnfinishedFolder(const Path& results, const std::optional<Part>& part = {});
-  UnfinishedFolder(const UnfinishedFolder&) = delete;
-  UnfinishedFolder& operator=(const UnfinishedFolder&) = delete;
-  // Leaves the folder only if it has something to go on with.
-  ~UnfinishedFolder();
-
-  const Path& path() const { return path_; }
-
- private:
-  Path path_;
-  std::optional<File> lock_;
-};
 
 // A file that is laid out once, and then filled in numbered parts. It appears whole or not at all.
 class ResumableFile {
  public:
-  // It has that `name` in `folder` until it is whole. `identity` must differ whenever the contents
-  // or the parts do. Unless an earlier try had the same, `lay_out` is called to make the file,
-  // durably, at the path that it is given.
-  ResumableFile(const UnfinishedFolder& folder, const Path& name, Path path, std::uint64_t identity,
+  // It has that `name` among the unfinished files until it is whole. `identity` must differ
+  // whenever the contents or the parts do. Unless an earlier try had the same, `lay_out` is called
+  // to make the file, durably, at the path that it is given.
+  ResumableFile(const FolderLock& lock, const Path& name, Path path, std::uint64_t identity,
                 const std::function<void(const Path&)>& lay_out);
   ResumableFile(const ResumableFile&) = delete;
   ResumableFile& operator=(const ResumableFile&) = delete;
@@ -51,6 +32,7 @@ class ResumableFile {
   void on_written(Index part, File& file);
   void write_note(Index parts);
 
+  const FolderLock& lock_;
   Path path_, partial_, note_;
   std::uint64_t identity_;
   Index noted_ = 0;  // parts before this are durable

@@ -26,9 +26,12 @@ std::vector<double> centre_heights(const Grid& grid, Range cells, Index stride =
 
 // Writes `path`, and an XDMF file beside it.
 void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
-                 const ExportOptions& options, const UnfinishedFolder& unfinished);
+                 const ExportOptions& options, const FolderLock& lock);
+// Whether the file holds every cell of a field by itself.
+bool is_whole_field(const Path& path);
+// Moves a final field into `earlier`, where it cannot pass for the latest, unless it is of `step`.
+void set_final_field_aside(const Path& folder, std::optional<Step> step);
 void write_statistics(const JobResults& job, const Statistics& statistics, const Path& folder);
-void write_planes_and_probes(JobResults& job, const Path& folder);
 // Where those across one axis go, and which a folder has.
 Path plane_path(const Path& folder, const std::string& normal, Index number);
 std::vector<Path> plane_files(const Path& folder, const std::string& normal);

@@ -3,8 +3,8 @@
 #include <random>
 
 #include "cluster/client/client.hpp"
-#include "cluster/client/diagnostics_file.hpp"
 #include "cluster/protocol/percent_coding.hpp"
+#include "files/export/diagnostics_file.hpp"
 #include "files/slabs.hpp"
 #include "grid/view.hpp"
 

@@ -40,7 +40,7 @@ std::string peer_token(const ClusterFolder& cluster) {
 Peers::Peers(const Site& site)
     : site_(site),
       own_{.pid = ::getpid(),
-           .data_dir = site.data_folder,
+           .data_dir = std::filesystem::absolute(site.data_folder),
            .build = build_id(),
            .store_format = kStoreFormat,
            .unvouched = true} {

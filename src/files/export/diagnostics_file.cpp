@@ -1,4 +1,4 @@
-#include "cluster/client/diagnostics_file.hpp"
+#include "files/export/diagnostics_file.hpp"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -11,7 +11,7 @@
 #include "base/error.hpp"
 #include "files/export/breaks.hpp"
 
-namespace millrace::inline client {
+namespace millrace::inline files {
 namespace {
 
 constexpr std::size_t kFlushBytes = 1 << 20;
@@ -109,4 +109,4 @@ void write_diagnostics(JobResults& job, const Path& folder) {
   std::filesystem::rename(partial, folder / "diagnostics.csv");
 }
 
-}  // namespace millrace::inline client
+}  // namespace millrace::inline files

@@ -7,7 +7,7 @@
 
 #include "base/clock.hpp"
 
-namespace millrace::inline client {
+namespace millrace::inline base {
 
 // False, and at once, if the thread is asked to stop.
 inline bool pause_unless_stopped(const std::stop_token& stop, Seconds interval) {
@@ -17,4 +17,4 @@ inline bool pause_unless_stopped(const std::stop_token& stop, Seconds interval) 
                                                  [&] { return stop.stop_requested(); });
 }
 
-}  // namespace millrace::inline client
+}  // namespace millrace::inline base

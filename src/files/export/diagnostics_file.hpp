@@ -7,7 +7,7 @@
 #include "cluster/protocol/attempt.hpp"
 #include "files/export/export.hpp"
 
-namespace millrace::inline client {
+namespace millrace::inline files {
 
 // Given a job's rows from step 1, makes the file say exactly those. Whatever it already says
 // rightly is left untouched, so a torn file is mended without its readers seeing rows vanish.
@@ -40,4 +40,4 @@ class DiagnosticsFile {
 // Replaces the file in `folder` by one with the job's saved rows.
 void write_diagnostics(JobResults& job, const Path& folder);
 
-}  // namespace millrace::inline client
+}  // namespace millrace::inline files

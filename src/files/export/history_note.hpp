@@ -1,0 +1,14 @@
+// A folder's note of how far the job had come when its planes and probes were last brought up to
+// date. It saves comparing them with the cluster's, and may be lost.
+#pragma once
+
+#include "files/export/export.hpp"
+
+namespace millrace::inline files {
+
+// True if the job has only gone on since the note, and was not put back to an earlier save.
+bool follows_note(const JobResults& job, const Path& folder);
+void write_note(const JobResults& job, const Path& folder);
+void remove_note(const Path& folder);
+
+}  // namespace millrace::inline files

@@ -1,0 +1,181 @@
+"""A folder that is written again holds the job as it now is, and `check` reads all of a field."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+
+import h5py
+import numpy as np
+import pytest
+
+from cluster import Cluster, background, living_processes, millrace, read_rows, read_summary
+from cluster import wait_until
+
+OUTPUT = {"probes": [[1.0, -0.8, 1.0], [2.0, 0.3, 2.0]],
+          "planes": [{"normal": "y", "position": -0.8, "every_steps": 3},
+                     {"normal": "x", "position": 1.0, "every_time": 0.05, "precision": "single"}]}
+RECORDS = "probes.h5", "planes/y_1.h5", "planes/x_1.h5"
+HEAT = [{"name": "heat", "bottom_value": 0.0, "top_value": 1.0}]
+
+
+def run(path, out, steps, *arguments):
+    millrace("run", path, "--out", out, "--threads", 1, "--set", f"time.steps={steps}", *arguments)
+    return out
+
+
+def arrays(path):
+    with h5py.File(path) as file:
+        return {name: file[name][...].tolist() for name in ("step", "time", "u", "p")}
+
+
+def put_back(backup, out):
+    shutil.rmtree(out / "cluster")
+    shutil.copytree(backup, out / "cluster")
+
+
+def test_records_go_on_from_within_a_dataset_after_a_restore(case, tmp_path):
+    path, out = case(output=OUTPUT), tmp_path / "out"
+    shutil.copytree(run(path, out, 10) / "cluster", tmp_path / "backup")
+    put_back(tmp_path / "backup", run(path, out, 20))
+    run(path, out, 40)
+    whole = run(path, tmp_path / "whole", 40)
+    for name in RECORDS:
+        assert arrays(out / name) == arrays(whole / name)
+    assert not (out / "earlier").exists()
+
+
+@pytest.mark.parametrize("steps", [16, 40])
+def test_records_that_a_restored_job_has_given_up_are_set_aside(case, tmp_path, steps):
+    path = case(output=OUTPUT, solver={"precision": "mixed"})
+    out = tmp_path / "out"
+    shutil.copytree(run(path, out, 10) / "cluster", tmp_path / "backup")
+    put_back(tmp_path / "backup", run(path, out, 20))
+    given_up = arrays(out / "probes.h5")
+    run(path, out, steps, "--workers", 4)
+    millrace("export", out, "--out", tmp_path / "fresh")
+    assert arrays(tmp_path / "fresh" / "probes.h5")["u"][15] != given_up["u"][15]
+    for name in "probes.h5", "planes/y_1.h5":
+        assert arrays(out / name) == arrays(tmp_path / "fresh" / name)
+    assert arrays(out / "earlier" / "probes.1.h5") == given_up
+
+
+def test_planes_in_one_cell_keep_their_numbers(case, tmp_path):
+    planes = [{"normal": "y", "position": y, "every_steps": 2} for y in (0.01, 0.02, 0.8)]
+    out = tmp_path / "out"
+    for steps in 4, 8:
+        run(case(output={"planes": planes}), out, steps)
+    first, second, third = (arrays(out / "planes" / f"y_{number}.h5") for number in (1, 2, 3))
+    assert first == second != third and first["step"] == [2, 4, 6, 8]
+    with h5py.File(out / "planes" / "y_3.h5") as file:
+        assert file.attrs["position"] == pytest.approx(0.8, abs=0.05)
+
+
+@pytest.mark.parametrize("change, option", [(["--set", "output.final_field=false"], []),
+                                            ([], ["--no-fields"])])
+def test_an_older_final_field_does_not_stay_among_newer_results(
+        start_cluster, case, tmp_path, change, option):
+    cluster, out = start_cluster(workers=1), tmp_path / "out"
+    job = cluster.submit(case(time={"steps": 2}))
+    cluster.wait_for(job)
+    for part in "1/2", "2/2":
+        cluster.export(job, out, "--part", part)
+    assert (cluster.export(job, out, "--no-fields") / "final.h5").exists()
+    cluster.command("amend", job, "--set", "time.steps=4", *change)
+    cluster.wait_for(job, lambda status: status["saved_step"] == 4)
+    assert read_summary(cluster.export(job, out, *option))["steps"] == 4
+    assert not list(out.glob("final*"))
+    millrace("check", out / "earlier" / "final.h5")
+
+
+def test_each_part_that_was_changed_is_fetched_again(start_cluster, case, tmp_path):
+    cluster, out = start_cluster(workers=1), tmp_path / "out"
+    job = cluster.submit(case(time={"steps": 2}))
+    cluster.wait_for(job)
+
+    def export():
+        for part in "1/3", "2/3", "3/3":
+            cluster.export(job, out, "--part", part)
+        return {path: path.read_bytes() for path in out.glob("final.parts/[0-9]*.h5")}
+
+    true = export()
+    for path in true:
+        with h5py.File(path, "r+") as file:
+            file["box_0/p"][...] = 7
+    assert export() == true
+    files = [path.stat().st_ino for path in true]
+    assert export() == true and [path.stat().st_ino for path in true] == files
+
+
+def test_check_reads_every_slice_and_every_array(case, tmp_path):
+    out = run(case(scalars=HEAT), tmp_path / "run", 2)
+    millrace("export", out, "--out", tmp_path / "out", "--aligned")
+    sound, damaged = tmp_path / "out" / "final.h5", tmp_path / "damaged.h5"
+    millrace("check", sound)
+    for name, place, value in [("u", (5, -1, 3), 9), ("v", (5, -1, 3), 9), ("w", (5, 0, 3), 9),
+                               *((name, (-1, -1, -1), np.nan)
+                                 for name in ("p", "heat", "velocity", "z_y_x_heat"))]:
+        shutil.copy(sound, damaged)
+        with h5py.File(damaged, "r+") as file:
+            file[name][place] = value
+        assert "is damaged" in millrace("check", damaged, status=1).stderr, name
+
+
+def test_a_second_run_keeps_its_workers_whatever_its_least(case, tmp_path):
+    path, out = case(resources={"min_workers": 2}), tmp_path / "out"
+    run(path, out, 2, "--workers", 4)
+    assert [each["workers"] for each in read_summary(run(path, out, 4))["history"]] == [4, 4]
+
+
+def test_a_run_whose_folder_is_moved_saves_there_and_goes_on(case, tmp_path):
+    path, old, new = case(time={"steps": 10**9}), tmp_path / "old", tmp_path / "new"
+    with background("run", path, "--out", old, "--threads", 1, stderr=subprocess.PIPE) as first:
+        wait_until(lambda: (old / "diagnostics.csv").exists() and len(read_rows(old)) > 1)
+        old.rename(new)
+        assert f"--out {new}" in first.communicate(timeout=60)[1] and first.returncode == 1
+    assert not old.exists()
+    assert not [line for _, line in living_processes() if str(new) in line]
+    steps = len(read_rows(new)) + 2000
+    assert read_summary(run(path, new, steps))["history"][-1]["from_step"] >= steps - 2000
+
+
+def test_a_local_cluster_that_is_moved_goes_on_saving_and_can_be_stopped(
+        start_cluster, case, tmp_path):
+    start_cluster(workers=1).folder.rename(tmp_path / "moved")
+    cluster = Cluster(tmp_path / "moved")
+    job = cluster.submit(case())
+    cluster.wait_for(job)
+    cluster.down()
+    cluster.command("status", job, status=1)
+    assert not (tmp_path / "cluster").exists()
+    millrace("check", cluster.up().export(job, tmp_path / "out") / "final.h5")
+
+
+def test_a_run_that_failed_for_its_crashes_can_be_run_again(case, tmp_path):
+    path, out = case(time={"steps": 10**9}), tmp_path / "out"
+
+    def crash_solvers():
+        for solver in subprocess.run(["pgrep", "-g", str(worker), "-f", " solver"], text=True,
+                                     capture_output=True).stdout.split():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(solver), signal.SIGKILL)
+        return first.poll() is not None
+
+    with background("run", path, "--out", out, "--threads", 1) as first:
+        wait_until((out / "diagnostics.csv").exists)
+        worker = Cluster(out / "cluster").nodes(role="worker")[0]["pid"]
+        wait_until(crash_solvers, 300)
+    assert first.returncode == 1 and read_summary(out)["state"] == "failed"
+    assert read_summary(run(path, out, len(read_rows(out)) + 2000))["state"] == "finished"
+
+
+def test_an_archive_that_is_run_again_completes_its_series(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 3}, output={"snapshot_times": [0.0]}))
+    cluster.command("archive", job, "--out", tmp_path / "out", "--aligned")
+    [series] = tmp_path.glob("out/*/series.xdmf")
+    whole = series.read_text()
+    series.unlink()  # as a kill leaves it
+    cluster.command("archive", job, "--out", tmp_path / "out", "--aligned")
+    assert series.read_text() == whole
