@@ -104,8 +104,8 @@ File create_copy_file(const Path& folder, const Path& path, const Copy& copy) {
   return file;
 }
 
-bool can_write(const Path& folder, Index bytes) {
-  const Path path = incoming_folder(folder) / "trial";
+bool can_write(const Path& folder, Index bytes, std::string_view name) {
+  const Path path = incoming_folder(folder) / name;
   bool succeeded = true;
   try {
     const Copy copy{.shard_bytes = bytes};

@@ -40,8 +40,9 @@ Index room_for_copies(Index free, Index capacity);
 // Creates the file with room for the whole copy, or throws if that would fill the disk.
 File create_copy_file(const Path& folder, const Path& path, const Copy& copy);
 
-// Tries the disk with a file of this size, and removes it.
-bool can_write(const Path& folder, Index bytes);
+// Tries the disk with a file of this size, and removes it. Trials side by side need their own
+// names.
+bool can_write(const Path& folder, Index bytes, std::string_view name = "trial");
 
 // Opens `unsynced_path`, likewise. It may hold the bytes of another copy.
 File create_shard_file(const Path& folder, const Copy& copy);

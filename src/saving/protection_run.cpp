@@ -107,6 +107,7 @@ class ProtectionRun {
     owner_.attempt([&] {
       is_new ? publish(shard.file(), home_.folder, whole_) : sync_name(home_.folder, whole_);
     });
+    if (is_new && holders_.empty() && !owner_.error.empty()) write_again(shard, unsynced);
     // The name of a committed copy is durable already, so a read-only disk can vouch for it.
     if (is_expected(home_.name, whole_)) owner_.error.clear();
     owner_.is_sound = owner_.error.empty();
@@ -160,6 +161,22 @@ class ProtectionRun {
         add_damage(home_.name, error.what());
       if (!salvage_own_copy()) rebuild_own_copy();
     }
+  }
+
+  // A file whose sync has failed is removed, and with no holder there is no other copy. It is still
+  // open, so the next try gets a new file with its bytes. That try checks them.
+  void write_again(const CopyReader& shard, const Path& unsynced) {
+    if (may_exist(unsynced) || may_exist(final_path(home_.folder, whole_))) return;
+    File file = create_copy_file(home_.folder, unsynced, whole_);
+    Bytes buffer(kChunksInFrame * kChunkBytes);
+    for (Index first = 0; first < whole_.chunks(); first += kChunksInFrame) {
+      const Chunks chunks =
+          chunks_at(Chunks(buffer), 0, std::min(kChunksInFrame, whole_.chunks() - first));
+      shard.read(first, chunks);
+      file.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);
+      move_on();
+    }
+    file.write_at(0, whole_.header());
   }
 
   // A disk that has gone back in time may have the shard as its solver left it, whole or not.

@@ -15,7 +15,7 @@ MILLRACE_JSON(StorageRequest, verb, copy, runs, task, addressee, is_committed, o
 MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::ready, "ready"}, {StorageOutcome::done, "done"},
                    {StorageOutcome::failed, "failed"})
-MILLRACE_JSON(StorageReply, outcome, error, damage, missing)
+MILLRACE_JSON(StorageReply, outcome, error, damage, missing, failed)
 
 BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory, const LinkKey& key,
                                Seconds patience, const std::stop_token& stop) {

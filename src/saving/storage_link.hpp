@@ -47,8 +47,9 @@ enum class StorageOutcome { working, ready, done, failed };
 struct StorageReply {
   StorageOutcome outcome = StorageOutcome::failed;
   std::string error;
-  std::string damage;    // what was wrong with the copy that the keeper had
-  bool missing = false;  // it had none
+  std::string damage;            // what was wrong with the copy that the keeper had
+  bool missing = false;          // it had none
+  std::vector<NodeName> failed;  // the nodes on which a task could not store its copies
 };
 
 // The keeper answered `failed`.

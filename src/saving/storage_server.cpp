@@ -155,8 +155,11 @@ class Conversation {
     std::future<ProtectResult> future = promise->get_future();
     protect_(task, [promise](ProtectResult result) { promise->set_value(std::move(result)); });
     while (future.wait_for(kSignOfLifeInterval / 4) != std::future_status::ready) show_life();
-    if (const ProtectResult result = future.get(); !result.error.empty()) fail("{}", result.error);
-    send(link_, StorageReply{StorageOutcome::done});
+    const ProtectResult result = future.get();
+    send(link_, result.error.empty() ? StorageReply{StorageOutcome::done}
+                                     : StorageReply{.outcome = StorageOutcome::failed,
+                                                    .error = result.error,
+                                                    .failed = result.failed});
   }
 
   BlockingLink link_;

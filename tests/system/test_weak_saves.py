@@ -1,7 +1,8 @@
 """A save that is made while workers are away never costs the safe one before it."""
 
-import shutil
+import os
 import signal
+from pathlib import Path
 
 from cluster import wait_until
 from test_lost_saves import destroy
@@ -21,16 +22,26 @@ def test_an_orderly_shutdown_leaves_a_fully_protected_save(start_cluster, case):
     cluster = start_cluster(workers=6)
     job = cluster.submit(case(**CASE))
     cluster.wait_for(job, is_safe)
-    members = cluster.nodes(job=job)
-    for node in cluster.nodes(role="worker", job=None) + members:
+    workers = cluster.nodes(role="worker")
+
+    def has_heard(node):
+        log = (cluster.folder / "logs" / f"{node['name']}.log").read_text()
+        return "ending once" in log or cluster.nodes(name=node["name"], state="down")
+
+    # The solver stands still until every worker has had the chance to end before its save.
+    (member,) = cluster.nodes(job=job)
+    cluster.kill(member, signal.SIGSTOP)
+    os.kill(member["pid"], signal.SIGCONT)
+    for node in workers:
         cluster.kill(node, signal.SIGTERM)
+    wait_until(lambda: all(map(has_heard, workers)))
+    cluster.kill(member, signal.SIGCONT)
+
     wait_until(lambda: len(cluster.nodes(role="worker", state="down")) == 6)
-    stopped = cluster.status(job)
-    assert stopped["saved_step"] == stopped["step"]
-    shutil.rmtree(members[0]["data_dir"])
-    cluster.up()
-    status = cluster.wait_for(job, lambda status: status["step"] > stopped["step"], 60)
-    assert status["history"][-1]["from_step"] == stopped["step"]
+    status = cluster.status(job)
+    assert status["saved_step"] == status["step"]
+    pattern = f"storage/save-{job}-*-{status['step']}/*"
+    assert all(any(Path(node["data_dir"]).glob(pattern)) for node in workers)
 
 
 def test_a_weak_save_that_is_lost_comes_back_with_the_same_bits(start_cluster, case, tmp_path):

@@ -29,6 +29,7 @@ struct Worker {
   std::optional<Index> free_disk_bytes;
   std::optional<Index> stored_disk_bytes;
   bool is_unwritable = false;
+  bool is_hung = false;
   double disk_changed_at = kLongAgo;  // when it last became full, or ceased to be
 
   std::optional<Claim> claim;
@@ -88,9 +89,14 @@ struct PendingSave {
   double last_safe_at = 0;
   Rank last_safe;
   std::map<Rank, std::string> errors;
+  std::set<Rank> own_faults;                      // whose last error no holder caused
   std::optional<Rank> unwritten;                  // its solver could not write the shard
   std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
   std::set<NodeName> dropped;                     // holders that became unusable meanwhile
+
+  bool is_safe(Rank rank) const {
+    return shards.contains(rank) && (!notice || !notice->records || records.contains(rank));
+  }
 };
 
 // What has been heard of a live attempt.

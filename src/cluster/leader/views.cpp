@@ -198,6 +198,7 @@ void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, 
 // What last went wrong with it, for as long as that still counts against it.
 std::string standing_note(const Cluster& cluster, const Worker& worker) {
   if (worker.record.down) return worker.record.down_cause;
+  if (worker.is_hung) return "its disk does not answer";
   if (is_full(worker)) return "its disk is full, or cannot be written";
   if (const auto why = why_still_draining(cluster, worker)) return *why;
   if (worker.unfit_until > cluster.now) return worker.note;

@@ -38,10 +38,11 @@ MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards, j
 MILLRACE_JSON(Repair, id, task)
 MILLRACE_JSON(RepairReport, id, result)
 JSON_WITH_LIST(Heartbeat, ranks, "attempt", info, term, free_disk_bytes, leaving, repairs,
-               inventory, testimony, sound_pace, pace, stored_disk_bytes, is_unwritable, listings)
+               inventory, testimony, sound_pace, pace, stored_disk_bytes, is_unwritable, is_hung,
+               listings)
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined, rank)
 JSON_WITH_LIST(Orders, duties, "duty", term, repairs, dead, mark, keeps_solver, measures_speed,
-               rehearsal, heartbeat_seconds, to_list, stays_for_saves)
+               rehearsal, heartbeat_seconds, to_list, stays_for_saves, tries_disk)
 MILLRACE_JSON(CoordinatorReply, orders, refusal, ages)
 
 }  // namespace millrace::inline protocol

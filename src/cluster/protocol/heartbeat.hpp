@@ -78,7 +78,8 @@ struct Heartbeat {
   std::optional<Testimony> testimony;      // with the ages only while it has no leader
   std::optional<Index> stored_disk_bytes;  // in its datasets
   bool is_unwritable = false;              // its disk has refused a copy, and every trial since
-  std::vector<Listing> listings;           // of those in the last Orders, once they are ready
+  bool is_hung = false;           // a trial of its disk has long been waiting for an answer
+  std::vector<Listing> listings;  // of those in the last Orders, once they are ready
 };
 
 struct Duty {
@@ -105,6 +106,7 @@ struct Orders {
   double heartbeat_seconds = kHeartbeatSeconds;
   std::vector<DatasetId> to_list;  // the leader is looking for copies that no manifest names
   bool stays_for_saves = false;    // if it is told to end, since a job's last save may need it
+  bool tries_disk = false;         // a copy has failed on it, or is late
 };
 
 // A coordinator's frame to a worker.

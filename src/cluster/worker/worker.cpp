@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/machine.hpp"
 #include "base/stop_signals.hpp"
+#include "cluster/worker/disk_probe.hpp"
 #include "cluster/worker/leader_line.hpp"
 #include "cluster/worker/ranks.hpp"
 #include "cluster/worker/speed_probe.hpp"
@@ -114,6 +115,7 @@ class Worker {
     ranks_.obey(orders);
     stays_for_saves_ = orders.stays_for_saves;
     if (orders.measures_speed) probe_.start_if_due();
+    if (orders.tries_disk) disk_probe_.start_if_due();
     if (!orders.dead.empty())
       witness_.when_durable([this, dead = orders.dead] {
         for (const DatasetId& dataset : dead) keeper_.remove(dataset);
@@ -146,6 +148,8 @@ class Worker {
                    .free_disk_bytes = keeper_.free_bytes(),
                    .leaving = leaving_since_.has_value()};
     beat.stored_disk_bytes = keeper_.stored_bytes();
+    if (disk_probe_.take_failure()) keeper_.note_failed_write(1);
+    beat.is_hung = disk_probe_.is_hung();
     beat.is_unwritable = keeper_.is_unwritable();
     beat.sound_pace = probe_.sound_pace();
     beat.pace = probe_.take_pace();
@@ -182,6 +186,7 @@ class Worker {
   SharedPort port_;
   Ranks ranks_;
   SpeedProbe probe_;
+  DiskProbe disk_probe_{storage_};
   std::optional<double> leaving_since_;
   bool stays_for_saves_ = false;
   Repairs repairs_;

@@ -44,5 +44,19 @@ TEST(Shares, AJobThatOutgrowsItsSharePausesAloneAndGoesOnOnceThereIsRoom) {
   world.run_until(recording, "finished", 200);
 }
 
+TEST(Shares, ADiskThatAnotherProgramFillsPausesNoJobBesideEmptyOnes) {
+  for (const Index free : {0, 4 << 20}) {
+    World world(8, 1);
+    const JobId job = world.submit(with_planes(400));
+    world.run_for(10);
+    // What it keeps on that disk is then a noticeable part of it.
+    Machine& filled = world.machine(0);
+    filled.info.disk_bytes = Index{64} << 20;
+    filled.foreign_bytes = filled.info.disk_bytes - free;
+    if (free == 0) filled.full_until = 1e9;
+    world.run_until(job, "finished", 200);
+  }
+}
+
 }  // namespace
 }  // namespace millrace::model

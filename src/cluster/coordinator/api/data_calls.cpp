@@ -3,6 +3,7 @@
 #include "saving/dataset_reader.hpp"
 #include "saving/rights.hpp"
 #include "saving/shard_upload.hpp"
+#include "saving/storage_link.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -98,6 +99,12 @@ HttpResponse store_slab(const Call& call, const SlabPlace& place, const Payload&
                  call.key);
     protect_sent_shard(shard.dataset, record, directory, call.key);
   } catch (const std::runtime_error& error) {
+    const auto* const refusal = dynamic_cast<const storage::StorageRefusal*>(&error);
+    // An owner that refuses for its own part may only be lacking the client's shard.
+    call.ask("slab_failed", call.arguments.at(0),
+             {{"owner", record.placement.owner},
+              {"failed", refusal ? refusal->reply.failed : std::vector{record.placement.owner}},
+              {"error", error.what()}});
     return temporary_failure(std::runtime_error(
         fmt::format("cannot store the upload on {}: {}", record.placement.owner, error.what())));
   }

@@ -23,13 +23,15 @@ void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbe
   worker.free_disk_bytes = heartbeat.free_disk_bytes;
   worker.stored_disk_bytes = heartbeat.stored_disk_bytes;
   worker.is_unwritable = heartbeat.is_unwritable;
+  worker.is_hung = heartbeat.is_hung;
   if (is_full(worker) == was_full) return;
   worker.disk_changed_at = cluster.now;
   forget_failed_copies_on(cluster, worker);
 }
 
 bool is_full(const Worker& worker) {
-  return worker.is_unwritable || (worker.free_disk_bytes && usable_bytes(worker) == 0);
+  return worker.is_unwritable || worker.is_hung ||
+         (worker.free_disk_bytes && usable_bytes(worker) == 0);
 }
 
 bool has_disk_just_changed(const Cluster& cluster, const Worker& worker) {

@@ -42,7 +42,10 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
   if (save == nullptr || result.record.placement != job.placements[rank.value]) return;
   if (!result.error.empty()) {
     save->errors[rank] = result.error;
-    note_failed_copies(cluster, *job.run->members[rank.value], result);
+    Worker& owner = *job.run->members[rank.value];
+    note_failed_copies(cluster, owner, result);
+    save->own_faults.erase(rank);
+    if (result.culprit.empty() || result.culprit == owner.name()) save->own_faults.insert(rank);
     return;
   }
   save->errors.erase(rank);
@@ -118,10 +121,24 @@ std::string trouble_of(const Job& job, Rank rank, const std::string& error) {
   return fmt::format("{}: {}", job.members()[rank.value].name, error);
 }
 
+// A worker whose disk hangs reports no error. Its own trial of the disk tells that from a save that
+// is merely slow, unless only the shard's file hangs, or the worker's build makes no trials.
+std::optional<Rank> find_hung_rank(const Cluster& cluster, const Job& job,
+                                   const PendingSave& save) {
+  const bool is_overdue = cluster.now - std::max(save.placed_at, save.last_safe_at) >
+                          kPatienceWithDisks * patience(job);
+  for (Rank rank; rank.value < std::ssize(job.run->members); ++rank)
+    if ((job.run->members[rank.value]->is_hung || (is_overdue && save.errors.empty())) &&
+        !save.is_safe(rank))
+      return rank;
+  return std::nullopt;
+}
+
 bool waits_for_a_save(const Job& job) {
-  return std::ranges::any_of(job.run->saves, [](const auto& entry) {
-    return entry.second.notice && entry.second.notice->required();
-  });
+  return job.run->members[job.run->unwritable->value]->is_hung ||
+         std::ranges::any_of(job.run->saves, [](const auto& entry) {
+           return entry.second.notice && entry.second.notice->required();
+         });
 }
 
 // How long a save that lacks room is given. A required one holds up the steps, so the job waits
@@ -145,10 +162,9 @@ void name_unwritable(const Cluster& cluster, LiveAttempt& run, Rank rank, double
   run.unwritable_at = cluster.now;
 }
 
-// One that fails to reach most holders is itself the one that is cut off.
 std::optional<Rank> find_cut_off_rank(const Cluster& cluster, const LiveAttempt& run) {
   for (Rank rank; rank.value < std::ssize(run.members); ++rank)
-    if (2 * run.members[rank.value]->unreached.size() > cluster.storage.size()) return rank;
+    if (is_cut_off(cluster, *run.members[rank.value])) return rank;
   return std::nullopt;
 }
 
@@ -219,12 +235,15 @@ void watch_saves(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
   if (run.saves.empty()) return;
   const auto& [step, save] = *run.saves.begin();
-  if (!save.notice || save.errors.empty()) return;
-  const Rank rank = save.unwritten.value_or(save.errors.begin()->first);
-  const std::string error = save.errors.at(rank);
-  const bool required = save.notice->required();
   const double waited = cluster.now - save.since;
-  const bool lacks_room = save.unwritten || is_full(*run.members[rank.value]);
+  if (!save.notice) return;
+  const std::optional<Rank> hung = find_hung_rank(cluster, job, save);
+  if (!hung && save.errors.empty()) return;
+  const Rank rank = hung ? *hung : save.unwritten.value_or(save.errors.begin()->first);
+  const std::string error = hung ? "its disk does not answer" : save.errors.at(rank);
+  // A later save would only hang behind it, if the solver could even begin one.
+  const bool required = save.notice->required() || hung;
+  const bool lacks_room = hung || save.unwritten || is_full(*run.members[rank.value]);
   // Failures of holders are not the owner's, while there are others to try.
   if (lacks_room ? waited < seconds_to_wait_for_room(cluster, job, save)
                  : cluster.now - save.placed_at < patience(job))
@@ -234,12 +253,25 @@ void watch_saves(Cluster& cluster, Job& job) {
   if (required || !run.save_trouble.empty()) name_unwritable(cluster, run, rank, save.since);
   run.save_trouble =
       fmt::format("the save of step {} failed on {}", step, trouble_of(job, rank, error));
+  // On a disk that takes other files, a shard that still fails has been lost.
+  const bool is_gone = !lacks_room && save.own_faults.contains(rank);
   if (!required) {
     abandon_oldest_save(cluster, job);
-  } else if (!job.progress().active || job.next.attempt->takeover ||
+  } else if (is_gone || !job.progress().active || job.next.attempt->takeover ||
              waited > kPatienceWithDisks * (lacks_room ? kRoomSeconds : patience(job))) {
     give_up_on_saves(cluster, job);
   }
+}
+
+bool holds_up_a_save(const Cluster& cluster, const Worker& worker) {
+  const Job* const job = worker.claim ? find(cluster.jobs, worker.claim->id.job) : nullptr;
+  if (job == nullptr || !job->run || job->run->saves.empty()) return false;
+  const PendingSave& save = job->run->saves.begin()->second;
+  const bool is_late =
+      cluster.now - save.since > kLeastWaitForRoomSeconds + job->run->estimate.seconds_per_save;
+  return std::ranges::any_of(worker.claim->ranks, [&](Rank rank) {
+    return !save.is_safe(rank) && (is_late || save.own_faults.contains(rank));
+  });
 }
 
 bool has_room_again(const Job& job) {

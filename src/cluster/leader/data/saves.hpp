@@ -15,6 +15,9 @@ void commit_ready_save(Cluster& cluster, Job& job);
 // Gives up on a save that cannot commit, and on the attempt if it cannot do without it.
 void watch_saves(Cluster& cluster, Job& job);
 
+// Whether its shard is late, or has failed on its own disk.
+bool holds_up_a_save(const Cluster& cluster, const Worker& worker);
+
 // These three are for a job with an unwritable rank. Whether its disk has gained room since it last
 // failed, so that the next save should succeed.
 bool has_room_again(const Job& job);

@@ -4,6 +4,7 @@
 
 #include "case/snapshot_times.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/room.hpp"
 #include "planning/kept_data.hpp"
 #include "saving/copy.hpp"
 
@@ -16,6 +17,7 @@ constexpr double kLookAheadSeconds = 3;
 constexpr double kSecondsBetweenLooks = 0.5;
 // A job that holds less of a disk than this is not what has filled it.
 constexpr double kNoticeableShare = 0.1;
+constexpr Index kDisksForFullProtection = 4;
 constexpr double kFullDiskShare = 0.03;  // that is still free
 
 void add_copies(const Cluster& cluster, const Placement& placement, double shard_bytes,
@@ -38,12 +40,15 @@ void count_dataset(const Cluster& cluster, const DatasetId& id, BytesByHost& byt
   }
 }
 
-// Datasets are only added, unless a snapshot has been archived.
+// Datasets are only added, unless a snapshot has been archived or a repair has moved one.
 void update_count(const Cluster& cluster, const JobId& job, KeptBytes& kept) {
   std::vector<DatasetId> ids = kept_datasets(cluster, job, DatasetKind::save);
   std::ranges::copy(kept_datasets(cluster, job, DatasetKind::records), std::back_inserter(ids));
   std::ranges::sort(ids);
-  if (!std::ranges::includes(ids, kept.counted)) {
+  const auto has_moved = [&](const DatasetId& id) {
+    return cluster.datasets.at(id).changed_at >= kept.looked_at;
+  };
+  if (!std::ranges::includes(ids, kept.counted) || std::ranges::any_of(kept.counted, has_moved)) {
     kept.counted.clear();
     kept.by_host.clear();
   }
@@ -94,21 +99,41 @@ double owed_to_others(const Cluster& cluster, const Job& job, std::string_view h
   return owed;
 }
 
+bool fits(const Cluster& cluster, const Job& job, const Worker& worker, double more, Index free) {
+  const double kept = on_host(job.kept.by_host, worker.host());
+  return kept + more <= kKeptShareOfDisk * (kept + static_cast<double>(free)) &&
+         more + owed_to_others(cluster, job, worker.host(), kept + more) <=
+             static_cast<double>(free);
+}
+
+// Whether enough other workers have room for as much more.
+bool can_go_elsewhere(const Cluster& cluster, const Job& job, double more) {
+  const Index roomy = std::ranges::count_if(cluster.workers, [&](const auto& entry) {
+    const Worker& worker = entry.second;
+    return worker.up() && worker.is_healthy() && !is_full(worker) &&
+           fits(cluster, job, worker, more, worker.free_disk_bytes.value_or(0));
+  });
+  return roomy >= std::max(job.next.attempt->machines(),
+                           std::min(kDisksForFullProtection, std::ssize(cluster.workers) - 1));
+}
+
 std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job& job) {
   const double bytes = coming_bytes(job, job.kept.save_bytes);
   if (bytes <= 0) return std::nullopt;
   const BytesByHost coming = spread_over(cluster, job, bytes);
   for (const auto& [name, worker] : cluster.workers) {
-    const double kept = on_host(job.kept.by_host, worker.host());
     const double more = on_host(coming, worker.host());
-    if (!worker.up() || more <= 0) continue;
-    const auto free = static_cast<double>(worker.free_disk_bytes.value_or(0));
-    const auto whole = static_cast<double>(worker.info().disk_bytes);
+    const Index free = worker.free_disk_bytes.value_or(0), whole = worker.info().disk_bytes;
+    if (!worker.up() || more <= 0 || fits(cluster, job, worker, more, free)) continue;
     // Saves themselves avoid, or report, a disk that something else has filled.
-    if (free < kFullDiskShare * whole && kept + more < kNoticeableShare * whole) continue;
-    if (kept + more <= kKeptShareOfDisk * (kept + free) &&
-        more + owed_to_others(cluster, job, worker.host(), kept + more) <= free)
+    if (static_cast<double>(free) < kFullDiskShare * static_cast<double>(whole) &&
+        on_host(job.kept.by_host, worker.host()) + more <
+            kNoticeableShare * static_cast<double>(whole))
       continue;
+    const bool will_be_left =
+        is_full(worker) || worker.record.drained ||
+        fits(cluster, job, worker, more, whole - worker.stored_disk_bytes.value_or(whole));
+    if (will_be_left && can_go_elsewhere(cluster, job, more)) continue;
     return fmt::format(
         "its snapshots, planes and probes would outgrow their share of the disk of {}; it goes on "
         "once there is room, so archive its snapshots or delete old jobs, or else start a new job "

@@ -131,6 +131,21 @@ void require_storage(const Cluster& cluster) {
   if (cluster.storage.empty()) fail<Refused>("no worker is up to store the upload");
 }
 
+// Slabs go round the workers, past any with which copies have just been failing.
+const Worker& choose_owner(const Cluster& cluster, Rank slab) {
+  const auto doubts = [&](const Worker& worker) {
+    return std::pair(is_cut_off(cluster, worker), worker.unfit_until > cluster.now);
+  };
+  const Worker* best = nullptr;
+  for (std::size_t turn = 0; turn < cluster.storage.size(); ++turn) {
+    const Worker& next =
+        cluster.workers.at(cluster.storage[(slab.value + turn) % cluster.storage.size()].name);
+    if (best == nullptr || doubts(next) < doubts(*best)) best = &next;
+    if (doubts(next) == std::pair(false, false)) break;
+  }
+  return *best;
+}
+
 }  // namespace
 
 Json begin_upload(Cluster& cluster, const Request& request) {
@@ -177,9 +192,9 @@ Json place_slab(Cluster& cluster, const Request& request) {
   const Rank slab = request.body.at("slab");
   require_slab(upload, slab);
   require_storage(cluster);
-  const NodeName& owner = cluster.storage[slab.value % cluster.storage.size()].name;
+  const Worker& owner = choose_owner(cluster, slab);
   ShardRecord record = upload.plan.shards[slab.value];
-  record.placement = place_shards({&owner, 1}, cluster.storage).front();
+  record.placement = place_shards({&owner.name(), 1}, within_reach(owner, cluster.storage)).front();
   Directory directory;
   add_addresses(cluster, record.placement, directory);
   return {{"shard", ShardId{upload.plan.id, slab}},
@@ -196,6 +211,10 @@ Json take_slab(Cluster& cluster, const Request& request) {
   const DatasetId& id = upload.plan.id;
   Dataset* dataset = find(cluster.datasets, id);
   if (has_slab(cluster, dataset, shard.rank)) return Json::object();
+  // It may have been shown as drained since the slab was placed.
+  for (const auto& [node, boot] : boots_before)
+    if (const Worker* const worker = find(cluster.workers, node); worker && worker->record.drained)
+      throw Rejection(503, fmt::format("{} has been drained; send the slab again", node));
   if (dataset == nullptr)
     dataset = &add_dataset(cluster, {{id, upload.plan.header}, is_of_a_pack(upload), upload.user});
   keep(cluster, *dataset);
@@ -209,6 +228,18 @@ Json take_slab(Cluster& cluster, const Request& request) {
   if (has_had_every_slab(cluster, upload) || cluster.now >= upload.record_due) {
     record(cluster, upload);
     upload.record_due = cluster.now + kRecordSeconds;
+  }
+  return Json::object();
+}
+
+Json take_failed_slab(Cluster& cluster, const Request& request) {
+  find_upload(cluster, request);
+  Worker* const owner = find(cluster.workers, request.body.at("owner").get<NodeName>());
+  if (owner == nullptr) return Json::object();
+  const std::string error = request.body.at("error");
+  for (const NodeName& node : request.body.at("failed").get<std::vector<NodeName>>()) {
+    if (node == owner->name()) mark_unfit(cluster, node, error);
+    note_failed_copy(cluster, *owner, node, error);
   }
   return Json::object();
 }

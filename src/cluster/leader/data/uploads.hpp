@@ -14,6 +14,8 @@ Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest pla
 Json place_slab(Cluster& cluster, const Request& request);
 // The last slab commits the dataset.
 Json take_slab(Cluster& cluster, const Request& request);
+// So that the next try goes to other workers.
+Json take_failed_slab(Cluster& cluster, const Request& request);
 
 // Whether the dataset has that slab, and has not lost it. It may be null.
 bool has_slab(const Cluster& cluster, const Dataset* dataset, Rank slab);

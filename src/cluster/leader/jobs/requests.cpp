@@ -350,6 +350,7 @@ Answer dispatch(Cluster& cluster, const Request& request) {
     cluster.touch(Singleton::ledger);
     return answer(Json::object());
   }
+  if (action == "slab_failed") return answer(take_failed_slab(cluster, request));
   if (action == "announced") {
     mark_announced(cluster, request.target, request.body);
     return answer(Json::object());

@@ -264,6 +264,10 @@ void update_storage(Cluster& cluster) {
   cluster.storage = std::move(nodes);
 }
 
+bool is_cut_off(const Cluster& cluster, const Worker& sender) {
+  return 2 * sender.unreached.size() > cluster.storage.size();
+}
+
 std::vector<StorageNode> within_reach(const Worker& sender, std::vector<StorageNode> nodes) {
   std::erase_if(nodes, [&](auto& node) { return sender.unreached.contains(node.name); });
   return nodes;

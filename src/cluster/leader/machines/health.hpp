@@ -53,6 +53,8 @@ void retry_holders(Cluster& cluster, Worker& sender);
 // For a holder that has returned, or whose disk has spoken for itself.
 void forget_failed_copies_on(Cluster& cluster, Worker& holder);
 void update_storage(Cluster& cluster);
+// One that fails to reach most holders is itself the one at fault.
+bool is_cut_off(const Cluster& cluster, const Worker& sender);
 // Those of `nodes` that `sender` has not failed to reach.
 std::vector<StorageNode> within_reach(const Worker& sender, std::vector<StorageNode> nodes);
 
