@@ -11,9 +11,6 @@
 namespace millrace::inline saving {
 namespace {
 
-constexpr Index kDataFragments = 8;
-constexpr Index kParityFragments = 2;
-
 // To survive the loss of a rack, the other nodes must hold a copy of all that is in it. Beyond
 // this many of its nodes for each of them, their disks and links would stop every save.
 constexpr Index kMostLopsided = 16;
@@ -87,12 +84,12 @@ std::vector<Index> ring_of(const Census& census) {
 class HolderChoice {
  public:
   // The owner can be absent while its rack is not.
-  HolderChoice(const Census& census, Index owner, Index rack, Index most_data_fragments)
+  HolderChoice(const Census& census, Index owner, Index rack)
       : census_(census), owner_(owner), rack_(rack) {
     const Index rack_size = rack == kAbsent ? 0 : census.rack_size(rack);
     const Index outside = census.size() - rack_size;
     const Index mates = owner == kAbsent ? rack_size : rack_size - 1;
-    const Index most = most_data_fragments + kParityFragments;
+    const Index most = kDataFragments + kParityFragments;
     if (rack_size > kMostLopsided * outside) {
       count_ = std::min(most, outside + mates);
       mates_left_ = mates;
@@ -148,25 +145,6 @@ Protection protection_on(const Census& census, const Placement& placement) {
   return {spare, spare >= 0 && std::all_of(racks.begin(), racks.end(), survives)};
 }
 
-// The node that would displace the fewest fragments by becoming the owner.
-Index choose_owner(const Census& census, const Placement& placement, Index start) {
-  std::vector<Index> holds(census.size());
-  std::vector<Index> holders_in_rack(census.racks());
-  for (const NodeName& name : placement.holders) {
-    if (const Index holder = census.find(name); holder != kAbsent) {
-      holds[holder] = 1;
-      ++holders_in_rack[census.rack_of(holder)];
-    }
-  }
-  const auto cost = [&](Index node) {
-    return std::pair(holders_in_rack[census.rack_of(node)], holds[node]);
-  };
-  Index best = start;
-  for (Index step = 1; step < census.size(); ++step)
-    if (const Index node = (start + step) % census.size(); cost(node) < cost(best)) best = node;
-  return best;
-}
-
 }  // namespace
 
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
@@ -185,35 +163,13 @@ std::vector<Placement> place_shards(std::span<const NodeName> owners,
   for (const NodeName& name : owners) {
     const Index owner = census.find(name);
     const Index rack = owner == kAbsent ? rack_of_other(name) : census.rack_of(owner);
-    HolderChoice choice(census, owner, rack, kDataFragments);
+    HolderChoice choice(census, owner, rack);
     Placement placement{name, choice.data_fragments(), std::vector<NodeName>(choice.count())};
     choice.fill(placement.holders, ring,
                 owner == kAbsent ? std::ssize(placements) : place_in_ring[owner]);
     placements.push_back(std::move(placement));
   }
   return placements;
-}
-
-Placement replace_lost(const Placement& placement, std::span<const StorageNode> nodes, Index salt) {
-  const Census census(nodes);
-  const Protection before = protection_on(census, placement);
-  if (before.workers < 0) return placement;
-
-  const auto start = static_cast<Index>(checksum(bytes_of(std::span(&salt, 1))) % nodes.size());
-  Index owner = census.find(placement.owner);
-  if (owner == kAbsent) owner = choose_owner(census, placement, start);
-
-  HolderChoice choice(census, owner, census.rack_of(owner),
-                      placement.holders.empty() ? kDataFragments : placement.data_fragments);
-  Placement better{census.name(owner), choice.data_fragments(),
-                   std::vector<NodeName>(choice.count())};
-  for (Index i = 0; i < std::min(choice.count(), std::ssize(placement.holders)); ++i)
-    if (choice.take(census.find(placement.holders[i]))) better.holders[i] = placement.holders[i];
-  std::vector<Index> all(census.size());
-  std::iota(all.begin(), all.end(), 0);
-  choice.fill(better.holders, all, start);
-
-  return protection_on(census, better) > before ? better : placement;
 }
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up) {

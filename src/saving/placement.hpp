@@ -11,6 +11,9 @@
 
 namespace millrace::inline saving {
 
+inline constexpr Index kDataFragments = 8;  // where there are nodes enough
+inline constexpr Index kParityFragments = 2;
+
 struct StorageNode {
   NodeName name;
   std::string rack;  // empty: a rack of its own
@@ -22,11 +25,6 @@ struct StorageNode {
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
                                     std::span<const StorageNode> others = {});
-
-// A placement wholly on `nodes` that protects better than `placement` does there, moving as few
-// copies as it can; or `placement` itself if there is none, or if it cannot be read. The code's
-// shape changes if the nodes are too few for it. `salt` spreads different shards' choices.
-Placement replace_lost(const Placement& placement, std::span<const StorageNode> nodes, Index salt);
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up);
 

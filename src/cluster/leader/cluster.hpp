@@ -58,6 +58,9 @@ struct Worker {
   std::vector<DatasetId> unlisted;   // the part of it that has no manifest
   double checked_at = kLongAgo;      // for copies missing from it
   std::map<Index, Repair> repairs;
+  std::set<DatasetId> to_list;            // whose files the leader wants to know
+  std::map<NodeName, double> unanswered;  // runners that heard nothing of its copies; until when
+  double silent_until = kLongAgo;         // so many have not that the fault is its own
 
   const WorkerInfo& info() const { return record.info; }
   const NodeName& name() const { return record.info.name; }
@@ -210,6 +213,22 @@ struct Job {
   bool waiting() const { return next.progress.active && has_let_go(); }
 };
 
+// What the leader remembers of one shard's repairs.
+struct ShardCare {
+  Placement planned;              // by the one in flight, with the copies that it does not call on
+  std::set<NodeName> questioned;  // restarted or found damaged since that began
+  std::set<NodeName> avoided;     // have spoilt one, so others are tried first
+  Index setbacks = 0;
+  double retry_at = 0;
+};
+
+// The files that workers have listed of a dataset.
+struct Strays {
+  std::set<NodeName> listed_by;
+  std::map<Rank, std::set<std::pair<NodeName, CopyKind>>> copies;
+  double stale_at = std::numeric_limits<double>::infinity();
+};
+
 struct Dataset {
   DatasetRecord next;
   std::shared_ptr<const DatasetRecord> durable;
@@ -220,14 +239,15 @@ struct Dataset {
   std::set<NodeName> nodes;  // that should have a copy
   std::optional<Protection> protection;
   std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
-  std::map<Rank, std::set<NodeName>> unverified;       // copies on workers that have restarted
+  std::map<Rank, std::set<NodeName>> unverified;       // copies that are in doubt until checked
   std::map<Rank, std::set<NodeName>> left_behind;      // the same, where `next` has moved the shard
   bool mended = false;  // `next` has repairs that are waiting to be written together
   double inspect_at = 0;
   Index inspected = 0;  // shards, if the last inspection was cut short
-  double known_since = 0;
-  double scrubbed_at = kLongAgo;
-  Index scrubbed = 0;
+  std::map<Rank, ShardCare> care;
+  Strays strays;
+  double written_at = kLongAgo;  // if in this leader's time
+  std::set<Rank> to_scrub;
 };
 
 // A start field, or a dataset of a pack, whose slabs are arriving. Each joins its Dataset at once.

@@ -6,6 +6,7 @@
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/data/transfers.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
@@ -193,6 +194,7 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   if (heartbeat.term == cluster.term)
     for (const RepairReport& report : heartbeat.repairs)
       state_->repairer.take_report(worker, report);
+  take_listings(cluster, worker, heartbeat.listings);
   if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));
   cluster.to_order.insert(worker.name());
 }

@@ -3,6 +3,7 @@
 #include "analysis/converted.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -186,6 +187,7 @@ Orders orders_for(const Cluster& cluster, const Worker& worker) {
   orders.tries_disk = worker.unfit_until > cluster.now || holds_up_a_save(cluster, worker);
   orders.measures_speed = may_have_recovered(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
+  orders.to_list = datasets_to_list(worker);
   return orders;
 }
 

@@ -41,7 +41,8 @@ MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Charge, attempt, seconds)
 MILLRACE_JSON(FailureCount, failures, machine_seconds)
 MILLRACE_JSON(OrphanedEvent, job, user, name, event)
-MILLRACE_JSON(Ledger, unannounced, failures, next_job, usage, charges, deletions)
+MILLRACE_JSON(ScrubPlace, shard, date)
+MILLRACE_JSON(Ledger, scrubbed, unannounced, failures, next_job, usage, charges, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -257,6 +257,12 @@ struct OrphanedEvent {
   JobEvent event;
 };
 
+// The last shard that the background check has reached, and the steady date of its turn.
+struct ScrubPlace {
+  std::optional<ShardId> shard;
+  double date = 0;
+};
+
 struct Ledger {
   Index next_job = 1;
   std::map<std::string, Usage> usage;
@@ -264,6 +270,7 @@ struct Ledger {
   std::vector<std::uint64_t> deletions;  // checksums of the latest requests that deleted a job
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
+  ScrubPlace scrubbed;
 };
 
 inline constexpr std::string_view kLedgerKey = "ledger";

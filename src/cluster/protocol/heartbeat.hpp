@@ -35,6 +35,7 @@ struct WorkerInfo {
   Index disk_bytes = 0;
   bool moves_ranks = false;  // it can give or take a rank of a running attempt, without a save
   Index assignment_version = 1;
+  bool gives_verdicts = false;  // on each copy of a repair; and it can check another's shard
   bool operator==(const WorkerInfo&) const = default;
 };
 

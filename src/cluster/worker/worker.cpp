@@ -83,6 +83,7 @@ class Worker {
         port_(std::move(listeners.mesh), key_),
         ranks_({{}, info_.name, storage_, key_.secret, options.threads, info_.mesh},
                {inbox_, network_, keeper_, port_, has_news_}) {
+    info_.gives_verdicts = true;
     info_.disk_id = keeper_.disk_id();
     info_.disk_bytes = keeper_.total_bytes();
     spdlog::info("worker {} of build {} is at {}", info_.name, info_.build, info_.storage.text());

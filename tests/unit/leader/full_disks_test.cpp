@@ -187,20 +187,22 @@ struct Draining {
 };
 
 TEST(Room, ADrainedWorkersCopiesMoveToTheDisksThatHaveRoom) {
-  for (const Index full : {2, 4, 8, 9}) {
+  for (const Index full : {2, 4, 8}) {
     Draining run(full);
     run.world.run_until([&] { return run.is_drained(); }, 30);
-    EXPECT_EQ(run.protection(), full == 9 ? 2 : 3);
+    EXPECT_EQ(run.protection(), 3);
   }
 }
 
 TEST(Room, ADrainWaitsForRoomRatherThanGiveUpTheCopiesOnFullDisks) {
-  Draining run(10);
-  run.world.run_for(200);
-  EXPECT_FALSE(run.is_drained());
-  EXPECT_EQ(run.protection(), 3);
-  run.world.run_until([&] { return run.is_drained(); }, 120);
-  EXPECT_EQ(run.protection(), 3);
+  for (const Index full : {9, 10}) {
+    Draining run(full);
+    run.world.run_for(200);
+    EXPECT_FALSE(run.is_drained());
+    EXPECT_EQ(run.protection(), 3);
+    run.world.run_until([&] { return run.is_drained(); }, 120);
+    EXPECT_EQ(run.protection(), 3);
+  }
 }
 
 TEST(Room, ASuccessorSavesThoughItsDiskIsTheOnlyOneLeft) {

@@ -61,6 +61,7 @@ Machine& Machines::add(const std::string& rack) {
                   .disk_bytes = 16 * kGibibyte,
                   .moves_ranks = true};
   machine.info.assignment_version = kAssignmentVersion;
+  machine.info.gives_verdicts = true;
   wipe(machine);
   start(machine);
   return machine;
@@ -104,7 +105,7 @@ bool Machines::read(const Machine& reader, const DatasetId& id, const ShardRecor
   Index fragments = 0;
   for (const auto& [node, copy] : copies_of(id, shard)) {
     const Machine& holder = all.at(node);
-    if (!directory.contains(node) || !reaches(reader, holder)) continue;
+    if (!directory.contains(node) || !reaches(reader, holder) || holder.hung_until > now_) continue;
     if (!holder.disk.contains(copy))
       damage.push_back({{id, shard.rank}, node, "missing"});
     else if (copy.data_fragments == 0 || ++fragments == copy.data_fragments)
@@ -138,25 +139,47 @@ bool Machines::is_whole(const Manifest& manifest) const {
 
 ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
   ProtectResult result{.dataset = task.dataset, .record = task.record};
-  if (task.source) {
-    ShardRecord source = task.record;
-    source.placement = *task.source;
-    if (!read(owner, task.dataset, source, task.directory, result.damage)) {
+  const auto fail_on = [&](const NodeName& node, std::string_view why) {
+    result.failed.push_back(node);
+    if (!result.error.empty()) return;
+    result.error = fmt::format("cannot store on {}{}", node, why);
+    result.culprit = node;
+  };
+  if (!owner.info.gives_verdicts &&
+      owner.info.name != task.source.value_or(task.record.placement).owner)
+    return {task.dataset, task.record, "it cannot read that manifest", owner.info.name};
+  if (owner.hung_until > now_) return fail_on(owner.info.name, ": its disk hangs"), result;
+  ShardRecord source = task.record;
+  source.placement = task.source.value_or(Placement{});
+  const auto expected = copies_of(task.dataset, source);
+  for (const auto& [node, copy] : copies_of(task.dataset, task.record)) {
+    Machine& holder = all.at(node);
+    if (!reaches(owner, holder) || holder.hung_until > now_) {
+      fail_on(node, "");
+      continue;
+    }
+    if (holder.disk.contains(copy)) {
+      result.sound.push_back(node);
+      continue;
+    }
+    if (std::ranges::count(expected, std::pair(node, copy)) > 0)
+      result.damage.push_back({{task.dataset, copy.rank}, node, "missing"});
+    if (task.only_checks) {
+      fail_on(node, ": it is missing");
+      continue;
+    }
+    const bool is_rebuilt = task.source && &holder == &owner;
+    if (holder.full_until > now_) {
+      holder.has_refused = true;
+      fail_on(node, ": the disk is full");
+      if (is_rebuilt) return result;
+      continue;
+    }
+    if (is_rebuilt && !read(owner, task.dataset, source, task.directory, result.damage)) {
       result.error = "unreadable";
       return result;
     }
-  }
-  for (const auto& [node, copy] : copies_of(task.dataset, task.record)) {
-    Machine& holder = all.at(node);
-    const bool has_it = holder.disk.contains(copy);
-    if (!reaches(owner, holder) || (!has_it && holder.full_until > now_)) {
-      result.error = fmt::format("cannot store on {}{}", node,
-                                 reaches(owner, holder) ? ": the disk is full" : "");
-      result.culprit = node;
-      if (reaches(owner, holder)) holder.has_refused = true;
-      continue;
-    }
-    if (has_it) continue;
+    result.sound.push_back(node);
     if (holder.disk_seconds > result.seconds) result.slowest = node;
     result.seconds = std::max(result.seconds, holder.disk_seconds);
     const auto other = holder.disk.lower_bound({task.dataset});
@@ -304,6 +327,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
     machine.repairs.try_emplace(repair.id, repair.task, std::nullopt);
 
   end_solvers(machine, orders.duties);
+  machine.to_list = orders.to_list;
   machine.measures_speed = orders.measures_speed;
   machine.stays_for_saves = orders.stays_for_saves;
   machine.keeps_solver = orders.keeps_solver;
@@ -353,6 +377,13 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
     beat.ranks.emplace_back(solver.report).seconds = now_ - solver.began;
   for (const auto& [id, repair] : machine.repairs)
     if (repair.second) beat.repairs.push_back({id, *repair.second});
+  for (const DatasetId& id : machine.to_list) {
+    Listing& listing = beat.listings.emplace_back(Listing{id});
+    for (const CopyId& copy : machine.disk)
+      if (copy.dataset == id)
+        listing.copies.emplace_back(
+            copy.rank, CopyKind{std::max<Index>(copy.data_fragments, 1), copy.fragment});
+  }
   if (std::exchange(machine.inventory_changed, false) || machine.searches ||
       now_ >= machine.inventory_at) {
     machine.inventory_at = now_ + 30;

@@ -67,6 +67,7 @@ struct Machine {
   double isolated_until = 0;             // from other workers
   std::map<NodeName, double> cut_until;  // from each of these
   double full_until = 0;
+  double hung_until = 0;        // its disk answers no call on a copy
   bool hides_fullness = false;  // it still reports free space, as under a quota
   bool has_refused = false;     // a copy, since it filled
   Index foreign_bytes = 0;      // of other programs' files
@@ -80,6 +81,7 @@ struct Machine {
   bool stays_for_saves = false;
   std::list<Solver> solvers;
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
+  std::vector<DatasetId> to_list;
   bool searches = false;  // no leader answers it
   bool has_news = true;
   bool inventory_changed = true;

@@ -3,6 +3,7 @@
 #include "case/packed_rows.hpp"
 #include "cluster/leader/jobs/log.hpp"
 #include "cluster/leader/records.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::model {
 namespace {
@@ -39,10 +40,11 @@ void check_commit(const Store& store, const Manifest& manifest, bool is_new, boo
 }  // namespace
 
 std::vector<std::pair<NodeName, CopyId>> copies_of(const DatasetId& id, const ShardRecord& shard) {
-  const Placement& placement = shard.placement;
-  std::vector<std::pair<NodeName, CopyId>> copies{{placement.owner, {id, shard.rank}}};
-  for (Index i = 0; i < std::ssize(placement.holders); ++i)
-    copies.emplace_back(placement.holders[i], CopyId{id, shard.rank, placement.data_fragments, i});
+  std::vector<std::pair<NodeName, CopyId>> copies;
+  for (const NodeName& node : nodes_of(shard.placement)) {
+    const auto [k, fragment] = copy_on(shard.placement, node).value();
+    copies.emplace_back(node, CopyId{id, shard.rank, k == 1 ? 0 : k, fragment});
+  }
   return copies;
 }
 

@@ -23,7 +23,7 @@ void require(bool condition, fmt::format_string<Args...> format, Args&&... args)
 struct CopyId {
   DatasetId dataset;
   Rank rank;
-  Index data_fragments = 0;  // 0 for the owner's copy
+  Index data_fragments = 0;  // 0 for a whole copy
   Index fragment = 0;
   auto operator<=>(const CopyId&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/error.hpp"
+#include "saving/repair_plans.hpp"
 #include "saving/storage_cluster.hpp"
 #include "saving/storage_link.hpp"
 
@@ -82,7 +83,7 @@ TEST(Keeper, ProtectionIsRebuiltAfterEachLossAsTheClusterDwindlesAndGrows) {
   ShardRecord record = cluster.save(kSave, {kBlock}).shards.front();
   const auto repair = [&] {
     const Placement source = record.placement;
-    record.placement = replace_lost(source, cluster.nodes, 0);
+    record.placement = rebuilt_on(source, cluster.nodes).value();
     const ProtectResult result = cluster.protect(kSave, record, source);
     ASSERT_EQ(result.error, "");
     ASSERT_THAT(result.damage, IsEmpty());
@@ -144,7 +145,7 @@ TEST(Keeper, ANewPlacementCancelsTheWaitForASilentHolder) {
   const Descriptor never_answers = listen_on({"127.0.0.1", 0});
   cluster.directory["node03"] = {"127.0.0.1", port_of(never_answers)};
   auto first = cluster.begin_protecting(kSave, record);
-  record.placement = replace_lost(record.placement, cluster.nodes, 0);
+  record.placement = rebuilt_on(record.placement, cluster.nodes).value();
   EXPECT_EQ(cluster.protect(kSave, record).error, "");
   EXPECT_THAT(first.get().error, HasSubstr("cancelled"));
   expect_all_copies_sound(cluster, record);

@@ -6,32 +6,10 @@
 #include <random>
 #include <set>
 
+#include "saving/repair_plans.hpp"
+
 namespace millrace {
 namespace {
-
-// A rack of size 1 has no label.
-std::vector<StorageNode> nodes_in_racks(const std::vector<Index>& sizes) {
-  std::vector<StorageNode> nodes;
-  for (std::size_t rack = 0; rack < sizes.size(); ++rack)
-    for (Index i = 0; i < sizes[rack]; ++i)
-      nodes.push_back(
-          {fmt::format("n{}", nodes.size()), sizes[rack] == 1 ? "" : fmt::format("r{}", rack)});
-  return nodes;
-}
-
-std::vector<NodeName> names_of(const std::vector<StorageNode>& nodes) {
-  std::vector<NodeName> names;
-  names.reserve(nodes.size());
-  for (const StorageNode& node : nodes) names.push_back(node.name);
-  return names;
-}
-
-std::vector<StorageNode> random_nodes(std::mt19937& random, Index most) {
-  std::vector<Index> sizes;
-  for (Index left = 1 + random() % most; left > 0; left -= sizes.back())
-    sizes.push_back(random() % 2 == 0 ? 1 : 1 + random() % left);
-  return nodes_in_racks(sizes);
-}
 
 // Tries every set of lost nodes.
 Protection brute_force(const Placement& placement, const std::vector<StorageNode>& nodes) {
@@ -54,17 +32,6 @@ Protection brute_force(const Placement& placement, const std::vector<StorageNode
     found.rack = found.rack && survives(lost);
   }
   return found;
-}
-
-Protection best_possible(const std::vector<StorageNode>& nodes) {
-  std::set<std::string> racks;
-  for (const StorageNode& node : nodes) racks.insert(node.rack.empty() ? node.name : node.rack);
-  return {std::min<Index>(3, std::ssize(nodes) - 1), racks.size() > 1};
-}
-
-void lose_some(std::vector<StorageNode>& nodes, std::mt19937& random) {
-  std::shuffle(nodes.begin(), nodes.end(), random);
-  nodes.resize(nodes.size() - random() % std::min<std::size_t>(nodes.size(), 5));
 }
 
 TEST(Placement, AnOwnerThatTakesNoFragmentsStillSurvivesTheLossOfItsRack) {
@@ -107,49 +74,11 @@ TEST(Placement, ProtectionAgreesWithTryingEveryLoss) {
   }
 }
 
-TEST(Placement, ReplacingLostNodesRestoresTheMostProtectionAndThenRests) {
-  std::mt19937 random(3);
-  for (int trial = 0; trial < 3000; ++trial) {
-    auto nodes = random_nodes(random, 17);
-    const Placement before = place_shards(names_of(nodes), nodes)[random() % nodes.size()];
-    lose_some(nodes, random);
-    const Placement after = replace_lost(before, nodes, trial);
-    if (protection_of({&before, 1}, nodes).workers < 0) {
-      ASSERT_EQ(after, before);
-      continue;
-    }
-    ASSERT_EQ(protection_of({&after, 1}, nodes), best_possible(nodes)) << trial;
-    ASSERT_EQ(replace_lost(after, nodes, trial + 1), after);
-  }
-}
-
 TEST(Placement, NoNumberOfWorkersMakesUpForARack) {
   const Protection full{3, true}, many{3, false}, spread{1, true};
   EXPECT_TRUE(full > many && full > spread && full >= full);
   EXPECT_FALSE(many >= spread || spread >= many);
   EXPECT_EQ(weakest(many, spread), (Protection{1, false}));
-}
-
-TEST(Placement, ReplacingMovesOnlyTheLostCopy) {
-  const auto all = nodes_in_racks(std::vector<Index>(8, 5));
-  const Placement before = place_shards(names_of(all), all).front();
-  std::set<NodeName> chosen;
-  for (Index salt = 0; salt < 100; ++salt) {
-    auto nodes = all;
-    const NodeName lost = salt % 2 == 0 ? before.holders[4] : before.owner;
-    std::erase_if(nodes, [&](const StorageNode& node) { return node.name == lost; });
-    Placement after = replace_lost(before, nodes, salt);
-    chosen.insert(std::exchange(salt % 2 == 0 ? after.holders[4] : after.owner, lost));
-    ASSERT_EQ(after, before);
-  }
-  EXPECT_GT(chosen.size(), 10);
-}
-
-TEST(Placement, AShardSavedOnOneNodeGainsProtectionWhenOthersJoin) {
-  const auto nodes = nodes_in_racks(std::vector<Index>(12, 1));
-  const Placement grown = replace_lost({"n3"}, nodes, 0);
-  EXPECT_EQ(grown.data_fragments, 8);
-  EXPECT_EQ(storage_factor(grown), 2.25);
 }
 
 TEST(Placement, FourThousandNodesShareTheLoadAndEachHasAboutTwentyPeers) {

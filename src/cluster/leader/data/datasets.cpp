@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "saving/rebuilding.hpp"
+
 namespace millrace::leader {
 namespace {
 
@@ -49,30 +51,21 @@ void on_marked(Cluster& cluster, Dataset& dataset) {
     cluster.touch(id);
 }
 
+// The repairs in flight may have looked at the node's copies before what has just been heard.
+void question_copies(Dataset& dataset, const NodeName& node) {
+  for (const auto& [rank, repair] : dataset.repairs)
+    if (has_copy(find_shard(dataset.next.manifest, rank)->placement, node))
+      dataset.care[rank].questioned.insert(node);
+}
+
 // Returns whether that is news.
 bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
   const std::size_t before = dataset.next.bad.size();
   mark_copies_bad(dataset.next, node);
   if (dataset.next.bad.size() == before) return false;
+  question_copies(dataset, node);
   on_marked(cluster, dataset);
   return true;
-}
-
-// Its copies do not count until they have been checked. Protection is shown by the durable record,
-// which may still name a worker that a repair has replaced.
-void doubt_copies(Dataset& dataset, const NodeName& node) {
-  for (const DatasetRecord* record : {&std::as_const(dataset.next), dataset.durable.get()}) {
-    if (record == nullptr) continue;
-    for (const ShardRecord& shard : record->manifest.shards)
-      if (has_copy(shard.placement, node)) dataset.unverified[shard.rank].insert(node);
-  }
-}
-
-// Whether the shard's copies are other than those that the durable record names.
-bool has_moved(const Dataset& dataset, Rank rank) {
-  const ShardRecord* const shown =
-      dataset.durable ? find_shard(dataset.durable->manifest, rank) : nullptr;
-  return shown != nullptr && shown->placement != find_shard(dataset.next.manifest, rank)->placement;
 }
 
 void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const std::string& what) {
@@ -98,7 +91,7 @@ Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
   Dataset& dataset = cluster.datasets[record.manifest.id];
   dataset.next = std::move(record);
   dataset.next.checked = cluster.steady_date();
-  dataset.known_since = cluster.now;
+  dataset.written_at = cluster.now;
   return dataset;
 }
 
@@ -106,11 +99,12 @@ void adopt(Cluster& cluster, DatasetRecord record) {
   const double checked = record.checked;
   Dataset& dataset = add_dataset(cluster, std::move(record));
   dataset.next.checked = checked;
+  dataset.written_at = kLongAgo;
   on_durable(cluster, dataset, std::make_shared<const DatasetRecord>(dataset.next));
   for (const NodeName& node : dataset.nodes)
     if (const Worker* const worker = find(cluster.workers, node);
         worker != nullptr && worker->record.restarted > 0 && worker->record.restarted >= checked)
-      doubt_copies(dataset, node);
+      doubt_copies(cluster, dataset, node);
   // A client may hold it through the last leader, and needs time to renew that here.
   dataset.holds["earlier"] = cluster.now + kHoldSeconds;
   cluster.loose.insert(dataset.next.manifest.id);
@@ -127,10 +121,12 @@ void on_durable(Cluster& cluster, Dataset& dataset, std::shared_ptr<const Datase
     dataset.nodes.insert(shard.placement.owner);
     dataset.nodes.insert(shard.placement.holders.begin(), shard.placement.holders.end());
   }
+  dataset.nodes.erase("");
 }
 
 void forget(Cluster& cluster, const DatasetId& id) {
   for (auto& [name, worker] : cluster.workers) {
+    worker.to_list.erase(id);
     if (!has_listed(worker, id)) continue;
     worker.unlisted.push_back(id);
     cluster.to_order.insert(name);
@@ -182,6 +178,13 @@ void collect_garbage(Cluster& cluster) {
   });
 }
 
+bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset) {
+  const DatasetId& id = dataset.next.manifest.id;
+  return !dataset.next.kept && is_needed(cluster, id, dataset) &&
+         std::ranges::none_of(cluster.jobs,
+                              [&](const auto& job) { return beginning(job.second.next) == id; });
+}
+
 bool is_unclaimed_upload(const Cluster& cluster, const Dataset& dataset) {
   const DatasetId& id = dataset.next.manifest.id;
   return id.kind == DatasetKind::upload && !is_needed(cluster, id, dataset) &&
@@ -207,7 +210,14 @@ void put_shard(Cluster& cluster, Dataset& dataset, const ShardRecord& shard) {
     *lost = shard;
   else
     shards.insert(std::ranges::upper_bound(shards, shard.rank, {}, &ShardRecord::rank), shard);
-  clear_doubts(cluster, dataset, shard.rank);
+  std::set<ShardCopy>& bad = dataset.next.bad;
+  const auto first = bad.lower_bound({shard.rank, ""}),
+             last = bad.lower_bound({shard.rank + 1, ""});
+  for (auto copy = first; copy != last; ++copy) dataset.unverified[shard.rank].insert(copy->second);
+  bad.erase(first, last);
+  if (const std::set<NodeName>* const doubted = find(dataset.unverified, shard.rank))
+    for (const NodeName& node : std::set(*doubted))
+      clear_doubt(cluster, dataset, {shard.rank, node});
 }
 
 bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRecord& shard) {
@@ -217,11 +227,30 @@ bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRec
   });
 }
 
-void clear_doubts(const Cluster& cluster, Dataset& dataset, Rank rank) {
-  std::set<ShardCopy>& bad = dataset.next.bad;
-  bad.erase(bad.lower_bound({rank, ""}), bad.lower_bound({rank + 1, ""}));
-  if (auto doubted = dataset.unverified.extract(rank); doubted && has_moved(dataset, rank))
-    dataset.left_behind[rank].merge(doubted.mapped());
+bool has_moved(const Dataset& dataset, Rank rank) {
+  const ShardRecord* const shown =
+      dataset.durable ? find_shard(dataset.durable->manifest, rank) : nullptr;
+  return shown != nullptr && shown->placement != find_shard(dataset.next.manifest, rank)->placement;
+}
+
+// Protection is shown by the durable record, which may still name a worker that a repair has
+// replaced.
+void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node) {
+  question_copies(dataset, node);
+  dataset.inspect_at = cluster.now;
+  for (const ShardRecord& shard : dataset.next.manifest.shards) {
+    if (has_copy(shard.placement, node)) dataset.unverified[shard.rank].insert(node);
+    if (has_moved(dataset, shard.rank)) dataset.left_behind[shard.rank].insert(node);
+  }
+}
+
+void clear_doubt(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy) {
+  const auto& [rank, node] = copy;
+  if (std::set<NodeName>* const doubted = find(dataset.unverified, rank)) {
+    if (doubted->erase(node) > 0 && has_moved(dataset, rank))
+      dataset.left_behind[rank].insert(node);
+    if (doubted->empty()) dataset.unverified.erase(rank);
+  }
   if (dataset.unverified.empty()) dataset.next.checked = cluster.steady_date();
 }
 
@@ -240,12 +269,12 @@ void take_damage(Cluster& cluster, std::span<const Damage> damage) {
     Dataset* const dataset = find_committed(cluster, shard.dataset);
     if (dataset == nullptr) continue;
     const ShardRecord* const stored = find_shard(dataset->next.manifest, shard.rank);
-    if (stored == nullptr || !has_copy(stored->placement, node) ||
-        !dataset->next.bad.emplace(shard.rank, node).second)
-      continue;
+    if (stored == nullptr || !has_copy(stored->placement, node)) continue;
+    if (dataset->repairs.contains(shard.rank)) dataset->care[shard.rank].questioned.insert(node);
+    if (!dataset->next.bad.emplace(shard.rank, node).second) continue;
     on_marked(cluster, *dataset);
     // Files often go together, and once this one is rebuilt its inventory would hide the rest.
-    doubt_copies(*dataset, node);
+    doubt_copies(cluster, *dataset, node);
     if (Worker* const worker = find(cluster.workers, node))
       count_damage(cluster, *worker, shard.dataset, what);
   }
@@ -275,19 +304,22 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk) {
   worker.record.restarted = cluster.steady_date();
   worker.inventory.clear();
   worker.unlisted.clear();
-  worker.checked_at = kLongAgo;
+  worker.checked_at = worker.silent_until = kLongAgo;
+  worker.unanswered.clear();
   if (has_new_disk) worker.note = "it came back with an empty disk";
   for (auto& [id, dataset] : cluster.datasets) {
     if (dataset.deleted) continue;
+    dataset.strays.listed_by.erase(worker.name());
     // A repair may have written to it before the restart.
     for (auto repair = dataset.repairs.begin(); repair != dataset.repairs.end();) {
       const auto [rank, where] = *repair++;
-      const ProtectTask& task = cluster.workers.at(where.first).repairs.at(where.second).task;
-      if (has_copy(task.record.placement, worker.name())) cancel_repair(cluster, dataset, rank);
+      dataset.care[rank].questioned.insert(worker.name());
+      if (where.first != worker.name()) continue;
+      dataset.care[rank].avoided.insert(worker.name());
+      cancel_repair(cluster, dataset, rank);
     }
-    dataset.inspect_at = cluster.now;
     if (has_new_disk) lose_copies(cluster, dataset, worker.name());
-    doubt_copies(dataset, worker.name());
+    doubt_copies(cluster, dataset, worker.name());
   }
 }
 
@@ -297,15 +329,18 @@ void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank) {
   dataset.repairs.erase(rank);
 }
 
-Protection protection_on(const DatasetRecord& record, std::span<const StorageNode> nodes) {
+std::vector<Placement> sound_placements(const DatasetRecord& record) {
   std::vector<Placement> placements;
-  for (const ShardRecord& shard : record.manifest.shards) {
-    Placement& sound = placements.emplace_back(shard.placement);
-    if (record.bad.contains({shard.rank, sound.owner})) sound.owner.clear();
-    for (NodeName& holder : sound.holders)
-      if (record.bad.contains({shard.rank, holder})) holder.clear();
-  }
-  return protection_of(placements, nodes);
+  placements.reserve(record.manifest.shards.size());
+  for (const ShardRecord& shard : record.manifest.shards)
+    placements.push_back(only_where(shard.placement, [&](const NodeName& node) {
+      return record.bad.empty() || !record.bad.contains({shard.rank, node});
+    }));
+  return placements;
+}
+
+Protection protection_on(const DatasetRecord& record, std::span<const StorageNode> nodes) {
+  return protection_of(sound_placements(record), nodes);
 }
 
 }  // namespace millrace::leader

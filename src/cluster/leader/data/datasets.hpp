@@ -6,6 +6,7 @@
 namespace millrace::leader {
 
 inline constexpr double kHoldSeconds = 60;
+inline constexpr double kRepairRetrySeconds = 5;
 // Keeps an upload until a job may have taken it.
 inline constexpr const char* kUploadersHold = "new";
 
@@ -50,8 +51,12 @@ auto* find_shard(SomeManifest& manifest, Rank rank) {
 void put_shard(Cluster& cluster, Dataset& dataset, const ShardRecord& shard);
 // Whether too few of its copies are sound, and on workers that are not down, to read it.
 bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRecord& shard);
-// Every copy that `next` names of the shard has just been found sound, or made so.
-void clear_doubts(const Cluster& cluster, Dataset& dataset, Rank rank);
+// Whether the shard's copies are other than those that the durable record names.
+bool has_moved(const Dataset& dataset, Rank rank);
+// The node's copies do not count until they have been checked.
+void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node);
+// It has just been found sound or bad, or `next` no longer names it.
+void clear_doubt(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy);
 
 bool has_copy(const Placement& placement, const NodeName& node);
 void mark_copies_bad(DatasetRecord& record, const NodeName& node);
@@ -62,12 +67,17 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
 
+// A job's fallback, or its lost save, that nothing else needs.
+bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset);
+
 // An upload that no job has, and that no client is reading.
 bool is_unclaimed_upload(const Cluster& cluster, const Dataset& dataset);
 
 // The node's copies count no more, even if it returns, unless a repair finds them sound.
 void give_up_copies(Cluster& cluster, const NodeName& node);
 
+// Of each shard, with no name in the place of a bad copy.
+std::vector<Placement> sound_placements(const DatasetRecord& record);
 // What its copies on `nodes` give, apart from those that are bad.
 Protection protection_on(const DatasetRecord& record, std::span<const StorageNode> nodes);
 

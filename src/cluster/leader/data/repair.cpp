@@ -1,6 +1,9 @@
 #include "cluster/leader/data/repair.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/room.hpp"
+#include "cluster/leader/data/strays.hpp"
+#include "cluster/leader/data/verdicts.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -8,30 +11,18 @@ namespace {
 
 // A machine that is only restarting should not have all its data copied elsewhere.
 constexpr double kRebuildAfterSeconds = 10;
-constexpr double kRetrySeconds = 5;
+// New workers come in groups, and a shard that spread to each in turn would be coded again for
+// each.
+constexpr double kSettleSeconds = 10;
 constexpr double kRecordAfterSeconds = 2;  // a large manifest is costly to store for each shard
-// Scrubbing is slow because each pause on one machine holds up the whole of its job.
-constexpr double kScrubBytesPerSecond = 20e3;  // for each machine
-constexpr double kBytesLikeOneScrub = 1e6;     // the fixed cost of a shard
-constexpr double kShortestScrubSeconds = 60;   // for all shards
-constexpr double kLongestScrubSeconds = 7 * 24 * 3600;
+constexpr double kFollowUpSeconds = 0.5;
 // Asked of one worker: two repairs of any size, and more while they are small.
 constexpr std::size_t kFewestRepairsAtOnce = 2;
 constexpr std::size_t kMostRepairsAtOnce = 32;
 constexpr Index kRepairBytesAtOnce = 32 << 20;
 constexpr Index kWorkEachTick = 200'000;  // in look-ups of a name, so that a tick stays short
+constexpr Index kWorkOfAPlan = 500;
 constexpr double kNever = std::numeric_limits<double>::infinity();
-
-auto strength(std::span<const Placement> placements, std::span<const StorageNode> nodes) {
-  const Protection protection = protection_of(placements, nodes);
-  return std::pair(protection.workers, protection.rack);
-}
-
-template <class Predicate>
-bool all_nodes(const Placement& placement, const Predicate& predicate) {
-  return predicate(placement.owner) &&
-         std::all_of(placement.holders.begin(), placement.holders.end(), predicate);
-}
 
 auto is_up_in(const Cluster& cluster) {
   return [&cluster](const NodeName& name) {
@@ -47,35 +38,22 @@ bool has_room_for(const Worker& worker, const ShardRecord& shard) {
          (bytes <= kRepairBytesAtOnce ? kMostRepairsAtOnce : kFewestRepairsAtOnce);
 }
 
-// The nodes that must write a copy, for a shard to go from one placement to the other.
-std::vector<NodeName> recipients(const Placement& from, const Placement& to) {
-  std::vector<NodeName> names;
-  if (to.owner != from.owner) names.push_back(to.owner);
-  for (std::size_t i = 0; i < to.holders.size(); ++i)
-    if (to.data_fragments != from.data_fragments || i >= from.holders.size() ||
-        to.holders[i] != from.holders[i])
-      names.push_back(to.holders[i]);
-  return names;
-}
-
-void leave_out(Placement& placement, const NodeName& node) {
-  if (placement.owner == node) placement.owner.clear();
-  std::replace(placement.holders.begin(), placement.holders.end(), node, NodeName());
-}
-
-// The same, in the placements of all of a manifest's shards.
+// In the placements of all of a manifest's shards.
 void leave_out(std::vector<Placement>& placements, const Manifest& manifest, Rank rank,
                const NodeName& node) {
-  if (const ShardRecord* const shard = find_shard(manifest, rank))
-    leave_out(placements[shard - manifest.shards.data()], node);
+  const ShardRecord* const shard = find_shard(manifest, rank);
+  if (shard == nullptr) return;
+  Placement& placement = placements[shard - manifest.shards.data()];
+  placement = only_where(std::move(placement), [&](const NodeName& name) { return name != node; });
 }
 
-// With no name in the place of each bad copy.
-std::vector<Placement> sound_placements(const DatasetRecord& record) {
-  std::vector<Placement> placements;
-  for (const ShardRecord& shard : record.manifest.shards) placements.push_back(shard.placement);
-  for (const auto& [rank, node] : record.bad) leave_out(placements, record.manifest, rank, node);
-  return placements;
+// The workers that can be lost while every place has a sound copy.
+Index depth_of(const Placement& placement) {
+  return std::ssize(placement.holders) + 1 - std::max<Index>(placement.data_fragments, 1);
+}
+
+void look_again(Dataset& dataset, double at) {
+  dataset.inspect_at = std::min(dataset.inspect_at, at);
 }
 
 }  // namespace
@@ -83,7 +61,7 @@ std::vector<Placement> sound_placements(const DatasetRecord& record) {
 void Repairer::on_tick() {
   const bool changed = update_nodes();
   work_left_ = kWorkEachTick;
-  double stored = 0;
+  scrubber_.on_tick(std::ssize(up_));
   for (auto& [id, dataset] : cluster_.datasets) {
     if (!dataset.durable || dataset.deleted) continue;
     if (changed) {
@@ -96,17 +74,7 @@ void Repairer::on_tick() {
       cluster_.touch(id);
     }
     if (dataset.inspect_at <= cluster_.now && work_left_ > 0) inspect(dataset);
-    const std::vector<ShardRecord>& shards = dataset.next.manifest.shards;
-    if (shards.empty()) continue;
-    const auto count = static_cast<double>(shards.size());
-    stored += count * (kBytesLikeOneScrub +
-                       static_cast<double>(shards[0].bytes) * storage_factor(shards[0].placement));
-    if (cluster_.now > std::max(dataset.known_since + scrub_seconds_ / 2,
-                                dataset.scrubbed_at + scrub_seconds_ / count))
-      scrub(dataset);
   }
-  scrub_seconds_ = std::clamp(stored / kScrubBytesPerSecond / static_cast<double>(up_.size() + 1),
-                              kShortestScrubSeconds, kLongestScrubSeconds);
 }
 
 void Repairer::on_committed() {
@@ -115,16 +83,17 @@ void Repairer::on_committed() {
       dataset->protection = shown_protection(*dataset);
 }
 
-// A copy on a worker that has restarted does not count until it has been checked.
+// A copy that is in doubt, as on a worker that has restarted, does not count until it is checked.
 Protection Repairer::shown_protection(const Dataset& dataset) const {
+  const Manifest& manifest = dataset.durable->manifest;
   std::vector<Placement> placements = sound_placements(*dataset.durable);
+  for (const auto& [rank, node] : dataset.next.bad) leave_out(placements, manifest, rank, node);
   const Protection presumed = protection_of(placements, up_);
   if ((dataset.unverified.empty() && dataset.left_behind.empty()) || presumed.workers < 0)
     return presumed;
   for (const auto* doubts : {&dataset.unverified, &dataset.left_behind})
     for (const auto& [rank, nodes] : *doubts)
-      for (const NodeName& node : nodes)
-        leave_out(placements, dataset.durable->manifest, rank, node);
+      for (const NodeName& node : nodes) leave_out(placements, manifest, rank, node);
   const Protection checked = protection_of(placements, up_);
   return checked.workers < 0 ? Protection{0, false} : checked;
 }
@@ -133,167 +102,256 @@ bool Repairer::update_nodes() {
   if (health_seen_ == cluster_.health_changes && storage_seen_ == cluster_.storage_changes &&
       cluster_.now < nodes_due_)
     return false;
-  health_seen_ = cluster_.health_changes;
+  const bool is_first = std::exchange(health_seen_, cluster_.health_changes) < 0;
   storage_seen_ = cluster_.storage_changes;
   nodes_due_ = kNever;
   waiting_.clear();
   up_.clear();
-  keepers_.clear();
-  is_keeper_.clear();
-  is_storage_.clear();
-  for (const StorageNode& node : cluster_.storage) is_storage_.insert(node.name);
+  staying_.clear();
+  sites_.clear();
+  targets_.clear();
+  has_old_workers_ = false;
   for (const auto& [name, worker] : cluster_.workers) {
+    if (known_.insert(name).second && !is_first) settled_at_ = cluster_.now + kSettleSeconds;
     const StorageNode node{name, worker.info().rack};
     // A loss that an earlier leader recorded may have ended while there was no leader.
     const double lost_at = std::max(worker.down_at, 0.0) + kRebuildAfterSeconds;
     if (!worker.record.down) up_.push_back(node);
-    if (worker.record.drained || (worker.record.down && lost_at <= cluster_.now)) continue;
+    if (worker.record.down && lost_at <= cluster_.now) continue;
     if (worker.record.down) nodes_due_ = std::min(nodes_due_, lost_at);
-    keepers_.push_back(node);
-    is_keeper_.insert(name);
+    has_old_workers_ = has_old_workers_ || !worker.info().gives_verdicts;
+    if (!worker.record.drained) staying_.push_back(node);
+    sites_[name] = {node.rack, worker.record.drained};
   }
+  if (settled_at_ > cluster_.now) nodes_due_ = std::min(nodes_due_, settled_at_);
+  for (const StorageNode& node : cluster_.storage)
+    if (const Site* const site = find(sites_, node.name); site != nullptr && !site->is_leaving)
+      targets_.push_back(node.name);
+  best_ = best_protection(staying_);
   return true;
 }
 
 void Repairer::inspect(Dataset& dataset) {
   const DatasetRecord& record = *dataset.durable;
   const std::vector<ShardRecord>& shards = record.manifest.shards;
-  const std::vector<Placement> sound = sound_placements(record);
   dataset.protection = shown_protection(dataset);
-  work_left_ -= 4 * std::ssize(keepers_) + 20 * std::ssize(shards);
+  work_left_ -= 4 * std::ssize(sites_) + 20 * std::ssize(shards);
   if (dataset.mended || cluster_.is_touched.contains(record.manifest.id) ||
       dataset.next.bad != record.bad)
     return;
   dataset.inspect_at = kNever;
-  if (keepers_.empty() || shards.empty()) return;
 
-  const auto is_up = is_up_in(cluster_);
   const auto is_intact = [&](const Placement& placement) {
-    return all_nodes(placement, [&](const NodeName& name) { return is_keeper_.contains(name); });
+    const auto stays = [&](const NodeName& name) {
+      const Worker* const worker = find(cluster_.workers, name);
+      return worker != nullptr && !worker->record.down && !worker->record.drained;
+    };
+    return stays(placement.owner) && std::ranges::all_of(placement.holders, stays);
   };
+  const std::vector<Placement> sound = sound_placements(record);
   // Shards that were saved while few machines were up can do better now.
   std::vector<Placement> intact;
-  std::copy_if(sound.begin(), sound.end(), std::back_inserter(intact), is_intact);
-  const bool could_be_stronger =
-      !intact.empty() && strength(intact, keepers_) <
-                             strength(place_shards({&intact[0].owner, 1}, keepers_), keepers_);
+  std::ranges::copy_if(sound, std::back_inserter(intact), is_intact);
+  const bool could_be_stronger = !(protection_of(intact, staying_) >= best_);
 
   for (Index place = std::exchange(dataset.inspected, 0); place < std::ssize(shards); ++place) {
     const ShardRecord& shard = *find_shard(dataset.next.manifest, shards[place].rank);
+    const Rank rank = shard.rank;
     if (shard.placement != shards[place].placement) continue;  // its repair is being recorded
-    if (const auto* const repair = find(dataset.repairs, shard.rank)) {
-      const Worker& worker = cluster_.workers.at(repair->first);
-      if (all_nodes(worker.repairs.at(repair->second).task.record.placement, is_up)) continue;
-      cancel_repair(cluster_, dataset, shard.rank);
+    if (dataset.repairs.contains(rank) && can_go_on(dataset, rank)) continue;
+    const std::set<NodeName>* const doubted = find(dataset.unverified, rank);
+    const bool is_due = dataset.to_scrub.contains(rank);
+    if (doubted == nullptr && !is_due && !could_be_stronger && is_intact(sound[place])) {
+      dataset.care.erase(rank);
+      continue;
     }
-    const bool unverified = dataset.unverified.contains(shard.rank);
-    if (!unverified && !could_be_stronger && is_intact(sound[place])) continue;
-    if (!is_readable(shard.placement, is_up)) continue;
-    const Placement best = best_placement(shard);
-    if ((unverified || best != sound[place]) && all_nodes(best, is_up)) begin(dataset, shard, best);
-    if ((work_left_ -= 2 * std::ssize(keepers_)) > 0) continue;
+    if (const double retry_at = dataset.care[rank].retry_at; retry_at > cluster_.now) {
+      look_again(dataset, retry_at);
+      continue;
+    }
+    const Holdings holdings = holdings_of(cluster_, dataset, shard, sites_);
+    std::vector<NodeName> wanted = nodes_of(shard.placement);
+    std::erase_if(wanted, [&](const NodeName& node) {
+      return !is_up_in(cluster_)(node) ||
+             !(is_due || (doubted != nullptr && doubted->contains(node)));
+    });
+    const bool is_lost = !is_within_reach(cluster_, holdings.sound);
+    const bool is_dealt_with = (is_lost && adopt_strays(dataset, shard, holdings)) ||
+                               rebuild(dataset, shard, holdings) ||
+                               check(dataset, shard, shard.placement, wanted) ||
+                               (!is_lost && adopt_strays(dataset, shard, holdings));
+    if (!is_dealt_with) {
+      dataset.to_scrub.erase(rank);
+      // Those who failed it are all that is left, so they have another turn.
+      const bool has_avoided = !std::exchange(dataset.care[rank].avoided, {}).empty();
+      if (has_avoided || is_lost || !wanted.empty())
+        look_again(dataset, cluster_.now + kRepairRetrySeconds);
+    }
+    if ((work_left_ -= kWorkOfAPlan + 2 * std::ssize(sites_)) > 0) continue;
     dataset.inspected = place + 1;
     dataset.inspect_at = cluster_.now;
     return;
   }
   // A pass that was spread over several ticks may have passed shards whose workers were busy.
-  if (!dataset.repairs.empty())
-    dataset.inspect_at = std::min(dataset.inspect_at, cluster_.now + kRetrySeconds);
+  if (!dataset.repairs.empty()) look_again(dataset, cluster_.now + kRepairRetrySeconds);
 }
 
-// Copies may stay on any keeper, but move only to those that are up and fit.
-Placement Repairer::best_placement(const ShardRecord& shard) const {
-  const Placement& present = shard.placement;
-  std::vector<StorageNode> targets, writable;  // the owner keeps its copy in any shape of the code
-  for (const StorageNode& node : keepers_) {
-    const bool is_writable = is_storage_.contains(node.name) || node.name == present.owner;
-    if (is_writable) writable.push_back(node);
-    if (is_writable || has_copy(present, node.name)) targets.push_back(node);
-  }
-  if (writable.empty()) return present;
-  const auto is_staying = [&](const NodeName& name) {
-    const Worker* const worker = find(cluster_.workers, name);
-    return worker == nullptr || !worker->record.drained || !worker->up();
+// Cancels the shard's repair if it would wait for a worker in vain, or write to a drained one.
+bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
+  const auto& [name, id] = dataset.repairs.at(rank);
+  const Worker& runner = cluster_.workers.at(name);
+  const ProtectTask& task = runner.repairs.at(id).task;
+  const Placement& present = find_shard(dataset.next.manifest, rank)->placement;
+  const auto is_of_use = [&](const NodeName& node) {
+    const Site* const site = find(sites_, node);
+    return site != nullptr && may_call(cluster_, runner, cluster_.workers.at(node)) &&
+           (!site->is_leaving || task.only_checks ||
+            copy_on(present, node) == copy_on(task.record.placement, node));
   };
-  Placement best = replace_lost(present, targets, shard.rank.value);
-  if (all_nodes(best, is_staying) &&
-      std::ranges::all_of(recipients(present, best),
-                          [&](auto& name) { return is_storage_.contains(name); }))
-    return best;
-
-  const NodeName& owner = is_keeper_.contains(present.owner)
-                              ? present.owner
-                              : writable[shard.rank.value % std::ssize(writable)].name;
-  const Placement fresh = place_shards({&owner, 1}, writable, keepers_).front();
-  const auto gain = strength({&fresh, 1}, keepers_) <=> strength({&present, 1}, keepers_);
-  // A drained machine's copies must leave it even if that protects them no better, but not at the
-  // price of sound copies on disks that are full.
-  const bool must_leave =
-      !all_nodes(present, is_staying) && (gain == 0 || writable.size() == targets.size());
-  return gain > 0 || must_leave ? fresh : present;
+  if (runner.up() && std::ranges::all_of(nodes_of(task.record.placement), is_of_use)) return true;
+  if (!runner.up()) dataset.care[rank].avoided.insert(name);
+  cancel_repair(cluster_, dataset, rank);
+  return false;
 }
 
-void Repairer::scrub(Dataset& dataset) {
-  const std::vector<ShardRecord>& shards = dataset.next.manifest.shards;
-  dataset.scrubbed_at = cluster_.now;
-  const ShardRecord& shard = shards[dataset.scrubbed++ % shards.size()];
-  if (!dataset.repairs.contains(shard.rank) && all_nodes(shard.placement, is_up_in(cluster_)))
-    begin(dataset, shard, shard.placement);
+bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
+  const auto is_up = is_up_in(cluster_);
+  // Even bad copies may give every chunk between them.
+  if (!is_readable(shard.placement, is_up)) return false;
+  const std::set<NodeName>& avoided = dataset.care[shard.rank].avoided;
+  const auto is_fit = [&](const NodeName& name) {
+    const Worker& worker = cluster_.workers.at(name);
+    return !avoided.contains(name) && !is_silent(cluster_, worker) &&
+           (worker.up() || !is_repeat_offender(cluster_, worker));
+  };
+  const auto has_room = [&](const NodeName& name) { return !is_full(cluster_.workers.at(name)); };
+  const auto can_own = [&](const NodeName& name) {
+    return is_fit(name) && (has_room(name) || copy_on(holdings.sound, name) == CopyKind{});
+  };
+  const auto may_hear = [&](const NodeName& owner, const NodeName& holder) {
+    const Worker& worker = cluster_.workers.at(holder);
+    return !is_silent(cluster_, worker) && may_call(cluster_, cluster_.workers.at(owner), worker);
+  };
+  const auto can_send = [&](const NodeName& owner, const NodeName& holder) {
+    return is_fit(holder) && has_room(holder) && may_hear(owner, holder);
+  };
+  const Protection goal{
+      settled_at_ > cluster_.now ? depth_of(shard.placement) : kParityFragments + 1, best_.rack};
+  const auto plan_with = [&](const auto& owners) {
+    return plan_rebuilding(holdings, {sites_, targets_, owners, can_send, goal}, shard.rank.value);
+  };
+  // A worker of an earlier release may not read the manifest, and fails at the first empty place.
+  std::optional<Placement> plan = plan_with([&](const NodeName& name) {
+    return can_own(name) &&
+           (name == shard.placement.owner || cluster_.workers.at(name).info().gives_verdicts);
+  });
+  if (!plan && has_old_workers_) plan = plan_with(can_own);
+  if (!plan) return false;
+
+  // One that has only just gone, or that a new leader has yet to hear, is soon back or lost.
+  const auto is_awaited = [&](const NodeName& node) {
+    return !is_up(node) &&
+           (node == plan->owner || copy_on(holdings.sound, node) != copy_on(*plan, node));
+  };
+  if (std::ranges::any_of(nodes_of(*plan), is_awaited)) return false;
+  ProtectTask task{dataset.next.manifest.id, shard, shard.placement};
+  task.record.placement = only_where(*plan, [&](const NodeName& node) {
+    return node == plan->owner || (is_up(node) && may_hear(plan->owner, node));
+  });
+  begin(cluster_.workers.at(plan->owner), dataset, std::move(task), *plan);
+  return true;
 }
 
-void Repairer::begin(Dataset& dataset, const ShardRecord& shard, const Placement& placement) {
-  Worker& worker = cluster_.workers.at(placement.owner);
-  if (!has_room_for(worker, shard)) {
-    waiting_[worker.name()].insert(dataset.next.manifest.id);
-    dataset.inspect_at = cluster_.now + kHeartbeatSeconds;
+// A drained worker's strays are taken only as a last resort.
+bool Repairer::adopt_strays(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
+  const bool is_lost = !is_within_reach(cluster_, holdings.sound);
+  const Protection present = protection_at(holdings.sound, sites_);
+  if (!is_lost && present >= best_) return false;
+  look_for_strays(cluster_, dataset);
+  const auto is_up = is_up_in(cluster_);
+  const Placement found =
+      with_strays(dataset, shard.rank,
+                  {holdings.named, is_lost ? only_where(holdings.sound, is_up) : holdings.sound},
+                  sites_, [&](const NodeName& node) {
+                    return is_up(node) && (is_lost || !sites_.at(node).is_leaving);
+                  });
+  if (is_lost ? !is_readable(found, is_up) : !(protection_at(found, sites_) > present))
+    return false;
+  return check(dataset, shard, found, nodes_of(only_where(found, [&](const NodeName& node) {
+                 return copy_on(found, node) != copy_on(holdings.named, node);
+               })));
+}
+
+// Checks all the copies that its runner may call. That is a worker which may call one of `wanted`:
+// the owner, or else a second opinion from that one's own rack, or from anywhere.
+bool Repairer::check(Dataset& dataset, const ShardRecord& shard, const Placement& placement,
+                     const std::vector<NodeName>& wanted) {
+  const std::set<NodeName>& avoided = dataset.care[shard.rank].avoided;
+  for (const NodeName& name : wanted) {
+    const Worker& node = cluster_.workers.at(name);
+    const auto can_run = [&](const NodeName& candidate) {
+      const Worker* const runner = find(cluster_.workers, candidate);
+      return runner != nullptr && runner->up() && !avoided.contains(candidate) &&
+             !is_silent(cluster_, *runner) && may_call(cluster_, *runner, node) &&
+             (runner->info().gives_verdicts || candidate == placement.owner) &&
+             (!runner->record.drained || copy_on(placement, candidate));
+    };
+    NodeName chosen = can_run(placement.owner) ? placement.owner : NodeName();
+    for (const bool only_near : {true, false})
+      for (std::size_t turn = 0; chosen.empty() && turn < up_.size(); ++turn)
+        if (const StorageNode& other = up_[(shard.rank.value + turn) % up_.size()];
+            (!only_near || other.rack == node.info().rack) && other.name != name &&
+            can_run(other.name))
+          chosen = other.name;
+    if (chosen.empty()) continue;
+
+    Worker& runner = cluster_.workers.at(chosen);
+    ProtectTask task{dataset.next.manifest.id, shard, placement, {}, true};
+    task.record.placement = only_where(placement, [&](const NodeName& other) {
+      return is_up_in(cluster_)(other) && may_call(cluster_, runner, cluster_.workers.at(other));
+    });
+    begin(runner, dataset, std::move(task), placement);
+    return true;
+  }
+  return false;
+}
+
+void Repairer::begin(Worker& runner, Dataset& dataset, ProtectTask task, const Placement& planned) {
+  if (!has_room_for(runner, task.record)) {
+    waiting_[runner.name()].insert(task.dataset);
+    look_again(dataset, cluster_.now + kHeartbeatSeconds);
     return;
   }
-  waiting_[worker.name()].erase(dataset.next.manifest.id);
-  Repair repair{++cluster_.serial, {dataset.next.manifest.id, shard, shard.placement}};
-  repair.task.record.placement = placement;
-  add_addresses(cluster_, shard.placement, repair.task.directory);
-  add_addresses(cluster_, placement, repair.task.directory);
-  dataset.repairs[shard.rank] = {worker.name(), repair.id};
-  worker.repairs[repair.id] = std::move(repair);
-  cluster_.to_order.insert(worker.name());
+  waiting_[runner.name()].erase(task.dataset);
+  add_addresses(cluster_, task.source.value(), task.directory);
+  add_addresses(cluster_, task.record.placement, task.directory);
+  ShardCare& care = dataset.care[task.record.rank];
+  care.planned = planned;
+  care.questioned.clear();
+  const Index id = ++cluster_.serial;
+  dataset.repairs[task.record.rank] = {runner.name(), id};
+  runner.repairs[id] = {id, std::move(task)};
+  cluster_.to_order.insert(runner.name());
 }
 
 void Repairer::take_report(Worker& worker, const RepairReport& report) {
   const Repair* const repair = find(worker.repairs, report.id);
   if (repair == nullptr) return;
-  const ProtectResult& result = report.result;
-  const DatasetId id = repair->task.dataset;
-  const ShardRecord rebuilt = repair->task.record;
-  Dataset& dataset = cluster_.datasets.at(id);
-  cancel_repair(cluster_, dataset, rebuilt.rank);
-  take_damage(cluster_, result.damage);
+  look_again(cluster_.datasets.at(repair->task.dataset), cluster_.now + kFollowUpSeconds);
+  take_verdicts(cluster_, worker, report, sites_);
   // Its place is free for one of the datasets that wait for this worker.
   if (std::set<DatasetId>& waiting = waiting_[worker.name()]; !waiting.empty())
     if (Dataset* const next = find(cluster_.datasets, waiting.extract(waiting.begin()).value()))
       next->inspect_at = cluster_.now;
-  if (!result.error.empty()) {
-    mark_unfit(cluster_, result.culprit, result.error);
-    dataset.inspect_at = cluster_.now + kRetrySeconds;
-    return;
-  }
-  const std::size_t bad = dataset.next.bad.size();
-  const bool was_last_doubt =
-      dataset.unverified.size() == 1 && dataset.unverified.contains(rebuilt.rank);
-  const bool has_changed =
-      std::exchange(*find_shard(dataset.next.manifest, rebuilt.rank), rebuilt) != rebuilt;
-  clear_doubts(cluster_, dataset, rebuilt.rank);
-  if (has_changed || was_last_doubt || dataset.next.bad.size() != bad) dataset.mended = true;
 }
 
 std::set<NodeName> missing_nodes(const Cluster& cluster, const Manifest& manifest) {
   const auto is_up = is_up_in(cluster);
   std::set<NodeName> missing;
-  for (const ShardRecord& shard : manifest.shards) {
-    if (is_readable(shard.placement, is_up)) continue;
-    missing.insert(shard.placement.owner);
-    for (const NodeName& holder : shard.placement.holders)
-      if (!is_up(holder)) missing.insert(holder);
-  }
+  for (const ShardRecord& shard : manifest.shards)
+    if (!is_readable(shard.placement, is_up))
+      for (const NodeName& node : nodes_of(shard.placement))
+        if (!is_up(node)) missing.insert(node);
   return missing;
 }
 

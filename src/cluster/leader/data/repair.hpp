@@ -2,14 +2,16 @@
 #pragma once
 
 #include "cluster/leader/cluster.hpp"
+#include "cluster/leader/data/scrub.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
 
 class Repairer {
  public:
-  explicit Repairer(Cluster& cluster) : cluster_(cluster) {}
+  explicit Repairer(Cluster& cluster) : cluster_(cluster), scrubber_(cluster) {}
 
-  // Measures each dataset's protection, and sets workers to rebuild or scrub its shards.
+  // Measures each dataset's protection, and sets workers to rebuild or check its shards.
   void on_tick();
   void on_committed();
   void take_report(Worker& worker, const RepairReport& report);
@@ -18,21 +20,29 @@ class Repairer {
   Protection shown_protection(const Dataset& dataset) const;
   bool update_nodes();
   void inspect(Dataset& dataset);
-  void scrub(Dataset& dataset);
-  Placement best_placement(const ShardRecord& shard) const;
-  void begin(Dataset& dataset, const ShardRecord& shard, const Placement& placement);
+  bool can_go_on(Dataset& dataset, Rank rank) const;
+  // Each of these returns whether it has dealt with the shard for now.
+  bool rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings);
+  bool adopt_strays(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings);
+  bool check(Dataset& dataset, const ShardRecord& shard, const Placement& placement,
+             const std::vector<NodeName>& wanted);
+  void begin(Worker& runner, Dataset& dataset, ProtectTask task, const Placement& planned);
 
   Cluster& cluster_;
+  Scrubber scrubber_;
   Index health_seen_ = -1;
   Index storage_seen_ = -1;
   double nodes_due_ = 0;
+  double settled_at_ = kLongAgo;  // until then, more new workers may be on their way
   Index work_left_ = 0;
-  double scrub_seconds_ = 0;  // in which every shard is checked once
+  bool has_old_workers_ = false;
+  std::set<NodeName> known_;
   std::vector<StorageNode> up_;
-  std::vector<StorageNode> keepers_;  // whose copies need not move: up, or only just lost
+  std::vector<StorageNode> staying_;  // the sites that are not drained
+  Sites sites_;                       // up, or only just lost
+  std::vector<NodeName> targets_;
+  Protection best_;                                  // that `staying_` allows
   std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
-  std::set<NodeName> is_keeper_;
-  std::set<NodeName> is_storage_;
 };
 
 // The nodes that are not up, of a shard that cannot be read without them; else nothing.

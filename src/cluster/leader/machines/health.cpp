@@ -48,9 +48,15 @@ bool is_saving(const Cluster& cluster, const Worker& worker) {
 }
 
 // No job may take an upload that has lost a slab. Its client is told to send that slab again, so
-// there is no rebuilding of it to wait for.
+// there is no rebuilding of it to wait for. Nor is there once the others can do no better.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
-  if (!dataset.nodes.contains(node)) return false;
+  if (!dataset.nodes.contains(node) || is_only_in_reserve(cluster, dataset)) return false;
+  const std::vector<StorageNode> rest = nodes_where(
+      cluster, [](const Worker& other) { return !other.record.down && !other.record.drained; });
+  if (dataset.protection &&
+      weakest(*dataset.protection, protection_on(*dataset.durable, up_nodes(cluster))) >=
+          best_protection(rest))
+    return false;
   return !is_unclaimed_upload(cluster, dataset) ||
          std::ranges::any_of(dataset.durable->manifest.shards, [&](const ShardRecord& slab) {
            return has_copy(slab.placement, node) && has_slab(cluster, &dataset, slab.rank);

@@ -1,0 +1,56 @@
+#include "cluster/leader/data/strays.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr std::size_t kMostListingsAtOnce = 16;  // of one worker
+constexpr double kPassOverSeconds = 60;
+
+}  // namespace
+
+void look_for_strays(Cluster& cluster, Dataset& dataset) {
+  const DatasetId& id = dataset.next.manifest.id;
+  if (dataset.strays.stale_at <= cluster.now) dataset.strays = {};
+  for (auto& [name, worker] : cluster.workers)
+    if (worker.up() && std::ranges::binary_search(worker.inventory, id) &&
+        !dataset.strays.listed_by.contains(name) && worker.to_list.insert(id).second)
+      cluster.to_order.insert(name);
+}
+
+void take_listings(Cluster& cluster, Worker& worker, std::span<const Listing> listings) {
+  for (const auto& [id, copies] : listings) {
+    Dataset* const dataset = find_committed(cluster, id);
+    if (worker.to_list.erase(id) == 0 || dataset == nullptr) continue;
+    dataset->strays.listed_by.insert(worker.name());
+    for (const auto& [rank, kind] : copies)
+      dataset->strays.copies[rank].emplace(worker.name(), kind);
+    dataset->inspect_at = cluster.now;
+  }
+}
+
+std::vector<DatasetId> datasets_to_list(const Worker& worker) {
+  const auto first = worker.to_list.begin();
+  return {first, std::next(first, std::min(worker.to_list.size(), kMostListingsAtOnce))};
+}
+
+Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,
+                      const Sites& sites, const std::function<bool(const NodeName&)>& may_hold) {
+  std::vector<std::pair<NodeName, CopyKind>> copies;
+  for (const NodeName& node : nodes_of(holdings.sound))
+    copies.emplace_back(node, copy_on(holdings.sound, node).value());
+  if (const auto* const listed = find(dataset.strays.copies, rank))
+    for (const auto& [node, kind] : *listed)
+      if (copy_on(holdings.named, node) != kind && sites.contains(node) && may_hold(node))
+        copies.emplace_back(node, kind);
+  return assemble(copies, sites);
+}
+
+void pass_over_stray(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy,
+                     CopyKind kind) {
+  dataset.strays.copies[copy.first].erase({copy.second, kind});
+  dataset.strays.stale_at = std::min(dataset.strays.stale_at, cluster.now + kPassOverSeconds);
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,23 @@
+// Copies that no manifest names: those that a repair has replaced, and those that were made after a
+// backup of the records. The disks are the record of them, so none is ever forgotten.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+#include "saving/rebuilding.hpp"
+
+namespace millrace::leader {
+
+// Asks the workers whose inventories name the dataset for its files, unless they have answered.
+void look_for_strays(Cluster& cluster, Dataset& dataset);
+void take_listings(Cluster& cluster, Worker& worker, std::span<const Listing> listings);
+std::vector<DatasetId> datasets_to_list(const Worker& worker);
+
+// The best placement of the shard's sound copies and the listed strays, on nodes that `may_hold`.
+Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,
+                      const Sites& sites, const std::function<bool(const NodeName&)>& may_hold);
+
+// For one that was not found sound. It is tried again after a while.
+void pass_over_stray(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy,
+                     CopyKind kind);
+
+}  // namespace millrace::leader

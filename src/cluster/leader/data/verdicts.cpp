@@ -1,0 +1,217 @@
+#include "cluster/leader/data/verdicts.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/strays.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kSilenceCountsSeconds = 60;
+constexpr double kQuickRetrySeconds = 0.5;
+constexpr Index kQuickRetries = 3;
+
+bool has_rack_mate(const Cluster& cluster, const Worker& worker) {
+  return std::ranges::any_of(cluster.workers, [&](const auto& entry) {
+    const Worker& other = entry.second;
+    return &other != &worker && other.up() && other.info().rack == worker.info().rack;
+  });
+}
+
+// One runner's word may be of its own links, and a whole rack's of the link between racks.
+bool is_silence_proven(const Cluster& cluster, const Worker& worker) {
+  Index witnesses = 0;
+  bool is_near = false;
+  for (const auto& [name, until] : worker.unanswered) {
+    const Worker* const runner = find(cluster.workers, name);
+    if (runner == nullptr || until <= cluster.now) continue;
+    if (runner == &worker) return true;
+    ++witnesses;
+    is_near = is_near || runner->info().rack == worker.info().rack;
+  }
+  return witnesses >= 2 && (is_near || !has_rack_mate(cluster, worker));
+}
+
+void note_silence(Cluster& cluster, const Worker& runner, Worker& worker) {
+  worker.unanswered[runner.name()] = cluster.now + kSilenceCountsSeconds;
+  if (!is_silence_proven(cluster, worker)) return;
+  if (!is_silent(cluster, worker))
+    for (auto& [id, dataset] : cluster.datasets)
+      if (dataset.nodes.contains(worker.name())) doubt_copies(cluster, dataset, worker.name());
+  worker.silent_until = cluster.now + kSilenceCountsSeconds;
+}
+
+class Outcome {
+ public:
+  Outcome(Cluster& cluster, Worker& runner, ProtectTask task, const ProtectResult& result)
+      : cluster_(cluster),
+        runner_(runner),
+        task_(std::move(task)),
+        result_(result),
+        dataset_(cluster.datasets.at(task_.dataset)),
+        shard_(*find_shard(dataset_.next.manifest, task_.record.rank)),
+        care_(dataset_.care.at(shard_.rank)),
+        questioned_(care_.questioned),
+        sound_(result.sound.begin(), result.sound.end()),
+        failed_(result.failed.begin(), result.failed.end()) {
+    // Earlier releases give one verdict for all.
+    if (result.error.empty())
+      for (const NodeName& node : nodes_of(task_.record.placement)) sound_.insert(node);
+    if (!result.culprit.empty() && result.culprit != runner.name()) failed_.insert(result.culprit);
+  }
+
+  void take(const Sites& sites) {
+    cancel_repair(cluster_, dataset_, shard_.rank);
+    const bool had_doubts = !dataset_.unverified.empty();
+    const std::set<NodeName> was_bad = bad_copies();
+    take_findings();
+    for (const NodeName& node : nodes_of(task_.record.placement)) take_verdict(node);
+    if (move(sites) || bad_copies() != was_bad || (had_doubts && dataset_.unverified.empty()))
+      dataset_.mended = true;
+    if (has_runner_failed())
+      care_.avoided.insert(runner_.name());
+    else
+      dataset_.to_scrub.erase(shard_.rank);
+    if (!result_.error.empty())
+      care_.retry_at = cluster_.now + (care_.setbacks++ < kQuickRetries ? kQuickRetrySeconds
+                                                                        : kRepairRetrySeconds);
+  }
+
+ private:
+  std::set<NodeName> bad_copies() const {
+    std::set<NodeName> bad;
+    for (const NodeName& node : nodes_of(shard_.placement))
+      if (dataset_.next.bad.contains({shard_.rank, node})) bad.insert(node);
+    return bad;
+  }
+
+  // Whether the task dealt with the very copy that the manifest names on that node.
+  bool is_named(const NodeName& node) const {
+    return copy_on(shard_.placement, node) == copy_on(task_.record.placement, node);
+  }
+
+  bool is_damaged(const NodeName& node) const {
+    return std::ranges::find(result_.damage, node, &Damage::node) != result_.damage.end();
+  }
+
+  // Whatever was heard of a copy meanwhile may be newer than the task's look at it.
+  bool is_proven(const NodeName& node) const {
+    return sound_.contains(node) && !questioned_.contains(node);
+  }
+
+  bool has_runner_failed() const {
+    if (result_.error.empty()) return false;
+    const auto is_unheard = [&](const NodeName& node) { return !is_damaged(node); };
+    if (std::ranges::count_if(failed_, is_unheard) > std::ssize(sound_)) return true;
+    if (!task_.only_checks) return !sound_.contains(runner_.name());
+    return failed_.empty() || (failed_.contains(runner_.name()) && !is_damaged(runner_.name()));
+  }
+
+  void take_findings() {
+    std::vector<Damage> damage = result_.damage;
+    if (task_.only_checks)
+      std::erase_if(damage, [&](auto& found) { return !is_named(found.node); });
+    take_damage(cluster_, damage);
+  }
+
+  void take_verdict(const NodeName& node) {
+    Worker* const worker = find(cluster_.workers, node);
+    if (worker == nullptr) return;
+    if (!is_named(node)) {
+      if (!task_.only_checks) dataset_.strays.listed_by.erase(node);
+      if (questioned_.contains(node)) care_.avoided.insert(node);
+      if (task_.only_checks && failed_.contains(node))
+        pass_over_stray(cluster_, dataset_, {shard_.rank, node},
+                        copy_on(task_.record.placement, node).value());
+    }
+    const bool has_answered = sound_.contains(node) || (is_damaged(node) && task_.only_checks);
+    if (has_answered) {
+      worker->unanswered.clear();
+      worker->silent_until = kLongAgo;
+    }
+    if (questioned_.contains(node)) return;
+    if (is_named(node) && (sound_.contains(node) || is_damaged(node))) {
+      if (sound_.contains(node)) dataset_.next.bad.erase({shard_.rank, node});
+      clear_doubt(cluster_, dataset_, {shard_.rank, node});
+    }
+    if (has_answered || !failed_.contains(node) || !worker->up()) return;
+    note_failed_copy(cluster_, runner_, node, result_.error);
+    if (!is_named(node) || is_damaged(node)) return;
+    dataset_.unverified[shard_.rank].insert(node);
+    note_silence(cluster_, runner_, *worker);
+  }
+
+  bool move(const Sites& sites) {
+    const Holdings before = holdings_of(cluster_, dataset_, shard_, sites);
+    const Placement after = settle(
+        before.named, care_.planned, [&](const NodeName& node) { return is_proven(node); }, sites);
+    if (after == before.named) return false;
+    const auto is_new = [&](const NodeName& node) {
+      return copy_on(after, node) != copy_on(before.named, node);
+    };
+    const Placement sound = only_where(
+        after, [&](const NodeName& node) { return is_new(node) || copy_on(before.sound, node); });
+    const Protection protection = protection_at(sound, sites);
+    const bool is_rescue =
+        !is_within_reach(cluster_, before.sound) && is_within_reach(cluster_, sound);
+    if (!is_rescue &&
+        (protection.workers < 0 || !(protection >= protection_at(before.sound, sites))))
+      return false;
+    shard_.placement = after;
+    for (const NodeName& node : nodes_of(before.named)) {
+      if (!is_new(node)) continue;
+      if (dataset_.next.bad.erase({shard_.rank, node}) > 0 && has_moved(dataset_, shard_.rank))
+        dataset_.left_behind[shard_.rank].insert(node);
+      dataset_.strays.listed_by.erase(node);
+      clear_doubt(cluster_, dataset_, {shard_.rank, node});
+    }
+    return true;
+  }
+
+  Cluster& cluster_;
+  Worker& runner_;
+  const ProtectTask task_;
+  const ProtectResult& result_;
+  Dataset& dataset_;
+  ShardRecord& shard_;
+  ShardCare& care_;
+  const std::set<NodeName> questioned_;
+  std::set<NodeName> sound_;
+  std::set<NodeName> failed_;
+};
+
+}  // namespace
+
+bool may_call(const Cluster& cluster, const Worker& runner, const Worker& node) {
+  const double* const until = find(node.unanswered, runner.name());
+  return !runner.unreached.contains(node.name()) && (until == nullptr || *until <= cluster.now);
+}
+
+bool is_silent(const Cluster& cluster, const Worker& worker) {
+  return worker.silent_until > cluster.now;
+}
+
+Holdings holdings_of(const Cluster& cluster, const Dataset& dataset, const ShardRecord& shard,
+                     const Sites& sites) {
+  const std::set<NodeName>* const doubted = find(dataset.unverified, shard.rank);
+  return {shard.placement, only_where(shard.placement, [&](const NodeName& node) {
+            const Worker* const worker = find(cluster.workers, node);
+            return worker != nullptr && sites.contains(node) &&
+                   !dataset.next.bad.contains({shard.rank, node}) &&
+                   !(doubted != nullptr && doubted->contains(node) && is_silent(cluster, *worker));
+          })};
+}
+
+bool is_within_reach(const Cluster& cluster, const Placement& placement) {
+  return is_readable(placement, [&](const NodeName& node) {
+    const Worker* const worker = find(cluster.workers, node);
+    return worker != nullptr && !worker->record.down;
+  });
+}
+
+void take_verdicts(Cluster& cluster, Worker& runner, const RepairReport& report,
+                   const Sites& sites) {
+  Outcome(cluster, runner, runner.repairs.at(report.id).task, report.result).take(sites);
+}
+
+}  // namespace millrace::leader

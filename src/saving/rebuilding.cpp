@@ -1,0 +1,283 @@
+#include "saving/rebuilding.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace millrace::inline saving {
+namespace {
+
+// Nodes that are weighed as a shard's new owner.
+constexpr std::size_t kMostNewOwners = 6;
+constexpr Index kMostNewOwnersInARack = 2;
+
+bool has(const std::vector<NodeName>& names, const NodeName& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+Index count_named(const std::vector<NodeName>& names) {
+  return std::ssize(names) - std::ranges::count(names, NodeName());
+}
+
+bool is_leaving(const Sites& sites, const NodeName& node) {
+  const auto site = sites.find(node);
+  return site != sites.end() && site->second.is_leaving;
+}
+
+// A node without a label is a rack of its own.
+const std::string& rack_of(const Sites& sites, const NodeName& node) {
+  const std::string& label = sites.at(node).rack;
+  return label.empty() ? node : label;
+}
+
+Index data_fragments_of(const Placement& placement) {
+  return std::max<Index>(placement.data_fragments, 1);
+}
+
+CopyKind kind_of_holder(Index data_fragments, Index place) {
+  return data_fragments == 1 ? CopyKind{} : CopyKind{data_fragments, place};
+}
+
+Placement empty_placement(const NodeName& owner, Index data_fragments) {
+  return {owner, data_fragments, std::vector<NodeName>(data_fragments + kParityFragments)};
+}
+
+// Whole copies have no order, so their empty places mean nothing.
+Placement trimmed(Placement placement) {
+  if (placement.data_fragments == 1) std::erase(placement.holders, NodeName());
+  if (placement.holders.empty()) placement.data_fragments = 0;
+  return placement;
+}
+
+// Gives an empty place of `placement` to the copy that `node` has, if one suits it.
+void enter(Placement& placement, const NodeName& node, CopyKind kind) {
+  if (copy_on(placement, node)) return;
+  if (kind == CopyKind{} && placement.owner.empty()) {
+    placement.owner = node;
+    return;
+  }
+  for (Index place = 0; NodeName & holder : placement.holders) {
+    if (kind_of_holder(placement.data_fragments, place++) != kind || !holder.empty()) continue;
+    holder = node;
+    return;
+  }
+}
+
+class Planner {
+ public:
+  Planner(const Holdings& holdings, const Means& means, Index salt)
+      : named_(holdings.named),
+        sound_(holdings.sound),
+        means_(means),
+        present_(protection_at(sound_, means.sites)),
+        goal_{std::max(present_.workers, means.goal.workers), present_.rack || means.goal.rack},
+        start_(checksum(bytes_of(std::span(&salt, 1))) / 2),
+        leaving_(leaving_in(named_)),
+        best_merit_(merit_of(present_, named_)) {}
+
+  std::optional<Placement> plan() {
+    if (is_perfect()) return std::nullopt;
+    const std::vector<NodeName> owners = possible_owners();
+    std::vector<Index> shapes;
+    if (!named_.holders.empty()) shapes.push_back(named_.data_fragments);
+    for (Index k = kDataFragments; k >= 1; --k)
+      if (k != named_.data_fragments) shapes.push_back(k);
+    for (const std::vector<NodeName>& dropped : ways_to_leave())
+      for (const Index k : shapes)
+        for (const NodeName& owner : owners)
+          if (!is_perfect() && !has(dropped, owner)) weigh(build(owner, k, dropped));
+    return best_;
+  }
+
+ private:
+  using Merit = std::tuple<Index, bool, Index>;
+
+  std::vector<NodeName> leaving_in(const Placement& placement) const {
+    return nodes_of(only_where(
+        placement, [&](const NodeName& node) { return is_leaving(means_.sites, node); }));
+  }
+
+  Merit merit_of(const Protection& protection, const Placement& placement) const {
+    const Protection wanted = weakest(protection, goal_);
+    return {wanted.workers, wanted.rack, -std::ssize(leaving_in(placement))};
+  }
+
+  bool is_perfect() const { return best_merit_ == Merit{goal_.workers, goal_.rack, 0}; }
+
+  void weigh(const Placement& placement) {
+    // A new shape is of no use with empty places, since a narrower one would do better.
+    const Index k = placement.data_fragments;
+    if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
+    const Protection protection = protection_at(placement, means_.sites);
+    const Merit merit = merit_of(protection, placement);
+    if (!(protection >= present_) || merit <= best_merit_) return;
+    best_merit_ = merit;
+    best_ = trimmed(placement);
+  }
+
+  // All at once; or one of them, since another may have to stay; or none.
+  std::vector<std::vector<NodeName>> ways_to_leave() const {
+    std::vector<std::vector<NodeName>> ways{leaving_};
+    if (leaving_.size() > 1)
+      for (const NodeName& node : leaving_) ways.push_back({node});
+    if (!leaving_.empty()) ways.emplace_back();
+    return ways;
+  }
+
+  bool is_target(const NodeName& node) const {
+    return std::ranges::binary_search(means_.targets, node);
+  }
+
+  const NodeName& target(std::size_t turn) const {
+    return means_.targets[(start_ + turn) % means_.targets.size()];
+  }
+
+  // Those that have the whole shard already, and then those that would displace the fewest
+  // fragments.
+  std::vector<NodeName> possible_owners() const {
+    std::vector<NodeName> owners;
+    std::map<std::string_view, Index> holders_in_rack, owners_in_rack;
+    for (const NodeName& node : nodes_of(sound_)) {
+      if (copy_on(sound_, node) == CopyKind{}) owners.push_back(node);
+      if (node != sound_.owner) ++holders_in_rack[rack_of(means_.sites, node)];
+    }
+    if (sound_.owner.empty() && is_target(named_.owner)) owners.push_back(named_.owner);
+    std::erase_if(owners, std::not_fn(means_.can_own));
+
+    std::vector<std::tuple<Index, bool, std::size_t>> costs;
+    for (std::size_t turn = 0, free = 0; turn < means_.targets.size() && free < kMostNewOwners;
+         ++turn) {
+      const NodeName& node = target(turn);
+      if (has(owners, node) || !means_.can_own(node)) continue;
+      const Index displaced = holders_in_rack[rack_of(means_.sites, node)];
+      costs.emplace_back(displaced, has(sound_.holders, node), turn);
+      if (displaced == 0) ++free;
+    }
+    std::ranges::sort(costs);
+    const std::size_t most = owners.size() + kMostNewOwners;
+    for (const auto& [displaced, holds, turn] : costs)
+      if (owners.size() < most &&
+          ++owners_in_rack[rack_of(means_.sites, target(turn))] <= kMostNewOwnersInARack)
+        owners.push_back(target(turn));
+    return owners;
+  }
+
+  Placement build(const NodeName& owner, Index k, const std::vector<NodeName>& dropped) const {
+    Placement placement = empty_placement(owner, k);
+    std::vector<NodeName>& holders = placement.holders;
+    const auto lacks_holders = [&] {
+      return count_named(holders) < (k == 1 ? goal_.workers : std::ssize(holders));
+    };
+    const auto can_take = [&](const NodeName& node) {
+      return !copy_on(placement, node) && means_.can_send(owner, node);
+    };
+    const auto is_outside = [&](const NodeName& node) {
+      return !node.empty() && rack_of(means_.sites, node) != rack_of(means_.sites, owner);
+    };
+    const auto lacks_rack = [&] {
+      return goal_.rack && std::ranges::count_if(holders, is_outside) < k;
+    };
+
+    for (const NodeName& node : nodes_of(sound_))
+      if (!has(dropped, node)) enter(placement, node, *copy_on(sound_, node));
+    // A bad copy is written again where it is, so that it leaves nothing behind.
+    for (const NodeName& node : nodes_of(named_))
+      if (lacks_holders() && is_target(node) && can_take(node))
+        enter(placement, node, *copy_on(named_, node));
+    for (const bool only_outside : {true, false}) {
+      for (std::size_t turn = 0; turn < means_.targets.size(); ++turn) {
+        if (!lacks_holders() && !(only_outside && lacks_rack())) break;
+        const NodeName& node = target(turn);
+        if ((only_outside && !is_outside(node)) || !can_take(node)) continue;
+        *(has(holders, "") ? std::ranges::find(holders, NodeName())
+                           : std::ranges::find_if_not(holders, is_outside)) = node;
+      }
+    }
+    return placement;
+  }
+
+  const Placement& named_;
+  const Placement& sound_;
+  const Means& means_;
+  Protection present_;
+  Protection goal_;
+  std::size_t start_;
+  std::vector<NodeName> leaving_;
+  Merit best_merit_;
+  std::optional<Placement> best_;
+};
+
+}  // namespace
+
+std::optional<CopyKind> copy_on(const Placement& placement, const NodeName& node) {
+  if (node.empty()) return std::nullopt;
+  if (node == placement.owner) return CopyKind{};
+  const auto holder = std::ranges::find(placement.holders, node);
+  if (holder == placement.holders.end()) return std::nullopt;
+  return kind_of_holder(placement.data_fragments, holder - placement.holders.begin());
+}
+
+std::vector<NodeName> nodes_of(const Placement& placement) {
+  std::vector<NodeName> nodes{placement.owner};
+  nodes.insert(nodes.end(), placement.holders.begin(), placement.holders.end());
+  std::erase(nodes, NodeName());
+  return nodes;
+}
+
+Placement only_where(Placement placement, const std::function<bool(const NodeName&)>& keeps) {
+  const auto is_left_out = [&](const NodeName& node) { return !node.empty() && !keeps(node); };
+  if (is_left_out(placement.owner)) placement.owner.clear();
+  std::ranges::replace_if(placement.holders, is_left_out, NodeName());
+  return placement;
+}
+
+Protection protection_at(const Placement& placement, const Sites& sites) {
+  std::vector<StorageNode> nodes;
+  for (const NodeName& node : nodes_of(placement))
+    if (const auto site = sites.find(node); site != sites.end())
+      nodes.push_back({node, site->second.rack});
+  return protection_of({&placement, 1}, nodes);
+}
+
+std::optional<Placement> plan_rebuilding(const Holdings& holdings, const Means& means, Index salt) {
+  return Planner(holdings, means, salt).plan();
+}
+
+Placement assemble(std::span<const std::pair<NodeName, CopyKind>> copies, const Sites& sites) {
+  // A node takes only one place, so those that could take several choose last.
+  std::map<std::pair<NodeName, Index>, Index> choices;
+  for (const auto& [node, kind] : copies) ++choices[{node, kind.data_fragments}];
+  std::vector<std::pair<NodeName, CopyKind>> ordered(copies.begin(), copies.end());
+  std::ranges::stable_sort(ordered, {}, [&](const auto& copy) {
+    const Index k = copy.second.data_fragments;
+    return k == 1 ? 0 : choices.at({copy.first, k});
+  });
+  Placement best;
+  for (Index k = kDataFragments; k >= 1; --k) {
+    Placement placement = empty_placement("", k);
+    for (const bool only_outside : {true, false})
+      for (const auto& [node, kind] : ordered)
+        if (!only_outside || placement.owner.empty() ||
+            rack_of(sites, node) != rack_of(sites, placement.owner))
+          enter(placement, node, kind);
+    if (k > 1 && count_named(placement.holders) < k) continue;
+    if (protection_at(placement, sites) > protection_at(best, sites)) best = placement;
+  }
+  return trimmed(best);
+}
+
+Placement settle(const Placement& before, const Placement& planned,
+                 const std::function<bool(const NodeName&)>& is_done, const Sites& sites) {
+  Placement after = only_where(planned, [&](const NodeName& node) {
+    return is_done(node) || copy_on(before, node) == copy_on(planned, node);
+  });
+  const bool is_complete = after == planned;
+  after.data_fragments = data_fragments_of(planned);
+  after.holders.resize(after.data_fragments + kParityFragments);
+  for (const bool leaves : {true, false})
+    for (const NodeName& node : nodes_of(before))
+      if (is_leaving(sites, node) == leaves && !(leaves && is_complete))
+        enter(after, node, *copy_on(before, node));
+  return trimmed(after);
+}
+
+}  // namespace millrace::inline saving

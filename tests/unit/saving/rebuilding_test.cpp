@@ -1,0 +1,102 @@
+#include "saving/rebuilding.hpp"
+
+#include <gtest/gtest.h>
+
+#include "saving/repair_plans.hpp"
+
+namespace millrace {
+namespace {
+
+Protection protection_on(const Placement& placement, const std::vector<StorageNode>& nodes) {
+  return protection_of({&placement, 1}, nodes);
+}
+
+std::set<NodeName> some_of(const std::vector<StorageNode>& nodes, Index one_in,
+                           std::mt19937& random) {
+  std::set<NodeName> some;
+  for (const StorageNode& node : nodes)
+    if (random() % one_in == 0) some.insert(node.name);
+  return some;
+}
+
+TEST(Rebuilding, RestoresTheMostProtectionAndThenRests) {
+  std::mt19937 random(3);
+  for (int trial = 0; trial < 3000; ++trial) {
+    auto nodes = random_nodes(random, 17);
+    const Placement before = place_shards(names_of(nodes), nodes)[random() % nodes.size()];
+    lose_some(nodes, random);
+    if (protection_on(before, nodes).workers < 0) continue;
+    const Placement after = rebuilt_on(before, nodes, trial).value_or(before);
+    ASSERT_EQ(protection_on(after, nodes), best_possible(nodes)) << trial;
+    ASSERT_EQ(rebuilt_on(after, nodes, trial + 1), std::nullopt) << trial;
+  }
+}
+
+TEST(Rebuilding, BesideFullAndLeavingNodesItGivesNothingUpAndEnds) {
+  std::mt19937 random(4);
+  for (int trial = 0; trial < 3000; ++trial) {
+    auto nodes = random_nodes(random, 17);
+    Placement placement = place_shards(names_of(nodes), nodes)[random() % nodes.size()];
+    lose_some(nodes, random);
+    if (protection_on(placement, nodes).workers < 0) continue;
+    const std::set<NodeName> full = some_of(nodes, 3, random), leaving = some_of(nodes, 5, random);
+    for (Index round = 0; const auto next = rebuilt_on(placement, nodes, trial, full, leaving);
+         ++round) {
+      ASSERT_LT(round, 11) << trial;
+      ASSERT_TRUE(protection_on(*next, nodes) >= protection_on(placement, nodes)) << trial;
+      const std::vector<NodeName> names = nodes_of(*next);
+      ASSERT_EQ(std::set(names.begin(), names.end()).size(), names.size()) << trial;
+      for (const NodeName& node : names)
+        if (full.contains(node) || leaving.contains(node)) {
+          ASSERT_EQ(copy_on(*next, node), copy_on(placement, node)) << trial;
+        }
+      placement = *next;
+    }
+    std::vector<StorageNode> roomy = nodes;
+    std::erase_if(
+        roomy, [&](auto& node) { return full.contains(node.name) || leaving.contains(node.name); });
+    if (roomy.empty() || !(best_possible(roomy) >= protection_on(placement, nodes))) continue;
+    ASSERT_EQ(protection_on(placement, nodes).workers, best_possible(roomy).workers) << trial;
+    for (const NodeName& node : leaving) ASSERT_FALSE(copy_on(placement, node)) << trial;
+  }
+}
+
+TEST(Rebuilding, MovesOnlyTheLostCopy) {
+  const auto all = nodes_in_racks(std::vector<Index>(8, 5));
+  const Placement before = place_shards(names_of(all), all).front();
+  std::set<NodeName> chosen;
+  for (Index salt = 0; salt < 100; ++salt) {
+    auto nodes = all;
+    const NodeName lost = salt % 2 == 0 ? before.holders[4] : before.owner;
+    std::erase_if(nodes, [&](const StorageNode& node) { return node.name == lost; });
+    Placement after = rebuilt_on(before, nodes, salt).value();
+    chosen.insert(std::exchange(salt % 2 == 0 ? after.holders[4] : after.owner, lost));
+    ASSERT_EQ(after, before);
+  }
+  EXPECT_GT(chosen.size(), 10);
+}
+
+TEST(Rebuilding, AShardSavedOnOneNodeGainsProtectionWhenOthersJoin) {
+  const Placement grown = rebuilt_on({"n3"}, nodes_in_racks(std::vector<Index>(12, 1))).value();
+  EXPECT_EQ(grown.data_fragments, 8);
+  EXPECT_EQ(storage_factor(grown), 2.25);
+}
+
+TEST(Rebuilding, ACopyThatWasNotReplacedKeepsItsPlace) {
+  const Sites sites = sites_of(nodes_in_racks(std::vector<Index>(8, 1)), {"n2"});
+  const Placement before{"n0", 2, {"n1", "n2", "n3", "n4"}};
+  const Placement planned{"n0", 2, {"n5", "n6", "n3", ""}};
+  EXPECT_EQ(settle(
+                before, planned, [](const NodeName& node) { return node == "n5"; }, sites),
+            (Placement{"n0", 2, {"n5", "n2", "n3", "n4"}}));
+}
+
+TEST(Rebuilding, CopiesOfSeveralPlacementsAreAssembledIntoOne) {
+  const Sites sites = sites_of(nodes_in_racks(std::vector<Index>(8, 1)));
+  const std::vector<std::pair<NodeName, CopyKind>> copies{
+      {"n0", {3, 0}}, {"n0", {3, 4}}, {"n1", {2, 1}}, {"n2", {3, 0}}, {"n3", {3, 2}}};
+  EXPECT_EQ(assemble(copies, sites), (Placement{"", 3, {"n2", "", "n3", "", "n0"}}));
+}
+
+}  // namespace
+}  // namespace millrace
