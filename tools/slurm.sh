@@ -47,23 +47,24 @@ claim_folder() {
 # links or dates, and may be copied in any way, wherever this script was killed.
 settle_pack() {
   [ ! -e "$out/pack.whole" ] ||
-    { rm -rf "$out/pack" "$out"/pack-[0-9]*.[0-9]* && mv -T "$out/pack.whole" "$out/pack"; }
+    { rm -rf "$out/pack" && mv -T "$out/pack.whole" "$out/pack"; }
 }
 
 write_pack() {
   settle_pack && rm -rf "$out/pack.partial" && millrace pack "$job" --out "$out/pack.partial" &&
-    mv -T "$out/pack.partial" "$out/pack.whole" && sync "$out" && settle_pack
+    mv -T "$out/pack.partial" "$out/pack.whole" && sync "$out" && settle_pack && has_packed=1
 }
 
 # Begins anew only in a folder that has no trace of a pack.
 find_pack() {
   settle_pack
-  [ ! -e "$out/pack" ] || return 0
-  # The script that the manual once printed named them so, and linked `pack` to the good one.
+  pack=$out/pack
+  [ ! -e "$pack" ] || return 0
+  # The script that the manual once printed named them so, and linked `pack` to the good one. But so
+  # may a user name a copy, and they are only read.
   local earlier=("$out"/pack-[0-9]*.[0-9]*)
   if ((${#earlier[@]} == 1)); then
-    rm -f "$out/pack"
-    mv -T "${earlier[0]}" "$out/pack"
+    pack=${earlier[0]}
   elif ((${#earlier[@]} > 1)); then
     refuse "$out has several packs; rename the one to go on from to $out/pack"
   elif [ -L "$out/pack" ] || [ -e "$out/results" ]; then
@@ -74,7 +75,9 @@ find_pack() {
 start_cluster() {
   local heads i
   mapfile -t heads < <(scontrol show hostnames | head -n 3)
-  rm -rf "$out"/cluster-[0-9]*.[0-9]*
+  for i in "$out"/cluster-*; do
+    [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json ]] || rm -rf "$i"
+  done
   "${on_nodes[@]}" rm -rf "$data"
   millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")"
   trap stop_cluster EXIT
@@ -101,14 +104,15 @@ saved_step() { millrace status "$job" --json | grep '"saved_step"'; }
 claim_folder
 find_pack
 start_cluster
-if [ -e "$out/pack" ]; then
-  job=$(millrace unpack "$out/pack" --workers "$workers")
+if [ -e "$pack" ]; then
+  job=$(millrace unpack "$pack" --workers "$workers")
 else
   job=$(millrace submit "$case" --workers "$workers")
 fi
 ((${#extension[@]} == 0)) || millrace extend "$job" "${extension[@]}"
 began_at=$(saved_step)
 
+has_packed=0
 status=124 # of timeout, when the time is up; up to 3, the job has ended
 while ((status == 124 && !ending)); do
   timeout "$pack_every" millrace watch "$job" > /dev/null &
@@ -117,13 +121,17 @@ while ((status == 124 && !ending)); do
 done
 
 ((status <= 3)) || millrace pause "$job" || true
-write_pack
-rm -rf "$out/results"
 if ((status <= 3)); then
+  write_pack
+  rm -rf "$out/results"
   millrace export "$job" --out "$out/results"
-else
-  millrace export "$job" --out "$out/results" --no-fields
+elif write_pack; then
+  rm -rf "$out/results"
+  millrace export "$job" --out "$out/results" --no-fields || true
   [ "$(saved_step)" != "$began_at" ] || { echo "the allocation is too short" >&2 && status=1; }
+elif ((!has_packed)) && nodes=$(millrace nodes --json) && [[ $nodes != *'"down"'* ]]; then
+  # No machine is to blame, so the next allocation would get no further.
+  status=1
 fi
 stop_cluster
 ((status <= 3)) || scontrol requeue "$task"

@@ -9,7 +9,8 @@ import subprocess
 
 import pytest
 
-from cluster import BINARY, PATIENCE, ROOT, free_ports, read_rows, read_summary, wait_until
+from cluster import BINARY, PATIENCE, ROOT, Cluster, free_ports, read_rows, read_summary
+from cluster import wait_until
 
 STAND_INS = {
     # A node is a folder under TMPDIR. Its name is an address, which tells the coordinators apart.
@@ -120,7 +121,29 @@ def test_a_folder_of_the_earlier_script_goes_on(allocation, start_cluster, case,
         (out / "pack-5.0").mkdir()
         (out / "pack").symlink_to("pack-5.1")
     assert status_of(allocation(case(time={"steps": 3}), out)) == 0
-    assert read_summary(out / "results")["steps"] == 40 and packs_in(out) == ["pack"]
+    assert read_summary(out / "results")["steps"] == 40
+    assert packs_in(out) == ["pack", *["pack-5.0"] * link, "pack-5.1"]
+
+
+def test_a_users_copies_of_the_pack_are_kept(allocation, case, tmp_path):
+    out = tmp_path / "out"
+    assert status_of(allocation(case(), out)) == 0
+    for name in "pack-2027.01.07", "pack-500.0":
+        shutil.copytree(out / "pack", out / name)
+    assert status_of(allocation(case(), out, "2h", "--steps", "50")) == 0
+    assert packs_in(out) == ["pack", "pack-2027.01.07", "pack-500.0"]
+
+
+def test_it_requeues_although_its_last_pack_fails(allocation, case, tmp_path):
+    out = tmp_path / "out"
+    script = allocation(case(time={"steps": 10**8}, checkpoint={"every_steps": 20}), out, "2s")
+    wait_until(lambda: (out / "pack").exists() or script.poll() is not None)
+    [cluster] = out.glob("cluster-*")
+    for node in Cluster(cluster).nodes(role="coordinator")[1:]:
+        os.kill(node["pid"], signal.SIGKILL)
+    script.send_signal(signal.SIGUSR1)
+    assert status_of(script) > 3
+    assert (tmp_path / "requests").read_text() == "requeue 7\n" and "pack" in packs_in(out)
 
 
 @pytest.mark.parametrize("names, complaint", [
