@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <regex>
 
 #include "base/build.hpp"
 #include "base/error.hpp"
@@ -9,20 +10,29 @@
 namespace millrace::inline cli {
 namespace {
 
+// The library would take a whole number with leading zeros for octal.
+template <class T>
+CLI::Option* in_decimal(CLI::Option* option) {
+  if (!std::is_integral_v<T>) return option;
+  return option->transform([](const std::string& text) {
+    return std::regex_replace(text, std::regex(R"(^(\s*[-+]?)0+(?=\d))"), "$1");
+  });
+}
+
 template <class T>
 CLI::Option* add(CLI::App& app, const Option& option, T* target) {
-  return app.add_option(option.name, *target, option.help);
+  return in_decimal<T>(app.add_option(option.name, *target, option.help));
 }
 
 template <class T>
 CLI::Option* add(CLI::App& app, const Option& option, std::optional<T>* target) {
-  return app.add_option_function<T>(
-      option.name, [target](const T& value) { *target = value; }, option.help);
+  return in_decimal<T>(app.add_option_function<T>(
+      option.name, [target](const T& value) { *target = value; }, option.help));
 }
 
 template <class T>
 CLI::Option* add(CLI::App& app, const Option& option, std::vector<T>* target) {
-  return app.add_option(option.name, *target, option.help)->delimiter(',');
+  return in_decimal<T>(app.add_option(option.name, *target, option.help)->delimiter(','));
 }
 
 CLI::Option* add(CLI::App& app, const Option& option, Repeated* target) {
