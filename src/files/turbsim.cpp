@@ -93,14 +93,19 @@ Plane chosen_plane(const Path& results, std::optional<Index> number) {
   if (paths.empty())
     fail<BadInput>("there is no {}; {}, and give the folder of results",
                    plane_path(results, "x", number.value_or(1)).string(), kRemedy);
-  for (std::size_t n = 0; n + 1 < paths.size(); ++n) {
+  std::vector<Plane> usable;
+  for (const Path& path : paths) {
     try {
-      return Plane(paths[n]);
+      usable.emplace_back(path);
     } catch (const BadInput&) {
-      continue;  // the last one's refusal is shown
+      if (usable.empty() && path == paths.back()) throw;
     }
   }
-  return Plane(paths.back());
+  // One that ended before another's last interval has been dropped from the case.
+  double latest = 0;
+  for (const Plane& plane : usable) latest = std::max(latest, plane.times.back());
+  return *std::ranges::find_if(
+      usable, [&](const Plane& plane) { return plane.times.back() + plane.interval() >= latest; });
 }
 
 // Heights y, with the hub among them, as far apart as the cells below y = 0 are on average.

@@ -179,3 +179,48 @@ def test_an_archive_that_is_run_again_completes_its_series(start_cluster, case, 
     series.unlink()  # as a kill leaves it
     cluster.command("archive", job, "--out", tmp_path / "out", "--aligned")
     assert series.read_text() == whole
+
+
+def test_a_plane_keeps_its_number_in_every_folder(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    low, middle, high = ({"normal": "y", "position": y, "every_steps": 2} for y in (-0.9, 0.1, 0.9))
+    job = cluster.submit(case(time={"steps": 4}, output={"planes": [low, middle]}))
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+    cluster.command("amend", job, case(time={"steps": 8}, output={"planes": [high, middle]}))
+    cluster.wait_for(job, lambda status: status["saved_step"] == 8)
+    rest = cluster.export(job, tmp_path / "rest")
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+
+    def heights(folder):
+        return {path.stem: round(h5py.File(path).attrs["position"]) for path in folder.glob("y_*")}
+
+    assert heights(rest / "planes") == {"y_2": 0, "y_3": 1}
+    assert heights(next(tmp_path.glob("archive/*/planes"))) == {"y_1": -1, "y_2": 0, "y_3": 1}
+
+
+def test_inflow_passes_over_a_plane_that_was_dropped(case, tmp_path):
+    out = tmp_path / "out"
+    for steps, every in (10, 0.2), (40, 0.1):
+        plane = {"normal": "x", "position": 1.0, "every_time": every, "aligned": True}
+        run(case(output={"planes": [plane]}), out, steps)
+    said = millrace("inflow", out, "--out", tmp_path / "wind.bts", "--height", 300, "--hub", 90,
+                    "--speed", 10).stdout
+    assert f"; {len(arrays(out / 'planes' / 'x_2.h5')['step'])} records" in said
+
+
+def test_even_times_within_the_first_step_are_interpolated(case, tmp_path):
+    """From rest under a unit pressure gradient, the core has u = t."""
+    plane = {"normal": "y", "position": 0.0, "every_time": 0.005, "aligned": True}
+    path = case(grid={"size": [6.283, 2.0, 3.142], "cells": [32, 32, 8], "stretch": 1.5},
+                flow={"re_tau": 590}, initial={"kind": "rest"}, time={"steps": 4},
+                output={"planes": [plane]})
+    plane = arrays(run(path, tmp_path / "out", 4) / "planes" / "y_1.h5")
+    assert plane["step"].count(1) > 1
+    np.testing.assert_allclose(np.array(plane["u"])[:, 0, 0], plane["time"], atol=1e-9)
+
+
+def test_whole_numbers_with_leading_zeros_are_decimal(start_cluster, case):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 2}))
+    cluster.command("extend", job, "--steps", "000000020")
+    assert [row["step"] for row in cluster.watch(job, "--from", "019")] == [19, 20]

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "case/expected_dt.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
@@ -12,9 +11,9 @@ namespace {
 constexpr Index kMostValues = Index{8} << 20;
 constexpr Index kMostInstants = Index{1} << 17;
 
-// A plane at an even time is interpolated between two steps. It is read at the earlier if that time
-// is within this many of its steps. Should the next step be longer still, the later alone is used.
-constexpr double kStepsAhead = 3;
+// A plane at an even time is interpolated between two steps. It is read at the earlier if the next
+// step can reach that time. A step may turn out shorter than planned, but never longer.
+constexpr double kStepsAhead = 1.001;
 
 double centre_in_z(const Grid& grid, double z) {
   return (static_cast<double>(cell_in_z(grid, z)) + 0.5) * grid.dz();
@@ -28,11 +27,7 @@ RecordsIndex index_for(const Case& settings, const Layout& layout) {
   RecordsIndex index{.ranks = layout.ranks(),
                      .planes = settings.output.planes,
                      .probe_every_steps = settings.output.probe_every_steps};
-  for (PlaneSettings& plane : index.planes) {
-    if (plane.aligned) continue;
-    if (plane.normal == "y") plane.position = centre_in_y(grid, plane.position);
-    if (plane.normal == "z") plane.position = centre_in_z(grid, plane.position);
-  }
+  for (PlaneSettings& plane : index.planes) plane = as_recorded(plane, grid);
   for (const auto& [x, y, z] : settings.output.probes) {
     const Index z_place =
         std::ranges::upper_bound(layout.z_cuts, cell_in_z(grid, z)) - layout.z_cuts.begin() - 1;
@@ -67,6 +62,13 @@ Range even_times(const PlaneSettings& plane, double from, double to) {
 }
 
 }  // namespace
+
+PlaneSettings as_recorded(PlaneSettings plane, const Grid& grid) {
+  if (plane.aligned) return plane;
+  if (plane.normal == "y") plane.position = centre_in_y(grid, plane.position);
+  if (plane.normal == "z") plane.position = centre_in_z(grid, plane.position);
+  return plane;
+}
 
 void Recorder::Series::append(std::span<const double> record) {
   values.reserve(capacity * layers * z.size() * x.size());
@@ -103,7 +105,6 @@ void Recorder::add_plane(const PlaneSettings& plane) {
   const Grid& grid = settings_.grid;
   Box block = layout.block(team_.rank(), grid), largest = largest_block(layout, grid.ny());
   if (plane.normal == "z" && !block.z.contains(cell_in_z(grid, plane.position))) block = {};
-  if (plane.every_time) usual_dt_ = expected_dt(settings_);
   Track track{&plane, variables_of(plane, settings_)};
   const auto read = axes_of(plane, block);
   track.block = {{0, std::ssize(track.variables)}, read[0], read[1]};
@@ -250,8 +251,7 @@ void Recorder::record_even_times(Index number, const Flow& flow) {
 void Recorder::read_ahead(const Flow& flow) {
   for (Track& track : tracks_) {
     if (track.plane == nullptr || !track.plane->every_time) continue;
-    const Range times =
-        even_times(*track.plane, flow.time, flow.time + kStepsAhead * std::max(flow.dt, usual_dt_));
+    const Range times = even_times(*track.plane, flow.time, flow.time + kStepsAhead * flow.next_dt);
     if (std::ssize(track.earlier) < times.size()) track.earlier.resize(times.size());
     Index even = times.begin;
     for (Earlier& earlier : track.earlier) {

@@ -92,7 +92,6 @@ class Recorder {
   Tag tag_ = team_.mesh.new_tag();
   RecordsIndex index_;
   PressureMean pressure_mean_;
-  double usual_dt_ = 0;
 
   std::vector<RecordedProbe> probes_;  // in this block's range of z
   std::vector<Track> tracks_;          // each plane, and then any probes

@@ -47,6 +47,9 @@ inline std::vector<Variable> variables_of(const PlaneSettings& plane, const Case
   return variables;
 }
 
+// At its true position.
+PlaneSettings as_recorded(PlaneSettings plane, const Grid& grid);
+
 inline bool is_recorded_at(const PlaneSettings& plane, Step step, double time) {
   return !plane.every_time && step.value % plane.every_steps == 0 && time >= plane.start_time;
 }

@@ -42,17 +42,16 @@ void inflow(const InflowRequest& request) {
 
 Command inflow_command() {
   const auto request = std::make_shared<InflowRequest>();
-  return {
-      "inflow",
-      "Write an exported plane across x as a TurbSim file, for a turbine code",
-      {{"DIR", &request->results, "A folder of results", kRequired},
-       {"--out", &request->out, "The .bts file to write", kRequired},
-       {"--height", &request->height, "The layer's depth in metres, from the ground to y = 0",
-        kRequired},
-       {"--hub", &request->hub, "The hub's height in metres", kRequired},
-       {"--speed", &request->speed, "The mean of u at the hub, in metres a second", kRequired},
-       {"--plane", &request->plane, "N, for planes/x_N.h5; by default the first that can serve"}},
-      [request] { inflow(*request); }};
+  return {"inflow",
+          "Write an exported plane across x as a TurbSim file, for a turbine code",
+          {{"DIR", &request->results, "A folder of results", kRequired},
+           {"--out", &request->out, "The .bts file to write", kRequired},
+           {"--height", &request->height, "The layer's depth in metres, from the ground to y = 0",
+            kRequired},
+           {"--hub", &request->hub, "The hub's height in metres", kRequired},
+           {"--speed", &request->speed, "The mean of u at the hub, in metres a second", kRequired},
+           {"--plane", &request->plane, "N, for planes/x_N.h5; by default the first still in use"}},
+          [request] { inflow(*request); }};
 }
 
 }  // namespace millrace::inline cli

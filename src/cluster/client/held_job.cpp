@@ -83,6 +83,10 @@ std::vector<DatasetId> HeldJob::snapshots() const { return held_.at("snapshots")
 
 std::vector<DatasetId> HeldJob::records() const { return held_.at("records"); }
 
+std::vector<PlaneSettings> HeldJob::all_planes() const {
+  return held_.value("all_planes", Json::array());
+}
+
 StoredDataset HeldJob::open(const DatasetId& id) { return open_dataset(transfer_, id); }
 
 std::optional<DatasetId> HeldJob::beginning() const {

@@ -29,6 +29,7 @@ class HeldJob : public JobResults {
   std::optional<DatasetId> save() const override;
   std::vector<DatasetId> snapshots() const override;
   std::vector<DatasetId> records() const override;
+  std::vector<PlaneSettings> all_planes() const override;
   StoredDataset open(const DatasetId& id) override;
 
   // These are for a pack. A job begins at its save, or else at its start field.

@@ -11,7 +11,7 @@ namespace millrace::leader {
 constexpr Index kFormat = 2;
 
 MILLRACE_JSON(JobSpec, user, request_id, request_sum, file_name, case_text, settings, wanted,
-              fewest, start, submitted, revision, left_over, after, conversion)
+              fewest, start, submitted, revision, left_over, after, conversion, all_planes)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
 MILLRACE_JSON(Member, name, boot_id, mesh, joined)

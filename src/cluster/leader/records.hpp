@@ -33,6 +33,8 @@ struct JobSpec {
   Index revision = 0;  // rises with each change that a running solver would have to know
   JobId after;         // the job that must finish first; cleared once it has
   std::optional<Conversion> conversion;  // of a parent's save, kept since the parent may be deleted
+  // Once its planes have been changed: all that it has had, in the order that numbers their files.
+  std::vector<PlaneSettings> all_planes;
 };
 
 // Machines with the same arithmetic give the same bits.

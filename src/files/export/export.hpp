@@ -36,6 +36,8 @@ class JobResults {
   virtual std::optional<DatasetId> save() const = 0;
   virtual std::vector<DatasetId> snapshots() const = 0;
   virtual std::vector<DatasetId> records() const = 0;
+  // Every plane that it has had, in order. It may be empty if they were never changed.
+  virtual std::vector<PlaneSettings> all_planes() const { return {}; }
   // Thread-safe.
   virtual StoredDataset open(const DatasetId& id) = 0;
 };

@@ -328,12 +328,16 @@ Path probes_path(const Path& folder, Index number) {
 // The files of the folder that are named as `path_of` names them, by their numbers.
 template <class PathOf>
 std::vector<Path> numbered_files(const PathOf& path_of) {
-  constexpr Index kLongestGap = 64;
-  std::vector<Path> found;
-  for (Index number = 1, last = 0; number <= last + kLongestGap; ++number) {
-    if (!fs::exists(path_of(number))) continue;
-    found.push_back(path_of(last = number));
+  std::vector<std::pair<Index, Path>> numbered;
+  std::error_code none;
+  for (const auto& entry : fs::directory_iterator(path_of(1).parent_path(), none)) {
+    const std::string stem = entry.path().stem();
+    const Index number = std::max<Index>(std::atoll(&stem[stem.rfind('_') + 1]), 1);
+    if (entry.path().filename() == path_of(number).filename()) numbered.emplace_back(number, entry);
   }
+  std::ranges::sort(numbered);
+  std::vector<Path> found(numbered.size());
+  std::ranges::transform(numbered, found.begin(), &std::pair<Index, Path>::second);
   return found;
 }
 
@@ -394,6 +398,13 @@ void export_records(JobResults& job, const FolderLock& lock) {
   std::sort(ids.begin(), ids.end(), [](const auto& a, const auto& b) { return a.step < b.step; });
   std::vector<SeriesOf<PlaneSettings>> planes = earlier_planes(folder, job.settings());
   std::vector<SeriesOf<Places>> probes = earlier_probes(folder);
+  // So that a plane has one number in every folder, whichever records the cluster has let go.
+  std::vector<PlaneSettings> known;
+  for (const PlaneSettings& plane : job.all_planes()) {
+    const PlaneSettings recorded = as_recorded(plane, job.settings().grid);
+    series_for(planes, recorded, std::ranges::count(known, recorded));
+    known.push_back(recorded);
+  }
   DatasetSequence sources(job, ids);
   for (Index place = 0; const DatasetId& id : ids) {
     const StoredDataset stored = sources.open(place++);

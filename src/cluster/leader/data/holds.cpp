@@ -140,6 +140,7 @@ class Holding {
             {"job_records", records},
             {"status", std::move(status)},
             {"settings", job_.durable->spec->settings},
+            {"all_planes", job_.durable->spec->all_planes},
             {"save", contents.save},
             {"snapshots", contents.snapshots},
             {"records", contents.records}};

@@ -216,6 +216,18 @@ void forget_data(Cluster& cluster, Job& job, const Request& request) {
 }
 
 // Gives `job` new settings, from its next save on if it is running.
+void remember_planes(JobSpec& spec, const Case& before) {
+  constexpr std::size_t kMostPlanes = 1000;
+  const std::vector<PlaneSettings>& planes = spec.settings.output.planes;
+  if (planes == before.output.planes) return;
+  if (spec.all_planes.empty()) spec.all_planes = before.output.planes;
+  for (auto plane = planes.begin(); plane != planes.end(); ++plane)
+    if (std::count(planes.begin(), plane, *plane) >= std::ranges::count(spec.all_planes, *plane))
+      spec.all_planes.push_back(*plane);
+  if (spec.all_planes.size() > kMostPlanes)
+    fail<BadInput>("a job may have at most {} different planes in its life", kMostPlanes);
+}
+
 void change(Cluster& cluster, Job& job, JobSpec spec) {
   require_resumable(job);
   const Case& before = job.spec().settings;
@@ -234,6 +246,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
                                 after.checkpoint != before.checkpoint ||
                                 after.resources.layout != before.resources.layout;
   if (solver_must_know) ++spec.revision;
+  remember_planes(spec, before);
 
   Job trial{.id = job.id, .next = job.next};
   trial.next.spec = std::make_shared<const JobSpec>(std::move(spec));
