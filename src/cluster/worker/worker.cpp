@@ -94,7 +94,7 @@ class Worker {
   // whose workers are ending with it. A second signal ends it at once.
   bool may_end() {
     if (stop_signals == 0) return false;
-    if (stop_signals > 1 || (ranks_.empty() && !stays_for_saves_)) return true;
+    if (stop_signals > 1) return true;
     if (!leaving_since_) {
       if (ranks_.empty())
         spdlog::info("ending once no job's last save needs this disk");
@@ -104,6 +104,10 @@ class Worker {
       has_news_ = true;
     }
     const double waited = monotonic_seconds() - *leaving_since_;
+    // A job may have begun since its last orders.
+    const bool awaits_orders =
+        ordered_at_ < *leaving_since_ && line_.has_leader() && waited < kHeartbeatSeconds;
+    if (ranks_.empty() && !stays_for_saves_ && !awaits_orders) return true;
     return waited > kLongestLeavingSeconds ||
            line_.seconds_without_quorum() > kQuorumPatienceSeconds;
   }
@@ -115,6 +119,7 @@ class Worker {
     }
     ranks_.obey(orders);
     stays_for_saves_ = orders.stays_for_saves;
+    ordered_at_ = monotonic_seconds();
     if (orders.measures_speed) probe_.start_if_due();
     if (orders.tries_disk) disk_probe_.start_if_due();
     if (!orders.dead.empty())
@@ -190,6 +195,7 @@ class Worker {
   DiskProbe disk_probe_{storage_};
   std::optional<double> leaving_since_;
   bool stays_for_saves_ = false;
+  double ordered_at_ = 0;
   Repairs repairs_;
   std::vector<DatasetId> inventory_;  // as last sent
   double inventory_due_ = 0;

@@ -93,9 +93,13 @@ void Machines::cut(Machine& one, Machine& other, double until) {
   one.cut_until[other.info.name] = other.cut_until[one.info.name] = until;
 }
 
-bool Machines::reaches(const Machine& from, const Machine& to) const {
+bool Machines::is_cut(const Machine& from, const Machine& to) const {
   const auto cut = from.cut_until.find(to.info.name);
-  if (cut != from.cut_until.end() && cut->second > now_) return false;
+  return cut != from.cut_until.end() && cut->second > now_;
+}
+
+bool Machines::reaches(const Machine& from, const Machine& to) const {
+  if (is_cut(from, to)) return false;
   return &from == &to || (to.up && to.frozen_until <= now_ && from.isolated_until <= now_ &&
                           to.isolated_until <= now_);
 }
@@ -244,6 +248,8 @@ void Machines::join(Machine& machine, const Duty& duty) {
   machine.has_news = true;
   if (machine.crashes_solvers) set_phase(solver, SolverPhase::crashed, "signal 11");
   if (!solver.report.status.is_ready) set_phase(solver, SolverPhase::broken, "no peer answers");
+  for (const Solver* const peer : team->ranks)
+    if (peer != nullptr && is_cut(machine, *peer->machine)) solver.report.status.is_ready = false;
 }
 
 Solver* Machines::successor_for(const Team& team, const Takeover& takeover, Rank rank) const {

@@ -120,6 +120,7 @@ class Machines {
   ProtectResult protect(Machine& owner, const ProtectTask& task);
 
  private:
+  bool is_cut(const Machine& from, const Machine& to) const;
   bool reaches(const Machine& from, const Machine& to) const;
   bool read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
             const Directory& directory, std::vector<Damage>& damage) const;

@@ -187,5 +187,12 @@ TEST(OrderlyStop, IdleWorkersAreAskedToStayOnlyUntilTheJobsThatStopWithThemHaveS
   other.world.run_until([&] { return !other.world.machine(7).stays_for_saves; }, 6);
 }
 
+TEST(OrderlyStop, AJobSavesInTimeThoughNoSpareGetsReady) {
+  Running run(2, small_case(4, kEndless, 1000));
+  for (const Index spare : {4, 5}) Machines::cut(run.world.machine(spare), run.rank(0), kForEver);
+  run.rank(3).leaving = true;
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step > 0; }, 30);
+}
+
 }  // namespace
 }  // namespace millrace::model

@@ -13,6 +13,8 @@ namespace {
 
 // A successor also breaks when a member fails, which the members' own reports explain better.
 constexpr double kHearingSeconds = 3;
+// A worker that is told to end stays for 80 s, and its job must still have the time to save.
+constexpr double kLongestWaitOfALeaverSeconds = 20;
 constexpr std::size_t kMostRemembered = 100;
 
 const PlannedTakeover* plan_in(const JobRecord& record) {
@@ -82,6 +84,12 @@ void complete(Cluster& cluster, Job& job, Step step) {
                    list_of(summary.went), step, summary.seconds));
 }
 
+bool must_save_now(const Cluster& cluster, const Job& job) {
+  return std::ranges::any_of(job.run->members, [&](const Worker* member) {
+    return member->leaving && cluster.now - member->leaving_since > kLongestWaitOfALeaverSeconds;
+  });
+}
+
 // Why a successor will never step, if it will not.
 std::optional<std::string> fault_of(const Cluster& cluster, const Job& job, Rank rank) {
   const PlannedTakeover& plan = *plan_in(job.next);
@@ -107,7 +115,7 @@ bool plan_takeover(Cluster& cluster, Job& job, const Crew& crew, const std::stri
                    bool is_for_speed) {
   const AttemptRecord& present = *job.next.attempt;
   const LiveAttempt& run = *job.run;
-  if (crew.layout != present.layout || !run.save_trouble.empty() ||
+  if (crew.layout != present.layout || !run.save_trouble.empty() || must_save_now(cluster, job) ||
       job.spec().revision != present.revision ||
       std::ranges::any_of(run.statuses, [](const SolverStatus& status) {
         return status.phase != SolverPhase::stepping;
@@ -184,6 +192,8 @@ void watch_takeover(Cluster& cluster, Job& job) {
       complete(cluster, job, first_step);
   } else if (is_due_to_stop(job.next)) {
     drop(cluster, job, "the job is stopping");
+  } else if (must_save_now(cluster, job)) {
+    drop(cluster, job, "a worker that is being stopped cannot wait longer");
   } else if (ready == plan->successors.size()) {
     change_attempt(cluster, job, [](AttemptRecord& attempt) { attempt.takeover->ordered = true; });
   }
