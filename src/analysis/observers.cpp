@@ -65,9 +65,8 @@ void Observers::observe(const Flow& flow) {
 
 int Observers::step_and_observe(Simulation& simulation, int signal) {
   const Case& settings = state_->settings;
-  const bool reads_cells =
-      !settings.output.planes.empty() || !settings.output.probes.empty() ||
-      (simulation.flow().step.value + 1) % settings.statistics.every_steps == 0;
+  const bool reads_cells = !settings.output.planes.empty() || !settings.output.probes.empty() ||
+                           state_->sampler.may_sample(simulation.flow().step + 1);
   const int received =
       reads_cells ? simulation.advance(signal) : simulation.advance_unwatched(signal);
   observe(simulation.flow());

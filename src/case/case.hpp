@@ -79,6 +79,14 @@ struct ScalarSettings {
     const auto varies = [](const std::optional<Polyline>& line) { return line && line->varies(); };
     return varies(values[0]) || varies(values[1]) || fluxes[0].varies() || fluxes[1].varies();
   }
+  // With its walls as they are from one time to another.
+  ScalarSettings within(double from, double to) const {
+    ScalarSettings then = *this;
+    for (std::optional<Polyline>& value : then.values)
+      if (value) value = value->within(from, to);
+    for (Polyline& flux : then.fluxes) flux = flux.within(from, to);
+    return then;
+  }
   double diffusivity(const FlowSettings& flow) const { return flow.viscosity / prandtl; }
   // In saves, where it cannot be taken for any other array.
   std::string array_name() const { return "scalar_" + name; }

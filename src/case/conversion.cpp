@@ -13,8 +13,6 @@ namespace {
 
 constexpr double kFullTurn = 2 * std::numbers::pi;
 
-double dot(InPlane a, InPlane b) { return a[0] * b[0] + a[1] * b[1]; }
-
 // How a case moves its fluid, as seen from the walls' mean motion.
 struct Drive {
   InPlane through, sliding;

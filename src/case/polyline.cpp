@@ -20,6 +20,14 @@ double Polyline::at(double place) const {
   return from[1] + (to[1] - from[1]) * ((place - from[0]) / (to[0] - from[0]));
 }
 
+Polyline Polyline::within(double from, double to) const {
+  std::vector<Point> points{{from, at(from)}};
+  for (const Point& point : points_)
+    if (from < point[0] && point[0] < to) points.push_back(point);
+  if (from < to) points.push_back({to, at(to)});
+  return through(std::move(points));
+}
+
 double Polyline::greatest(double factor) const {
   double most = factor * points_.at(0)[1];
   for (const Point& point : points_) most = std::max(most, factor * point[1]);

@@ -19,6 +19,8 @@ class Polyline {
   static Polyline through(std::vector<Point> points);
 
   double at(double place) const;
+  // The same from one place to another, and level outside them.
+  Polyline within(double from, double to) const;
   // The greatest of `factor` times a value.
   double greatest(double factor = 1) const;
   double least() const { return -greatest(-1); }

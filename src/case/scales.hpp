@@ -7,7 +7,9 @@
 
 namespace millrace::inline cases {
 
-inline double norm(InPlane a) { return std::sqrt(a[0] * a[0] + a[1] * a[1]); }
+inline double dot(InPlane a, InPlane b) { return a[0] * b[0] + a[1] * b[1]; }
+inline double norm(InPlane a) { return std::sqrt(dot(a, a)); }
+inline InPlane less(InPlane a, InPlane b) { return {a[0] - b[0], a[1] - b[1]}; }
 
 // 2, or 1 for an open channel.
 inline double height_of(const Grid& grid) { return grid.y_faces.back() - grid.y_faces.front(); }

@@ -49,19 +49,38 @@ def datasets(path):
     return found
 
 
-def assert_holds(path, old_path, tolerance, names=None):
+def mended_in(old):
+    """The relative changes that are allowed in results which releases up to 78634f5 formed wrongly.
+    None leaves one out."""
+    settings, mended = read_summary(old)["settings"], {}
+    if settings["flow"].get("rotation", [0, 0, 0])[1]:
+        # They averaged the stress's size, and not the stress.
+        mended |= {"^wall_units/": 1e-5}
+    if settings.get("walls", {}).get("oscillation"):
+        mended |= {"surface_layer/": 5e-3, "(walls/stress_z|wall_shear/z)$": None}
+    if any(isinstance(value, list) for scalar in settings.get("scalars", [])
+           for value in scalar["values"]):
+        mended |= {"/nusselt$": None}
+    return mended
+
+
+def assert_holds(path, old_path, tolerance, names=None, mended={}):
     new, old = datasets(path), datasets(old_path)
     assert old
     for name in names or [name for name in old if not CORRECTED.search(name)]:
         scale = np.nanmax(np.abs(old[name]), initial=1)
-        np.testing.assert_allclose(new[name], old[name], 0, tolerance * scale, err_msg=name)
+        allowed = [tolerance] + [mended[kind] for kind in mended if re.search(kind, name)]
+        assert np.shape(new[name]) == np.shape(old[name])
+        if None not in allowed:
+            np.testing.assert_allclose(new[name], old[name], 0, max(allowed) * scale, err_msg=name)
 
 
 def assert_same_results(new, old, count):
     files = [path.relative_to(old) for path in old.rglob("*.h5")]
     assert len(files) == count
     for file in files:
-        assert_holds(new / file, old / file, 1e-11 if file.name == "statistics.h5" else 0)
+        assert_holds(new / file, old / file, 1e-11 if file.name == "statistics.h5" else 0,
+                     mended=mended_in(old))
     assert [{name: row[name] for name in was} for row, was in zip(read_rows(new), read_rows(old))] \
         == read_rows(old)
     for key in "state", "steps", "time", "case", "layout":

@@ -7,7 +7,7 @@
 namespace millrace::inline analysis {
 
 Histograms::Histograms(const Case& settings, ThreadPool& threads)
-    : grid_(settings.grid), threads_(threads) {
+    : grid_(settings.grid), threads_(threads), wave_(settings, {0, grid_.nx}) {
   for (const Index j : spectra_planes(settings))
     for (const Variable variable : {Variable::u, Variable::v, Variable::w})
       histograms_.push_back({Statistic::velocity_pdfs, j, index_of(variable), variable,
@@ -16,17 +16,24 @@ Histograms::Histograms(const Case& settings, ThreadPool& threads)
     const double scale = wall.per_slip / (kWallShearPdfReach * wall_shear_scale(settings.flow));
     histograms_.push_back({Statistic::wall_shear_pdfs, wall.cell, 0, Variable::u, wall.cell,
                            wall.u - settings.flow.frame_velocity, scale});
-    histograms_.push_back(
-        {Statistic::wall_shear_pdfs, wall.cell, 1, Variable::w, wall.cell, wall.w, scale});
+    const bool has_wave = settings.walls.oscillation.has_value();
+    histograms_.push_back({has_wave ? Statistic::wall_wave_pdfs : Statistic::wall_shear_pdfs,
+                           wall.cell, has_wave ? 0 : 1, Variable::w, wall.cell, wall.w, scale});
   }
 }
 
 void Histograms::read(const Flow& flow) {
+  wave_.set_time(flow.time);
   threads_.for_each(std::ssize(histograms_), [&](Index task, int) {
     Histogram& histogram = histograms_[task];
     const Box plane{{histogram.plane, histogram.plane + 1}, flow.u.box().z, flow.u.box().x};
     histogram.values.resize(plane.size());
-    copy_overlap(field_of(flow, histogram.variable), View::packed(histogram.values.data(), plane));
+    const View values = View::packed(histogram.values.data(), plane);
+    copy_overlap(field_of(flow, histogram.variable), values);
+    if (histogram.statistic != Statistic::wall_wave_pdfs) return;
+    for (Index k = plane.z.begin; k < plane.z.end; ++k)
+      for (Index i = plane.x.begin; i < plane.x.end; ++i)
+        values(histogram.plane, k, i) -= wave_.at(i);
   });
 }
 

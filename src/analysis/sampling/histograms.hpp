@@ -36,6 +36,7 @@ class Histograms {
 
   const Grid& grid_;
   ThreadPool& threads_;
+  WallWave wave_;
   std::vector<Histogram> histograms_;
 };
 

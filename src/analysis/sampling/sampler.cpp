@@ -5,11 +5,6 @@
 namespace millrace::inline analysis {
 namespace {
 
-// The costly statistics take several times as long as the moments, and samples this close tell
-// little that is new.
-constexpr Index kStepsBetweenCostly = 80;
-constexpr Index kMostSamplesBetweenCostly = 8;
-
 // Neighbouring lines have nearly the same spectrum, so a spectrogram takes only some, and others at
 // the next sample. All of them would cost as much as eight steps on a cluster.
 constexpr Index kWidestLineStride = 64;
@@ -44,11 +39,6 @@ constexpr std::array<Index, 7> kAgesOfHops{1, 2, 3, 4, 6, 8, 10};
 constexpr Index kSumsInPlane = kVariableCount + kComponents;
 
 Index cells_across(const Grid& grid, Along axis) { return axis == Along::x ? grid.nz : grid.nx; }
-
-Index costly_period(const Case& settings) {
-  return std::min(kMostSamplesBetweenCostly,
-                  ceil_div(kStepsBetweenCostly, settings.statistics.every_steps));
-}
 
 // The rarer the samples, the more lines each can afford.
 Index line_stride(const Case& settings, Along axis) {
@@ -90,7 +80,6 @@ Sampler::Sampler(const Case& settings, Team& team)
       grid_(settings.grid),
       team_(team),
       windows_(Windows::for_case(settings)),
-      costly_period_(costly_period(settings)),
       moments_(grid_.ny()),
       budgets_(grid_.ny()),
       quadrants_(grid_.ny()),
@@ -131,11 +120,18 @@ void Sampler::restore(Windows windows, ArraySource& arrays) {
 
 void Sampler::observe(const Flow& flow) {
   const Index every = settings_.statistics.every_steps, last = kAgesOfHops.back();
-  const Index age = (flow.step.value - 1) % every + 1;
+  const Index age = flow.step.value - sampled_.value;
   while (next_hop_ != Hop::none &&
          kAgesOfHops.at(static_cast<Index>(next_hop_)) * std::min(every, last) <= age * last)
     hop();
-  if (flow.time >= windows_.start_time && age == every) sample(flow);
+  const double weight = (flow.dt + flow.next_dt) / 2;
+  if (flow.time >= windows_.start_time &&
+      windows_.samples_step(settings_, flow.step, flow.time, weight))
+    sample(flow, weight);
+}
+
+bool Sampler::may_sample(Step step) const {
+  return step.value % settings_.statistics.every_steps == 0 || windows_.steps.is_waiting;
 }
 
 template <class Sums>
@@ -143,14 +139,15 @@ void Sampler::add_rows(Statistic statistic, std::vector<Sums>& planes) {
   for (Index j = 0; j < grid_.ny(); ++j) sums_.add(statistic, j, 0, values_of_one(planes[j]));
 }
 
-void Sampler::sample(const Flow& flow) {
+void Sampler::sample(const Flow& flow, double weight) {
   finish();
   while (!windows_.can_hold(flow.time)) {
     windows_.join_pairs();
     for (WindowSums& sums : kept_) sums.join_pairs();
   }
-  costly_ = windows_.total().samples % costly_period_ == 0;
-  weight_ = (flow.dt + flow.next_dt) / 2;
+  sampled_ = flow.step;
+  weight_ = weight;
+  costly_ = windows_.makes_costly(settings_, flow.time, weight);
   windows_.add(settings_, flow.time, weight_, costly_);
   next_hop_ = Hop::send_spectrogram_lines;
 

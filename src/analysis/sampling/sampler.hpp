@@ -23,6 +23,8 @@ class Sampler {
 
   void restore(Windows windows, ArraySource& arrays);
   void observe(const Flow& flow);
+  // Of the step after the one last observed.
+  bool may_sample(Step step) const;
 
   // Completes the sample in flight.
   void finish();
@@ -45,7 +47,7 @@ class Sampler {
     none
   };
 
-  void sample(const Flow& flow);
+  void sample(const Flow& flow, double weight);
   void keep_profiles(const Flow& flow);
   void start_plane_means();
   void add_about_plane_means();
@@ -60,10 +62,10 @@ class Sampler {
   const Grid& grid_;
   Team& team_;
   Windows windows_;
-  Index costly_period_;  // in samples
 
   // The sample in flight.
   Hop next_hop_ = Hop::none;
+  Step sampled_;
   double weight_ = 0;
   bool costly_ = false;
 

@@ -68,7 +68,7 @@ void add_spectrograms(std::span<const double> rows, const Grid& grid,
 }
 
 void add_scalar_spectrograms(std::span<const double> rows, const Case& settings,
-                             std::vector<Quantity>& quantities) {
+                             const Symmetry& symmetry, std::vector<Quantity>& quantities) {
   const Index count = std::ssize(settings.scalars);
   for (Index n = 0; n < count; ++n)
     for (const Along axis : kAlongWalls) {
@@ -77,7 +77,7 @@ void add_scalar_spectrograms(std::span<const double> rows, const Case& settings,
       energies.name =
           fmt::format("{}spectrograms/{}", group_of(settings.scalars[n]), name_of(axis));
       energies.dimension = {0, 0, 2, n};
-      energies.mirror = std::abs(mirror_sign_of(settings.scalars[n]));
+      energies.mirror = std::abs(symmetry.of_scalar.at(n));
     }
 }
 
@@ -113,6 +113,24 @@ void add_densities(std::span<const double> rows, std::string_view letters, doubl
   }
 }
 
+void add_wall_shear_densities(const Averages& averages, const Case& settings,
+                              std::vector<Quantity>& quantities) {
+  const auto add = [&](Statistic statistic, std::string_view letters) {
+    add_densities(
+        averages(statistic), letters, kWallShearPdfReach * wall_shear_scale(settings.flow),
+        {"pdfs/wall_shear/", {-2, 0}, {}, {Abscissa::wall_y, Abscissa::stress}}, quantities);
+  };
+  if (averages(Statistic::wall_shear_pdfs).empty()) return;
+  add(Statistic::wall_shear_pdfs, "xz");
+  if (!settings.walls.oscillation) return;
+  if (averages(Statistic::wall_wave_pdfs).empty()) {
+    std::ranges::fill(quantities.back().values, std::nan(""));
+  } else {
+    quantities.pop_back();
+    add(Statistic::wall_wave_pdfs, "z");
+  }
+}
+
 }  // namespace
 
 std::vector<Quantity> bulky_quantities_of(const Averages& averages, const Case& settings) {
@@ -125,13 +143,10 @@ std::vector<Quantity> bulky_quantities_of(const Averages& averages, const Case& 
     add_densities(rows, "uvw", kVelocityPdfReach,
                   {"pdfs/velocity/", {}, {}, {Abscissa::spectra_y, Abscissa::deviation}},
                   quantities);
-  if (const auto& rows = averages(Statistic::wall_shear_pdfs); !rows.empty())
-    add_densities(rows, "xz", kWallShearPdfReach * wall_shear_scale(settings.flow),
-                  {"pdfs/wall_shear/", {-2, 0}, {}, {Abscissa::wall_y, Abscissa::stress}},
-                  quantities);
+  add_wall_shear_densities(averages, settings, quantities);
   if (const auto& rows = averages(Statistic::scalar_spectrograms); !rows.empty())
-    add_scalar_spectrograms(rows, settings, quantities);
-  add_folded(settings, quantities);
+    add_scalar_spectrograms(rows, settings, averages.symmetry, quantities);
+  if (averages.symmetry.folds) add_folded(settings, quantities);
   return quantities;
 }
 

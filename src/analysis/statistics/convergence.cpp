@@ -39,6 +39,11 @@ constexpr double kQuiet = 1e-6;
 // No sheared flow stays turbulent below this Reynolds number. Couette flow's limit is the lowest.
 constexpr double kSurelyLaminarReynolds = 300;
 
+// A scalar's mean wanders slowly even in a steady flow. It is measured against this many times its
+// profile's rms, so that a change too small to show in a Nusselt number does not count.
+constexpr double kLevelOverSpread = 100;
+constexpr double kRoundingOfScalar = 1e-10;
+
 constexpr const char* kTurbulence = "the turbulent energy";
 
 // Whether a laminar flow is the answer to the case, and not a run that went wrong.
@@ -54,6 +59,13 @@ struct Watched {
   std::string name;
   Series series;
   std::optional<double> scale;  // of changes that matter; by default its own mean
+};
+
+// How much of a scalar the fluid holds, and the rate at which it passes through.
+struct ScalarStore {
+  Watched mean;
+  Series throughput;
+  double rounding;
 };
 
 class Judge {
@@ -97,50 +109,92 @@ class Judge {
     return difference > 0 ? flux / difference : 0;
   }
 
-  void find_series() {
-    std::vector<WindowTotals> windows(places_.size());
-    for (std::size_t n = 0; n < places_.size(); ++n)
-      windows[n] = own_.totals(places_[n], weights_[n]);
-    sum_(values_of(std::span(windows)));
+  Series series_of(const auto& value) const {
+    Series series{weights_};
+    for (const WindowTotals& totals : totals_) series.values.push_back(std::invoke(value, totals));
+    return series;
+  }
 
-    const auto series_of = [&](const auto& value) {
-      Series series{weights_};
-      for (const WindowTotals& totals : windows)
-        series.values.push_back(std::invoke(value, totals));
-      return series;
-    };
+  void find_series() {
+    for (const Index place : places_) totals_.push_back(own_.totals(place, windows_.all[place]));
+    sum_(values_of(std::span(totals_)));
+
     const double height = height_of(settings_.grid);
     turbulent_energy_ = series_of(&WindowTotals::turbulent_energy);
     vv_ = series_of([&](const WindowTotals& totals) { return totals.vv / height; });
-    stress_ = series_of([&](const WindowTotals& totals) {
-      return (size_of_stress(totals.stress[0], settings_) +
-              size_of_stress(totals.stress[1], settings_)) /
-             friction_walls_;
-    });
     transfer_ = series_of([&](const WindowTotals& totals) { return buoyancy_transfer(totals); });
 
     // Without shear the mean flow is only noise. With it, buoyancy can settle long after friction.
     if (sheared_) {
       const auto add_bulk = [&](const char* name, std::size_t axis) {
-        free_bulks_.push_back({name, series_of([&](const WindowTotals& totals) {
-                                 return totals.flow.at(axis) / height;
-                               }),
-                               usual_speed(settings_)});
+        free_bulks_.push_back(
+            {name,
+             series_of([&](const WindowTotals& totals) { return totals.flow.at(axis) / height; }),
+             std::max(norm(through_flow(settings_)), std::abs(stirring_speed(settings_)))});
       };
       if (!settings_.flow.bulk_velocity) add_bulk("the bulk velocity", 0);
       if (has_skewed_stress(settings_)) add_bulk("the bulk velocity along z", 1);
       steady_ = free_bulks_;
-      steady_.push_back({"the wall stress", stress_});
       steady_.push_back({"the mean flow's energy", series_of(&WindowTotals::mean_energy)});
     }
     steady_.push_back({"the walls' transfer of buoyancy", transfer_});
-    // About the volume's mean, which rises for ever in a sealed channel with a source.
-    for (std::size_t n = 0; n < settings_.scalars.size(); ++n)
-      steady_.push_back({fmt::format("the spread of {}'s profile", settings_.scalars[n].name),
-                         series_of([&](const WindowTotals& totals) {
-                           const WindowTotals::Scalar& total = totals.scalars.at(n);
-                           return total.squares - total.sum * total.sum / height;
-                         })});
+    for (std::size_t n = 0; n < settings_.scalars.size(); ++n) watch_scalar(n);
+  }
+
+  // Its spread is about the volume's mean, which rises for ever in a sealed channel with a source.
+  // A wall that holds a value ties that mean to it, and the mean is then the last thing to settle.
+  void watch_scalar(std::size_t n) {
+    const ScalarSettings& scalar = settings_.scalars[n];
+    const double height = height_of(settings_.grid);
+    const Series spread = series_of([&](const WindowTotals& totals) {
+      const WindowTotals::Scalar& total = totals.scalars.at(n);
+      return total.squares - total.sum * total.sum / height;
+    });
+    steady_.push_back({fmt::format("the spread of {}'s profile", scalar.name), spread});
+    const bool below = scalar.values[0].has_value(), above = scalar.values[1].has_value();
+    if (!below && !above) return;
+    const Series level = series_of([&](const WindowTotals& totals) {
+      const WindowTotals::Scalar& total = totals.scalars.at(n);
+      return total.sum / height -
+             (total.wall_value[below ? 0 : 1] + total.wall_value[above ? 1 : 0]) / 2;
+    });
+    const Series throughput = series_of([&](const WindowTotals& totals) {
+      const auto [bottom, top] = totals.scalars.at(n).wall_flux;
+      return (std::abs(bottom) + std::abs(top) + std::abs(scalar.source) * height) / 2;
+    });
+    const double rms = std::sqrt(std::max(spread.values.back(), 0.0) / height);
+    const double rounding =
+        kRoundingOfScalar * std::max(std::abs(origin_of(scalar)), scalar_spread(settings_, scalar));
+    const Watched mean{fmt::format("the mean of {}", scalar.name), level,
+                       std::max(kLevelOverSpread * rms, rounding / kSteady)};
+    steady_.push_back(mean);
+    stores_.push_back({mean, throughput, rounding});
+  }
+
+  // Each wall's stress along its mean direction. The mean of that is the size of the mean stress,
+  // where a mean of sizes would grow with every swing.
+  Series stress_along_mean() const {
+    std::array<InPlane, 2> along{};
+    for (const std::size_t side : {0, 1}) {
+      const auto mean = [&](std::size_t axis) {
+        return series_of(
+                   [&](const WindowTotals& totals) { return totals.stress.at(side).at(axis); })
+            .mean(kept_);
+      };
+      const InPlane stress{mean(0), has_skewed_stress(settings_) ? mean(1) : 0};
+      if (const double size = norm(stress); size > 0)
+        along.at(side) = {stress[0] / size, stress[1] / size};
+    }
+    return series_of([&](const WindowTotals& totals) {
+      return (dot(totals.stress[0], along[0]) + dot(totals.stress[1], along[1])) / friction_walls_;
+    });
+  }
+
+  // All but the turbulence.
+  std::vector<Watched> all_watched() const {
+    std::vector<Watched> all = steady_;
+    if (sheared_) all.insert(all.begin() + std::ssize(free_bulks_), {"the wall stress", stress_});
+    return all;
   }
 
   // The number whose error is judged is this series' mean, or with shear its root.
@@ -152,6 +206,7 @@ class Judge {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
+    stress_ = stress_along_mean();
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
     turnover_speed_ =
@@ -168,7 +223,7 @@ class Judge {
   }
 
   void leave_out_transient() {
-    std::vector<Watched> all = steady_;
+    std::vector<Watched> all = all_watched();
     all.push_back({kTurbulence, turbulent_energy_, turnover_speed_ * turnover_speed_});
     const Index half = kept_.size() / 2;
     Index end = 0, clear_end = 0;
@@ -185,16 +240,11 @@ class Judge {
     found_.transient_end = found_.total.first_time;
   }
 
-  // From the span's first window to its last, as a share of the walls' friction. It is the part of
-  // the driving force that the friction does not yet balance.
-  double acceleration(const Series& bulk) const {
-    const auto middle = [&](Index n) {
-      const Window& window = windows_.all[places_[n]];
-      return (window.first_time + window.last_time) / 2;
-    };
+  // From the span's first window to its last, for each unit of the wall's area and of time.
+  double gain_rate(const Series& volume_mean) const {
     const Index first = kept_.begin, last = kept_.end - 1;
-    return height_of(settings_.grid) * (bulk.values[last] - bulk.values[first]) /
-           ((middle(last) - middle(first)) * stress_.mean(kept_) * friction_walls_);
+    return height_of(settings_.grid) * (volume_mean.values[last] - volume_mean.values[first]) /
+           (middle_time(windows_.all[places_[last]]) - middle_time(windows_.all[places_[first]]));
   }
 
   // Each as a clause, such as "the bulk velocity is rising".
@@ -206,10 +256,20 @@ class Judge {
       clauses.push_back(fmt::format("{} is {}", name, change > 0 ? "rising" : "falling"));
     };
     if (found_.batches > 0) {
-      for (const Watched& bulk : free_bulks_)
-        if (const double share = acceleration(bulk.series); std::abs(share) > wanted)
-          note(bulk.name, share);
-      std::vector<Watched> all = steady_;
+      // The part of the driving force that the friction does not yet balance, and the part of a
+      // scalar's flux that stays in the fluid.
+      InPlane gain{};
+      for (std::size_t n = 0; n < free_bulks_.size(); ++n)
+        gain.at(n) = gain_rate(free_bulks_[n].series);
+      if (const std::size_t most = std::abs(gain[1]) > std::abs(gain[0]) ? 1 : 0;
+          norm(gain) > wanted * stress_.mean(kept_) * friction_walls_)
+        note(free_bulks_[most].name, gain.at(most));
+      for (const auto& [mean, throughput, rounding] : stores_)
+        if (const double rate = gain_rate(mean.series);
+            std::abs(rate) > wanted * throughput.mean(kept_) &&
+            std::abs(mean.series.change(kept_)) > rounding)
+          note(mean.name, rate);
+      std::vector<Watched> all = all_watched();
       // Growth or decay at a steady rate is a straight line only in the logarithm.
       if (!is_laminar()) {
         all.push_back({kTurbulence, vv_, 1});
@@ -294,6 +354,10 @@ class Judge {
       fault = sheared_ ? "there is no wall stress" : "nothing stirs the fluid";
     } else if (lacks_eddies) {
       fault = why_laminar();
+    } else if (windows_.are_locked_to_walls(settings_, found_.windows, 1)) {
+      fault =
+          "an earlier release took its samples at the same few phases of the walls' oscillation";
+      needed = std::max(needed, 2 * turnovers);
     } else if (const auto changing = what_is_changing(wanted); !changing.empty()) {
       fault = fmt::format("the flow is still changing: {}", fmt::join(changing, ", "));
       needed = std::max(needed, 2 * turnovers);
@@ -331,10 +395,12 @@ class Judge {
   std::vector<Index> places_;
   std::vector<double> weights_;
   Range kept_;  // among those
+  std::vector<WindowTotals> totals_;
   Series stress_, transfer_, turbulent_energy_, vv_;
-  std::vector<Watched> steady_;      // all but the turbulence
+  std::vector<Watched> steady_;      // all but the turbulence and the stress
   std::vector<Watched> free_bulks_;  // those of them that are bulk velocities
   std::vector<Watched> settling_;    // those whose transient reaches into the run's second half
+  std::vector<ScalarStore> stores_;
 
   double turnover_speed_ = 0;
   Convergence found_;

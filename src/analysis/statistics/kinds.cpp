@@ -34,6 +34,7 @@ Index of_drag(const Case& settings) {
 Index of_wave(const Case& settings) {
   return settings.walls.oscillation ? kValuesIn<WallWaveSums<>> : 0;
 }
+Index of_wave_pdfs(const Case& settings) { return settings.walls.oscillation ? kPdfBins : 0; }
 Index of_travelling_wave(const Case& settings) {
   const auto& wave = settings.walls.oscillation;
   return wave && wave->wavenumber != 0 ? of_wave(settings) : 0;
@@ -76,6 +77,7 @@ const std::array<StatisticKind, kStatisticCount> kStatisticKinds{{
   {"travelling_wave",     walls,  true,  false, of_travelling_wave},
   {"plane_moments",       all,    false, false, of_unsteady_mean},
   {"wall_offsets",        all,    false, false, of_unsteady_walls},
+  {"wall_wave_pdfs",      walls,  true,  true,  of_wave_pdfs},
 }};
 // clang-format on
 

@@ -33,6 +33,9 @@ enum class Statistic {
   travelling_wave,      // the same, for the budgets
   plane_moments,        // a PlaneMomentSample, if the mean flow is unsteady
   wall_offsets,         // beside each wall, each scalar's Ghost::offset, if any changes in time
+  // If the walls oscillate, the density of the stress in z. Its half of `wall_shear_pdfs` is then
+  // unused: earlier releases left the oscillation out of what they put there.
+  wall_wave_pdfs,
 };
 
 struct StatisticKind {
@@ -48,7 +51,7 @@ struct StatisticKind {
   Statistic statistic() const;
 };
 
-inline constexpr Index kStatisticCount = 18;
+inline constexpr Index kStatisticCount = 19;
 extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
 
 inline const StatisticKind& kind_of(Statistic statistic) {

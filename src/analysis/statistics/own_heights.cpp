@@ -18,21 +18,24 @@ OwnHeights::OwnHeights(const Case& settings, const OwnSums& own)
       scalars_(own(Statistic::scalar_moments)),
       offsets_(own(Statistic::wall_offsets)) {}
 
-WindowTotals OwnHeights::totals(Index window, double weight) const {
+WindowTotals OwnHeights::totals(Index place, const Window& window) const {
   WindowTotals totals{};
   for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j)
-    add_height(j, window, weight, totals);
+    add_height(j, place, window.weight, window.mean_phase(), totals);
   return totals;
 }
 
-void OwnHeights::add_height(Index j, Index window, double weight, WindowTotals& totals) const {
+void OwnHeights::add_height(Index j, Index window, double weight, std::optional<Phasor> phase,
+                            WindowTotals& totals) const {
   const double dy = settings_.grid.dy(j);
   const auto& [u, v, w, p, uv] = sums_at<MomentSample>(moments_, j, window);
   const double mean_u = u.first / weight, mean_w = w.first / weight;
   const double of_mean = mean_u * mean_u + mean_w * mean_w;
-  totals.mean_energy += dy * of_mean;
-  totals.flow[0] += dy * mean_u;
-  totals.flow[1] += dy * mean_w;
+  const double steady_w = mean_w - swing_.at_height(j, phase.value_or(0));
+  const InPlane past = less({mean_u, steady_w}, mean_wall_velocity(settings_));
+  totals.mean_energy += dy * dot(past, past);
+  totals.flow[0] += dy * past[0];
+  totals.flow[1] += dy * past[1];
   totals.vv += dy * v.second / weight;
   // A mean that swings within the window would count as turbulence.
   const double along_walls = unsteady_mean_ ? 0 : (u.second + w.second) / weight - of_mean;
@@ -40,9 +43,13 @@ void OwnHeights::add_height(Index j, Index window, double weight, WindowTotals& 
   const auto add_stress = [&](std::size_t side, InPlane stress) {
     for (const std::size_t axis : {0, 1}) totals.stress.at(side).at(axis) += stress.at(axis);
   };
-  for (std::size_t side = 0; side < friction_walls_.size(); ++side)
-    if (friction_walls_[side].cell == j)
-      add_stress(side, friction_walls_[side].stress(mean_u, mean_w));
+  for (std::size_t side = 0; side < friction_walls_.size(); ++side) {
+    const FrictionWall& wall = friction_walls_[side];
+    if (wall.cell == j) add_stress(side, wall.stress(mean_u, steady_w));
+    if (!phase)
+      add_stress(side, {0, -wall.per_slip *
+                               swing_.at_height(wall.cell, swing_.part_of_lost_phase(j, mean_w))});
+  }
   if (!drag_.box.empty()) {
     const auto [x, z] = sums_at<DragSums<>>(drag_, j, window);
     add_stress(0, {-dy * x / weight, -dy * z / weight});

@@ -153,13 +153,15 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
   add("stress/total", {2, 0}, between_faces(stress.total), turns ? 0 : kOdd);
 
   if (has_skewed_stress(settings) || mean_wall_velocity(settings) != InPlane{}) {
-    const auto [wall_u, wall_w] = settings.walls.bottom_velocity;
-    WallNormalColumn veer(u.mean.size());
-    for (std::size_t j = 0; j < veer.size(); ++j)
-      veer[j] = veer_of({u.mean[j] - wall_u, w.mean[j] - wall_w}, settings);
-    const WallNormalColumn along_x = u.mean - wall_u, along_z = w.mean - wall_w;
-    add("moments/speed", {1, 0}, std::sqrt(along_x * along_x + along_z * along_z));
+    WallNormalColumn speed(u.mean.size()), veer(u.mean.size());
+    for (Index j = 0; j < settings.grid.ny(); ++j) {
+      const InPlane wind = less(averages.steady_velocity(j), settings.walls.bottom_velocity);
+      speed[j] = norm(wind);
+      veer[j] = veer_of(wind, settings);
+    }
+    add("moments/speed", {1, 0}, speed);
     add("moments/veer", {}, veer);
+    quantities.back().is_angle = true;
   }
   add("moments/w_mean", {1, 0}, w.mean);
   add("moments/p_mean", {2, 0}, p.mean - (p.mean * d.dy).sum() / height_of(settings.grid),
@@ -184,7 +186,7 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
   add_scalar_quantities(averages, settings, quantities);
   add_surface_layer_quantities(averages, settings, quantities);
   add_spectra(averages, settings, quantities);
-  add_folded(settings, quantities);
+  if (averages.symmetry.folds) add_folded(settings, quantities);
   return quantities;
 }
 

@@ -6,11 +6,23 @@
 #include "analysis/statistics/kinds.hpp"
 #include "analysis/statistics/quantity.hpp"
 #include "analysis/statistics/spectra.hpp"
+#include "analysis/statistics/symmetry.hpp"
 
 namespace millrace::inline analysis {
 
 // Each statistic's mean rows, rising in height. It has none if no sample had it.
-using Averages = ByStatistic<std::vector<double>>;
+struct Averages : ByStatistic<std::vector<double>> {
+  Symmetry symmetry;
+  // What the walls' swing leaves in the mean of w: on the walls, and at each height.
+  double swing_on_walls = 0;
+  std::vector<double> swing;
+
+  // The mean of u and w without that.
+  InPlane steady_velocity(Index j) const {
+    const MomentSample& at = records_in<MomentSample>((*this)(Statistic::moments))[j];
+    return {at.u.first, at.w.first - swing[j]};
+  }
+};
 
 // Below this share of the mean's square, the higher moments are lost in the mean's rounding.
 inline constexpr double kLeastRelativeVariance = 1e-6;

@@ -95,7 +95,6 @@ const Quantity* find_quantity(const std::vector<Quantity>& quantities, std::stri
 }
 
 void add_folded(const Case& settings, std::vector<Quantity>& quantities) {
-  if (!has_mirror_symmetry(settings)) return;
   const Index ny = settings.grid.ny();
   for (std::size_t place = 0, count = quantities.size(); place < count; ++place) {
     const Quantity& lower = quantities[place];
@@ -103,9 +102,12 @@ void add_folded(const Case& settings, std::vector<Quantity>& quantities) {
     const std::vector<double>& upper = find_quantity(quantities, mirror_name(lower.name))->values;
     const Index width = std::ssize(upper) / ny;
     Quantity folded{"folded/" + lower.name, lower.dimension, {}, lower.abscissae};
+    folded.is_angle = lower.is_angle;
     folded.abscissae.front() = Abscissa::lower_y;
     folded.values = tabulated(ceil_div(ny, 2) * width, [&](Index n) {
-      return (lower.values[n] + lower.mirror * upper[(ny - 1 - n / width) * width + n % width]) / 2;
+      const double own = lower.values[n], image = upper[(ny - 1 - n / width) * width + n % width];
+      return lower.is_angle ? within_half_turn(own + within_half_turn(image - own) / 2)
+                            : (own + lower.mirror * image) / 2;
     });
     quantities.push_back(std::move(folded));
   }

@@ -1,6 +1,7 @@
 // A named result, and the coordinates along which it runs.
 #pragma once
 
+#include <cmath>
 #include <string>
 #include <vector>
 
@@ -51,12 +52,15 @@ struct Quantity {
   std::vector<double> errors;
   // The sign that it takes in a mirror between the walls, or 0 if it is not to be folded.
   double mirror = 1;
+  bool is_angle = false;  // in degrees
 };
+
+inline double within_half_turn(double degrees) { return std::remainder(degrees, 360); }
 
 // Null if there is none.
 const Quantity* find_quantity(const std::vector<Quantity>& quantities, std::string_view name);
 
-// Where the channel's halves are alike, adds "folded/NAME" for each quantity that runs over every
+// For a channel whose halves are alike. Adds "folded/NAME" for each quantity that runs over every
 // height: the mean of the lower half and of the upper's mirror image.
 void add_folded(const Case& settings, std::vector<Quantity>& quantities);
 

@@ -16,7 +16,8 @@ void add_scalar_budgets(const Averages& averages, const Case& settings, Index nu
   };
   const ScalarSettings& scalar = settings.scalars[number];
   const Spacings d(settings.grid);
-  const double diffusivity = scalar.diffusivity(settings.flow), sign = mirror_sign_of(scalar);
+  const double diffusivity = scalar.diffusivity(settings.flow),
+               sign = averages.symmetry.of_scalar.at(number);
   const Tangential s = with_slopes({of(&Sums::square), of(&Sums::lower_flux_of_square),
                                     of(&Sums::along_x), of(&Sums::along_y), of(&Sums::along_z)},
                                    d, walls_of(settings).back().scalars.at(number).mirror);

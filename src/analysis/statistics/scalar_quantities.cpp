@@ -12,6 +12,14 @@ namespace {
 // Of the lower wall, and of the upper.
 using AtWalls = std::array<double, 2>;
 
+// Under rotation about y the fluid stays behind walls that move, even if nothing drives it.
+bool flows_past_walls(const Case& settings) {
+  constexpr double kRounding = 1e-12;
+  return norm(through_flow(settings)) > kRounding * usual_speed(settings) ||
+         (settings.flow.rotation[kV] != 0 && !settings.flow.geostrophic_wind &&
+          mean_wall_velocity(settings) != InPlane{});
+}
+
 class ScalarProfiles {
  public:
   ScalarProfiles(const Averages& averages, const Case& settings, Index number)
@@ -27,6 +35,7 @@ class ScalarProfiles {
       if (scalar_.has_unsteady_walls())
         ghost.offset = averages(Statistic::wall_offsets)
                            .at(wall.inside * std::ssize(settings.scalars) + number);
+      given_[side] = ghost.offset;
       wall_value_[side] = (ghost.of(mean_[wall.inside]) + mean_[wall.inside]) / 2;
       wall_flux_[side++] =
           flux_through(wall, settings.grid, ghost, diffusivity_, mean_[wall.inside]);
@@ -36,7 +45,7 @@ class ScalarProfiles {
   const AtWalls& wall_flux() const { return wall_flux_; }
 
   void add_to(std::vector<Quantity>& quantities) const {
-    const double sign = mirror_sign_of(scalar_), even = sign * sign;
+    const double sign = averages_.symmetry.of_scalar.at(number_), even = sign * sign;
     const auto add = [&](const char* name, int velocity, int power, double mirror,
                          const WallNormalColumn& values) {
       quantities.push_back({.name = group_of(scalar_) + name,
@@ -84,30 +93,46 @@ class ScalarProfiles {
   // Signed so that it rises from the lower wall. Where the halves are alike, the upper half counts
   // from its own wall, so that it folds.
   void add_from_wall(std::vector<Quantity>& quantities) const {
-    const bool folds = has_mirror_symmetry(settings_) && mirror_sign_of(scalar_) != 0;
+    const bool folds = averages_.symmetry.folds_scalar(number_);
+    const double level = (d_.dy * mean_).sum() / d_.dy.sum();
     Quantity rise{.name = group_of(scalar_) + "from_wall",
                   .dimension = {0, 0, 1, number_},
                   .mirror = folds ? 1.0 : 0.0};
     for (Index j = 0; j < settings_.grid.ny(); ++j) {
       const std::size_t side = folds && settings_.grid.y(j) > 0 ? 1 : 0;
-      rise.values.push_back((wall_flux_[side] < 0 ? -1 : 1) * (wall_value_[side] - mean_[j]));
+      const double fall = wall_flux_[side] != 0 ? wall_flux_[side] : wall_value_[side] - level;
+      rise.values.push_back((fall < 0 ? -1 : 1) * (wall_value_[side] - mean_[j]));
     }
     quantities.push_back(std::move(rise));
   }
 
-  // Weighted by the flow through the channel, if there is one.
+  // Weighted by the flow past the walls, along its mean direction, if there is one.
   double bulk() const {
-    WallNormalColumn weights = d_.dy;
-    const double walls = mean_wall_velocity(settings_)[0];
-    if (settings_.flow.expected_bulk_velocity != walls)
-      weights *= column_of(records_in<MomentSample>(averages_(Statistic::moments)),
-                           [&](const MomentSample& at) { return at.u.first - walls; });
-    return (weights * mean_).sum() / weights.sum();
+    if (!flows_past_walls(settings_)) return (d_.dy * mean_).sum() / d_.dy.sum();
+    InPlane flow{}, carried{};
+    for (Index j = 0; j < settings_.grid.ny(); ++j) {
+      const InPlane past = less(averages_.steady_velocity(j), mean_wall_velocity(settings_));
+      for (const std::size_t axis : {0, 1}) {
+        flow.at(axis) += d_.dy[j] * past.at(axis);
+        carried.at(axis) += d_.dy[j] * past.at(axis) * mean_[j];
+      }
+    }
+    return dot(carried, flow) / dot(flow, flow);
+  }
+
+  // Whether, as the walls were during the average, it enters by one and leaves by the other.
+  bool passes_across() const {
+    const bool held_below = scalar_.values[0].has_value(),
+               held_above = scalar_.values[1].has_value();
+    if (scalar_.source != 0) return false;
+    if (held_below && held_above) return given_[0] != given_[1];
+    if (held_below || held_above) return given_[held_below ? 1 : 0] != 0;
+    return given_[0] != 0 && given_[1] != 0 && (given_[0] < 0) != (given_[1] < 0);
   }
 
   AtWalls nusselt() const {
     constexpr double kWholeHeight = 2;
-    const bool across = scalar_.source == 0 && mirror_sign_of(scalar_) < 0;
+    const bool across = passes_across();
     AtWalls numbers{};
     for (const std::size_t side : {0, 1})
       if (wall_flux_[side] != 0)
@@ -124,6 +149,7 @@ class ScalarProfiles {
   Spacings d_;
   double diffusivity_;
   WallNormalColumn mean_;
+  AtWalls given_{};  // in proportion to the mean of the value or the flux that the case gives
   AtWalls wall_value_{}, wall_flux_{};
 };
 
@@ -140,7 +166,7 @@ void add_scalar_quantities(const Averages& averages, const Case& settings,
   }
   if (!is_buoyant(settings) || !is_sheared(settings)) return;
   Quantity length{"walls/obukhov_length", {0, 1}, {}, {Abscissa::boundary_y}};
-  for (std::size_t side = 0; const InPlane stress : surface_stresses(averages, settings)) {
+  for (std::size_t side = 0; const InPlane stress : steady_stresses(averages, settings)) {
     const double size = size_of_stress(stress, settings);
     length.values.push_back(-size * std::sqrt(size) /
                             (kKarmanOfSurfaceLayer * rising_buoyancy[side++]));

@@ -7,8 +7,6 @@
 namespace millrace::inline analysis {
 namespace {
 
-// Relative changes below this are steady for every purpose.
-constexpr double kSteady = 1e-4;
 constexpr double kDriftInErrors = 4;
 // Even a straight line stands out by less than that in five batches, and a curve by less again.
 constexpr double kShareOfStraightLine = 0.7;

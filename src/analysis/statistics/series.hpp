@@ -8,6 +8,9 @@
 
 namespace millrace::inline analysis {
 
+// Relative changes below this are steady for every purpose.
+inline constexpr double kSteady = 1e-4;
+
 // Its mean in each window that has samples. A change far below `scale` never counts.
 struct Series {
   std::span<const double> weights;

@@ -55,13 +55,19 @@ double bulk_velocity_of(const std::vector<Quantity>& quantities, const Grid& gri
 
 Statistics::Statistics(const Case& settings, Windows windows, ArraySource& arrays,
                        const TimeSpan& span)
-    : settings_(settings), stored_(std::move(windows)), bulk_velocity_error_(kUnknown) {
+    : settings_(settings),
+      stored_(std::move(windows)),
+      swing_(settings),
+      bulk_velocity_error_(kUnknown) {
   const auto sums_of = [&](Statistic statistic) {
     sums_(statistic) = read(kind_of(statistic), {0, stored_.count()}, arrays);
     return sums_(statistic).view();
   };
   convergence_ = judge(
       settings, stored_, sums_of, [](std::span<double>) {}, span);
+  symmetry_ = symmetry_of(settings, total().first_time, total().last_time);
+  if (stored_.are_locked_to_walls(settings, convergence_.windows, costly_period(settings)))
+    forget_evenly_spaced_costly_samples();
   for (const StatisticKind& kind : kStatisticKinds)
     if (!kind.bulky && sums_(kind.statistic()).sums.empty())
       sums_(kind.statistic()) = read(kind, convergence_.windows, arrays);
@@ -77,6 +83,19 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
     if (places_.empty()) quantity.values = quantity.errors;
   }
   if (convergence_.batches > 0) estimate_errors();
+}
+
+void Statistics::forget_evenly_spaced_costly_samples() {
+  for (Index place = 0; place < stored_.count(); ++place) {
+    Window& window = stored_.all[place];
+    if (window.samples == 0 || window.mean_phase()) continue;
+    window.budget_samples = 0;
+    for (const StatisticKind& kind : kStatisticKinds)
+      if (std::vector<double>& weights = stored_.weights(kind.statistic());
+          kind.costly && place / windows_in_slot(kind) < std::ssize(weights))
+        weights[place / windows_in_slot(kind)] = 0;
+  }
+  convergence_.total = stored_.total(convergence_.windows);
 }
 
 // One read for all of an array's slots, since a read may be a request to another machine.
@@ -97,14 +116,15 @@ Statistics::Stored Statistics::read(const StatisticKind& kind, Range slots,
 }
 
 Averages Statistics::average(Range windows, Range left_out) const {
-  Averages averages;
+  Averages averages{{}, symmetry_};
   for (const StatisticKind& kind : kStatisticKinds) {
     if (kind.bulky) continue;
     const Stored& stored = sums_(kind.statistic());
     std::vector<double>& means = averages(kind.statistic());
     std::vector<Index> slots;
     for (Index window = windows.begin; window < windows.end; ++window)
-      if (!left_out.contains(window) && stored.box.z.contains(places_[window]))
+      if (!left_out.contains(window) && stored.box.z.contains(places_[window]) &&
+          stored_.weights(kind.statistic())[places_[window]] > 0)
         slots.push_back(places_[window]);
     append_means(stored.view(), slots, stored_.weights(kind.statistic()), means);
     if (!kind.costly) means.resize(stored.box.y.size() * stored.box.x.size());
@@ -113,7 +133,21 @@ Averages Statistics::average(Range windows, Range left_out) const {
       !has_every_sample(Statistic::plane_moments, places_[windows.begin]))
     averages(Statistic::plane_moments) =
         plane_moments_from(averages(Statistic::budgets), settings_.grid.ny());
+  Window joined;
+  for (Index window = windows.begin; window < windows.end; ++window)
+    if (!left_out.contains(window)) joined.join(windows_[window]);
+  add_swing(joined.mean_phase(), averages);
   return averages;
+}
+
+void Statistics::add_swing(std::optional<Phasor> known, Averages& averages) const {
+  Phasor lost;
+  for (Index j = 0; const MomentSample& at : records_in<MomentSample>(averages(Statistic::moments)))
+    lost += swing_.part_of_lost_phase(j++, at.w.first);
+  const Phasor phase = known.value_or(lost);
+  averages.swing_on_walls = swing_.on_walls(phase);
+  for (Index j = 0; j < settings_.grid.ny(); ++j)
+    averages.swing.push_back(swing_.at_height(j, phase));
 }
 
 bool Statistics::has_every_sample(Statistic statistic, Index place) const {
@@ -145,28 +179,31 @@ void Statistics::estimate_errors() {
         found.push_back(find_quantity(partial[batch], quantity.name));
     if (std::ssize(found) < batches) continue;
     for (std::size_t i = 0; i < quantity.values.size(); ++i) {
-      for (Index batch = 0; batch < batches; ++batch) estimates[batch] = found[batch]->values[i];
+      for (Index batch = 0; batch < batches; ++batch) {
+        const double estimate = found[batch]->values[i];
+        estimates[batch] =
+            quantity.is_angle ? within_half_turn(estimate - quantity.values[i]) : estimate;
+      }
       quantity.errors[i] = jackknife_error(estimates);
     }
   }
 }
 
-// Those with no sample outside the span, or else the span's last.
+// Those with no sample outside the span. There may be none.
 Range Statistics::bulky_slots(const StatisticKind& kind) const {
   const Range windows = convergence_.windows;
   const Index each = windows_in_slot(kind);
   Range slots{windows.begin / each, ceil_div(windows.end, each)};
-  const Range last{slots.end - 1, slots.end};
   if (stored_.total({slots.begin * each, windows.begin}).budget_samples > 0) ++slots.begin;
   if (stored_.total({windows.end, slots.end * each}).budget_samples > 0) --slots.end;
-  return slots.empty() ? last : slots;
+  return slots;
 }
 
 void Statistics::add_bulky(ArraySource& arrays) {
   // Slots are read a few heights at a time, as all of them may take gigabytes.
   constexpr Index kValuesAtOnce = Index{4} << 20;
   if (total().budget_samples == 0) return;
-  Averages averages;
+  Averages averages{{}, symmetry_};
   std::vector<double> buffer;
   for (const StatisticKind& kind : kStatisticKinds) {
     if (!kind.bulky) continue;
@@ -176,8 +213,9 @@ void Statistics::add_bulky(ArraySource& arrays) {
     for (Index slot = range.begin; slot < range.end; ++slot)
       if (weights[slot] > 0) slots.push_back(slot);
     if (slots.empty()) continue;
-    bulky_total_ = stored_.total(
-        {slots.front() * windows_in_slot(kind), (slots.back() + 1) * windows_in_slot(kind)});
+    if (kind.statistic() == Statistic::spectrograms)
+      bulky_total_ = stored_.total(convergence_.windows.intersect(
+          {slots.front() * windows_in_slot(kind), (slots.back() + 1) * windows_in_slot(kind)}));
 
     const Index width = kind.width(settings_);
     const Index at_once = ceil_div(kValuesAtOnce, range.size() * width);
@@ -207,10 +245,8 @@ double Statistics::re_tau_error() const { return convergence_.re_tau_error.value
 // From the lower wall's flux, or from the upper's if the lower is sealed.
 double Statistics::friction_scalar(Index number) const {
   const std::vector<double>& flux = find(group_of(settings_.scalars[number]) + "wall_flux")->values;
-  const bool alike =
-      has_mirror_symmetry(settings_) && mirror_sign_of(settings_.scalars[number]) != 0;
-  const double size = alike ? (std::abs(flux[0]) + std::abs(flux[1])) / 2
-                            : std::abs(flux[0] != 0 ? flux[0] : flux[1]);
+  const double size = symmetry_.folds_scalar(number) ? (std::abs(flux[0]) + std::abs(flux[1])) / 2
+                                                     : std::abs(flux[0] != 0 ? flux[0] : flux[1]);
   return size > 0 ? size / friction_velocity() : kUnknown;
 }
 

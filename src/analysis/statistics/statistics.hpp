@@ -8,10 +8,6 @@
 
 namespace millrace::inline analysis {
 
-inline double middle_time(const Window& window) {
-  return (window.first_time + window.last_time) / 2;
-}
-
 class Statistics {
  public:
   // Without `span.from` or the case's start time, it leaves out the transient.
@@ -22,6 +18,7 @@ class Statistics {
 
   const Convergence& convergence() const { return convergence_; }
   const Window& total() const { return convergence_.total; }
+  const Symmetry& symmetry() const { return symmetry_; }
   const Window& bulky_total() const { return bulky_total_; }
   // Those averaged that have a sample.
   const std::vector<Window>& windows() const { return windows_; }
@@ -53,9 +50,11 @@ class Statistics {
   };
 
   Stored read(const StatisticKind& kind, Range slots, ArraySource& arrays) const;
+  void forget_evenly_spaced_costly_samples();
   Range bulky_slots(const StatisticKind& kind) const;
   // Both count among `windows()`.
   Averages average(Range windows, Range left_out = {}) const;
+  void add_swing(std::optional<Phasor> known, Averages& averages) const;
   // Of one stored window. A statistic that has them has those of all later windows too.
   bool has_every_sample(Statistic statistic, Index place) const;
   void estimate_errors();
@@ -64,6 +63,8 @@ class Statistics {
 
   const Case& settings_;
   Windows stored_;
+  Swing swing_;
+  Symmetry symmetry_;
   ByStatistic<Stored> sums_;
   Convergence convergence_;
   std::vector<Index> places_;  // of `windows_`, among those stored

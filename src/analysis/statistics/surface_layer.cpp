@@ -48,9 +48,11 @@ void add_surface_layer_quantities(const Averages& averages, const Case& settings
   };
   const std::vector<double>& faces = settings.grid.y_faces;
   const Column height = means(Column(faces.data(), faces.size())) - faces.front();
-  const double wall_stress = size_of_stress(surface_stresses(averages, settings)[0], settings);
+  const double wall_stress = size_of_stress(steady_stresses(averages, settings)[0], settings);
   const double u_tau = std::sqrt(wall_stress);
-  const auto [du, dw] = shear_of(of("u_mean"), of("moments/w_mean"), settings);
+  const Column steady_w =
+      of("moments/w_mean") - Column(averages.swing.data(), averages.swing.size());
+  const auto [du, dw] = shear_of(of("u_mean"), steady_w, settings);
   const Column shear_squared = du * du + dw * dw;
   add("surface_layer/phi_m", kKarmanOfSurfaceLayer * height * std::sqrt(shear_squared) / u_tau);
 
@@ -74,7 +76,7 @@ void add_surface_layer_quantities(const Averages& averages, const Case& settings
                vw = crosses ? of("moments/vw") : zero;
   const auto [wall_u, wall_w] = settings.walls.bottom_velocity;
   const Column u = of("u_mean") - wall_u;
-  const Column w = crosses ? Column(of("moments/w_mean") - wall_w) : zero;
+  const Column w = crosses ? Column(steady_w - wall_w) : zero;
   const Column along_wind = of("uu") * u * u + 2.0 * uw * u * w + of("ww") * w * w;
   add("surface_layer/turbulence_intensity", std::sqrt(std::abs(along_wind)) / (u * u + w * w));
   if (!is_buoyant(settings)) return;

@@ -7,11 +7,12 @@
 
 namespace millrace::inline analysis {
 
-std::array<InPlane, 2> surface_stresses(const Averages& averages, const Case& settings) {
-  const auto moments = records_in<MomentSample>(averages(Statistic::moments));
+std::array<InPlane, 2> steady_stresses(const Averages& averages, const Case& settings) {
   std::array<InPlane, 2> stresses{};
-  for (std::size_t side = 0; const FrictionWall& wall : friction_walls(settings))
-    stresses.at(side++) = wall.stress(moments[wall.cell].u.first, moments[wall.cell].w.first);
+  for (std::size_t side = 0; const FrictionWall& wall : friction_walls(settings)) {
+    const auto [u, w] = averages.steady_velocity(wall.cell);
+    stresses.at(side++) = wall.stress(u, w);
+  }
   for (Index j = 0; const DragSums<>& drag : records_in<DragSums<>>(averages(Statistic::drag))) {
     stresses[0][0] -= settings.grid.dy(j) * drag.x;
     stresses[0][1] -= settings.grid.dy(j++) * drag.z;
@@ -27,8 +28,11 @@ double veer_of(InPlane direction, const Case& settings) {
 
 void add_wall_quantities(const Averages& averages, const Case& settings,
                          std::vector<Quantity>& quantities) {
-  const std::array<InPlane, 2> stress = surface_stresses(averages, settings);
+  const std::array<InPlane, 2> steady = steady_stresses(averages, settings);
   const std::vector<FrictionWall> walls = friction_walls(settings);
+  std::array<InPlane, 2> stress = steady;
+  for (std::size_t side = 0; const FrictionWall& wall : walls)
+    stress.at(side++)[1] += wall.per_slip * (averages.swing[wall.cell] - averages.swing_on_walls);
   const auto add = [&](const std::string& name, Dimension dimension, const auto& of_side) {
     Quantity quantity{"walls/" + name, dimension, {0, 0}, {Abscissa::boundary_y}};
     for (std::size_t side = 0; side < walls.size(); ++side) quantity.values[side] = of_side(side);
@@ -37,10 +41,12 @@ void add_wall_quantities(const Averages& averages, const Case& settings,
   add("stress_x", {2, 0}, [&](auto side) { return stress[side][0]; });
   add("stress_z", {2, 0}, [&](auto side) { return stress[side][1]; });
   add("re_tau", {}, [&](auto side) {
-    return std::sqrt(size_of_stress(stress[side], settings)) / settings.flow.viscosity;
+    return std::sqrt(size_of_stress(steady[side], settings)) / settings.flow.viscosity;
   });
-  if (has_skewed_stress(settings))
-    add("veer", {}, [&](auto side) { return veer_of(stress[side], settings); });
+  if (has_skewed_stress(settings)) {
+    add("veer", {}, [&](auto side) { return veer_of(steady[side], settings); });
+    quantities.back().is_angle = true;
+  }
   if (!has_moving_walls(settings)) return;
   const auto waves = records_in<WallWaveSums<>>(averages(Statistic::wall_wave));
   add("power", {3, 0}, [&](auto side) {

@@ -8,8 +8,9 @@ namespace millrace::inline analysis {
 // The value that meteorology uses.
 inline constexpr double kKarmanOfSurfaceLayer = 0.4;
 
-// With which the fluid pulls the lower wall and its canopy, and the upper wall.
-std::array<InPlane, 2> surface_stresses(const Averages& averages, const Case& settings);
+// With which the fluid pulls the lower wall and its canopy, and the upper wall. What their swing
+// leaves in the mean is left out.
+std::array<InPlane, 2> steady_stresses(const Averages& averages, const Case& settings);
 
 // Those under "walls/": stresses, friction Reynolds numbers, the veer and the power spent.
 void add_wall_quantities(const Averages& averages, const Case& settings,

@@ -28,30 +28,6 @@ bool has_unsteady_mean(const Case& settings) {
   return settings.walls.oscillation || settings.flow.rotation[kV] != 0;
 }
 
-// A mirror turns over gravity, and a rotation about x or z.
-bool has_mirror_symmetry(const Case& settings) {
-  const std::vector<double>& faces = settings.grid.y_faces;
-  const auto turns_over = [](const ScalarSettings& scalar) {
-    return scalar.buoyancy == 0 || mirror_sign_of(scalar) < 0;
-  };
-  return std::equal(faces.begin(), faces.end(), faces.rbegin(),
-                    [](double lower, double upper) { return std::abs(lower + upper) < 1e-9; }) &&
-         sliding_velocity(settings) == InPlane{} && settings.canopy.drag == 0 &&
-         settings.sponge.rate == 0 && settings.flow.rotation[kU] == 0 &&
-         settings.flow.rotation[kW] == 0 && std::ranges::all_of(settings.scalars, turns_over);
-}
-
-double mirror_sign_of(const ScalarSettings& scalar) {
-  const auto& [bottom, top] = scalar.values;
-  const auto& [from_below, from_above] = scalar.fluxes;
-  if (bottom == top && from_below == from_above) return 1;
-  if (scalar.has_unsteady_walls()) return 0;
-  return bottom.has_value() == top.has_value() && from_below.at(0) == -from_above.at(0) &&
-                 scalar.source == 0
-             ? -1
-             : 0;
-}
-
 ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings) {
   const Grid& grid = settings.grid;
   const std::vector<double> zeros(grid.ny() + 1);

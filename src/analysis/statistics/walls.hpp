@@ -16,7 +16,7 @@ struct FrictionWall {
   double u, w;      // its steady velocity
   double per_slip;  // its shear stress, over the cell's velocity relative to it
 
-  // With which the fluid pulls the wall along.
+  // With which the fluid pulls the wall along. Any oscillation must have been taken off w.
   InPlane stress(double u_in_cell, double w_in_cell) const {
     return {per_slip * (u_in_cell - u), per_slip * (w_in_cell - w)};
   }
@@ -35,12 +35,6 @@ bool is_sheared(const Case& settings);
 // oscillation that rotation about y allows. That is no turbulence, so moments are then about each
 // instant's mean.
 bool has_unsteady_mean(const Case& settings);
-
-// Whether the two halves are mirror images on average, so that profiles may be folded.
-bool has_mirror_symmetry(const Case& settings);
-// Whether a scalar then departs from its value at the middle alike in both halves (1), oppositely
-// (-1), or neither (0).
-double mirror_sign_of(const ScalarSettings& scalar);
 
 // Means over time, at each height. u is in the walls' frame, and uv is on the lower faces.
 struct MeanMomentum {

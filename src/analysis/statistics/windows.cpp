@@ -1,11 +1,35 @@
 #include "analysis/statistics/windows.hpp"
 
 #include <cmath>
+#include <numbers>
 #include <utility>
 
 #include "base/json.hpp"
+#include "case/scales.hpp"
 
 namespace millrace::inline analysis {
+namespace {
+
+// Evenly spaced samples that lean by this many of them have a beat with the walls' period that is
+// too slow for error bars to see.
+constexpr double kMostLean = 12;
+
+// The lean, in samples, that a part of one period leaves at the most.
+double lean_of_part_period(const Case& settings, double spacing) {
+  return settings.walls.oscillation->period / (std::numbers::pi * spacing);
+}
+
+// The sum of the walls' phases at evenly spaced times.
+Phasor sum_of_phases(const Case& settings, double first, double spacing, double count) {
+  const double divisor = phase_of_walls(settings, spacing / 2).imag();
+  const double size = std::abs(divisor) * count > 1e-6
+                          ? phase_of_walls(settings, count * spacing / 2).imag() / divisor
+                          : 0;
+  return size != 0 ? size * phase_of_walls(settings, first + (count - 1) * spacing / 2)
+                   : count * phase_of_walls(settings, first);
+}
+
+}  // namespace
 
 void Window::join(const Window& later) {
   if (later.samples == 0) return;
@@ -14,6 +38,13 @@ void Window::join(const Window& later) {
   samples += later.samples;
   weight += later.weight;
   budget_samples += later.budget_samples;
+  for (const std::size_t part : {0, 1}) phase.at(part) += later.phase.at(part);
+  phase_weight += later.phase_weight;
+}
+
+std::optional<Phasor> Window::mean_phase() const {
+  if (weight == 0 || phase_weight != weight) return std::nullopt;
+  return Phasor(phase[0], phase[1]) / weight;
 }
 
 Windows Windows::for_case(const Case& settings) {
@@ -43,9 +74,36 @@ void Windows::join_pairs() {
   length *= 2;
 }
 
+bool Windows::samples_step(const Case& settings, Step step, double time, double weight) {
+  const Index every = settings.statistics.every_steps, place = step.value % every;
+  if (!walls_swing(settings)) return place == 0;
+  if (!steps.picks(settings, {place, every, time, weight, weight})) return false;
+  if (const Window so_far = total(); so_far.samples > 0) {
+    const double usual = so_far.weight / static_cast<double>(so_far.samples);
+    steps.steer_if_leaning_beyond(
+        usual * (kMostLean + lean_of_part_period(settings, usual * static_cast<double>(every))));
+  }
+  return true;
+}
+
+bool Windows::makes_costly(const Case& settings, double time, double weight) {
+  const Index every = costly_period(settings), samples = total().samples;
+  if (!walls_swing(settings)) return samples % every == costly_place(settings, samples / every);
+  costly_samples.is_steered = true;
+  const double gap = weight * static_cast<double>(settings.statistics.every_steps);
+  return costly_samples.picks(settings, {samples % every, every, time, weight,
+                                         steps.is_steered ? std::nullopt : std::optional(gap)});
+}
+
 void Windows::add(const Case& settings, double time, double weight, bool with_costly) {
   all.resize(static_cast<Index>((time - start_time) / length) + 1);
-  all.back().join({time, time, 1, weight, with_costly ? 1 : 0});
+  Window sample{time, time, 1, weight, with_costly ? 1 : 0};
+  if (walls_swing(settings)) {
+    const Phasor phase = phase_of_walls(settings, time);
+    sample.phase = {weight * phase.real(), weight * phase.imag()};
+    sample.phase_weight = weight;
+  }
+  all.back().join(sample);
   for (const StatisticKind& kind : kStatisticKinds) {
     if (kind.width(settings) == 0) continue;
     std::vector<double>& slots = weights(kind.statistic());
@@ -61,16 +119,57 @@ Window Windows::total(Range windows) const {
   return sum;
 }
 
-MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples)
+// Chance gives a lean of about the root of their count.
+bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index every) const {
+  if (!walls_swing(settings)) return false;
+  constexpr std::size_t kStrongHarmonics = 4;
+  constexpr double kLeastLock = 4;
+  std::array<Phasor, kStrongHarmonics> lean{};
+  double earlier = 0, spacing = 0;
+  Index before = total({0, windows.begin}).samples;
+  for (Index place = windows.begin; place < windows.end; before += all[place++].samples) {
+    const Window& window = all[place];
+    const Index skipped = wrap(-before, every);
+    if (window.phase_weight > 0 || window.samples <= skipped) continue;
+    const auto count = static_cast<double>(ceil_div(window.samples - skipped, every));
+    const auto samples = static_cast<double>(window.samples);
+    const double gap = window.samples > 1
+                           ? (window.last_time - window.first_time) / (samples - 1)
+                           : window.weight * static_cast<double>(settings.statistics.every_steps);
+    const double first = window.first_time + static_cast<double>(skipped) * gap;
+    spacing = gap * static_cast<double>(every);
+    for (double order = 1; Phasor & sum : lean) {
+      sum += sum_of_phases(settings, order * first, order * spacing, count);
+      ++order;
+    }
+    earlier += count;
+  }
+  if (earlier == 0) return false;
+  const double picked = static_cast<double>(total(windows).samples) / static_cast<double>(every);
+  const double limit = std::max(std::min(3 * std::sqrt(picked), 0.9 * picked), kLeastLock) +
+                       lean_of_part_period(settings, spacing);
+  return std::ranges::any_of(lean, [&](Phasor sum) {
+    return norm(InPlane{sum.real(), sum.imag()}) > limit;
+  });
+}
+
+MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight)
+MILLRACE_JSON(Turns, lean, is_steered, is_waiting)
 
 void to_json(Json& json, const Windows& value) {
-  json = {{"start_time", value.start_time}, {"length", value.length}, {"all", value.all}};
+  json = {{"start_time", value.start_time},
+          {"length", value.length},
+          {"all", value.all},
+          {"steps", value.steps},
+          {"costly_samples", value.costly_samples}};
   for (const StatisticKind& kind : kStatisticKinds)
     json["weights"][kind.name] = value.weights(kind.statistic());
 }
 
 void from_json(const Json& json, Windows& value) {
   value = {json.at("start_time"), json.at("length"), json.at("all")};
+  read_member(json, "steps", value.steps);
+  read_member(json, "costly_samples", value.costly_samples);
   for (const StatisticKind& kind : kStatisticKinds)
     read_member(json.at("weights"), kind.name, value.weights(kind.statistic()));
 }

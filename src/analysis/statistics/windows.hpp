@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/statistics/kinds.hpp"
+#include "analysis/statistics/turns.hpp"
 #include "base/buffer.hpp"
 #include "case/case.hpp"
 #include "grid/view.hpp"
@@ -29,9 +30,19 @@ struct Window {
   Index samples = 0;
   double weight = 0;
   Index budget_samples = 0;
+  // If the walls swing: the weighted sums of their Phasor's two parts, and the weight of the
+  // samples in those. Releases before this was kept left samples without it.
+  std::array<double, 2> phase{};
+  double phase_weight = 0;
 
   void join(const Window& later);
+  // Nothing unless every sample is in it.
+  std::optional<Phasor> mean_phase() const;
 };
+
+inline double middle_time(const Window& window) {
+  return (window.first_time + window.last_time) / 2;
+}
 
 struct Windows {
   double start_time = 0;
@@ -39,6 +50,7 @@ struct Windows {
   std::vector<Window> all;  // up to the latest sample's; some may have no sample
   // What each statistic's sums weigh, up to the latest sample's slot. They are stored by name.
   ByStatistic<std::vector<double>> weights;
+  Turns steps, costly_samples;
 
   static Windows for_case(const Case& settings);
   // After this, nothing below allocates.
@@ -47,9 +59,16 @@ struct Windows {
   Index count() const { return std::ssize(all); }
   bool can_hold(double time) const { return (time - start_time) / length < kMostWindows; }
   void join_pairs();
+  // Each must be asked once about every step from `start_time` on, or about every sample.
+  bool samples_step(const Case& settings, Step step, double time, double weight);
+  bool makes_costly(const Case& settings, double time, double weight);
   // Counts a sample, whose window is then the last.
   void add(const Case& settings, double time, double weight, bool with_costly);
   Window total(Range windows = {0, kMostWindows}) const;
+
+  // Whether samples that an earlier release spaced evenly fell at the same few phases of walls that
+  // swing, and spoil these windows' average. `every` is 1 for all of them, or costly_period().
+  bool are_locked_to_walls(const Case& settings, Range windows, Index every) const;
 };
 
 MILLRACE_HAS_JSON(Windows);

@@ -178,8 +178,9 @@ void add_attributes(const hdf5::Writer& file, const Statistics& statistics) {
   file.set("budget_samples", total.budget_samples);
   file.set("first_time", total.first_time);
   file.set("last_time", total.last_time);
-  file.set("spectrogram_first_time", statistics.bulky_total().first_time);
-  file.set("spectrogram_last_time", statistics.bulky_total().last_time);
+  const Window& bulky = statistics.bulky_total();
+  file.set("spectrogram_first_time", bulky.samples > 0 ? bulky.first_time : std::nan(""));
+  file.set("spectrogram_last_time", bulky.samples > 0 ? bulky.last_time : std::nan(""));
   file.set("batches", convergence.batches);
   file.set("turnovers", convergence.turnovers);
   file.set("converged", Index{convergence.converged ? 1 : 0});

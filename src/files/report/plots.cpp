@@ -86,7 +86,7 @@ std::string about_walls(const Statistics& statistics, const Case& settings) {
     text +=
         settings.walls.open ? "." : fmt::format(", and {:.4g} at the top.", quantity->values[1]);
   };
-  if (!has_mirror_symmetry(settings) && statistics.has_wall_units()) add("Reτ", "walls/re_tau");
+  if (!statistics.symmetry().folds && statistics.has_wall_units()) add("Reτ", "walls/re_tau");
   add("The stress's veer in degrees", "walls/veer");
   add("The power spent on each unit of area", "walls/power");
   add("The Obukhov length", "walls/obukhov_length");
@@ -107,9 +107,9 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
       convergence.verdict, convergence.total.first_time, convergence.total.last_time,
       convergence.turnovers, convergence.transient_end ? ", and leaves out the transient" : "",
       about_walls(*statistics, settings),
-      !statistics->has_wall_units()   ? "There is no mean wall stress, and so no wall units."
-      : has_mirror_symmetry(settings) ? "Profiles against y⁺ are folded over both halves."
-                                      : "Profiles against y⁺ are of the lower wall.",
+      !statistics->has_wall_units()  ? "There is no mean wall stress, and so no wall units."
+      : statistics->symmetry().folds ? "Profiles against y⁺ are folded over both halves."
+                                     : "Profiles against y⁺ are of the lower wall.",
       convergence.batches == 0
           ? "It is too short for error bands."
           : fmt::format("Bands are two standard errors, from {} batches.", convergence.batches));

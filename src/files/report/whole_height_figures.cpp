@@ -50,8 +50,7 @@ void add_whole_height_figures(const Statistics& statistics, const Case& settings
     series.push_back(guide("straight", {y.front(), y.back()}, {total.front(), total.back()}));
     add("Shear stress balance", "stress / uτ²", series);
   }
-  if (!statistics.has_wall_units() || !has_mirror_symmetry(settings) ||
-      has_skewed_stress(settings)) {
+  if (!statistics.has_wall_units() || !statistics.symmetry().folds || has_skewed_stress(settings)) {
     add_plain("Mean velocities", "velocity", {{"u", "u_mean"}, {"w", "moments/w_mean"}});
     add_plain("Variances", "variance", {{"uu", "uu"}, {"vv", "vv"}, {"ww", "ww"}});
   }

@@ -22,8 +22,9 @@ constexpr double kSamplesInTurnover = 10;
 struct Further {
   double fading = 0;  // a scalar is 1 and -1 in the two halves, less this for each turnover
   std::function<double(double)> vv = [](double) { return 0.5; };
-  std::function<double(double)> core = [](double) { return 0.0; };  // added away from the walls
-  std::array<double, 2> gap{};                                      // without samples
+  std::function<double(double)> core = [](double) { return 0.0; };    // added away from the walls
+  std::array<double, 2> gap{};                                        // without samples
+  std::function<double(double)> warmth = [](double) { return 0.0; };  // added to the scalar's core
 };
 
 // A parabola whose wall stress, over the true one, is `stress(turnovers)`.
@@ -56,6 +57,7 @@ Convergence verdict_on(const Case& settings, double turnovers, const auto& stres
       sums.add(j, windows, weight, values_of_one(moments));
       ScalarMomentSums<> scalar{};
       scalar.s.first = 1.001 + std::copysign(1 - further.fading * now, grid.y(j));
+      if (j > 0 && j + 1 < grid.ny()) scalar.s.first += further.warmth(now);
       if (scalars) scalars->add(j, windows, weight, values_of_one(scalar));
     }
   }
@@ -151,6 +153,17 @@ TEST(Convergence, ADriftingFluxOfBuoyancyCountsThoughFrictionAndProfilesAreStead
                          .scalars;
   EXPECT_TRUE(verdict_on(settings, 200, steady).converged);
   EXPECT_FALSE(verdict_on(settings, 200, steady, {.fading = 1e-7}).converged);
+}
+
+TEST(Convergence, AScalarsMeanMustHaveStoppedRising) {
+  Case settings = channel();
+  settings.statistics.start_time = 0;
+  settings.scalars = {{.name = "s", .values = {-1.001, 1.001}}};
+  EXPECT_TRUE(verdict_on(settings, 200, steady).converged);
+  // Its profile's spread stays within 1e-4.
+  const auto warming = [](double now) { return 1e-4 * (now - 100); };
+  EXPECT_THAT(verdict_on(settings, 200, steady, {.warmth = warming}).verdict,
+              HasSubstr("the mean of s is rising"));
 }
 
 TEST(Convergence, ATrendIsSeenInTheFewestBatchesAndNamed) {
