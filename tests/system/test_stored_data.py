@@ -53,10 +53,11 @@ def mended_in(old):
     """The relative changes that are allowed in results which releases up to 78634f5 formed wrongly.
     None leaves one out."""
     settings, mended = read_summary(old)["settings"], {}
-    if settings["flow"].get("rotation", [0, 0, 0])[1]:
+    walls = settings.get("walls", {})
+    if walls.get("bottom_velocity") != walls.get("top_velocity"):
         # They averaged the stress's size, and not the stress.
         mended |= {"^wall_units/": 1e-5}
-    if settings.get("walls", {}).get("oscillation"):
+    if walls.get("oscillation"):
         mended |= {"surface_layer/": 5e-3, "(walls/stress_z|wall_shear/z)$": None}
     if any(isinstance(value, list) for scalar in settings.get("scalars", [])
            for value in scalar["values"]):
