@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/ip.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "base/json.hpp"
@@ -16,6 +17,29 @@ MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::ready, "ready"}, {StorageOutcome::done, "done"},
                    {StorageOutcome::failed, "failed"})
 MILLRACE_JSON(StorageReply, outcome, error, damage, missing, failed)
+
+namespace {
+
+constexpr const char* kSum = "sum";
+
+Bytes sealed(Json message) {
+  const std::uint64_t sum = checksum(Json::to_cbor(message));
+  message[kSum] = sum;
+  return Json::to_cbor(message);
+}
+
+// Earlier releases send no checksum, and pass over ours.
+Json unsealed(ByteView frame) {
+  Json message = parse_cbor(frame);
+  if (!message.contains(kSum)) return message;
+  const Json sum = message[kSum];
+  message.erase(kSum);
+  if (sum == checksum(Json::to_cbor(message))) return message;
+  spdlog::warn("a storage message was damaged on its way");
+  fail("a message was damaged on its way");
+}
+
+}  // namespace
 
 BlockingLink connect_to_keeper(const NodeName& node, const Directory& directory, const LinkKey& key,
                                Seconds patience, const std::stop_token& stop) {
@@ -34,11 +58,11 @@ void lower_link_priority(const BlockingLink& link) {
   ::setsockopt(link.descriptor(), IPPROTO_IP, IP_TOS, &service, sizeof service);
 }
 
-void send(BlockingLink& link, const StorageRequest& request) { link.send(encode(request)); }
-void send(BlockingLink& link, const StorageReply& reply) { link.send(encode(reply)); }
+void send(BlockingLink& link, const StorageRequest& request) { link.send(sealed(request)); }
+void send(BlockingLink& link, const StorageReply& reply) { link.send(sealed(reply)); }
 
 StorageRequest parse_storage_request(ByteView frame) {
-  auto request = decode<StorageRequest>(frame);
+  auto request = unsealed(frame).get<StorageRequest>();
   request.copy.validate();
   Index end = 0;
   for (const Range& run : request.runs) {
@@ -53,7 +77,7 @@ StorageRequest parse_storage_request(ByteView frame) {
 StorageReply await_reply(BlockingLink& link) {
   for (Bytes frame;;) {
     link.receive(frame);
-    auto reply = decode<StorageReply>(frame);
+    auto reply = unsealed(frame).get<StorageReply>();
     if (reply.outcome == StorageOutcome::failed) throw StorageRefusal(reply);
     if (reply.outcome != StorageOutcome::working) return reply;
   }

@@ -1,4 +1,5 @@
-// What passes over a link to a Keeper. Requests and replies are CBOR; data frames are whole chunks.
+// What passes over a link to a Keeper. Requests and replies are CBOR maps, whose `sum` is the
+// checksum of the rest. Data frames are whole chunks.
 //
 //   read      reply `ready`, then the chunks of the runs.
 //   store     reply `done` if a sound copy is there. Else `ready`; the caller sends every chunk;

@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kRememberedDead = 1024;
 constexpr Seconds kMeasureInterval{1};
 constexpr Seconds kSurveyInterval{10};
+constexpr Seconds kLongestSurvey{60};
 constexpr Seconds kSpareLife{3600};  // longer than the longest default interval between saves
 // The save before one that has committed is removed well within this, and then is the spare.
 constexpr Seconds kAwaitDeadShard{2};
@@ -23,6 +24,15 @@ constexpr Seconds kAwaitDeadShard{2};
 constexpr Seconds kTrialHalfLife{60};
 // A new spare is cached a part at a time, so that no step bears much of the cost.
 constexpr Index kSpareParts = 24;
+
+constexpr double kNever = std::numeric_limits<double>::infinity();
+
+void read_past_cache(const Path& path) {
+  const File file(path, O_RDONLY);
+  ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  Bytes first(std::min<Index>(file.size(), 1));
+  file.read_at(0, first);
+}
 
 // The line that names a cluster. It checks itself, so that damage is not taken for another cluster.
 std::string cluster_line(std::uint64_t cluster) {
@@ -113,12 +123,12 @@ void Store::note_failed_write(Index bytes) {
 
 bool Store::is_unwritable() const {
   const std::lock_guard lock(mutex_);
-  return failed_bytes_.has_value() || is_dead_;
+  return failed_bytes_.has_value() || is_out_of_order();
 }
 
 std::vector<DatasetId> Store::inventory() const {
   const std::lock_guard lock(mutex_);
-  if (is_dead_) return {};
+  if (is_out_of_order()) return {};
   return {held_.begin(), held_.end()};
 }
 
@@ -239,26 +249,36 @@ void Store::prepare_spare() {
 }
 
 // Finds what other processes have written, such as a solver that died before it could say so. A
-// disk that has died may still list its files from the cache, but it opens none.
+// disk that has died may still list its files from the cache, but it reads none.
 void Store::survey() {
+  std::unique_lock lock(mutex_);
+  surveying_since_ = monotonic_seconds();
+  lock.unlock();
   std::set<DatasetId> found;
   try {
     for (const auto& entry : std::filesystem::directory_iterator(folder_))
       if (const auto dataset = DatasetId::parse(entry.path().filename().string()))
         found.insert(*dataset);
-    if (const Path id = folder_ / "disk-id"; may_exist(id)) const File opened(id, O_RDONLY);
+    if (const Path id = folder_ / "disk-id"; may_exist(id)) read_past_cache(id);
   } catch (const std::system_error& error) {
-    const std::lock_guard lock(mutex_);
+    lock.lock();
+    surveying_since_ = kNever;
     is_dead_ = is_dead_ || is_fault_of_disk(error.code());
     throw;
   }
 
-  const std::lock_guard lock(mutex_);
+  lock.lock();
+  surveying_since_ = kNever;
   is_dead_ = false;
   for (const DatasetId& dataset : dead_)
     if (found.erase(dataset) > 0) to_delete_.insert(dataset);
   held_ = std::move(found);
   held_.merge(std::exchange(noted_, {}));
+}
+
+// With the mutex held.
+bool Store::is_out_of_order() const {
+  return is_dead_ || monotonic_seconds() - surveying_since_ > kLongestSurvey.count();
 }
 
 void Store::measure() {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <limits>
 #include <list>
 #include <map>
 #include <mutex>
@@ -63,6 +64,7 @@ class Store {
   void recycle(const DatasetId& dead);
   void prepare_spare();
   void survey();
+  bool is_out_of_order() const;
   void make_listings();
   void measure();
   void try_writing();
@@ -83,7 +85,8 @@ class Store {
   std::deque<DatasetId> dead_in_order_;
   std::set<DatasetId> to_delete_;
   std::map<DatasetId, std::optional<Listing>> listings_;  // that are wanted
-  bool is_dead_ = false;                                  // the last survey could not read the disk
+  double surveying_since_ = std::numeric_limits<double>::infinity();
+  bool is_dead_ = false;  // the last survey could not read the disk
   std::map<DatasetId, Path> written_;
   std::list<std::pair<DatasetId, std::stop_source>> uses_;
   std::optional<Index> expected_bytes_;  // until the housekeeper has acted on it

@@ -61,6 +61,8 @@ struct Worker {
   std::set<DatasetId> to_list;            // whose files the leader wants to know
   std::map<NodeName, double> unanswered;  // runners that heard nothing of its copies; until when
   double silent_until = kLongAgo;         // so many have not that the fault is its own
+  std::optional<DatasetId> last_damaged;
+  double swept_at = kLongAgo;  // when damage last put all its copies in doubt
 
   const WorkerInfo& info() const { return record.info; }
   const NodeName& name() const { return record.info.name; }

@@ -181,6 +181,23 @@ TEST(Repair, EveryShardIsCheckedThoughNoLeaderLastsForARound) {
   EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
 }
 
+TEST(Repair, DamageToTwoDatasetsHasTheWholeDiskChecked) {
+  World world(6, 1);
+  Case settings = small_case(1, 400, 4);
+  settings.output.probes = {{1, 0, 1}};
+  world.run_until(world.submit(settings), "finished", 200);
+  std::set<CopyId> spoilt;
+  for (CopyId copy : world.machine(3).disk) {
+    copy.rank = Rank(99);  // so that its inventory still lists the dataset
+    spoilt.insert(copy);
+  }
+  world.machine(3).disk = spoilt;
+  world.run_until([&] { return world.leader().workers()[3]["damaged"] >= 2; }, 1000);
+  world.run_for(20);
+  for (const auto& [key, manifest] : world.store.manifests)
+    ASSERT_TRUE(world.machines.is_whole(manifest)) << key;
+}
+
 TEST(Repair, DamageThatIsReportedMeanwhileOutlastsItsVerdict) {
   leader::Cluster cluster;
   const DatasetId id{"1"};

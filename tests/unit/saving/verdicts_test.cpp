@@ -1,7 +1,10 @@
 // Each copy is judged by itself, and counts only if the intended disk has the intended bytes.
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include "saving/storage_cluster.hpp"
+#include "saving/storage_link.hpp"
 
 namespace millrace::inline saving::storage {
 namespace {
@@ -96,6 +99,37 @@ TEST(Verdicts, AKeeperDoesNotAnswerForAnother) {
   const ProtectResult result = cluster.protect(kSave, cluster.write(kSave, Rank(0), kBlock));
   EXPECT_THAT(result.error, HasSubstr("its address leads to node00"));
   EXPECT_THAT(result.failed, SizeIs(3));
+}
+
+TEST(Verdicts, ARequestThatWasDamagedOnItsWayIsRefused) {
+  const ClusterKey key{"a key for tests"};
+  const Descriptor listener = listen_on({"127.0.0.1", 0});
+  const StorageRequest request{StorageVerb::store, {{kSave, Rank(3)}, 1000, 0x1234567890abcdef}};
+  auto sent = std::async(std::launch::async, [&] {
+    BlockingLink link = connect_to_keeper("a", {{"a", {"127.0.0.1", port_of(listener)}}}, key,
+                                          kStoragePatience, {});
+    send(link, request);
+    return link;
+  });
+  pollfd waiting{listener.get(), POLLIN, 0};
+  ASSERT_EQ(::poll(&waiting, 1, 60'000), 1);
+  BlockingLink link = BlockingLink::accepted(Descriptor(::accept(listener.get(), nullptr, nullptr)),
+                                             key, kStoragePatience, {});
+  Bytes frame;
+  link.receive(frame);
+  ASSERT_EQ(parse_storage_request(frame).copy, request.copy);
+  const auto is_misread = [&] {
+    try {
+      return parse_storage_request(frame).copy != request.copy;
+    } catch (const std::exception&) {
+      return false;
+    }
+  };
+  for (std::uint8_t& byte : frame) {
+    byte ^= 1;
+    EXPECT_FALSE(is_misread());
+    byte ^= 1;
+  }
 }
 
 TEST(Verdicts, AnUnsyncedShardIsReadBeforeItGetsItsName) {

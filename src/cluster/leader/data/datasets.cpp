@@ -10,6 +10,7 @@ namespace {
 
 // An inventory can be this much older than the heartbeat's arrival.
 constexpr double kInventoryLagSeconds = 15;
+constexpr double kSweepSeconds = 600;  // between checks of all that a failing disk holds
 
 bool has_listed(const Worker& worker, const DatasetId& id) {
   return std::binary_search(worker.inventory.begin(), worker.inventory.end(), id);
@@ -73,6 +74,12 @@ void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const s
   worker.note = fmt::format("damage in {}: {}", id.text(), what);
   cluster.touch(Singleton::roster);
   if (Job* const job = find(cluster.jobs, id.job)) job->damaged_on.insert(worker.name());
+  // Damage to a second dataset is no accident, and the background check could take days.
+  if (std::exchange(worker.last_damaged, id).value_or(id) == id ||
+      cluster.now - worker.swept_at < kSweepSeconds)
+    return;
+  worker.swept_at = cluster.now;
+  doubt_all_copies(cluster, worker.name());
 }
 
 void cancel_repairs(Cluster& cluster, Dataset& dataset) {
@@ -242,6 +249,11 @@ void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node
     if (has_copy(shard.placement, node)) dataset.unverified[shard.rank].insert(node);
     if (has_moved(dataset, shard.rank)) dataset.left_behind[shard.rank].insert(node);
   }
+}
+
+void doubt_all_copies(Cluster& cluster, const NodeName& node) {
+  for (auto& [id, dataset] : cluster.datasets)
+    if (!dataset.deleted) doubt_copies(cluster, dataset, node);
 }
 
 void clear_doubt(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy) {

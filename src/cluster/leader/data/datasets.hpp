@@ -55,6 +55,7 @@ bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRec
 bool has_moved(const Dataset& dataset, Rank rank);
 // The node's copies do not count until they have been checked.
 void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node);
+void doubt_all_copies(Cluster& cluster, const NodeName& node);
 // It has just been found sound or bad, or `next` no longer names it.
 void clear_doubt(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "saving/copy_file.hpp"
 
@@ -23,6 +24,7 @@ void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbe
   worker.free_disk_bytes = heartbeat.free_disk_bytes;
   worker.stored_disk_bytes = heartbeat.stored_disk_bytes;
   worker.is_unwritable = heartbeat.is_unwritable;
+  if (heartbeat.is_hung && !worker.is_hung) doubt_all_copies(cluster, worker.name());
   worker.is_hung = heartbeat.is_hung;
   if (is_full(worker) == was_full) return;
   worker.disk_changed_at = cluster.now;

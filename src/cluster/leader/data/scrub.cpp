@@ -25,11 +25,13 @@ double cost_of_a_shard(const Dataset& dataset) {
 
 void Scrubber::on_tick(Index machines) {
   record_progress();
-  double cost = 0;
-  for (const auto& [id, dataset] : cluster_.datasets)
-    if (is_ripe(dataset))
-      cost += cost_of_a_shard(dataset) * static_cast<double>(dataset.next.manifest.shards.size());
-  seconds_ = std::clamp(cost / kBytesPerSecond / static_cast<double>(machines + 1),
+  double stored = 0, cost = 0;
+  for (const auto& [id, dataset] : cluster_.datasets) {
+    const auto count = static_cast<double>(dataset.next.manifest.shards.size());
+    if (count > 0) stored += count * cost_of_a_shard(dataset);
+    if (is_ripe(dataset)) cost += count * cost_of_a_shard(dataset);
+  }
+  seconds_ = std::clamp(stored / kBytesPerSecond / static_cast<double>(machines + 1),
                         kShortestSeconds, kLongestSeconds);
 
   const double now = cluster_.steady_date();

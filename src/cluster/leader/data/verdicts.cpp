@@ -35,9 +35,7 @@ bool is_silence_proven(const Cluster& cluster, const Worker& worker) {
 void note_silence(Cluster& cluster, const Worker& runner, Worker& worker) {
   worker.unanswered[runner.name()] = cluster.now + kSilenceCountsSeconds;
   if (!is_silence_proven(cluster, worker)) return;
-  if (!is_silent(cluster, worker))
-    for (auto& [id, dataset] : cluster.datasets)
-      if (dataset.nodes.contains(worker.name())) doubt_copies(cluster, dataset, worker.name());
+  if (!is_silent(cluster, worker)) doubt_all_copies(cluster, worker.name());
   worker.silent_until = cluster.now + kSilenceCountsSeconds;
 }
 
