@@ -11,7 +11,8 @@
 #include <hwy/highway.h>
 
 #include <array>
-#include <cmath>
+
+#include "kernels/software_fma.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE {
@@ -29,7 +30,7 @@ HWY_INLINE V multiply_add(V a, V b, V c) {
   hn::StoreU(b, tag, lanes[1].data());
   hn::StoreU(c, tag, lanes[2].data());
   for (std::size_t n = 0; n < lanes[2].size(); ++n)
-    lanes[2][n] = std::fma(lanes[0][n], lanes[1][n], lanes[2][n]);
+    lanes[2][n] = software_fma(lanes[0][n], lanes[1][n], lanes[2][n]);
   return hn::LoadU(tag, lanes[2].data());
 #endif
 }
