@@ -206,7 +206,12 @@ class Potential {
 
 bool resolves_eddies(const Case& settings) {
   const double wall_unit = settings.flow.viscosity / settings.flow.expected_friction_velocity;
-  return !families_of(settings, wall_unit, {{0, 1}, {0, 1}, {0, 1}}).empty();
+  const Grid& grid = settings.grid;
+  const std::vector<Family> families = families_of(settings, wall_unit, {{0, 1}, {0, 1}, {0, 1}});
+  // The largest come first. They begin where cells are lower than they are wide.
+  for (Index j = 0; j < grid.ny() && !families.empty(); ++j)
+    if (1.5 * grid.dy(j) < families.front().size) return true;
+  return false;
 }
 
 // Ax and Az lie on the cells' faces in y, and Ay at their centres.

@@ -36,11 +36,12 @@ bool starts_developed(const Case& settings) {
 }
 
 // The burst of transition is followed by a lull, from which a stably stratified flow may never
-// recover. So such a flow skips it.
+// recover. So such a flow skips it. A grid that is too coarse for any eddy gets the rolls instead.
 bool starts_with_eddies(const Case& settings) {
-  if (settings.initial.kind == StartKind::synthetic) return true;
-  return settings.flow.viscosity > 0 && starts_turbulent(settings) &&
-         work_against_buoyancy(settings) > 0 && resolves_eddies(settings);
+  const bool wanted = settings.initial.kind == StartKind::synthetic ||
+                      (settings.flow.viscosity > 0 && starts_turbulent(settings) &&
+                       work_against_buoyancy(settings) > 0);
+  return wanted && resolves_eddies(settings);
 }
 
 // What stable stratification adds to the slope of the log law. A pressure gradient would take so
@@ -213,9 +214,10 @@ void fill_start(const Case& settings, const Velocity& velocity) {
     for (Index j = box.y.begin; j < box.y.end; ++j)
       for (Index k = box.z.begin; k < box.z.end; ++k)
         std::fill_n(velocity[c].line(j, k), box.x.size(), c == kV ? 0.0 : profile[j][c / 2]);
+  const StartKind kind = settings.initial.kind;
   if (starts_with_eddies(settings))
     add_eddies(settings, velocity);
-  else if (settings.initial.kind == StartKind::turbulent)
+  else if (kind == StartKind::turbulent || kind == StartKind::synthetic)
     disturb(settings, velocity);
 }
 
