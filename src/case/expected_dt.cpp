@@ -48,8 +48,7 @@ Peaks laminar_peaks(const Case& settings) {
     centreline = *flow.pressure_gradient * time;
   }
   const double speed = speed_along(settings, centreline);
-  return {
-      .speed = speed, .broad_speed = speed, .mean_speed = speed, .shear = 2 * std::abs(centreline)};
+  return {.speed = speed, .mean_speed = speed, .shear = 2 * std::abs(centreline)};
 }
 
 // The rms of dw/dy on an oscillating wall.
@@ -74,7 +73,6 @@ Peaks turbulent_peaks(const Case& settings) {
   const double shear = flow.viscosity > 0 ? friction * friction / flow.viscosity : 0;
   const double stokes = stokes_shear(settings);
   return {.speed = along + across,
-          .broad_speed = along,
           .mean_speed = along,
           .shear = std::sqrt(shear * shear + stokes * stokes) * std::cbrt(prandtl)};
 }
@@ -85,7 +83,7 @@ double expected_dt(const Case& settings) {
   Peaks peaks = stays_laminar(settings) ? laminar_peaks(settings) : turbulent_peaks(settings);
   const double plumes =
       2 * convective_speed(settings) * (1 / settings.grid.dx() + 1 / settings.grid.dz());
-  peaks.broad_speed = std::max(peaks.broad_speed, plumes);
+  peaks.broad_lag = plumes;
   return StepSize(settings).choose(peaks, 0);
 }
 

@@ -7,6 +7,7 @@
 
 #include "case/expected_dt.hpp"
 #include "case/scales.hpp"
+#include "case/step_size.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -19,8 +20,9 @@ constexpr double kShortestStep = 1e-15;
 // Beyond the rest, rounding shows in the pressure or the wall stress: see journal/split-saves.md.
 constexpr double kShortestCell = 1e-4, kLongestCell = 10;
 constexpr double kShortestBox = 0.05, kLongestBox = 1000;
-constexpr double kMostStiffness = 1e4;
 constexpr double kLeastShareOfStep = 1e-3;
+// A stored scalar is uniform if its spread is under this part of its values.
+constexpr double kRoundOff = 1e-12;
 
 struct Scale {
   std::string what;
@@ -29,12 +31,12 @@ struct Scale {
   std::string_view remedy;
 };
 
-double stiffness_of(const Case& settings, double step) {
-  double diffusivity = settings.flow.viscosity, thinnest = INFINITY;
-  for (const ScalarSettings& scalar : settings.scalars)
-    diffusivity = std::max(diffusivity, scalar.diffusivity(settings.flow));
-  for (Index j = 0; j < settings.grid.ny(); ++j) thinnest = std::min(thinnest, settings.grid.dy(j));
-  return diffusivity * step / (thinnest * thinnest);
+// At the step that the flow itself allows. A scalar shortens that only while it has fine features.
+double stiffness_of(const Case& settings) {
+  Case unhindered = settings;
+  unhindered.solver.precision = Precision::full;
+  for (ScalarSettings& scalar : unhindered.scalars) scalar.prandtl = std::min(scalar.prandtl, 1.0);
+  return stiffest_rate(settings) * expected_dt(unhindered);
 }
 
 double automatic_step(Case settings) {
@@ -42,8 +44,23 @@ double automatic_step(Case settings) {
   return expected_dt(settings);
 }
 
+constexpr std::string_view kOtherUnits = "give it in other units", kOtherGrid = "change [grid]";
+
+Scale spread_scale(const ScalarSettings& scalar, double spread) {
+  return {fmt::format("the spread of the scalar \"{}\"", scalar.name), spread, kLeastSize,
+          kLargestSize, kOtherUnits};
+}
+
+std::optional<std::string> obstacle_of(const Scale& scale) {
+  const auto& [what, size, least, most, remedy] = scale;
+  if (size == 0 || (least <= size && size <= most)) return std::nullopt;
+  return fmt::format(
+      "\"mixed\" cannot serve this case: {} is about {:.2g}, and floats need it to be {} {:g}; "
+      "{}, or use \"double\"",
+      what, size, size < least ? "at least" : "at most", size < least ? least : most, remedy);
+}
+
 std::vector<Scale> scales_of(const Case& settings) {
-  constexpr std::string_view kOtherUnits = "give it in other units", kOtherGrid = "change [grid]";
   const Grid& grid = settings.grid;
   std::vector<Scale> scales{
       {"the box's length", std::max(grid.lx, grid.lz), kShortestBox, kLongestBox, kOtherGrid},
@@ -52,14 +69,13 @@ std::vector<Scale> scales_of(const Case& settings) {
       {"the flow's speed", usual_speed(settings), kLeastSize, kLargestSize, kOtherUnits},
       {"the frame's speed", std::abs(settings.flow.frame_velocity), 0, kLargestSize, kOtherUnits}};
   for (const ScalarSettings& scalar : settings.scalars)
-    scales.push_back({fmt::format("the spread of the scalar \"{}\"", scalar.name),
-                      scalar_spread(settings, scalar), kLeastSize, kLargestSize, kOtherUnits});
+    scales.push_back(spread_scale(scalar, scalar_spread(settings, scalar)));
   const double step = expected_dt(settings);
   scales.push_back({"a step", step, kShortestStep, INFINITY, kOtherUnits});
   scales.push_back({"the step over the automatic one", step / automatic_step(settings),
                     kLeastShareOfStep, INFINITY, "lengthen it"});
   scales.push_back({"diffusivity times the step over the thinnest cell's height squared",
-                    stiffness_of(settings, step), 0, kMostStiffness, "stretch the grid less"});
+                    stiffness_of(settings), 0, kMostStiffnessInFloat, "stretch the grid less"});
   return scales;
 }
 
@@ -77,14 +93,18 @@ std::optional<std::string> obstacle_to_precision(const Case& settings) {
   if (solver.scheme == Scheme::rk3) return clash_with("scheme", name_of(*solver.scheme));
   if (solver.pressure.value_or(PressureMethod::surface) != PressureMethod::surface)
     return clash_with("pressure", name_of(*solver.pressure));
-  for (const auto& [what, size, least, most, remedy] : scales_of(settings)) {
-    if (size == 0 || (least <= size && size <= most)) continue;
-    return fmt::format(
-        "\"mixed\" cannot serve this case: {} is about {:.2g}, and floats need it to be {} {:g}; "
-        "{}, or use \"double\"",
-        what, size, size < least ? "at least" : "at most", size < least ? least : most, remedy);
-  }
+  for (const Scale& scale : scales_of(settings))
+    if (auto obstacle = obstacle_of(scale)) return obstacle;
   return std::nullopt;
+}
+
+std::optional<std::string> obstacle_to_stored_scalar(const Case& settings,
+                                                     const ScalarSettings& scalar, double least,
+                                                     double greatest) {
+  const double spread = greatest - least;
+  if (settings.solver.precision == Precision::full || spread <= kRoundOff * std::abs(least))
+    return std::nullopt;
+  return obstacle_of(spread_scale(scalar, std::max(spread, scalar_spread(settings, scalar))));
 }
 
 }  // namespace millrace::inline cases

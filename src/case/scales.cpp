@@ -51,7 +51,7 @@ double change_rate(const Polyline& line, double time) {
     const Polyline::Point from = line.points()[n - 1], to = line.points()[n];
     const double slope = std::abs(to[1] - from[1]) / (to[0] - from[0]);
     if (to[0] > time && slope > 0)
-      rate = std::max(rate, 1 / (std::max(from[0] - time, 0.0) + allowed / slope));
+      rate = std::max(rate, 1 / std::max(from[0] - time, allowed / slope));
   }
   return rate;
 }

@@ -9,15 +9,30 @@
 namespace millrace::inline cases {
 namespace {
 
-// Advection is stable up to a CFL number of sqrt(3), or 1.49 with one solve a step. A single cell
-// can take more, since a burst is a few cells wide and soon gone.
-constexpr double kBroadCfl = 1.45;
+// A wave is stable if the step times its rate, which is the sum of every explicit term's, lies in
+// the stages' region. Advection and the forces' frequencies turn it, and the rest damps it. These
+// three bound a polygon within that region (journal/stable-step.md). With one solve a step, the
+// divergence is stable only while it turns by under 0.93. With kMostMeanCfl, that also keeps the
+// velocity's turn under its own limit of sqrt(3).
+constexpr double kMostLag = 0.9;
+constexpr double kMostDamping = 2.1;
+constexpr double kMostTurnAndDamping = 2.5;
+// A velocity gradient feeds the pressure's error back into the divergence.
+constexpr double kMostGradient = 1;
+
 // For accuracy. The mean shear peaks at a wall, so this is the step in viscous time units.
 constexpr double kMostShear = 0.45;
 // Much of the step's error comes from the mean flow crossing cells. While its CFL number is under
 // the first of these, the step may grow to the second, in viscous time units.
 constexpr double kMeanCflOfCoarseGrid = 0.7;
 constexpr double kMostShearOfCoarseGrid = 0.7;
+// On a fine grid that CFL number itself sets the error of the gradients.
+constexpr double kMostMeanCfl = 0.85;
+// The step in the smallest eddies' turnover times. Round-off grows at their rate, so this also
+// bounds how far two layouts part in a number of steps.
+constexpr double kMostEddyTurn = 0.2;
+// For accuracy too: the part of its range by which diffusion may change a mean profile in a step.
+constexpr double kMostSettling = 0.1;
 // Grid noise shows in dt div(u) before a projection long before it shows in the speeds. With one
 // solve a step, turbulence has 0.05 to 0.4, and an explosion begins at about 2.
 constexpr double kMostDivergence = 0.5;
@@ -25,6 +40,8 @@ constexpr double kMostDivergence = 0.5;
 constexpr double kFastestGrowth = 1.1;
 // The largest step times viscous eigenvalue in x and z together.
 constexpr double kExplicitInPlane = 0.9;
+// The CFL number that the case's own speeds reach at its longest step.
+constexpr double kCflOfLongest = 1.45;
 // For accuracy: the radians that rotation, buoyancy or the walls' oscillation may turn in a step.
 constexpr double kMostTurn = 0.25;
 // The largest step times the canopy's rate, if viscosity is slow. The two share the stages' range.
@@ -39,6 +56,11 @@ constexpr double kMostScalarError = 0.05;
 constexpr double kMostCaution = 16;
 // A stored field may hold anything, and its errors are seen only after a few steps.
 constexpr double kCautionOfStoredStart = 4;
+
+// A float's rounding of the pressure leaves a divergence, which goes as the square of how many of a
+// cell's shortest sides the flow's speed covers in a step. A height counts as a side of four.
+constexpr double kMostSidesInFloat = 16;
+constexpr double kSidesInHeight = 4;
 
 // A step that ends this far past the default's limits is taken again.
 constexpr double kMostOvershoot = 1.4;
@@ -71,29 +93,41 @@ double turning_rate(const Case& settings) {
       {rotation_rate(settings), std::abs(wave_frequency_in_frame(settings)), std::sqrt(squared)});
 }
 
+double largest_diffusivity(const Case& settings) {
+  double diffusivity = settings.flow.viscosity;
+  for (const ScalarSettings& scalar : settings.scalars)
+    diffusivity = std::max(diffusivity, scalar.diffusivity(settings.flow));
+  return diffusivity;
+}
+
 double longest_step(const Case& settings, double scale) {
   const FlowSettings& flow = settings.flow;
   const double dx = settings.grid.dx();
   const double dz = settings.grid.dz();
-  const double reach = scale * kBroadCfl;
+  const double reach = scale * kCflOfLongest;
   // From rest, the force may add only a tenth of the CFL number in a step, and little drag.
   const double force = std::abs(flow.pressure_gradient.value_or(0));
   const double gain =
       std::sqrt(std::max(force / (0.1 * (reach * dx)), 4 * force * settings.canopy.drag));
-  double diffusivity = flow.viscosity;
-  for (const ScalarSettings& scalar : settings.scalars)
-    diffusivity = std::max(diffusivity, scalar.diffusivity(flow));
-  const double viscous =
-      4 * diffusivity * (1 / (dx * dx) + 1 / (dz * dz)) / (kExplicitInPlane * std::min(scale, 1.0));
+  const double viscous = 4 * largest_diffusivity(settings) * (1 / (dx * dx) + 1 / (dz * dz)) /
+                         (kExplicitInPlane * std::min(scale, 1.0));
   const double sponge = settings.sponge.rate / (kMostSponge * std::min(scale, 1.0));
   const double rate = std::max({crossing_rate(settings, reach), gain, viscous + sponge,
                                 turning_rate(settings) / (scale * kMostTurn)});
   return rate > 0 ? 1 / rate : kLongestOfAll;
 }
 
-double advective_rate(Peaks peaks) {
-  return std::max(peaks.speed / kDefaultCfl, peaks.broad_speed / kBroadCfl);
+double scale_of(const Case& settings) {
+  return settings.time.cfl.value_or(kDefaultCfl) / kDefaultCfl;
 }
+
+double thinnest_cell(const Grid& grid) {
+  double thinnest = INFINITY;
+  for (Index j = 0; j < grid.ny(); ++j) thinnest = std::min(thinnest, grid.dy(j));
+  return thinnest;
+}
+
+double cube(double x) { return x * x * x; }
 
 // A scalar that is finer than the velocity needs the short step on any grid.
 double most_shear(const Case& settings) {
@@ -106,36 +140,75 @@ double rate_for_shear(Peaks peaks, double most) {
                     peaks.shear / kMostShear);
 }
 
-// It is cut to six bits, since the errors are differences of sums whose round-off depends on the
-// layout.
 double rate_for_errors(Peaks peaks) {
-  const double cube =
-      std::max(peaks.energy_error / kMostEnergyError, peaks.scalar_error / kMostScalarError);
-  int exponent = 0;
-  const double fraction = std::frexp(portable::pow(cube, 1.0 / 3), &exponent);
-  return std::ldexp(std::ceil(64 * fraction), exponent - 6);
+  return portable::pow(
+      std::max(peaks.energy_error / kMostEnergyError, peaks.scalar_error / kMostScalarError),
+      1.0 / 3);
 }
 
 }  // namespace
 
+double most_energy_error(const Case& settings) {
+  return kMostEnergyError * cube(scale_of(settings));
+}
+double most_scalar_error(const Case& settings) {
+  return kMostScalarError * cube(scale_of(settings));
+}
+
+double stiffest_rate(const Case& settings) {
+  const double thinnest = thinnest_cell(settings.grid);
+  return largest_diffusivity(settings) / (thinnest * thinnest);
+}
+
 StepSize::StepSize(const Case& settings)
     : fixed_(settings.time.dt.has_value()),
-      scale_(settings.time.cfl.value_or(kDefaultCfl) / kDefaultCfl),
+      scale_(scale_of(settings)),
       most_shear_(most_shear(settings)),
       first_caution_(settings.initial.is_stored() && !fixed_ ? kCautionOfStoredStart : 1),
-      longest_(settings.time.dt.value_or(longest_step(settings, scale_))) {}
+      rotation_(rotation_rate(settings)),
+      stiffest_(stiffest_rate(settings)),
+      longest_(settings.time.dt.value_or(longest_step(settings, scale_))) {
+  const Grid& grid = settings.grid;
+  // Viscosity hides the heights over which it acts in a step.
+  const double height =
+      std::max(thinnest_cell(grid), std::sqrt(settings.flow.viscosity * longest_));
+  shortest_side_ = std::min({grid.dx(), grid.dz(), kSidesInHeight * height});
+  if (settings.solver.precision == Precision::mixed)
+    least_rate_ = std::max(stiffest_ / kMostStiffnessInFloat,
+                           usual_speed(settings) / (kMostSidesInFloat * shortest_side_));
+}
 
 double StepSize::first(Peaks peaks) const { return choose(peaks, 0) / first_caution_; }
 
+// A burst may pass the limits, since it is a few cells wide and soon gone.
+double StepSize::stable_rate(Peaks peaks) const {
+  const double turn = rotation_ + peaks.buoyancy;
+  const double lag = std::max(peaks.broad_lag, peaks.lasting * peaks.lag);
+  const double both =
+      std::max(peaks.broad_speed_and_damping, peaks.lasting * (peaks.speed + peaks.damping));
+  return std::max({peaks.speed / kDefaultCfl, (lag + turn) / kMostLag, peaks.damping / kMostDamping,
+                   (both + turn) / kMostTurnAndDamping,
+                   peaks.lasting * peaks.gradient / kMostGradient});
+}
+
+double StepSize::accurate_rate(Peaks peaks) const {
+  return std::max({rate_for_shear(peaks, most_shear_), peaks.mean_speed / kMostMeanCfl,
+                   peaks.eddies / kMostEddyTurn, peaks.buoyancy / kMostTurn});
+}
+
+// Every limit is a continuous function of the flow, so two layouts' steps differ as little as their
+// flows do.
 double StepSize::choose(Peaks peaks, double previous) const {
   if (fixed_) return longest_;
-  double rate = std::max({advective_rate(peaks), rate_for_shear(peaks, most_shear_),
-                          peaks.buoyancy / kMostTurn}) /
-                scale_;
+  double rate = std::max(stable_rate(peaks), accurate_rate(peaks)) / scale_;
   if (peaks.drag > 0)
     rate = std::max(rate, 1 / longest_ + peaks.drag / (kMostDrag * std::min(scale_, 1.0)));
-  rate = std::max(rate, std::min(std::max(rate_for_errors(peaks), peaks.wall_change) / scale_,
-                                 kMostCaution * std::max(rate, 1 / longest_)));
+  const double cautious = kMostCaution * std::max(rate, 1 / longest_);
+  // A step that follows the fastest diffusion on the grid follows any jump.
+  const double resolving = 4 * stiffest_ / scale_;
+  rate = std::max({rate, least_rate_, std::min(rate_for_errors(peaks) / scale_, cautious),
+                   std::min(peaks.wall_change / scale_, std::max(cautious, resolving)),
+                   std::min(peaks.settling / (kMostSettling * scale_), resolving)});
   if (previous > 0) {
     // The divergence goes as the fourth power of the step.
     const double excess = std::sqrt(std::sqrt(previous * peaks.divergence / kMostDivergence));
@@ -146,7 +219,8 @@ double StepSize::choose(Peaks peaks, double previous) const {
 
 bool StepSize::accepts(Peaks peaks, double step) const {
   return fixed_ ||
-         (std::isfinite(peaks.speed) && step * advective_rate(peaks) < kMostOvershoot &&
+         (step * peaks.speed < kMostOvershoot * kDefaultCfl &&
+          step * peaks.broad_lag < kMostOvershoot * kMostLag &&
           step * peaks.divergence < kMostDivergenceOfAll && step * peaks.drag < 2 * kMostDrag);
 }
 

@@ -9,13 +9,34 @@ inline constexpr double kDefaultCfl = 2.6;
 // Advection in y is explicit up to this CFL number. The rest of v, its *excess*, is implicit.
 inline constexpr double kExplicitCflInY = 1;
 
+// The share of that which counts in a cell's lag. The relaxation damps the waves that v turns most.
+inline constexpr double kShareOfVInLag = 0.5;
+// In mixed precision, the largest step times stiffest_rate. Beyond it rounding shows in the wall
+// stress.
+inline constexpr double kMostStiffnessInFloat = 1e4;
+
 // What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus the explicit part of
-// |v|/dy.
+// |v|/dy. Its *lag* is the speed with which it carries the stages' divergence: the same, less
+// kMeanFlowShare of the mean flow, and with kShareOfVInLag of v's part. A *broad* value is a
+// plane's mean plus two standard deviations. A plane's *damping* is the highest rate of its
+// explicit diffusion and drag.
 struct Peaks {
-  double speed = 0;        // in any cell
-  double broad_speed = 0;  // the mean plus two standard deviations, in any plane
-  double mean_speed = 0;   // of any plane's mean velocity
+  // The largest in any cell.
+  double speed = 0;
+  double lag = 0;
+  double gradient = 0;  // the norm of the velocity's; it may be a step old
+  // From 0 if those three belong to passing bursts, to 1 if they may stay where they are.
+  double lasting = 0;
+
+  // The largest in any plane.
+  double broad_lag = 0;
+  double damping = 0;
+  double broad_speed_and_damping = 0;
+  double mean_speed = 0;  // of its mean velocity
+
+  double eddies = 0;       // the rms gradient of the velocity's fluctuations; it may be a step old
   double shear = 0;        // of the mean flow, between any two planes
+  double settling = 0;     // see settling_rate
   double divergence = 0;   // just before the last projection
   double buoyancy = 0;     // the frequency, or rate of growth, that the scalars give
   double drag = 0;         // the rate at which the canopy damps a gust
@@ -26,12 +47,22 @@ struct Peaks {
   double scalar_error = 0;  // of a scalar's variance, in any plane
 };
 
+// The parts of the physical loss that a step's own error may reach, at the case's `cfl`.
+double most_energy_error(const Case& settings);
+double most_scalar_error(const Case& settings);
+
+// The largest diffusivity, over the square of the thinnest cell's height.
+double stiffest_rate(const Case& settings);
+
 class StepSize {
  public:
   explicit StepSize(const Case& settings);
 
   // No step of the job is longer. It depends on the case alone.
   double longest() const { return longest_; }
+
+  // Of any cell, as the pressure's rounding acts over it. A height counts as longer than it is.
+  double shortest_side() const { return shortest_side_; }
 
   // For a start with these peaks.
   double first(Peaks peaks) const;
@@ -45,11 +76,18 @@ class StepSize {
   bool is_runaway(double speed) const;
 
  private:
+  double stable_rate(Peaks peaks) const;
+  double accurate_rate(Peaks peaks) const;
+
   bool fixed_;
   double scale_;       // of every limit: the case's cfl over the default
   double most_shear_;  // on the coarsest grid
   double first_caution_;
+  double rotation_;
+  double stiffest_;
   double longest_;
+  double shortest_side_;
+  double least_rate_ = 0;  // that the precision allows
 };
 
 }  // namespace millrace::inline cases

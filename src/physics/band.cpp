@@ -1,12 +1,12 @@
 #include "physics/band.hpp"
 
+#include "base/portable_math.hpp"
 #include "physics/scheme.hpp"
 
 namespace millrace::inline physics {
 namespace {
 
-// The largest step times viscous eigenvalue in y that stays explicit. The stages are stable up to
-// 2.5, and the rest is for x and z.
+// The largest viscous eigenvalue in y that stays explicit, times the job's longest step.
 constexpr double kExplicitInY = 1.5;
 // The largest step of W times a viscous eigenvalue: that of the shortest wave in x and z, with this
 // squared wavenumber in y, which is the channel's own.
@@ -79,6 +79,12 @@ Links Band::pressure_links(Index j) const {
   return {j > 0 ? link.below : 0, j + 1 < grid_.ny() ? link.above : 0};
 }
 
+double Band::explicit_rate(int component, Index j) const {
+  const Links all = links_in_y(grid_, component, j);
+  const double in_y = (joins(j) ? 0 : all.below) + (joins(j + 1) ? 0 : all.above);
+  return viscosity_ * (4 / (grid_.dx() * grid_.dx()) + 4 / (grid_.dz() * grid_.dz()) + 2 * in_y);
+}
+
 double Band::link_to_walls(int component, Index j) const {
   if (component == kV) return 0;
   const Links link = implicit_links(component, j);
@@ -86,19 +92,28 @@ double Band::link_to_walls(int component, Index j) const {
          (j + 1 == grid_.ny() ? mirrors_[1] * link.above : 0);
 }
 
-RelaxationRow relaxation_row(const Case& settings, Index j, bool along_lines) {
+RelaxationRow relaxation_row(const Case& settings, Index j, double lines) {
   const Grid& grid = settings.grid;
   const double in_plane = 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz());
-  const auto joins = [&](Index face) {
-    return along_lines && grid.gap(face) * grid.gap(face) * in_plane < 1;
+  // A link matters until it is far below `in_plane`, so it goes by equal factors.
+  const auto left_out = [&](Index face) {
+    const double flatness = grid.gap(face) * grid.gap(face) * in_plane;
+    if (lines == 0 || flatness >= 1) return 1.0;
+    return lines == 1 ? 0 : (1 - lines) * portable::pow(flatness, lines);
   };
   const Links link = links_in_y(grid, kU, j);
   RelaxationRow row{in_plane};
-  if (j > 0) (joins(j) ? row.below : row.rest) += link.below;
-  if (j + 1 < grid.ny()) (joins(j + 1) ? row.above : row.rest) += link.above;
+  if (j > 0) {
+    const double part = left_out(j);
+    row.rest += part * link.below;
+    row.below = (1 - part) * link.below;
+  }
   // An open channel's top is the centre of a closed one, where a joined link carries nothing.
-  else if (settings.walls.open && !joins(j + 1))
-    row.rest += link.above;
+  if (j + 1 < grid.ny() || settings.walls.open) {
+    const double part = left_out(j + 1);
+    row.rest += part * link.above;
+    if (j + 1 < grid.ny()) row.above = (1 - part) * link.above;
+  }
   return row;
 }
 

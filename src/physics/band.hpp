@@ -31,6 +31,8 @@ class Band {
   Links implicit_links(int component, Index j) const;
   // Likewise for the pressure, which has no flux through the walls.
   Links pressure_links(Index j) const;
+  // A bound on the rate at which explicit viscosity, in all three directions, damps plane j.
+  double explicit_rate(int component, Index j) const;
   // What the walls' ghosts add to the weight of the cell itself in an implicit solve.
   double link_to_walls(int component, Index j) const;
 
@@ -50,13 +52,13 @@ class Band {
 // Plane j's row of the relaxation's equation: own x - below x[j - 1] - above x[j + 1] = -div, where
 // own is `rest` + `below` + `above`. Along lines, planes are joined where cells are flat, since
 // there a sweep that takes each cell by itself changes next to nothing. A link that is left out
-// stays in `rest`.
+// stays in `rest`. `lines` goes from 0, for none, to 1.
 struct RelaxationRow {
   double rest = 0;
   double below = 0;
   double above = 0;
 };
 
-RelaxationRow relaxation_row(const Case& settings, Index j, bool along_lines);
+RelaxationRow relaxation_row(const Case& settings, Index j, double lines);
 
 }  // namespace millrace::inline physics

@@ -8,6 +8,7 @@
 // (1/4, 0, 3/4). With A it is second order, and multiplies the stiffest viscous modes by 0.24.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 namespace millrace::inline physics {
@@ -36,9 +37,15 @@ inline constexpr std::array<Stage, 3> kStages{{
     {2.0 / 3, -1.0, 3.0 / 4, {4.0 / 15, 5.0 / 24}, {0.2691, 0.2184}, 3.0 / 4},
 }};
 
-// The relaxation is solved along vertical lines only after a step whose size times its largest
-// divergence was above this. Lines matter only in strong bursts, and keep planes out of the cache.
+// The relaxation is solved along vertical lines only after a step whose *noise*, its size times its
+// largest divergence, was above the first of these. Lines matter only in strong bursts, and keep
+// planes out of the cache. They come in by degrees, or round-off would choose between two flows.
 inline constexpr double kNoiseThatNeedsLines = 0.1;
+inline constexpr double kNoiseOfWholeLines = 0.15;
+constexpr double share_of_lines(double noise) {
+  return std::clamp((noise - kNoiseThatNeedsLines) / (kNoiseOfWholeLines - kNoiseThatNeedsLines),
+                    0.0, 1.0);
+}
 
 // The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
 // pressure. Adding this much of mean u times the divergence to du/dt slows it, which keeps smooth

@@ -152,6 +152,8 @@ void Run::begin(double launched_at) {
   paused_at_ = launched_at;
   status().pause.set_up = monotonic_seconds() - launched_at;
   const Assignment& assignment = launch_.assignment;
+  // The steps that bridge a gap are not the shown steps of the same numbers.
+  if (!assignment.gap) simulation_.repeat(assignment.shown_sizes);
   if (const std::optional<Manifest>& save = assignment.save) {
     read_beginning(*save, [&](ArraySource& arrays) {
       WholeLines fields(arrays, *save, settings_.grid, team_);
@@ -241,6 +243,7 @@ void Run::make_takeover(PeerLinks& links, std::optional<SaveNotice>& save) {
 void Run::start_stepping() {
   // No rank claims to be stepping while another is still reading.
   largest(0);
+  simulation_.repeat(launch_.assignment.shown_sizes);
   first_step_ = simulation_.flow().step;
   meter_.emplace(team_);
   status().phase = SolverPhase::stepping;

@@ -17,6 +17,8 @@ constexpr int kLeastBitsInFloat = 19;
 constexpr std::array kReynoldsNumbers{350, 250, 150};
 // And one more if cuts are closer than this, since more of the flow then lies beside one.
 constexpr Index kNarrowBlock = 48;
+// A usual cell's longest side is at most this many times its shortest.
+constexpr double kUsualShape = 4;
 
 // The pressure takes the rounding's divergence out within one step, so its noise goes as 1 / dt. A
 // case that asks for at most a quarter of the default step gets a bit, and one for each halving.
@@ -25,6 +27,14 @@ int bits_for_short_steps(const Case& settings) {
   by_default.time.dt = by_default.time.cfl = std::nullopt;
   const double shorter = StepSize(by_default).longest() / StepSize(settings).longest();
   return std::ilogb(std::clamp(shorter / 2, 1.0, 0x1p22));
+}
+
+// The rounding of the pressure acts over a cell's shortest side, for a step that its longest
+// allows. So cells of extreme shapes get two bits for each doubling.
+int bits_for_shape(const Case& settings) {
+  const double shape = std::max(settings.grid.dx(), settings.grid.dz()) /
+                       (kUsualShape * StepSize(settings).shortest_side());
+  return std::ilogb(std::clamp(shape * shape, 1.0, 0x1p22));
 }
 
 int bits_in_float(const Case& settings, const Layout& layout) {
@@ -51,11 +61,14 @@ std::vector<Rounding> ghost_roundings(const Case& settings, const Layout& layout
                                       std::span<const FieldKind> fields) {
   constexpr int kMost = GhostCoder<Real>::kMostBits;
   const int in_float = bits_in_float(settings, layout);
+  const int for_shape = bits_for_shape(settings);
   std::vector<Rounding> roundings;
-  for (const FieldKind& field : fields)
+  for (const FieldKind& field : fields) {
+    const int bits = std::min(in_float - (field.face == kV ? 1 : 0), kMost) + for_shape;
     roundings.push_back(std::is_same_v<Real, double>
                             ? Rounding{kMost, field.usual_size}
-                            : Rounding{std::min(in_float - (field.face == kV ? 1 : 0), kMost)});
+                            : Rounding{std::min(bits, kMost), 0, std::max(bits - kMost, 0)});
+  }
   return roundings;
 }
 MILLRACE_IN_BOTH_PRECISIONS(ghost_roundings);

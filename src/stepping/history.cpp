@@ -1,17 +1,30 @@
 #include "stepping/history.hpp"
 
 #include <cmath>
+#include <cstddef>
 
 #include "base/error.hpp"
+#include "case/scales.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
-constexpr Index kFormat = 4;
-// A change of energy in one step is round-off below these parts of the fluctuations' energy, and of
-// the whole flow's.
-constexpr double kRoundOffOfFluctuations = 1e-6;
-constexpr double kRoundOffOfMeans = 1e-13;
+constexpr Index kFormat = 5;
+// A step may always change the energy by these parts of the fluctuations' energy, in double and in
+// float, and of the whole flow's. They are far enough above round-off for that to hardly move it.
+constexpr double kExcusedOfFluctuations = 1e-9;
+constexpr double kExcusedOfFloats = 1e-6;
+constexpr double kExcusedOfMeans = 1e-13;
+// A step feeds an inertial wave of frequency f by up to this times (f dt)^4 of its energy.
+constexpr double kGainOfWaves = 0.1;
+// The weight of the last step in the energy's error. Each residual answers to the last few changes
+// of the step, so a rule that followed it at once would swing, and magnify round-off.
+constexpr double kWeightOfLastError = 0.25;
+// Bursts overturn: in turbulence v has a tenth of the fluctuations' energy or more. Its share is
+// far lower in jets and streaks, which stay where they are, even if they have bred grid noise.
+constexpr double kShareOfVInBursts = 0.02;
+// Of the whole flow's energy. Weaker fluctuations may be round-off.
+constexpr double kWeakestBursts = 1e-6;
 
 // Every member is 8 bytes, so there is no padding.
 struct Stored {
@@ -23,13 +36,38 @@ struct Stored {
 // The part of a step's residual that is surely its own error, over the dissipation. The trapezoidal
 // rule is wrong too: by up to half the `change` of the budget's terms in the step, and by its
 // square if that is small.
-double share_of_loss(double residual, double change, double dt, const Measures& measures) {
-  const double round_off = kRoundOffOfFluctuations * measures.turbulent_energy +
-                           kRoundOffOfMeans * measures.kinetic_energy;
+double share_of_loss(const Case& settings, double residual, double change, double dt,
+                     const Measures& measures) {
   const double of_rule = change > 0 ? change * change / (2 * (change + measures.dissipation)) : 0;
-  const double error = std::abs(residual) - of_rule - round_off / dt;
   const double work = std::abs(measures.work.of_walls + measures.work.of_forces);
-  return error > 0 ? error / std::max(measures.dissipation, work) : 0;
+  const auto share = [&](double error, double excused_of_fluctuations) {
+    const double excused = excused_of_fluctuations * measures.turbulent_energy +
+                           kExcusedOfMeans * measures.kinetic_energy;
+    const double loss =
+        std::max(measures.dissipation, work) + excused / (most_energy_error(settings) * dt);
+    return error > 0 && loss > 0 ? error / loss : 0;
+  };
+  // Floats hide an error that is small in each step, but that of waves is known without measuring.
+  const double turn = rotation_rate(settings) * dt;
+  const double of_waves = kGainOfWaves * turn * turn * turn * turn * measures.turbulent_energy / dt;
+  const bool mixed = settings.solver.precision == Precision::mixed;
+  return std::max(
+      share(std::abs(residual) - of_rule, mixed ? kExcusedOfFloats : kExcusedOfFluctuations),
+      share(of_waves, kExcusedOfFluctuations));
+}
+
+double lasting_share(const Measures& measures) {
+  const double in_bursts =
+      kShareOfVInBursts * (measures.turbulent_energy + kWeakestBursts * measures.kinetic_energy);
+  return measures.energy_of_v < in_bursts ? 1 - measures.energy_of_v / in_bursts : 0;
+}
+
+// Each format has added to the end of the last.
+std::size_t bytes_of_format(Index format) {
+  return offsetof(Stored, history) + (format <= 1   ? offsetof(History, noise)
+                                      : format == 2 ? offsetof(History, energy_error)
+                                      : format <= 4 ? offsetof(History, gradient)
+                                                    : sizeof(History));
 }
 
 }  // namespace
@@ -45,6 +83,10 @@ PressureTimes History::pressure_times(Scheme scheme) const {
   return {-dt / 2, -dt - dt_before / 2};
 }
 
+double History::lines() const {
+  return switches_lines != 0 ? std::ceil(share_of_lines(noise)) : share_of_lines(noise);
+}
+
 double History::force_at(PressureGuess guess) const {
   return force - guess.older * (force - force_before);
 }
@@ -56,7 +98,8 @@ void History::record_step(double size, double next_size) {
   next_dt = next_size;
 }
 
-Row History::record_measures(const Measures& measures, double viscosity, double speed) {
+Row History::record_measures(const Measures& measures, const Case& settings, double speed) {
+  const double viscosity = settings.flow.viscosity;
   const double gain = dt > 0 ? (measures.kinetic_energy - kinetic_energy) / dt : 0;
   const double power = mean_force * (measures.bulk_velocity + bulk_velocity) / 2;
   const double new_loss = measures.dissipation - measures.work.of_walls - measures.work.of_forces;
@@ -75,8 +118,13 @@ Row History::record_measures(const Measures& measures, double viscosity, double 
   if (dt > 0) {
     const double change =
         std::abs(new_loss - loss) + std::abs(mean_force * (measures.bulk_velocity - bulk_velocity));
-    energy_error = share_of_loss(row.energy_residual, change, dt, measures) / (dt * dt * dt);
+    const double last =
+        share_of_loss(settings, row.energy_residual, change, dt, measures) / (dt * dt * dt);
+    energy_error += kWeightOfLastError * (last - energy_error);
   }
+  gradient = measures.max_gradient;
+  eddies = measures.eddy_gradient;
+  lasting = lasting_share(measures);
   kinetic_energy = measures.kinetic_energy;
   loss = new_loss;
   bulk_velocity = measures.bulk_velocity;
@@ -96,11 +144,10 @@ SavedHistory decode_history(ByteView bytes) {
   if (stored.format > kFormat)
     fail("the save's stepping state has format {}, and this millrace reads up to {}: upgrade it",
          stored.format, kFormat);
-  // Formats 2 and 3 each added one number.
-  const std::size_t expected =
-      sizeof stored - std::max<Index>(3 - stored.format, 0) * sizeof(double);
+  const std::size_t expected = bytes_of_format(stored.format);
   if (bytes.size() != expected)
     fail("the save's stepping state has {} bytes, where {} are expected", bytes.size(), expected);
+  if (stored.format < 5) stored.history.switches_lines = 1;
   return {stored.history, stored.has_p_before != 0, stored.format >= 4};
 }
 

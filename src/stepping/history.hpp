@@ -33,14 +33,25 @@ struct History {
   double noise = 0;
   // As in Peaks, of the step to the flow last measured. Format 2 ends before it.
   double energy_error = 0;
+  // Likewise, of that flow. Format 4 ends before them.
+  double gradient = 0;
+  double eddies = 0;
+  double lasting = 0;
+  // For each scalar, its spread when it was first seen; negative until then.
+  std::array<double, kMostScalars> first_spreads{-1, -1, -1, -1};
+  // 1 from a save of an earlier format, for as long as its build's shown steps are repeated. That
+  // build took whole lines or none.
+  Index switches_lines = 0;
 
+  // For the relaxation of the next step.
+  double lines() const;
   PressureTimes pressure_times(Scheme scheme) const;
   double force_at(PressureGuess guess) const;
 
   // Moves on by a step, whose flow is not yet measured.
   void record_step(double size, double next_size);
   // Takes in the measures of the present flow, and gives its row.
-  Row record_measures(const Measures& measures, double viscosity, double speed);
+  Row record_measures(const Measures& measures, const Case& settings, double speed);
 };
 
 struct SavedHistory {

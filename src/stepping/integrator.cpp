@@ -3,8 +3,11 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "case/precision.hpp"
 #include "case/scales.hpp"
 #include "stepping/columns.hpp"
+#include "stepping/profile_rates.hpp"
+#include "stepping/scalar_bounds.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -38,14 +41,14 @@ template <class Real>
 int Integrator<Real>::advance(int signal, std::optional<double> size, bool watched) {
   signal_out_ = signal;
   pressure_times_ = history_.pressure_times(block.team.layout.scheme);
+  if (!shown_.of(history_.step + 1)) history_.switches_lines = 0;
   double dt = std::min(size.value_or(history_.next_dt), step_size_.longest());
   for (int halvings = 0; !(one_solve_ ? step_one_solve(dt) : step_rk3(dt)); dt /= 2)
     if (++halvings > kMostHalvings) blow_up();
   if (step_size_.is_runaway(peaks_.speed)) blow_up();
-  peaks_.shear = steepest_shear();
-  peaks_.wall_change = wall_change_rate(settings, history_.time + dt);
-  peaks_.energy_error = history_.energy_error;
-  history_.record_step(dt, step_size_.choose(peaks_, dt));
+  guard_scalars(history_.time + dt);
+  complete_peaks(history_.time + dt);
+  history_.record_step(dt, shown_.size_for(history_.step + 2, step_size_.choose(peaks_, dt)));
   history_.noise = dt * peaks_.divergence;
   measured_ = false;
   stepper_.mean_equations().find_hydrostatic(now_.means, hydrostatic_);
@@ -59,13 +62,8 @@ bool Integrator<Real>::step_one_solve(double dt) {
   std::array<StageTask, kStages.size()> tasks;
   for (std::size_t n = 0; n < kStages.size(); ++n) {
     const PressureGuess guess = pressure_times_.extrapolate(kStages[n].node * dt);
-    tasks[n] = {kStages[n],
-                dt,
-                history_.force_at(guess),
-                guess,
-                end_of(n, dt),
-                n > 0,
-                history_.noise > kNoiseThatNeedsLines};
+    tasks[n] = {kStages[n],    dt,    history_.force_at(guess), guess,
+                end_of(n, dt), n > 0, history_.lines()};
   }
   const PressureGuess mean = pressure_times_.extrapolate(dt / 2);
   if (!predict(tasks, now_, now_, {other_, dt, mean}, dt)) return false;
@@ -118,18 +116,19 @@ bool Integrator<Real>::predict(std::span<const StageTask> stages, const SplitFie
   peaks_ = totals.peaks;
   if (stages.empty()) peaks_.divergence = 0;
 
-  return step_size_.accepts(peaks_, dt);
+  // The build that showed a step may have had wider limits.
+  return step_size_.accepts(peaks_, shown_.of(history_.step + 1) == dt ? dt / 2 : dt);
 }
 
 template <class Real>
 void Integrator<Real>::take_measures(const Measures& measures) {
-  const Row row = history_.record_measures(measures, settings.flow.viscosity, peaks_.speed);
+  const Row row = history_.record_measures(measures, settings, peaks_.speed);
   measured_ = true;
   if (block.team.rank() == Rank(0) && row.step > Step(0)) rows_.emplace_back(row, measures);
 }
 
 template <class Real>
-void Integrator<Real>::blow_up() const {
+void Integrator<Real>::blow_up(std::string_view what) const {
   const std::string cause =
       history_.next_dt == 0 ? "the start field holds values that are not finite, or huge"
       : settings.time.dt
@@ -139,18 +138,41 @@ void Integrator<Real>::blow_up() const {
                 *settings.time.dt)
           : "no step is short enough for it, so the grid is probably far too coarse for this "
             "Reynolds number";
-  fail<BlowUp>("the flow blew up at step {} (time {:.6g}): {}",
+  fail<BlowUp>("{} blew up at step {} (time {:.6g}): {}", what,
                history_.step + (history_.next_dt > 0 ? 1 : 0), history_.time, cause);
 }
 
 template <class Real>
-double Integrator<Real>::steepest_shear() const {
-  const Grid& grid = settings.grid;
-  double steepest = 0;
-  for (Index j = 1; j < grid.ny(); ++j)
-    steepest =
-        std::max(steepest, (now_.means.at(j) - now_.means.at(j - 1)).magnitude() / grid.gap(j));
-  return steepest;
+void Integrator<Real>::guard_scalars(double time) {
+  for (std::size_t n = 0; n < settings.scalars.size(); ++n) {
+    const ScalarSettings& scalar = settings.scalars[n];
+    const std::vector<ScalarPlane>& planes = stepper_.predicted().scalars[n];
+    double& first = history_.first_spreads[n];
+    if (first < 0) first = spread_of(settings.grid, scalar, planes);
+    if (is_runaway(settings, scalar, first, time, planes))
+      blow_up(fmt::format("the scalar \"{}\"", scalar.name));
+  }
+}
+
+// Adds what the last sweep could not know.
+template <class Real>
+void Integrator<Real>::complete_peaks(double time) {
+  peaks_.shear = steepest_shear(settings.grid, now_.means);
+  peaks_.settling = settling_rate(settings, now_.means, stepper_.predicted());
+  peaks_.wall_change = wall_change_rate(settings, time);
+  peaks_.energy_error = history_.energy_error;
+  peaks_.gradient = history_.gradient;
+  peaks_.eddies = history_.eddies;
+  peaks_.lasting = history_.lasting;
+}
+
+// Another job's scalar, or one in a part of a file that was not surveyed, is first seen here.
+template <class Real>
+void Integrator<Real>::require_range(const ScalarSettings& scalar, const ConstView& values) const {
+  if (!settings.initial.is_stored()) return;
+  const auto [least, greatest] = extremes_of(block, values);
+  if (const auto obstacle = obstacle_to_stored_scalar(settings, scalar, least, greatest))
+    fail<BlowUp>("the start field cannot be used, since solver.precision = {}", *obstacle);
 }
 
 // The second projection removes the first one's round-off, and surveys a flow that has no
@@ -164,6 +186,7 @@ void Integrator<Real>::start(const Start& fill) {
     for (Index field = 0; field < std::ssize(kinds); ++field) {
       fill(field, whole);
       if (field == kV) std::fill_n(whole.first, whole.stride_y, 0.0);
+      if (field >= kComponents) require_range(settings.scalars[field - kComponents], whole);
       split(block, whole, now_.fluctuations[field], now_.means[field]);
     }
   }
@@ -177,9 +200,9 @@ void Integrator<Real>::start(const Start& fill) {
     stepper_.correct();
     std::swap(now_, other_);
   }
-  peaks_.shear = steepest_shear();
-  peaks_.wall_change = wall_change_rate(settings, history_.time);
-  history_.next_dt = step_size_.first(peaks_);
+  guard_scalars(history_.time);
+  complete_peaks(history_.time);
+  history_.next_dt = shown_.size_for(Step(1), step_size_.first(peaks_));
   find_first_pressure();
   stepper_.mean_equations().find_hydrostatic(now_.means, hydrostatic_);
 }
@@ -236,6 +259,12 @@ void Integrator<Real>::split_stored(ArraySource& arrays, bool has_p_before) {
   subtract(block, whole, hydrostatic_, pressures_.p);
   if (has_p_before) arrays.read(kPressureBefore, whole);
   subtract(block, whole, hydrostatic_, pressures_.p_before);
+}
+
+template <class Real>
+void Integrator<Real>::repeat(const ShownSizes& shown) {
+  shown_ = shown;
+  if (history_.next_dt > 0) history_.next_dt = shown_.size_for(history_.step + 1, history_.next_dt);
 }
 
 template <class Real>

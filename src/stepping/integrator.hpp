@@ -17,6 +17,7 @@ class Integrator {
   using Start = std::function<void(Index field, const View& into)>;
   void start(const Start& fill);
   void restore(ByteView scalars, ArraySource& arrays);
+  void repeat(const ShownSizes& shown);
   void renumber(Step step, double time);
 
   int advance(int signal, std::optional<double> size, bool watched);
@@ -40,10 +41,12 @@ class Integrator {
                const SplitFields<Real>& from, const Projection<Real>& projection, double dt);
   void take_pressure(double force);
   void take_measures(const Measures& measures);
-  [[noreturn]] void blow_up() const;
+  [[noreturn]] void blow_up(std::string_view what = "the flow") const;
+  void require_range(const ScalarSettings& scalar, const ConstView& values) const;
+  void guard_scalars(double time);
+  void complete_peaks(double time);
   void find_first_pressure();
   void split_stored(ArraySource& arrays, bool has_p_before);
-  double steepest_shear() const;
 
   BasicView<Real> new_array();
   SplitFields<Real> new_fields(bool needed = true);
@@ -64,6 +67,7 @@ class Integrator {
   Pressures<Real> pressures_{new_array(), new_array()};
   MeanProfile hydrostatic_{settings.grid.ny()};
   History history_;
+  ShownSizes shown_;
   PressureTimes pressure_times_;  // during a step
   Peaks peaks_;                   // of the present flow, just before its projection
 

@@ -88,6 +88,10 @@ void Simulation::restore(ByteView scalars, ArraySource& arrays) {
   state_->with([&](auto& s) { s.restore(scalars, arrays); });
 }
 
+void Simulation::repeat(const ShownSizes& shown) {
+  state_->with([&](auto& s) { s.repeat(shown); });
+}
+
 void Simulation::renumber(Step step, double time) {
   state_->with([&](auto& s) { s.renumber(step, time); });
 }

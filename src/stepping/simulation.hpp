@@ -11,6 +11,7 @@
 #include "base/bytes.hpp"
 #include "case/case.hpp"
 #include "case/row.hpp"
+#include "case/shown_sizes.hpp"
 #include "grid/view.hpp"
 #include "messages/team.hpp"
 
@@ -59,6 +60,9 @@ class Simulation {
   void start_from(ArraySource& field, const std::function<bool(std::string_view)>& holds = {});
   // From a state saved on any layout.
   void restore(ByteView scalars, ArraySource& arrays);
+
+  // Has those steps take those sizes. It may come before a start, and counts for its first step.
+  void repeat(const ShownSizes& shown);
 
   // Gives the present flow another step number and time. Only straight after `settle`.
   void renumber(Step step, double time);

@@ -1,5 +1,7 @@
 #include "stepping/split_fields.hpp"
 
+#include <cmath>
+
 #include "base/dispatch.hpp"
 #include "messages/reduction.hpp"
 
@@ -40,6 +42,19 @@ void split(const Block& block, const ConstView& whole, const BasicView<Real>& fl
   subtract(block, whole, mean, fluctuation);
 }
 MILLRACE_IN_BOTH_PRECISIONS(split);
+
+std::array<double, 2> extremes_of(const Block& block, const ConstView& whole) {
+  const Box& box = block.box;
+  std::array<double, 2> largest{-INFINITY, -INFINITY};
+  for (Index j = box.y.begin; j < box.y.end; ++j)
+    for (Index k = box.z.begin; k < box.z.end; ++k)
+      for (const double value : std::span(whole.line(j, k), box.x.size()))
+        largest = {std::max(largest[0], -value), std::max(largest[1], value)};
+  Reduction over_job(block.team, Reduction::Over::job, Reduction::To::all, 0, std::ssize(largest));
+  over_job.start(largest);
+  over_job.finish(largest);
+  return {-largest[0], largest[1]};
+}
 
 template <class Real>
 void subtract(const Block& block, const ConstView& whole, const MeanProfile& profile,

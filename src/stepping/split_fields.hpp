@@ -26,4 +26,7 @@ template <class Real>
 void subtract(const Block& block, const ConstView& whole, const MeanProfile& profile,
               const BasicView<Real>& rest);
 
+// The least and the greatest value on any rank.
+std::array<double, 2> extremes_of(const Block& block, const ConstView& whole);
+
 }  // namespace millrace::inline stepping

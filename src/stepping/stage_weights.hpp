@@ -17,9 +17,9 @@ struct StageTask {
   double dt = 0;
   double force = 0;  // -dp/dx, or a scalar's source
   PressureGuess pressure;
-  double end_time = 0;       // that of its result
-  bool divergent = false;    // whether the stage before it went without a projection
-  bool along_lines = false;  // whether its relaxation joins flat cells
+  double end_time = 0;     // that of its result
+  bool divergent = false;  // whether the stage before it went without a projection
+  double lines = 0;        // how far its relaxation joins flat cells
 
   bool is_second() const { return stage.node == kStages[1].node; }  // of its step
   bool has_older() const { return stage.carry != 0; }
@@ -54,6 +54,6 @@ struct StageWeights {
 };
 
 // Thomas's elimination of the relaxation's equation, with a row for each plane.
-std::vector<BandRow> relaxation_rows(const Case& settings, bool along_lines);
+void fill_relaxation(const Case& settings, double lines, std::span<BandRow> rows);
 
 }  // namespace millrace::inline stepping

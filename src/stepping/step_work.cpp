@@ -51,7 +51,7 @@ JoinedPlanes joined_planes(const Case& settings) {
   JoinedPlanes joined;
   double system = 0;
   for (Index j = 0; j < settings.grid.ny(); ++j) {
-    const bool joins = band.joins(j) || relaxation_row(settings, j, true).below != 0;
+    const bool joins = band.joins(j) || relaxation_row(settings, j, 1).below != 0;
     system = joins ? system + 1 : 0;
     joined.count += joins ? 1 : 0;
     joined.tallest_system = std::max(joined.tallest_system, system);

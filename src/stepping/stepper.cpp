@@ -54,7 +54,7 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
        older.fluctuations,
        p,
        p_before,
-       {velocity, phi, 1 / projection.step, kExplicitCflInY / dt},
+       {velocity, phi, 1 / projection.step, kExplicitCflInY / dt, kShareOfVInLag},
        next_->fluctuations});
 
   // Extrapolation would let the arbitrary constant in p grow without bound.

@@ -59,6 +59,7 @@ class Stepper {
                    bool projected = true);
   void complete_at_walls(SplitFields<Real>& fields, double time, bool projected = true);
 
+  const SweepTotals& predicted() const { return *predicted_; }
   const MeanEquations& mean_equations() const { return tables_.equations; }
 
  private:

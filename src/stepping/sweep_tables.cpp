@@ -2,6 +2,7 @@
 
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
+#include "physics/forces.hpp"
 
 namespace millrace::inline stepping {
 
@@ -22,18 +23,25 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       band(implicit_band),
       walls_move(has_moving_walls(settings)),
       cross_flow(has_cross_flow(settings)),
-      relaxation{relaxation_rows(settings, false), relaxation_rows(settings, true)},
       equations(settings),
+      relaxation(grid.ny()),
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
       weights(kStages.size(), StageWeights(grid, band)),
       waves(kStages.size(), WallWave(settings, with_margins(x))),
       measures(tiling, grid.ny()),
       work(tiling, measures_work() ? grid.ny() : 0),
       drift(tiling, grid.ny()),
-      surveys(tiling, grid.ny()) {
+      surveys(tiling, grid.ny()),
+      settings_(settings) {
   for (Index j = 0; j < grid.ny(); ++j) spacings.emplace_back(grid, j);
   for (Index n = 0; n < std::ssize(settings.scalars); ++n)
     scalars.emplace_back(settings, n, StepSize(settings).longest(), tiling);
+  for (Index j = 0; j < grid.ny(); ++j) {
+    double diffusion = std::max(band.explicit_rate(kU, j), band.explicit_rate(kV, j));
+    for (const ScalarTables& scalar : scalars)
+      diffusion = std::max(diffusion, scalar.band.explicit_rate(kU, j));
+    damping.push_back(diffusion + sponge_rate(settings, grid.y(j)));
+  }
 }
 
 void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const MeanFlow& now,
@@ -41,6 +49,9 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
   plan = given;
   means[0] = now;
   const Index stages = std::ssize(plan.stages);
+  for (const StageTask& task : plan.stages)
+    if (task.relaxes() && std::exchange(lines_, task.lines) != task.lines)
+      fill_relaxation(settings_, task.lines, relaxation);
   threads.for_each(stages, [&](Index stage, int) {
     StageTask task = plan.stages[stage];
     weights[stage].prepare(task);
@@ -64,6 +75,11 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
       scalar.weights[stage].carry_by(of_stage.now, now);
     }
   }
+}
+
+Horizontal SweepTables::mean_of_lag(Index j) const {
+  const Horizontal mean = last_means().at(j);
+  return {(1 - kMeanFlowShare) * mean.u, (cross_flow ? 1 - kMeanFlowShare : 1) * mean.w};
 }
 
 bool SweepTables::joins(Index j) const {

@@ -47,17 +47,20 @@ struct SweepTables {
   bool joins(Index j) const;
   bool measures_work() const { return walls_move || !equations.forces.empty(); }
   const MeanFlow& last_means() const { return means[plan.stages.size()]; }
+  // What is left of their velocity in plane j to carry the divergence along.
+  Horizontal mean_of_lag(Index j) const;
 
   const Grid& grid;
   const FlowSettings& flow;
   const Band& band;
   const bool walls_move;
   const bool cross_flow;
-  const std::array<std::vector<BandRow>, 2> relaxation;  // cell by cell, and along lines
   std::vector<Spacing> spacings;
+  std::vector<double> damping;  // for each plane, the highest rate of explicit diffusion and sponge
   MeanEquations equations;
 
   SweepPlan plan;
+  std::vector<BandRow> relaxation;
   std::vector<MeanFlow> means;  // that go into each stage, and that come out of the last
   // For each stage.
   std::vector<StageWeights> weights;
@@ -68,6 +71,10 @@ struct SweepTables {
   GroupSums<CellWork> work;
   GroupSums<Horizontal> drift;
   GroupSums<CellSurvey> surveys;
+
+ private:
+  const Case& settings_;
+  std::optional<double> lines_;  // of `relaxation`
 };
 
 }  // namespace millrace::inline stepping

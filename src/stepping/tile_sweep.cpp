@@ -278,7 +278,7 @@ bool TileSweep<Real>::try_relaxation(int stage) {
   const StageTask& task = tables_.weights[stage].task;
   const Index j = relaxing_.end;
   if (!task.relaxes() || j + 1 >= levels_[stage].finished) return false;
-  const std::vector<BandRow>& rows = tables_.relaxation[task.along_lines ? 1 : 0];
+  const std::vector<BandRow>& rows = tables_.relaxation;
   const BandRow& row = rows[relaxing_.end++];
   Patch patch = patch_of(stage);
   --patch.rows.end;
@@ -313,8 +313,8 @@ bool TileSweep<Real>::try_delivery() {
     const Box box{{j, j + 1}, tile_.z, tile_.x};
     for (BasicView<Real>& field : delivery.velocity) field = field.sub(box);
     delivery.divergence = delivery.divergence.sub(box);
-    deliver_plane(last.sheets.around(j), tables_.last_means().at(j), tables_.spacings[j], own_,
-                  delivery, tables_.surveys.of(tile_, j));
+    deliver_plane(last.sheets.around(j), tables_.last_means().at(j), tables_.mean_of_lag(j),
+                  tables_.spacings[j], own_, delivery, tables_.surveys.of(tile_, j));
     for (ScalarSweep<Real>& scalar : scalars_)
       scalar.deliver(stages(), tile_, j, own_, fields_->next[scalar.tables().field]);
   }

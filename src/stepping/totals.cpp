@@ -9,13 +9,14 @@ namespace millrace::inline stepping {
 namespace {
 
 // The message has these for each plane, then the job's sums, then its maxima.
-enum PlaneSum { kSumU, kSumW, kDriftU, kDriftW, kSpeed, kSquaredSpeed, kPlaneSums };
+enum PlaneSum { kSumU, kSumW, kDriftU, kDriftW, kLag, kSquaredLag, kPlaneSums };
 // After those, for each scalar.
 enum ScalarSum { kSum, kSquares, kMade, kMadeOfOne, kBend, kSquaredBend, kInPlane, kScalarSums };
 enum JobValue {
   kDeparture,
   kSquaredDeparture,
   kSquaredGradient,
+  kSquaredV,
   kWorkOfForces,
   kWorkOfWalls,
   kCanopyStressX,
@@ -25,6 +26,8 @@ enum JobValue {
   kDivergenceOfFirst,
   kDivergenceOfLast,
   kLargestSpeed,
+  kLargestLag,
+  kLargestSquaredGradient,
   kJobValues
 };
 constexpr Index kJobSums = kDivergenceOfFirst;
@@ -34,6 +37,11 @@ constexpr Index kJobSums = kDivergenceOfFirst;
 constexpr double kFaintOfVariance = 1e-9;
 constexpr double kFaintOfMean = 1e-25;
 constexpr double kFaintOfBend = 1e-6;
+// So it is below this part of the square of what the fluctuations of the velocity would make, if
+// they all carried the mean profile across its steepest cell. Their rounding does so.
+constexpr double kFaintOfStirring = 1e-8;
+// Near this a float's square is flushed to zero.
+constexpr double kFaintInFloat = 1e-34;
 
 Index plane_sums_of(const Case& settings) {
   return kPlaneSums + kScalarSums * std::ssize(settings.scalars);
@@ -69,7 +77,7 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
     const CellSurvey last = sweep.delivers ? tables.surveys.total(j) : CellSurvey{};
     const Horizontal drift = drifts ? tables.drift.total(j) : Horizontal{};
     std::ranges::copy(
-        std::array{last.sum.u, last.sum.w, drift.u, drift.w, last.speed, last.squared_speed},
+        std::array{last.sum.u, last.sum.w, drift.u, drift.w, last.lag, last.squared_lag},
         &values_[plane_sums_ * j]);
     for (const ScalarTables& scalar : tables.scalars) {
       const ScalarSurvey survey = sweep.delivers ? scalar.surveys.total(j) : ScalarSurvey{};
@@ -82,9 +90,11 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
     const CellWork work =
         sweep.measures && tables.measures_work() ? tables.work.total(j) : CellWork{};
     std::ranges::copy(
-        std::array{first.departure, first.squared_departure, first.squared_gradient, work.of_forces,
-                   work.of_walls, work.canopy_stress.u, work.canopy_stress.w, 0.0, 0.0,
-                   first.largest_divergence, last.largest_divergence, last.largest_speed},
+        std::array{first.departure, first.squared_departure, first.squared_gradient,
+                   first.squared_v, work.of_forces, work.of_walls, work.canopy_stress.u,
+                   work.canopy_stress.w, 0.0, 0.0, first.largest_divergence,
+                   last.largest_divergence, last.largest_speed, last.largest_lag,
+                   first.largest_squared_gradient},
         &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
@@ -109,7 +119,7 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
   totals_.signal = static_cast<int>(job[kSignal]);
   totals_.corner_pressure = job[kCornerPressure];
   if (sweep.measures) finish_measures(tables);
-  if (sweep.delivers) finish_planes(tables.last_means());
+  if (sweep.delivers) finish_planes(tables);
   if (!sweep.stages.empty() && sweep.stages.back().has_older())
     totals_.peaks.scalar_error = worst_scalar_error(sweep.stages.back().dt);
   return totals_;
@@ -126,6 +136,8 @@ void Totals::finish_measures(const SweepTables& tables) {
       .turbulent_energy = share * job[kSquaredDeparture] / 2,
       .dissipation = share * flow_.viscosity * job[kSquaredGradient],
       .max_divergence = job[kDivergenceOfFirst],
+      .energy_of_v = share * job[kSquaredV] / 2,
+      .max_gradient = std::sqrt(job[kLargestSquaredGradient]),
       .work = {share * job[kWorkOfForces],
                share * job[kWorkOfWalls],
                {height * share * job[kCanopyStressX], height * share * job[kCanopyStressZ]}}};
@@ -135,6 +147,12 @@ void Totals::finish_measures(const SweepTables& tables) {
     measures.bulk_velocity += grid.dy(j) / height * u;
     measures.kinetic_energy += grid.dy(j) / height * (u * u + means[kW][j] * means[kW][j]) / 2;
   }
+  double of_eddies = share * job[kSquaredGradient];
+  for (Index j = 0; j <= grid.ny(); ++j) {
+    const double rise = (means.at(j) - means.at(j - 1)).magnitude();
+    of_eddies -= (j == 0 || j == grid.ny() ? 0.5 : 1) * rise * rise / (grid.gap(j) * height);
+  }
+  measures.eddy_gradient = std::sqrt(std::max(of_eddies, 0.0));
   for (std::size_t n = 0; n < settings_.scalars.size(); ++n)
     for (Index j = 0; j < grid.ny(); ++j)
       measures.scalars[n].mean += grid.dy(j) / height * means[kComponents + n][j];
@@ -162,12 +180,15 @@ void Totals::measure_walls(const SweepTables& tables, Measures& measures) {
   }
 }
 
-void Totals::finish_planes(const MeanFlow& means) {
+void Totals::finish_planes(const SweepTables& tables) {
+  const MeanFlow& means = tables.last_means();
   const Grid& grid = block_.grid;
   const double* job = this->job();
   const double share = 1 / static_cast<double>(grid.nx * grid.nz);
-  Peaks peaks{.speed = job[kLargestSpeed], .divergence = job[kDivergenceOfLast]};
+  Peaks peaks{
+      .speed = job[kLargestSpeed], .lag = job[kLargestLag], .divergence = job[kDivergenceOfLast]};
   double all_speeds = 0;
+  stirring_ = 0;
   for (Index j = 0; j < grid.ny(); ++j) {
     const double* sums = &values_[plane_sums_ * j];
     totals_.gathered[j] = {share * sums[kSumU], share * sums[kSumW]};
@@ -176,17 +197,27 @@ void Totals::finish_planes(const MeanFlow& means) {
     totals_.drift[j] = {share * sums[kDriftU], share * sums[kDriftW]};
     const Spacing spacing(grid, j);
     peaks.mean_speed = std::max(peaks.mean_speed, speed_of(stream, spacing));
-    const double surplus = share * sums[kSpeed];
-    const double mean = speed_of(means.at(j), spacing) + surplus;
-    const double variance = std::max(share * sums[kSquaredSpeed] - surplus * surplus, 0.0);
-    peaks.broad_speed = std::max(peaks.broad_speed, mean + 2 * std::sqrt(variance));
-    all_speeds += mean;
+    const double surplus = share * sums[kLag];
+    const double deviation =
+        std::sqrt(std::max(share * sums[kSquaredLag] - surplus * surplus, 0.0));
+    const double above_mean = surplus + 2 * deviation;
+    // At most, since all that the fluctuations add may be v's.
+    const double broad_speed =
+        std::min(speed_of(means.at(j), spacing) + above_mean / kShareOfVInLag, peaks.speed);
+    peaks.broad_lag =
+        std::max(peaks.broad_lag, speed_of(tables.mean_of_lag(j), spacing) + above_mean);
+    stirring_ = std::max(stirring_, above_mean);
+    all_speeds += speed_of(means.at(j), spacing) + surplus;
+    double damping = tables.damping[j];
     if (const double drag = canopy_drag(settings_, kU, j); drag != 0) {
       const auto canopy = canopy_velocity(settings_);
       const double through = (stream - Horizontal{canopy[kU], canopy[kW]}).magnitude();
-      const double gusts = 4 * std::sqrt(variance) * std::max(grid.dx(), grid.dz());
+      const double gusts = 4 * deviation * std::max(grid.dx(), grid.dz());
       peaks.drag = std::max(peaks.drag, 2 * drag * (through + gusts));
+      damping += 2 * drag * (through + gusts);
     }
+    peaks.damping = std::max(peaks.damping, damping);
+    peaks.broad_speed_and_damping = std::max(peaks.broad_speed_and_damping, broad_speed + damping);
     for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
       const double* own = sums + kPlaneSums + kScalarSums * n;
       const double level = share * own[kSum];
@@ -199,7 +230,7 @@ void Totals::finish_planes(const MeanFlow& means) {
   }
   // A maximum may lose a NaN, and a sum cannot.
   if (!std::isfinite(all_speeds)) peaks.speed = all_speeds;
-  peaks.broad_speed = std::min(peaks.broad_speed, peaks.speed);
+  peaks.broad_lag = std::min(peaks.broad_lag, peaks.lag);
   if (is_buoyant(settings_)) peaks.buoyancy = fastest_buoyancy();
   totals_.peaks = peaks;
 }
@@ -207,7 +238,7 @@ void Totals::finish_planes(const MeanFlow& means) {
 // Three stages take a twelfth of the squared bend from a plane's variance. A bend that is the same
 // over a plane makes no gradients, and does not count. In a stable fluid, the stages' guess of the
 // pressure also feeds the waves, by up to (N dt)^2 (omega dt)^2 of their variance. Both are set
-// against what diffusion takes in x and z.
+// against what diffusion takes in x and z, and the error of a faint bend is always allowed.
 double Totals::worst_scalar_error(double dt) const {
   const Grid& grid = block_.grid;
   const double share = 1 / static_cast<double>(grid.nx * grid.nz);
@@ -215,23 +246,29 @@ double Totals::worst_scalar_error(double dt) const {
   for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
     const std::vector<ScalarPlane>& planes = totals_.scalars[n];
     const ScalarSettings& scalar = settings_.scalars[n];
-    double faint = 0;
-    for (const ScalarPlane& plane : planes)
-      faint = std::max(faint,
-                       kFaintOfVariance * plane.variance + kFaintOfMean * plane.mean * plane.mean);
+    double faint = settings_.solver.precision == Precision::mixed ? kFaintInFloat : 0;
+    for (Index j = 0; j < grid.ny(); ++j) {
+      const ScalarPlane& plane = planes[j];
+      const double stirred = dt * stirring_ * (plane.mean - planes[std::max<Index>(j - 1, 0)].mean);
+      faint = std::max(faint, kFaintOfVariance * plane.variance +
+                                  kFaintOfMean * plane.mean * plane.mean +
+                                  kFaintOfStirring * stirred * stirred);
+    }
     for (Index j = 0; j < grid.ny(); ++j) {
       const double* sums = &values_[plane_sums_ * j + kPlaneSums + kScalarSums * n];
       const double mean = share * sums[kBend];
-      const double squared_bend =
-          share * sums[kSquaredBend] - (1 + kFaintOfBend) * mean * mean - faint;
+      const double squared_bend = share * sums[kSquaredBend] - mean * mean;
       if (!(squared_bend > 0)) continue;
       const double stability =
           j > 0 ? scalar.buoyancy * (planes[j].mean - planes[j - 1].mean) / grid.gap(j) : 0;
-      const double of_waves =
-          dt * dt * std::max(stability, 0.0) * std::sqrt(squared_bend * planes[j].variance);
-      const double error = squared_bend / 12 + of_waves;
-      worst =
-          std::max(worst, error / (2 * dt * scalar.diffusivity(flow_) * share * sums[kInPlane]));
+      const auto error_of = [&](double bend) {
+        return bend / 12 +
+               dt * dt * std::max(stability, 0.0) * std::sqrt(bend * planes[j].variance);
+      };
+      const double loss = 2 * dt * scalar.diffusivity(flow_) * share * sums[kInPlane];
+      const double excused =
+          error_of(faint + kFaintOfBend * mean * mean) / most_scalar_error(settings_);
+      worst = std::max(worst, error_of(squared_bend) / (loss + excused));
     }
   }
   return worst / (dt * dt * dt);

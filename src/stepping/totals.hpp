@@ -21,6 +21,9 @@ struct Measures {
   double kinetic_energy = 0;
   double dissipation = 0;
   double max_divergence = 0;
+  double energy_of_v = 0;
+  double max_gradient = 0;             // the norm of the velocity's, in any cell
+  double eddy_gradient = 0;            // the rms of that of its fluctuations
   CellWork work;                       // the canopy's stress is for each unit of area
   std::array<Horizontal, 2> stresses;  // of the fluid on each wall, with its canopy
   std::array<ScalarMeasures, kMostScalars> scalars;
@@ -58,7 +61,7 @@ class Totals {
  private:
   void finish_measures(const SweepTables& tables);
   void measure_walls(const SweepTables& tables, Measures& measures);
-  void finish_planes(const MeanFlow& means);
+  void finish_planes(const SweepTables& tables);
   double worst_scalar_error(double dt) const;
   double fastest_buoyancy() const;
   double* job() { return &values_[plane_sums_ * block_.grid.ny()]; }
@@ -71,6 +74,7 @@ class Totals {
   std::vector<double> plane_values_;  // of this block, which threads fill
   Reduction reduction_;
   SweepTotals totals_;
+  double stirring_ = 0;  // the most that fluctuations add to a plane's broad speed
 };
 
 // The doubles in each message.

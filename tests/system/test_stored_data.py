@@ -144,14 +144,11 @@ def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
         "step_000000015.h5"]
 
 
-def assert_stranded(status, was, is_first_release):
+def assert_stranded(status, was):
     assert "--new-realisation" in status["reason"] and was["build"] in status["reason"]
-    if is_first_release:
-        # Going back to that build is no cure, so nothing may advise it.
-        assert status["shown_by"] is None and "old build" not in status["reason"]
-        assert not any("build" in warning for warning in status["warnings"])
-    else:
-        assert status["shown_by"] == was["build"]
+    # Going back to that build is no cure, so nothing may advise it.
+    assert status["shown_by"] is None and "old build" not in status["reason"]
+    assert not any("build" in warning for warning in status["warnings"])
     assert status["saved_step"] == was["saved_step"]
 
 
@@ -165,14 +162,14 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, reque
     assert ada.status(CUT_OFF)["step"] >= was[CUT_OFF]["step"]
     ada.command("resume", PAUSED, status=2)  # it is not hers
     Cluster(stored / "run" / "cluster").command("resume", PAUSED)
-    # It was cut off with steps unsaved, which only its own arithmetic could compute again.
+    # It was cut off with steps unsaved, which can be computed again unless 0.1.0 took them.
     cut_off = ada.wait_for(CUT_OFF, lambda status: "--new-realisation" in status["reason"]
                            or status["state"] == "finished")
-    if was[CUT_OFF]["build"].startswith("0.1.0+") or cut_off["state"] != "finished":
-        assert_stranded(cut_off, was[CUT_OFF], is_first_release)
+    if is_first_release:
+        assert_stranded(cut_off, was[CUT_OFF])
         Cluster(stored / "run" / "cluster").command("resume", CUT_OFF, "--new-realisation")
     else:
-        assert cut_off["breaks"] == []
+        assert (cut_off["state"], cut_off["breaks"]) == ("finished", [])
 
     for job, steps in (PAUSED, 600), (CUT_OFF, 1500), (QUEUED, 10):
         rows = ada.watch(job)

@@ -6,6 +6,7 @@
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/machines/takeover.hpp"
@@ -36,7 +37,8 @@ Assignment bare_assignment(const Job& job, Rank rank) {
                         .settings = record.spec->settings,
                         .layout = attempt.layout,
                         .shown = attempt.replay_to,
-                        .on_trial = attempt.shown_by.has_value()};
+                        .on_trial = attempt.shown_by.has_value(),
+                        .shown_sizes = sizes_to_repeat(job)};
   for (const Rank peer : attempt.layout.reachable(rank))
     assignment.peers[peer] = attempt.members[peer.value].mesh;
 

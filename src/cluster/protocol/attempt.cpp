@@ -7,7 +7,7 @@ namespace millrace::inline protocol {
 MILLRACE_JSON(AttemptId, job, attempt)
 MILLRACE_JSON(Break, saved_step, saved_time, step, time)
 MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, gap, shown,
-              on_trial, joined, predecessor, conversion)
+              on_trial, shown_sizes, joined, predecessor, conversion)
 MILLRACE_JSON(Takeover, number, successors, then_saves)
 MILLRACE_JSON(Rehearsal, job, settings, layout)
 MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop, takeover, is_over,

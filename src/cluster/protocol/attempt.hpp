@@ -10,6 +10,7 @@
 #include "case/case.hpp"
 #include "case/conversion.hpp"
 #include "case/row.hpp"
+#include "case/shown_sizes.hpp"
 #include "cluster/protocol/phase_times.hpp"
 #include "saving/dataset.hpp"
 
@@ -45,6 +46,7 @@ struct Assignment {
   std::optional<Break> gap;       // between that beginning and its first row
   Step shown;                     // the rows up to here are in the log already
   bool on_trial = false;          // no save can commit before all of those have been computed again
+  ShownSizes shown_sizes;         // of those that are from an earlier lineage
   // A successor joins a running attempt, at this takeover, and begins from its predecessor's state.
   Index joined = 0;
   std::optional<Address> predecessor;

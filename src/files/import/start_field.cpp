@@ -6,6 +6,7 @@
 #include "analysis/converted.hpp"
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
+#include "case/precision.hpp"
 #include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
 #include "files/slabs.hpp"
@@ -70,7 +71,7 @@ class CheckedField : public ArraySource {
       if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);
       for (const ScalarSettings& scalar : settings_.scalars)
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
-          means_of(scalar.array_name());  // which must be finite
+          require_range(scalar);
         else
           require_working_buoyancy(scalar);
     } catch (const BadInput&) {
@@ -83,19 +84,38 @@ class CheckedField : public ArraySource {
   void read(std::string_view name, const View& into) override { converted_.read(name, into); }
 
  private:
-  std::vector<double> means_of(const std::string& name) {
-    const Grid& grid = found_.grid;
-    std::vector<double> means(grid.ny()), values;
-    for (const Box& slab : slabs_of(grid.cells(), kSlabPoints)) {
+  void for_each_slab(const std::string& name, const std::function<void(const View&)>& visit) {
+    std::vector<double> values;
+    for (const Box& slab : slabs_of(found_.grid.cells(), kSlabPoints)) {
       values.resize(slab.size());
       const View view = View::packed(values.data(), slab);
       stored_.read(name, view);
+      visit(view);
+    }
+  }
+
+  void require_range(const ScalarSettings& scalar) {
+    double least = INFINITY, greatest = -INFINITY;
+    for_each_slab(scalar.array_name(), [&](const View& view) {
+      const auto [low, high] = std::ranges::minmax(std::span(view.first, view.box.size()));
+      least = std::min(least, low);
+      greatest = std::max(greatest, high);
+    });
+    if (const auto obstacle = obstacle_to_stored_scalar(settings_, scalar, least, greatest))
+      fail("solver.precision = {}", *obstacle);
+  }
+
+  std::vector<double> means_of(const std::string& name) {
+    const Grid& grid = found_.grid;
+    std::vector<double> means(grid.ny());
+    for_each_slab(name, [&](const View& view) {
+      const Box& slab = view.box;
       for (Index j = slab.y.begin; j < slab.y.end; ++j) {
         const double* const first = view.line(j, slab.z.begin);
         means[j] += std::reduce(first, first + slab.z.size() * slab.x.size()) /
                     static_cast<double>(grid.nx * grid.nz);
       }
-    }
+    });
     return means;
   }
 

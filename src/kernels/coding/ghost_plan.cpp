@@ -57,7 +57,8 @@ class FacePlanner {
   void add(const GhostLine& line) { add_line(plan_, line, vector_values_); }
 
   GhostLine line_of(int field, Index layer) const {
-    const int dropped = (across_x() ? kDroppedAcrossX : kDroppedAcrossZ)[layer];
+    const int dropped = std::max(
+        (across_x() ? kDroppedAcrossX : kDroppedAcrossZ)[layer] - plan_.roundings[field].kept, 0);
     GhostLine line{field, boxes_[field].z, boxes_[field].x, 0, std::ldexp(1.0, dropped), 1};
     Range& across = across_x() ? line.x : line.z;
     const Index at = side_.x + side_.z > 0 ? across.begin + layer : across.end - 1 - layer;

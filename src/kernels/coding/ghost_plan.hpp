@@ -20,6 +20,7 @@ struct Side {
 struct Rounding {
   int bits = 0;
   double usual_size = 0;
+  int kept = 0;  // of the bits that layers further from the cut would do without
 };
 
 // With B a step down in y and D the difference along the line, what travels of a line is

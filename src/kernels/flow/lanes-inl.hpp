@@ -8,6 +8,8 @@
 
 #include <hwy/highway.h>
 
+#include <numeric>
+
 #include "base/dispatch.hpp"
 #include "kernels/flow/sheet.hpp"
 #include "kernels/fused-inl.hpp"
@@ -97,6 +99,14 @@ class LineSum {
 
   // Adding by halves gives the same bits however far the parts have rotated.
   HWY_INLINE double total() const { return sum_by_halves(every<1>(0)); }
+  // The lanes are added in double, whose rounding no longer hides that of their own sums.
+  HWY_INLINE double fine_total() const {
+    if constexpr (std::is_same_v<Real, double>) return total();
+    std::array<Real, kVectorValues<Real>> lanes;
+    for (Index part = 0; part < kParts; ++part)
+      hn::StoreU(parts_[part], LanesOf<Real>(), &lanes[part * kLanes<Real>]);
+    return std::accumulate(lanes.begin(), lanes.end(), 0.0);
+  }
 
  private:
   static constexpr Index kParts = kVectorValues<Real> / kLanes<Real>;

@@ -37,7 +37,9 @@ HWY_FLATTEN void measure_groups(const Stencil<Real>& velocity, const MeansAround
     LineSum<Real> departure;
     LineSum<Real> squared_departure;
     LineSum<Real> squared_gradient;
+    LineSum<Real> squared_v;
     Vector<Real> divergence = all(0);
+    Vector<Real> steepest = all(0);
     for (Index row = rows.begin; row < rows.end; ++row) {
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Cells<Real> cells{planes, row, i};
@@ -60,11 +62,14 @@ HWY_FLATTEN void measure_groups(const Stencil<Real>& velocity, const MeansAround
           sum = multiply_add(all(0.5) * per_dy2, sheared(along(kV), to_above), sum);
         sum = multiply_add(per_dz2, with_v(of_u_and_w(along(kW)), change(kV, along(kW))), sum);
         squared_gradient.add(inside(sum));
+        steepest = hn::Max(steepest, inside(sum));
+        squared_v.add(inside(v_height * cells.at(kV) * cells.at(kV)));
         divergence = hn::Max(divergence, inside(hn::Abs(cells.divergence(per_length))));
       });
     }
-    groups[group] = {dy * departure.total(), dy * squared_departure.total(),
-                     dy * squared_gradient.total(), largest_lane(divergence)};
+    groups[group] = {dy * departure.total(),        dy * squared_departure.fine_total(),
+                     dy * squared_gradient.total(), dy * squared_v.total(),
+                     largest_lane(divergence),      largest_lane(steepest)};
   });
 }
 

@@ -7,16 +7,20 @@ namespace millrace::inline kernels {
 
 // What a row of diagnostics is made of. Each cell counts by the height of its control volume.
 struct CellMeasures {
-  double departure = 0;           // of u from its mean
-  double squared_departure = 0;   // of all three components from their plane means
-  double squared_gradient = 0;    // all nine derivatives; in y, those on the cell's lower face
+  double departure = 0;          // of u from its mean
+  double squared_departure = 0;  // of all three components from their plane means
+  double squared_gradient = 0;   // all nine derivatives; in y, those on the cell's lower face
+  double squared_v = 0;
   double largest_divergence = 0;  // in magnitude
+  double largest_squared_gradient = 0;
 
   void add(const CellMeasures& more) {
     departure += more.departure;
     squared_departure += more.squared_departure;
     squared_gradient += more.squared_gradient;
+    squared_v += more.squared_v;
     largest_divergence = std::max(largest_divergence, more.largest_divergence);
+    largest_squared_gradient = std::max(largest_squared_gradient, more.largest_squared_gradient);
   }
 };
 

@@ -15,21 +15,23 @@ using namespace flow;
 
 template <class Real>
 HWY_FLATTEN void deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
-                               const Spacing& spacing, Patch own, const Delivery<Real>& delivery,
-                               CellSurvey* groups) {
+                               Horizontal mean_of_lag, const Spacing& spacing, Patch own,
+                               const Delivery<Real>& delivery, CellSurvey* groups) {
   const Spread<Real> all;
   const Triple<Real> per_length = per_cell_length<Real>(spacing);
   const Triple<Real> per_two_lengths = per_cell_length<Real>(spacing, 0.5);
-  const Vector<Real> of_mean = all(speed_of(mean, spacing));
+  const Vector<Real> of_mean = all(speed_of(mean_of_lag, spacing));
   const Vector<Real> scale = all(delivery.scale);
   const Vector<Real> limit_in_y = all(delivery.limit_in_y);
+  const Vector<Real> share_of_v = all(delivery.share_of_v);
   const Stencil<Real> planes = velocity;
   const Index count = own.cells.size();
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> u;
     LineSum<Real> w;
-    LineSum<Real> speeds;
-    LineSum<Real> squared_speeds;
+    LineSum<Real> lags;
+    LineSum<Real> squared_lags;
+    Vector<Real> largest_lag = all(0);
     Vector<Real> largest_speed = all(0);
     Vector<Real> largest_divergence = all(0);
     for (Index row = rows.begin; row < rows.end; ++row) {
@@ -39,20 +41,24 @@ HWY_FLATTEN void deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
       Real* const to_divergence = line(delivery.divergence);
       along_line<Real>(count, [&](Index i, auto inside) HWY_ATTR {
         const Cells<Real> cells{planes, row, i};
-        const auto speed_along = [&](int c) HWY_ATTR {
+        const auto speed_along = [&](int c, Horizontal stream) HWY_ATTR {
           const Vector<Real> both = cells.at(c) + cells.ahead(c);
-          return hn::Abs(c == kV ? both : both + all(2 * mean.of(c))) * per_two_lengths[c];
+          return hn::Abs(c == kV ? both : both + all(2 * stream.of(c))) * per_two_lengths[c];
         };
-        const Vector<Real> speed =
-            inside(speed_along(kU) + speed_along(kW) + hn::Min(speed_along(kV), limit_in_y));
+        const Vector<Real> in_y = hn::Min(speed_along(kV, {}), limit_in_y);
+        const auto in_plane = [&](Horizontal stream) HWY_ATTR {
+          return speed_along(kU, stream) + speed_along(kW, stream);
+        };
+        const Vector<Real> lag = inside(multiply_add(share_of_v, in_y, in_plane(mean_of_lag)));
         const Vector<Real> divergence = inside(cells.divergence(per_length));
         const Triple<Real> value{inside(cells.at(kU)), inside(cells.at(kV)), inside(cells.at(kW))};
         u.add(value[kU]);
         w.add(value[kW]);
-        const Vector<Real> surplus = inside(speed - of_mean);
-        speeds.add(surplus);
-        squared_speeds.add(surplus * surplus);
-        largest_speed = hn::Max(largest_speed, speed);
+        const Vector<Real> surplus = inside(lag - of_mean);
+        lags.add(surplus);
+        squared_lags.add(surplus * surplus);
+        largest_lag = hn::Max(largest_lag, lag);
+        largest_speed = hn::Max(largest_speed, inside(in_plane(mean) + in_y));
         largest_divergence = hn::Max(largest_divergence, hn::Abs(divergence));
 #pragma GCC unroll 3
         for (int c = 0; c < kComponents; ++c) hn::Stream(value[c], LanesOf<Real>(), to[c] + i);
@@ -63,11 +69,9 @@ HWY_FLATTEN void deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
                          LanesOf<Real>(), to_divergence + i);
       });
     }
-    groups[group] = {{u.total(), w.total()},
-                     speeds.total(),
-                     squared_speeds.total(),
-                     largest_lane(largest_speed),
-                     largest_lane(largest_divergence)};
+    groups[group] = {{u.total(), w.total()},      lags.total(),
+                     squared_lags.total(),        largest_lane(largest_lag),
+                     largest_lane(largest_speed), largest_lane(largest_divergence)};
   });
 }
 
@@ -114,9 +118,10 @@ namespace millrace::inline kernels {
 void finish_deliveries() { hwy::FlushStream(); }
 
 template <class Real>
-void deliver_plane(const Stencil<Real>& velocity, Horizontal mean, const Spacing& spacing,
-                   Patch own, const Delivery<Real>& delivery, CellSurvey* groups) {
-  MILLRACE_CHOSEN(deliver_plane<Real>)(velocity, mean, spacing, own, delivery, groups);
+void deliver_plane(const Stencil<Real>& velocity, Horizontal mean, Horizontal mean_of_lag,
+                   const Spacing& spacing, Patch own, const Delivery<Real>& delivery,
+                   CellSurvey* groups) {
+  MILLRACE_CHOSEN(deliver_plane<Real>)(velocity, mean, mean_of_lag, spacing, own, delivery, groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(deliver_plane);
 

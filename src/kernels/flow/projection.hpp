@@ -7,18 +7,20 @@
 namespace millrace::inline kernels {
 
 // Of a velocity that is about to be projected. A cell's speed is |u|/dx + |w|/dz, plus |v|/dy up to
-// a limit, at its centre.
+// a limit, at its centre. Its lag is the same, with another mean flow and a share of v's part.
 struct CellSurvey {
-  Horizontal sum;            // of the fluctuations
-  double speed = 0;          // summed, less that of the mean flow
-  double squared_speed = 0;  // likewise
+  Horizontal sum;          // of the fluctuations
+  double lag = 0;          // summed, less that of its mean flow
+  double squared_lag = 0;  // likewise
+  double largest_lag = 0;
   double largest_speed = 0;
   double largest_divergence = 0;  // in magnitude
 
   void add(const CellSurvey& more) {
     sum.add(more.sum);
-    speed += more.speed;
-    squared_speed += more.squared_speed;
+    lag += more.lag;
+    squared_lag += more.squared_lag;
+    largest_lag = std::max(largest_lag, more.largest_lag);
     largest_speed = std::max(largest_speed, more.largest_speed);
     largest_divergence = std::max(largest_divergence, more.largest_divergence);
   }
@@ -35,12 +37,14 @@ struct Delivery {
   BasicView<Real> divergence;
   double scale = 1;  // of the divergence
   double limit_in_y = 0;
+  double share_of_v = 1;  // in the lag
 };
 
 // Stores a tile's velocity and divergence past the cache, and surveys each group of its rows.
 template <class Real>
-void deliver_plane(const Stencil<Real>& velocity, Horizontal mean, const Spacing& spacing,
-                   Patch own, const Delivery<Real>& delivery, CellSurvey* groups);
+void deliver_plane(const Stencil<Real>& velocity, Horizontal mean, Horizontal mean_of_lag,
+                   const Spacing& spacing, Patch own, const Delivery<Real>& delivery,
+                   CellSurvey* groups);
 // Call it before another thread reads what this one has delivered.
 void finish_deliveries();
 

@@ -104,9 +104,9 @@ WholeField conserved(const WholeGrid& op, const Band& band, double h, const Leve
 }
 
 // An estimate of the phi that would remove a velocity's divergence.
-WholeField relaxed(const Case& settings, const WholeGrid& op, const Level& u, bool along_lines) {
+WholeField relaxed(const Case& settings, const WholeGrid& op, const Level& u, double lines) {
   return op.solve_lines([&](Cell cell) -> Equation {
-    const auto [rest, below, above] = relaxation_row(settings, cell[kV], along_lines);
+    const auto [rest, below, above] = relaxation_row(settings, cell[kV], lines);
     return {rest + below + above, below, above, -op.div(u, cell)};
   });
 }
@@ -153,7 +153,7 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
     const double force = settings.flow.geostrophic_wind
                              ? 0
                              : extrapolated(flow.force, flow.force_before, stage.node * h);
-    const WholeField phi = relaxed(settings, op, now, flow.noise > kNoiseThatNeedsLines);
+    const WholeField phi = relaxed(settings, op, now, share_of_lines(flow.noise));
     const WholeField p = op.field([&](Cell cell) {
       return pressure_at(stage.node * h, cell) + stage.relaxation / h * op.at(phi, cell);
     });

@@ -44,6 +44,8 @@ TEST(MixedPrecision, ServesACaseJustInsideEachLimitAndRefusesOneJustOutside) {
       {box + flow + "time.dt = 0.1\ngrid.stretch = {}", 4.5, 4.8, "thinnest cell", "[10, 64, 10]"},
       {box + flow + "time.dt = 0.1\n[[scalars]]\nname = 'a'\nprandtl = {}", 1e-3, 3e-6,
        "thinnest cell", "[2, 640, 2]"},
+      {box + flow + "grid.stretch = {}\n[[scalars]]\nname = 'a'\nprandtl = 1000", 4, 5.5,
+       "thinnest cell", "[10, 64, 10]"},
       {scalar + "bottom_value = 0\ntop_value = {}", 0.9e9, 1.1e9, "the scalar \"heat\""},
       {scalar + "bottom_value = 0\ntop_value = {}", 1.1e-9, 0.9e-9, "the scalar \"heat\""},
       {scalar + "bottom_flux = {}", 1e6, 1e8, "the scalar \"heat\""},

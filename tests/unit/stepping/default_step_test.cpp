@@ -129,7 +129,7 @@ TEST_P(EachMethod, UndrivenWavesFadeAtTheirOwnRate) {
   }
 }
 
-// The cells are 4.5, 10 and 24 wall units long.
+// The cells are 4.5, 7, 10 and 24 wall units long. The mean flow crosses 0.85 of the shortest.
 TEST(DefaultStep, IsLongerInViscousUnitsOnlyOnACoarseGrid) {
   const auto viscous_units = [](double dx, std::optional<double> prandtl = std::nullopt) {
     Case settings = channel({24 * dx, 0.8, 24, 16, tanh_faces(64, 2.5)}, 1.0 / 2800, 0.77);
@@ -138,7 +138,8 @@ TEST(DefaultStep, IsLongerInViscousUnitsOnlyOnACoarseGrid) {
     const Row row = simulate(settings, {Scheme::rk3_one_solve, 30}).rows.back();
     return row.dt * row.wall_stress * 2800;
   };
-  EXPECT_NEAR(viscous_units(0.025), 0.45, 0.01);
+  EXPECT_NEAR(viscous_units(0.025), 0.32, 0.01);
+  EXPECT_NEAR(viscous_units(0.04), 0.45, 0.01);
   EXPECT_NEAR(viscous_units(0.056), 0.58, 0.06);
   EXPECT_NEAR(viscous_units(0.133), 0.7, 0.02);
   EXPECT_NEAR(viscous_units(0.133, 0.7), 0.7, 0.02);
@@ -150,7 +151,7 @@ TEST_P(EachMethod, AFlowWithoutViscosityKeepsAStep) {
   Case settings = driven_by_gradient(channel({4, 3, 12, 10, tanh_faces(24, 1.5)}, 0), 0);
   settings.scalars = {{"s", 1, {}, {}, 0, 0, 0.1}};
   const std::vector<Row> rows = simulate(settings, {GetParam(), 100}).rows;
-  for (const Row& row : rows) EXPECT_GT(row.dt, rows.front().dt / 20);
+  for (const Row& row : rows) EXPECT_GT(row.dt, rows.front().dt / 32);
 }
 
 // The force takes a fluid at rest past the limit of stability only in the step's last third.

@@ -23,7 +23,10 @@ Case Method::for_case(Case settings) const {
   return settings;
 }
 
-void unsplit(Outcome& saved) { saved.scalars[0] = 3; }
+void unsplit(Outcome& saved) {
+  saved.scalars[0] = 3;
+  saved.scalars.resize(15 * sizeof(double));
+}
 
 void Arrays::read(std::string_view name, const View& into) {
   copy_overlap(ConstView::packed(values_.at(std::string(name)).data(), cells_), into);

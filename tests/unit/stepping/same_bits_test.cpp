@@ -219,7 +219,7 @@ TEST(Restore, RefusesANewerFormat) {
   Outcome saved = simulate(awkward_case(), {});
   ++saved.scalars[0];
   const auto resume = [&] { simulate(awkward_case(), {.saved = &saved}); };
-  EXPECT_THAT(resume, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("format 5")));
+  EXPECT_THAT(resume, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("format 6")));
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ TEST_P(EachMethod, AScalarIsConservedToRoundOff) {
     source = 0.002
     buoyancy = 0.5
     noise = 0.5)");
-  Outcome outcome = simulate(settings, {GetParam(), 40, 2, 2});
+  Outcome outcome = simulate(settings, {GetParam(), 60, 2, 2});
   EXPECT_GT(largest_cfl_in_y(settings.grid, outcome.arrays, outcome.rows.back().dt),
             kExplicitCflInY);
   Row first = outcome.rows.front();

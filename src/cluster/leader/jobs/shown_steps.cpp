@@ -10,6 +10,8 @@ namespace {
 
 // A value below this share of the squared bulk velocity is held to the tolerance of that share.
 constexpr double kSmallValue = 1e-3;
+// So that an order fits its message.
+constexpr Index kMostShownSizes = 250'000;
 
 bool is_close(const Row& a, const Row& b, const Case& settings) {
   const double speed = usual_speed(settings);
@@ -152,6 +154,18 @@ void resume_from(Cluster& cluster, Job& job, const SavePoint& point) {
   job.fruitless = 0;
   cluster.touch(job.id);
   cluster.reschedule = true;
+}
+
+ShownSizes sizes_to_repeat(const Job& job) {
+  const JobRecord& record = *job.durable;
+  if (record.attempt->lineages.empty()) return {};
+  const Step end = record.attempt->lineages.back().first_step;
+  const Step first =
+      std::max(record.progress.resumes_after() + 1, Step(end.value - kMostShownSizes));
+  std::vector<double> sizes;
+  for (Step step = first; step < end && step <= job.log.end(); ++step)
+    sizes.push_back(job.log.at(step).dt);
+  return {first, sizes};
 }
 
 bool agrees_with_log(const Job& job, const Row& row) {

@@ -24,6 +24,8 @@ Author author_of(const Job& job);
 // Whether the last attempt had another layout or build than those steps, and none of its work has
 // been kept yet.
 bool is_on_trial(const Job& job);
+// Of the unsaved steps that were shown before the present lineage began.
+ShownSizes sizes_to_repeat(const Job& job);
 
 // The crew to start with, given the one that the job would take if all its steps were saved.
 // `candidates` are all the workers that it may use. Nothing if it has to wait for others.

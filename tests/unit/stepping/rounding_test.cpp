@@ -1,0 +1,122 @@
+// Round-off, above all a float's, must not choose the step or the flow.
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "case/step_size.hpp"
+#include "stepping/harness.hpp"
+#include "stepping/history.hpp"
+
+namespace millrace {
+namespace {
+
+using std::numbers::pi;
+
+Case canopy(int seed) {
+  return case_of(
+      "size = [3.3, 1, 1.6]\ncells = [24, 24, 16]\nstretch = 1.0",
+      fmt::format("[walls]\ntop = 'free-slip'\n[canopy]\nheight = 0.25\ndrag = 5\n[flow]\n"
+                  "re_bulk = 2800\n[initial]\nkind = 'synthetic'\nseed = {}",
+                  seed));
+}
+
+TEST(StepSize, HasNoJumpAsAnErrorGrows) {
+  const StepSize rule(canopy(1));
+  for (double error = 100; error < 1000; error *= 1.0001)
+    ASSERT_NEAR(
+        rule.choose({.energy_error = 1.0001 * error}, 0) / rule.choose({.energy_error = error}, 0),
+        1, 1e-4);
+}
+
+TEST(Mixed, LayoutsAgreeOverADenseCanopy) {
+  for (int seed = 1; seed <= 12; ++seed) {
+    Outcome saved = simulate(canopy(seed), {kMixed, 300});
+    const auto on = [&](Index pencils) {
+      return simulate(canopy(seed), {.scheme = kMixed,
+                                     .steps = 100,
+                                     .in_x = pencils,
+                                     .in_z = pencils,
+                                     .saved = &saved})
+          .arrays;
+    };
+    EXPECT_LT(distance(on(1), on(2)), 1e-4) << seed;
+  }
+}
+
+TEST(OneSolve, TheFlowHasNoJumpAsItsNoiseGrows) {
+  const Case settings = channel({4, 2, 16, 16, tanh_faces(48, 2)}, 1.0 / 2800);
+  Outcome saved = simulate(settings, {Scheme::rk3_one_solve, 100});
+  const auto after = [&](double noise) {
+    SavedHistory past = decode_history(saved.scalars);
+    past.history.noise = noise;
+    saved.scalars = encode(past);
+    return simulate(settings, {.scheme = Scheme::rk3_one_solve, .saved = &saved}).arrays;
+  };
+  const double whole = distance(after(0), after(1));
+  EXPECT_GT(whole, 1e-6);
+  for (double noise = 0.0995; noise < 0.16; noise += 0.001)
+    EXPECT_LT(distance(after(noise), after(noise + 0.001)), 0.1 * whole) << noise;
+}
+
+// The walls' wave stirs only w, so the scalar has no fluctuation but that of rounding.
+TEST(Mixed, RoundingAtACutDoesNotShortenTheStep) {
+  const Case settings =
+      case_of("size = [6.283185307, 2, 3]\ncells = [16, 24, 16]\nstretch = 1.5", R"(
+    [flow]
+    re_bulk = 500
+    [walls]
+    oscillation = { amplitude = 0.5, period = 8, wavenumber = 1 }
+    [initial]
+    kind = "laminar"
+    [[scalars]]
+    name = "heat"
+    bottom_value = 1
+    top_value = 0)");
+  const double time = simulate(settings, {kMixed, 100}).rows.back().time;
+  for (const auto& [in_x, in_z] : {std::pair{1, 2}, {2, 1}, {2, 2}})
+    EXPECT_NEAR(simulate(settings, {kMixed, 100, in_x, in_z}).rows.back().time / time, 1, 1e-5);
+}
+
+TEST(Mixed, CellsOfExtremeShapesLeaveNoDivergenceAtACut) {
+  Case settings = channel({2 * pi, 0.4, 16, 1024, tanh_faces(16, 1)}, 1e-7, 0.77);
+  settings.initial.kind = StartKind::file;
+  Arrays start = sample(settings.grid, [](int component, double x, double y, double) {
+    const double wall = 1 - y * y;
+    return component == kU   ? wall * (1.5 - 1.2 * y * std::sin(x))
+           : component == kV ? -0.3 * wall * wall * std::cos(x)
+                             : 0;
+  });
+  for (const Row& row :
+       simulate(settings, {.scheme = kMixed, .steps = 30, .in_z = 2, .velocity = &start}).rows)
+    EXPECT_LT(row.dt * row.max_divergence, 1e-4) << row.time;
+}
+
+// The case alone cannot tell how slow a stored flow is, and so how long its step would be.
+TEST(Mixed, TheStepNeverOutgrowsTheThinnestCells) {
+  const Case settings = channel({100, 100, 4, 4, tanh_faces(64, 5.5)}, 1.0 / 2800);
+  const double height = settings.grid.dy(0);
+  for (const Row& row : simulate(settings, {kMixed, 300}).rows)
+    EXPECT_LE(row.dt / (2800 * height * height), 1.0001e4) << row.time;
+}
+
+TEST(Mixed, AStoredScalarBeyondTheRangeOfFloatsIsRefused) {
+  Case settings = channel({4, 2, 8, 8, tanh_faces(8, 1)}, 0.01);
+  settings.scalars = {{"dye"}};
+  settings.initial.kind = StartKind::job;
+  const auto start_with = [&](double mean, double size) {
+    Arrays start = sample(settings.grid, [](int, double, double, double) { return 0; });
+    sample_scalar(settings.grid, start["scalar_dye"],
+                  [&](double x, double, double) { return mean + size * std::sin(x); });
+    simulate(settings, {.scheme = kMixed, .in_x = 1, .velocity = &start});
+  };
+  for (const double size : {1e20, 1e-25, 1e-60})
+    EXPECT_THAT(
+        [&] { start_with(0, size); },
+        testing::ThrowsMessage<BlowUp>(testing::HasSubstr("the spread of the scalar \"dye\"")));
+  for (const auto& [mean, size] : {std::pair{0.0, 0.0}, {300, 1e-13}, {1e12, 1e5}, {0, 1e-5}})
+    EXPECT_NO_THROW(start_with(mean, size));
+}
+
+}  // namespace
+}  // namespace millrace
