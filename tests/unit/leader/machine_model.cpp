@@ -7,6 +7,8 @@ namespace millrace::model {
 namespace {
 
 constexpr double kMeshTimeoutSeconds = 9;
+constexpr double kHolderTimeoutSeconds = 20;
+constexpr double kHungSeconds = 30;
 constexpr Index kGibibyte = Index{1} << 30;
 
 void set_phase(Solver& solver, SolverPhase phase, const std::string& reason = "",
@@ -79,6 +81,8 @@ void Machines::start(Machine& machine) {
   machine.term = 0;
   machine.leaving = machine.has_refused = false;
   machine.frozen_until = 0;
+  machine.stays_for_saves = false;
+  machine.disk_tried_at.reset();
   machine.info.boot_id = std::to_string(machine.info.pid = ++boots_);
 }
 
@@ -87,6 +91,12 @@ void Machines::wipe(Machine& machine) {
   machine.disk.clear();
   machine.mark = {};
   machine.info.disk_id = std::to_string(++boots_);
+}
+
+void Machines::kill_disk(Machine& machine) {
+  machine.disk.clear();
+  machine.full_until = std::numeric_limits<double>::infinity();
+  machine.hides_fullness = machine.has_refused = machine.inventory_changed = true;
 }
 
 void Machines::cut(Machine& one, Machine& other, double until) {
@@ -334,6 +344,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
 
   end_solvers(machine, orders.duties);
   machine.to_list = orders.to_list;
+  if (orders.tries_disk) machine.disk_tried_at = machine.disk_tried_at.value_or(now_);
   machine.measures_speed = orders.measures_speed;
   machine.stays_for_saves = orders.stays_for_saves;
   machine.keeps_solver = orders.keeps_solver;
@@ -354,6 +365,7 @@ void Machines::direct(Solver& solver, const Duty& duty) const {
       due = std::max(due, now_ + solver.machine->protect_seconds);
     for (const ProtectResult& result : report.shards) solver.unprotected[result.dataset] = now_;
     report.shards.clear();
+    solver.gives_up_at.clear();
   }
   solver.duty = {duty.id, {}, duty.directive, duty.placement};
   const Directive& directive = solver.duty.directive;
@@ -376,6 +388,8 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
     beat.free_disk_bytes = machine.info.disk_bytes - machine.foreign_bytes;
   beat.stored_disk_bytes = 0;
   beat.is_unwritable = machine.has_refused = machine.has_refused && machine.full_until > now_;
+  if (machine.hung_until <= now_) machine.disk_tried_at.reset();
+  beat.is_hung = now_ - machine.disk_tried_at.value_or(now_) > kHungSeconds;
   beat.testimony = {machine.mark};
   beat.sound_pace = 1;
   if (machine.measures_speed) beat.pace = machine.has_slow_memory ? 1 : machine.speed;
@@ -413,7 +427,8 @@ void Machines::tend(Solver& solver) {
   Machine& machine = *solver.machine;
   if (solver.unwritten) write_shard(solver, *solver.unwritten);
   for (auto shard = solver.unprotected.begin(); shard != solver.unprotected.end();) {
-    if (shard->second > now_ || solver.duty.placement.owner.empty()) {
+    if (shard->second > now_ || solver.duty.placement.owner.empty() || machine.hung_until > now_ ||
+        waits_for_silence(solver, shard->first)) {
       ++shard;
       continue;
     }
@@ -426,6 +441,18 @@ void Machines::tend(Solver& solver) {
   }
 }
 
+// A holder that is cut off or hung does not refuse, so its owner waits before it says so.
+bool Machines::waits_for_silence(Solver& solver, const DatasetId& id) const {
+  const bool is_silent = std::ranges::any_of(solver.duty.placement.holders, [&](const auto& name) {
+    return is_cut(*solver.machine, all.at(name)) || all.at(name).hung_until > now_;
+  });
+  if (is_silent &&
+      solver.gives_up_at.try_emplace(id, now_ + kHolderTimeoutSeconds).first->second > now_)
+    return true;
+  solver.gives_up_at.erase(id);
+  return false;
+}
+
 bool Machines::is_ready(Team& team, double seconds) {
   std::optional<Rank> closed, silent;
   bool ready = true;
@@ -436,7 +463,10 @@ bool Machines::is_ready(Team& team, double seconds) {
     if (phase == SolverPhase::crashed && team.started[rank.value])
       closed = rank;
     else if (machine == nullptr || machine->frozen_until > now_ ||
-             (machine->isolated_until > now_ && team.ranks.size() > 1))
+             (machine->isolated_until > now_ && team.ranks.size() > 1) ||
+             std::ranges::any_of(team.ranks, [&](const Solver* peer) {
+               return peer != nullptr && is_cut(*machine, *peer->machine);
+             }))
       silent = rank;
     if (phase > SolverPhase::done || solver->unwritten) ready = false;
   }

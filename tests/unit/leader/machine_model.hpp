@@ -45,6 +45,7 @@ struct Solver {
   std::map<DatasetId, double> unprotected;  // when to try each shard
   std::optional<SaveNotice> unwritten;      // a required save, for which every rank waits
   std::set<Step> failed_saves;
+  std::map<DatasetId, double> gives_up_at;  // on holders that are silent
 
   bool serves(const Duty& given) const {
     return given.id == report.id && given.rank == report.rank && given.joined == report.joined;
@@ -67,13 +68,14 @@ struct Machine {
   double isolated_until = 0;             // from other workers
   std::map<NodeName, double> cut_until;  // from each of these
   double full_until = 0;
-  double hung_until = 0;        // its disk answers no call on a copy
-  bool hides_fullness = false;  // it still reports free space, as under a quota
-  bool has_refused = false;     // a copy, since it filled
-  Index foreign_bytes = 0;      // of other programs' files
+  double hung_until = 0;                // its disk answers no call on a copy
+  std::optional<double> disk_tried_at;  // since it hung
+  bool hides_fullness = false;          // it still reports free space, as under a quota
+  bool has_refused = false;             // a copy, since it filled
+  Index foreign_bytes = 0;              // of other programs' files
   bool crashes_solvers = false;
   bool flips_a_bit = false;
-  double absent_at = -1e9;  // when the leader last could not have heard from it
+  double absent_at = -1e9;  // when the leader last could not have counted on its disk
 
   Mark mark;  // on its disk
   Index term = 0;
@@ -107,6 +109,8 @@ class Machines {
   void stop(Machine& machine);
   void start(Machine& machine);
   void wipe(Machine& machine);
+  // Its worker goes on, but can neither read nor write.
+  static void kill_disk(Machine& machine);
   static void cut(Machine& one, Machine& other, double until);
 
   void advance(double now, double seconds);
@@ -129,6 +133,7 @@ class Machines {
   void direct(Solver& solver, const Duty& duty) const;
   void tend(Machine& machine);
   void tend(Solver& solver);
+  bool waits_for_silence(Solver& solver, const DatasetId& id) const;
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
   void save(Team& team, bool last);

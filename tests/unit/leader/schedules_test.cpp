@@ -2,18 +2,15 @@
 // file checks what must hold once the faults are over.
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <regex>
 
 #include "leader/couriers.hpp"
 #include "leader/protection_audit.hpp"
-#include "leader/world.hpp"
+#include "leader/seeds.hpp"
 #include "saving/placement.hpp"
 
 namespace millrace::model {
 namespace {
-
-constexpr Index kShards = 10;
 
 class Schedule {
  public:
@@ -380,27 +377,10 @@ class Schedule {
   bool favours_lasting_faults_ = false;
 };
 
-Index from_environment(const char* name, Index otherwise) {
-  const char* const text = std::getenv(name);
-  return text == nullptr ? otherwise : std::stoll(text);
-}
-
 class Schedules : public testing::TestWithParam<Index> {
  protected:
-  // Plays this shard's part of one in `rarity` of the schedules, and returns how many that is.
   static Index play(Index rarity, const std::function<void(Schedule&)>& use) {
-    const Index count = from_environment("MILLRACE_SCHEDULES", 10'000) / rarity;
-    const Index first = from_environment("MILLRACE_FIRST_SEED", 0);
-    for (Index seed = first + GetParam(); seed < first + count; seed += kShards) {
-      Schedule schedule(seed);
-      try {
-        use(schedule);
-      } catch (const std::exception& error) {
-        ADD_FAILURE() << "seed " << seed << ": " << error.what() << "\n" << schedule.story();
-        break;
-      }
-    }
-    return count / kShards;
+    return model::play(GetParam(), rarity, use);
   }
 };
 

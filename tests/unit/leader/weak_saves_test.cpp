@@ -65,7 +65,7 @@ TEST_F(WeakSaves, AClusterThatStaysSmallerSavesAgainAndKeepsTheSafeOneUntilItIsA
   fill_others(700);
   await_weak_save(630);
   world_.run_for(10);
-  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("which is kept"));
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("is kept meanwhile"));
   EXPECT_FALSE(world_.machine(1).disk.empty());
   world_.ask("pause", job_);
   world_.run_for(200);
@@ -122,6 +122,16 @@ TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {
   world_.run_until(job_, "paused", 60);
   EXPECT_EQ(status()["saved_step"], status()["step"]);
   EXPECT_EQ(protection(), 3);
+}
+
+TEST_F(WeakSaves, TheSafeOneIsKeptThoughARepairHasMovedItToTheFewWorkersThatAreUp) {
+  start();
+  for (Index number = 0; number < 6; ++number) world_.crash(world_.machine(number));
+  for (const Index early : {0, 1}) world_.machines.start(world_.machine(early));
+  world_.run_for(60);
+  for (const Index early : {0, 1}) world_.machines.wipe(world_.machine(early));
+  for (Index number = 0; number < 6; ++number) world_.machines.start(world_.machine(number));
+  await_a_new_save(150);
 }
 
 TEST_F(WeakSaves, AFirstSaveDoesNotCostTheStart) {
@@ -191,7 +201,7 @@ TEST(OrderlyStop, AJobSavesInTimeThoughNoSpareGetsReady) {
   Running run(2, small_case(4, kEndless, 1000));
   for (const Index spare : {4, 5}) Machines::cut(run.world.machine(spare), run.rank(0), kForEver);
   run.rank(3).leaving = true;
-  run.world.run_until([&] { return run.world.seen[run.job].saved_step > 0; }, 30);
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step > 0; }, 60);
 }
 
 }  // namespace

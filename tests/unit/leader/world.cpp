@@ -109,7 +109,7 @@ void World::exchange_messages() {
     }
     machine.searches = link.is_unanswered;
     if (!machine.up || link.term != term_ ||
-        std::max(machine.frozen_until, machine.mute_until) > now)
+        std::max({machine.frozen_until, machine.mute_until, machine.hung_until}) > now)
       machine.absent_at = now;
     std::optional<Heartbeat> beat = machines.heartbeat(machine);
     if (!beat || machine.mute_until > now) continue;

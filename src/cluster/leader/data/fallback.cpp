@@ -20,7 +20,7 @@ std::vector<StorageNode> listed_nodes(const Cluster& cluster) {
   return nodes_where(cluster, [](const Worker&) { return true; });
 }
 
-// A built-in start cannot be lost, so it asks of a save all that the cluster could give.
+// A built-in start cannot be lost, so it counts as the safest that a save could be.
 Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint& point,
                          std::span<const StorageNode> nodes) {
   if (const std::optional<DatasetId>& id = point.save ? point.save : job.spec().start) {
@@ -33,17 +33,33 @@ Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint
 
 SavePoint last_save(const Job& job) { return {job.progress().save, job.progress().saved_row}; }
 
-// Copies on a worker that has restarted do not count until they have been checked.
+// An earlier save may be safer than its manifest says, since a repair leaves out the copies of
+// workers that are away, and finds them again if they are needed. So it is kept until the last one
+// is as safe as any could be. Copies on a worker that has restarted count once they are checked.
 bool is_needless(const Cluster& cluster, const Job& job, const SavePoint& earlier) {
   const Progress& progress = job.progress();
   if (progress.saved() - earlier.row.step > kMostStepsBehind) return true;
   Protection given = protection_of(cluster, job, last_save(job), up_nodes(cluster));
   if (const Dataset* const dataset = find(cluster.datasets, *progress.save))
     given = weakest(given, dataset->protection.value_or(given));
+  const Protection named = protection_of(cluster, job, earlier, listed_nodes(cluster));
+  const auto staying =
+      nodes_where(cluster, [](const Worker& worker) { return !worker.record.drained; });
   const bool is_built_in = !earlier.save && !job.spec().start;
-  const auto nodes = nodes_where(
-      cluster, [&](const Worker& worker) { return !is_built_in || !worker.record.drained; });
-  return given >= protection_of(cluster, job, earlier, nodes);
+  return given >= best_protection(staying) && (is_built_in || given >= named);
+}
+
+// What a fallback really survives is known only while every worker answers.
+bool has_last_save_become_the_safest(const Cluster& cluster, const Job& job,
+                                     const SavePoint& next) {
+  const auto nodes =
+      nodes_where(cluster, [](const Worker& worker) { return worker.up() && !worker.is_hung; });
+  const auto given = [&](const SavePoint& point) {
+    return protection_of(cluster, job, point, nodes);
+  };
+  const Protection last = given(last_save(job)), earlier = given(*job.progress().fallback);
+  return last > earlier && !(given(next) >= last) &&
+         (nodes.size() == cluster.workers.size() || earlier.workers < 0);
 }
 
 std::string name_of(const SavePoint& point) {
@@ -79,7 +95,6 @@ void go_back(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   const SavePoint earlier = *std::exchange(progress.fallback, std::nullopt);
   if (!progress.lost) progress.lost = last_save(job);
-  if (!has_one_author_after(job, earlier.row.step)) progress.lost->save.reset();
   progress.cause = fmt::format("{} cannot be made whole, so it is computed again from {}",
                                name_of(last_save(job)), name_of(earlier));
   resume_from(cluster, job, earlier);
@@ -115,7 +130,8 @@ bool would_weaken(const Cluster& cluster, const Job& job) {
 
 void advance_save(Cluster& cluster, Job& job, const SavePoint& save) {
   Progress& progress = job.progress();
-  if (!progress.fallback || is_needless(cluster, job, *progress.fallback))
+  if (!progress.fallback || is_needless(cluster, job, *progress.fallback) ||
+      has_last_save_become_the_safest(cluster, job, save))
     progress.fallback = last_save(job);
   progress.save = save.save;
   progress.saved_row = save.row;
@@ -168,7 +184,7 @@ std::optional<std::string> fallback_warning(const Progress& progress) {
                            ? "is being computed again"
                            : "is computed again when the job is resumed");
   if (!progress.fallback || !progress.fallback->save) return std::nullopt;
-  return fmt::format("the save of step {} is less well protected than {}, which is kept meanwhile",
+  return fmt::format("the save of step {} is not fully protected, so {} is kept meanwhile",
                      progress.saved(), name_of(*progress.fallback));
 }
 

@@ -1,5 +1,5 @@
-// A weaker save never costs a safer one. Until a job's last save is as well protected as the one
-// before it, that one is kept as its *fallback*. If the weak save is lost meanwhile, the job
+// A weaker save never costs a safer one. Until a job's last save is fully protected, an earlier
+// one is kept as its *fallback*. If the weak save is lost meanwhile, the job
 // computes it again from the fallback, as it does any steps that were shown but not saved.
 #pragma once
 

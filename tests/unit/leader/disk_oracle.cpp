@@ -1,0 +1,122 @@
+#include "leader/disk_oracle.hpp"
+
+namespace millrace::model {
+namespace {
+
+constexpr Index kMostPromised = 3;
+constexpr Protection kLost{-1, false};
+
+using Copies = std::vector<std::pair<const Machine*, CopyId>>;  // of one shard
+
+bool can_be_read(const Copies& copies, const std::function<bool(const Machine*)>& is_lost) {
+  std::map<Index, std::set<Index>> fragments;
+  for (const auto& [machine, copy] : copies)
+    if (!is_lost(machine) && (copy.data_fragments == 0 ||
+                              (fragments[copy.data_fragments].insert(copy.fragment).second &&
+                               std::ssize(fragments[copy.data_fragments]) == copy.data_fragments)))
+      return true;
+  return false;
+}
+
+// Tries every way of losing `more` machines from `first` on, beside those already lost.
+bool survives(const Copies& copies, std::vector<const Machine*>& lost, std::size_t first,
+              Index more) {
+  if (more == 0 || first == copies.size())
+    return can_be_read(copies,
+                       [&](const Machine* one) { return std::ranges::count(lost, one) > 0; });
+  for (std::size_t next = first; next < copies.size(); ++next) {
+    lost.push_back(copies[next].first);
+    const bool does = survives(copies, lost, next + 1, more - 1);
+    lost.pop_back();
+    if (!does) return false;
+  }
+  return true;
+}
+
+// By trying losses, and not by the leader's own arithmetic.
+Protection tried_protection(const Copies& copies) {
+  Protection found = kLost;
+  for (std::vector<const Machine*> lost;
+       found.workers < kMostPromised && survives(copies, lost, 0, found.workers + 1);)
+    ++found.workers;
+  found.rack = found.workers >= 0 && std::ranges::all_of(copies, [&](const auto& held) {
+                 return can_be_read(copies, [&](const Machine* machine) {
+                   return machine->info.rack == held.first->info.rack;
+                 });
+               });
+  return found;
+}
+
+}  // namespace
+
+DiskOracle::DiskOracle(World& world, JobId job) : world_(world), job_(std::move(job)) {
+  world.watchers.emplace_back([this](bool is_shown) { check(is_shown); });
+}
+
+void DiskOracle::note_lost_disk() {
+  if (owed_) owed_ = {std::max<Index>(owed_->workers - 1, -1), false};
+}
+
+void DiskOracle::note_lost_rack() {
+  if (owed_) owed_ = {owed_->rack ? 0 : -1, false};
+}
+
+Protection DiskOracle::of_latest_save(const std::function<bool(const Machine&)>& counts) const {
+  Protection best = kLost;
+  for (const auto& [key, manifest] : world_.store.manifests) {
+    const DatasetId& id = manifest.id;
+    if (id.job != job_ || id.kind != DatasetKind::save ||
+        id.step.value != world_.seen.at(job_).saved_step)
+      continue;
+    Protection least{kMostPromised, true};
+    for (const ShardRecord& shard : manifest.shards) {
+      Copies copies;
+      for (const auto& [node, copy] : copies_of(id, shard))
+        if (const Machine& machine = world_.machines.all.at(node);
+            machine.disk.contains(copy) && counts(machine))
+          copies.emplace_back(&machine, copy);
+      least = weakest(least, tried_protection(copies));
+    }
+    if (least > best) best = least;
+  }
+  return best;
+}
+
+Protection DiskOracle::of_any_copies(const Manifest& manifest) const {
+  Protection least{kMostPromised, true};
+  for (const ShardRecord& shard : manifest.shards) {
+    Copies copies;
+    for (const auto& [name, machine] : world_.machines.all)
+      for (const CopyId& copy : machine.disk)
+        if (copy.dataset == manifest.id && copy.rank == shard.rank)
+          copies.emplace_back(&machine, copy);
+    least = weakest(least, tried_protection(copies));
+  }
+  return least;
+}
+
+void DiskOracle::check(bool is_shown) {
+  // Trying losses is slow, so it is done only when copies or manifests have come or gone.
+  std::vector<std::size_t> counts{world_.store.manifests.size()};
+  for (const auto& [name, machine] : world_.machines.all) counts.push_back(machine.disk.size());
+  if (std::exchange(counts_, counts) == counts) return;
+
+  if (const auto status = is_shown ? world_.leader().status(job_) : std::nullopt;
+      status && status->at("saved_step") > 0 && !status->at("protection").is_null()) {
+    const Protection shown{status->at("protection").at("workers"),
+                           status->at("protection").at("rack")};
+    const Protection given = weakest(shown, of_latest_save([](const Machine&) { return true; }));
+    if (given >= owed_.value_or(kLost)) owed_ = given;
+  }
+  if (!owed_ || owed_->workers < 0) return;
+  require(std::ranges::any_of(world_.store.manifests,
+                              [&](const auto& entry) {
+                                const DatasetId& id = entry.second.id;
+                                return id.job == job_ && id.kind == DatasetKind::save &&
+                                       of_any_copies(entry.second) >= *owed_;
+                              }),
+          "at {} s, no save of job {} survives {} workers{} any more", world_.now, job_,
+          owed_->workers, owed_->rack ? " or a rack" : "");
+}
+
+}  // namespace millrace::model
