@@ -30,6 +30,11 @@ def arrays(path):
         return {name: file[name][...].tolist() for name in ("step", "time", "u", "p")}
 
 
+def has_rows(out):
+    table = out / "diagnostics.csv"
+    return table.exists() and table.read_text().count("\n") > 2
+
+
 def put_back(backup, out):
     shutil.rmtree(out / "cluster")
     shutil.copytree(backup, out / "cluster")
@@ -131,7 +136,7 @@ def test_a_second_run_keeps_its_workers_whatever_its_least(case, tmp_path):
 def test_a_run_whose_folder_is_moved_saves_there_and_goes_on(case, tmp_path):
     path, old, new = case(time={"steps": 10**9}), tmp_path / "old", tmp_path / "new"
     with background("run", path, "--out", old, "--threads", 1, stderr=subprocess.PIPE) as first:
-        wait_until(lambda: (old / "diagnostics.csv").exists() and len(read_rows(old)) > 1)
+        wait_until(lambda: has_rows(old))
         old.rename(new)
         assert f"--out {new}" in first.communicate(timeout=60)[1] and first.returncode == 1
     assert not old.exists()
@@ -224,3 +229,29 @@ def test_whole_numbers_with_leading_zeros_are_decimal(start_cluster, case):
     job = cluster.submit(case(time={"steps": 2}))
     cluster.command("extend", job, "--steps", "000000020")
     assert [row["step"] for row in cluster.watch(job, "--from", "019")] == [19, 20]
+
+
+def test_a_lost_snapshot_does_not_hold_up_the_rest_of_an_archive(start_cluster, case, tmp_path):
+    cluster, out = start_cluster(workers=1), tmp_path / "out"
+    output = {"snapshot_times": [0.0, 0.05], "probes": [[1.0, 0.0, 1.0]]}
+    job = cluster.submit(case(time={"steps": 6, "dt": 0.02}, output=output))
+    assert cluster.wait_for(job)["snapshots"] == [1, 3]
+    [lost] = cluster.folder.glob(f"nodes/worker-1/storage/save-{job}-*-1")
+    shutil.rmtree(lost)
+    with background("archive", job, "--out", out, "--cluster", cluster.folder) as archive:
+        wait_until(lambda: list(out.glob("*/probes.h5")) or archive.poll() is not None, 60)
+    assert [path.name for path in out.glob("*/snapshots/*.h5")] == ["step_000000003.h5"]
+    assert list(out.glob("*/probes.h5")) and cluster.status(job)["snapshots"] == [1]
+
+
+def test_an_interrupted_run_that_cannot_save_says_so(case, tmp_path):
+    out = tmp_path / "out"
+    cluster = Cluster(out / "cluster")
+    path = case(time={"steps": 10**9}, checkpoint={"every_seconds": 1800})
+    with background("run", path, "--out", out, "--threads", 1, stderr=subprocess.PIPE) as running:
+        wait_until(lambda: has_rows(out))
+        cluster.kill(cluster.nodes(role="worker")[0])
+        cluster.wait_for("1", "paused")
+        running.send_signal(signal.SIGINT)
+        assert "could not be saved" in running.communicate(timeout=120)[1]
+    assert running.returncode == 1

@@ -158,6 +158,12 @@ def test_steps_that_cannot_be_recomputed_pause_the_job_until_its_user_allows_a_b
         with h5py.File(path) as file:
             assert json.loads(file.attrs["breaks"]) == [gap]
     assert (out / "breaks.csv").read_text().splitlines()[1].startswith(f"2,{gap['saved_step']},")
+    end = cluster.status(job)["step"] + 2
+    cluster.command("amend", job, "--set", f"time.steps={end}", "--set", "output.probes=[[1,0,1]]")
+    cluster.command("resume", job)
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+    [archived] = tmp_path.glob("archive/*/breaks.csv")
+    assert archived.read_text() == (out / "breaks.csv").read_text()
 
 
 def test_run_says_what_would_cure_it_and_takes_a_new_realisation(case, upgrade, tmp_path):

@@ -110,10 +110,17 @@ void archive(Client& client, const ArchiveOptions& options) {
     try {
       const Json status = client.get(path);
       following->require_held();
-      drain.catch_up(status, [&](Step step) { release.add(step); });
+      // A snapshot that cannot be had must not keep all else on the workers' disks.
+      std::exception_ptr failure;
+      try {
+        drain.catch_up(status, [&](Step step) { release.add(step); });
+      } catch (const std::exception&) {
+        failure = std::current_exception();
+      }
       release.flush();
       const bool is_last = has_ended(status.at("state").get<std::string>());
       records.catch_up(status.at("saved_step"), is_last);
+      if (failure) std::rethrow_exception(failure);
       if (is_last) return;
     } catch (const Unreachable& error) {
       progress.announce(fmt::format("Waiting: {}", error.what()));

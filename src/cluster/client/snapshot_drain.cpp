@@ -11,18 +11,37 @@ SnapshotDrain::SnapshotDrain(const Client& client, FolderUser user, Path folder,
 
 void SnapshotDrain::catch_up(const Json& status, const std::function<void(Step)>& written) {
   const std::vector<Step> listed = status.at("snapshots");
-  if (!std::ranges::all_of(listed, [&](Step step) { return written_.contains(step); })) {
-    is_series_due_ = true;
-    HeldJob job(client_, user_.job);
-    std::vector<DatasetId> fresh = job.snapshots();
-    std::erase_if(fresh, [&](const DatasetId& id) { return written_.contains(id.step); });
-    export_snapshots(job, fresh, folder_, user_, options_, [&](Step step) {
-      written(step);
-      written_.insert(step);
-    });
+  std::exception_ptr failure;
+  if (!std::ranges::all_of(listed, [&](Step step) { return written_.contains(step); }))
+    failure = write_fresh(written);
+  if (is_series_due_ && options_.aligned) write_series(FolderLock(folder_, user_).results());
+  is_series_due_ = false;
+  if (failure) std::rethrow_exception(failure);
+}
+
+std::exception_ptr SnapshotDrain::write_fresh(const std::function<void(Step)>& written) {
+  HeldJob job(client_, user_.job);
+  std::exception_ptr failure;
+  const auto is_written = [&](const DatasetId& id) { return written_.contains(id.step); };
+  std::vector<DatasetId> fresh = job.snapshots();
+  std::erase_if(fresh, is_written);
+  while (!fresh.empty()) {
+    try {
+      export_snapshots(job, fresh, folder_, user_, options_, [&](Step step) {
+        is_series_due_ = true;
+        written(step);
+        written_.insert(step);
+      });
+      break;
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+    // The first that is left is at fault, unless the cluster is.
+    client_.another().get(job_path(user_.job));
+    std::erase_if(fresh, is_written);
+    if (!fresh.empty()) fresh.erase(fresh.begin());
   }
-  if (std::exchange(is_series_due_, false) && options_.aligned)
-    write_series(FolderLock(folder_, user_).results());
+  return failure;
 }
 
 }  // namespace millrace::inline client

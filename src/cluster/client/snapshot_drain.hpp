@@ -13,10 +13,12 @@ class SnapshotDrain {
   SnapshotDrain(const Client& client, FolderUser user, Path folder, ExportOptions options);
 
   // Durably writes the snapshots in `status` that it has not yet written, and calls `written` after
-  // each.
+  // each. If one cannot be had, it writes the others before it throws.
   void catch_up(const Json& status, const std::function<void(Step)>& written);
 
  private:
+  std::exception_ptr write_fresh(const std::function<void(Step)>& written);
+
   const Client& client_;
   FolderUser user_;
   Path folder_;

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "files/export/aligned_cells.hpp"
+#include "files/export/breaks.hpp"
 #include "files/export/dataset_sequence.hpp"
 #include "files/export/history_note.hpp"
 #include "files/export/record_series.hpp"
@@ -424,6 +425,7 @@ void export_records(JobResults& job, const FolderLock& lock) {
     if (!places.empty()) series_for(probes, places).add({id, index}, instants);
   }
 
+  write_breaks_csv(breaks_in(job.status()), folder);
   const bool is_doubtful = !follows_note(job, folder);
   for (auto& series : planes) {
     if (is_doubtful) compare_plane(job, series);
