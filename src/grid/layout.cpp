@@ -53,9 +53,16 @@ std::string Layout::id() const {
 
 std::vector<std::array<Index, 2>> shapes_of(const Grid& grid, Index count) {
   std::vector<std::array<Index, 2>> shapes;
-  for (Index in_x = 1; in_x <= std::min(count, most_pencils_along(grid.nx)); ++in_x)
-    if (count % in_x == 0 && count / in_x <= most_pencils_along(grid.nz))
-      shapes.push_back({in_x, count / in_x});
+  const Index most_x = most_pencils_along(grid.nx), most_z = most_pencils_along(grid.nz);
+  // The leader asks for many counts, so only the shorter side of a shape is searched for.
+  for (Index less = std::max<Index>(ceil_div(count, std::max(most_x, most_z)), 1);
+       less <= std::min(most_x, most_z) && less * less <= count; ++less) {
+    if (count % less != 0) continue;
+    const Index more = count / less;
+    if (more <= most_z) shapes.push_back({less, more});
+    if (more <= most_x && more != less) shapes.push_back({more, less});
+  }
+  std::ranges::sort(shapes);
   std::ranges::stable_sort(shapes, {}, [&](const std::array<Index, 2>& shape) {
     return (shape[0] > 1 ? shape[0] * grid.nz : 0) + (shape[1] > 1 ? shape[1] * grid.nx : 0);
   });

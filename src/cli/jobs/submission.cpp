@@ -70,9 +70,10 @@ Json Submitter::request_for(const CaseInput& input, const std::string& request_i
 }
 
 // The cheapest checks come first: a large field takes a while to read, and hours to upload.
-bool Submitter::try_out(const CaseInput& input, const std::string& request_id) {
+bool Submitter::try_out(const CaseInput& input, const std::string& request_id, Index behind) {
   Json request = request_for(input, request_id);
   request["dry_run"] = true;
+  request["behind"] = behind;
   if (client_.post("/v1/jobs", request).contains("job")) return false;
   if (input.settings.initial.kind == StartKind::job) check_parent(client_, input.settings);
   if (input.settings.initial.kind != StartKind::file) return true;

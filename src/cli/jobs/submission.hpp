@@ -20,8 +20,8 @@ class Submitter {
   Submitter(Client& client, StartFiles files, std::string after = "");
 
   // Throws what `submit` would, but uploads nothing and makes no job. False if the request has
-  // already made its job.
-  bool try_out(const CaseInput& input, const std::string& request_id);
+  // already made its job. `behind` new jobs will be submitted before it.
+  bool try_out(const CaseInput& input, const std::string& request_id, Index behind = 0);
   // Gives the job's id. The same `request_id` gives the same job.
   std::string submit(const CaseInput& input, const std::string& request_id);
 

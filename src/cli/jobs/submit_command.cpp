@@ -37,8 +37,8 @@ void submit(const SubmitOptions& options) {
   };
   try {
     // So that a member that is refused does not leave half a sweep in the queue.
-    for (Index index = 0; is_sweep && index < std::ssize(cases); ++index)
-      submitter.try_out(cases[index], id_of(index));
+    for (Index index = 0, fresh = 0; is_sweep && index < std::ssize(cases); ++index)
+      if (submitter.try_out(cases[index], id_of(index), fresh)) ++fresh;
     for (Index index = 0; index < std::ssize(cases); ++index) {
       fmt::print("{}\n", submitter.submit(cases[index], id_of(index)));
       std::fflush(stdout);

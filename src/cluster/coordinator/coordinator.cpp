@@ -72,7 +72,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   FileStore files(site);
   EtcdMember member(site, etcd, peers, files);
   Election election(site, etcd, peers, files, member);
-  WorkerLinks links(std::move(node_listener), site.cluster.key(), election, peers);
+  WorkerLinks links(std::move(node_listener), site, election, peers);
   const Announcer announcer(site, election);
   const Api api(site, election, peers, files);
   const HttpsServer server(

@@ -40,9 +40,12 @@ struct WorkerLinks::Line {
   Index counted_in = -1;
 };
 
-WorkerLinks::WorkerLinks(Descriptor listener, ClusterKey key, const Election& election,
+WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& election,
                          Peers& peers)
-    : election_(election), peers_(peers), network_(std::move(key)) {
+    : election_(election),
+      peers_(peers),
+      second_opinion_(site, peers),
+      network_(site.cluster.key()) {
   network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
     const auto line = std::make_shared<Line>(Line{link});
     link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
@@ -97,7 +100,8 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
 }
 
 // A worker also closes its link when it has heard nothing for a while, so a closed link alone does
-// not show a crash. A storage port that refuses or drops a connection straight away does.
+// not show a crash. A storage port that refuses or drops a connection straight away does, if
+// no other coordinator can open it.
 void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
   const std::lock_guard lock(mutex_);
   const auto found = lines_.find(line->worker);
@@ -125,11 +129,17 @@ void WorkerLinks::probe(const std::shared_ptr<Line>& line) {
 }
 
 void WorkerLinks::on_probe_closed(const Line& line, double deadline) {
+  if (monotonic_seconds() >= deadline) return;
+  second_opinion_.ask(line.storage,
+                      std::bind_front(&WorkerLinks::on_stopped, this, line.worker, *line.term));
+}
+
+void WorkerLinks::on_stopped(const NodeName& worker, Index term) {
   const auto leadership = election_.leadership();
-  if (monotonic_seconds() >= deadline || line.term != term_of(leadership)) return;
-  if (const std::lock_guard lock(mutex_); lines_.contains(line.worker)) return;
-  spdlog::info("worker {} has stopped", line.worker);
-  leadership->on_crash(line.worker);
+  if (!leadership || term != leadership->term()) return;
+  if (const std::lock_guard lock(mutex_); closing_ || lines_.contains(worker)) return;
+  spdlog::info("worker {} has stopped", worker);
+  leadership->on_crash(worker);
 }
 
 void WorkerLinks::send(const NodeName& worker, Orders orders) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/coordinator/election.hpp"
+#include "cluster/coordinator/second_opinion.hpp"
 #include "messages/link.hpp"
 
 namespace millrace::coordinator {
@@ -9,7 +10,7 @@ namespace millrace::coordinator {
 // Thread-safe.
 class WorkerLinks {
  public:
-  WorkerLinks(Descriptor listener, ClusterKey key, const Election& election, Peers& peers);
+  WorkerLinks(Descriptor listener, const Site& site, const Election& election, Peers& peers);
   ~WorkerLinks();
 
   void send(const NodeName& worker, Orders orders);
@@ -31,6 +32,7 @@ class WorkerLinks {
   // With the mutex held.
   void probe(const std::shared_ptr<Line>& line);
   void on_probe_closed(const Line& line, double deadline);
+  void on_stopped(const NodeName& worker, Index term);
 
   const Election& election_;
   Peers& peers_;
@@ -43,6 +45,7 @@ class WorkerLinks {
   std::atomic<Index> period_ = 0;
   std::atomic<Index> heard_now_ = 0;
   Index heard_before_ = 0;
+  SecondOpinion second_opinion_;
   Network network_;
 };
 

@@ -186,6 +186,8 @@ struct Job {
   double retry_at = kLongAgo;
   Index setbacks = 0;   // failed attempts since the last save
   Index fruitless = 0;  // and since the last new row, lost machines aside
+  // In how many of its setbacks each machine may have been the one at fault.
+  std::map<NodeName, Index> suspicions;
   double seconds_per_step = 0;
   std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
   std::optional<double> unreadable_since;  // its last save, while it has a fallback
@@ -298,7 +300,7 @@ struct Cluster {
   Index storage_changes = 0;
   bool has_new_failed_links = false;  // that `storage_changes` has yet to count
   Index health_changes = 0;
-  double arrived_at = kLongAgo;  // when a worker last joined or returned
+  double arrived_at = kLongAgo;  // when a worker last joined or returned, unless it keeps failing
   bool reschedule = true;
   double roster_due = std::numeric_limits<double>::infinity();
   std::vector<std::string> notes;  // for the log

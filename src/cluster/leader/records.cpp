@@ -20,8 +20,9 @@ MILLRACE_JSON(TakeoverSummary, attempt, date, step, came, went, cause, seconds)
 MILLRACE_JSON(Event, date, step, kind, text)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
-MILLRACE_JSON(AttemptRecord, began, layout, members, arithmetic, revision, from, replay_to,
-              overtook, lineages, history, takeovers, takeover, past_takeovers, shown_by)
+MILLRACE_JSON(End, end_time, steps, until_converged)
+MILLRACE_JSON(AttemptRecord, end, began, layout, members, arithmetic, revision, from, replay_to,
+              passed, lineages, history, takeovers, takeover, past_takeovers, shown_by)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -33,7 +34,7 @@ MILLRACE_JSON(SavePoint, save, row)
 MILLRACE_JSON(Progress, fallback, lost, unannounced, transfers, state, reason, cause, active,
               blown_up, attempt, live, stop, verified, abandoned, save, saved_row, saved_date,
               save_seconds, seconds_per_step, started, ended, departed, may_break, breaks,
-              met_error, pauses_repaid, shrank_at)
+              met_error, overtaken, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked)
 MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_since, measured, damaged,
               speed, down_since, down_cause)
@@ -116,8 +117,12 @@ T unpack(ByteView bytes) {
   T record = stored.at("record").get<T>();
   if constexpr (std::is_same_v<T, JobSpec>)
     bring_up_to_date(record, stored.at("record").at("settings"));
-  if constexpr (std::is_same_v<T, AttemptRecord>)
+  if constexpr (std::is_same_v<T, AttemptRecord>) {
     if (record.began == 0 && !record.history.empty()) record.began = record.history.back().date;
+    // Earlier releases named one job, which had most likely never started.
+    if (const JobId head = stored.at("record").value("overtook", ""); !head.empty())
+      record.passed[head] = Attempt();
+  }
   return record;
 }
 

@@ -94,16 +94,28 @@ struct AttemptSummary {
   std::string cause;
 };
 
+// Where a job is to end, as TimeSettings has it.
+struct End {
+  std::optional<double> end_time;
+  std::optional<Step> steps;
+  std::optional<double> until_converged;
+};
+
+// The waiting jobs that another went past, each with the last attempt that it had had. An entry
+// lapses once that job has started again.
+using Passed = std::map<JobId, Attempt>;
+
 // A job's latest attempt, running or not, with a bounded account of those before it.
 struct AttemptRecord {
   Layout layout;
   std::vector<Member> members;  // by rank; a machine may have several
   Arithmetic arithmetic;
-  Index revision = 0;  // of the spec that it was started with
-  double began = 0;    // a steady date
-  Step from;           // the save that it began at
-  Step replay_to;      // the end of the log when it began
-  JobId overtook;      // the waiting job that it was backfilled past
+  Index revision = 0;      // of the spec that it was started with
+  std::optional<End> end;  // of that spec, unless an earlier release started it
+  double began = 0;        // a steady date
+  Step from;               // the save that it began at
+  Step replay_to;          // the end of the log when it began
+  Passed passed;
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
@@ -151,6 +163,8 @@ struct Progress {
   std::string cause;   // why the last attempt ended
   bool active = true;  // the job is to run whenever it can
   bool blown_up = false;
+  // The steady date when it was first overtaken as the head of the queue, until it starts.
+  std::optional<double> overtaken;
 
   Attempt attempt;    // only this attempt can log rows or commit saves,
   bool live = false;  // and only while this is set

@@ -17,6 +17,14 @@ constexpr Index kMostValues = 55'000;            // in rows
 
 std::string key(std::string_view prefix, const JobId& job) { return std::string(prefix) + job; }
 
+std::size_t entries_of(const Batch& batch) {
+  return batch.records.size() + batch.files.size() + batch.logs.size();
+}
+
+bool has_room_for_a_job(const Batch& batch) {
+  return entries_of(batch) + kMostEntriesOfOneJob <= kMostEntries;
+}
+
 template <class T>
 std::shared_ptr<const T> load_file(const StoredState& stored, const std::string& name) {
   const Bytes* bytes = find(stored.files, name);
@@ -96,17 +104,14 @@ std::optional<Batch> BatchWriter::next_batch() {
   if (in_flight_ || cluster_.touched.empty()) return std::nullopt;
   Batch batch;
   values_left_ = kMostValues;
-  const auto entries = [&] {
-    return batch.records.size() + batch.files.size() + batch.logs.size();
-  };
-  while (!cluster_.touched.empty() && entries() + kMostEntriesOfOneJob <= kMostEntries) {
+  while (!cluster_.touched.empty() && has_room_for_a_job(batch)) {
     const auto& [id, touch] = cluster_.touched.front();
     if (!std::visit([&](const auto& which) { return write(which, batch); }, id)) break;
     written_through_ = touch;
     cluster_.is_touched.erase(id);
     cluster_.touched.pop_front();
   }
-  in_flight_ = entries() > 0;
+  in_flight_ = entries_of(batch) > 0;
   if (in_flight_) {
     timeline_.stamp(batch);
     return batch;
@@ -139,7 +144,10 @@ bool BatchWriter::write(Singleton which, Batch& batch) {
 bool BatchWriter::write(const JobId& id, Batch& batch) {
   Job* const job = find(cluster_.jobs, id);
   if (job == nullptr) return true;
-  if (job->deleted) return erase(*job, batch), true;
+  if (job->deleted) {
+    if (write_released_followers(id, batch)) return false;
+    return erase(*job, batch), true;
+  }
 
   LogChange change{.job = id, .append = job->log.unwritten(values_left_)};
   const Step logged = job->log.durable() + std::ssize(change.append);
@@ -172,6 +180,20 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
     commit_ready_save(cluster_, *job);
   });
   return whole;
+}
+
+// The next leader would fail a job that was stored as waiting for one that is gone.
+bool BatchWriter::write_released_followers(const JobId& id, Batch& batch) {
+  bool has_any = false;
+  for (const auto& [other, job] : cluster_.jobs) {
+    if (job.deleted || !job.durable || job.durable->spec->after != id || job.spec().after == id)
+      continue;
+    has_any = true;
+    // Those that this batch holds already are left as they are.
+    if (has_room_for_a_job(batch) && !batch.files.contains(key(kSpecPrefix, other)))
+      write(other, batch);
+  }
+  return has_any;
 }
 
 void BatchWriter::erase(Job& job, Batch& batch) {

@@ -28,6 +28,7 @@ class BatchWriter {
   bool write(Singleton which, Batch& batch);
   bool write(const JobId& id, Batch& batch);
   bool write(const DatasetId& id, Batch& batch);
+  bool write_released_followers(const JobId& id, Batch& batch);  // whether it has any left
   void erase(Job& job, Batch& batch);
 
   Cluster& cluster_;

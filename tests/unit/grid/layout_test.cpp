@@ -26,6 +26,17 @@ TEST(Layout, BlocksTileAHundredBillionPoints) {
   EXPECT_EQ(points, 120'795'955'200);
 }
 
+// The leader asks this of every count that a job allows. A search along x would never end here.
+TEST(Layout, ShapesAreSoughtAlongTheShorterSideOfTheGrid) {
+  constexpr Index kMany = Index{1} << 40;
+  using Shapes = std::vector<std::array<Index, 2>>;
+  const std::vector<double> faces = tanh_faces(4, 0);
+  const Index two = 2 * kThinnestBlock;
+  EXPECT_EQ(shapes_of({1, 1, kMany * kThinnestBlock, two, faces}, 2 * kMany), (Shapes{{kMany, 2}}));
+  EXPECT_EQ(shapes_of({1, 1, two, kMany * kThinnestBlock, faces}, 2 * kMany), (Shapes{{2, kMany}}));
+  EXPECT_EQ(shapes_of({1, 1, 2 * two, 2 * two, faces}, 4), (Shapes{{2, 2}, {1, 4}, {4, 1}}));
+}
+
 TEST(Layout, ReachIsMutual) {
   const Layout layout = even({1, 1, 30, 30, tanh_faces(4, 0)}, 3, 5);
   for (Rank rank; rank.value < layout.ranks(); ++rank)

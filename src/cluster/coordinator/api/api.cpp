@@ -3,6 +3,7 @@
 #include "cluster/coordinator/api/metrics.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/page/page.hpp"
+#include "cluster/coordinator/second_opinion.hpp"
 #include "cluster/protocol/percent_coding.hpp"
 
 namespace millrace::coordinator {
@@ -126,6 +127,7 @@ std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t l
 }
 
 HttpResponse Api::answer(const IncomingRequest& request) const {
+  if (request.path == kReachPath) return answer_reach(request, key_);
   if (request.path.starts_with(kPeerPrefix))
     return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);
   if (request.path == "/v1/health") return health();

@@ -105,10 +105,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   Progress& progress = job.progress();
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
-  const TimeSettings& end = job.spec().settings.time;
-  const bool converged = save.notice->finished && !end.reached(step, progress.saved_row.time) &&
-                         job.next.attempt->revision == job.spec().revision;
-  progress.met_error = converged ? end.until_converged : std::nullopt;
+  progress.met_error = save.notice->finished ? error_met_at(job, progress.saved_row) : std::nullopt;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   run.committed = {run.committed[1], cluster.steady_date()};

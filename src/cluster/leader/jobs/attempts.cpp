@@ -83,7 +83,7 @@ void show(Cluster& cluster, Job& job, JobState state, const std::string& reason)
   cluster.reschedule = true;
 }
 
-void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& overtook) {
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) {
   Progress& progress = job.progress();
   AttemptRecord attempt = job.next.attempt ? *job.next.attempt : AttemptRecord{};
   const Arithmetic arithmetic = crew.workers.front()->arithmetic();
@@ -109,14 +109,17 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& ov
     attempt.members.push_back({worker->name(), worker->info().boot_id, worker->info().mesh});
   attempt.began = cluster.steady_date();
   attempt.revision = job.spec().revision;
+  const TimeSettings& time = job.spec().settings.time;
+  attempt.end = {time.end_time, time.steps, time.until_converged};
   attempt.from = progress.saved();
   attempt.replay_to = job.log.end();
-  attempt.overtook = overtook;
+  attempt.passed = std::move(passed);
   attempt.takeovers = 0;
   attempt.takeover.reset();
 
   ++progress.attempt;
   progress.live = true;
+  progress.overtaken.reset();
   progress.verified = progress.resumes_after();
   progress.departed.reset();
   progress.abandoned = Step{};
@@ -229,6 +232,7 @@ void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
 
 void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
   job.progress().active = false;
+  job.progress().overtaken.reset();
   if (job.progress().live) end_attempt(cluster, job, reason);
   cluster.touch(job.id);
   show(cluster, job, state, reason);
@@ -240,6 +244,18 @@ bool is_complete(const Job& job) {
   return progress.save && progress.saved() == job.log.end() &&
          (end.reached(progress.saved(), progress.saved_row.time) ||
           (progress.met_error && end.until_converged >= progress.met_error));
+}
+
+std::optional<double> error_met_at(const Job& job, const Row& row) {
+  const AttemptRecord& attempt = *job.next.attempt;
+  TimeSettings time = job.spec().settings.time;
+  if (attempt.end)
+    time = {.end_time = attempt.end->end_time,
+            .steps = attempt.end->steps,
+            .until_converged = attempt.end->until_converged};
+  else if (attempt.revision != job.spec().revision)
+    return std::nullopt;
+  return time.reached(row.step, row.time) ? std::nullopt : time.until_converged;
 }
 
 std::string reason_for_finish(const Job& job) {
@@ -269,6 +285,10 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
       if (is_finite(row)) job.log.restore(row);
       if (!agrees_with_log(job, row)) return depart_from_log(cluster, job, row.step);
       job.progress().verified = row.step;
+    } else if (job.spec().revision != job.next.attempt->revision &&
+               job.spec().settings.time.reached(reached, job.log.last().time)) {
+      // The solver was ahead of the log when the end was moved.
+      return end_attempt(cluster, job, "it went past its new end, and goes back to stop there");
     } else if (is_finite(row)) {
       job.log.append(row);
       job.fruitless = 0;

@@ -16,7 +16,7 @@ struct Crew {
 
 void show(Cluster& cluster, Job& job, JobState state, const std::string& reason);
 
-void start_attempt(Cluster& cluster, Job& job, const Crew& crew, const JobId& overtook);
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed);
 
 // Whether it has its workers, or is about to have them again.
 bool is_restarting(const Job& job);
@@ -45,6 +45,9 @@ void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason)
 
 // Whether the last save is the end of the job.
 bool is_complete(const Job& job);
+// For a solver that has finished at `row`: the `until_converged` that it met, unless it simply
+// reached the end that it was given. The job's settings may have changed since.
+std::optional<double> error_met_at(const Job& job, const Row& row);
 // Of a job that is complete. It is empty if the job simply reached its end.
 std::string reason_for_finish(const Job& job);
 

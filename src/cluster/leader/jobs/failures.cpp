@@ -62,9 +62,27 @@ void end_unreadable(Cluster& cluster, Job& job, Rank rank) {
   show(cluster, job, JobState::paused, cause);
 }
 
+// One attempt seldom shows which of `ranks` is at fault, but a machine that is among them again and
+// again is the one. Gives how often each has been, since the job last saved.
+std::map<Rank, double> suspect(Job& job, const std::set<Rank>& ranks) {
+  if (job.setbacks == 0) job.suspicions.clear();
+  std::set<NodeName> names;
+  for (const Rank rank : ranks) names.insert(job.members()[rank.value].name);
+  for (const NodeName& name : names) ++job.suspicions[name];
+  std::map<Rank, double> counts;
+  for (const Rank rank : ranks)
+    counts[rank] = static_cast<double>(job.suspicions[job.members()[rank.value].name]);
+  return counts;
+}
+
+Rank heaviest(const std::map<Rank, double>& weights) {
+  return std::ranges::max_element(weights, {}, [](const auto& entry) { return entry.second; })
+      ->first;
+}
+
 // Each report of a lost peer is an edge between two machines, one of which is at fault. This blames
-// a small set that touches every edge, taking first whoever is in most.
-std::set<NodeName> blame_for_links(Cluster& cluster, const Job& job) {
+// a small set that touches every edge, taking first whoever is in most, and was before.
+std::set<NodeName> blame_for_links(Cluster& cluster, Job& job) {
   std::vector<std::pair<Rank, Rank>> edges;  // accuser and accused
   for (Rank rank; rank.value < std::ssize(job.members()); ++rank) {
     const SolverStatus& status = job.run->statuses[rank.value];
@@ -72,6 +90,9 @@ std::set<NodeName> blame_for_links(Cluster& cluster, const Job& job) {
         Range{0, std::ssize(job.members())}.contains(status.suspect->value))
       edges.emplace_back(rank, *status.suspect);
   }
+  std::set<Rank> ends;
+  for (const auto& [accuser, accused] : edges) ends.insert({accuser, accused});
+  const std::map<Rank, double> suspicions = suspect(job, ends);
   std::set<NodeName> blamed;
   while (!edges.empty()) {
     std::map<Rank, double> weights;
@@ -81,12 +102,11 @@ std::set<NodeName> blame_for_links(Cluster& cluster, const Job& job) {
     }
     for (auto& [rank, weight] : weights) {
       const Worker& worker = worker_at(cluster, job, rank);
+      weight += suspicions.at(rank);
       if (!is_responsive(cluster, worker)) weight += static_cast<double>(edges.size());
       if (is_doubted(cluster, worker)) weight += 0.5;
     }
-    const Rank worst = std::max_element(weights.begin(), weights.end(), [](auto a, auto b) {
-                         return a.second < b.second;
-                       })->first;
+    const Rank worst = heaviest(weights);
     Worker& worker = worker_at(cluster, job, worst);
     blame(cluster, worker, "other workers lost their links to it");
     blamed.insert(worker.name());
@@ -143,10 +163,14 @@ Worker* find_deaf_member(Cluster& cluster, Job& job) {
 
 void end_stalled(Cluster& cluster, Job& job) {
   const std::vector<SolverStatus>& statuses = job.run->statuses;
-  const auto last = std::min_element(statuses.begin(), statuses.end(), [](auto& a, auto& b) {
-    return std::pair(a.step, a.phase) < std::pair(b.step, b.phase);
-  });
-  Worker& worker = worker_at(cluster, job, Rank(last - statuses.begin()));
+  const auto position = [](const SolverStatus& status) {
+    return std::pair(status.step, status.phase);
+  };
+  const auto least = position(*std::ranges::min_element(statuses, {}, position));
+  std::set<Rank> last;
+  for (Rank rank; rank.value < std::ssize(statuses); ++rank)
+    if (position(statuses[rank.value]) == least) last.insert(rank);
+  Worker& worker = worker_at(cluster, job, heaviest(suspect(job, last)));
   blame(cluster, worker, "its solver stalled");
   fail_attempt(cluster, job,
                fmt::format("it made no progress for {:.0f} s, and {} was furthest behind",

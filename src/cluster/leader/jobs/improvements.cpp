@@ -14,7 +14,6 @@ namespace millrace::leader {
 namespace {
 
 constexpr double kLeastRunSeconds = 5;  // before an attempt is stopped to grow
-// before an attempt is stopped to grow
 constexpr double kNearlyDoneSeconds = 10;
 
 // Reserves the crew that the job would start again with, from `pool` and the members that are not
@@ -30,12 +29,6 @@ bool reserve_crew(Round& round, Job& job, Workers pool, const std::set<NodeName>
   return true;
 }
 
-// It would not if the head must wait for the job's present workers anyway.
-bool would_delay_head(Round& round, Index ranks) {
-  return round.head != nullptr &&
-         std::ssize(healthy_workers(round.cluster)) - ranks >= round.head->capacity;
-}
-
 // Too near its end for a restart to pay.
 bool is_nearly_done(const Job& job) {
   const auto left = seconds_left(job, job.spec().settings.time, job.log.last());
@@ -46,15 +39,14 @@ void grow(Round& round, Job& job, const Workers& idle) {
   const Index ranks = std::ssize(job.members());
   const Index worth_having = std::min(full_count(job), ranks + ceil_div(ranks, 10));
   const double gain = 1 - static_cast<double>(ranks) / static_cast<double>(worth_having);
-  if (idle.empty() || !may_grow(round.cluster, job, gain) ||
-      round.cluster.now - job.run->began < kLeastRunSeconds || is_nearly_done(job) ||
-      would_delay_head(round, ranks))
+  if (idle.empty() || gain <= 0 || !may_grow(round.cluster, job, gain) ||
+      round.cluster.now - job.run->began < kLeastRunSeconds || is_nearly_done(job))
     return;
   // The next attempt would leave out the members that are slow.
   std::set<NodeName> slow;
   for (const Worker* member : job.run->members)
     if (is_slow(round.cluster, *member)) slow.insert(member->name());
-  if (const Workers spares = round.only_sound(idle);
+  if (const Workers spares = round.to_grow_on(job, round.only_sound(idle));
       !spares.empty() && reserve_crew(round, job, spares, slow, worth_having))
     stop_at_save(round.cluster, job, Stop::restart, "more workers are free");
 }

@@ -1,6 +1,7 @@
 #include "cluster/leader/jobs/queue.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -19,26 +20,21 @@ constexpr Index kMostEachRound = 50;
 // A job that has waited this long, and lacks only other jobs' spares, takes them.
 constexpr double kRespectSparesSeconds = 600;
 
-bool is_displaced(const Job& job) {
-  const JobState state = job.progress().state;
-  return state == JobState::recovering || (state == JobState::paused && job.next.attempt);
-}
-
-// Lower goes first: jobs that lost their machines, one that has been overtaken, then fair share.
-std::tuple<bool, bool, double> priority(Round& round, const Job& job) {
+// Lower goes first: jobs that lost their machines, those that were overtaken, then fair share.
+std::tuple<bool, double, double> priority(Round& round, const Job& job) {
   const Usage* const usage = find(round.cluster.ledger.usage, job.spec().user);
   const double used = (usage ? usage->recent_seconds : 0) +
                       kHeldSeconds * static_cast<double>(round.held[job.spec().user]);
-  return {!is_displaced(job), !round.overtaken.contains(job.id),
+  return {!is_displaced(job), job.progress().overtaken.value_or(INFINITY),
           used / static_cast<double>(round.cluster.workers.size() + 1) -
               kAgeingRate * (round.cluster.date - job.spec().submitted)};
 }
 
-void sort_queue(Round& round) {
-  std::vector<std::pair<std::tuple<bool, bool, double>, Job*>> keyed;
-  for (Job* job : round.waiting) keyed.emplace_back(priority(round, *job), job);
+void sort_queue(Round& round, std::span<Job*> jobs) {
+  std::vector<std::pair<std::tuple<bool, double, double>, Job*>> keyed;
+  for (Job* job : jobs) keyed.emplace_back(priority(round, *job), job);
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
-  for (std::size_t i = 0; i < keyed.size(); ++i) round.waiting[i] = keyed[i].second;
+  for (std::size_t i = 0; i < keyed.size(); ++i) jobs[i] = keyed[i].second;
 }
 
 bool has_enough_machines(const Round& round, const Job& job) {
@@ -51,65 +47,86 @@ bool has_settled(const Round& round) {
          round.cluster.now - round.cluster.arrived_at > kRollCallSeconds;
 }
 
-// A job that makes way frees its memory, but not its disks.
-Workers with_disk_for(const Round& round, Job& job, Index count, Workers workers) {
-  if (std::ssize(workers) < count) return workers;
-  const Layout* const layout = layout_for(round.cluster, job, count);
-  const Estimate need =
-      layout ? estimate(job.spec().settings, *layout, round.cluster.machine) : Estimate{};
-  Room room(round.cluster, job);
-  std::erase_if(workers, [&](const Worker* worker) { return !room.take_disk(*worker, need); });
-  return workers;
+// The crew that `job` would have from `workers`, and from those of `stopped` once they have gone.
+// They free their memory, but not their disks.
+std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers workers,
+                                 std::span<Job* const> stopped) {
+  Cluster& cluster = round.cluster;
+  for (const Job* other : stopped) {
+    std::ranges::copy(round.members_of(*other), std::back_inserter(workers));
+    for (const NodeName& name : other->run->spares)
+      if (Worker* const spare = &cluster.workers.at(name);
+          spare->idle && std::ranges::count(workers, spare) == 0)
+        workers.push_back(spare);
+  }
+  if (std::ssize(workers) < least) return std::nullopt;
+  MemoryHeld held = memory_held(cluster);
+  for (const Job* other : stopped)
+    for (const Worker* member : other->run->members)
+      held[member->host()] -= other->run->estimate.memory_bytes;
+  const Room room(job, std::make_shared<const MemoryHeld>(std::move(held)));
+  const auto crew = choose_crew(cluster, job, workers, least, room);
+  return crew ? crew_for_shown_steps(cluster, job, *crew, workers, room) : std::nullopt;
+}
+
+void mark_overtaken(Cluster& cluster, Job& head) {
+  if (head.progress().overtaken) return;
+  head.progress().overtaken = cluster.steady_date();
+  cluster.touch(head.id);
 }
 
 // Returns whether `head` will soon have its workers. `expected` are those that it could have now.
 bool make_way(Round& round, Job& head, Index least, Workers expected) {
-  const auto expect = [&](const Workers& more) {
-    expected.insert(expected.end(), more.begin(), more.end());
-  };
-  const auto expect_all_of = [&](const Job& job) {
-    expect(round.members_of(job));
-    for (const NodeName& name : job.run->spares)
-      if (Worker* const spare = &round.cluster.workers.at(name);
-          std::ranges::count(expected, spare) == 0 && spare->idle)
-        expected.push_back(spare);
-  };
-  const auto suffices = [&] {
-    return choose_crew(round.cluster, head, with_disk_for(round, head, least, expected), least,
-                       true);
-  };
-  const bool short_of_memory = suffices().has_value();
-  expect(round.open_to(head, round.coming));
-  std::vector<Job*> overtakers;
+  std::ranges::copy(round.open_to(head, round.coming), std::back_inserter(expected));
+  std::vector<Job*> stopped, overtakers;
   for (Job* job : round.running) {
     if (!job->run) continue;
     if (job->progress().stop == Stop::yield)
-      expect_all_of(*job);
-    else if (round.has_overtaken(*job))
+      stopped.push_back(job);
+    else if (has_passed(*job, head))
       overtakers.push_back(job);
   }
-  if (short_of_memory) return !round.running.empty();
+  const auto suffices = [&] {
+    return crew_without(round, head, least, expected, stopped).has_value();
+  };
+  if (suffices()) return true;
+  if (overtakers.empty()) return false;
+  std::ranges::copy(overtakers, std::back_inserter(stopped));
+  if (!suffices()) return false;
 
-  std::stable_sort(overtakers.begin(), overtakers.end(),
-                   [](Job* a, Job* b) { return a->run->began > b->run->began; });
-  std::size_t needed = 0;
-  for (; !suffices(); ++needed) {
-    if (needed == overtakers.size()) return false;
-    expect_all_of(*overtakers[needed]);
-  }
-  for (Job* job : std::span(overtakers).first(needed))
+  // Each that the head can do without goes on, the oldest by preference.
+  std::ranges::stable_sort(overtakers, {}, [](const Job* job) { return job->run->began; });
+  std::erase_if(overtakers, [&](Job* job) {
+    std::erase(stopped, job);
+    if (suffices()) return true;
+    stopped.push_back(job);
+    return false;
+  });
+  mark_overtaken(round.cluster, head);
+  for (Job* job : overtakers)
     stop_at_save(round.cluster, *job, Stop::yield, fmt::format("making way for job {}", head.id));
   return true;
+}
+
+std::string reason_to_wait(Round& round, Job& job, const Workers& open, Index least) {
+  return job.progress().departed && is_on_trial(job)
+             ? what_shown_steps_need(job, open, "free")
+             : what_it_waits_for(round.cluster, job, open, least);
 }
 
 }  // namespace
 
 void serve_queue(Round& round) {
-  sort_queue(round);
-  for (Index place = 0; Job * job : round.waiting) job->place = ++place;
-  for (Index measured = 0; !round.waiting.empty();) {
-    Job& job = *round.waiting.front();
-    round.waiting.erase(round.waiting.begin());
+  std::vector<Job*>& queue = round.waiting;
+  sort_queue(round, queue);
+  for (Index place = 0; Job * job : queue)
+    if (!round.unready.contains(job)) job->place = ++place;
+  Job* head = nullptr;
+  Index measured = 0;
+  // Those before `next` have had their turn, and go on waiting.
+  for (std::size_t next = 0; next < queue.size();) {
+    Job& job = *queue[next++];
+    if (round.unready.contains(&job)) continue;
     // Both take time in proportion to the cluster, and the rest can wait for the next round.
     if (round.starts >= kMostEachRound) return void(round.cluster.reschedule = true);
     // Other programs' files come and go unannounced. The nearer the head, the sooner it looks.
@@ -136,20 +153,20 @@ void serve_queue(Round& round) {
                             ? job.spec().fewest
                             : std::min(capacity, std::max(round.not_full, job.spec().fewest));
     const bool takes_spares =
-        is_displaced(job) || (round.head == nullptr &&
-                              round.cluster.date - job.spec().submitted > kRespectSparesSeconds);
+        is_displaced(job) ||
+        (head == nullptr && round.cluster.date - job.spec().submitted > kRespectSparesSeconds);
     const Workers open = round.open_to(job, takes_spares ? round.all_idle() : round.free);
-    auto crew = choose_crew(round.cluster, job, open, least);
-    if (crew) crew = crew_for_shown_steps(round.cluster, job, *crew, open);
-    if (crew) {
-      round.start(job, *crew, round.head ? round.head->id : JobId());
-      sort_queue(round);
+    if (const auto crew = crew_without(round, job, least, open, {})) {
+      queue.erase(queue.begin() + static_cast<std::ptrdiff_t>(--next));
+      if (head != nullptr) mark_overtaken(round.cluster, *head);
+      round.start(job, *crew, std::span(queue).first(next));
+      sort_queue(round, std::span(queue).subspan(next));
       continue;
     }
     show(round.cluster, job, is_displaced(job) ? JobState::paused : JobState::queued,
-         what_it_waits_for(round.cluster, job, open, least));
-    if (round.head != nullptr) continue;
-    round.head = &job;
+         reason_to_wait(round, job, open, least));
+    if (head != nullptr) continue;
+    head = &job;
     if (make_way(round, job, least, open)) round.free.clear();
   }
 }

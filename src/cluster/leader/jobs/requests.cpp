@@ -95,9 +95,15 @@ Answer submit(Cluster& cluster, const Request& request) {
         *earlier);
   }
 
-  if (std::count_if(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
-        return entry.second.progress().active && entry.second.spec().user == spec.user;
-      }) >= kMostActiveJobs)
+  // A dry run may ask for room behind other jobs that are about to be submitted.
+  const Index behind =
+      std::clamp<Index>(field<Index>(request.body, "behind").value_or(0), 0, kMostActiveJobs);
+  if (behind + std::count_if(cluster.jobs.begin(), cluster.jobs.end(),
+                             [&](const auto& entry) {
+                               return entry.second.progress().active &&
+                                      entry.second.spec().user == spec.user;
+                             }) >=
+      kMostActiveJobs)
     fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
   // A dry run tells a client whether its start field is worth uploading.
   const bool dry_run = field<bool>(request.body, "dry_run").value_or(false);
@@ -161,7 +167,7 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
   job.retry_at = kLongAgo;
   if (!job.progress().active && job.progress().state != JobState::finished)
     enqueue(cluster, job, "it was resumed");
-  if (field<bool>(request.body, "new_realisation").value_or(false) && !job.run)
+  if (field<bool>(request.body, "new_realisation").value_or(false))
     allow_new_realisation(cluster, job);
 }
 
@@ -240,6 +246,8 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   if (after.resources != before.resources) {
     if (after.resources.workers || after.resources.layout)
       spec.wanted = wanted_workers(after, spec.wanted);
+    else
+      spec.wanted = std::max(spec.wanted, after.resources.min_workers.value_or(1));
     count_workers(cluster, spec);
   }
   const bool solver_must_know = after.time != before.time || after.output != before.output ||
@@ -348,6 +356,8 @@ Answer dispatch(Cluster& cluster, const Request& request) {
     Job& job = find_job(cluster, request.target);
     if (job.spec().user != request.user && !request.administrator)
       throw Rejection(403, fmt::format("job {} belongs to {}", job.id, job.spec().user));
+    // Its followers take their start from it as it was shown, before the order changes that.
+    if (job.progress().state == JobState::finished) follow_predecessors(cluster);
     (*act)(cluster, job, request);
     return status_when_durable(cluster, job);
   }

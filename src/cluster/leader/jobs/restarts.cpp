@@ -22,6 +22,21 @@ Workers without_offenders(const Round& round, const Job& job, Workers workers) {
   return workers;
 }
 
+// A planned restart is no way past the queue: it takes more workers only where the job could grow.
+Crew without_others_workers(Round& round, Job& job, Crew crew) {
+  const Index had = std::max(job.next.attempt->layout.ranks(), job.spec().fewest);
+  if (job.setbacks > 0 || job.move || std::ssize(crew.workers) <= had) return crew;
+  Workers allowed = round.to_grow_on(job, {crew.workers.begin() + had, crew.workers.end()});
+  allowed.insert(allowed.begin(), crew.workers.begin(), crew.workers.begin() + had);
+  if (allowed.size() == crew.workers.size()) return crew;
+  return choose_crew(round.cluster, job, allowed, job.spec().fewest).value_or(crew);
+}
+
+bool has_rivals(const Round& round, const Job& job) {
+  return std::ranges::any_of(round.waiting,
+                             [&](const Job* other) { return other != &job && !other->run; });
+}
+
 }  // namespace
 
 bool can_begin(Round& round, Job& job) {
@@ -61,6 +76,8 @@ bool restart(Round& round, Job& job) {
                !w->claim;
       }))
     return true;
+  // Resized beyond the workers that it had, it takes its turn for them.
+  if (job.progress().active && !is_displaced(job) && has_rivals(round, job)) return false;
 
   const bool patient = waited < kBriefWaitSeconds || round.still_searching();
   const JobSpec& spec = job.spec();
@@ -77,8 +94,9 @@ bool restart(Round& round, Job& job) {
   Workers pool = without_offenders(round, job, open);
   if (!crew) crew = choose_crew(round.cluster, job, pool, may_return ? as_before : spec.fewest);
   if (!crew && !patient) crew = choose_crew(round.cluster, job, pool = open, spec.fewest);
-  if (crew) crew = crew_for_shown_steps(round.cluster, job, *crew, pool);
-  if (crew) round.start(job, *crew, job.next.attempt->overtook);
+  if (crew) crew = without_others_workers(round, job, std::move(*crew));
+  if (crew) crew = crew_for_shown_steps(round.cluster, job, *crew, pool, Room(round.cluster, job));
+  if (crew) round.start(job, *crew);
   return crew || patient;
 }
 

@@ -11,6 +11,17 @@
 
 namespace millrace::leader {
 
+bool is_displaced(const Job& job) {
+  // One that has been resized beyond what it had asks for more, like a new job.
+  return job.next.attempt && job.progress().state != JobState::queued &&
+         job.next.attempt->machines() >= job.spec().fewest;
+}
+
+bool has_passed(const Job& job, const Job& other) {
+  const Attempt* const then = find(job.next.attempt->passed, other.id);
+  return then != nullptr && *then == other.progress().attempt;
+}
+
 Round::Round(Cluster& whole) : cluster(whole) {
   for (auto& [name, worker] : cluster.workers) {
     if (worker.is_healthy() && !is_full(worker)) ++not_full;
@@ -25,10 +36,7 @@ Round::Round(Cluster& whole) : cluster(whole) {
     if (job.waiting() && job.spec().after.empty()) waiting.push_back(&job);
     if (is_pausing(job.progress()) && job.has_let_go()) pausing.push_back(&job);
   }
-  for (const Job* job : running) {
-    held[job->spec().user] += job->next.attempt->machines();
-    if (has_overtaken(*job)) overtaken.insert(job->next.attempt->overtook);
-  }
+  for (const Job* job : running) held[job->spec().user] += job->next.attempt->machines();
 }
 
 bool Round::still_searching() const {
@@ -38,11 +46,6 @@ bool Round::still_searching() const {
            const Worker& worker = entry.second;
            return !worker.heard && (!worker.record.down || worker.down_at != kLongAgo);
          });
-}
-
-bool Round::has_overtaken(const Job& job) const {
-  const Job* const other = find(cluster.jobs, job.next.attempt->overtook);
-  return other != nullptr && other->waiting();
 }
 
 bool Round::is_held_from(const Job* asker, const Worker& worker) const {
@@ -83,8 +86,31 @@ Workers Round::only_sound(Workers workers) const {
   return workers;
 }
 
-void Round::start(Job& job, const Crew& crew, const JobId& overtook) {
-  start_attempt(cluster, job, crew, overtook);
+Workers Round::to_grow_on(const Job& job, Workers idle) const {
+  const Index others = std::ssize(healthy_workers(cluster)) - job.next.attempt->machines();
+  std::set<const Worker*> awaited;
+  for (const Job* other : waiting) {
+    if (other == &job || other->run) continue;
+    // A job that must wait for this one's present workers anyway is not delayed.
+    if (!unready.contains(other) && other->capacity > 0 && other->capacity <= others) return {};
+    if (is_displaced(*other))
+      for (const Worker* member : members_of(*other)) awaited.insert(member);
+  }
+  std::erase_if(idle, [&](const Worker* worker) { return awaited.contains(worker); });
+  return idle;
+}
+
+void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
+  constexpr std::size_t kMostPassed = 1000;
+  Passed passed;
+  for (const Job* other : ahead.first(std::min(ahead.size(), kMostPassed)))
+    passed[other->id] = other->progress().attempt;
+  // Until it has been back in the queue, it has its workers by the same right as before.
+  if (job.next.attempt && job.progress().state != JobState::queued)
+    for (const auto& [id, attempt] : job.next.attempt->passed)
+      if (const Job* const other = find(cluster.jobs, id); other && has_passed(job, *other))
+        passed[id] = attempt;
+  start_attempt(cluster, job, crew, std::move(passed));
   ++starts;
   held[job.spec().user] += job.next.attempt->machines();
   drop_busy_workers();

@@ -11,12 +11,17 @@ inline constexpr double kRollCallSeconds = 2.5;
 
 using Workers = std::vector<Worker*>;
 
+// Whether a job that waits has lost workers that it was running on, by a fault or an orderly stop.
+bool is_displaced(const Job& job);
+
+// Whether `job` went past `other`, which has been waiting ever since.
+bool has_passed(const Job& job, const Job& other);
+
 class Round {
  public:
   explicit Round(Cluster& whole);
 
   bool still_searching() const;
-  bool has_overtaken(const Job& job) const;
   // Whether it is reserved for a job other than `asker` that is about to start again.
   bool is_held_from(const Job* asker, const Worker& worker) const;
   Workers open_to(const Job& job, Workers workers) const;
@@ -25,7 +30,10 @@ class Round {
   Workers all_idle() const;
   bool is_fit(const Worker& worker) const;
   Workers only_sound(Workers workers) const;
-  void start(Job& job, const Crew& crew, const JobId& overtook);
+  // Those of `idle` that `job` may add to the machines that it has, without going past the queue.
+  Workers to_grow_on(const Job& job, Workers idle) const;
+  // `ahead` are the jobs that come before it in the queue, and still wait.
+  void start(Job& job, const Crew& crew, std::span<Job* const> ahead = {});
   // A job that may have lost machines has first call on the spares, though it cannot yet say so: a
   // new leader has not heard from all its members, or the attempt's end is not yet settled.
   void hold_back_spares();
@@ -38,11 +46,10 @@ class Round {
   Workers coming;  // their attempts have ended, but they have not yet said that they are idle
   std::vector<Job*> running;
   std::vector<Job*> waiting;
+  std::set<const Job*> unready;       // of those: they keep their standing, but cannot start now
   std::vector<Job*> pausing;          // and between attempts
   std::map<std::string, Index> held;  // workers, by user
-  std::set<JobId> overtaken;
-  Job* head = nullptr;
-  Index not_full = 0;  // of the healthy workers, busy or not
+  Index not_full = 0;                 // of the healthy workers, busy or not
   Index starts = 0;
 
  private:

@@ -12,8 +12,11 @@ void schedule(Cluster& cluster) {
   follow_predecessors(cluster);
   Round round(cluster);
   for (Job* job : round.pausing) catch_up_to_pause(round, *job);
-  std::erase_if(round.waiting,
-                [&](Job* job) { return !can_begin(round, *job) || restart(round, *job); });
+  for (Job* job : round.waiting)
+    if (!can_begin(round, *job)) round.unready.insert(job);
+  for (Job* job : round.waiting)
+    if (!round.unready.contains(job) && restart(round, *job)) round.unready.insert(job);
+  std::erase_if(round.waiting, [](const Job* job) { return job->run.has_value(); });
   round.hold_back_spares();
   round.keep_spares();
   for (Job* job : round.running)

@@ -31,10 +31,10 @@ bool is_close(const Row& a, const Row& b, const Case& settings) {
 }
 
 std::optional<Crew> authors_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
-                                 bool as_if_alone) {
+                                 const Room& room) {
   const Author author = author_of(job);
   std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(author.arithmetic); });
-  return crew_sharing(cluster, job, author.layout, std::move(candidates), as_if_alone);
+  return crew_sharing(cluster, job, author.layout, std::move(candidates), room);
 }
 
 Author author_of(const Crew& crew) { return {crew.layout, crew.workers.front()->arithmetic()}; }
@@ -80,9 +80,9 @@ bool is_on_trial(const Job& job) {
 }
 
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
-                                         std::vector<Worker*> candidates) {
+                                         std::vector<Worker*> candidates, const Room& room) {
   if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;
-  if (std::optional<Crew> crew = authors_crew(cluster, job, std::move(candidates), false)) {
+  if (std::optional<Crew> crew = authors_crew(cluster, job, std::move(candidates), room)) {
     crew->only_catches_up = true;
     return crew;
   }
@@ -96,6 +96,12 @@ std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
   const std::vector<Worker*> healthy = healthy_workers(cluster);
   const auto best = choose_crew(cluster, job, healthy, job.spec().fewest, true);
   if (has_authors_crew(cluster, job) || (best && !is_refuted(job, *best))) return std::nullopt;
+  return what_shown_steps_need(job, healthy, "up");
+}
+
+std::string what_shown_steps_need(const Job& job, std::span<Worker* const> workers,
+                                  std::string_view how) {
+  const Progress& progress = job.progress();
   const Author author = author_of(job);
   if (author.arithmetic == kSeveral)
     return fmt::format(
@@ -111,16 +117,16 @@ std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
         "break",
         progress.resumes_after() + 1, job.log.end(), author.arithmetic.build, job.id);
   const Index alike = std::ranges::count_if(
-      healthy, [&](const Worker* worker) { return worker->has(author.arithmetic); });
+      workers, [&](const Worker* worker) { return worker->has(author.arithmetic); });
   const Index ranks = author.layout.ranks();
   return fmt::format(
       "steps {} to {} were shown but not saved, and step {} came out differently with another "
-      "layout or build. It goes on by itself once {} of the old build, {}, {} up ({} now). Or "
+      "layout or build. It goes on by itself once {} of the old build, {}, {} {} ({} now). Or "
       "give up those steps: `millrace resume {} --new-realisation` goes on from the save, and "
       "marks the break",
       progress.resumes_after() + 1, job.log.end(), *progress.departed,
       ranks == 1 ? "1 machine" : fmt::format("{} machines", ranks), author.arithmetic.build,
-      ranks == 1 ? "is" : "are", alike, job.id);
+      ranks == 1 ? "is" : "are", how, alike, job.id);
 }
 
 bool has_one_author_after(const Job& job, Step save) {
@@ -131,7 +137,7 @@ bool has_one_author_after(const Job& job, Step save) {
 }
 
 bool has_authors_crew(Cluster& cluster, Job& job) {
-  return authors_crew(cluster, job, healthy_workers(cluster), true).has_value();
+  return authors_crew(cluster, job, healthy_workers(cluster), Room(cluster, job, true)).has_value();
 }
 
 void resume_from(Cluster& cluster, Job& job, const SavePoint& point) {
@@ -213,7 +219,8 @@ void pause_at_once(Cluster& cluster, Job& job) {
 }
 
 void allow_new_realisation(Cluster& cluster, Job& job) {
-  if (!has_unsaved_steps(job)) return;
+  // An attempt that has gone beyond the steps that it began by repeating has none in doubt.
+  if (!has_unsaved_steps(job) || (job.run && job.log.end() > job.next.attempt->replay_to)) return;
   job.progress().may_break = true;
   cluster.touch(job.id);
   if (!job.progress().departed) return;

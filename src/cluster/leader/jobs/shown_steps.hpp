@@ -8,6 +8,7 @@
 // 3. waits for machines that can do the first, or for its user to allow a new realisation.
 #pragma once
 
+#include "cluster/leader/data/room.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 
 namespace millrace::leader {
@@ -30,7 +31,11 @@ ShownSizes sizes_to_repeat(const Job& job);
 // The crew to start with, given the one that the job would take if all its steps were saved.
 // `candidates` are all the workers that it may use. Nothing if it has to wait for others.
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
-                                         std::vector<Worker*> candidates);
+                                         std::vector<Worker*> candidates, const Room& room);
+
+// What a job whose trial has failed waits for. The `workers` that it could have are `how`, as "up".
+std::string what_shown_steps_need(const Job& job, std::span<Worker* const> workers,
+                                  std::string_view how);
 
 // Why `job` could not go on even if it had every healthy machine, and what would cure that.
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job);

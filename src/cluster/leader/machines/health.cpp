@@ -30,9 +30,7 @@ constexpr double kPresumedStorageSeconds = 5;
 constexpr std::size_t kNodesForFullProtection = 4;
 
 void add_strikes(const Cluster& cluster, Worker& worker, double strikes) {
-  worker.strikes =
-      worker.strikes * std::exp2((worker.struck_at - cluster.now) / kStrikeHalfLifeSeconds) +
-      strikes;
+  worker.strikes = strikes_of(cluster, worker) + strikes;
   worker.struck_at = cluster.now;
 }
 
@@ -93,7 +91,7 @@ Worker& greet(Cluster& cluster, const WorkerInfo& info) {
     retry_holders(cluster, worker);
     worker.record.info = info;
     worker.record.down = false;
-    cluster.arrived_at = cluster.now;
+    if (!is_repeat_offender(cluster, worker)) cluster.arrived_at = cluster.now;
     cluster.touch(Singleton::roster);
     note_change(cluster);
   }
@@ -164,6 +162,10 @@ bool is_responsive(const Cluster& cluster, const Worker& worker) {
 void blame(Cluster& cluster, Worker& worker, const std::string& why) {
   add_strikes(cluster, worker, kBlameStrikes);
   worker.note = why;
+}
+
+double strikes_of(const Cluster& cluster, const Worker& worker) {
+  return worker.strikes * std::exp2((worker.struck_at - cluster.now) / kStrikeHalfLifeSeconds);
 }
 
 bool is_doubted(const Cluster& cluster, const Worker& worker) {

@@ -35,6 +35,7 @@ bool is_responsive(const Cluster& cluster, const Worker& worker);
 
 // Blames `worker` for an attempt's end. It is then doubted, for longer each time.
 void blame(Cluster& cluster, Worker& worker, const std::string& why);
+double strikes_of(const Cluster& cluster, const Worker& worker);  // as they have faded by now
 bool is_doubted(const Cluster& cluster, const Worker& worker);
 bool is_repeat_offender(const Cluster& cluster, const Worker& worker);
 

@@ -1,6 +1,7 @@
 #include "cluster/leader/machines/staffing.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
@@ -39,15 +40,16 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
   std::set<std::string_view> former;
   if (job.next.attempt)
     for (const Member& member : job.members()) former.insert(member.name);
-  using Key = std::tuple<bool, bool, bool, bool, bool, bool, double>;
+  using Key = std::tuple<bool, bool, bool, bool, double, bool, bool, double>;
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
   for (Worker* const worker : candidates)
-    keyed.emplace_back(Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
-                           is_slow(cluster, *worker), !former.contains(worker->name()),
-                           worker->unfit_until > cluster.now, !stands_by(cluster, *worker, job),
-                           slowness_of(cluster, *worker)),
-                       worker);
+    keyed.emplace_back(
+        Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
+            is_slow(cluster, *worker), !former.contains(worker->name()),
+            std::round(strikes_of(cluster, *worker)), worker->unfit_until > cluster.now,
+            !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
+        worker);
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
 }
@@ -109,9 +111,13 @@ const Layout* layout_for(const Cluster& cluster, Job& job, Index count) {
 std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
                                 Index least, bool as_if_alone) {
   if (std::ssize(candidates) < least) return std::nullopt;
+  return choose_crew(cluster, job, std::move(candidates), least, Room(cluster, job, as_if_alone));
+}
+
+std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
+                                Index least, const Room& room) {
   keep_one_arithmetic(cluster, job, candidates);
   sort_best_first(cluster, job, candidates);
-  const Room room(cluster, job, as_if_alone);
 
   double seconds = 0;
   std::vector<Index> fitted;  // how many had room, for each count at which too few did
@@ -178,13 +184,12 @@ std::vector<Offer> offers_of(const Cluster& cluster, std::span<Worker* const> ta
 }
 
 std::optional<Crew> crew_sharing(const Cluster& cluster, const Job& job, const Layout& layout,
-                                 std::vector<Worker*> candidates, bool as_if_alone) {
+                                 std::vector<Worker*> candidates, Room room) {
   const Index ranks = layout.ranks();
   const Index fewest = std::min(job.spec().fewest, ranks);
   if (std::ssize(candidates) < fewest) return std::nullopt;
   sort_best_first(cluster, job, candidates);
   const Estimate need = estimate(job.spec().settings, layout, cluster.machine);
-  Room room(cluster, job, as_if_alone);
   std::vector<Worker*> chosen = take_with_room(candidates, ranks, need, room);
   if (std::ssize(chosen) < fewest) return std::nullopt;
   for (const Offer& offer :

@@ -16,6 +16,9 @@ const Layout* layout_for(const Cluster& cluster, Job& job, Index count);
 std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
                                 Index least, bool as_if_alone = false);
 
+std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
+                                Index least, const Room& room);
+
 struct Offer {
   Worker* worker = nullptr;
   Opening opening;
@@ -30,7 +33,7 @@ std::vector<Offer> offers_of(const Cluster& cluster, std::span<Worker* const> ta
 // A crew for `layout` on as many of `candidates` as it can use, and no fewer than the job allows.
 // If they are fewer than its ranks, the quickest that have the room take several.
 std::optional<Crew> crew_sharing(const Cluster& cluster, const Job& job, const Layout& layout,
-                                 std::vector<Worker*> candidates, bool as_if_alone);
+                                 std::vector<Worker*> candidates, Room room);
 
 // The workers that `job` has when it lacks none: those that it wants, less any that it is faster
 // without.

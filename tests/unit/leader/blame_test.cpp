@@ -1,0 +1,43 @@
+// Faults that no one attempt can lay at the right door.
+#include <gtest/gtest.h>
+
+#include "leader/running_job.hpp"
+
+namespace millrace::model {
+namespace {
+
+constexpr double kForEver = 1e9;
+
+// Without a save, so that a machine which is cut off does not give itself away by failing to read.
+JobId start_pair(World& world) {
+  const JobId job = world.submit(small_case(2, kEndless, kEndless));
+  world.run_until([&] { return world.seen[job].step > 5; }, 30);
+  return job;
+}
+
+double seconds_to_go_on(World& world, const JobId& job) {
+  return world.run_until(
+      [&, step = world.seen[job].step] { return world.seen[job].step > step + 5; }, 600);
+}
+
+TEST(Blame, AWorkerThatIsCutOffIsLeftOutAfterTwoAttempts) {
+  for (const Index rank : {0, 1}) {
+    World world(10, 1);
+    const JobId job = start_pair(world);
+    world.machines.all.at(world.status(job)["nodes"][rank]).isolated_until = kForEver;
+    seconds_to_go_on(world, job);
+    EXPECT_LE(world.status(job)["attempt"], 3);
+  }
+}
+
+TEST(Blame, SparesThatAreCutOffAreNotTriedInTurnBesideSoundOnes) {
+  World world(8, 1);
+  const JobId job = start_pair(world);
+  for (const Index spare : {2, 3}) world.machine(spare).isolated_until = kForEver;
+  world.crash(world.machine(0));
+  seconds_to_go_on(world, job);
+  EXPECT_LE(world.status(job)["attempt"], 5);
+}
+
+}  // namespace
+}  // namespace millrace::model
