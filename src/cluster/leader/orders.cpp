@@ -39,6 +39,7 @@ Assignment bare_assignment(const Job& job, Rank rank) {
                         .shown = attempt.replay_to,
                         .on_trial = attempt.shown_by.has_value(),
                         .shown_sizes = sizes_to_repeat(job)};
+  if (attempt.shown_with) assignment.settings.output = attempt.shown_with->output;
   for (const Rank peer : attempt.layout.reachable(rank))
     assignment.peers[peer] = attempt.members[peer.value].mesh;
 

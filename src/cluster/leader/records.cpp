@@ -21,8 +21,8 @@ MILLRACE_JSON(Event, date, step, kind, text)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(End, end_time, steps, until_converged)
-MILLRACE_JSON(AttemptRecord, end, began, layout, members, arithmetic, revision, from, replay_to,
-              passed, lineages, history, takeovers, takeover, past_takeovers, shown_by)
+MILLRACE_JSON(AttemptRecord, shown_with, end, began, layout, members, arithmetic, revision, from,
+              replay_to, passed, lineages, history, takeovers, takeover, past_takeovers, shown_by)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},

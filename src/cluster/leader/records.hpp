@@ -119,7 +119,9 @@ struct AttemptRecord {
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
-  Index takeovers = 0;             // planned so far; the number of the latest
+  // The settings before [output] was amended, until every step that they showed has been saved.
+  std::optional<Case> shown_with;
+  Index takeovers = 0;  // planned so far; the number of the latest
   std::optional<PlannedTakeover> takeover;
   std::vector<TakeoverSummary> past_takeovers;  // of every attempt
 

@@ -10,6 +10,22 @@ Reply amend(World& world, const JobId& job, const Case& settings) {
   return world.ask("amend", job, {{"settings", settings}});
 }
 
+// No machine has the memory for two pencils, and another layout gives other rows.
+JobId start_without_room_to_share(World& world) {
+  world.machines.spread = 0.1;
+  const Case settings = small_case(4, kEndless, kEndless);
+  for (auto& [name, machine] : world.machines.all) {
+    machine.info.memory_bytes =
+        3 * estimate(settings, *choose_layout(settings, 4, {}), {}).memory_bytes / 2;
+    machine.speed = 0.2;
+    world.machines.start(machine);
+  }
+  world.run_for(30);
+  JobId job = world.submit(settings);
+  world.run_until([&] { return world.seen[job].step > 10; }, 30);
+  return job;
+}
+
 TEST(AwkwardOrders, AnEndThatTheSolverHasJustPassedIsKept) {
   Running running(0, small_case(4, kEndless, 20));
   World& world = running.world;
@@ -41,23 +57,67 @@ TEST(AwkwardOrders, AJobThatIsExtendedDuringTheSaveAtWhichItConvergedEndsThere) 
 
 TEST(AwkwardOrders, ANewRealisationThatIsAllowedDuringATrialFollowsIt) {
   World world(4, 1);
-  world.machines.spread = 0.1;
-  const Case settings = small_case(4, kEndless, kEndless);
-  for (auto& [name, machine] : world.machines.all) {
-    machine.info.memory_bytes =
-        3 * estimate(settings, *choose_layout(settings, 4, {}), {}).memory_bytes / 2;
-    machine.speed = 0.2;
-    world.machines.start(machine);
-  }
-  world.run_for(30);
-  const JobId job = world.submit(settings);
-  world.run_until([&] { return world.seen[job].step > 10; }, 30);
+  const JobId job = start_without_room_to_share(world);
   world.crash(world.machine(3));
   world.run_until([&] { return world.status(job)["attempt"] == 2; }, 30);
   const Index shown = world.seen[job].step;
   world.ask("resume", job, {{"new_realisation", true}});
   world.run_until([&] { return world.seen[job].step > shown; }, 60);
   EXPECT_EQ(world.status(job)["breaks"].size(), 1);
+}
+
+TEST(AwkwardOrders, ANewRealisationIsAllowedOnlyForTheStepsThatWereInDoubt) {
+  World world(4, 1);
+  const JobId job = start_without_room_to_share(world);
+  world.crash(world.machine(3));
+  world.run_until(job, "recovering", 5);
+  world.ask("resume", job, {{"new_realisation", true}});
+  world.machines.start(world.machine(3));
+  world.run_until([&] { return world.seen[job].step > 20; }, 60);
+  world.crash(world.machine(3));
+  world.run_for(60);
+  EXPECT_EQ(world.seen[job].state, "paused");
+  EXPECT_TRUE(world.status(job)["breaks"].empty());
+}
+
+TEST(AwkwardOrders, AmendedOutputSparesTheStepsThatWereShownBeforeACrash) {
+  for (const std::string moment : {"before the crash", "while it waits", "as it catches up"}) {
+    SCOPED_TRACE(moment);
+    Case settings = small_case(4, kEndless, kEndless);
+    settings.resources.layout = {1, 4};
+    settings.output.probes = {{0, 0, 0}};
+    Running running(0, settings);
+    World& world = running.world;
+    Machine& lost = running.rank(3);
+    const auto turn_off_if = [&](const std::string& now) {
+      if (now != moment) return;
+      settings.output.probes.clear();
+      ASSERT_EQ(amend(world, running.job, settings).status, 200);
+      ASSERT_EQ(world.ask("extend", running.job, {{"steps", 100}}).status, 200);
+    };
+    const Index shown = world.seen[running.job].step;
+    world.machines.stop(lost);
+    turn_off_if("before the crash");
+    world.run_until(running.job, "recovering", 30);
+    turn_off_if("while it waits");
+    world.replace_leader(1);
+    world.machines.start(lost);
+    world.run_until(running.job, "running", 30);
+    turn_off_if("as it catches up");
+    world.run_until(running.job, "finished", 120);
+    const Json records = world.ask("hold", running.job).body["records"];
+    ASSERT_FALSE(records.empty());
+    EXPECT_GE(records.back()["step"], shown);
+    EXPECT_LT(records.back()["step"], shown + 10);
+  }
+}
+
+TEST(AwkwardOrders, AWorkerThatIsStoppedDoesNotWaitOutSparesThatCannotTakeOver) {
+  Running running(2, small_case(4, kEndless, kEndless));
+  World& world = running.world;
+  for (const Index spare : {4, 5}) world.machine(spare).deaf_until = world.now + 1000;
+  running.rank(3).leaving = true;
+  world.run_until([&] { return world.seen[running.job].saved_step > 0; }, 30);
 }
 
 TEST(AwkwardOrders, AnAmendedMinimumHoldsForACaseThatNamesNoCount) {

@@ -10,7 +10,7 @@ constexpr double kForEver = 1e9;
 
 // Without a save, so that a machine which is cut off does not give itself away by failing to read.
 JobId start_pair(World& world) {
-  const JobId job = world.submit(small_case(2, kEndless, kEndless));
+  JobId job = world.submit(small_case(2, kEndless, kEndless));
   world.run_until([&] { return world.seen[job].step > 5; }, 30);
   return job;
 }
@@ -37,6 +37,21 @@ TEST(Blame, SparesThatAreCutOffAreNotTriedInTurnBesideSoundOnes) {
   world.crash(world.machine(0));
   seconds_to_go_on(world, job);
   EXPECT_LE(world.status(job)["attempt"], 5);
+}
+
+TEST(Blame, TroubleThatHasPassedDoesNotHideALaterStall) {
+  Running running(1);
+  World& world = running.world;
+  Machine& member = running.rank(2);
+  for (const SolverPhase phase : {SolverPhase::broken, SolverPhase::stepping}) {
+    member.solvers.front().report.status.phase = phase;
+    member.has_news = true;
+    world.tick();
+  }
+  world.run_for(5);
+  ASSERT_EQ(running.status()["attempt"], 1);
+  member.solvers.front().team->done = true;  // so it never steps again
+  running.seconds_to_step_again();
 }
 
 }  // namespace

@@ -20,13 +20,13 @@ struct Queue : World {
     machines.seconds_per_cell /= 6;
   }
   JobId queued(const Case& settings, const std::string& user = "ada") {
-    const JobId job = submit(settings, user);
+    JobId job = submit(settings, user);
     run_for(4);
     EXPECT_EQ(seen[job].state, "queued");
     return job;
   }
   JobId running(const Case& settings, const std::string& user = "ada") {
-    const JobId job = submit(settings, user);
+    JobId job = submit(settings, user);
     run_until([&] { return seen[job].saved_step > 0; }, 30);
     return job;
   }

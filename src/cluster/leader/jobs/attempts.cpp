@@ -100,6 +100,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   }
   attempt.shown_by =
       author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;
+  if (!has_unsaved_steps(job)) attempt.shown_with.reset();
+  const bool has_old_output = attempt.shown_with.has_value();
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};
   attempt.layout = crew.layout;
@@ -140,7 +142,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
     show(cluster, job, JobState::running, "");
   else if (job.fruitless < kFailuresShownAsPause)
     show(cluster, job, JobState::recovering, progress.cause);
-  const bool only_catches_up = crew.only_catches_up || progress.lost;
+  const bool only_catches_up = crew.only_catches_up || progress.lost || has_old_output;
   if (only_catches_up || !progress.active) progress.stop = Stop::restart;
   // The next attempt follows from this one's planned end, not from the loss a second time.
   if (only_catches_up) progress.cause = "it has caught up with the steps that it had shown";
@@ -292,6 +294,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
     } else if (is_finite(row)) {
       job.log.append(row);
       job.fruitless = 0;
+      job.progress().may_break = false;  // the steps that it was about have all come out again
     } else {
       job.progress().blown_up = true;
       return halt(cluster, job, JobState::failed,

@@ -215,7 +215,12 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
 }
 
 void watch_attempt(Cluster& cluster, Job& job) {
-  const LiveAttempt& run = *job.run;
+  LiveAttempt& run = *job.run;
+  // The rank that was in trouble may have been taken over since.
+  if (run.trouble_since && std::ranges::all_of(run.statuses, [](const SolverStatus& status) {
+        return status.phase <= SolverPhase::done;
+      }))
+    run.trouble_since.reset();
   if (run.trouble_since) return judge(cluster, job);
   if (Worker* const deaf = find_deaf_member(cluster, job)) {
     blame(cluster, *deaf, "it did not follow its orders");

@@ -261,6 +261,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   // A later end or more output needs more disk. Machines that are away are no reason to refuse it.
   if (trial.spec().settings.resources != before.resources || capacity_for(cluster, job) > 0)
     require_room(cluster, trial);
+  if (trial.spec().settings.output != before.output) keep_output_for_shown_steps(job);
   job.next.spec = trial.next.spec;
   job.layouts.clear();
   job.move.reset();

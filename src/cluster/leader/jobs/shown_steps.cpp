@@ -174,6 +174,13 @@ ShownSizes sizes_to_repeat(const Job& job) {
   return {first, sizes};
 }
 
+void keep_output_for_shown_steps(Job& job) {
+  if (!job.next.attempt || job.next.attempt->shown_with) return;
+  AttemptRecord attempt = *job.next.attempt;
+  attempt.shown_with = job.spec().settings;
+  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
+}
+
 bool agrees_with_log(const Job& job, const Row& row) {
   const Row& shown = job.log.at(row.step);
   if (row.step >= job.next.attempt->lineages.back().first_step) return row.hash() == shown.hash();

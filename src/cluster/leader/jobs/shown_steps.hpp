@@ -48,6 +48,9 @@ bool has_authors_crew(Cluster& cluster, Job& job);
 // it is then one that was shown but not saved.
 void resume_from(Cluster& cluster, Job& job, const SavePoint& point);
 
+// Before [output] is changed: any steps that must be computed again still get the present one.
+void keep_output_for_shown_steps(Job& job);
+
 // Whether a recomputed row is the one in the log.
 bool agrees_with_log(const Job& job, const Row& row);
 
