@@ -40,6 +40,7 @@ ExitStatus report(const std::exception& error, ExitStatus status) {
 ExitStatus run(int count, const char* const* arguments) {
   try {
     std::signal(SIGPIPE, SIG_IGN);
+    std::signal(SIGCHLD, SIG_DFL);  // a launcher may have ignored it, and no child could be awaited
     spdlog::set_default_logger(
         std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
     raise_descriptor_limit();

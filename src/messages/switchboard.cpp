@@ -43,7 +43,6 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
 
   Greeting(Socket socket, Handshake handshake, Done done)
       : socket_(std::move(socket)),
-        resolver_(socket_.get_executor()),
         deadline_(socket_.get_executor()),
         handshake_(std::move(handshake)),
         done_(std::move(done)) {}
@@ -56,13 +55,28 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     deadline_.async_wait(then([this] { finish("no answer in time"); }));
   }
 
-  void connect(const Address& address) {
+  void connect(const Address& address, const std::shared_ptr<asio::io_context>& context) {
     std::error_code is_a_name;
     const auto number = asio::ip::make_address_v4(address.host, is_a_name);
     if (!is_a_name) return connect(tcp::endpoint(number, address.port));
-    resolver_.async_resolve(
-        tcp::v4(), address.host, std::to_string(address.port),
-        then([this](const tcp::resolver::results_type& found) { connect(*found.begin()); }));
+    // Asio would look all names up on one thread, where one that times out holds up the rest.
+    auto look_up = [context, address, self = shared_from_this()]() mutable {
+      std::string error;
+      tcp::endpoint endpoint;
+      try {
+        endpoint = {asio::ip::address_v4(ntohl(resolve(address).sin_addr.s_addr)), address.port};
+      } catch (const std::runtime_error& failure) {
+        error = failure.what();
+      }
+      asio::post(*context, [self = std::move(self), endpoint, error] {
+        if (self->list_ != nullptr) error.empty() ? self->connect(endpoint) : self->finish(error);
+      });
+    };
+    try {
+      std::thread(std::move(look_up)).detach();
+    } catch (const std::system_error& error) {
+      asio::post(*context, std::bind_front(then([] {}), error.code()));
+    }
   }
 
   // In place of the handshake that it was made with.
@@ -93,7 +107,6 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
   void abandon() {
     std::error_code ignored;
     socket_.close(ignored);
-    resolver_.cancel();
     deadline_.cancel();
     std::exchange(list_, nullptr)->erase(entry_);
   }
@@ -161,7 +174,6 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
   }
 
   Socket socket_;
-  tcp::resolver resolver_;
   asio::steady_timer deadline_;
   Handshake handshake_;
   std::optional<TlsSession> tls_;
@@ -198,7 +210,7 @@ void Switchboard::call(const Address& address, const Purpose& purpose,
         done(std::move(socket), failure_to_reach(address, error));
       });
   greeting->enlist(outgoing_, timeout);
-  greeting->connect(address);
+  greeting->connect(address, context_);
 }
 
 void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecured done) {
@@ -211,7 +223,7 @@ void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecur
       });
   greeting->use(TlsSession::caller(derive_key(key_, kNodeIdentity)));
   greeting->enlist(outgoing_, timeout);
-  greeting->connect(address);
+  greeting->connect(address, context_);
 }
 
 void Switchboard::answer(Descriptor listener, OnAnswered on_answered, OnSecured on_secured) {

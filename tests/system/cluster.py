@@ -86,6 +86,12 @@ def wait_until(probe, timeout=120):
     return value
 
 
+def holds_for(seconds, probe):
+    """Whether probe() stays true for that long, which is longer than some limit of the product."""
+    deadline = time.monotonic() + seconds
+    return bool(wait_until(lambda: not probe() or time.monotonic() > deadline)) and probe()
+
+
 def read_rows(folder):
     with open(Path(folder) / "diagnostics.csv") as file:
         return [{name: float(text) for name, text in row.items()} for row in csv.DictReader(file)]

@@ -33,8 +33,12 @@ class Nodes(contextlib.ExitStack):
 
     def groups(self, *names):
         """Each node is a process group, with its etcd or its solvers."""
-        wanted = [f"\0--data\0{self.data(name)}\0" for name in names]
-        return {group for group, words in living_processes() if any(w in words for w in wanted)}
+        wanted, found = {self.data(name).resolve() for name in names}, set()
+        for group, words in living_processes():
+            data = words.partition("\0--data\0")[2].partition("\0")[0]
+            if data and Path(f"/proc/{group}/cwd", data).resolve() in wanted:
+                found.add(group)
+        return found
 
     def signal(self, number, *names):
         for group in self.groups(*names):

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from cluster import wait_until
+from cluster import holds_for, wait_until
 from nodes import Nodes
 
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
@@ -83,9 +83,7 @@ def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cl
             return ["start the workers" in body["error"] for _, body in nodes.answers()] == [1, 1]
 
         wait_until(both_wait)
-        # Beyond the 10 s after which any one witness is enough.
-        with pytest.raises(AssertionError, match="still false"):
-            wait_until(lambda: not both_wait(), timeout=13)
+        assert holds_for(13, both_wait)  # after 10 s, any one witness is enough
         nodes.start(late)
         nodes.wait_for_all()
 

@@ -10,7 +10,9 @@ import subprocess
 from pathlib import Path
 
 import cluster as driver
+from api import Api
 from cluster import is_first_release, living_processes, wait_until
+from nodes import Nodes
 
 
 def stop(cluster, *nodes):
@@ -74,3 +76,54 @@ def test_the_new_program_pauses_a_job_of_the_old_cluster(
     cluster.command("pause", job)
     status = cluster.status(job)
     assert (status["state"], status["saved_step"]) == ("paused", status["step"])
+
+
+def test_a_crash_at_each_stage_of_an_upgrade_loses_nothing(
+    start_cluster, case, other_build, monkeypatch
+):
+    new, old = driver.BINARY, Path(os.environ.get("MILLRACE_EARLIER", other_build))
+    monkeypatch.setattr(driver, "BINARY", old)
+    cluster = start_cluster(workers=4, coordinators=3)
+    short = case("short.toml", resources={"workers": 1})
+    job = cluster.submit(case(time={"steps": 10**8}, checkpoint={"every_steps": 200},
+                              resources={"workers": 2, "min_workers": 2}))
+    finished = {}
+
+    with Nodes(cluster) as nodes:
+        programs = dict.fromkeys(nodes.coordinators + nodes.workers, old)
+
+        def start(*names):
+            for name in names:
+                monkeypatch.setattr(driver, "BINARY", programs[name])
+                nodes.start(name)
+            nodes.wait_for_all()
+
+        def crash_and_go_on(*names):
+            submitted = cluster.submit(short)
+            shown = cluster.status(job)
+            rows = Api.leader(cluster).get(f"/v1/jobs/{job}/rows?from={shown['step']}&limit=1")
+            nodes.kill(*names)
+            start(*names)
+            after = cluster.status(job)
+            assert after["step"] >= shown["step"] and after["saved_step"] >= shown["saved_step"]
+            cluster.wait_for(job, lambda status: status["saved_step"] > after["step"])
+            again = Api.leader(cluster).get(f"/v1/jobs/{job}/rows?from={shown['step']}&limit=1")
+            assert again[1]["rows"] == rows[1]["rows"]
+            finished[submitted] = cluster.watch(submitted)
+
+        cluster.wait_for(job, lambda status: status["saved_step"] > 0)
+        for name in nodes.coordinators:
+            nodes.kill(name)
+            programs[name] = new
+            start(name)
+            crash_and_go_on(*programs)
+        crash_and_go_on(cluster.nodes(leader=True)[0]["name"], cluster.status(job)["nodes"][0])
+        for names in nodes.workers[:2], nodes.workers[2:]:
+            stop(cluster, *(node for node in cluster.nodes() if node["name"] in names))
+            programs.update(dict.fromkeys(names, new))
+            start(*names)
+            crash_and_go_on(*programs)
+
+        assert len({node["build"] for node in cluster.nodes()}) == 1
+        assert {each: cluster.watch(each) for each in finished} == finished
+        assert not cluster.status(job)["breaks"]

@@ -68,6 +68,8 @@ void down(const ClusterOptions& options) {
 Address first_address(const std::string& host) {
   Address first = Address::parse(
       host.find(':') == std::string::npos ? fmt::format("{}:{}", host, kUsualPort) : host);
+  if (first.host.ends_with('.'))
+    fail<BadInput>("TLS takes no host name with a final dot; write {} without it", first.host);
   require_range("a coordinator's port", first.port, 1, UINT16_MAX + 1 - kCoordinatorPorts);
   return first;
 }

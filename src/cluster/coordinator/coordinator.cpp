@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/announcer.hpp"
 #include "cluster/coordinator/api/api.hpp"
+#include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/http/https_server.hpp"
 #include "cluster/coordinator/worker_links.hpp"
 
@@ -59,10 +60,11 @@ class StopSignals {
 void run_coordinator(const CoordinatorOptions& options) {
   using namespace std::chrono_literals;
   const StopSignals stop_signals;
-  const Site site = site_of(options);
+  Site site = site_of(options);
   forget_etcd_variables();
   require_safe_etcd(find_etcd());
   const File lock = lock_data_folder(site.data_folder);
+  site.cluster = with_certificates_in(site.data_folder / "certificates", site.cluster);
   Descriptor api_listener = listen_on(listening_address(site.own.api));
   Descriptor node_listener = listen_on(listening_address(site.own.nodes));
   spdlog::info("coordinator {} serves https://{}", site.own.name, site.own.api.text());

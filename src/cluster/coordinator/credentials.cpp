@@ -73,8 +73,8 @@ void write_pem(const Path& path, mode_t mode, const auto& write) {
   write_file_durably(path, bytes_of(std::string_view(text, size)), mode);
 }
 
-void write_certificate(const Path& path, const Certificate& certificate) {
-  write_pem(path, 0644, [&](BIO* into) { return PEM_write_bio_X509(into, certificate.get()); });
+void write_certificate(const Path& path, mode_t mode, const Certificate& certificate) {
+  write_pem(path, mode, [&](BIO* into) { return PEM_write_bio_X509(into, certificate.get()); });
 }
 
 std::string alternative_names(const ClusterSettings& settings) {
@@ -103,8 +103,8 @@ void write_certificates(const ClusterFolder& folder, const ClusterSettings& sett
              {NID_ext_key_usage, "serverAuth,clientAuth"},
              {NID_authority_key_identifier, "keyid"},
              {NID_subject_alt_name, alternative_names(settings)}});
-  write_certificate(folder.authority_file(), authority);
-  write_certificate(folder.certificate_file(), certificate);
+  write_certificate(folder.authority_file(), 0644, authority);
+  write_certificate(folder.certificate_file(), kOwnerOnly, certificate);
   write_pem(folder.private_key_file(), kOwnerOnly, [&](BIO* into) {
     return PEM_write_bio_PrivateKey(into, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
@@ -157,9 +157,21 @@ void renew_cluster(const ClusterFolder& folder, const ClusterSettings& settings)
   if (!std::filesystem::exists(folder.administrator_file()))
     fail<BadInput>("{} has no {}; give a coordinator's copy of the cluster folder",
                    folder.path.string(), folder.administrator_file().filename().string());
-  write_file_durably(identity_file(folder), bytes_of(cluster_identity(folder) + "\n"));
+  write_file_durably(identity_file(folder), bytes_of(cluster_identity(folder) + "\n"), kOwnerOnly);
   write_certificates(folder, settings);
   folder.write_settings(settings);
+}
+
+ClusterFolder with_certificates_in(const Path& into, const ClusterFolder& folder) {
+  create_folders(into);
+  for (const Path& file :
+       {folder.authority_file(), folder.certificate_file(), folder.private_key_file()}) {
+    const std::string contents = read_file(file);
+    const Path copy = into / file.filename();
+    if (!std::filesystem::exists(copy) || read_file(copy) != contents)
+      write_file_durably(copy, bytes_of(contents), kOwnerOnly);
+  }
+  return {folder.path, into};
 }
 
 std::string cluster_identity(const ClusterFolder& folder) {

@@ -16,6 +16,10 @@ void init_cluster(const ClusterFolder& folder, const ClusterSettings& settings);
 // The tokens, the node key and the cluster's identity stay.
 void renew_cluster(const ClusterFolder& folder, const ClusterSettings& settings);
 
+// The cluster folder, with its certificates read from a copy that this makes in `into`. A running
+// coordinator and its etcd read them again and again, and must not see them being renewed.
+ClusterFolder with_certificates_in(const Path& into, const ClusterFolder& folder);
+
 // What ties the coordinators' disks to this cluster: the digest of its first authority.
 std::string cluster_identity(const ClusterFolder& folder);
 

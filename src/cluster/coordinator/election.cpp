@@ -42,7 +42,8 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
   if (!head) return true;
   const double still = now - head_moved_;
   if (lags_behind(*head)) {
-    if (std::min(still, now - quorum_since_.value_or(now)) >= kStuckSeconds) throw HeadDamaged();
+    if (std::min(still, now - quorum_since_.value_or(now)) >= kStuckSeconds * slowness_)
+      throw HeadDamaged();
     return false;
   }
   // Its claim stops every coordinator that reads only earlier formats.
@@ -53,8 +54,8 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
     return false;
   // Until the others have read their heads, it cannot tell whether its own lags.
   if (older > 0 || peers_.count(&Greeting::has_quorum) + 1 < site_.majority())
-    return still >= 2 * kStuckSeconds;
-  const double abandoned = (peers_.faster_peer() ? 3 : 1) * kAbandonedSeconds;
+    return still >= 2 * kStuckSeconds * slowness_;
+  const double abandoned = (peers_.faster_peer() ? 3 : 1) * kAbandonedSeconds * slowness_;
   if (head->leader == site_.own.name) {
     // The data folder is locked, so the process that wrote this has gone. After a term that failed
     // here, the others get the first chance.
@@ -64,14 +65,14 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
   const auto others = peers_.answering();
   const auto leader = others.find(head->leader);
   if (leader == others.end() || !leader->second.leading) return still >= abandoned;
-  return std::min(still, now - quorum_since_.value_or(now)) >= kStuckSeconds ||
+  return std::min(still, now - quorum_since_.value_or(now)) >= kStuckSeconds * slowness_ ||
          should_rescue(leader->second, now) || should_relieve(leader->second, now);
 }
 
 bool Election::should_rescue(const Greeting& leader, double now) {
   const Index stranded = peers_.own().workers;
   if (stranded == 0 || stranded < leader.workers || leader.loading)
-    rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds);
+    rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds * slowness_);
   if (now < rescue_at_) return false;
   spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", stranded);
   return true;
@@ -124,19 +125,22 @@ void Election::claim(const std::optional<Head>& head, leader::Records records,
                      const Leadership::SendOrders& send_orders) {
   const double now = monotonic_seconds();
   has_claimed_ = true;
-  const std::optional<Head> claimed = claim_head(etcd_, head, site_.own.name);
+  const std::optional<Head> claimed = claim_head(etcd_, head, site_.own.name, slowness_);
   if (!claimed) return;
   // Two halves of the workers that each reach one coordinator must not swap leaders all the time.
   if (now >= rescue_at_) rescue_at_ = now + kRescueGapSeconds;
   peers_.set(&Greeting::loading, true);
   peers_.set(&Greeting::leading, true);
   auto begun = std::make_shared<Leadership>(site_, etcd_, files_, *claimed, records, send_orders);
+  begun->set_slowness(slowness_);
   const std::lock_guard lock(mutex_);
   leadership_ = std::move(begun);
 }
 
 void Election::poll(const Leadership::SendOrders& send_orders) {
   if (leadership_ && leadership_->is_over()) step_down();
+  slowness_ = peers_.slowness();
+  if (leadership_) leadership_->set_slowness(slowness_);
   std::erase_if(past_, [](const auto& past) { return past.use_count() == 1; });
 
   try {
@@ -145,11 +149,11 @@ void Election::poll(const Leadership::SendOrders& send_orders) {
     // Before the head is read, since the workers refute a leader that has been deposed too.
     const auto serving = leadership();
     const std::optional<bool> refuted = serving ? serving->is_refuted() : std::nullopt;
-    const std::optional<Head> head = read_head(etcd_, kPollPatience);
+    const std::optional<Head> head = read_head(etcd_, kPollPatience * slowness_);
     const double now = monotonic_seconds();
     if (!quorum_since_) quorum_since_ = now;
     if (head.value_or(Head{}).term != head_.value_or(Head{}).term)
-      rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds);
+      rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds * slowness_);
     if (std::exchange(head_, head) != head) head_moved_ = now;
     const leader::Records records = standing_of_records();
     if (records == leader::Records::current) peers_.set(&Greeting::unvouched, false);

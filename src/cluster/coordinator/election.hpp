@@ -46,6 +46,7 @@ class Election {
   const EtcdMember& member_;
 
   std::optional<Head> head_;
+  double slowness_ = 1;
   double head_moved_ = 0;
   std::optional<double> quorum_since_;
   double rescue_at_ = 0;

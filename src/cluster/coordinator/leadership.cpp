@@ -41,7 +41,7 @@ void Leadership::stop() {
 }
 
 bool Leadership::is_in_doubt() const {
-  return !site_.alone() && term_.stalled_seconds() > kDoubtSeconds;
+  return !site_.alone() && term_.stalled_seconds() > kDoubtSeconds * term_.slowness();
 }
 
 void Leadership::end() {

@@ -27,6 +27,7 @@ class Leadership {
   bool is_serving() const { return loaded_ && !is_over(); }
   // Whether it may have been cut off from the other coordinators.
   bool is_in_doubt() const;
+  void set_slowness(double slowness) { term_.set_slowness(slowness); }
   void end();
   // Ends the term and waits for its threads.
   void stop();

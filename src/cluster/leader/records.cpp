@@ -35,7 +35,7 @@ MILLRACE_JSON(Progress, fallback, lost, unannounced, transfers, state, reason, c
               blown_up, attempt, live, stop, verified, abandoned, save, saved_row, saved_date,
               save_seconds, seconds_per_step, started, ended, departed, may_break, breaks,
               met_error, overtaken, pauses_repaid, shrank_at)
-MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked)
+MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release)
 MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_since, measured, damaged,
               speed, down_since, down_cause)
 MILLRACE_JSON(Usage, seconds, recent_seconds)

@@ -234,6 +234,7 @@ struct DatasetRecord {
   std::set<ShardCopy> bad;  // missing or damaged, and not yet rebuilt
   // A steady date. `bad` has every copy that a worker lost in a restart before then.
   double checked = 0;
+  Index release = 0;  // that wrote it, as kAssignmentVersion counts them, if that is known
 };
 
 struct WorkerRecord {

@@ -29,15 +29,16 @@ struct ClusterSettings {
 // the node key.
 struct ClusterFolder {
   Path path;
+  Path certificates = path;  // where the authority, the certificate and its key lie
 
   Path settings_file() const { return path / "cluster.json"; }
-  Path authority_file() const { return path / "ca.pem"; }  // signs the API's certificate
-  Path token_file() const { return path / "token"; }       // the administrator's, at first
+  Path authority_file() const { return certificates / "ca.pem"; }  // signs the API's certificate
+  Path token_file() const { return path / "token"; }               // the administrator's, at first
   Path key_file() const { return path / "node.key"; }
   // For coordinators only: what they and their etcd members show, and the digest of the
   // administrator's token.
-  Path certificate_file() const { return path / "coordinator.pem"; }
-  Path private_key_file() const { return path / "coordinator.key"; }
+  Path certificate_file() const { return certificates / "coordinator.pem"; }
+  Path private_key_file() const { return certificates / "coordinator.key"; }
   Path administrator_file() const { return path / "administrator.sha256"; }
 
   // These throw BadInput if the file is missing or malformed.

@@ -15,9 +15,11 @@ namespace millrace::inline protocol {
 // Between a worker's heartbeats, unless its Orders ask for longer.
 inline constexpr double kHeartbeatSeconds = 1;
 
-// Rises when assignments change so that an earlier worker would misread them. Such a worker may
-// finish its attempt and keep its saves, but is given no new attempt.
-inline constexpr Index kAssignmentVersion = 2;
+// Rises with each release whose workers write what an earlier one, or its leader, would misread. A
+// leader gives no new attempt to a worker beyond its own version, or before the oldest. Such a
+// worker may finish its attempt, and keeps its saves.
+inline constexpr Index kAssignmentVersion = 4;
+inline constexpr Index kOldestAssignmentVersion = 2;
 
 struct WorkerInfo {
   NodeName name;

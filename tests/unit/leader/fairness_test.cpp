@@ -71,7 +71,7 @@ TEST(Builds, AWorkerThatWouldMisreadAnAssignmentIsGivenNone) {
       world.machines.start(machine);
     }
   };
-  restart_with(kAssignmentVersion - 1);
+  restart_with(kOldestAssignmentVersion - 1);
   world.run_for(30);
   EXPECT_EQ(world.status(job)["attempt"], 1);
   EXPECT_THAT(world.status(job)["reason"].get<std::string>(), testing::HasSubstr("build"));

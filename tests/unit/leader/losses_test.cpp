@@ -137,6 +137,23 @@ TEST_F(Restore, TheIdOfAJobThatWasOnlyQueuedIsNeverUsedAgain) {
   }
 }
 
+TEST_F(Restore, ALossIsAcceptedThoughAWorkerOfAPausedJobHasBeenRemoved) {
+  const NodeName name = world.machine(0).info.name;
+  world.ask("pause", job);
+  world.run_until(job, "paused", 30);
+  world.crash(world.machine(0));
+  world.run_until([&] { return world.ask("remove", name).status == 200; }, 120);
+  world.machines.add("");
+  world.run_for(10);
+  backup = world.store;
+  const Index shown = world.seen[job].step;
+  world.ask("resume", job);
+  world.run_until([&] { return world.seen[job].step > shown; }, 60);
+  restore(Records::current);
+  world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
+  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+}
+
 TEST(Restored, UploadsHaveOtherNamesThoughTermsAreCountedAgain) {
   const auto first_upload = [](double date) {
     World world(2, 1);

@@ -61,12 +61,13 @@ void replace_head(EtcdClient& etcd) {
 }
 
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
-                               const std::string& name) {
+                               const std::string& name, double slowness) {
   const Head last = seen.value_or(Head{});
   Head claimed{name, last.term + 1, last.sequence + 1, kStoreFormat, last.digest};
   const std::string text = text_of_head(claimed);
   const auto expected = seen ? std::optional(text_of_head(*seen)) : std::nullopt;
-  if (etcd.swap(kHeadKey, expected, text, {}, kClaimPatience) != text) return std::nullopt;
+  if (etcd.swap(kHeadKey, expected, text, {}, kClaimPatience * slowness) != text)
+    return std::nullopt;
   return claimed;
 }
 
@@ -90,7 +91,8 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
   if (digest) advanced.digest = digest;
   const std::string next = text_of_head(advanced);
   commit_began_ = monotonic_seconds();
-  for (Seconds wait = patience_ / 7;; wait = std::min(2 * wait, patience_ / 2)) {
+  const Seconds patience = patience_ * slowness();
+  for (Seconds wait = patience / 7;; wait = std::min(2 * wait, patience / 2)) {
     require_lasting();
     try {
       // A proposal sent while etcd changes its own leader is lost without a word, so ask again
@@ -98,7 +100,7 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
       // `next`.
       if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, wait) != next) end();
     } catch (const Unavailable&) {
-      if (stalled_seconds() < patience_.count()) {
+      if (stalled_seconds() < patience.count()) {
         std::this_thread::sleep_for(Seconds(0.05));
         continue;
       }
@@ -117,7 +119,9 @@ void Term::confirm() {
     try {
       if (over_) return true;
       const auto read = has_rivals_ ? &EtcdClient::get_latest : &EtcdClient::get;
-      if (head_in((etcd_.*read)(kHeadKey, kCheckPatience).value_or("")).term != number_) end();
+      if (head_in((etcd_.*read)(kHeadKey, kCheckPatience * slowness()).value_or("")).term !=
+          number_)
+        end();
       return true;
     } catch (const HeadDamaged&) {
       end();

@@ -46,7 +46,7 @@ void replace_head(EtcdClient& etcd);
 
 // Begins the next term, unless the head is no longer `seen`.
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
-                               const std::string& name);
+                               const std::string& name, double slowness = 1);
 
 // One leader's right to change the store.
 class Term {
@@ -62,6 +62,9 @@ class Term {
   Index number() const { return number_; }
   bool is_over() const { return over_; }
   void end() { over_ = true; }
+  // Stretches its patience, as Peers::slowness says.
+  void set_slowness(double slowness) { slowness_ = slowness; }
+  double slowness() const { return slowness_; }
   // For how long the commit in flight, if any, has been waiting.
   double stalled_seconds() const;
 
@@ -83,6 +86,7 @@ class Term {
   Index number_;
   Head head_;
   std::atomic<bool> over_ = false;
+  std::atomic<double> slowness_ = 1;
   std::atomic<double> commit_began_ = 0;  // 0 between commits
   SharedResult<bool> check_;
 };

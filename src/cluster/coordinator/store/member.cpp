@@ -340,11 +340,14 @@ void EtcdMember::join() {
 }
 
 void EtcdMember::start_beside(const std::vector<EtcdMemberInfo>& listed) {
-  auto members = site_.settings.coordinators;
-  std::erase_if(members, [&](const CoordinatorSettings& coordinator) {
-    return std::ranges::count(listed, url_of(coordinator.etcd_peer), &EtcdMemberInfo::peer_url) ==
-           0;
-  });
+  // One that `cluster replace` has moved may still be listed at its old address.
+  std::vector<CoordinatorSettings> members;
+  for (const EtcdMemberInfo& member : listed) {
+    const bool is_own = member.peer_url == url_of(site_.own.etcd_peer);
+    members.push_back(
+        {.name = is_own ? site_.own.name : fmt::format("other-{}", members.size()),
+         .etcd_peer = Address::parse(member.peer_url.substr(member.peer_url.rfind('/') + 1))});
+  }
   process_.emplace(site_, members, EtcdStart::join);
   voting_ = false;
   early_exits_ = 0;

@@ -14,6 +14,8 @@ namespace {
 constexpr Seconds kGreetingPatience(1);
 constexpr double kMuchFaster = 5;
 constexpr double kHangingSeconds = 10;
+// The longest for which the coordinators' limits of time are meant.
+constexpr double kUsualWriteSeconds = 0.4;
 
 }  // namespace
 
@@ -124,6 +126,15 @@ std::optional<std::string> Peers::faster_peer() const {
   for (const auto& [name, greeting] : answering())
     if (greeting.is_much_faster_than(self)) return name;
   return std::nullopt;
+}
+
+double Peers::slowness() const {
+  std::vector<double> seconds{own().write_seconds};
+  for (const auto& [name, other] : answering())
+    if (other.trouble().empty()) seconds.push_back(other.write_seconds);
+  std::ranges::sort(seconds);
+  const double needed = seconds[std::min(site_.majority(), std::ssize(seconds)) - 1];
+  return std::clamp(needed / kUsualWriteSeconds, 1.0, kHangingSeconds / kUsualWriteSeconds);
 }
 
 DiskAges Peers::ages() const {

@@ -79,6 +79,9 @@ class Peers {
   // If this coordinator's disk is slow, another that takes part and whose disk is much faster.
   std::optional<std::string> faster_peer() const;
 
+  // How many times longer than usual a quorum's disks may take over a change; at least 1.
+  double slowness() const;
+
   // Those that this coordinator has stored, its own included.
   DiskAges ages() const;
   // One that remembers no age, as after the loss of its disk, is no witness.

@@ -61,9 +61,10 @@ void reserve_members(Cluster& cluster, const Job& job) {
 
 void release_members(Cluster& cluster, const Job& job, const JobRecord& ended) {
   for (const Member& member : ended.attempt->members) {
-    Worker& worker = cluster.workers.at(member.name);
-    if (!worker.claim || worker.claim->id != AttemptId{job.id, ended.progress.attempt}) continue;
-    worker.claim.reset();
+    Worker* const worker = find(cluster.workers, member.name);  // it may have been removed
+    if (!worker || !worker->claim || worker->claim->id != AttemptId{job.id, ended.progress.attempt})
+      continue;
+    worker->claim.reset();
     cluster.to_order.insert(member.name);
   }
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 
 namespace millrace::leader {
@@ -22,7 +23,8 @@ constexpr Index kLeastPointsEach = 500'000;  // with fewer, the count is meant a
 // The job's own, unless the cluster has too few of those, and then the commonest. Steps that were
 // shown need the build that made them; at a save, it need not shrink to keep that.
 Arithmetic chosen_arithmetic(const Cluster& cluster, const Job& job) {
-  const std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
+  std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
+  std::erase_if(kinds, [&](const auto& kind) { return is_too_old(cluster, kind.first, job); });
   const bool is_saved = job.log.end() == job.progress().saved();
   for (const auto& [kind, count] : kinds)
     if (job.next.attempt && kind == job.next.attempt->arithmetic &&
@@ -288,14 +290,7 @@ std::string shortfall(Cluster& cluster, Job& job) {
   const JobSpec& spec = job.spec();
   std::vector<Worker*> workers = healthy_workers(cluster);
   const Index healthy = std::ssize(workers);
-  const Index outdated = std::ranges::count_if(cluster.workers, [](const auto& entry) {
-    return !entry.second.record.down && entry.second.is_outdated();
-  });
-  if (healthy < spec.fewest && outdated > 0)
-    return fmt::format(
-        "it needs at least {} of the workers to have the coordinators' build, and {} "
-        "must first be restarted with it",
-        spec.fewest, outdated);
+  if (auto reason = wait_for_upgrade(cluster, job, spec.fewest)) return std::move(*reason);
   if (healthy < spec.fewest)
     return fmt::format("it needs at least {} worker{}, and {} {} healthy", spec.fewest,
                        spec.fewest == 1 ? "" : "s", healthy, healthy == 1 ? "is" : "are");

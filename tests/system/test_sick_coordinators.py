@@ -1,0 +1,180 @@
+"""Coordinators on machines that are up, but whose disks, names or launchers are amiss."""
+
+import json
+import os
+import shutil
+import signal
+import stat
+from pathlib import Path
+
+import pytest
+
+from api import Api
+from cluster import Cluster, background, holds_for, millrace, wait_until
+from nodes import Nodes
+
+
+@pytest.fixture
+def sicken(library, tmp_path):
+    """sicken(nodes, name) starts it again on a sick_machine.c, and gives its folder of troubles.
+
+    While that has a file `no-etcd`, its etcd ends at once, and adds a line to the file.
+    """
+    preloaded = library("sick_machine")
+
+    def restart(nodes, name, *troubles):
+        folder = tmp_path / f"troubles-of-{name}"
+        folder.mkdir()
+        for trouble in troubles:
+            (folder / trouble).touch()
+        (folder / "etcd").write_text(f"""#!/bin/sh
+[ $1 != --version -a -e {folder}/no-etcd ] && echo >> {folder}/no-etcd && exit 1
+exec {shutil.which("etcd")} "$@"
+""")
+        (folder / "etcd").chmod(0o755)
+        nodes.kill(name)
+        nodes.start(name, env={**os.environ, "LD_PRELOAD": preloaded, "TROUBLES": str(folder),
+                               "PATH": f"{folder}:{os.environ['PATH']}"})
+        return folder
+
+    return restart
+
+
+def signal_etcd(nodes, number, *names):
+    for group in nodes.groups(*names):
+        for children in Path(f"/proc/{group}/task").glob("*/children"):
+            for child in children.read_text().split():
+                os.kill(int(child), number)
+
+
+def logs_of(cluster):
+    return "".join(path.read_text() for path in cluster.folder.glob("logs/coordinator-*.log"))
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_a_full_disk_is_named_and_costs_a_coordinator_nothing(start_cluster, sicken, coordinators):
+    cluster = start_cluster(workers=1, coordinators=coordinators)
+    with Nodes(cluster) as nodes:
+        name = nodes.coordinators[0]
+        mark = nodes.data(name) / "etcd" / "untouched"
+        mark.touch()
+        troubles = sicken(nodes, name, "full", "no-etcd")
+        starts = 11 if coordinators == 1 else 4  # more than would count as damage
+        wait_until(lambda: len((troubles / "no-etcd").read_text()) >= starts)
+        assert "its disk is full" in str(nodes.answers("/v1/nodes"))
+        for trouble in "no-etcd", "full":
+            (troubles / trouble).unlink()
+        nodes.wait_for_all()
+        assert mark.exists()
+
+
+def test_slow_disks_lead_if_the_fast_one_cannot_and_otherwise_it_does(start_cluster, sicken):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        fast, *slow = nodes.coordinators
+        troubles = sicken(nodes, fast)
+        nodes.wait_for_all()
+        wait_until(lambda: json.loads((nodes.data(fast) / "disk.json").read_text())["age"] > 5)
+        (troubles / "no-etcd").touch()
+        (troubles / "full").touch()
+        signal_etcd(nodes, signal.SIGKILL, fast)
+        for name in slow:
+            (sicken(nodes, name) / "slow").write_text("500000")
+        wait_until(lambda: any(status == 200 and sum(node["slow"] == "disk" for node in body) == 2
+                               for status, body in nodes.answers("/v1/nodes")), timeout=60)
+        assert cluster.nodes(leader=True)[0]["name"] in slow
+        for trouble in "no-etcd", "full":
+            (troubles / trouble).unlink()
+        wait_until(lambda: Api(cluster, fast).get("/v1/health")[1]["leader"])
+
+
+def test_a_leader_waits_longer_for_a_quorum_whose_disks_are_slow(start_cluster, sicken):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        for name in nodes.coordinators:
+            troubles = sicken(nodes, name)
+            nodes.wait_for_all()
+        for troubles in troubles.parent.glob("troubles-of-*"):
+            (troubles / "slow").write_text("999999")
+        wait_until(lambda: len(cluster.nodes(role="coordinator", slow="disk")) == 3)
+        nodes.wait_for_all()
+        before = logs_of(cluster).count(" ends: ")
+        signal_etcd(nodes, signal.SIGSTOP, *nodes.coordinators)
+        assert holds_for(12, lambda: logs_of(cluster).count(" ends: ") == before)
+        signal_etcd(nodes, signal.SIGCONT, *nodes.coordinators)
+        nodes.wait_for_all()
+
+
+def test_a_leader_that_is_still_reading_the_records_is_not_deposed(start_cluster, sicken, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        troubles = []
+        for name in nodes.coordinators:
+            troubles.append(sicken(nodes, name))
+            nodes.wait_for_all()
+        job = cluster.submit(case(time={"steps": 10**8}, checkpoint={"every_seconds": 3600}))
+        # Its unsaved rows are in a file, which a new leader reads.
+        cluster.wait_for(job, lambda status: status["step"] > 9000)
+        (leader,) = cluster.nodes(leader=True)
+        for folder in troubles:
+            (folder / "slow-files").touch()
+        nodes.kill(leader["name"])
+        before = logs_of(cluster).count("cannot hear the leader")
+        assert holds_for(12, lambda: logs_of(cluster).count("cannot hear the leader") == before)
+        for folder in troubles:
+            (folder / "slow-files").unlink()
+        assert cluster.status(job)["attempt"] == 1
+
+
+def test_a_name_that_never_resolves_hides_no_other_coordinator(start_cluster, library, tmp_path):
+    cluster = start_cluster(workers=1)
+    settings = json.loads((cluster.folder / "cluster.json").read_text())
+    (live,) = settings["coordinators"]
+    settings["coordinators"] = [{**live, "nodes": live["nodes"].replace("127.0.0.1", host)}
+                                for host in ("dead.test", "live.test")]
+    folder = tmp_path / "named"
+    folder.mkdir()
+    (folder / "cluster.json").write_text(json.dumps(settings))
+    shutil.copy(cluster.folder / "node.key", folder)
+    (folder / "no-answer").touch()
+    env = {**os.environ, "LD_PRELOAD": library("sick_machine"), "TROUBLES": str(folder)}
+    with background("worker", "--cluster", folder, "--data", folder / "data", "--name", "late",
+                    "--host", "127.0.0.1", env=env):
+        wait_until(lambda: cluster.nodes(name="late", state="idle"), timeout=30)
+
+
+def test_etcd_is_started_again_though_the_launcher_ignored_sigchld(start_cluster):
+    cluster = start_cluster(workers=1)
+    with Nodes(cluster) as nodes:
+        nodes.kill(*nodes.coordinators)
+        before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        nodes.start(*nodes.coordinators)
+        signal.signal(signal.SIGCHLD, before)
+        nodes.wait_for_all()
+        signal_etcd(nodes, signal.SIGKILL, *nodes.coordinators)
+        wait_until(lambda: "etcd stopped with status 137" in logs_of(cluster), timeout=30)
+        nodes.wait_for_all()
+
+
+def test_a_host_name_with_a_final_dot_is_refused(tmp_path):
+    done = millrace("cluster", "init", "--dir", tmp_path / "cluster", "--coordinators",
+                    "head1.example.test.", status=2)
+    assert "final dot" in done.stderr
+
+
+def test_a_running_coordinator_takes_no_notice_of_a_renewal(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.command("user", "add", "ada", "--out", tmp_path / "ada")
+    ada, nodes = Cluster(tmp_path / "ada"), Nodes(cluster)
+    # A local cluster refuses a renewal while it runs, so the files are renewed beside it.
+    renewed = tmp_path / "renewed"
+    shutil.copytree(cluster.folder, renewed, ignore=shutil.ignore_patterns("nodes", "local.json"))
+    millrace("cluster", "renew", "--dir", renewed)
+    for name in "ca.pem", "coordinator.pem", "coordinator.key", "cluster.id":
+        assert name == "ca.pem" or stat.S_IMODE((renewed / name).stat().st_mode) == 0o600
+        shutil.copy(renewed / name, cluster.folder)
+    with nodes:
+        signal_etcd(nodes, signal.SIGSTOP, *nodes.coordinators)
+        wait_until(lambda: "no quorum" in logs_of(cluster))  # and its connections are dropped
+        signal_etcd(nodes, signal.SIGCONT, *nodes.coordinators)
+    assert len(ada.watch(ada.submit(case()))) == 40

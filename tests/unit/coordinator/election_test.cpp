@@ -1,0 +1,54 @@
+#include "cluster/coordinator/election.hpp"
+
+#include "coordinator/test_cluster.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+// Three coordinators, of which only the first stands for election.
+struct Elections : testing::Test {
+  Elections() { cluster.start_all(); }
+
+  template <class T>
+  void let_others_say(T Greeting::*member, T value) {
+    for (const int index : {1, 2}) cluster[index].peers.set(member, value);
+    ASSERT_TRUE(eventually([&] {
+      return cluster[0].peers.count(
+                 [&](const Greeting& other) { return other.ready && other.*member == value; }) == 2;
+    }));
+  }
+  bool claims_within(double seconds) {
+    TestNode& node = cluster[0];
+    Election election(node.site, node.etcd, node.peers, node.files, node.member);
+    const bool has_claimed = eventually(
+        [&] {
+          election.poll([](const NodeName&, const Orders&) {});
+          return node.peers.own().leading;
+        },
+        seconds);
+    election.resign();
+    return has_claimed;
+  }
+
+  TestCluster cluster{3};
+};
+
+TEST_F(Elections, TheFormatIsNotRaisedWhileThatWouldLeaveNoQuorum) {
+  cluster[0].etcd.swap(kHeadKey, std::nullopt,
+                       R"({"format":2,"leader":"c0","sequence":1,"term":1})", {}, Seconds(20));
+  let_others_say(&Greeting::store_format, Index{2});
+  EXPECT_FALSE(claims_within(14));
+  let_others_say(&Greeting::store_format, kStoreFormat);
+  EXPECT_TRUE(claims_within(60));
+}
+
+TEST_F(Elections, AMemberWhoseHeadIsBehindTheOthersNeverClaims) {
+  const Index sequence = TestLeader::claim(cluster[0]).sequence;
+  let_others_say(&Greeting::sequence, sequence + 1);
+  EXPECT_FALSE(claims_within(2));
+  let_others_say(&Greeting::sequence, sequence);
+  EXPECT_TRUE(claims_within(60));
+}
+
+}  // namespace
+}  // namespace millrace::coordinator

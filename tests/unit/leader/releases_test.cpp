@@ -1,0 +1,70 @@
+#include <gmock/gmock.h>
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+// Two workers of this release, and three of an earlier one.
+struct Releases : testing::Test {
+  void make_old(bool moves_ranks) {
+    for (Index i = 2; i < 5; ++i) {
+      Machine& machine = world.machine(i);
+      world.crash(machine);
+      machine.info.build = "old";
+      machine.info.assignment_version = 2;
+      machine.info.moves_ranks = moves_ranks;
+      world.machines.start(machine);
+    }
+    world.run_for(60);
+  }
+
+  World world{5, 1};
+};
+
+TEST_F(Releases, AJobThatOldWorkersCanReadRunsAndRestartsOnThem) {
+  make_old(true);
+  const JobId job = world.submit(small_case(3, 1'000'000));
+  world.run_until([&] { return world.seen[job].saved_step > 0; }, 60);
+  world.crash(world.machine(3));
+  world.machines.start(world.machine(3));
+  const Index shown = world.seen[job].step;
+  world.run_until([&] { return world.seen[job].saved_step > shown; }, 60);
+  EXPECT_EQ(world.status(job)["build"], "old");
+}
+
+TEST_F(Releases, ACaseOfALaterVersionGoesToTheFewerWorkersThatReadIt) {
+  make_old(false);
+  Case mixed = small_case(2, 20);
+  mixed.solver.precision = Precision::mixed;
+  const JobId job = world.submit(mixed);
+  world.run_until(job, "finished", 60);
+  EXPECT_NE(world.status(job)["build"], "old");
+}
+
+TEST_F(Releases, ASaveOfNewWorkersWaitsForNewWorkersAndSaysSo) {
+  make_old(true);
+  for (Index i = 2; i < 5; ++i) world.ask("drain", world.machine(i).info.name);
+  Case settings = small_case(2, 1'000'000);
+  settings.resources.min_workers = 2;
+  const JobId job = world.submit(settings);
+  world.run_until([&] { return world.seen[job].saved_step > 0; }, 60);
+  for (Index i = 2; i < 5; ++i) world.ask("drain", world.machine(i).info.name, {{"undo", true}});
+  world.ask("pause", job);
+  world.run_until(job, "paused", 60);
+  world.crash(world.machine(0));
+  world.replace_leader(0);
+  world.ask("resume", job);
+  world.run_for(100);
+  EXPECT_NE(world.status(job)["build"], "old");
+  EXPECT_THAT(world.status(job)["reason"].dump(), HasSubstr("the coordinators' build"));
+
+  world.machines.start(world.machine(0));
+  const Index shown = world.seen[job].step;
+  world.run_until([&] { return world.seen[job].step > shown; }, 60);
+}
+
+}  // namespace
+}  // namespace millrace::model
