@@ -15,7 +15,8 @@ if TYPE_CHECKING:
     import xarray as xr
 
 # These leave the flow as it is. src/case/differences.cpp has the same rules, for `compare`.
-INCIDENTAL = {"name", "resources", "checkpoint", "output", "time.end_time", "time.steps"}
+INCIDENTAL = {"name", "resources", "checkpoint", "output", "time.end_time", "time.steps",
+              "time.until_converged"}
 # Members often start from one another, so these count only if the rest do not tell them apart.
 OF_THE_START = {"initial.kind", "initial.path", "initial.job"}
 
@@ -32,8 +33,9 @@ def open_sweep(members: Iterable[Results | StrPath], group: str | None = None) -
     if not results:
         raise ValueError("a sweep needs at least one folder of results")
     sweep = xr.concat(
-        [with_numbers(each, group) for each in results], "member", data_vars="all",
-        coords="different", compat="equals", join="outer", combine_attrs="drop_conflicts")
+        with_all_variables([with_numbers(each, group) for each in results]), "member",
+        data_vars="all", coords="different", compat="equals", join="outer",
+        combine_attrs="drop_conflicts")
     swept = differences([each.summary()["case"] for each in results])
     names = short_names(swept, taken={*map(str, sweep.variables), "member"})
     for key, values in swept.items():
@@ -47,6 +49,17 @@ def open_sweep(members: Iterable[Results | StrPath], group: str | None = None) -
     for key, name in names.items():
         sweep[name].attrs["long_name"] = key
     return sweep
+
+
+def with_all_variables(members: list[xr.Dataset]) -> list[xr.Dataset]:
+    """Each gets NaN for those that it lacks. Older xarrays would give it another's values."""
+    import xarray as xr
+
+    aligned = xr.align(*members, join="outer")
+    variables = {name: own for member in aligned for name, own in member.items()}
+    return [member.assign({name: xr.full_like(other, math.nan, dtype=float)
+                           for name, other in variables.items() if name not in member})
+            for member in aligned]
 
 
 def with_numbers(results: Results, group: str | None) -> xr.Dataset:

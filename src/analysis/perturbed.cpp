@@ -13,11 +13,14 @@ Perturbed::Perturbed(ArraySource& velocity, const Grid& from, const Case& settin
       is_noisy_(settings.initial.perturb || repeats_along_wave(from, settings)) {}
 
 void Perturbed::read(std::string_view name, const View& into) {
-  constexpr double kShareOfSpeed = 1e-3;
+  // The projection can double it, and a thousandth is promised.
+  constexpr double kShareOfSpeed = 5e-4;
   velocity_.read(name, into);
   if (!is_noisy_ || (name != "u" && name != "v" && name != "w")) return;
   const Grid& grid = settings_.grid;
-  const double speed = usual_speed(settings_);
+  const double through = norm(through_flow(settings_)),
+               stirring = std::abs(stirring_speed(settings_));
+  const double speed = through > 0 ? through : stirring > 0 ? stirring : usual_speed(settings_);
   const std::uint64_t seed = checksum(bytes_of(name), settings_.initial.seed);
   for (Index j = into.box.y.begin; j < into.box.y.end; ++j) {
     const double y = name == "v" ? grid.y_faces[j] : grid.y(j);

@@ -33,16 +33,58 @@ Drive drive_of(const Case& settings, const Case& other) {
   return drive;
 }
 
-// Of the first kind of drive that either case has. It is 1 unless both have it.
-double ratio_of_speeds(const Case& parent, const Case& child) {
-  const auto speeds = [](const Case& settings, const Case& other) {
-    return std::array{norm(drive_of(settings, other).strongest()), convective_speed(settings),
-                      std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude)};
+// That of the convection which the walls and sources drive at that time. Neither their past nor a
+// scalar's own start drives a stored field.
+double driven_convection(Case settings, double time) {
+  for (ScalarSettings& scalar : settings.scalars) {
+    scalar = scalar.within(time, time);
+    scalar.initial.reset();
+    scalar.noise = 0;
+  }
+  return convective_speed(settings);
+}
+
+// If the walls change, it is the one nearest to `speed` that they pass through.
+double driven_convection_near(double speed, const Case& settings) {
+  double least = INFINITY, greatest = 0;
+  const auto look_at = [&](const Polyline& wall) {
+    for (const auto [time, value] : wall.points()) {
+      const double then = driven_convection(settings, time);
+      least = std::min(least, then);
+      greatest = std::max(greatest, then);
+    }
   };
-  const auto before = speeds(parent, child), after = speeds(child, parent);
-  for (std::size_t kind = 0; kind < before.size(); ++kind)
-    if (before[kind] != 0 || after[kind] != 0)
-      return before[kind] != 0 && after[kind] != 0 ? after[kind] / before[kind] : 1;
+  look_at({});
+  for (const ScalarSettings& scalar : settings.scalars)
+    for (const std::size_t side : {0, 1})
+      look_at(scalar.values.at(side).value_or(scalar.fluxes.at(side)));
+  return std::clamp(speed, least, greatest);
+}
+
+// The parent, with the buoyancy that the child gives each of its scalars.
+Case with_buoyancy_of(const Case& child, Case parent) {
+  const std::vector<std::string> stored = scalar_names(parent);
+  for (ScalarSettings& scalar : parent.scalars) {
+    scalar.buoyancy = 0;
+    for (const ScalarSettings& own : child.scalars)
+      if (stored_name_of(own, child, stored) == scalar.name) scalar.buoyancy = own.buoyancy;
+  }
+  return parent;
+}
+
+// Of the first kind of drive that either case has. It is 1 unless both have it.
+double ratio_of_speeds(const Case& parent, double time, const Case& child) {
+  const auto amplitude = [](const Case& settings) {
+    return std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
+  };
+  const double driven = driven_convection(parent, time);
+  const std::array<std::array<double, 2>, 4> speeds{
+      {{norm(drive_of(parent, child).strongest()), norm(drive_of(child, parent).strongest())},
+       {driven, driven_convection_near(driven, child)},
+       {convective_speed(parent), convective_speed(with_buoyancy_of(child, parent))},
+       {amplitude(parent), amplitude(child)}}};
+  for (const auto [before, after] : speeds)
+    if (before != 0 || after != 0) return before != 0 && after != 0 ? after / before : 1;
   return 1;
 }
 
@@ -59,9 +101,9 @@ std::array<InPlane, 2> turning(InPlane from, InPlane to, bool mirrored) {
 
 // A periodic box can be turned only by half a turn, so any other angle turns just the mean flow.
 // What the child's drive then still lacks is added in its laminar shape.
-Conversion between_drives(const Case& parent, const Case& child) {
+Conversion between_drives(const Case& parent, double time, const Case& child) {
   const Drive before = drive_of(parent, child), after = drive_of(child, parent);
-  const double ratio = ratio_of_speeds(parent, child);
+  const double ratio = ratio_of_speeds(parent, time, child);
   const InPlane from = before.strongest(), to = after.strongest();
   const bool both_driven = from != InPlane{} && to != InPlane{};
   const bool alike = both_driven && before.is_sheared() == after.is_sheared();
@@ -123,7 +165,7 @@ MILLRACE_JSON(Conversion, factor, mean_matrix, walls_before, uniform, sliding, t
               stokes_layers, shift, stored_as)
 
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child) {
-  Conversion conversion = child.initial.scale ? Conversion{} : between_drives(parent, child);
+  Conversion conversion = child.initial.scale ? Conversion{} : between_drives(parent, time, child);
   meet_walls_phase(parent, time, first_x, child, conversion);
   return conversion;
 }

@@ -15,8 +15,9 @@ namespace {
 using Spellings = std::map<std::string, std::string>;  // by key
 
 // python/millrace/sweeps.py has the same rules, since it reads results without this program.
-constexpr std::array<std::string_view, 6> kIncidental{"name",   "resources",     "checkpoint",
-                                                      "output", "time.end_time", "time.steps"};
+constexpr std::array<std::string_view, 7> kIncidental{
+    "name",          "resources",  "checkpoint",          "output",
+    "time.end_time", "time.steps", "time.until_converged"};
 // Members often start from one another, so these count only if the rest do not tell them apart.
 constexpr std::array kOfTheStart{"initial.kind", "initial.path", "initial.job"};
 

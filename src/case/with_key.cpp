@@ -95,6 +95,11 @@ std::string with_key(std::string_view text, std::string_view file_name, std::str
   }
 
   toml::table document = parse_toml(text, file_name);
+  // A Reynolds number gives the drive as well as the viscosity, and the drive is not replaced.
+  for (const auto& [reynolds, drive] : {std::pair{"flow.re_bulk", "flow.bulk_velocity"},
+                                        std::pair{"flow.re_tau", "flow.pressure_gradient"}})
+    if (table_name == "flow" && name == "viscosity" && document.at_path(reynolds))
+      return with_key(with_key(text, file_name, drive, "1.0"), file_name, key, value);
   toml::table& table = table_at(document, path.parent(), key);
   const std::vector<std::string_view> displaced = displaced_by(table_name, name);
   const std::string line = fmt::format("{} = {}", name, spelling_of(value));

@@ -164,11 +164,17 @@ std::optional<std::string> Object::text(const std::string& attribute) const {
   if (checked(H5Aexists(id(), attribute.c_str())) == 0) return std::nullopt;
   const Object opened(H5Aopen(id(), attribute.c_str(), H5P_DEFAULT));
   const Object type(H5Aget_type(opened.id()));
-  char* read = nullptr;
   if (H5Sget_simple_extent_npoints(Object(H5Aget_space(opened.id())).id()) != 1 ||
-      H5Tis_variable_str(type.id()) <= 0 || H5Aread(opened.id(), type.id(), &read) < 0 ||
-      read == nullptr)
+      H5Tget_class(type.id()) != H5T_STRING)
     return std::nullopt;
+  // As netCDF and MATLAB write them.
+  if (H5Tis_variable_str(type.id()) <= 0) {
+    std::string padded(H5Tget_size(type.id()), '\0');
+    checked(H5Aread(opened.id(), type.id(), padded.data()));
+    return padded.substr(0, padded.find('\0'));
+  }
+  char* read = nullptr;
+  if (H5Aread(opened.id(), type.id(), &read) < 0 || read == nullptr) return std::nullopt;
   const std::unique_ptr<char, decltype(&H5free_memory)> owned(read, H5free_memory);
   return owned.get();
 }

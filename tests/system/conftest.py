@@ -3,10 +3,12 @@ import os
 import subprocess
 from pathlib import Path
 
+import importlib
+
 import pytest
 
 from builds import write_other_build
-from cluster import BINARY, Cluster, write_case
+from cluster import BINARY, ROOT, Cluster, write_case
 
 
 @pytest.fixture(autouse=True)
@@ -32,6 +34,13 @@ def start_cluster(tmp_path):
 def case(tmp_path):
     """case(time={"steps": 10}) writes a small case file and gives its path."""
     return lambda file="case.toml", **tables: write_case(tmp_path / file, **tables)
+
+
+@pytest.fixture
+def package(monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "python")
+    monkeypatch.setenv("MILLRACE", str(BINARY))
+    return importlib.import_module("millrace")
 
 
 @pytest.fixture

@@ -153,13 +153,20 @@ def test_plan_takes_set_and_says_which_way_is_up():
     assert "y is up" in text and "more theta sinks" in text and "northern" in text
 
 
-def test_the_worked_page_runs_on_a_small_grid(tmp_path):
+@pytest.mark.parametrize("night", [False, True])
+def test_the_worked_page_runs_on_a_small_grid(tmp_path, night):
     page = (ROOT / "docs" / "stable-layer.md").read_text()
     for large, small in (("[128, 64, 96]", "[24, 24, 16]"), ("end_time = 4000.0", "end_time = 3.0"),
                          ("end_time=20", "end_time=1.25")):
         assert large in page
         page = page.replace(large, small)
     (tmp_path / "stable.toml").write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
+    if night:
+        # The page's last section, with statistics that begin after step 3 would end.
+        text = (ROOT / "cases" / "cooled_ekman500.toml").read_text().split("[time]")[0]
+        text = re.sub(r"cells = \[.*?\]", "cells = [16, 48, 16]", text)
+        (tmp_path / "stable.toml").write_text(
+            text + "[time]\nend_time = 3.0\n[statistics]\nstart_time = 2.0\n")
     (tmp_path / "millrace").symlink_to(BINARY)
     for script in re.findall(r"```sh\n(.*?)```", page, re.DOTALL):
         subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True,

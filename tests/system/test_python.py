@@ -1,6 +1,5 @@
 """The Python package."""
 
-import importlib
 import os
 import re
 import shutil
@@ -16,13 +15,6 @@ import xarray as xr
 from cluster import BINARY, ROOT, millrace, read_rows
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
-
-
-@pytest.fixture
-def package(monkeypatch):
-    monkeypatch.syspath_prepend(ROOT / "python")
-    monkeypatch.setenv("MILLRACE", str(BINARY))
-    return importlib.import_module("millrace")
 
 
 def test_the_installed_package_runs_the_manuals_study(start_cluster, case, tmp_path):

@@ -30,8 +30,8 @@ std::uint64_t start_fingerprint(const CaseInput& input) {
 }
 
 void remark_absent(const ScalarSettings& scalar) {
-  remark(fmt::format("The start has no scalar \"{}\", so that begins from its steady profile",
-                     scalar.name));
+  remark(fmt::format("Warning: The start has no scalar \"{}\", so that begins from its {}",
+                     scalar.name, scalar.initial ? "initial profile" : "steady profile"));
 }
 
 // Without a scale, a job's field is brought to the case's units.
@@ -78,6 +78,7 @@ bool Submitter::try_out(const CaseInput& input, const std::string& request_id, I
   if (input.settings.initial.kind == StartKind::job) check_parent(client_, input.settings);
   if (input.settings.initial.kind != StartKind::file) return true;
   files_.check(input);
+  for (const std::string& change : files_.open(input).changes) remark("Warning: " + change);
   for (const ScalarSettings& scalar : input.settings.scalars)
     if (std::ranges::count(files_.open(input).scalars, scalar.array_name()) == 0)
       remark_absent(scalar);

@@ -4,6 +4,7 @@
 #include <hdf5.h>
 #include <hdf5_hl.h>
 #include <lzf.h>
+#include <strings.h>
 
 #include <array>
 #include <cmath>
@@ -133,7 +134,19 @@ Hdf5Variable::Hdf5Variable(hdf5::Dataset dataset, std::string name)
     axes_.push_back({stored_shape_[axis], static_cast<Index>(chunk[axis]),
                      label[0] != 0 ? label.data() : Path(scale).filename().string(), scale});
   }
+  read_signedness();
   read_conventions();
+}
+
+void Hdf5Variable::read_signedness() {
+  const Object type(H5Dget_type(dataset_.id()));
+  if (H5Tget_class(type.id()) != H5T_INTEGER || H5Aexists(dataset_.id(), "_Unsigned") <= 0) return;
+  const std::string word = dataset_.text("_Unsigned").value_or("");
+  const bool is_unsigned = strcasecmp(word.c_str(), "true") == 0;
+  if (!is_unsigned && strcasecmp(word.c_str(), "false") != 0)
+    fail("the attribute _Unsigned of {} must be \"true\" or \"false\"", name_);
+  wrap_ = std::ldexp(1, static_cast<int>(H5Tget_precision(type.id())));
+  first_ = is_unsigned ? 0 : -wrap_ / 2;
 }
 
 // Those of CF, in which the marks of missing values apply before unpacking.
@@ -149,11 +162,14 @@ void Hdf5Variable::read_conventions() {
   take("valid_range", lowest_, highest_);
   take("valid_min", lowest_, lowest_);
   take("valid_max", highest_, highest_);
+  lowest_ = as_meant(lowest_);
+  highest_ = as_meant(highest_);
   std::vector<double> marks = numbers_of(dataset_, name_, "missing_value");
   for (const double mark : numbers_of(dataset_, name_, "_FillValue")) marks.push_back(mark);
   if (double fill = 0;
       H5Pget_fill_value(creation_.id(), H5T_NATIVE_DOUBLE, &fill) >= 0 && fill != 0)
     marks.push_back(fill);
+  for (double& mark : marks) mark = as_meant(mark);
   // The data may have less precision than the attribute.
   for (const double mark : marks)
     if (std::isfinite(mark)) missing_.insert(missing_.end(), {mark, static_cast<float>(mark)});
@@ -174,6 +190,8 @@ void Hdf5Variable::read(const std::vector<Range>& part, std::span<double> values
   for (auto next = part.begin(); const Index size : stored_shape_)
     stored.push_back(size == 1 ? Range{0, 1} : *next++);
   dataset_.read(stored, values.data());
+  if (wrap_ != 0)
+    for (double& value : values) value = as_meant(value);
   if (!missing_.empty() || lowest_ > -kInfinity || highest_ < kInfinity)
     for (const double& value : values)
       if (value < lowest_ || value > highest_ || std::ranges::count(missing_, value) > 0)

@@ -32,6 +32,10 @@ class Hdf5Variable {
  private:
   Hdf5Variable(hdf5::Dataset dataset, std::string name);
   void read_conventions();
+  void read_signedness();
+  double as_meant(double stored) const {
+    return stored < first_ ? stored + wrap_ : stored >= first_ + wrap_ ? stored - wrap_ : stored;
+  }
   [[noreturn]] void refuse_missing(const std::vector<Range>& part, Index place, double value) const;
 
   hdf5::Dataset dataset_;
@@ -39,6 +43,8 @@ class Hdf5Variable {
   hdf5::Object creation_;
   hdf5::Shape stored_shape_;
   std::vector<Axis> axes_;
+  double first_ = 0,
+         wrap_ = 0;  // if _Unsigned overrides the type: the least integer, and their count
   double factor_ = 1, offset_ = 0;
   std::vector<double> missing_;
   double lowest_, highest_;  // that are valid

@@ -144,7 +144,12 @@ void require_plausible(const Survey& survey, const Case& settings) {
   if (survey.is_transposed)
     fail(
         "it is free of divergence only with x and z exchanged, so its axes are (ny, nx, nz); store "
-        "it as (ny, nz, nx), or name its dimensions");
+        "it as (ny, nz, nx), or name its dimensions x, y and z");
+  if (survey.on_upper_faces != nullptr)
+    fail(
+        "it is free of divergence only with {} on the cells' upper faces, and millrace has the "
+        "velocity on the lower ones; roll u by one cell along x, or w along z",
+        survey.on_upper_faces);
   const double scale = settings.initial.scale.value_or(1);
   const double expected = has_walls_at_rest(settings) && !settings.flow.geostrophic_wind
                               ? std::abs(settings.flow.expected_bulk_velocity)

@@ -9,6 +9,7 @@
 #include "case/precision.hpp"
 #include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
+#include "files/import/stored_values.hpp"
 #include "files/slabs.hpp"
 
 namespace millrace::inline files {
@@ -65,6 +66,10 @@ class CheckedField : public ArraySource {
   void check_values() {
     try {
       found_.arrays->require_whole();
+      require_no_repeated_cells(found_.grid, stored_);
+      for (const ScalarSettings& scalar : settings_.scalars)
+        if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
+          require_whole_scalar(found_.grid, stored_, scalar);
       const Survey survey = survey_of(found_.grid, *this);
       require_plausible(survey, settings_);
       if (!found_.knows_its_case) require_fit_to_walls_and_wind(survey, settings_);
@@ -172,7 +177,7 @@ StartField open_start_field(const Path& path, const Case& settings) {
     check_grid(found.grid, settings.walls.open);
     snap(found.grid, settings.grid);
     const auto field = std::make_shared<CheckedField>(found, path, settings);
-    return {found.grid, field, [field] { field->check_values(); }, found.scalars};
+    return {found.grid, field, [field] { field->check_values(); }, found.scalars, found.changes};
   } catch (const std::runtime_error& error) {
     refuse(path, error);
   }

@@ -19,6 +19,8 @@ struct StartField {
   std::function<void()> check_values;
   // The names by which `arrays` also gives those of the case's scalars that the file holds.
   std::vector<std::string> scalars;
+  // A sentence for each change that was made on the evidence of its values.
+  std::vector<std::string> changes;
 };
 
 // `path` is an HDF5 field file, or a folder of CaNS restart files. A file that millrace exported

@@ -21,6 +21,7 @@ struct FoundField {
   std::vector<std::string> scalars;  // the arrays of those of the case's that it holds
   Conversion conversion;
   bool knows_its_case = false;  // so that the conversion brings it to the right units and frame
+  std::vector<std::string> changes;  // as in StartField
 };
 
 // Each throws the cause, in words that follow the file's name.

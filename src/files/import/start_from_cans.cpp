@@ -13,9 +13,9 @@
 #include <numeric>
 #include <sstream>
 
-#include "analysis/cubic.hpp"
 #include "base/error.hpp"
 #include "case/scales.hpp"
+#include "files/import/cans_evidence.hpp"
 #include "files/import/start_formats.hpp"
 
 namespace millrace::inline files {
@@ -25,8 +25,7 @@ constexpr Index kTrailingValues = 2;
 constexpr Index kJoinedFields = 4;
 constexpr Index kGridArrays = 4;
 constexpr Index kLargestGeometryBytes = 4096;
-// Of the centreline's speed past the wall. Less is put down to the extrapolation.
-constexpr double kSlowestFrame = 0.1;
+constexpr Index kMostValuesCompared = Index{1} << 20;
 
 File open_part(const Path& path) {
   if (!std::filesystem::is_regular_file(path))
@@ -108,7 +107,9 @@ Component open_velocity(const Path& folder, const Grid& grid, Index width, Index
 class CansRestart : public StoredVelocity {
  public:
   CansRestart(const Path& folder, Grid grid, Index width, const Case& settings)
-      : grid_(std::move(grid)), line_(grid_.nx) {
+      : grid_(std::move(grid)),
+        line_(grid_.nx),
+        has_geometry_(std::filesystem::exists(folder / "geometry.out")) {
     for (Index place = 0; const char* name : {"u", "w", "v"})
       components_.emplace(name, open_velocity(folder, grid_, width, place++));
     for (Index number = 1; const ScalarSettings& scalar : settings.scalars) {
@@ -117,9 +118,25 @@ class CansRestart : public StoredVelocity {
       components_.emplace(scalar.array_name(), open_component(path, grid_, width, false, 0));
       scalars_.push_back(scalar.array_name());
     }
-    wall_velocity_ = find_wall_velocity(settings.walls.bottom_velocity[0]);
   }
 
+  // Brings the field into the case's frame, and to its hand. Says what that took.
+  std::vector<std::string> adapt_to(const Case& settings) {
+    const MeanOfPlane mean = [&](Index j) { return InPlane{mean_of("u", j), mean_of("w", j)}; };
+    const double walls = velocity_of_walls(grid_, mean, settings);
+    is_mirrored_ = veers_the_wrong_way(grid_, mean, walls, settings);
+    wall_velocity_ = walls;
+    std::vector<std::string> changes;
+    if (walls != 0)
+      changes.push_back(
+          fmt::format("The start is in a moving frame, so {:.4g} is added to its u", -walls));
+    if (is_mirrored_)
+      changes.emplace_back(
+          "The start veers against the case's rotation, so its z is taken as CaNS's -y");
+    return changes;
+  }
+
+  const Grid& grid() const { return grid_; }
   const std::vector<std::string>& scalars() const { return scalars_; }
 
   // A cell's lower face is the upper face of the cell before it. The wall before the first cell has
@@ -131,12 +148,16 @@ class CansRestart : public StoredVelocity {
     };
     for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
       for (Index k = into.box.z.begin; k < into.box.z.end; ++k) {
-        const Index line = before("v", j, grid_.ny()) * grid_.nz + before("w", k, grid_.nz);
+        // In a mirror, a cell's lower face is the upper face of its image.
+        const Index across = is_mirrored_ ? grid_.nz - 1 - k : before("w", k, grid_.nz);
+        const Index line = before("v", j, grid_.ny()) * grid_.nz + across;
         from.reals.read(from.first_value + line * grid_.nx, line_);
         if (name == "u") {
           std::rotate(line_.rbegin(), line_.rbegin() + 1, line_.rend());
           for (double& u : line_) u -= wall_velocity_;
         }
+        if (name == "w" && is_mirrored_)
+          for (double& w : line_) w = -w;
         std::copy_n(line_.begin() + into.box.x.begin, into.box.x.size(), into.line(j, k));
       }
   }
@@ -153,45 +174,49 @@ class CansRestart : public StoredVelocity {
       if (moment(other) != of_u)
         fail("fld_u.bin is of step {}, but {} is of step {}", of_u[1],
              other.reals.file.path().filename().string(), moment(other)[1]);
+    if (has_geometry_) return;
+    if (const auto nx = other_cells_along_x(grid_, flat_plane(std::max<Index>(grid_.ny() / 4, 1))))
+      fail(
+          "it is free of divergence only on {} x {} cells along the walls, and the case has {} x "
+          "{}; "
+          "add its geometry.out",
+          *nx, grid_.nx * grid_.nz / *nx, grid_.nx, grid_.nz);
   }
 
  private:
-  double mean_u(Index j) {
+  double mean_of(const char* name, Index j) {
     std::vector<double> line(grid_.nx);
     double sum = 0;
     for (Index k = 0; k < grid_.nz; ++k) {
-      read("u", View::packed(line.data(), {{j, j + 1}, {k, k + 1}, {0, grid_.nx}}));
+      read(name, View::packed(line.data(), {{j, j + 1}, {k, k + 1}, {0, grid_.nx}}));
       sum = std::accumulate(line.begin(), line.end(), sum);
     }
     return sum / static_cast<double>(grid_.nx * grid_.nz);
   }
 
-  // A CaNS channel is often computed in a moving frame, which its files do not record. The mean
-  // profile, continued to the lower wall, shows it.
-  double find_wall_velocity(double true_velocity) {
-    const Index count = std::min<Index>(grid_.ny(), 3);
-    const Cubic to_wall = Cubic::through(0, count, -1, [&](Index j) { return grid_.y(j); });
-    double wall = 0;
-    for (Index j = 0; j < count; ++j) wall += to_wall.weights[j] * mean_u(j);
-    const double across = mean_u(grid_.ny() / 2) - wall;
-    return std::abs(wall - true_velocity) > kSlowestFrame * std::abs(across) ? wall - true_velocity
-                                                                             : 0;
+  FlatPlane flat_plane(Index j) const {
+    const auto values = [&](const char* name, Index plane) {
+      const Component& from = components_.at(name);
+      std::vector<double> first(std::min(grid_.nx * grid_.nz, kMostValuesCompared));
+      from.reals.read(from.first_value + plane * grid_.nx * grid_.nz, first);
+      return first;
+    };
+    return {values("u", j), values("v", j), values("v", j - 1), values("w", j)};
   }
 
   Grid grid_;
   std::map<std::string, Component> components_;  // by millrace's names
   std::vector<std::string> scalars_;
   std::vector<double> line_;
+  bool has_geometry_;
   double wall_velocity_ = 0;
+  bool is_mirrored_ = false;
 };
 
-}  // namespace
-
-FoundField open_cans_restart(const Path& folder, const Case& settings) {
-  const auto open = [&](Index width) -> FoundField {
-    const Grid grid = grid_of(folder, settings.grid, width);
-    const auto restart = std::make_shared<CansRestart>(folder, grid, width, settings);
-    return {grid, restart, restart->scalars()};
+std::shared_ptr<CansRestart> in_either_precision(const Path& folder, const Case& settings) {
+  const auto open = [&](Index width) {
+    return std::make_shared<CansRestart>(folder, grid_of(folder, settings.grid, width), width,
+                                         settings);
   };
   try {
     return open(sizeof(double));
@@ -203,6 +228,16 @@ FoundField open_cans_restart(const Path& folder, const Case& settings) {
       fail("in double precision, {}. In single precision, {}", as_double.what(), as_single.what());
     }
   }
+}
+
+}  // namespace
+
+FoundField open_cans_restart(const Path& folder, const Case& settings) {
+  const auto restart = in_either_precision(folder, settings);
+  return {.grid = restart->grid(),
+          .arrays = restart,
+          .scalars = restart->scalars(),
+          .changes = restart->adapt_to(settings)};
 }
 
 }  // namespace millrace::inline files

@@ -88,6 +88,7 @@ class FieldFile : public StoredVelocity {
       const StoredComponent& stored =
           scalars_.emplace(scalar.array_name(), *variable).first->second;
       require_shape(*name, stored, velocity_.at("u").shape(), "(ny, nz, nx)");
+      require_axes_of_velocity(stored);
       found.push_back(scalar.array_name());
     }
     return found;
@@ -120,6 +121,7 @@ class FieldFile : public StoredVelocity {
     if (y && !y_face && !same_positions(*y, centre_heights(wanted, wanted.cells().y)))
       fail("its y is not that of the case's grid, so it needs y_face too");
     if (y && y_face) require_within_faces(*y, *y_face);
+    for (const auto& [name, component] : velocity_) require_axes_of_velocity(component);
     return {.lx = lx.value_or(wanted.lx),
             .lz = lz.value_or(wanted.lz),
             .nx = shape[2],
@@ -129,8 +131,9 @@ class FieldFile : public StoredVelocity {
 
   // The case that millrace wrote it from.
   std::optional<Case> parent() const {
+    if (H5Aexists(file_.id(), "case") <= 0 || !file_.number("millrace_format")) return std::nullopt;
     const auto text = file_.text("case");
-    if (!text || !file_.number("millrace_format")) return std::nullopt;
+    if (!text) fail("its attribute \"case\" is not text, so it cannot be converted from that case");
     return parse_begun_case(*text, "its attribute \"case\"");
   }
 
@@ -166,6 +169,31 @@ class FieldFile : public StoredVelocity {
       return !dataset || dataset->shape().size() < 3;
     });
     return names;
+  }
+
+  // A variable may have coordinates of its own, which the grid does not come from. They may differ
+  // from the velocity's by the staggering.
+  void require_axes_of_velocity(const StoredComponent& stored) const {
+    for (const Index which : {0, 1, 2}) {
+      const std::string& own = stored.axis(which).coordinate;
+      const auto variable = own.empty() ? std::nullopt : Hdf5Variable::find(file_, own);
+      if (!variable) continue;
+      const std::vector<double> positions = variable->read_all();
+      const std::string letter(1, "yzx"[which]);
+      if (!std::ranges::is_sorted(positions))
+        fail("{} lies along {}, which does not rise; sort it by that axis",
+             stored.variable().name(), own);
+      const Positions centres = coordinates(letter, which == 0 ? "u" : "v", which);
+      if (!centres || centres->size() != positions.size()) continue;
+      for (std::size_t n = 0; n < positions.size(); ++n) {
+        const std::size_t before = n > 0 ? n - 1 : 0, after = std::min(n + 1, positions.size() - 1);
+        const double cell =
+            ((*centres)[after] - (*centres)[before]) / static_cast<double>(after - before);
+        if (!(std::abs(positions[n] - (*centres)[n]) <= (0.5 + 2 * kCoarseRounding) * cell))
+          fail("{} has {}[{}] = {}, but the velocity's cell is at {} = {}; put both on one grid",
+               stored.variable().name(), own, n, positions[n], letter, (*centres)[n]);
+      }
+    }
   }
 
   void require_shapes(const hdf5::Shape& shape) const {

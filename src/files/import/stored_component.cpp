@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <regex>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
@@ -16,26 +17,45 @@ namespace {
 constexpr Index kMostKeptBytes = Index{1} << 30;
 constexpr Index kSharesOfMemory = 16;
 
-// 0, 1 or 2 for a name such as "y", "z_face", "xc" or "nx".
+// 0, 1 or 2 for a name with a word such as "y", "zface", "ix", "gridX" or "spanwise", and no word
+// for another axis. "index" and "phony_dim_0" have none.
 std::optional<Index> direction_of(const std::string& name) {
-  static const std::regex pattern("(?:n|dim_?)?([xyz])(?:_.*|[a-z0-9]?)", std::regex::icase);
-  std::smatch found;
-  if (!std::regex_match(name, found, pattern)) return std::nullopt;
-  return std::string_view("yzx").find(static_cast<char>(std::tolower(*found[1].first)));
+  static const std::regex words("[A-Z]?[a-z]+|[A-Z]+");
+  static const std::regex lettered(
+      "(?:[a-w]|dim|num|grid|mesh|cell|face|node|edge|cent(?:re|er)|coord|pos|axis|ind|idx|index)?"
+      "([xyz])(?:[a-z]{0,2}$|cell|face|node|edge|cent|coord|pos|axis|ind|idx|dim|grid|mid|lev|stag)"
+      "[a-z]*|(wall|normal)[a-z]*|(span)[a-z]*|(stream)[a-z]*",
+      std::regex::icase);
+  std::set<Index> directions;
+  for (std::sregex_token_iterator word(name.begin(), name.end(), words), end; word != end; ++word) {
+    std::smatch found;
+    if (!std::regex_match(word->first, word->second, found, lettered)) continue;
+    if (found[1].matched)
+      directions.insert(
+          std::string_view("yzx").find(static_cast<char>(std::tolower(*found[1].first))));
+    for (const Index direction : {0, 1, 2})
+      if (found[direction + 2].matched) directions.insert(direction);
+  }
+  return directions.size() == 1 ? std::optional(*directions.begin()) : std::nullopt;
 }
 
 std::array<Index, 3> places_by_name(const Hdf5Variable& variable) {
   std::array<Index, 3> places{-1, -1, -1};
   std::vector<std::string> names;
+  std::vector<Index> untold;
   bool in_order = true;
   for (const Hdf5Variable::Axis& axis : variable.axes()) {
     if (const auto direction = direction_of(axis.name)) {
       places[*direction] = std::ssize(names);
       in_order = in_order && *direction == std::ssize(names);
+    } else {
+      untold.push_back(std::ssize(names));
     }
     names.push_back(axis.name.empty() ? "unnamed" : axis.name);
   }
   if (in_order) return {0, 1, 2};
+  if (untold.size() == 1 && std::ranges::count(places, -1) == 1)
+    *std::ranges::find(places, -1) = untold.front();
   if (std::ranges::count(places, -1) > 0)
     fail("{} has the dimensions ({}), but needs one each of x, y and z, with y across the channel",
          variable.name(), fmt::join(names, ", "));

@@ -11,6 +11,10 @@ namespace {
 // About two seconds of reading and sums.
 constexpr Index kMostSurveyedPoints = Index{1} << 26;
 constexpr Index kMostCoarseCells = 32;
+// Another reading of a field is the true one if it leaves this share of the divergence's square. An
+// interpolated field is not free of divergence on any reading.
+constexpr double kFarLess = 0.4;
+constexpr double kRounding = 1e-6;
 
 using Plane = Eigen::Array<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;  // z, then x
 
@@ -120,15 +124,21 @@ void look_for_spike(const char* name, const Plane& values, double spacing, Index
 
 }  // namespace
 
+Index surveyed_lines(const Grid& grid) {
+  return std::min(std::max<Index>(kMostSurveyedPoints / (grid.ny() * grid.nx), 2), grid.nz);
+}
+
 Survey survey_of(const Grid& grid, ArraySource& velocity) {
   const Index ny = grid.ny();
-  const Index lines = std::min(std::max<Index>(kMostSurveyedPoints / (ny * grid.nx), 2), grid.nz);
+  const Index lines = surveyed_lines(grid);
   const bool may_be_transposed = lines == grid.nz && grid.nx == grid.nz;
   const Plane zeros = Plane::Zero(lines, grid.nx);
   Layer layer{zeros, zeros, zeros, Plane(std::min(lines + 1, grid.nz), grid.nx)};
   CoarseProjection coarse(grid, lines);
   Survey survey;
-  double mean_energy = 0, fine_energy = 0, exchanged_energy = 0, normal_energy = 0;
+  std::array<double, 3> upper_energy{};
+  double mean_energy = 0, fine_energy = 0, exchanged_energy = 0, normal_energy = 0,
+         lower_energy = 0;
   for (Index j = 0; j < ny; ++j) {
     std::swap(layer.v, layer.v_above);
     read_plane(velocity, "u", j, layer.u);
@@ -160,6 +170,16 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
     for (std::size_t a = 0; a < terms.size(); ++a)
       for (std::size_t b = 0; b < terms.size(); ++b)
         survey.divergence_terms[a][b] += weight * (terms[a] * terms[b]).mean();
+    const auto energy_of = [&](const Plane& along_x, const Plane& along_z) {
+      return weight * (along_x + terms[1] + along_z).bottomRows(lines - 1).square().mean();
+    };
+    Plane upper_x(lines, grid.nx), upper_z(lines, grid.nx);
+    upper_x << terms[0].rightCols(1), terms[0].leftCols(grid.nx - 1);
+    upper_z << terms[2].bottomRows(1), terms[2].topRows(lines - 1);
+    lower_energy += energy_of(terms[0], terms[2]);
+    upper_energy[0] += energy_of(upper_x, terms[2]);
+    upper_energy[1] += energy_of(terms[0], upper_z);
+    upper_energy[2] += energy_of(upper_x, upper_z);
     if (!may_be_transposed) continue;
     exchanged_energy += weight * sum_of(layer.divergence_terms<true>(grid, j)).square().mean();
     normal_energy += weight * terms[1].square().mean();
@@ -172,9 +192,11 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
   survey.projection_change =
       std::sqrt(std::max(mean_energy + coarse.energy(), fine_energy) / height);
   // dv/dy must take part in the balance, or any u(x) would count.
-  constexpr double kFarLess = 1e-4;
   survey.is_transposed =
       may_be_transposed && exchanged_energy < kFarLess * std::min(fine_energy, normal_energy);
+  if (const auto best = std::ranges::min_element(upper_energy);
+      *best < kFarLess * lower_energy && std::sqrt(lower_energy) > kRounding * survey.rms_speed)
+    survey.on_upper_faces = std::array{"u", "w", "u and w"}.at(best - upper_energy.begin());
   return survey;
 }
 

@@ -29,9 +29,14 @@ struct Survey {
   double projection_change = 0;
   // Lines along x, away from the walls, in which u is exactly 0, as a share of all lines.
   double empty_share = 0;
-  // The field is free of divergence only once its axes x and z are exchanged.
+  // The field has far less divergence once its axes x and z are exchanged.
   bool is_transposed = false;
+  // The components, if any, that would give it far less on their cells' upper faces.
+  const char* on_upper_faces = nullptr;
 };
+
+// How many lines along x each plane has in the strip that is surveyed.
+Index surveyed_lines(const Grid& grid);
 
 // Reads "u", "v" and "w" once, in rising y. Of a very large field it reads only a strip along x.
 Survey survey_of(const Grid& grid, ArraySource& velocity);

@@ -40,9 +40,12 @@ std::vector<std::string> labels_of(const std::vector<Json>& summaries) {
 
 WallProfiles profiles_in(const Path& folder, const Json& summary, const std::string& label) {
   const double re_tau = summary.at("statistics").at("re_tau");
-  const Path folded = folder / "statistics_folded.csv";
-  WallProfiles profiles = read_wall_profiles(
-      std::filesystem::exists(folded) ? folded : folder / "statistics_wall_units.csv");
+  WallProfiles profiles = read_wall_profiles(folder / "statistics_wall_units.csv");
+  // A channel may fold though a scalar in it does not.
+  if (const Path folded = folder / "statistics_folded.csv"; std::filesystem::exists(folded))
+    for (const auto& [name, values] : read_wall_profiles(folded).columns)
+      profiles.columns[name] = values;
+  profiles.own_y_plus.clear();
   profiles.label = fmt::format("{}, Reτ {:.0f}", label, re_tau);
   std::erase_if(profiles.y_plus, [&](double y) { return y > re_tau * (1 + 1e-9); });
   for (auto& [name, values] : profiles.columns) values.resize(profiles.y_plus.size());

@@ -132,14 +132,16 @@ std::optional<Json> curve_of(std::string_view name, const WallProfiles& profiles
   const std::string shown = by_speed ? "moments_speed" : line.column;
   Values values = column(shown), errors = column(shown + "_error");
   if (values.empty()) return std::nullopt;
-  if (line.shown == Shown::indicator) return indicator(name, profiles.y_plus, values);
+  const Values& heights = profiles.heights_of(shown);
+  if (errors.size() != values.size()) errors.clear();
+  if (line.shown == Shown::indicator) return indicator(name, heights, values);
   for (std::size_t j = 0; j < values.size(); ++j) {
     if (line.shown == Shown::negated) values[j] = -values[j];
     if (line.shown != Shown::root) continue;
     values[j] = std::sqrt(values[j]);
     if (!errors.empty()) errors[j] /= 2 * values[j];
   }
-  return curve(name, profiles.y_plus, values, errors);
+  return curve(name, heights, values, errors);
 }
 
 void add_figure(std::string_view title, const ProfilePlot& plot, std::vector<Json> series,

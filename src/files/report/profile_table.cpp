@@ -3,6 +3,8 @@
 #include <charconv>
 #include <cmath>
 #include <optional>
+#include <span>
+#include <utility>
 
 #include "base/error.hpp"
 #include "files/report/profile_figures.hpp"
@@ -145,8 +147,34 @@ void add_row(std::string_view row, const Heading& heading, const std::string& pl
   if (std::ranges::all_of(values, [](const auto& each) { return std::isnan(each.second); })) return;
   if (!std::isfinite(values.at("y_plus")))
     fail<BadInput>("{} has values but no y_plus; give it, or remove the line", place);
-  for (const auto& [name, value] : values)
-    (name == "y_plus" ? profiles.y_plus : profiles.columns[std::string(name)]).push_back(value);
+  profiles.y_plus.push_back(values.extract("y_plus").mapped());
+  for (const auto& [name, value] : values) {
+    profiles.columns[std::string(name)].push_back(value);
+    profiles.own_y_plus[std::string(name)].push_back(profiles.y_plus.back());
+  }
+}
+
+bool fits_any(const std::vector<Heading>& headings, std::string_view row) {
+  return std::ranges::any_of(headings,
+                             [&](const Heading& each) { return each.split(row).has_value(); });
+}
+
+// For a row that follows a comment which was not taken for its heading.
+void require_same_block(std::string_view comment, const Heading& heading, const std::string& place,
+                        std::span<const double> y_plus) {
+  comment = trimmed(comment, "#% \t");
+  const bool has_a_word_for_each = heading.split(comment) && !has_number(comment);
+  const bool names_a_column =
+      std::ranges::any_of(fields_of(comment, ",; \t"), [](std::string_view word) {
+        return kOtherNames.contains(word) || word == "y_plus" || is_drawn(std::string(word));
+      });
+  const auto last = y_plus.rbegin();
+  const bool begins_again = y_plus.size() > 2 && (last[0] - last[1]) * (last[1] - last[2]) < 0;
+  if (begins_again ? has_a_word_for_each || names_a_column : has_a_word_for_each && names_a_column)
+    fail<BadInput>(
+        "{} begins another block, which needs a heading that names each of its columns, one of "
+        "them y_plus",
+        place);
 }
 
 }  // namespace
@@ -166,23 +194,32 @@ WallProfiles read_wall_profiles(const Path& path) {
   std::vector<Heading> headings;
   std::optional<Heading> heading;
   std::string_view unnamed;  // the last line with numbers that came before any heading
+  std::size_t first_of_block = 0;
+  std::string_view comment;  // the last since the latest row
   for (Index number = 1; !text.empty(); ++number) {
     const std::string_view line = take_line(text);
     if (trimmed(line, ",; \t\"").empty()) continue;
-    if (!heading) {
-      const std::size_t known = headings.size();
-      add_headings(line, headings);
-      if (headings.size() > known || is_comment(line) || !has_number(line)) continue;
-      if (headings.empty()) {
-        unnamed = line;
-        continue;
-      }
-      heading = heading_for(line, headings, path);
+    const std::size_t known = headings.size();
+    if (!heading || line.find('y') != std::string_view::npos) add_headings(line, headings);
+    if (heading && is_comment(line)) comment = line;
+    if (headings.size() > known || is_comment(line) || (!heading && !has_number(line))) continue;
+    if (!heading && headings.empty()) {
+      unnamed = line;
+      continue;
     }
-    if (!is_comment(line))
-      add_row(line, *heading, fmt::format("{} line {}", path.string(), number), profiles);
+    if (!heading || fits_any(headings, line)) {
+      heading = heading_for(line, headings, path);
+      comment = {};
+      first_of_block = profiles.y_plus.size();
+    }
+    headings.clear();
+    const std::string place = fmt::format("{} line {}", path.string(), number);
+    add_row(line, *heading, place, profiles);
+    if (!comment.empty())
+      require_same_block(std::exchange(comment, {}), *heading, place,
+                         std::span(profiles.y_plus).subspan(first_of_block));
   }
-  if (headings.empty() && !unnamed.empty()) refuse_unnamed(unnamed, path);
+  if (!heading && headings.empty() && !unnamed.empty()) refuse_unnamed(unnamed, path);
   if (profiles.y_plus.empty())
     fail<BadInput>(
         "{} has no rows of numbers, with commas or spaces between them and a point "

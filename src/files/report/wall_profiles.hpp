@@ -15,6 +15,12 @@ struct WallProfiles {
   // Named as in statistics.csv. A column's errors, if it has any, are under NAME_error.
   std::map<std::string, std::vector<double>> columns;
   bool is_reference = false;
+  // Of a table's columns, each of which may be in only some of its blocks.
+  std::map<std::string, std::vector<double>> own_y_plus;
+
+  const std::vector<double>& heights_of(const std::string& column) const {
+    return own_y_plus.contains(column) ? own_y_plus.at(column) : y_plus;
+  }
 };
 
 // Folded over both halves, where the case allows.

@@ -1,0 +1,32 @@
+// What CaNS's restart files do not record, as far as their values show it.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "case/case.hpp"
+
+namespace millrace::inline files {
+
+// Of the stored u and w over the plane j.
+using MeanOfPlane = std::function<InPlane(Index j)>;
+
+// The walls' velocity along x in the files, less that in the case. It is 0 unless the mean profile
+// shows a moving frame. Throws the cause if it shows one, but not its speed.
+double velocity_of_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings);
+
+// Whether the mean flow turns with height against the case's rotation about y, as it does in a
+// mirror.
+bool veers_the_wrong_way(const Grid& grid, const MeanOfPlane& mean, double walls,
+                         const Case& settings);
+
+// The first values of one plane, in the files' order. Each velocity is on its cell's upper face.
+struct FlatPlane {
+  std::vector<double> u, v, v_below, w;
+};
+
+// The count of cells along x that makes the field free of divergence, in a box of any size, if that
+// is not the grid's.
+std::optional<Index> other_cells_along_x(const Grid& grid, const FlatPlane& plane);
+
+}  // namespace millrace::inline files

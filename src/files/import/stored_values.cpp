@@ -1,0 +1,154 @@
+#include "files/import/stored_values.hpp"
+
+#include <cmath>
+#include <map>
+
+#include "base/error.hpp"
+#include "case/scales.hpp"
+#include "files/import/survey.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+constexpr Index kMostRepeatedCells = 8;
+constexpr Index kLinesCompared = 64;
+constexpr double kSameSquare = 1e-8;
+
+// u, v and w on some lines of one plane.
+class PeriodicLines {
+ public:
+  PeriodicLines(const Grid& grid, ArraySource& velocity, bool along_x) : along_x_(along_x) {
+    const Index j = std::max<Index>(grid.ny() / 4, 1);
+    box_ = {{j, j + 1},
+            {0, along_x ? std::min(grid.nz, kLinesCompared) : grid.nz},
+            {0, along_x ? grid.nx : std::min(grid.nx, kLinesCompared)}};
+    for (std::size_t c = 0; const char* name : {"u", "v", "w"}) {
+      values_.at(c).resize(box_.size());
+      velocity.read(name, View::packed(values_.at(c++).data(), box_));
+    }
+  }
+
+  Index cells() const { return along_x_ ? box_.x.size() : box_.z.size(); }
+
+  // Between the `count` cells from one place on, and those from another.
+  double squared_difference(Index first, Index second, Index count) const {
+    const Index lines = box_.size() / cells();
+    const Index along = along_x_ ? 1 : lines, across = along_x_ ? cells() : 1;
+    double sum = 0;
+    for (const std::vector<double>& values : values_)
+      for (Index line = 0; line < lines; ++line)
+        for (Index n = 0; n < count; ++n)
+          sum += std::pow(values[line * across + (first + n) * along] -
+                              values[line * across + (second + n) * along],
+                          2);
+    return sum;
+  }
+
+  // A field that is level at its ends, has a shorter period, or is its own mirror image, repeats
+  // its first cells too.
+  bool repeats(Index count) const {
+    const Index last = cells() - count;
+    const double others = std::min({squared_difference(0, count, count),
+                                    squared_difference(last, last - count, count),
+                                    squared_difference(count, last - 1, 1)});
+    const double usual = squared_difference(0, 1, cells() - 1) / static_cast<double>(cells());
+    return others > 1e-2 * usual && squared_difference(0, last, count) < kSameSquare * others;
+  }
+
+ private:
+  bool along_x_;
+  Box box_;
+  std::array<std::vector<double>, 3> values_;
+};
+
+// Counts the places along one axis where values that vary break off into zeros. A scalar may
+// rightly be 0 in parts, but it then fades to that, or steps from a level value.
+struct Cliffs {
+  double count = 0, height = 0, slope = 0;  // the last two are sums of squares
+
+  void look_at(double a, double b, double c, double d) {
+    for (const auto [inner, edge, zero, beyond] :
+         {std::array{a, b, c, d}, std::array{d, c, b, a}}) {
+      if (zero != 0 || beyond != 0 || edge == 0 || inner == 0 || inner == edge) continue;
+      ++count;
+      height += edge * edge;
+      slope += (edge - inner) * (edge - inner);
+    }
+  }
+  bool cross(Index cells_of_section) const {
+    return 2 * count > static_cast<double>(cells_of_section) && height > 2 * slope;
+  }
+};
+
+// The two least of the values seen, with their counts.
+struct LeastTwo {
+  std::map<double, Index> counts;
+
+  void look_at(double value) {
+    if (counts.size() == 2 && value > counts.rbegin()->first) return;
+    ++counts[value];
+    if (counts.size() > 2) counts.erase(std::prev(counts.end()));
+  }
+  double least() const { return counts.begin()->first; }
+  double next() const { return counts.rbegin()->first; }
+};
+
+// A patch of dye may stand far out from the rest too, but it is neither tiny nor huge.
+void require_no_mark(const LeastTwo& side, double sign, double spread,
+                     const ScalarSettings& scalar) {
+  constexpr double kFarOut = 10, kLeastMark = 99;
+  constexpr Index kFewCells = 3;
+  const double value = side.least();
+  const Index cells = side.counts.begin()->second;
+  const bool is_huge = std::abs(value) >= std::max(kLeastMark, 2 * std::abs(side.next()));
+  if (spread > 0 && side.next() - value > kFarOut * spread && (cells <= kFewCells || is_huge))
+    fail(
+        "{} is {:g} in {} of its cells, far from the nearest other value, {:g}. That may stand for "
+        "a missing value",
+        scalar.name, sign * value, cells, sign * side.next());
+}
+
+}  // namespace
+
+void require_no_repeated_cells(const Grid& grid, ArraySource& velocity) {
+  for (const char axis : {'x', 'z'}) {
+    const PeriodicLines lines(grid, velocity, axis == 'x');
+    for (Index count = 1; count <= std::min(kMostRepeatedCells, lines.cells() / 3); ++count)
+      if (lines.repeats(count))
+        fail(
+            "along {} it ends with its first {} again, as with a repeated end point or guard "
+            "cells; store each cell of the period once",
+            axis, count == 1 ? "cell" : fmt::format("{} cells", count));
+  }
+}
+
+void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSettings& scalar) {
+  const Index lines = surveyed_lines(grid), nx = grid.nx;
+  std::array<std::vector<double>, 4> planes;  // the newest last
+  std::array<Cliffs, 3> cliffs;
+  LeastTwo low, high;
+  for (Index j = 0; j < grid.ny(); ++j) {
+    std::rotate(planes.begin(), planes.begin() + 1, planes.end());
+    std::vector<double>& now = planes.back();
+    now.resize(lines * nx);
+    arrays.read(scalar.array_name(), View::packed(now.data(), {{j, j + 1}, {0, lines}, {0, nx}}));
+    for (Index n = 0; n < lines * nx; ++n) {
+      low.look_at(now[n]);
+      high.look_at(-now[n]);
+      if (j >= 3) cliffs[0].look_at(planes[0][n], planes[1][n], planes[2][n], now[n]);
+      if (n >= 3 * nx) cliffs[1].look_at(now[n - 3 * nx], now[n - 2 * nx], now[n - nx], now[n]);
+      if (n % nx >= 3) cliffs[2].look_at(now[n - 3], now[n - 2], now[n - 1], now[n]);
+    }
+  }
+  if (cliffs[0].cross(lines * nx) || cliffs[1].cross(grid.ny() * nx) ||
+      cliffs[2].cross(grid.ny() * lines))
+    fail(
+        "{} breaks off, and is exactly 0 in a part of the channel; its writer may have stopped "
+        "early. If that is meant, put 1e-30 there",
+        scalar.name);
+  const double spread = std::max(-high.next() - low.next(), span_of_given_values(scalar));
+  require_no_mark(low, 1, spread, scalar);
+  require_no_mark(high, -1, spread, scalar);
+}
+
+}  // namespace millrace::inline files

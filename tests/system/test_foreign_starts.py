@@ -1,0 +1,227 @@
+"""A start field whose form leaves room for a wrong guess is read rightly, or refused."""
+
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+
+from cluster import millrace, write_case
+from test_starts import ONE_STEP, write_field
+
+GRID = {"size": [4.0, 2.0, 2.0], "cells": [16, 24, 16], "stretch": 1.6}
+HEAT = {"name": "theta", "bottom_value": 0.0, "top_value": 1.0}
+HEATED = {"grid": GRID, "scalars": [HEAT]}
+AXES = {"u": "y z x_face", "v": "y_face z x", "w": "y z_face x", "theta": "y z x"}
+
+
+def final_field(folder, **tables):
+    millrace("run", write_case(folder.with_suffix(".toml"), **tables), "--out", folder)
+    return read(folder)
+
+
+def read(folder):
+    with h5py.File(folder / "final.h5") as file:
+        return {name: file[name][:] for name in file}
+
+
+@pytest.fixture(scope="module")
+def turbulent(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("turbulent") / "out"
+    return final_field(folder, **HEATED, initial={"kind": "synthetic"}, time={"end_time": 10.0})
+
+
+@pytest.fixture
+def start(case, tmp_path):
+    """Takes a tiny step from tmp_path/start. Gives the field, or the refusal."""
+
+    def run(status=0, path="start", **tables):
+        file = case(**(tables or HEATED), time=ONE_STEP, initial={"kind": "file", "path": path})
+        done = millrace("run", file, "--out", tmp_path / "out", status=status)
+        return read(tmp_path / "out") | {"said": done.stderr} if status == 0 else done.stderr
+
+    return run
+
+
+def arrays(field):
+    return {name: field[name].copy() for name in AXES}
+
+
+def smoothed(field):
+    """As if it had been taken to the centres and back, so that it is not free of divergence."""
+    return arrays(field) | {
+        name: field[name] / 2 + (np.roll(field[name], 1, axis) + np.roll(field[name], -1, axis)) / 4
+        for name, axis in (("u", 2), ("w", 1))}
+
+
+@pytest.mark.parametrize("spell", [
+    lambda axis: "i" + axis, lambda axis: axis.replace("_", "") + "cell" * (len(axis) == 1),
+    lambda axis: "grid_" + axis, lambda axis: "Index" + axis.title(),
+    lambda axis: {"x": "streamwise", "y": "level", "z": "spanwise"}[axis[0]] + axis[1:]])
+def test_axes_are_known_by_a_word_of_their_names(turbulent, start, tmp_path, spell):
+    xr.Dataset({name: ([spell(AXES[name].split()[n]) for n in (0, 2, 1)], values.swapaxes(1, 2))
+                for name, values in smoothed(turbulent).items()}
+               ).to_netcdf(tmp_path / "start", engine="h5netcdf")
+    assert np.abs(start()["theta"] - turbulent["theta"]).max() < 1e-6
+
+
+def with_theta(place, value):
+    def change(field):
+        field["theta"][place] = value
+        return field
+    return change
+
+
+def wrapped(axis, before, after):
+    def change(field):
+        widths = [(before, after) if n == axis else (0, 0) for n in range(3)]
+        lengths = 0, GRID["size"][2], GRID["size"][0]
+        return {name: np.pad(values, widths, "wrap") for name, values in field.items()} | {
+            "yzx"[axis]: np.arange(-before, 16 + after) * lengths[axis] / 16}
+    return change
+
+
+FAULTS = {
+    "interpolated and transposed": (
+        lambda f: {n: a.swapaxes(1, 2) for n, a in smoothed(f).items()}, "x and z exchanged"),
+    "upper faces": (lambda f: f | {"u": np.roll(f["u"], -1, 2), "w": np.roll(f["w"], -1, 1)},
+                    "u and w on the cells' upper faces"),
+    "w on upper faces": (lambda f: f | {"w": np.roll(f["w"], -1, 1)}, "with w on the cells' upper"),
+    "end point": (wrapped(2, 0, 1), "along x it ends with its first cell again"),
+    "guard cells": (wrapped(1, 2, 2), "along z it ends with its first 4 cells again"),
+    "scalar ends early": (with_theta(np.s_[12:], 0), "theta breaks off"),
+    "scalar ends along x": (with_theta(np.s_[..., 11:], 0), "theta breaks off"),
+    "scalar with a hole": (with_theta(np.s_[:, 4:8], 0), "theta breaks off"),
+    "lone mark": (with_theta(np.s_[5, 5, 5], -9999), "theta is -9999 in 1 of"),
+    "block of marks": (with_theta(np.s_[5, :4], 1e20), "theta is 1e+20 in 64 of"),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_field_with_a_fault_in_its_values_is_refused(turbulent, start, tmp_path, fault):
+    change, cause = FAULTS[fault]
+    write_field(tmp_path / "start", change(arrays(turbulent)))
+    assert cause in start(status=2)
+
+
+def test_scalars_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_path):
+    y, z, x = np.meshgrid(*(turbulent[axis] for axis in "yzx"), indexing="ij")
+    dyes = {"front": 1.0 * (y < 0.3 * np.sin(np.pi * z)),
+            "layer": np.maximum(-y, 0) * (1.5 + np.cos(np.pi * x)),
+            "point": 1.0 * ((y == y[5, 0, 0]) & (z == z[0, 3, 0]) & (x == x[0, 0, 7])),
+            "patch": (np.hypot(y, z - 1) < 0.4) + 1e-3 * turbulent["theta"]}
+    write_field(tmp_path / "start", arrays(turbulent) | dyes)
+    after = start(grid=GRID, scalars=[{"name": name} for name in dyes])
+    assert max(np.abs(after[name] - dyes[name]).max() for name in dyes) < 1e-6
+
+
+def test_streaks_that_end_as_they_begin_are_taken(turbulent, start, tmp_path):
+    y, z = turbulent["y"][:, None, None], turbulent["z"][:, None]
+    u = (1 - y**2) * (1.5 + 0.2 * np.cos(np.pi * z)) + 0 * turbulent["u"]
+    write_field(tmp_path / "start", {"u": u, "v": 0 * turbulent["v"], "w": 0 * u})
+    assert np.ptp(start()["u"] - u) < 1e-6
+
+
+def test_a_scalar_on_an_axis_of_its_own_that_falls_is_refused(turbulent, start, tmp_path):
+    field = xr.Dataset({name: (AXES[name].split(), turbulent[name]) for name in "uvw"})
+    field["theta"] = xr.DataArray(turbulent["theta"][::-1], {"y_t": turbulent["y"][::-1]},
+                                  ["y_t", "z", "x"])
+    field.to_netcdf(tmp_path / "start", engine="h5netcdf")
+    assert "theta lies along /y_t, which does not rise" in start(status=2)
+
+
+@pytest.mark.parametrize("stored, word, least", [("i2", "true", 0), ("u2", "false", -32768)])
+def test_integers_have_the_sign_that_netcdf_gives_them(
+        turbulent, start, tmp_path, stored, word, least):
+    low, step = turbulent["theta"].min(), np.ptp(turbulent["theta"]) / 65000
+    counts = np.round((turbulent["theta"] - low) / step).astype(int) + least
+    write_field(tmp_path / "start", arrays(turbulent) | {"theta": counts.astype(stored)})
+    with h5py.File(tmp_path / "start", "r+") as file:
+        file["theta"].attrs.update(
+            scale_factor=step, add_offset=low - least * step, _Unsigned=np.bytes_(word),
+            valid_range=np.array([least, least + 65000]).astype(stored))
+    assert np.abs(start()["theta"] - turbulent["theta"]).max() < 1e-4
+
+
+def test_a_case_in_text_of_fixed_length_still_converts_the_field(start, tmp_path):
+    def couette(speed):
+        return {"grid": GRID, "flow": {"viscosity": 1e-3},
+                "walls": {"bottom_velocity": [-speed, 0], "top_velocity": [speed, 0]}}
+    before = final_field(tmp_path / "parent", **couette(1), time={"steps": 5})
+    with h5py.File(tmp_path / "parent" / "final.h5", "r+") as file:
+        file.attrs["case"] = np.bytes_(file.attrs["case"])
+    assert np.abs(start(path="parent/final.h5", **couette(2))["u"] - 2 * before["u"]).max() < 1e-6
+
+
+RAMP = {"bottom_value": [[0.0, 4.0], [0.1, 1.0]], "top_value": 0.0}
+FLUXES = {"bottom_flux": 1e-3, "top_flux": 1e-3}
+HEAVY_ABOVE = {"initial": [[-1.0, 1.0], [1.0, 0.0]]}
+
+
+@pytest.mark.parametrize("parent, child, factor", [
+    (RAMP, {"bottom_value": 1.0, "top_value": 0.0}, 1), (RAMP, RAMP, 1),
+    (RAMP, {"bottom_value": 9.0, "top_value": 0.0}, 3),
+    (FLUXES | {"initial": [[-1.0, 0.0], [1.0, 9.0]]}, FLUXES, 1),
+    (HEAVY_ABOVE, {"buoyancy": 4.0}, 2)])
+def test_convection_is_scaled_by_what_drives_it_now(start, tmp_path, parent, child, factor):
+    def tables(keys):
+        return {"grid": GRID, "flow": {"viscosity": 1e-2},
+                "scalars": [{"name": "b", "buoyancy": 1.0, **keys}]}
+    before = final_field(tmp_path / "parent", **tables(parent), time={"end_time": 0.2})
+    after = start(path="parent/final.h5", **tables(child))
+    assert after["v"].std() / before["v"].std() == pytest.approx(factor, rel=1e-4)
+
+
+def write_cans(folder, field, size=None, frame=0.0):
+    folder.mkdir()
+    upper = np.roll(field["u"], -1, 2) - frame, np.roll(field["w"], -1, 1), field["v"][1:]
+    for name, values in zip("uvw", upper):
+        np.r_[values.ravel(), 1.0, 7].tofile(folder / f"fld_{name}.bin")
+    ny, nz, nx = field["u"].shape
+    np.r_[np.zeros(3 * ny), field["y_face"][1:] + 1].tofile(folder / "grid.bin")
+    if size:
+        (folder / "geometry.out").write_text(f"{nx} {nz} {ny}\n{size[0]} {size[2]} {size[1]}\n")
+
+
+@pytest.mark.parametrize("re_tau, stretch, frame, status", [
+    (180, 0, 0, 0), (2000, 0, 0, 0), (180, 2.2, 0, 0), (180, 2.2, 15, 0), (180, 2.2, 1.5, 0),
+    (395, 0, 15, 2)])
+def test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it(
+        start, tmp_path, re_tau, stretch, frame, status):
+    tables = {"grid": {**GRID, "cells": [16, 48, 16], "stretch": stretch},
+              "flow": {"re_tau": re_tau}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    write_cans(tmp_path / "start", before, GRID["size"], frame)
+    after = start(status, **tables)
+    if status != 0:
+        assert "too coarse to show that frame's speed" in after
+        return
+    assert np.abs(after["u"] - before["u"]).max() < (0.1 if frame else 1e-4)
+    assert ("moving frame" in after["said"]) == (frame != 0)
+
+
+@pytest.mark.parametrize("mirrored", [False, True])
+def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirrored):
+    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]}, "walls": {"top": "free-slip"},
+              "flow": {"viscosity": 1e-3, "geostrophic_wind": [0.8, 0.6], "rotation": [0, 0.1, 0]}}
+    before = final_field(tmp_path / "parent", **tables, time={"end_time": 30.0})
+    image = {"u": before["u"][:, ::-1], "v": before["v"][:, ::-1],
+             "w": -np.roll(before["w"][:, ::-1], 1, 1)}
+    write_cans(tmp_path / "start", before | (image if mirrored else {}))
+    after = start(**tables)
+    assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
+
+
+def test_a_cans_folder_of_other_cells_than_the_cases_is_refused(start, tmp_path):
+    before = final_field(tmp_path / "parent", grid={**GRID, "cells": [24, 24, 16]},
+                         initial={"kind": "synthetic"}, time={"steps": 5})
+    write_cans(tmp_path / "start", before)
+    assert "only on 24 x 16 cells" in start(2, grid={**GRID, "cells": [16, 24, 24]})
+
+
+@pytest.mark.parametrize("walls", [{}, {"bottom_velocity": [-3, 0], "top_velocity": [3, 0]}])
+def test_a_seed_moves_a_field_by_at_most_a_thousandth_of_the_bulk_velocity(tmp_path, walls):
+    before = final_field(tmp_path / "parent", grid=GRID, walls=walls, time={"steps": 2})
+    after = final_field(tmp_path / "child", grid=GRID, walls=walls, time=ONE_STEP,
+                        initial={"kind": "file", "path": "parent/final.h5", "seed": 2})
+    assert 1e-4 < max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-3
