@@ -60,6 +60,22 @@ def test_an_upload_goes_round_a_disk_that_hangs(start_cluster, case, tmp_path, s
         cluster.command("submit", path, "--workers", 1, timeout=150)
 
 
+def test_a_job_goes_back_if_its_last_shard_is_gone(start_cluster, case):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 10**7}, checkpoint={"every_steps": 10**7}))
+    cluster.wait_for(job, lambda status: status["step"] > 0)
+    (sick,) = cluster.nodes(role="worker")
+    with fault(sick, "sync-hangs"):
+        cluster.command("extend", job, "--steps", 10**8)  # it stops at a save
+        cluster.wait_for(job, lambda status: status["warnings"])
+        (shard,) = Path(sick["data_dir"]).glob("storage/save-*/*.unsynced")
+        # So that it cannot be written again from the open file either.
+        shard.write_bytes(b"")
+        shard.unlink()
+    status = cluster.wait_for(job, lambda status: status["attempt"] > 1)
+    assert status["history"][1]["from_step"] == 0
+
+
 def test_a_last_save_whose_sync_fails_is_shown_and_written_again(start_cluster, case):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(time={"steps": 10**7}, checkpoint={"every_steps": 10**7}))

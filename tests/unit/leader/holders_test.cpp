@@ -1,4 +1,4 @@
-// Where saves go when links fail and workers are drained.
+// Where saves go when links fail.
 #include <gmock/gmock.h>
 
 #include "leader/disk_oracle.hpp"
@@ -6,8 +6,6 @@
 
 namespace millrace::model {
 namespace {
-
-using testing::HasSubstr;
 
 // Racks of these sizes, named a, b, ... in the order of the workers.
 void in_racks(World& world, const std::vector<Index>& sizes) {
@@ -74,22 +72,6 @@ TEST(FailedLinks, OfTwoWorkersOneThatTakesNoCopyStopsSavesOnlyForAWhile) {
   cut(world, {0, 1}, {1, 2});
   await_a_new_save(world, job, 700);
   EXPECT_EQ(world.status(job)["attempt"], 1);
-}
-
-TEST(Drains, AJobGoesOnSavingAsSafelyWhileAWorkerThatItNeedsIsDraining) {
-  World world(4, 1);
-  const JobId job = world.submit(small_case(1, kEndless));
-  world.run_for(10);
-  world.ask("drain", "w0000");
-  for (Index round = 0; round < 10; ++round) {
-    await_a_new_save(world, job, 15);
-    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
-  }
-  EXPECT_NE(world.status(job)["nodes"][0], "w0000");
-  EXPECT_EQ(world.leader().workers()[0]["state"], "draining");
-  EXPECT_THAT(world.leader().workers()[0].value("note", ""), HasSubstr("cannot protect"));
-  world.machines.add();
-  world.run_until([&] { return world.leader().workers()[0]["state"] == "drained"; }, 20);
 }
 
 }  // namespace

@@ -182,6 +182,19 @@ TEST_F(WeakSaves, StepsOfSeveralLayoutsAreComputedAgainOnTrial) {
   }
 }
 
+TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  lose_own_disk();
+  start_others();
+  world_.run_until([&] { return status()["attempt"] > 1; }, 40);
+  Case child = small_case(1, 10);
+  child.initial.kind = StartKind::job;
+  child.initial.job = job_;
+  EXPECT_EQ(world_.ask("submit", "", world_.submission(child, "ada").body).status, 503);
+}
+
 TEST(OrderlyStop, IdleWorkersAreAskedToStayOnlyUntilTheJobsThatStopWithThemHaveSaved) {
   Running run(4, small_case(4, kEndless, 1000));
   for (Index number = 0; number < 4; ++number) run.world.machine(number).protect_seconds = 8;

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/drains.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 
@@ -12,6 +13,7 @@ bool names(const Cluster& cluster, const Dataset& dataset, const NodeName& node)
     const auto& [runner, id] = entry.second;
     return has_copy(cluster.workers.at(runner).repairs.at(id).task.record.placement, node);
   };
+  if (holds_only_lost_slabs(cluster, dataset, node) && dataset.repairs.empty()) return false;
   return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
          std::ranges::any_of(dataset.next.manifest.shards, [&](const ShardRecord& shard) {
            return has_copy(shard.placement, node);
@@ -25,6 +27,15 @@ bool saves_on(const Job& job, const NodeName& node) {
 }
 
 }  // namespace
+
+bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
+  const auto is_of_use = [&](const ShardRecord& slab) {
+    return has_copy(slab.placement, node) && has_slab(cluster, &dataset, slab.rank);
+  };
+  return is_unclaimed_upload(cluster, dataset) &&
+         std::ranges::none_of(dataset.next.manifest.shards, is_of_use) &&
+         (!dataset.durable || std::ranges::none_of(dataset.durable->manifest.shards, is_of_use));
+}
 
 bool is_in_use(const Cluster& cluster, const Worker& worker) {
   const NodeName& name = worker.name();

@@ -5,6 +5,10 @@
 
 namespace millrace::leader {
 
+// No job may take an upload that has lost a slab, and its client is told to send that slab again.
+// So what a node has of it is of no use.
+bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const NodeName& node);
+
 // Whether it has a rank or a copy that counts, or is being sent one.
 bool is_in_use(const Cluster& cluster, const Worker& worker);
 

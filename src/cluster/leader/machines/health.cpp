@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/room.hpp"
-#include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 
 namespace millrace::leader {
@@ -45,8 +45,7 @@ bool is_saving(const Cluster& cluster, const Worker& worker) {
   return job != nullptr && job->run && !job->run->saves.empty();
 }
 
-// No job may take an upload that has lost a slab. Its client is told to send that slab again, so
-// there is no rebuilding of it to wait for. Nor is there once the others can do no better.
+// There is nothing to wait for once the others can do no better.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
   if (!dataset.nodes.contains(node) || is_only_in_reserve(cluster, dataset)) return false;
   const std::vector<StorageNode> rest = nodes_where(
@@ -55,10 +54,7 @@ bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Nod
       weakest(*dataset.protection, protection_on(*dataset.durable, up_nodes(cluster))) >=
           best_protection(rest))
     return false;
-  return !is_unclaimed_upload(cluster, dataset) ||
-         std::ranges::any_of(dataset.durable->manifest.shards, [&](const ShardRecord& slab) {
-           return has_copy(slab.placement, node) && has_slab(cluster, &dataset, slab.rank);
-         });
+  return !holds_only_lost_slabs(cluster, dataset, node);
 }
 
 }  // namespace
