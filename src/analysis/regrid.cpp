@@ -16,6 +16,7 @@ namespace {
 // can, since a stored block's planes are contiguous.
 constexpr Index kTileValues = Index{1} << 21;
 constexpr Index kFewestTileNodes = 12;
+constexpr Index kLongestTileLine = kTileValues / (kFewestTileNodes * kFewestTileNodes);
 
 // For each cell of the target along one axis.
 using Stencils = std::vector<Cubic>;
@@ -110,18 +111,20 @@ class Regridded : public ArraySource {
     const Stencils y = wall_normal_stencils(from, settings_, variable);
     const Stencils z =
         periodic_stencils({from.nz, from.lz}, {to.nz, to.lz}, offset_in_z(variable), false);
-    const Range line = nodes_of(x, into.box.x);
-    const Index lines = kTileValues / line.size();
-    for (const Range span : tiles_of(z, into.box.z, lines / kFewestTileNodes))
-      for (const Range heights : tiles_of(y, into.box.y, lines / nodes_of(z, span).size())) {
-        const ConstView source = fetch(variable, {nodes_of(y, heights), nodes_of(z, span), line});
-        for (Index j = heights.begin; j < heights.end; ++j)
-          for (Index k = span.begin; k < span.end; ++k) {
-            blend_lines(source, y[j], z[k]);
-            for (Index i = into.box.x.begin; i < into.box.x.end; ++i)
-              into(j, k, i) = factor * x[i].of_part(line_.data(), line);
-          }
-      }
+    for (const Range run : tiles_of(x, into.box.x, kLongestTileLine)) {
+      const Range line = nodes_of(x, run);
+      const Index lines = kTileValues / line.size();
+      for (const Range span : tiles_of(z, into.box.z, lines / kFewestTileNodes))
+        for (const Range heights : tiles_of(y, into.box.y, lines / nodes_of(z, span).size())) {
+          const ConstView source = fetch(variable, {nodes_of(y, heights), nodes_of(z, span), line});
+          for (Index j = heights.begin; j < heights.end; ++j)
+            for (Index k = span.begin; k < span.end; ++k) {
+              blend_lines(source, y[j], z[k]);
+              for (Index i = run.begin; i < run.end; ++i)
+                into(j, k, i) = factor * x[i].of_part(line_.data(), line);
+            }
+        }
+    }
   }
 
  private:

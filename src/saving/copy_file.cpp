@@ -217,6 +217,16 @@ void CopyReader::verify(const std::function<void()>& on_progress) const {
   }
 }
 
+bool holds_other_contents(const Path& folder, const Copy& copy) {
+  const Path path = final_path(folder, copy);
+  if (!may_exist(path)) return false;
+  const File file(path, O_RDONLY);
+  if (file.size() < kCopyHeaderBytes) return false;
+  Bytes header(kCopyHeaderBytes);
+  file.read_at(0, header);
+  return copy.is_foreign(header);
+}
+
 void verify_on_disk(const Path& folder, const Copy& copy,
                     const std::function<void()>& on_progress) {
   CopyReader reader(final_path(folder, copy), copy);

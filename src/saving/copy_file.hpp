@@ -85,6 +85,9 @@ class CopyReader {
   std::string damage_;
 };
 
+// Whether the file under the copy's name was written for other contents.
+bool holds_other_contents(const Path& folder, const Copy& copy);
+
 // Checks a stored copy as the disk has it, rather than the cache. Throws BadCopy.
 void verify_on_disk(const Path& folder, const Copy& copy, const std::function<void()>& on_progress);
 

@@ -101,6 +101,7 @@ class Conversation {
     std::optional<CopyWriter> writer;
     try {
       if (request.only_checks) throw BadCopy(reply.damage);
+      keep_other_contents(copy);
       store_.note(copy.shard.dataset);
       write(copy, [&] { writer.emplace(store_.folder(), copy); });
     } catch (const std::runtime_error& error) {
@@ -111,6 +112,12 @@ class Conversation {
     if (!writer) return;
     receive_copy(copy, *writer);
     send(link_, StorageReply{StorageOutcome::done});
+  }
+
+  // A client's right outlasts its upload, from which others' jobs may then start.
+  void keep_other_contents(const Copy& copy) const {
+    if (is_client() && holds_other_contents(store_.folder(), copy))
+      fail("{} is here with other contents, which a client may not replace", copy.name());
   }
 
   void vouch_for(const StorageRequest& request) {
@@ -138,6 +145,7 @@ class Conversation {
       }
     }
     if (failure) std::rethrow_exception(failure);
+    keep_other_contents(copy);
     write(copy, [&] { writer.finish(); });
   }
 

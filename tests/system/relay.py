@@ -1,6 +1,7 @@
 """Stands between the commands and a cluster, so that a test can act at a chosen request."""
 
 import contextlib
+import functools
 import json
 import re
 import shutil
@@ -27,10 +28,10 @@ def relayed(cluster, folder, hook, direct=False):
     settings = json.loads((cluster.folder / "cluster.json").read_text())
     apis = [Api(cluster, coordinator["name"]) for coordinator in settings["coordinators"]]
 
-    def ask_leader(method, path, body):
+    def ask_leader(method, path, body, headers):
         for api in apis:
             with contextlib.suppress(OSError), contextlib.closing(api.connect()) as connection:
-                response = api.send(method, path, body, connection=connection).getresponse()
+                response = api.send(method, path, body, headers, connection).getresponse()
                 if response.status != 503:
                     answer = response.read()
                     if b"directory" in answer and not direct:
@@ -41,8 +42,10 @@ def relayed(cluster, folder, hook, direct=False):
     class Handler(BaseHTTPRequestHandler):
         def relay(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            key = {name: text for name, text in self.headers.items() if name == "Idempotency-Key"}
+            forward = functools.partial(ask_leader, self.command, self.path, body, key)
             with contextlib.suppress(Hangup, OSError):
-                status, answer = hook(self.path, lambda: ask_leader(self.command, self.path, body))
+                status, answer = hook(self.path, forward)
                 self.send_response_only(status)
                 self.send_header("Content-Length", len(answer))
                 self.send_header("Connection", "close")

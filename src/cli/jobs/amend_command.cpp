@@ -34,14 +34,27 @@ std::string present_text(const JobResults& job, const std::string& name) {
   return text;
 }
 
-CaseInput amended_case(const Client& client, const AmendOptions& options) {
+Json amendment(const Client& client, const AmendOptions& options) {
   if (!options.case_file.empty())
-    return case_with(options.case_file, read_case_text(options.case_file), {}, options.sets);
+    return case_request(
+        case_with(options.case_file, read_case_text(options.case_file), {}, options.sets));
   if (options.sets.words.empty())
     throw BadInput("say what to change, with --set KEY=VALUE or a case file");
   const HeldJob job(client, options.job);
   const std::string name = job.status().at("file_name");
-  return case_with(name, present_text(job, name), {}, options.sets);
+  Json request = case_request(case_with(name, present_text(job, name), {}, options.sets));
+  request["edition"] = job.edition();
+  return request;
+}
+
+Json amend(Client& client, const AmendOptions& options) {
+  for (;;) {
+    try {
+      return client.post(job_path(options.job) + "/amend", amendment(client, options));
+    } catch (const Superseded&) {
+      // Another order came first, and this one must build on it.
+    }
+  }
 }
 
 }  // namespace
@@ -54,8 +67,7 @@ Command amend_command() {
        {"CASE", &options->case_file, "The changed case file; by default the job's own case"},
        set_option(options->sets)},
       [options](Client& client) {
-        const Json request = case_request(amended_case(client, *options));
-        const Json status = client.post(job_path(options->job) + "/amend", request);
+        const Json status = amend(client, *options);
         fmt::print("Job {} is amended, and is {}\n", options->job, state_text(status));
       });
 }

@@ -7,14 +7,16 @@
 namespace millrace::inline cli {
 
 void try_part(const Path& folder, const Part& part, const std::function<void(Try)>& work) {
-  if (part.count == 1) return work(Try::first);
+  if (part.count == 1) return work({});
   const Path note = folder / (".tried-" + part.name());
-  const Try turn = std::filesystem::exists(note) ? Try::repeat : Try::first;
+  Try turn{.is_repeat = std::filesystem::exists(note)};
+  for (const auto& entry : std::filesystem::directory_iterator(folder))
+    if (!entry.path().filename().string().starts_with('.')) turn.finds_files = true;
   File(note, O_WRONLY | O_CREAT).sync();
   try {
     work(turn);
   } catch (const BadInput&) {
-    if (turn == Try::first) std::filesystem::remove(note);
+    if (!turn.is_repeat) std::filesystem::remove(note);
     throw;
   }
   std::filesystem::remove(note);

@@ -2,6 +2,7 @@
 
 #include "base/json.hpp"
 #include "case/scales.hpp"
+#include "files/slabs.hpp"
 
 namespace millrace::inline cli {
 
@@ -27,6 +28,23 @@ const StartField& StartFiles::open(const CaseInput& input) {
     open_key_ = key;
   }
   return open_;
+}
+
+std::optional<std::string> StartFiles::sum(const CaseInput& input) {
+  std::optional<std::string>& known = known_[key_of(input)].sum;
+  if (known || !std::filesystem::exists(input.initial_file())) return known;
+  const StartField& field = open(input);
+  std::vector<std::string> names{"u", "v", "w"};
+  names.insert(names.end(), field.scalars.begin(), field.scalars.end());
+  std::uint64_t sum = checksum(encode(field.grid));
+  std::vector<double> values;
+  for (const Box& slab : slabs_of(field.grid.cells(), kSlabPoints))
+    for (const std::string& name : names) {
+      values.resize(slab.size());
+      field.arrays->read(name, View::packed(values.data(), slab));
+      sum = checksum(bytes_of(std::span(values)), sum);
+    }
+  return known = fmt::format("{:016x}", sum);
 }
 
 void StartFiles::check(const CaseInput& input) {

@@ -15,6 +15,8 @@ class StartFiles {
   // Valid until another field is opened. Reads no values.
   const StartField& open(const CaseInput& input);
   void check(const CaseInput& input);
+  // Of the field's grid and values, all of which it reads. Nothing if the file has gone.
+  std::optional<std::string> sum(const CaseInput& input);
   // The id of the field's upload, for the caller to keep up to date; empty at first.
   std::string& upload(const CaseInput& input) { return known_[key_of(input)].upload; }
 
@@ -22,6 +24,7 @@ class StartFiles {
   struct Known {
     bool is_checked = false;
     std::string upload;
+    std::optional<std::string> sum;
   };
   static std::string key_of(const CaseInput& input);
 

@@ -15,7 +15,7 @@
 namespace millrace::inline cli {
 namespace {
 
-// It changes with anything that decides the uploaded values. Any write to a file changes its ctime.
+// Tells which interrupted upload is worth going on with. Any write to a file changes its ctime.
 std::uint64_t start_fingerprint(const CaseInput& input) {
   std::set<Path> files{input.initial_file()};
   std::error_code not_a_folder;
@@ -62,10 +62,12 @@ Json case_request(const CaseInput& input) {
 Submitter::Submitter(Client& client, StartFiles files, std::string after)
     : client_(client), files_(std::move(files)), after_(std::move(after)) {}
 
-Json Submitter::request_for(const CaseInput& input, const std::string& request_id) const {
+Json Submitter::request_for(const CaseInput& input, const std::string& request_id) {
   Json request = case_request(input);
   request["request_id"] = request_id;
   if (!after_.empty()) request["after"] = after_;
+  if (compares_fields_ && input.settings.initial.kind == StartKind::file)
+    request["field_sum"] = files_.sum(input);
   return request;
 }
 

@@ -19,6 +19,9 @@ class Submitter {
   // Its jobs wait for the job `after`, unless that is empty.
   Submitter(Client& client, StartFiles files, std::string after = "");
 
+  // For an id that the user may give again: a repeat with another start field is then refused.
+  void compare_fields() { compares_fields_ = true; }
+
   // Throws what `submit` would, but uploads nothing and makes no job. False if the request has
   // already made its job. `behind` new jobs will be submitted before it.
   bool try_out(const CaseInput& input, const std::string& request_id, Index behind = 0);
@@ -26,13 +29,14 @@ class Submitter {
   std::string submit(const CaseInput& input, const std::string& request_id);
 
  private:
-  Json request_for(const CaseInput& input, const std::string& request_id) const;
+  Json request_for(const CaseInput& input, const std::string& request_id);
   std::string send(const Json& request);
   std::string send_with_field(const CaseInput& input, Json request);
 
   Client& client_;
   StartFiles files_;
   std::string after_;
+  bool compares_fields_ = false;
   std::set<std::string> warned_;
 };
 

@@ -30,6 +30,7 @@ void submit(const SubmitOptions& options) {
   Client client(cluster_folder(options.cluster));
   client.set_announcer(remark);
   Submitter submitter(client, {}, predecessor_in(options.after));
+  if (!options.request_id.empty()) submitter.compare_fields();
   const std::string id = options.request_id.empty() ? new_request_id() : options.request_id;
   const bool is_sweep = !options.sweeps.words.empty();
   const auto id_of = [&](Index index) {

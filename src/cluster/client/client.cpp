@@ -45,6 +45,7 @@ Json object_in(const std::string& body) {
   const std::string message = body.value("error", fmt::format("HTTP status {}", response.status));
   if (body.value("temporary", false)) throw Unreachable(message);
   if (response.status == 404) throw NotFound(message);
+  if (response.status == 412) throw Superseded(message);
   if (response.status == 409) throw Refused(message);
   if (response.status >= 400 && response.status < 500) throw BadInput(message);
   throw std::runtime_error(message);
@@ -70,7 +71,8 @@ class Client::Connection {
     http_.reset();
   }
 
-  httplib::Result send(const HttpRequest& request, double handshake_seconds) {
+  httplib::Result send(const HttpRequest& request, double handshake_seconds,
+                       const httplib::Headers& headers = {}) {
     if (!http_) open();
     http_->set_connection_timeout(Seconds(handshake_seconds));
     http_->set_read_timeout(Seconds(kAnswerSeconds + request.work_seconds));
@@ -78,7 +80,7 @@ class Client::Connection {
     if (request.method == "GET") return http_->Get(request.path);
     if (request.method == "PUT")
       return http_->Put(request.path, request.body, request.content_type);
-    return http_->Post(request.path, request.body, request.content_type);
+    return http_->Post(request.path, headers, request.body, request.content_type);
   }
 
  private:
@@ -129,12 +131,14 @@ std::string Client::send(const HttpRequest& request) {
   bool heard = false;
   bool timed_out = false;
   may_have_repeated_ = false;
+  // A try that is given up may still arrive, even after later requests.
+  const httplib::Headers headers{{"Idempotency-Key", to_hex(random_bytes(16))}};
   for (std::size_t tries = 1;; ++tries) {
     check_();
     Connection& connection = connections_[current_];
     const double sent = monotonic_seconds();
     auto answer =
-        connection.send(request, tries <= count ? kFirstHandshakeSeconds : kAnswerSeconds);
+        connection.send(request, tries <= count ? kFirstHandshakeSeconds : kAnswerSeconds, headers);
     ever_heard_ = ever_heard_ || answer;
     if (answer && answer->status != kUnavailable) {
       remember_leader();

@@ -31,6 +31,11 @@ struct NotFound : BadInput {
   using BadInput::BadInput;
 };
 
+// What the request was based on has changed since it was read.
+struct Superseded : BadInput {
+  using BadInput::BadInput;
+};
+
 struct HttpRequest {
   std::string method;
   std::string path;
@@ -39,7 +44,7 @@ struct HttpRequest {
   double work_seconds = 0;  // how long the leader may rightly take, beyond an ordinary answer
 };
 
-// For one thread. A request may be sent several times, so it must be safe to repeat.
+// For one thread. A request may be sent several times, with one key by which the leader knows it.
 class Client {
  public:
   // Long enough for an election.

@@ -17,7 +17,8 @@ constexpr Seconds kGatheringPause{0.5};
 Json request_for(const std::optional<Part>& part, HeldFor purpose, Try turn) {
   Json request = part ? Json{{"part", part->number}, {"parts", part->count}} : Json::object();
   if (purpose == HeldFor::pack) request["pack"] = true;
-  if (turn == Try::repeat) request["repeat"] = true;
+  if (turn.is_repeat) request["repeat"] = true;
+  if (part) request["finds_files"] = turn.finds_files;
   return request;
 }
 

@@ -12,15 +12,18 @@
 namespace millrace::inline client {
 
 enum class HeldFor { results, pack };
-// Whether the last try at a part failed.
-enum class Try { first, repeat };
+// What a part's folder tells of earlier tries.
+struct Try {
+  bool is_repeat = false;  // the last one failed
+  bool finds_files = false;
+};
 
 class HeldJob : public JobResults {
  public:
   // The clients that hold the parts of one transfer get the same save. Throws Refused if that has
   // gone since another part was done.
   HeldJob(const Client& client, std::string job, const std::optional<Part>& part = {},
-          HeldFor purpose = HeldFor::results, Try turn = Try::first);
+          HeldFor purpose = HeldFor::results, Try turn = {});
   ~HeldJob() override { has_failed_ = std::uncaught_exceptions() > 0; }
 
   const Case& settings() const override { return settings_; }
@@ -31,6 +34,9 @@ class HeldJob : public JobResults {
   std::vector<DatasetId> records() const override;
   std::vector<PlaneSettings> all_planes() const override;
   StoredDataset open(const DatasetId& id) override;
+
+  // Of the case. Null if the leader is of an earlier release.
+  Json edition() const { return held_.value("edition", Json()); }
 
   // These are for a pack. A job begins at its save, or else at its start field.
   std::optional<DatasetId> beginning() const;

@@ -126,6 +126,17 @@ std::vector<Index> missing_in(const Json& begun, Index slabs) {
   return begun.value("missing", rest);
 }
 
+// Whether the slabs that the cluster has had are those of the field as it is now.
+bool has_same_slabs(const Json& begun, const std::function<Index(Index)>& bytes_of_slab,
+                    const std::function<Payload(Index)>& open) {
+  const std::map<Rank, std::uint64_t> sums = begun.value("checksums", Json::array());
+  return std::ranges::all_of(sums, [&](const auto& sent) {
+    const auto& [slab, sum] = sent;
+    return sum ==
+           shard_checksum({begun.at("dataset"), slab}, bytes_of_slab(slab.value), open(slab.value));
+  });
+}
+
 }  // namespace
 
 void send_slabs(Transfer& transfer, const std::string& upload, std::span<const Slab> slabs,
@@ -182,20 +193,33 @@ std::string upload_velocity(const Client& client, const Grid& grid, ArraySource&
   Transfer transfer(client);
   UploadNote note(client.folder(), fingerprint);
   std::string upload = note.earlier();
+  bool is_inherited = !upload.empty();
   std::mutex reading;
+  const auto bytes_of_slab = [&](Index number) {
+    return count * slabs.at(number).size() * Index{sizeof(double)};
+  };
+  const auto open = [&](Index number) {
+    return velocity_over(slabs[number], velocity, names, reading);
+  };
   // The leader has the last word, since a slab that it took may be lost while the others are sent.
   for (int fresh_starts = 0, rounds = 0;;) {
     Json begun;
     transfer.persist([&](Client& lane) {
-      begun =
-          lane.post("/v1/uploads",
-                    {{"grid", grid}, {"slabs", slabs}, {"scalars", scalars}, {"resume", upload}});
+      begun = lane.post("/v1/uploads", {{"grid", grid},
+                                        {"slabs", slabs},
+                                        {"scalars", scalars},
+                                        {"resume", upload},
+                                        {"checksums", is_inherited}});
     });
+    if (std::exchange(is_inherited, false) && !has_same_slabs(begun, bytes_of_slab, open)) {
+      upload.clear();
+      continue;
+    }
     if (begun.at("upload") != upload) ++fresh_starts;
     note.keep(upload = begun.at("upload"));
     std::vector<Slab> missing;
     for (const Index number : missing_in(begun, std::ssize(slabs)))
-      missing.push_back({number, count * slabs.at(number).size() * Index{sizeof(double)}});
+      missing.push_back({number, bytes_of_slab(number)});
     if (missing.empty()) {
       note.discard();
       return upload;
@@ -205,9 +229,7 @@ std::string upload_velocity(const Client& client, const Grid& grid, ArraySource&
     if (const std::size_t stored = slabs.size() - missing.size(); stored > 0)
       client.announce(fmt::format("The upload goes on from {}%", 100 * stored / slabs.size()));
     try {
-      send_slabs(transfer, upload, missing, [&](Index number) {
-        return velocity_over(slabs[number], velocity, names, reading);
-      });
+      send_slabs(transfer, upload, missing, open);
       ++rounds;
     } catch (const NotFound& lost) {
       // A new leader must be told of the upload.

@@ -19,7 +19,7 @@ void send_slabs(Transfer& transfer, const std::string& upload, std::span<const S
                 const std::function<Payload(Index number)>& open);
 
 // Sends u, v, w and the arrays named in `scalars`, and gives the upload's id. It goes on from an
-// interrupted upload with the same `fingerprint`, which must differ whenever the field does.
+// interrupted upload with the same `fingerprint`, if what that has sent is still the same.
 std::string upload_velocity(const Client& client, const Grid& grid, ArraySource& velocity,
                             std::uint64_t fingerprint,
                             const std::vector<std::string>& scalars = {});

@@ -263,8 +263,9 @@ struct Upload {
   std::string user;
   Manifest plan;  // without checksums or placements
   double touched_at = 0;
-  bool has_unrecorded = false;  // slabs that are only in its dataset's `next`
-  double record_due = 0;        // until then they wait for others
+  bool has_unrecorded = false;              // slabs that are only in its dataset's `next`
+  double record_due = 0;                    // until then they wait for others
+  std::map<Rank, std::uint64_t> checksums;  // of slabs that may have reached a disk
 };
 
 enum class Singleton { ledger, roster };

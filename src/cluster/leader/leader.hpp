@@ -47,6 +47,7 @@ struct Request {
   std::string action;  // "submit", "pause", "drain", ...
   std::string target;  // the job or node
   Json body;
+  std::string key;  // the same in each try of one request; may be empty
 };
 
 struct Reply {

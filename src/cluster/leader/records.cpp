@@ -10,8 +10,10 @@ namespace millrace::leader {
 
 constexpr Index kFormat = 2;
 
-MILLRACE_JSON(JobSpec, user, request_id, request_sum, file_name, case_text, settings, wanted,
-              fewest, start, submitted, revision, left_over, after, conversion, all_planes)
+MILLRACE_JSON(TakenOrders, done, refused, last_status, last_refusal)
+MILLRACE_JSON(JobSpec, request_terms, request_mark, user, request_id, request_sum, file_name,
+              case_text, settings, wanted, fewest, start, submitted, revision, left_over, after,
+              conversion, all_planes)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
 MILLRACE_JSON(Member, name, boot_id, mesh, joined)
@@ -29,21 +31,22 @@ MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "
                    {JobState::cancelled, "cancelled"})
 MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
 MILLRACE_JSON(JobEvent, number, state, reason)
-MILLRACE_JSON(SharedTransfer, name, save, contents, done, lapsed)
+MILLRACE_JSON(SharedTransfer, name, save, contents, done, lapsed, user, repeated)
 MILLRACE_JSON(SavePoint, save, row)
-MILLRACE_JSON(Progress, fallback, lost, unannounced, transfers, state, reason, cause, active,
-              blown_up, attempt, live, stop, verified, abandoned, save, saved_row, saved_date,
-              save_seconds, seconds_per_step, started, ended, departed, may_break, breaks,
-              met_error, overtaken, pauses_repaid, shrank_at)
+MILLRACE_JSON(Progress, orders, fallback, lost, unannounced, transfers, state, reason, cause,
+              active, blown_up, attempt, live, stop, verified, abandoned, save, saved_row,
+              saved_date, save_seconds, seconds_per_step, started, ended, departed, may_break,
+              breaks, met_error, overtaken, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release)
-MILLRACE_JSON(WorkerRecord, info, down, drained, restarted, slow, slow_since, measured, damaged,
-              speed, down_since, down_cause)
+MILLRACE_JSON(WorkerRecord, orders, info, down, drained, restarted, slow, slow_since, measured,
+              damaged, speed, down_since, down_cause)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Charge, attempt, seconds)
 MILLRACE_JSON(FailureCount, failures, machine_seconds)
 MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
-MILLRACE_JSON(Ledger, scrubbed, unannounced, failures, next_job, usage, charges, deletions)
+MILLRACE_JSON(Ledger, scrubbed, unannounced, failures, next_job, usage, charges, submissions,
+              user_changes, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -17,11 +17,25 @@ namespace millrace::leader {
 // In bytes, of a file's name, or of an id that a client chooses.
 inline constexpr std::size_t kLongestLabel = 256;
 
+// The latest orders that concerned one record, by their marks.
+struct TakenOrders {
+  std::vector<std::uint64_t> done;
+  std::vector<std::uint64_t> refused;
+  int last_status = 0;  // of the last of those
+  std::string last_refusal;
+  bool operator==(const TakenOrders&) const = default;
+};
+
+// What else a job was submitted with. A repeat must agree in each term that both have.
+using RequestTerms = std::map<std::string, std::string>;
+
 // What the user asked for.
 struct JobSpec {
   std::string user;
   std::string request_id;
   std::optional<std::uint64_t> request_sum;  // of what was first submitted under that id
+  RequestTerms request_terms;
+  std::optional<std::uint64_t> request_mark;
   std::string file_name;
   std::string case_text;
   Case settings;
@@ -148,6 +162,10 @@ struct SharedTransfer {
   std::uint64_t contents = 0;     // a checksum of the ids of all its datasets
   std::vector<bool> done;         // by part
   bool lapsed = false;            // its datasets are no longer kept for it
+  std::string user;
+  // Parts that were done, and were fetched again while the job was at rest. Each may have mended
+  // this transfer, or begun another.
+  std::set<Index> repeated;
   bool operator==(const SharedTransfer&) const = default;
 };
 
@@ -195,6 +213,7 @@ struct Progress {
   std::optional<double> ended;
   std::vector<JobEvent> unannounced;
   std::vector<SharedTransfer> transfers;  // the oldest first
+  TakenOrders orders;
 
   Step saved() const { return saved_row.step; }
   // Users never see it go back.
@@ -249,6 +268,7 @@ struct WorkerRecord {
   double speed = 0;       // relative to a typical machine; 0 until it has been measured
   double measured = 0;    // the steady date of that
   Index damaged = 0;      // copies found missing or wrong on it
+  TakenOrders orders;
 };
 
 struct Usage {
@@ -286,7 +306,9 @@ struct Ledger {
   Index next_job = 1;
   std::map<std::string, Usage> usage;
   std::map<JobId, Charge> charges;
-  std::vector<std::uint64_t> deletions;  // checksums of the latest requests that deleted a job
+  std::vector<std::uint64_t> deletions;     // marks of the latest requests that deleted a job,
+  std::vector<std::uint64_t> submissions;   // of those that had made such jobs,
+  std::vector<std::uint64_t> user_changes;  // and of those that added or removed a user
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
   ScrubPlace scrubbed;

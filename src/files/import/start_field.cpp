@@ -11,12 +11,12 @@
 #include "files/import/start_formats.hpp"
 #include "files/import/stored_values.hpp"
 #include "files/slabs.hpp"
+#include "grid/start_grid.hpp"
 
 namespace millrace::inline files {
 namespace {
 
 // Coordinates are often stored in single precision.
-constexpr double kRounding = 2e-6;
 constexpr Index kSlabPoints = 1 << 20;
 
 [[noreturn]] void refuse(const Path& path, const std::exception& cause) {
@@ -138,27 +138,10 @@ class CheckedField : public ArraySource {
   Converted converted_;
 };
 
-// An open channel may start from the lower half of a closed one.
-void check_grid(const Grid& grid, bool open) {
-  if (!(grid.lx > 0 && grid.lz > 0 && std::isfinite(grid.lx + grid.lz)))
-    fail("its coordinates in x and z must rise");
-  const double top = open && grid.y_faces.back() < 0.5 ? 0 : 1;
-  if (!(std::abs(grid.y_faces.front() + 1) < kRounding &&
-        std::abs(grid.y_faces.back() - top) < kRounding))
-    fail("its faces run from y = {} to {}, but the walls are at -1 and {}", grid.y_faces.front(),
-         grid.y_faces.back(), open ? 0 : 1);
-  for (Index j = 0; j < grid.ny(); ++j)
-    if (!(grid.dy(j) > 0))
-      fail("its faces in y must rise, but {} is followed by {}", grid.y_faces[j],
-           grid.y_faces[j + 1]);
-}
-
 // Takes the case's values wherever they differ only by rounding.
 void snap(Grid& grid, const Grid& wanted) {
-  if (std::abs(grid.lx / wanted.lx - 1) < kRounding) grid.lx = wanted.lx;
-  if (std::abs(grid.lz / wanted.lz - 1) < kRounding) grid.lz = wanted.lz;
-  grid.y_faces.front() = -1;
-  grid.y_faces.back() = grid.y_faces.back() < 0.5 ? 0 : 1;
+  if (std::abs(grid.lx / wanted.lx - 1) < kPositionRounding) grid.lx = wanted.lx;
+  if (std::abs(grid.lz / wanted.lz - 1) < kPositionRounding) grid.lz = wanted.lz;
   if (same_positions(grid.y_faces, wanted.y_faces)) grid.y_faces = wanted.y_faces;
 }
 
@@ -166,7 +149,7 @@ void snap(Grid& grid, const Grid& wanted) {
 
 bool same_positions(const std::vector<double>& a, const std::vector<double>& b) {
   return std::equal(a.begin(), a.end(), b.begin(), b.end(),
-                    [](double x, double y) { return std::abs(x - y) < kRounding; });
+                    [](double x, double y) { return std::abs(x - y) < kPositionRounding; });
 }
 
 StartField open_start_field(const Path& path, const Case& settings) {
@@ -174,7 +157,8 @@ StartField open_start_field(const Path& path, const Case& settings) {
     if (!std::filesystem::exists(path)) fail("there is no such file");
     FoundField found = std::filesystem::is_directory(path) ? open_cans_restart(path, settings)
                                                            : open_field_file(path, settings);
-    check_grid(found.grid, settings.walls.open);
+    settle_walls(found.grid, settings.walls.open);
+    require_fillable(found.grid, settings.grid);
     snap(found.grid, settings.grid);
     const auto field = std::make_shared<CheckedField>(found, path, settings);
     return {found.grid, field, [field] { field->check_values(); }, found.scalars, found.changes};

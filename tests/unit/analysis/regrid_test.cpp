@@ -86,6 +86,15 @@ TEST(Regrid, ReadsLittleAtATime) {
   for (const Box& read : source.reads) EXPECT_LE(read.size(), 3'000'000);
 }
 
+TEST(Regrid, ReadsLittleOfABoxThatIsRepeatedVeryOften) {
+  Grid from = grid_of(16, 4, 4, 1);
+  const Grid to = grid_of(8, 4, 4, 1);
+  from.lx /= 1e4;
+  Waves source(from, 0);
+  const Values whole(*regridded({from}, source, case_on(to)), "w", to.cells());
+  EXPECT_LT(source.reads.size(), 1000);
+}
+
 TEST(Regrid, ABlockReadsOnlyTheCellsAboutItAndGetsTheSameBits) {
   const Grid from = grid_of(60, 12, 45, 1);
   Grid wider = grid_of(100, 9, 77, 2);

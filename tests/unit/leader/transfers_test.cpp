@@ -132,6 +132,48 @@ TEST_F(Transfers, APartOfAStoppedJobThatIsFetchedAgainHoldsNoLaterTransferBack) 
   for (const Index part : {2, 3}) EXPECT_EQ(fetch(part), first);
 }
 
+TEST_F(Transfers, OneThatBeginsWhileTheJobRestsKeepsItsSaveThoughAnotherCameBefore) {
+  world.run_for(10);
+  for (const bool finds_files : {false, true}) {
+    world.ask("pause", job);
+    world.run_until(job, "paused", 10);
+    request["finds_files"] = finds_files;
+    for (const Index part : {1, 2, 3}) fetch(part);
+    const Json first = fetch(1);
+    world.ask("resume", job);
+    world.run_for(10);
+    request["finds_files"] = true;
+    // In a folder that had files, part 1 may as well have mended the earlier transfer.
+    for (const Index part : {2, 3})
+      if (finds_files)
+        EXPECT_THAT(begin(part).body.dump(), testing::HasSubstr("run part 1/3 again"));
+      else
+        EXPECT_EQ(fetch(part), first);
+  }
+  const Json first = fetch(1);
+  for (const Index part : {2, 3}) EXPECT_EQ(fetch(part), first);
+}
+
+TEST_F(Transfers, OneThatIsUnderWayIsNotForgottenForOthers) {
+  world.run_for(10);
+  const Json first = fetch(1);
+  for (Index other = 4; other < 24; ++other) {
+    EXPECT_EQ(world.ask("hold", job, {{"part", 1}, {"parts", 3}}, std::to_string(other)).status,
+              200);
+    EXPECT_EQ(world.ask("hold", job, {{"part", 1}, {"parts", other}}).status,
+              other < 19 ? 200 : 409);
+  }
+  EXPECT_EQ(fetch(2), first);
+}
+
+TEST_F(Transfers, NobodyReleasesAnothersHold) {
+  world.run_for(10);
+  const Json held = world.ask("hold", job, Json::object(), "ada").body;
+  world.ask("hold", job, {{"hold", held["hold"]}, {"release", true}}, "bo");
+  world.run_for(30);
+  EXPECT_TRUE(world.leader().dataset(held["save"]));
+}
+
 TEST_F(Transfers, APartThatCannotBeIsRefused) {
   for (const Index part : {-1, 0, 4}) EXPECT_EQ(begin(part).status, 400);
   request["parts"] = 1001;

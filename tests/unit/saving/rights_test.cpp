@@ -91,6 +91,15 @@ TEST_F(Rights, AnUploadSurvivesTheLossOfItsOwnerAndCanBeRepeated) {
   EXPECT_TRUE(reads_known_values(reader, "u", kBlock));
 }
 
+TEST_F(Rights, ARightToStoreReplacesNoOtherContents) {
+  send_slab(slab_, storing());
+  const std::string stored = read_file(cluster_.path_of("node02", slab_));
+  const Payload zeros = [](const auto& add) { add(Bytes(kSlabBytes)); };
+  const Copy other{kSlab, kSlabBytes, shard_checksum(kSlab, kSlabBytes, zeros)};
+  EXPECT_THROW(send_shard(other, zeros, "node02", cluster_.directory, storing()), StorageRefusal);
+  EXPECT_TRUE(read_file(cluster_.path_of("node02", slab_)) == stored);
+}
+
 TEST_F(Rights, AShardThatChangesWhileItIsSentIsNotStored) {
   ++slab_.shard_checksum;
   EXPECT_THAT([&] { send_slab(slab_, storing()); },

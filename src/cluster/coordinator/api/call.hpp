@@ -25,7 +25,7 @@ struct Call {
 
   // Hands a change to the leader, and returns once it is durable or refused.
   Reply ask(const std::string& action, const std::string& target, Json body) const {
-    return leadership.submit({user, administrator, action, target, std::move(body)});
+    return leadership.submit({user, administrator, action, target, std::move(body), request.key});
   }
 };
 

@@ -10,6 +10,21 @@ void require_administrator(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may add or remove users");
 }
 
+// Another try of the same request changes nothing, whatever has been done to the user since.
+void change_user_once(const Call& call, const std::string& change,
+                      const std::function<void()>& make) {
+  static std::mutex changing;
+  const std::lock_guard lock(changing);
+  const auto note = [&](bool is_made) {
+    const Reply reply = call.ask("user_changed", change, {{"is_made", is_made}});
+    if (reply.status != 200) throw Unavailable(reply.body.at("error").get<std::string>());
+    return reply.body.at("is_known").get<bool>();
+  };
+  if (note(false)) return;
+  make();
+  note(true);
+}
+
 Json describe(const Call& call, const CoordinatorSettings& coordinator,
               const std::optional<Greeting>& greeting) {
   return {{"name", coordinator.name},
@@ -70,9 +85,12 @@ HttpResponse show_users(const Call& call) { return json_response(call.leadership
 HttpResponse remove_user(const Call& call) {
   require_administrator(call);
   const std::string& name = call.arguments.at(0);
-  if (std::ranges::count(call.leadership.store().users(), name) == 0)
-    throw HttpError(404, fmt::format("there is no user {}", name));
-  call.leadership.set_user(name, std::nullopt);
+  bool is_unknown = false;
+  change_user_once(call, "remove " + name, [&] {
+    is_unknown = std::ranges::count(call.leadership.store().users(), name) == 0;
+    if (!is_unknown) call.leadership.set_user(name, std::nullopt);
+  });
+  if (is_unknown) throw HttpError(404, fmt::format("there is no user {}", name));
   return json_response({{"name", name}});
 }
 
@@ -83,8 +101,12 @@ HttpResponse add_user(const Call& call) {
     fail<BadInput>("a user's name has from 1 to {} ASCII letters, digits, '-', '_' and '.'",
                    kLongestUserName);
   if (name == kAdministrator) fail<BadInput>("{} is the administrator; choose another name", name);
-  const std::string token = new_secret();
-  call.leadership.set_user(name, digest_of(token));
+  // Every try must give the same token. The administrator's own keeps it secret.
+  const IncomingRequest& request = call.request;
+  const std::string token =
+      request.key.empty() ? new_secret()
+                          : digest_of(fmt::format("{} {} {}", request.key, name, request.token));
+  change_user_once(call, "add " + name, [&] { call.leadership.set_user(name, digest_of(token)); });
   return json_response({{"name", name}, {"token", token}});
 }
 

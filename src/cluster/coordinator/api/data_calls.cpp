@@ -75,18 +75,23 @@ HttpResponse temporary_failure(const std::exception& error) {
 // Where the leader wants the slab that a request's path names.
 struct SlabPlace {
   ShardId shard;
-  ShardRecord record;  // without its checksum
+  ShardRecord record;
   Directory directory;
   Json boots;  // by which the leader tells whether a worker has restarted since
 };
 
-HttpResponse with_place(const Call& call, const std::function<HttpResponse(SlabPlace&)>& answer) {
+// With the slab's checksum, the leader refuses contents other than those that it was first sent
+// with.
+HttpResponse with_place(const Call& call, std::optional<std::uint64_t> checksum,
+                        const std::function<HttpResponse(const SlabPlace&)>& answer) {
   const auto index = parse_number<Index>("the slab", call.arguments.at(1), 0, kLargestExtent);
-  const Reply reply = call.ask("slab_place", call.arguments.at(0), {{"slab", index}});
+  const Reply reply =
+      call.ask("slab_place", call.arguments.at(0), {{"slab", index}, {"checksum", checksum}});
   if (reply.status == 409) return temporary_failure(Refused(reply.body.value("error", "")));
   if (reply.status != 200) return response_for(reply);
   SlabPlace place{reply.body.at("shard"), reply.body.at("record"), reply.body.at("directory"),
                   reply.body.at("boots")};
+  place.record.checksum = checksum.value_or(0);
   return answer(place);
 }
 
@@ -182,19 +187,19 @@ HttpResponse unpack_job(const Call& call) {
 }
 
 HttpResponse upload_slab(const Call& call) {
-  return with_place(call, [&](SlabPlace& place) {
+  return with_place(call, {}, [&](const SlabPlace& place) {
     const ByteView body = bytes_of(call.request.body);
-    ShardRecord& record = place.record;
+    const ShardRecord& record = place.record;
     if (std::ssize(body) != record.bytes)
       fail<BadInput>("slab {} needs {} bytes, not {}", record.rank, record.bytes, body.size());
     const Payload payload = [body](const auto& add) { add(body); };
-    record.checksum = shard_checksum(place.shard, record.bytes, payload);
-    return store_slab(call, place, payload);
+    return with_place(call, shard_checksum(place.shard, record.bytes, payload),
+                      [&](const SlabPlace& fixed) { return store_slab(call, fixed, payload); });
   });
 }
 
 HttpResponse place_slab(const Call& call) {
-  return with_place(call, [&](const SlabPlace& place) {
+  return with_place(call, {}, [&](const SlabPlace& place) {
     const NodeName& owner = place.record.placement.owner;
     return json_response(
         {{"shard", place.shard},
@@ -206,10 +211,8 @@ HttpResponse place_slab(const Call& call) {
 
 HttpResponse accept_slab(const Call& call) {
   const std::uint64_t checksum = json_body(call.request).at("checksum");
-  return with_place(call, [&](SlabPlace& place) {
-    place.record.checksum = checksum;
-    return store_slab(call, place, {});
-  });
+  return with_place(call, checksum,
+                    [&](const SlabPlace& place) { return store_slab(call, place, {}); });
 }
 
 }  // namespace millrace::coordinator

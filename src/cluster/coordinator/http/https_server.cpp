@@ -23,6 +23,7 @@ using boost::system::error_code;
 constexpr std::size_t kMostConnections = 2000;
 constexpr std::uint32_t kLargestHead = 16 << 10;
 constexpr std::size_t kLongestAddress = 8 << 10;
+constexpr std::size_t kLongestKey = 256;
 constexpr time_t kFirstRequestSeconds = 10;
 constexpr time_t kIdleSeconds = 60;
 constexpr double kDrainSeconds = 10;
@@ -72,6 +73,9 @@ IncomingRequest head_of(const http::request_header<>& head) {
   }
   if (const std::string_view given = head[http::field::authorization]; given.starts_with(kScheme))
     request.token = given.substr(kScheme.size());
+  request.key = std::string_view(head["Idempotency-Key"]);
+  if (request.key.size() > kLongestKey)
+    fail<BadInput>("an Idempotency-Key may have at most {} bytes", kLongestKey);
   return request;
 }
 

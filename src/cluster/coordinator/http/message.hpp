@@ -16,6 +16,7 @@ struct IncomingRequest {
   std::map<std::string, std::string> query;
   std::string token;  // from "Authorization: Bearer"
   std::string body;
+  std::string key;  // from "Idempotency-Key"
 };
 
 inline constexpr const char* kJsonType = "application/json";

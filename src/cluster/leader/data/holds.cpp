@@ -54,12 +54,12 @@ class Holding {
     const Contents contents = contents_for_a_new_hold();
     const std::string name =
         fmt::format("{}{}.{}", prefix_of(contents.save), cluster_.term, ++cluster_.serial);
-    keep(contents, name, true);
     // An export by parts cannot be made before the first save.
     if (part_ && (contents.save || is_set("pack"))) {
       part_->begin(name, contents.save, contents.sum());
       keep(contents, part_->name(), true);
     }
+    keep(contents, own(name), true);
     return reply(name, contents, records);
   }
 
@@ -73,8 +73,8 @@ class Holding {
     const bool releases = is_set("release");
     if (!releases && !is_known)
       throw Rejection(404, "that hold has expired, and its save has been replaced by a later one");
-    const Contents contents = contents_at(save, name);
-    keep(contents, name, !releases);
+    const Contents contents = contents_at(save, own(name));
+    keep(contents, own(name), !releases);
     if (part_ && is_known) {
       if (!releases) part_->renew(name, save);
       keep(contents, part_->name(), !releases || part_->release(name, save, is_set("done")));
@@ -84,6 +84,11 @@ class Holding {
 
  private:
   bool is_set(const char* name) const { return field<bool>(request_.body, name) == true; }
+
+  // Whatever id a user gives, it names no hold of another's.
+  std::string own(const std::string& name) const {
+    return fmt::format("{}: {}", request_.user, name);
+  }
 
   // With the snapshots and records that have been archived since `holder` began to keep them.
   Contents contents_at(const std::optional<DatasetId>& save, const std::string& holder) const {
@@ -99,6 +104,7 @@ class Holding {
 
   Contents contents_for_a_new_hold() const {
     Contents latest = contents_at(job_.durable->progress.save, "");
+    if (part_) part_->refuse_if_in_doubt(latest.sum());
     const SharedTransfer* const transfer = part_ ? part_->to_join() : nullptr;
     if (transfer == nullptr || transfer->contents == latest.sum()) return latest;
     Contents earlier = contents_at(transfer->save, part_->name());
@@ -141,6 +147,7 @@ class Holding {
             {"status", std::move(status)},
             {"settings", job_.durable->spec->settings},
             {"all_planes", job_.durable->spec->all_planes},
+            {"edition", edition_of(*job_.durable->spec)},
             {"save", contents.save},
             {"snapshots", contents.snapshots},
             {"records", contents.records}};

@@ -5,7 +5,7 @@
 namespace millrace::leader {
 namespace {
 
-constexpr std::size_t kMostTransfers = 16;  // that are remembered for one job
+constexpr Index kMostTransfers = 16;  // that are remembered for one job and user
 
 // A new leader keeps every dataset for as long as a hold lasts, and presumes clients at work.
 TransferLease& lease_of(Job& job, const std::string& name) {
@@ -29,9 +29,11 @@ TransferPart::TransferPart(Cluster& cluster, Job& job, const Request& request)
       job_(job),
       count_(count_field(request.body, "parts", kMostParts)),
       place_(count_field(request.body, "part", count_) - 1),
+      user_(request.user),
       name_(fmt::format("{} parts of {}'s {}", count_, request.user,
                         request.body.contains("pack") ? "pack" : "export")),
-      is_repeat_(field<bool>(request.body, "repeat") == true) {}
+      is_repeat_(field<bool>(request.body, "repeat") == true),
+      finds_files_(field<bool>(request.body, "finds_files")) {}
 
 SharedTransfer* TransferPart::current() const {
   std::vector<SharedTransfer>& transfers = job_.progress().transfers;
@@ -50,29 +52,55 @@ const SharedTransfer* TransferPart::to_join() const {
 void TransferPart::refuse_if_late(const SharedTransfer& transfer) const {
   const auto done = std::ranges::find(transfer.done, true);
   if (done == transfer.done.end() || transfer.done[place_]) return;
+  refuse(transfer, done - transfer.done.begin());
+}
+
+void TransferPart::refuse_if_in_doubt(std::uint64_t contents) const {
+  const SharedTransfer* const transfer = current();
+  if (transfer != nullptr && to_join() == nullptr && transfer->contents != contents &&
+      finds_files_ == true && !transfer->repeated.empty() && !transfer->repeated.contains(place_))
+    refuse(*transfer, *transfer->repeated.begin());
+}
+
+void TransferPart::refuse(const SharedTransfer& transfer, Index written) const {
   ++lease_of(job_, name_).tries[place_];
   fail<Refused>(
       "part {0}/{1} was written as of step {2}, and the job's data has changed since; the parts "
       "must be of one save, so run part {0}/{1} again, and then all the others within a minute",
-      done - transfer.done.begin() + 1, count_, transfer.save ? transfer.save->step : Step());
+      written + 1, count_, transfer.save ? transfer.save->step : Step());
+}
+
+// A transfer is forgotten only once it is over, and then only for another of the same user.
+void TransferPart::make_room() const {
+  std::vector<SharedTransfer>& transfers = job_.progress().transfers;
+  if (std::ranges::count(transfers, user_, &SharedTransfer::user) < kMostTransfers) return;
+  const auto over = std::ranges::find_if(transfers, [&](const SharedTransfer& old) {
+    return old.user == user_ && (old.lapsed || is_complete(old));
+  });
+  if (over == transfers.end())
+    fail<Refused>("a user may have {} exports or packs by parts of one job under way",
+                  kMostTransfers);
+  job_.leases.erase(over->name);
+  transfers.erase(over);
 }
 
 void TransferPart::begin(const std::string& hold, const std::optional<DatasetId>& save,
                          std::uint64_t contents) {
-  const SharedTransfer fresh{name_, save, contents, std::vector<bool>(count_)};
+  const SharedTransfer fresh{name_, save, contents, std::vector<bool>(count_), false, user_};
   std::vector<SharedTransfer>& transfers = job_.progress().transfers;
   SharedTransfer* const transfer = current();
   if (transfer == nullptr || transfer->save != save || transfer->contents != contents) {
     std::erase_if(transfers, [&](const SharedTransfer& old) { return old.name == name_; });
-    if (transfers.size() == kMostTransfers) {
-      job_.leases.erase(transfers.front().name);
-      transfers.erase(transfers.begin());
-    }
+    make_room();
     transfers.push_back(fresh);
     job_.leases[name_].clients.clear();
   } else if (transfer->done[place_]) {
-    // While the job is at rest, a part that is fetched again belongs with those that were done.
-    if (job_.progress().active || !job_.has_let_go()) *transfer = fresh;
+    // While the job is at rest, a part that is fetched again may belong with those that were done.
+    if (job_.progress().active || !job_.has_let_go() || finds_files_ == false)
+      *transfer = fresh;
+    else
+      transfer->repeated.insert(place_);
+    if (std::ssize(transfer->repeated) == count_) transfer->repeated.clear();
   }
   lease_of(job_, name_).tries[place_] += is_repeat_ ? 2 : 1;
   renew(hold, save);

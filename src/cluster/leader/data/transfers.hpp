@@ -20,6 +20,9 @@ class TransferPart {
   const SharedTransfer* to_join() const;
   // Throws Refused if another part of that one is done. It is for when its datasets have gone.
   void refuse_if_late(const SharedTransfer& transfer) const;
+  // The same if this part may be the rest of a transfer that parts fetched again have begun, and
+  // the job's `contents` have changed since.
+  void refuse_if_in_doubt(std::uint64_t contents) const;
 
   // These take in what has been done with the client's hold.
   void begin(const std::string& hold, const std::optional<DatasetId>& save, std::uint64_t contents);
@@ -29,13 +32,17 @@ class TransferPart {
 
  private:
   SharedTransfer* current() const;
+  [[noreturn]] void refuse(const SharedTransfer& transfer, Index written) const;
+  void make_room() const;
 
   Cluster& cluster_;
   Job& job_;
   Index count_;
   Index place_;  // from 0
+  std::string user_;
   std::string name_;
   bool is_repeat_;  // its client's last try failed, which this leader may not have seen
+  std::optional<bool> finds_files_;  // in the folder that it is to be written to
 };
 
 // Marks those that no client has asked about for as long as a hold lasts.

@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/unpacking.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "grid/start_grid.hpp"
 #include "saving/copy.hpp"
 
 namespace millrace::leader {
@@ -23,9 +24,9 @@ Dataset* dataset_of(Cluster& cluster, const JobId& upload, const std::string& us
 }
 
 bool is_whole(const Manifest& manifest) {
-  Index cells = 0;
-  for (const ShardRecord& shard : manifest.shards) cells += shard.pieces.front().box.size();
-  return cells == manifest.header.field.grid.points();
+  std::vector<Box> slabs;
+  for (const ShardRecord& shard : manifest.shards) slabs.push_back(shard.pieces.front().box);
+  return is_tiling(slabs, manifest.header.field.grid.cells());
 }
 
 bool is_of_a_pack(const Upload& upload) { return upload.plan.id.kind != DatasetKind::upload; }
@@ -52,6 +53,15 @@ Json progress_of(const Cluster& cluster, const std::string& name, const Upload& 
     if (!has_slab(cluster, dataset, shard.rank)) missing.push_back(shard.rank);
   const Index stored = missing.empty() ? std::ssize(upload.plan.shards) : missing.front().value;
   return {{"upload", name}, {"stored", stored}, {"missing", missing}};
+}
+
+// A copy's name does not tell its contents, so those must never change.
+void fix_contents(Cluster& cluster, Upload& upload, Rank slab, std::uint64_t sum) {
+  const Dataset* const dataset = find(cluster.datasets, upload.plan.id);
+  const ShardRecord* const stored = dataset ? find_shard(dataset->next.manifest, slab) : nullptr;
+  if (sum != (stored ? stored->checksum : upload.checksums.try_emplace(slab, sum).first->second))
+    fail<BadInput>("slab {} has been sent with other values; another field needs a new upload",
+                   slab);
 }
 
 // The process of each worker that is to have a copy. It is empty for one that has been removed.
@@ -89,9 +99,18 @@ void require_possible(const Grid& grid, Index slabs) {
     fail<BadInput>("an upload has from 1 to {} slabs", kMostSlabs);
 }
 
-Manifest plan_of_velocity(const Grid& grid, const std::vector<Box>& slabs,
+void settle_uploaded_grid(Grid& grid, bool may_be_open) {
+  try {
+    settle_walls(grid, may_be_open);
+  } catch (const BadInput& error) {
+    fail<BadInput>("the upload's grid cannot be used: {}", error.what());
+  }
+}
+
+Manifest plan_of_velocity(Grid grid, const std::vector<Box>& slabs,
                           const std::vector<std::string>& scalars) {
   require_possible(grid, std::ssize(slabs));
+  settle_uploaded_grid(grid, std::abs(grid.y_faces.back()) < 0.5);
   const auto is_scalar = [&](const std::string& name) {
     return name.starts_with("scalar_") && name.size() < 64 &&
            std::ranges::count(scalars, name) == 1;
@@ -99,17 +118,15 @@ Manifest plan_of_velocity(const Grid& grid, const std::vector<Box>& slabs,
   if (std::ssize(scalars) > kMostScalars || !std::ranges::all_of(scalars, is_scalar))
     fail<BadInput>("an upload has at most {} different scalars, each as scalar_NAME", kMostScalars);
   Manifest plan{.header = {.field = {.grid = grid}}};
-  Index left = grid.points();
   for (const Box& slab : slabs) {
     if (slab.empty() || slab.intersect(grid.cells()) != slab)
       fail<BadInput>("a slab is empty, or reaches outside the grid");
-    if ((left -= slab.size()) < 0) break;
     std::vector<Piece> pieces{{"u", slab}, {"v", slab}, {"w", slab}};
     for (const std::string& name : scalars) pieces.push_back({name, slab});
     plan.shards.push_back({Rank(std::ssize(plan.shards)), pieces,
                            std::ssize(pieces) * slab.size() * Index{sizeof(double)}});
   }
-  if (left != 0) fail<BadInput>("the slabs must cover the grid exactly once");
+  if (!is_whole(plan)) fail<BadInput>("the slabs must cover the grid exactly once");
   return plan;
 }
 
@@ -159,9 +176,18 @@ Json begin_upload(Cluster& cluster, const Request& request) {
     upload.plan.id = dataset->next.manifest.id;
     Upload& resumed = cluster.uploads[earlier];
     record(cluster, resumed);
+    upload.checksums = std::move(resumed.checksums);
     resumed = std::move(upload);
     keep(cluster, *dataset);
-    return progress_of(cluster, earlier, resumed);
+    Json progress = progress_of(cluster, earlier, resumed);
+    if (field<bool>(request.body, "checksums") == true) {
+      progress["dataset"] = resumed.plan.id;
+      std::map<Rank, std::uint64_t> sums = resumed.checksums;
+      for (const ShardRecord& shard : dataset->next.manifest.shards)
+        sums[shard.rank] = shard.checksum;
+      progress["checksums"] = sums;
+    }
+    return progress;
   }
   require_storage(cluster);
   if (std::count_if(cluster.uploads.begin(), cluster.uploads.end(), [&](const auto& entry) {
@@ -188,9 +214,11 @@ Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest pla
 }
 
 Json place_slab(Cluster& cluster, const Request& request) {
-  const Upload& upload = find_upload(cluster, request);
+  Upload& upload = find_upload(cluster, request);
   const Rank slab = request.body.at("slab");
   require_slab(upload, slab);
+  if (const auto sum = field<std::uint64_t>(request.body, "checksum"))
+    fix_contents(cluster, upload, slab, *sum);
   require_storage(cluster);
   const Worker& owner = choose_owner(cluster, slab);
   ShardRecord record = upload.plan.shards[slab.value];
@@ -207,6 +235,9 @@ Json take_slab(Cluster& cluster, const Request& request) {
   Upload& upload = find_upload(cluster, request);
   const ShardRecord shard = request.body.at("record");
   require_slab(upload, shard.rank);
+  if (shard.pieces != upload.plan.shards[shard.rank.value].pieces)
+    fail<BadInput>("the upload was cut in another way while slab {} was being sent", shard.rank);
+  fix_contents(cluster, upload, shard.rank, shard.checksum);
   const auto boots_before = request.body.at("boots").get<std::map<NodeName, std::string>>();
   const DatasetId& id = upload.plan.id;
   Dataset* dataset = find(cluster.datasets, id);
@@ -254,7 +285,8 @@ void record_slabs(Cluster& cluster, const DatasetId& id) {
   if (Upload* const upload = find(cluster.uploads, id.text())) record(cluster, *upload);
 }
 
-DatasetId committed_upload(Cluster& cluster, const JobId& upload, const std::string& user) {
+DatasetId committed_upload(Cluster& cluster, const JobId& upload, const std::string& user,
+                           const Case& settings) {
   const Dataset* const dataset = dataset_of(cluster, upload, user);
   if (dataset == nullptr || !dataset->durable || !is_whole(dataset->durable->manifest))
     throw Rejection(404, fmt::format("there is no finished upload {}; send it again", upload));
@@ -263,6 +295,9 @@ DatasetId committed_upload(Cluster& cluster, const JobId& upload, const std::str
       throw Rejection(404,
                       fmt::format("slab {} of upload {} was lost with its workers; send it again",
                                   shard.rank, upload));
+  Grid grid = dataset->durable->manifest.header.field.grid;
+  settle_uploaded_grid(grid, settings.walls.open);
+  require_fillable(grid, settings.grid);
   return dataset->durable->manifest.id;
 }
 

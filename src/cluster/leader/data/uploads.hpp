@@ -11,6 +11,7 @@ inline constexpr Index kMostSlabs = 100'000;
 Json begin_upload(Cluster& cluster, const Request& request);
 // The same upload for each client that sends a part of it.
 Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest plan);
+// With a `checksum`, the slab can have no other contents from then on.
 Json place_slab(Cluster& cluster, const Request& request);
 // The last slab commits the dataset.
 Json take_slab(Cluster& cluster, const Request& request);
@@ -22,7 +23,9 @@ bool has_slab(const Cluster& cluster, const Dataset* dataset, Rank slab);
 // Has the slabs that have arrived written now, and so before the request is answered.
 void record_slabs(Cluster& cluster, const DatasetId& id);
 
-DatasetId committed_upload(Cluster& cluster, const JobId& upload, const std::string& user);
+// Throws unless it is whole, and a job with these settings can start from it.
+DatasetId committed_upload(Cluster& cluster, const JobId& upload, const std::string& user,
+                           const Case& settings);
 
 // Records slabs that have waited long enough, and forgets uploads that have lapsed.
 void tend_uploads(Cluster& cluster);

@@ -48,6 +48,8 @@ JobSpec spec_in(const Cluster& cluster, const Request& request) {
   spec.user = request.user;
   spec.request_id.clear();
   spec.request_sum.reset();
+  spec.request_terms.clear();
+  spec.request_mark.reset();
   spec.start.reset();
   spec.submitted = cluster.date;
   spec.revision = 0;

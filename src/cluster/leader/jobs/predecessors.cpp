@@ -5,6 +5,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "grid/start_grid.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -52,6 +53,7 @@ void start_from_parent(Cluster& cluster, JobSpec& spec) {
   spec.start = parent_save(cluster, child.initial);
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
   const FieldInfo& field = cluster.datasets.at(*spec.start).next.manifest.header.field;
+  require_fillable(field.grid, child.grid);
   spec.conversion =
       conversion_between(parent, field.time, field.frame_velocity * field.time, child);
   for (const ScalarSettings& scalar : child.scalars)

@@ -9,6 +9,7 @@
 #include "cluster/leader/data/holds.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
+#include "cluster/leader/jobs/once.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/jobs/unpacking.hpp"
 #include "cluster/leader/losses.hpp"
@@ -22,13 +23,10 @@ namespace {
 constexpr Index kMostActiveJobs = 1000;  // for one user
 constexpr double kEarliestEnd = 1e-30;   // as in a case file
 constexpr double kLatestEnd = 1e30;
-constexpr std::size_t kDeletionsRemembered = 1000;
 
 Answer answer(Json body, int status = 200) {
   return [reply = Reply{status, std::move(body)}] { return reply; };
 }
-
-Answer refusal(int status, const std::string& why) { return answer({{"error", why}}, status); }
 
 // Text that is stored, and shown to other users.
 std::optional<std::string> label(const Json& body, const char* name) {
@@ -70,7 +68,18 @@ void choose_start(Cluster& cluster, const Request& request, JobSpec& spec) {
   if (spec.settings.initial.kind != StartKind::file) return;
   const auto upload = field<std::string>(request.body, "upload");
   if (!upload) fail<BadInput>("a case that starts from a file needs an upload of that file");
-  spec.start = committed_upload(cluster, *upload, request.user);
+  spec.start = committed_upload(cluster, *upload, request.user, spec.settings);
+}
+
+// The name of a term in which a request differs from the one that made `first`, if any.
+std::optional<std::string> difference(const JobSpec& first, const JobSpec& again) {
+  if (first.request_sum ? first.request_sum != again.request_sum
+                        : first.case_text != again.case_text)
+    return "case or number of workers";
+  for (const auto& [name, value] : again.request_terms)
+    if (const std::string* const then = find(first.request_terms, name); then && *then != value)
+      return name;
+  return std::nullopt;
 }
 
 Answer submit(Cluster& cluster, const Request& request) {
@@ -83,16 +92,19 @@ Answer submit(Cluster& cluster, const Request& request) {
                .after = field<std::string>(request.body, "after").value_or("")};
   spec.request_sum =
       checksum(bytes_of(spec.case_text), field<Index>(request.body, "workers").value_or(0));
+  spec.request_terms["job to wait for"] = spec.after;
+  if (const auto sum = label(request.body, "field_sum")) spec.request_terms["start field"] = *sum;
+  spec.request_mark = mark_of(request);
+  if (has_mark(cluster.ledger.submissions, spec.request_mark))
+    throw BadInput("this request has made a job already, which has been deleted since");
+  if (spec.request_id.empty()) spec.request_id = request.key;
   const auto accepted = [](const JobId& id) { return answer({{"job", id}}); };
   if (const JobId* earlier = find(cluster.submissions, std::pair(spec.user, spec.request_id))) {
-    const JobSpec& first = cluster.jobs.at(*earlier).spec();
-    if (first.request_sum ? first.request_sum == spec.request_sum
-                          : first.case_text == spec.case_text)
-      return accepted(*earlier);
+    const auto term = difference(cluster.jobs.at(*earlier).spec(), spec);
+    if (!term) return accepted(*earlier);
     fail<BadInput>(
-        "that request id already made job {}, from a different case or "
-        "number of workers; give this one a new id",
-        *earlier);
+        "that request id already made job {}, from a different {}; give this one a new id",
+        *earlier, *term);
   }
 
   // A dry run may ask for room behind other jobs that are about to be submitted.
@@ -178,25 +190,21 @@ void cancel(Cluster& cluster, Job& job, const Request& request) {
 
 std::optional<std::uint64_t> mark_of_deletion(const Request& request) {
   const std::string id = field<std::string>(request.body, "request_id").value_or("");
-  if (id.empty()) return std::nullopt;
+  if (id.empty()) return mark_of(request);
   return checksum(encode(std::array{request.user, request.target, id}));
 }
 
 bool is_repeated_deletion(const Cluster& cluster, const Request& request) {
   const Job* const job = find(cluster.jobs, request.target);
   if (request.action != "delete" || (job != nullptr && !job->deleted)) return false;
-  const auto mark = mark_of_deletion(request);
-  return mark && std::ranges::count(cluster.ledger.deletions, *mark) > 0;
+  return has_mark(cluster.ledger.deletions, mark_of_deletion(request));
 }
 
 void erase(Cluster& cluster, Job& job, const Request& request) {
   if (job.progress().active || is_pausing(job.progress()) || !job.has_let_go())
     fail<BadInput>("job {} has not stopped; cancel it first", job.id);
-  if (const auto mark = mark_of_deletion(request)) {
-    std::vector<std::uint64_t>& marks = cluster.ledger.deletions;
-    if (marks.size() == kDeletionsRemembered) marks.erase(marks.begin());
-    marks.push_back(*mark);
-  }
+  add_mark(cluster.ledger.deletions, mark_of_deletion(request));
+  add_mark(cluster.ledger.submissions, job.spec().request_mark);
   give_up_lost(cluster, job.id, [](const DatasetId&) { return true; });
   job.deleted = true;
   cluster.touch(job.id);
@@ -281,6 +289,9 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
 
 void amend(Cluster& cluster, Job& job, const Request& request) {
   JobSpec spec = job.spec();
+  if (const auto read = field<std::string>(request.body, "edition");
+      read && *read != edition_of(spec))
+    throw Rejection(412, fmt::format("the case of job {} has changed since it was read", job.id));
   spec.settings = continue_case(spec.settings, spec.case_text, request.body.at("settings"));
   require_no_idle_output(spec.settings, job.spec().settings.output);
   spec.case_text = field<std::string>(request.body, "case").value_or(spec.case_text);
@@ -333,7 +344,9 @@ Worker& find_worker(Cluster& cluster, const NodeName& name) {
 Answer drain(Cluster& cluster, const Request& request) {
   require_administrator(request);
   Worker& worker = find_worker(cluster, request.target);
-  worker.record.drained = !field<bool>(request.body, "undo").value_or(false);
+  carry_out_once(cluster, request, Singleton::roster, worker.record.orders, [&] {
+    worker.record.drained = !field<bool>(request.body, "undo").value_or(false);
+  });
   ++cluster.health_changes;
   cluster.touch(Singleton::roster);
   return answer({{"name", worker.name()}, {"drained", worker.record.drained}});
@@ -345,6 +358,16 @@ Answer remove(Cluster& cluster, const Request& request) {
     fail<BadInput>("worker {} cannot be removed: {}", request.target, *why);
   forget_worker(cluster, request.target);
   return answer({{"name", request.target}, {"state", "removed"}});
+}
+
+// The users are not among the leader's records, so it only remembers which changes were made.
+bool note_user_change(Cluster& cluster, const Request& request) {
+  const bool is_known = has_mark(cluster.ledger.user_changes, mark_of(request));
+  if (!is_known && request.body.at("is_made")) {
+    add_mark(cluster.ledger.user_changes, mark_of(request));
+    cluster.touch(Singleton::ledger);
+  }
+  return is_known;
 }
 
 Answer dispatch(Cluster& cluster, const Request& request) {
@@ -359,7 +382,12 @@ Answer dispatch(Cluster& cluster, const Request& request) {
       throw Rejection(403, fmt::format("job {} belongs to {}", job.id, job.spec().user));
     // Its followers take their start from it as it was shown, before the order changes that.
     if (job.progress().state == JobState::finished) follow_predecessors(cluster);
-    (*act)(cluster, job, request);
+    // What has been forgotten stays so, and `archive` would crowd out the other orders' marks.
+    if (action == "forget")
+      forget_data(cluster, job, request);
+    else
+      carry_out_once(cluster, request, job.id, job.progress().orders,
+                     [&] { (*act)(cluster, job, request); });
     return status_when_durable(cluster, job);
   }
   if (action == "submit") return submit(cluster, request);
@@ -370,6 +398,7 @@ Answer dispatch(Cluster& cluster, const Request& request) {
   if (action == "upload") return answer(begin_upload(cluster, request));
   if (action == "slab_place") return answer(place_slab(cluster, request));
   if (action == "slab_done") return answer(take_slab(cluster, request));
+  if (action == "user_changed") return answer({{"is_known", note_user_change(cluster, request)}});
   if (action == "mark") {
     cluster.touch(Singleton::ledger);
     return answer(Json::object());
@@ -391,18 +420,32 @@ void count_workers(const Cluster& cluster, JobSpec& spec) {
   spec.left_over = left_over_by(cluster, spec);
 }
 
+Rejection current_rejection() {
+  try {
+    throw;
+  } catch (const Rejection& error) {
+    return error;
+  } catch (const Refused& error) {
+    return {409, error.what()};
+  } catch (const BadInput& error) {
+    return {400, error.what()};
+  } catch (const Json::exception& error) {
+    return {400, fmt::format("the request's body is malformed: {}", error.what())};
+  }
+}
+
+std::string edition_of(const JobSpec& spec) {
+  return fmt::format(
+      "{:016x}", checksum(encode(Json::array({spec.case_text, spec.file_name, spec.settings}))));
+}
+
 Answer handle(Cluster& cluster, const Request& request) {
   cluster.reschedule = true;
   try {
     return dispatch(cluster, request);
-  } catch (const Rejection& error) {
-    return refusal(error.status, error.what());
-  } catch (const Refused& error) {
-    return refusal(409, error.what());
-  } catch (const BadInput& error) {
-    return refusal(400, error.what());
-  } catch (const Json::exception& error) {
-    return refusal(400, fmt::format("the request's body is malformed: {}", error.what()));
+  } catch (...) {
+    const Rejection refusal = current_rejection();
+    return answer({{"error", refusal.what()}}, refusal.status);
   }
 }
 

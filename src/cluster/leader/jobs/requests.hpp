@@ -11,7 +11,7 @@ namespace millrace::leader {
 // To be called once the request's changes are durable.
 using Answer = std::function<Reply()>;
 
-// A request that is refused changes nothing.
+// A request that is refused changes nothing, but may be remembered.
 Answer handle(Cluster& cluster, const Request& request);
 
 // Sets the counts that follow from JobSpec::wanted.
@@ -39,5 +39,11 @@ struct Rejection : std::runtime_error {
   Rejection(int code, const std::string& why) : std::runtime_error(why), status(code) {}
   int status;
 };
+
+// For the exception that is being handled. One that is no refusal is thrown on.
+Rejection current_rejection();
+
+// Changes with any change to the job's case.
+std::string edition_of(const JobSpec& spec);
 
 }  // namespace millrace::leader

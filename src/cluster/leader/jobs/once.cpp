@@ -1,0 +1,49 @@
+#include "cluster/leader/jobs/once.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr std::size_t kMostMarks = 1000;
+constexpr std::size_t kLongestRefusal = 2000;
+
+}  // namespace
+
+std::optional<std::uint64_t> mark_of(const Request& request) {
+  if (request.key.empty()) return std::nullopt;
+  return checksum(encode(std::array{request.user, request.action, request.target, request.key}));
+}
+
+bool has_mark(const std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> mark) {
+  return mark && std::ranges::count(marks, *mark) > 0;
+}
+
+void add_mark(std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> mark) {
+  if (!mark) return;
+  if (marks.size() >= kMostMarks) marks.erase(marks.begin());
+  marks.push_back(*mark);
+}
+
+void carry_out_once(Cluster& cluster, const Request& request, const RecordId& record,
+                    TakenOrders& taken, const std::function<void()>& act) {
+  const auto mark = mark_of(request);
+  if (!mark) return act();
+  if (has_mark(taken.done, mark)) return;
+  if (has_mark(taken.refused, mark)) {
+    if (taken.refused.back() == *mark) throw Rejection(taken.last_status, taken.last_refusal);
+    throw BadInput("an earlier try of this request was refused; make it anew to see why");
+  }
+  try {
+    act();
+  } catch (...) {
+    const Rejection refusal = current_rejection();
+    add_mark(taken.refused, mark);
+    taken.last_status = refusal.status;
+    taken.last_refusal = fmt::format("{:.{}}", refusal.what(), kLongestRefusal);
+    cluster.touch(record);
+    throw;
+  }
+  add_mark(taken.done, mark);
+  cluster.touch(record);
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,21 @@
+// A client sends a request again when it hears nothing, and the first try may arrive at any time
+// after that. All tries have the same key, which is stored together with what the order changed.
+#pragma once
+
+#include "cluster/leader/jobs/requests.hpp"
+
+namespace millrace::leader {
+
+// Tells the request from any other. Nothing if it has no key.
+std::optional<std::uint64_t> mark_of(const Request& request);
+
+bool has_mark(const std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> mark);
+// The oldest gives way once there are a thousand.
+void add_mark(std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> mark);
+
+// Calls `act`, unless another try of the request has been carried out or refused. A refusal is
+// thrown again. `taken` must be a part of `record`, which is what `act` changes.
+void carry_out_once(Cluster& cluster, const Request& request, const RecordId& record,
+                    TakenOrders& taken, const std::function<void()>& act);
+
+}  // namespace millrace::leader
