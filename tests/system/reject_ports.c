@@ -41,3 +41,11 @@ ssize_t send(int descriptor, const void* bytes, size_t size, int flags) {
 ssize_t sendmsg(int descriptor, const struct msghdr* message, int flags) {
   return is_reset(descriptor) ? -1 : syscall(SYS_sendmsg, descriptor, message, flags);
 }
+
+ssize_t recv(int descriptor, void* bytes, size_t size, int flags) {
+  return is_reset(descriptor) ? -1 : syscall(SYS_recvfrom, descriptor, bytes, size, flags, 0, 0);
+}
+
+ssize_t recvmsg(int descriptor, struct msghdr* message, int flags) {
+  return is_reset(descriptor) ? -1 : syscall(SYS_recvmsg, descriptor, message, flags);
+}

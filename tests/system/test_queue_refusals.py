@@ -1,6 +1,7 @@
 """Refusals that must harm nobody else: of large orders, and of the leader's own packets."""
 
 import json
+import re
 
 from cluster import wait_until
 
@@ -30,8 +31,10 @@ def test_workers_that_refuse_only_the_leader_are_not_taken_for_dead(
     addresses += [worker["address"] for worker in cluster.nodes(role="worker")]
     ports = tmp_path / "ports"
     ports.write_text(" ".join(address.rpartition(":")[2] for address in addresses))
-    ports.rename(tmp_path / f"rejected.{leader['pid']}")
+    rejected = ports.rename(tmp_path / f"rejected.{leader['pid']}")
 
-    wait_until(lambda: any(node["name"] != leader["name"] for node in cluster.nodes(leader=True)))
+    log = cluster.folder / "logs" / f"{leader['name']}.log"
+    wait_until(lambda: re.search("has stopped|refuses this coordinator", log.read_text()))
+    rejected.unlink()
     step = cluster.status(job)["step"]
     assert cluster.wait_for(job, lambda status: status["step"] > step)["attempt"] == 1

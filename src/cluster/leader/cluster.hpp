@@ -36,6 +36,7 @@ struct Worker {
   std::optional<AttemptId> running;           // as it last reported
   std::set<std::pair<Rank, Index>> reported;  // in that attempt, with Member::joined
   bool idle = false;                          // has reported no solver since it was last claimed
+  double in_use_at = 0;                       // its last heartbeat with a rank to hold
   bool leaving = false;
   double leaving_since = 0;
   JobId takeover_in;  // the last job in which it was to give or take a rank

@@ -188,6 +188,7 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
       !worker.claim && !worker.running && !worker.is_outdated() && !is_in_takeover(cluster, worker);
   if (idle && !worker.idle) cluster.reschedule = true;
   worker.idle = idle;
+  if (worker.claim || is_in_takeover(cluster, worker)) worker.in_use_at = cluster.now;
 
   if (heartbeat.pace > 0) take_probe(cluster, worker, heartbeat.sound_pace / *heartbeat.pace);
   for (const AttemptReport& report : heartbeat.ranks) take_report(cluster, worker, report);

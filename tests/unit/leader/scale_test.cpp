@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "leader/world.hpp"
@@ -43,6 +44,17 @@ TEST(Scale, ALargeClustersWorkersBeatLessOftenAndAreWaitedForLonger) {
     EXPECT_EQ(asked, period);
     EXPECT_EQ(leader.workers().front().at("state"), state);
   }
+}
+
+// A known issue, so the check is expected to fail. One small core takes about 1,000 a second.
+TEST(Scale, KnownIssueFourThousandWorkersBeatMoreOftenThanOneCoreCanHear) {
+  constexpr int kWorkers = 4000;
+  Store store;
+  Machines machines(store);
+  Leader leader(1, {}, {}, 0, 0);
+  for (int i = 0; i < kWorkers; ++i) leader.on_heartbeat(0, *machines.heartbeat(machines.add()));
+  const double each_second = kWorkers / leader.take_output(1).orders.at(0).second.heartbeat_seconds;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(each_second, 1000), "each_second");
 }
 
 TEST(Scale, OrdersGrowOnlyWithARowAndAColumn) {

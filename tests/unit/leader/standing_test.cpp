@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "leader/running_job.hpp"
+#include "saving/copy_file.hpp"
 
 namespace millrace::model {
 namespace {
@@ -208,6 +209,39 @@ TEST(Standing, AJobThatCannotRepeatItsStepsSaysSoAndBarsNobody) {
   world.run_until(world.submit(small_case(1, kEndless), "cy"), "running", 10);
   world.ask("cancel", other);
   world.run_until(job, "running", 15);
+}
+
+TEST(Standing, AWorkerThatNeverLetsGoBarsNobody) {
+  Queue world(4);
+  const JobId first = world.running(exactly(1));
+  world.member(first, 0).deaf_until = world.now + 1000;
+  world.ask("cancel", first);
+  world.queued(exactly(4));
+  world.run_until(world.submit(exactly(1)), "running", 30);
+}
+
+TEST(Standing, AJobIsNotStoppedToGrowIntoDiskSpaceThatItCouldNotStartWith) {
+  const Case settings = exactly(4);
+  const Index save = estimate(settings, *choose_layout(settings, 4, {}), {}).save_disk_bytes;
+  for (Index saves = 3; saves <= 12; ++saves) {
+    Queue world(4);
+    const JobId job = world.running(exactly(2));
+    for (Index port = 0; auto& [name, machine] : world.machines.all) {
+      machine.info.storage = {"host", static_cast<std::uint16_t>(++port)};
+      world.machines.start(machine);
+    }
+    world.ask("drain", world.machine(2).info.name);
+    world.ask("drain", world.machine(3).info.name);
+    world.run_for(30);
+    world.ask("resize", job, {{"workers", 4}, {"min_workers", 2}});
+    for (auto& [name, machine] : world.machines.all) {
+      const Index whole = machine.info.disk_bytes;
+      machine.foreign_bytes = room_for_copies(whole, whole) - saves * save;
+      world.ask("drain", name, {{"undo", true}});
+    }
+    world.run_for(120);
+    EXPECT_LE(world.status(job)["attempt"], 5) << "with room for " << saves << " shards";
+  }
 }
 
 // Several users submit, cancel and resize endless jobs, while machines and leaders come and go.

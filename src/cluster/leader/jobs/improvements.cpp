@@ -19,11 +19,11 @@ constexpr double kNearlyDoneSeconds = 10;
 // Reserves the crew that the job would start again with, from `pool` and the members that are not
 // `left_out`, unless that would be fewer than `least`.
 bool reserve_crew(Round& round, Job& job, Workers pool, const std::set<NodeName>& left_out,
-                  Index least) {
+                  Index least, const Room& room) {
   for (Worker* member : round.members_of(job))
     if (!left_out.contains(member->name())) pool.push_back(member);
   const auto crew =
-      choose_crew(round.cluster, job, pool, std::min(least, job.next.attempt->machines()));
+      choose_crew(round.cluster, job, pool, std::min(least, job.next.attempt->machines()), room);
   if (!crew || crew->layout.ranks() < least) return false;
   reserve(round.cluster, job, *crew);
   return true;
@@ -46,8 +46,12 @@ void grow(Round& round, Job& job, const Workers& idle) {
   std::set<NodeName> slow;
   for (const Worker* member : job.run->members)
     if (is_slow(round.cluster, *member)) slow.insert(member->name());
-  if (const Workers spares = round.to_grow_on(job, round.only_sound(idle));
-      !spares.empty() && reserve_crew(round, job, spares, slow, worth_having))
+  const Workers spares = round.to_grow_on(job, round.only_sound(idle));
+  if (spares.empty()) return;
+  // It must have room as it will be once it has stopped, or it would fall back and try for ever.
+  const Job stopped{.id = job.id, .next = job.next, .durable = job.durable};
+  const Room room(stopped, std::make_shared<const MemoryHeld>(memory_held(round.cluster, &job)));
+  if (reserve_crew(round, job, spares, slow, worth_having, room))
     stop_at_save(round.cluster, job, Stop::restart, "more workers are free");
 }
 
@@ -74,7 +78,8 @@ void leave_members_that_cannot_save(Round& round, Job& job) {
   const Index least = is_worth_shrinking_to_save(round.cluster, job) ? job.spec().fewest
                                                                      : job.next.attempt->machines();
   const NodeName& name = job.members()[job.run->unwritable->value].name;
-  if (reserve_crew(round, job, spares, {name}, least)) give_up_on_saves(round.cluster, job);
+  if (reserve_crew(round, job, spares, {name}, least, Room(round.cluster, job)))
+    give_up_on_saves(round.cluster, job);
 }
 
 void improve_running_jobs(Round& round) {

@@ -11,6 +11,9 @@
 
 namespace millrace::leader {
 
+// A worker that still runs an ended attempt after this long may never hear that it has ended.
+constexpr double kLettingGoSeconds = 20;
+
 bool is_displaced(const Job& job) {
   // One that has been resized beyond what it had asks for more, like a new job.
   return job.next.attempt && job.progress().state != JobState::queued &&
@@ -28,7 +31,8 @@ Round::Round(Cluster& whole) : cluster(whole) {
     if (!worker.is_healthy() || worker.leaving || !is_responsive(cluster, worker)) continue;
     if (worker.idle)
       free.push_back(&worker);
-    else if (job_of(cluster, worker) == nullptr && !is_in_takeover(cluster, worker))
+    else if (job_of(cluster, worker) == nullptr && !is_in_takeover(cluster, worker) &&
+             cluster.now - worker.in_use_at < kLettingGoSeconds)
       coming.push_back(&worker);
   }
   for (auto& [id, job] : cluster.jobs) {
