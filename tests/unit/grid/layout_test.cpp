@@ -34,7 +34,7 @@ TEST(Layout, ShapesAreSoughtAlongTheShorterSideOfTheGrid) {
   const Index two = 2 * kThinnestBlock;
   EXPECT_EQ(shapes_of({1, 1, kMany * kThinnestBlock, two, faces}, 2 * kMany), (Shapes{{kMany, 2}}));
   EXPECT_EQ(shapes_of({1, 1, two, kMany * kThinnestBlock, faces}, 2 * kMany), (Shapes{{2, kMany}}));
-  EXPECT_EQ(shapes_of({1, 1, 2 * two, 2 * two, faces}, 4), (Shapes{{2, 2}, {1, 4}, {4, 1}}));
+  EXPECT_EQ(shapes_of({1, 1, 2 * two, 2 * two, faces}, 4), (Shapes{{1, 4}, {2, 2}, {4, 1}}));
 }
 
 TEST(Layout, ReachIsMutual) {
