@@ -112,14 +112,6 @@ TEST(AwkwardOrders, AmendedOutputSparesTheStepsThatWereShownBeforeACrash) {
   }
 }
 
-TEST(AwkwardOrders, AWorkerThatIsStoppedDoesNotWaitOutSparesThatCannotTakeOver) {
-  Running running(2, small_case(4, kEndless, kEndless));
-  World& world = running.world;
-  for (const Index spare : {4, 5}) world.machine(spare).deaf_until = world.now + 1000;
-  running.rank(3).leaving = true;
-  world.run_until([&] { return world.seen[running.job].saved_step > 0; }, 30);
-}
-
 TEST(AwkwardOrders, AnAmendedMinimumHoldsForACaseThatNamesNoCount) {
   World world(4, 1);
   Case settings = small_case(4, kEndless);

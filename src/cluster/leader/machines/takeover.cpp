@@ -29,14 +29,6 @@ std::vector<NodeName> names_in(const JobRecord& record) {
   return names;
 }
 
-// A worker that is being stopped will not wait long, and the job must still have time to save.
-bool is_too_late(const Cluster& cluster, const Job& job) {
-  constexpr double kLongestSetUpSeconds = 20;
-  return std::ranges::any_of(job.run->members, [&](const Worker* member) {
-    return member->leaving && cluster.now - member->leaving_since > kLongestSetUpSeconds;
-  });
-}
-
 void change_attempt(Cluster& cluster, Job& job, const std::function<void(AttemptRecord&)>& change) {
   AttemptRecord attempt = *job.next.attempt;
   change(attempt);
@@ -123,8 +115,8 @@ bool plan_takeover(Cluster& cluster, Job& job, const Crew& crew, const std::stri
                    bool is_for_speed) {
   const AttemptRecord& present = *job.next.attempt;
   const LiveAttempt& run = *job.run;
-  if (crew.layout != present.layout || !run.save_trouble.empty() || is_too_late(cluster, job) ||
-      must_save_now(cluster, job) || job.spec().revision != present.revision ||
+  if (crew.layout != present.layout || !run.save_trouble.empty() || must_save_now(cluster, job) ||
+      job.spec().revision != present.revision ||
       std::ranges::any_of(run.statuses, [](const SolverStatus& status) {
         return status.phase != SolverPhase::stepping;
       }))
@@ -202,8 +194,6 @@ void watch_takeover(Cluster& cluster, Job& job) {
     drop(cluster, job, "the job is stopping");
   } else if (must_save_now(cluster, job)) {
     drop(cluster, job, "a worker that is being stopped cannot wait longer");
-  } else if (is_too_late(cluster, job)) {
-    drop(cluster, job, "a worker that is being stopped cannot wait for it");
   } else if (ready == plan->successors.size()) {
     change_attempt(cluster, job, [](AttemptRecord& attempt) { attempt.takeover->ordered = true; });
   }
