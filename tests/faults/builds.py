@@ -1,5 +1,6 @@
-"""A second build of millrace, without a second compilation."""
+"""Variants of millrace that need no second compilation of it."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -11,3 +12,12 @@ def write_other_build(binary: Path, other: Path) -> Path:
     other.write_bytes(binary.read_bytes().replace(build, build[1:] + build[:1]))
     other.chmod(0o755)
     return other
+
+
+def with_sick_disks(folder: Path) -> dict[str, str]:
+    """Gives the environment in which workers' disks can have the faults of sick_disk.c."""
+    library = folder / "sick_disk.so"
+    source = Path(__file__).resolve().parents[1] / "system" / "sick_disk.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    sanitizer = f"verify_asan_link_order=0:{os.environ.get('ASAN_OPTIONS', '')}"
+    return {"LD_PRELOAD": str(library), "ASAN_OPTIONS": sanitizer}

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from builds import with_sick_disks
 from catalogue import CATALOGUE
 from check import broken_promises, describe_coverage, describe_findings
 from history import History
@@ -56,10 +57,13 @@ ALL_RECIPES = RECIPES | STUDY_RECIPES | {
 }
 
 
-def draw_faults(seed: int, count: int, isolated: bool, study: bool, unsaved: bool) -> list[str]:
+def draw_faults(
+    seed: int, count: int, isolated: bool, study: bool, unsaved: bool, storage: bool
+) -> list[str]:
     names = [
         name for name, entry in CATALOGUE.items()
         if (isolated or not entry.needs_isolation) and entry.needs_unsaved_steps == unsaved
+        and (storage or not entry.is_of_storage)
     ]
     chance = random.Random(seed)
     faults = chance.choices(names, [CATALOGUE[name].weight for name in names], k=count)
@@ -99,6 +103,8 @@ class Round:
         disturbed = bool(self.faults)
         is_slow = disturbed and self.recipes != UNSAVED
         hosts = Hosts(self.binary, self.folder, WORKERS, RACKS, not why_not_isolated(), is_slow)
+        if any(CATALOGUE[name].is_of_storage for name in self.faults):
+            hosts.environment |= with_sick_disks(self.folder)
         names = random.Random(self.seed).sample(self.recipes, len(self.recipes))
         recipes = [ALL_RECIPES[name] for name in names]
         load = (Study if self.study else Load)(
@@ -156,6 +162,7 @@ def main() -> int:
     parser.add_argument("--only", default="", help="these in turn: " + ", ".join(CATALOGUE))
     parser.add_argument("--recipes", help="some of " + ",".join(ALL_RECIPES))
     parser.add_argument("--study", action="store_true", help="add the work of study.py")
+    parser.add_argument("--storage", action="store_true", help="add sick disks and cut pairs")
     parser.add_argument("--play", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     binary, out = options.millrace.resolve(), options.out.resolve()
@@ -171,7 +178,9 @@ def main() -> int:
     reference = Round(binary, out / "reference", 0, [], recipes, study).run()
 
     def judge(seed: int) -> tuple[History, bool]:
-        faults = only or draw_faults(seed, options.faults, not reason, study, recipes == UNSAVED)
+        faults = only or draw_faults(
+            seed, options.faults, not reason, study, recipes == UNSAVED, options.storage
+        )
         history = Round(binary, out / f"seed-{seed}", seed, faults, recipes, study).run()
         findings = describe_findings(broken_promises(history, reference, timed=True))
         print(f"Seed {seed}: {findings or 'every promise was kept'}", flush=True)

@@ -103,6 +103,7 @@ class Hosts:
                  folder / "nodes" / f"{role}-{n + 1}")
             for place, (role, n) in enumerate(names, 2)
         ]
+        self.environment = dict(os.environ)  # of the nodes
         self.coordinators, self.workers = self.nodes[:3], self.nodes[3:]
         for node in self.nodes:
             node.data.mkdir(parents=True)
@@ -132,7 +133,8 @@ class Hosts:
                 line += ["--rack", node.rack, "--host", node.address, "--threads", "1"]
             with (self.folder / "logs" / f"{node.name}.log").open("a") as log:
                 node.process = subprocess.Popen(
-                    list(map(str, line)), stdout=log, stderr=log, start_new_session=True
+                    list(map(str, line)), stdout=log, stderr=log, start_new_session=True,
+                    env=self.environment,
                 )
 
     def upgrade(self) -> None:

@@ -186,6 +186,16 @@ class Injector:
                 (node.data / "ballast").unlink()
 
     @contextlib.contextmanager
+    def sick(self, nodes: list[Node], how: str) -> Iterator[None]:
+        """Their disks have that fault of sick_disk.c, until the end or until they are wiped."""
+        with self.logged("other", nodes):
+            for node in nodes:
+                (node.data / how).touch()
+            yield
+            for node in nodes:
+                (node.data / how).unlink(missing_ok=True)
+
+    @contextlib.contextmanager
     def slowed(self, nodes: list[Node]) -> Iterator[None]:
         with self.logged("slow", nodes):
             self.hosts.set_links(nodes, SLOW_LINK)

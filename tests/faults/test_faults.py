@@ -25,6 +25,11 @@ PARTITIONS = [
     "one_way_partition leader_and_a_job_are_cut_off disks_fill_up"
     " spare_is_full_when_it_is_needed half_the_disks_fill_up",
 ]
+STORAGE = [
+    "disks_die_under_living_workers copies_are_damaged_on_a_full_disk",
+    "disks_turn_read_only pairs_of_workers_are_cut",
+    "disk_hangs",
+]
 STUDIES = [
     "worker_crashes certificates_are_renewed drained_workers_are_turned_off leader_crashes"
     " disks_are_lost_while_data_arrives"
@@ -56,6 +61,7 @@ def play(first):
     [
         pytest.param(CRASHES, list(RECIPES), id="crashes"),
         pytest.param(PARTITIONS, list(RECIPES), id="partitions"),
+        pytest.param(STORAGE, ["frequent", "records", "elastic"], id="storage"),
         pytest.param(STUDIES, ["elastic", "records"], id="study"),
         pytest.param(FAR_FROM_A_SAVE, UNSAVED, id="unsaved"),
     ],

@@ -7,7 +7,7 @@ import importlib
 
 import pytest
 
-from builds import write_other_build
+from builds import with_sick_disks, write_other_build
 from cluster import BINARY, ROOT, Cluster, write_case
 
 
@@ -66,3 +66,10 @@ def without_locks(library):
     """without_locks() gives an environment in which every flock fails."""
     return lambda error=errno.ENOSYS: {
         **os.environ, "LD_PRELOAD": library("no_locks"), "FLOCK_ERROR": str(error)}
+
+
+@pytest.fixture
+def sick_disks(tmp_path, monkeypatch):
+    """The workers that start from now on can have the faults of sick_disk.c."""
+    for name, value in with_sick_disks(tmp_path).items():
+        monkeypatch.setenv(name, value)

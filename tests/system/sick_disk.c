@@ -1,5 +1,6 @@
-// For LD_PRELOAD. A file named sync-hangs, write-hangs or sync-fails in a worker's folder makes its
-// storage behave so, for as long as that file is there.
+// For LD_PRELOAD. A file with one of these names in a worker's folder makes its storage behave so,
+// for as long as that file is there: sync-hangs, write-hangs, sync-fails, read-only, read-slow (5 s
+// for each call), hangs (on every call) and dead (every call gives EIO).
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
@@ -23,14 +24,32 @@ static void hang_while(int descriptor, const char* fault) {
   while (suffers(descriptor, fault)) usleep(20000);
 }
 
+static int fails(int descriptor, const char* fault, int error) {
+  if (!suffers(descriptor, fault)) return 0;
+  errno = error;
+  return 1;
+}
+
+static int is_broken(int descriptor) {
+  hang_while(descriptor, "hangs");
+  return fails(descriptor, "dead", EIO);
+}
+
 int fsync(int descriptor) {
   hang_while(descriptor, "sync-hangs");
-  if (!suffers(descriptor, "sync-fails")) return syscall(SYS_fsync, descriptor);
-  errno = EIO;
-  return -1;
+  if (is_broken(descriptor) || fails(descriptor, "read-only", EROFS) ||
+      fails(descriptor, "sync-fails", EIO))
+    return -1;
+  return syscall(SYS_fsync, descriptor);
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   hang_while(descriptor, "write-hangs");
+  if (is_broken(descriptor) || fails(descriptor, "read-only", EROFS)) return -1;
   return syscall(SYS_pwrite64, descriptor, bytes, count, offset);
+}
+
+ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
+  if (suffers(descriptor, "read-slow")) sleep(5);
+  return is_broken(descriptor) ? -1 : syscall(SYS_pread64, descriptor, bytes, count, offset);
 }

@@ -1,7 +1,6 @@
 """Disks that hang, or fail to sync, while a job saves or a field is uploaded."""
 
 import contextlib
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -11,14 +10,7 @@ from test_starts import GRID, field_on, write_field
 
 ENDLESS = {"time": {"steps": 10**7}, "checkpoint": {"every_seconds": 1}}
 
-
-@pytest.fixture(autouse=True)
-def sick_disks(tmp_path, monkeypatch):
-    library = tmp_path / "sick_disk.so"
-    source = Path(__file__).with_name("sick_disk.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+pytestmark = pytest.mark.usefixtures("sick_disks")
 
 
 @contextlib.contextmanager

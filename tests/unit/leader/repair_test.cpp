@@ -181,6 +181,16 @@ TEST(Repair, EveryShardIsCheckedThoughNoLeaderLastsForARound) {
   EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
 }
 
+TEST(Repair, ADatasetThatLeavesAnInventoryCountsNoLonger) {
+  Finished run(4);
+  Machine& dead = run.holder(0);
+  dead.disk.clear();
+  dead.full_until = kForEver;
+  dead.inventory_changed = true;
+  run.world.run_for(2);
+  EXPECT_EQ(run.protection().workers, 2);
+}
+
 TEST(Repair, DamageToTwoDatasetsHasTheWholeDiskChecked) {
   World world(6, 1);
   Case settings = small_case(1, 400, 4);

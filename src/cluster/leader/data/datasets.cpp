@@ -294,6 +294,10 @@ void take_damage(Cluster& cluster, std::span<const Damage> damage) {
 
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory) {
   std::sort(inventory.begin(), inventory.end());
+  for (const DatasetId& id : worker.inventory)
+    if (Dataset* const dataset = find_committed(cluster, id);
+        dataset != nullptr && !std::ranges::binary_search(inventory, id))
+      doubt_copies(cluster, *dataset, worker.name());
   worker.inventory = std::move(inventory);
   worker.unlisted.clear();
   for (const DatasetId& id : worker.inventory)
