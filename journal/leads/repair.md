@@ -1,0 +1,14 @@
+# Leads about repair
+
+All came from models that read the code of 78634f5, or saw something once while testing it.
+
+| Lead | Outcome |
+| --- | --- |
+| A holder that hangs, or whose storage port is blocked, stops repair | A bug, with the cause of [the read-only disk](../bugs/read-only-disk-stops-all-repair.md). Its copy stops counting and is replaced. A hung owner held its repairs for ever, and now gives them up after 30 s. Tests: `CopiesOnAHungDiskAreReplaced`, `CopiesOnAHungDiskDoNotCountThoughNothingCanReplaceThem`, `test_a_shard_moves_from_an_owner_whose_disk_hangs` |
+| A worker that restarts again and again holds up a repair | A bug. Each restart cancelled the repair of every shard that named the worker. Now it voids only that worker's verdict, and an owner that keeps failing is replaced. Test: `AWorkerThatKeepsRestartingHoldsUpNoOther` |
+| Damage that is reported during a repair is erased | A bug. A repair's success cleared every mark of its shard. A copy that was reported meanwhile now keeps its mark, and is checked again. Test: `DamageThatIsReportedMeanwhileOutlastsItsVerdict` |
+| Coverage is checked by counting cells | A bug, in the reader, the client and the API. Overlapping pieces made up for missing cells, which were left unread. All three use `cells_held`. Test: `CellsThatAreHeldTwiceDoNotMakeUpForOthers` |
+| A worker makes its storage folder again after it has been moved or unmounted | A bug. It would have committed saves where no later start finds them. Test: `AFolderThatHasGoneIsNotMadeAgain` |
+| Copies left by failed repairs fill disks | A failed repair now records what it wrote, and the next try uses it |
+| Copies left by repeated drains fill disks | True, and not changed. They go only with their dataset, as the manual says. A disk keeps at most one file of each name, and a full disk takes no more. They are also [the last resort](../bugs/repair-forgets-sound-copies-of-a-rack-that-is-off.md) of a shard, and deleting one safely would need a rule that holds against a deposed leader and a restored backup. There was no time for that |
+| 7158a28 changes nothing | The code that it changed is gone. `BesideFullAndLeavingNodesItGivesNothingUpAndEnds` covers full owners and their racks |
