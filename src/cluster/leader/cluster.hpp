@@ -234,6 +234,7 @@ struct ShardCare {
 struct Strays {
   std::set<NodeName> listed_by;
   std::map<Rank, std::set<std::pair<NodeName, CopyKind>>> copies;
+  double asked_at = kLongAgo;
   double stale_at = std::numeric_limits<double>::infinity();
 };
 
@@ -251,6 +252,7 @@ struct Dataset {
   std::map<Rank, std::set<NodeName>> left_behind;      // the same, where `next` has moved the shard
   bool mended = false;  // `next` has repairs that are waiting to be written together
   double inspect_at = 0;
+  double inspected_at = kLongAgo;
   Index inspected = 0;  // shards, if the last inspection was cut short
   std::map<Rank, ShardCare> care;
   Strays strays;

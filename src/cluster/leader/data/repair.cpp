@@ -21,7 +21,8 @@ constexpr std::size_t kFewestRepairsAtOnce = 2;
 constexpr std::size_t kMostRepairsAtOnce = 32;
 constexpr Index kRepairBytesAtOnce = 32 << 20;
 constexpr Index kWorkEachTick = 200'000;  // in look-ups of a name, so that a tick stays short
-constexpr Index kWorkOfAPlan = 500;
+constexpr Index kWorkOfAShard = 200;
+constexpr Index kWorkOfAPlan = 2000;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 auto is_up_in(const Cluster& cluster) {
@@ -62,19 +63,21 @@ void Repairer::on_tick() {
   const bool changed = update_nodes();
   work_left_ = kWorkEachTick;
   scrubber_.on_tick(std::ssize(up_));
+  std::vector<Dataset*> due;
   for (auto& [id, dataset] : cluster_.datasets) {
     if (!dataset.durable || dataset.deleted) continue;
-    if (changed) {
-      dataset.inspect_at = cluster_.now;
-      dataset.inspected = 0;
-    }
+    if (changed) dataset.inspect_at = cluster_.now;
     if (dataset.mended &&
         (dataset.repairs.empty() || cluster_.now - dataset.changed_at > kRecordAfterSeconds)) {
       dataset.mended = false;
       cluster_.touch(id);
     }
-    if (dataset.inspect_at <= cluster_.now && work_left_ > 0) inspect(dataset);
+    if (dataset.inspect_at <= cluster_.now || dataset.inspected > 0) due.push_back(&dataset);
   }
+  // In turn, so that one which cannot be mended does not take every tick.
+  std::ranges::stable_sort(due, {}, &Dataset::inspected_at);
+  for (Dataset* const dataset : due)
+    if (work_left_ > 0) inspect(*dataset);
 }
 
 void Repairer::on_committed() {
@@ -134,12 +137,13 @@ bool Repairer::update_nodes() {
 void Repairer::inspect(Dataset& dataset) {
   const DatasetRecord& record = *dataset.durable;
   const std::vector<ShardRecord>& shards = record.manifest.shards;
+  dataset.inspected_at = cluster_.now;
   dataset.protection = shown_protection(dataset);
   work_left_ -= 4 * std::ssize(sites_) + 20 * std::ssize(shards);
   if (dataset.mended || cluster_.is_touched.contains(record.manifest.id) ||
       dataset.next.bad != record.bad)
     return;
-  dataset.inspect_at = kNever;
+  if (dataset.inspected == 0) dataset.inspect_at = kNever;
 
   const auto is_intact = [&](const Placement& placement) {
     const auto stays = [&](const NodeName& name) {
@@ -187,12 +191,10 @@ void Repairer::inspect(Dataset& dataset) {
       if (has_avoided || is_lost || !wanted.empty())
         look_again(dataset, cluster_.now + kRepairRetrySeconds);
     }
-    if ((work_left_ -= kWorkOfAPlan + 2 * std::ssize(sites_)) > 0) continue;
+    if ((work_left_ -= kWorkOfAShard) > 0) continue;
     dataset.inspected = place + 1;
-    dataset.inspect_at = cluster_.now;
     return;
   }
-  // A pass that was spread over several ticks may have passed shards whose workers were busy.
   if (!dataset.repairs.empty()) look_again(dataset, cluster_.now + kRepairRetrySeconds);
 }
 
@@ -238,6 +240,7 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   const Protection goal{
       settled_at_ > cluster_.now ? depth_of(shard.placement) : kParityFragments + 1, best_.rack};
   const auto plan_with = [&](const auto& owners) {
+    work_left_ -= kWorkOfAPlan + std::ssize(sites_);
     return plan_rebuilding(holdings, {sites_, targets_, owners, can_send, goal}, shard.rank.value);
   };
   // A worker of an earlier release may not read the manifest, and fails at the first empty place.
@@ -268,6 +271,7 @@ bool Repairer::adopt_strays(Dataset& dataset, const ShardRecord& shard, const Ho
   const Protection present = protection_at(holdings.sound, sites_);
   if (!is_lost && present >= best_) return false;
   look_for_strays(cluster_, dataset);
+  if (!dataset.strays.copies.contains(shard.rank)) return false;
   const auto is_up = is_up_in(cluster_);
   const Placement found =
       with_strays(dataset, shard.rank,
@@ -297,6 +301,7 @@ bool Repairer::check(Dataset& dataset, const ShardRecord& shard, const Placement
              (!runner->record.drained || copy_on(placement, candidate));
     };
     NodeName chosen = can_run(placement.owner) ? placement.owner : NodeName();
+    if (chosen.empty()) work_left_ -= std::ssize(up_);
     for (const bool only_near : {true, false})
       for (std::size_t turn = 0; chosen.empty() && turn < up_.size(); ++turn)
         if (const StorageNode& other = up_[(shard.rank.value + turn) % up_.size()];

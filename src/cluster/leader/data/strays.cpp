@@ -13,6 +13,7 @@ constexpr double kPassOverSeconds = 60;
 void look_for_strays(Cluster& cluster, Dataset& dataset) {
   const DatasetId& id = dataset.next.manifest.id;
   if (dataset.strays.stale_at <= cluster.now) dataset.strays = {};
+  if (std::exchange(dataset.strays.asked_at, cluster.now) == cluster.now) return;
   for (auto& [name, worker] : cluster.workers)
     if (worker.up() && std::ranges::binary_search(worker.inventory, id) &&
         !dataset.strays.listed_by.contains(name) && worker.to_list.insert(id).second)
