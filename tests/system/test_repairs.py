@@ -29,7 +29,7 @@ def test_copies_on_dead_disks_are_replaced(start_cluster, case, tmp_path):
     before = results(cluster, job, tmp_path / "before")
     owner, *rest = holders(cluster, job)
     with fault(rest[0], "dead"), fault(rest[1], "dead"), fault(rest[2], "dead"):
-        wait_until(lambda: all(cluster.nodes(name=n["name"])[0]["damaged"] for n in rest[:3]))
+        wait_until(lambda: all(copies(node, job, "*.shard") for node in rest[3:]))
         await_protection(cluster, job, 3)
         destroy(cluster, [owner, *rest[4:]])
         assert results(cluster, job, tmp_path / "after") == before
