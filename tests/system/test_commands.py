@@ -156,10 +156,15 @@ def test_a_job_branches_from_another_onto_a_finer_grid(cluster, case):
     assert cluster.watch(job)[0]["turbulent_energy"] == pytest.approx(energy, rel=0.1)
 
 
-def test_a_drained_worker_gives_up_its_job(cluster, running):
-    name = cluster.nodes(job=running)[0]["name"]
+def test_a_drained_worker_gives_up_its_job(start_cluster, case):
+    cluster = start_cluster(workers=5)  # the other four can protect its data as well
+    finished = cluster.submit(case(), "--workers", 2)
+    cluster.wait_for(finished)
+    running = cluster.submit(case(time=ENDLESS), "--workers", 2)
+    name = cluster.wait_for(running, lambda status: status["step"] > 0)["nodes"][0]
     cluster.command("drain", name)
     wait_until(lambda: cluster.nodes(name=name, state="drained", job=None))
+    assert cluster.status(finished)["protection"]["workers"] == 3
     cluster.wait_for(running, "running")
     cluster.command("drain", name, "--undo")
     wait_until(lambda: cluster.nodes(name=name, state="idle"))
