@@ -1,5 +1,6 @@
 #include "cluster/leader/store.hpp"
 
+#include "base/lanes.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
@@ -32,11 +33,29 @@ std::shared_ptr<const T> load_file(const StoredState& stored, const std::string&
   return bytes ? std::make_shared<const T>(unpack<T>(*bytes)) : nullptr;
 }
 
-void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, Progress progress) {
+JobRecord load_record(const StoredState& stored, const JobId& id, Progress progress) {
+  return {load_file<JobSpec>(stored, key(kSpecPrefix, id)),
+          load_file<AttemptRecord>(stored, key(kAttemptPrefix, id)), std::move(progress)};
+}
+
+// Nothing is served until this is done, and the cases of a long queue take seconds to decode.
+std::vector<std::pair<JobId, JobRecord>> load_records(const StoredState& stored) {
+  constexpr Index kLanes = 4;
+  std::vector<std::pair<JobId, JobRecord>> records;
+  for (const auto& [name, bytes] : stored.records)
+    if (name.starts_with(kProgressPrefix))
+      records.emplace_back(name.substr(kProgressPrefix.size()), JobRecord{});
+  for_each_in_lanes(0, std::ssize(records), kLanes, [&](Index place) {
+    auto& [id, record] = records[place];
+    record = load_record(stored, id, unpack<Progress>(stored.records.at(key(kProgressPrefix, id))));
+  });
+  return records;
+}
+
+void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, JobRecord record) {
   Job& job = cluster.jobs[id];
   job.id = id;
-  job.next = {load_file<JobSpec>(stored, key(kSpecPrefix, id)),
-              load_file<AttemptRecord>(stored, key(kAttemptPrefix, id)), std::move(progress)};
+  job.next = std::move(record);
   if (const auto events = load_file<std::vector<Event>>(stored, key(kEventsPrefix, id)))
     job.events = *events;
   const std::vector<Row>* rows = find(stored.unsaved_rows, id);
@@ -85,15 +104,13 @@ void load(Cluster& cluster, const StoredState& stored) {
   update_storage(cluster);
   for (const auto& [name, bytes] : stored.files)
     if (name.starts_with(kDatasetPrefix)) adopt(cluster, unpack<DatasetRecord>(bytes));
-  for (const auto& [name, bytes] : stored.records)
-    if (name.starts_with(kProgressPrefix))
-      load_job(cluster, stored, name.substr(kProgressPrefix.size()), unpack<Progress>(bytes));
+  for (auto& [id, record] : load_records(stored)) load_job(cluster, stored, id, std::move(record));
   for (const std::string& name : stored.lost)
     if (const auto id = dataset_with_key(name)) cluster.lost_datasets[*id] = false;
   for (const std::string& name : stored.lost)
     if (name.starts_with(kProgressPrefix)) {
       const JobId id = name.substr(kProgressPrefix.size());
-      load_job(cluster, stored, id, salvaged_progress(cluster, id));
+      load_job(cluster, stored, id, load_record(stored, id, salvaged_progress(cluster, id)));
     }
   if (!cluster.jobs.empty())
     cluster.ledger.next_job =

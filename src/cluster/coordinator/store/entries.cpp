@@ -28,11 +28,13 @@ Values without_seals(Values entries) {
 }
 
 // At `revision`, or if that is 0, while they change.
-bool are_sound(EtcdClient& etcd, Index revision, bool has_seals) {
+bool are_sound(EtcdClient& etcd, Index revision, bool has_seals,
+               const std::function<void()>& go_on) {
   bool is_sound = true;
   std::uint64_t digest = 0;
   std::optional<Head> head;
   etcd.scan("", revision, [&](const std::string& key, std::string stored) {
+    go_on();
     if (key == kHeadKey) return void(head = head_in(stored));
     if (!has_seals) stored = with_seal(key, std::move(stored));
     if (!unsealed(key, stored)) is_sound = false;
@@ -159,13 +161,13 @@ void Entries::commit(const Changes& changes) {
   term_.commit(sent, digest_);
 }
 
-bool has_sound_entries(EtcdClient& etcd) {
+bool has_sound_entries(EtcdClient& etcd, const std::function<void()>& go_on) {
   const bool has_seals = read_head(etcd, kHeadPatience).value_or(Head{}).digest.has_value();
   try {
-    return are_sound(etcd, etcd.look_up(kHeadKey, kHeadPatience).store_revision, has_seals);
+    return are_sound(etcd, etcd.look_up(kHeadKey, kHeadPatience).store_revision, has_seals, go_on);
   } catch (const Unavailable&) {
     // etcd keeps a revision only for some seconds, which is too short for a very large store.
-    return are_sound(etcd, 0, has_seals);
+    return are_sound(etcd, 0, has_seals, go_on);
   }
 }
 

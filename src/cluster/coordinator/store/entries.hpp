@@ -45,6 +45,8 @@ class Entries {
 };
 
 // Whether this member's entries show no damage. It may be called during any term, or between them.
-bool has_sound_entries(EtcdClient& etcd);
+// `go_on` is called for each entry, and may wait.
+bool has_sound_entries(
+    EtcdClient& etcd, const std::function<void()>& go_on = [] {});
 
 }  // namespace millrace::coordinator

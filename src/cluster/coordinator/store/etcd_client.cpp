@@ -3,12 +3,14 @@
 #include <openssl/evp.h>
 
 #include "base/json.hpp"
+#include "base/lanes.hpp"
 
 namespace millrace::coordinator {
 namespace {
 
-constexpr Index kPageKeys = 1000;
-constexpr Seconds kPagePatience(5);
+constexpr Index kPageKeys = 500;
+constexpr Index kLanes = 4;
+constexpr Seconds kPagePatience(10);
 constexpr Seconds kMemberPatience(3);
 constexpr Seconds kProbePatience(1.5);
 
@@ -28,13 +30,13 @@ std::string from_base64(std::string_view coded) {
   return plain;
 }
 
-// The keys from `first` on that begin with `prefix`, whose last byte is ASCII.
-Json key_range(const std::string& prefix, const std::string& first) {
+// The keys that begin with `prefix`, whose last byte is ASCII.
+Json key_range(const std::string& prefix) {
   const std::string open(1, '\0');  // at either end
+  if (prefix.empty()) return {{"key", to_base64(open)}, {"range_end", to_base64(open)}};
   std::string end = prefix;
-  if (!end.empty()) ++end.back();
-  return {{"key", to_base64(first.empty() ? open : first)},
-          {"range_end", to_base64(end.empty() ? open : end)}};
+  ++end.back();
+  return {{"key", to_base64(prefix)}, {"range_end", to_base64(end)}};
 }
 
 // The gateway leaves out whatever is empty, zero or false.
@@ -75,27 +77,43 @@ std::optional<std::string> EtcdClient::get_latest(const std::string& key, Second
   return only_value(call("kv/txn", request, patience).at("responses").at(0).at("response_range"));
 }
 
+// Most of the time goes into JSON, on both sides, so several pages are read at once.
 Values EtcdClient::list(const std::string& prefix) {
-  Values found;
-  scan(prefix, 0, [&](const std::string& key, std::string value) {
-    found.emplace_hint(found.end(), key, std::move(value));
+  Json keys = key_range(prefix);
+  keys["keys_only"] = true;
+  std::vector<Json> pages{key_range(prefix)};
+  Index count = 0;
+  read_pages(keys, 20 * kPageKeys, [&](const std::string& key, const std::string&) {
+    if (++count % kPageKeys != 0) return;
+    pages.emplace_back(Json(pages.back()))["key"] = to_base64(key);
+    pages[pages.size() - 2]["range_end"] = to_base64(key);
   });
+  std::vector<Values> parts(pages.size());
+  for_each_in_lanes(0, std::ssize(pages), kLanes, [&](Index page) {
+    read_pages(pages[page], kPageKeys, [&](const std::string& key, std::string value) {
+      parts[page].emplace(key.substr(prefix.size()), std::move(value));
+    });
+  });
+  Values found;
+  for (Values& part : parts) found.merge(part);
   return found;
 }
 
-void EtcdClient::scan(const std::string& prefix, Index revision,
-                      const std::function<void(const std::string&, std::string)>& visit) {
-  for (std::string first = prefix;;) {
-    Json request = key_range(prefix, first);
-    request["limit"] = kPageKeys;
-    request["revision"] = revision;
+void EtcdClient::scan(const std::string& prefix, Index revision, const Visit& visit) {
+  Json request = key_range(prefix);
+  request["revision"] = revision;
+  read_pages(request, kPageKeys, [&](const std::string& key, std::string value) {
+    visit(key.substr(prefix.size()), std::move(value));
+  });
+}
+
+void EtcdClient::read_pages(Json request, Index page_keys, const Visit& visit) {
+  request["limit"] = page_keys;
+  for (std::string key;; request["key"] = to_base64(key + '\0')) {
     Json page = call("kv/range", request, kPagePatience);
-    for (const Json& pair : page["kvs"]) {
-      first = from_base64(pair.at("key").get<std::string>());
-      visit(first.substr(prefix.size()), value_of(pair));
-    }
+    for (const Json& pair : page["kvs"])
+      visit(key = from_base64(pair.at("key").get<std::string>()), value_of(pair));
     if (!page.value("more", false)) return;
-    first.push_back('\0');
   }
 }
 
@@ -113,7 +131,7 @@ std::optional<std::string> EtcdClient::swap(const std::string& key,
   Json& operations = request["success"];
   operations.push_back(put(key, next));
   for (const auto& prefix : changes.removed_prefixes)
-    operations.push_back(Json{{"request_delete_range", key_range(prefix, prefix)}});
+    operations.push_back(Json{{"request_delete_range", key_range(prefix)}});
   for (const auto& [changed, value] : changes.values)
     operations.push_back(value ? put(changed, *value)
                                : Json{{"request_delete_range", {{"key", to_base64(changed)}}}});

@@ -48,11 +48,11 @@ class EtcdClient {
   }
   // Misses nothing, for it passes through etcd's log as a change does.
   std::optional<std::string> get_latest(const std::string& key, Seconds patience);
-  // The keys without `prefix`. Read in pages, each no older than the one before.
+  // The keys without `prefix`. Read in pages, between which they may change.
   Values list(const std::string& prefix);
   // The same, one by one, and as they were at `revision` unless that is 0.
-  void scan(const std::string& prefix, Index revision,
-            const std::function<void(const std::string& key, std::string value)>& visit);
+  using Visit = std::function<void(const std::string& key, std::string value)>;
+  void scan(const std::string& prefix, Index revision, const Visit& visit);
   // If `key` holds `expected` (nothing: is absent), sets it to `next` and makes `changes`, all at
   // once. Returns what `key` then holds.
   std::optional<std::string> swap(const std::string& key,
@@ -79,6 +79,7 @@ class EtcdClient {
 
  private:
   Json call(const std::string& method, const Json& request, Seconds patience);
+  void read_pages(Json request, Index page_keys, const Visit& visit);
 
   HttpsClient https_;
 };

@@ -16,6 +16,7 @@ constexpr Index kExitsBeforeFailing = 10;
 constexpr double kAgeingSeconds = 1;
 constexpr double kHeldBackSeconds = 1;
 constexpr double kCheckingSeconds = 20;
+constexpr int kEntriesBetweenLooks = 500;
 
 std::map<std::string, EtcdClient> clients_of_others(const Site& site) {
   std::map<std::string, EtcdClient> clients;
@@ -66,6 +67,7 @@ EtcdMember::~EtcdMember() { stop(); }
 
 void EtcdMember::stop() {
   janitor_.stop();
+  is_stopping_ = true;
   checker_.stop();
   supervisor_.join();
   process_.reset();
@@ -238,7 +240,13 @@ Seconds EtcdMember::check_entries() {
   if (!peers_.own().ready) return Seconds(0.2);
   const double began = monotonic_seconds();
   const Index joins = joins_;
-  const bool is_sound = has_sound_entries(etcd_);
+  // In a large store this is long work, which must not hold up a new leader.
+  const bool is_sound = has_sound_entries(etcd_, [this, count = 0]() mutable {
+    const auto is_loading = [](const Greeting& each) { return each.leading && each.loading; };
+    if (++count % kEntriesBetweenLooks != 0) return;
+    while (!is_stopping_ && (is_loading(peers_.own()) || peers_.count(is_loading) > 0))
+      std::this_thread::sleep_for(Seconds(0.1));
+  });
   if (joins != joins_) return Seconds(0);
   if (!is_sound && !peers_.own().is_damaged())
     spdlog::error("some of this coordinator's records are damaged");
