@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from cluster import holds_for, wait_until
+from cluster import holds_for, millrace, wait_until
 from nodes import Nodes
 
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
@@ -66,6 +66,68 @@ def test_a_sole_survivor_goes_on_though_a_lost_one_had_begun_to_rejoin(start_clu
         nodes.start(*nodes.coordinators)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
+
+
+def test_a_disk_that_returns_after_its_loss_was_accepted_joins_afresh(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        survivor, emptied, late = nodes.coordinators
+        wait_until(lambda: all(age(nodes, name) > 1 for name in nodes.coordinators))
+        nodes.kill(survivor)
+        cluster.watch(cluster.submit(case()))
+        nodes.kill(emptied, late)
+        shutil.rmtree(nodes.data(emptied))
+        (nodes.data(survivor) / "sole-survivor").touch()
+        nodes.start(survivor, emptied)
+        nodes.wait_for_refusal("older than those seen")
+        cluster.command("cluster", "accept-loss")
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        nodes.start(late)
+        nodes.wait_for_all()
+        nodes.kill(survivor)
+        assert cluster.watch(job) == rows
+
+
+def test_a_sole_survivor_goes_on_though_a_lost_one_has_a_new_address(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    job = cluster.submit(case())
+    rows = cluster.watch(job)
+    nodes = Nodes(cluster)
+    moved, emptied, survivor = nodes.coordinators
+    address = cluster.nodes(name=moved)[0]["address"].replace("127.0.0.1", "127.0.0.2")
+    wait_until(lambda: age(nodes, survivor) > 1)
+    cluster.down()
+    for name in moved, emptied:
+        shutil.rmtree(nodes.data(name))
+    millrace("cluster", "replace", moved, "--dir", cluster.folder, "--host", address)
+    (nodes.data(survivor) / "sole-survivor").touch()
+    cluster.up()
+    nodes.wait_for_all()
+    assert cluster.watch(job) == rows
+
+
+def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=2)
+    job = cluster.submit(case(), "--workers", 1)
+    cluster.watch(job)
+    field = (cluster.export(job, tmp_path / "before") / "final.h5").read_bytes()
+    with Nodes(cluster) as nodes:
+        (lone,) = nodes.coordinators
+        nodes.kill(lone)
+        shutil.copytree(nodes.data(lone), tmp_path / "backup")
+        cluster.up(workers=4)
+        for name in nodes.workers:
+            cluster.command("drain", name)
+        wait_until(lambda: len(cluster.nodes(state="drained")) == 2)
+        nodes.kill(lone, *nodes.workers)
+        nodes.put_back(lone, tmp_path / "backup")
+        nodes.start(lone)
+        nodes.wait_for_refusal("older than those seen")
+        cluster.command("cluster", "accept-loss")
+        wait_until(lambda: cluster.command(
+            "export", job, "--out", tmp_path / "after", status=None).returncode == 0)
+    assert (tmp_path / "after" / "final.h5").read_bytes() == field
 
 
 def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cluster, case):

@@ -55,7 +55,8 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
   // Until the others have read their heads, it cannot tell whether its own lags.
   if (older > 0 || peers_.count(&Greeting::has_quorum) + 1 < site_.majority())
     return still >= 2 * kStuckSeconds * slowness_;
-  const double abandoned = (peers_.faster_peer() ? 3 : 1) * kAbandonedSeconds * slowness_;
+  const bool is_second_best = peers_.faster_peer() || peers_.own().is_damaged();
+  const double abandoned = (is_second_best ? 3 : 1) * kAbandonedSeconds * slowness_;
   if (head->leader == site_.own.name) {
     // The data folder is locked, so the process that wrote this has gone. After a term that failed
     // here, the others get the first chance.
@@ -106,6 +107,7 @@ void Election::step_down() {
   const std::lock_guard lock(mutex_);
   if (!leadership_) return;
   leadership_->end();
+  failure_ = leadership_->failure();
   past_.push_back(std::exchange(leadership_, nullptr));
 }
 
@@ -199,7 +201,12 @@ std::string Election::excuse() const {
   const std::string advice = whom_to_start(site_, peers_);
   if (const std::string obstacle = member_.obstacle(); !obstacle.empty()) return obstacle + advice;
   if (peers_.own().has_damaged_head) return HeadDamaged().what() + advice;
-  if (peers_.own().ready) return "the coordinators are choosing a leader";
+  if (peers_.own().ready) {
+    const std::lock_guard lock(mutex_);
+    if (failure_.empty()) return "the coordinators are choosing a leader";
+    return fmt::format("the coordinators are choosing a leader; {} last failed to lead: {}{}",
+                       site_.own.name, failure_, advice);
+  }
   return site_.alone() ? "this coordinator's etcd does not answer yet"
                        : std::string(kNoQuorum) + advice;
 }

@@ -56,6 +56,7 @@ class Election {
 
   mutable std::mutex mutex_;
   std::shared_ptr<Leadership> leadership_;
+  std::string failure_;  // of its last term
 };
 
 }  // namespace millrace::coordinator

@@ -44,6 +44,11 @@ bool Leadership::is_in_doubt() const {
   return !site_.alone() && term_.stalled_seconds() > kDoubtSeconds * term_.slowness();
 }
 
+std::string Leadership::failure() const {
+  const std::lock_guard lock(mutex_);
+  return failure_;
+}
+
 void Leadership::end() {
   term_.end();
   const std::lock_guard lock(mutex_);
@@ -55,6 +60,7 @@ Seconds Leadership::guarded(Seconds (Leadership::*task)()) {
     if (started_ && !is_over()) return (this->*task)();
   } catch (const std::exception& error) {
     spdlog::warn("term {} ends: {}", term(), error.what());
+    if (const std::lock_guard lock(mutex_); !loaded_) failure_ = error.what();
     end();
   }
   return Seconds(kTickSeconds);

@@ -27,6 +27,8 @@ class Leadership {
   bool is_serving() const { return loaded_ && !is_over(); }
   // Whether it may have been cut off from the other coordinators.
   bool is_in_doubt() const;
+  // Why it ended before it could serve, if it did.
+  std::string failure() const;
   void set_slowness(double slowness) { term_.set_slowness(slowness); }
   void end();
   // Ends the term and waits for its threads.
@@ -87,6 +89,7 @@ class Leadership {
 
   mutable std::mutex mutex_;
   std::optional<Leader> leader_;
+  std::string failure_;
   Index last_request_ = 0;
   std::map<Index, std::promise<Reply>> waiting_;
 

@@ -178,6 +178,7 @@ struct Job {
   std::optional<JobRecord> durable;
   std::vector<DatasetId> new_datasets;  // to commit together with `next`
   bool deleted = false;
+  bool has_lost_attempt = false;  // the record of it, when this leader began
   Log log;
   std::optional<LiveAttempt> run;     // while next.progress.live
   std::vector<Placement> placements;  // of each rank's new shards

@@ -3,6 +3,11 @@
 #include "cluster/leader/jobs/requests.hpp"
 
 namespace millrace::leader {
+namespace {
+
+bool has_lost_case(const Job& job) { return job.spec().wanted == 0; }
+
+}  // namespace
 
 Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
   Progress progress{.state = JobState::failed,
@@ -22,6 +27,10 @@ Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
 }
 
 std::optional<std::string> loss_of(const Cluster& cluster, const Job& job) {
+  if (has_lost_case(job)) return "every coordinator has lost its case";
+  if (job.has_lost_attempt && !job.next.attempt)
+    return "every coordinator has lost the record of its attempts; its next attempt makes a new "
+           "one, and a new job can start from its last save";
   const auto lost = cluster.lost_datasets.lower_bound(DatasetId{job.id});
   if (lost == cluster.lost_datasets.end() || lost->first.job != job.id) return std::nullopt;
   const DatasetId& id = lost->first;
@@ -38,6 +47,11 @@ std::optional<std::string> loss_of(const Cluster& cluster, const Job& job) {
 void require_nothing_lost(const Cluster& cluster, const Job& job) {
   if (const auto loss = loss_of(cluster, job))
     throw Rejection(500, fmt::format("job {} is not whole: {}", job.id, *loss));
+}
+
+void require_parent_whole(const Cluster& cluster, const Job& parent, const DatasetId& field) {
+  if (has_lost_case(parent) || cluster.lost_datasets.contains(field))
+    fail<BadInput>("no job can start from job {}: {}", parent.id, loss_of(cluster, parent).value());
 }
 
 void give_up_lost(Cluster& cluster, const JobId& job,

@@ -11,10 +11,13 @@ namespace millrace::leader {
 // For a job whose Progress is lost, once the datasets are loaded: it has failed, at its last save.
 Progress salvaged_progress(const Cluster& cluster, const JobId& job);
 
-// A sentence, if a manifest of the job is lost.
+// A sentence, if something of the job is lost that its results need.
 std::optional<std::string> loss_of(const Cluster& cluster, const Job& job);
-// Throws Rejection with that sentence, since results must not be handed over without that dataset.
+// Throws Rejection with that sentence, since results must not be handed over without it.
 void require_nothing_lost(const Cluster& cluster, const Job& job);
+
+// Throws BadInput if its case, or the manifest of that field, is lost.
+void require_parent_whole(const Cluster& cluster, const Job& parent, const DatasetId& field);
 
 // Lets the workers delete those of the job's datasets without a manifest that are meant.
 void give_up_lost(Cluster& cluster, const JobId& job,

@@ -56,6 +56,7 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, JobR
   Job& job = cluster.jobs[id];
   job.id = id;
   job.next = std::move(record);
+  job.has_lost_attempt = stored.lost.contains(key(kAttemptPrefix, id));
   if (const auto events = load_file<std::vector<Event>>(stored, key(kEventsPrefix, id)))
     job.events = *events;
   const std::vector<Row>* rows = find(stored.unsaved_rows, id);

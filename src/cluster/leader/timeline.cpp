@@ -44,7 +44,7 @@ void Timeline::load(const StoredState& stored, Records records) {
 
 void Timeline::stamp(Batch& batch) {
   if (written_ == past_.back()) batch.records[kPastKey] = pack(past_);
-  written_ = {era_, written_.commit + 1, cluster_.author};
+  written_ = {era_, written_.commit + 1, cluster_.author, cluster_.ledger.next_job};
   batch.records[kMarkKey] = pack(written_);
 }
 
@@ -79,6 +79,7 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
   latest_era_ = std::max(latest_era_, mark.era);
+  latest_job_ = std::max(latest_job_, mark.next_job);
   const auto note = [&](const auto& id) {
     latest_attempts_[id.job] = std::max(latest_attempts_[id.job], id.attempt);
   };
@@ -131,6 +132,7 @@ std::string Timeline::complaint() const {
 // beyond all that are known.
 void Timeline::skip_job_ids() {
   Index& next = cluster_.ledger.next_job;
+  next = std::max(next, latest_job_);
   next = std::max(era_, (next + kJobsInAnEra / 2) / kJobsInAnEra + 1) * kJobsInAnEra + 1;
   cluster_.touch(Singleton::ledger);
 }

@@ -73,6 +73,7 @@ class Timeline {
   Index testified_ = 0;  // of those expected
   std::set<NodeName> ahead_;
   Index latest_era_ = 0;  // among those
+  Index latest_job_ = 0;
   std::map<JobId, Attempt> latest_attempts_;
 };
 

@@ -4,7 +4,7 @@
 
 namespace millrace::inline protocol {
 
-MILLRACE_JSON(Mark, era, commit, author)
+MILLRACE_JSON(Mark, era, commit, author, next_job)
 MILLRACE_JSON(Testimony, mark, ages)
 
 }  // namespace millrace::inline protocol

@@ -17,6 +17,7 @@ struct Mark {
   // The term that committed the last of them. It is named by the microsecond at which it began,
   // because records that go back in time use the terms' numbers again.
   Index author = 0;
+  Index next_job = 0;  // the number that the next job would get
   auto operator<=>(const Mark&) const = default;
 };
 

@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 using testing::HasSubstr;
 
 constexpr Index kSealedRows = 9000;
+constexpr const char* kOldHead = R"({"format":2,"leader":"c0","sequence":1,"term":1})";
 
 std::vector<Row> rows_between(Index first, Index last) {
   std::vector<Row> rows;
@@ -25,8 +26,13 @@ std::vector<Row> rows_between(Index first, Index last) {
 
 // A store with one entry or file of every kind.
 struct Filled {
-  explicit Filled(int count) : cluster(count) {
+  explicit Filled(int count, bool has_seals = true) : cluster(count) {
     cluster.start_all();
+    if (!has_seals) {
+      cluster[0].etcd.swap(kHeadKey, std::nullopt, kOldHead, {{{"user/ada", "her digest"}}},
+                           Seconds(20));
+      return;
+    }
     TestLeader leader(cluster[0]);
     leader.store.commit(
         {.records = {{"job/1", leader::pack(leader::Progress{})}},
@@ -210,6 +216,31 @@ TEST(Damage, ThreeThatAreEachDamagedElsewhereMendEachOther) {
     EXPECT_TRUE(eventually([&] { return has_sound_entries(store.cluster[index].etcd); }));
 }
 
+TEST(Damage, NothingCountsAsLostWhileACopyIsOutOfReach) {
+  Filled store(3);
+  const std::string key = "tail/1/000000000000009001";
+  const Values entries = store.stop(0);
+  store.cluster.start_all();
+  store.stop(1);
+  for (const int index : {0, 2}) store.cluster.stop(index);
+  for (const int index : {0, 1}) store.flip(index, key, entries.at(key), false);
+  for (const int index : {0, 1}) store.cluster.start(index);
+  EXPECT_THAT([&] { TestLeader{store.cluster[0]}; },
+              testing::ThrowsMessage<Unavailable>(HasSubstr("copies of all the other")));
+}
+
+TEST(Seals, TwoCopiesWithoutThemThatDifferWaitForTheThird) {
+  Filled store(3, false);
+  store.stop(0);
+  store.flip(0, "user/ada", "her digest", false);
+  store.cluster.start_all();
+  store.cluster.stop(2);
+  EXPECT_THAT([&] { TestLeader{store.cluster[0]}; },
+              testing::ThrowsMessage<Unavailable>(HasSubstr("copies of all the other")));
+  store.cluster.start_all();
+  EXPECT_EQ(TestLeader(store.cluster[0]).store.user_with("her digest"), "ada");
+}
+
 TEST(Head, NoFlippedBitIsBelieved) {
   TestCluster cluster(1);
   cluster.start_all();
@@ -234,8 +265,7 @@ TEST(Seals, AStoreWithoutThemIsGivenThemEvenIfThatIsInterrupted) {
   for (int job = 0; job < 1500; ++job) old.values[fmt::format("record/job/{}", job)] = text;
   old.values["spare/record/job/7"] = text;
   old.values["record/job/7"]->at(20) ^= 1;
-  cluster[0].etcd.swap(kHeadKey, std::nullopt,
-                       R"({"format":2,"leader":"c0","sequence":1,"term":1})", old, Seconds(20));
+  cluster[0].etcd.swap(kHeadKey, std::nullopt, kOldHead, old, Seconds(20));
   for (int term = 0; term < 2; ++term) {
     TestLeader leader(cluster[0]);
     EXPECT_EQ(leader.loaded.records.size(), 1501U);

@@ -64,6 +64,26 @@ TEST_F(Losses, AJobWithoutItsRecordKeepsItsStepAndItsSave) {
   EXPECT_TRUE(world.machines.is_whole(save));
 }
 
+TEST_F(Losses, WhateverNeedsALostRecordOfAJobNamesIt) {
+  const Store sound = world.store;
+  Case child = small_case(1, 10);
+  child.initial.kind = StartKind::job;
+  child.initial.job = job;
+  for (const auto& [key, words] : {std::pair("spec/" + job, "lost its case"),
+                                   {leader::dataset_key(save.id), "lost the manifest"},
+                                   {"attempt/" + job, "lost the record of its attempts"}}) {
+    world.store.state.lost.clear();
+    lose(key);
+    world.seen.erase(job);
+    world.replace_leader(0);
+    EXPECT_THAT(world.ask("hold", job).body.dump(), HasSubstr(words));
+    if (key.starts_with("attempt")) break;
+    EXPECT_THAT(world.ask("submit", "", world.submission(child, "ada").body).body.dump(),
+                HasSubstr(words));
+    world.store.state.files[key] = sound.state.files.at(key);
+  }
+}
+
 TEST_F(Losses, LostRowsAreComputedAgainWithoutTheStepGoingBack) {
   world.run_until([&] { return world.seen[other].step > world.seen[other].saved_step + 3; }, 60);
   for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
@@ -134,6 +154,25 @@ TEST_F(Restore, TheIdOfAJobThatWasOnlyQueuedIsNeverUsedAgain) {
     world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
     world.ask("accept-loss", "");
     world.run_for(15);
+  }
+}
+
+TEST_F(Restore, NorIsOneThatWasGivenAfterTheWaitForAWorkerWasEnded) {
+  world.ask("pause", job);
+  world.run_until(job, "paused", 30);
+  world.run_for(5);
+  backup = world.store;
+  world.machines.stop(world.machine(0));
+  std::set<JobId> ids;
+  for (int restores = 0; restores < 2; ++restores) {
+    restore(Records::copied);
+    world.run_for(15);
+    EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+    world.run_for(15);
+    Request waiting = world.submission(small_case(1, 10), "ada");
+    waiting.body["after"] = job;
+    EXPECT_TRUE(ids.insert(world.ask("submit", "", waiting.body).body.at("job")).second);
+    world.run_for(5);
   }
 }
 

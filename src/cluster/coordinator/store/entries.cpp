@@ -93,6 +93,14 @@ LoadedEntries Entries::load() {
     if (!has_seals && site_.alone()) copies[1].insert(copies[0].begin(), copies[0].end());
     found = recover(copies, claimed_digest_);
   }
+  // Nothing is given up, and no tie is broken, while a better copy may be out of reach.
+  if (const bool is_open =
+          !found.is_complete || !found.lost.empty() ||
+          (!has_seals && !found.sound.empty() && (copies.size() == 1 || copies[0] != copies[1]));
+      is_open && copies.size() < site_.settings.coordinators.size())
+    throw Unavailable(
+        "some records are damaged, or have yet to be compared, and it needs the copies of all the "
+        "other coordinators");
   term_.confirm();
 
   for (const Values* entries : {&found.sound, &found.lost})

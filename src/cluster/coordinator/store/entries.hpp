@@ -23,7 +23,8 @@ class Entries {
   Entries(const Site& site, EtcdClient& etcd, Term& term)
       : site_(site), etcd_(etcd), term_(term), claimed_digest_(term.next_head().digest) {}
 
-  // Call once, before any change. It changes nothing, so the term may pulse meanwhile.
+  // Call once, before any change. It changes nothing, so the term may pulse meanwhile. Throws
+  // Unavailable if it cannot tell what is right without a coordinator that does not answer.
   LoadedEntries load();
   // Writes again whatever `load` found damaged, or without a seal. It does so even for entries that
   // are not complete, after which they count as complete. Throws as Term::commit does.

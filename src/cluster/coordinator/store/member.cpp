@@ -121,6 +121,7 @@ Seconds EtcdMember::supervise() {
   if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
     peers_.set(&Greeting::unvouched, true);
     peers_.set_doubted();
+    remove_absent_members();
     std::filesystem::remove(survivor_file(site_));
   }
   // A survivor may lack the last commits, however long it has been running.
@@ -381,9 +382,18 @@ bool EtcdMember::join_survivor() {
       voters.size(), std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2));
   if (std::ranges::count(voters, site_.own.name) == 0) return false;
   set_obstacle("this coordinator is catching up from the sole survivor");
-  peers_.set_doubted();
+  peers_.take_lost_place();
   start_beside(listed);
   return true;
+}
+
+// A disk that was taken for lost may yet come back, with a log that contradicts the survivor's.
+void EtcdMember::remove_absent_members() {
+  std::set<std::string> present{url_of(site_.own.etcd_peer)};
+  for (const auto& [name, greeting] : peers_.answering())
+    present.insert(url_of(site_.find(name).value().etcd_peer));
+  for (const EtcdMemberInfo& member : etcd_.members())
+    if (!present.contains(member.peer_url)) etcd_.remove_member(member.id);
 }
 
 void EtcdMember::catch_up() {

@@ -38,6 +38,7 @@ class EtcdMember {
   // Returns false unless a sole survivor needs this one's vote.
   bool join_survivor();
   void start_beside(const std::vector<EtcdMemberInfo>& listed);
+  void remove_absent_members();
   void catch_up();
   void mend_stored_members();
   // The etcd member of another coordinator that has a quorum.

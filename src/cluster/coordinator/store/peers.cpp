@@ -204,6 +204,14 @@ void Peers::set_doubted() {
   if (!std::exchange(record.doubted, true)) store(std::move(record));
 }
 
+void Peers::take_lost_place() {
+  constexpr Index kLeap = 1'000'000'000;
+  DiskRecord record = own().disk;
+  record.doubted = true;
+  record.age = age_witnessed() + kLeap;
+  store(std::move(record));
+}
+
 void Peers::follow_verdict() {
   const Greeting self = own();
   if (!self.ready) return;

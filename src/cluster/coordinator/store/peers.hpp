@@ -96,6 +96,8 @@ class Peers {
   void grow_older();
   void begin_joining();
   void set_doubted();
+  // For an empty disk that a sole survivor has called. Its age leaps beyond the lost disk's.
+  void take_lost_place();
   // Stores what the workers have told the leader about the records.
   void follow_verdict();
   // Makes it the record of an empty disk.

@@ -5,6 +5,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/losses.hpp"
 #include "grid/start_grid.hpp"
 
 namespace millrace::leader {
@@ -51,6 +52,7 @@ void release(Cluster& cluster, Job& job) {
 void start_from_parent(Cluster& cluster, JobSpec& spec) {
   const Case& child = spec.settings;
   spec.start = parent_save(cluster, child.initial);
+  require_parent_whole(cluster, cluster.jobs.at(child.initial.job), *spec.start);
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
   const FieldInfo& field = cluster.datasets.at(*spec.start).next.manifest.header.field;
   require_fillable(field.grid, child.grid);
