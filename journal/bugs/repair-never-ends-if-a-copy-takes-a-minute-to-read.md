@@ -12,6 +12,9 @@ second time. Signs of life from the owner would have broken holders of earlier r
 rounds, 139 s in place of 70, because an inventory that still lacked the dataset voided the new copy's verdict; only
 news does that now.
 
+An inventory also keeps a dataset whose first copy is still on its way in
+(`ACopyOnItsWayInStaysInTheInventory`), since dropping it had the same effect.
+
 **Test.** `test_a_copy_is_rebuilt_though_another_takes_over_a_minute_to_read` in `tests/system/test_repairs.py`.
 
 **Cost.** None.

@@ -272,6 +272,9 @@ void Store::survey() {
   is_dead_ = false;
   for (const DatasetId& dataset : dead_)
     if (found.erase(dataset) > 0) to_delete_.insert(dataset);
+  // A copy that is on its way in has no folder yet.
+  for (const auto& [dataset, work] : uses_)
+    if (held_.contains(dataset)) found.insert(dataset);
   held_ = std::move(found);
   held_.merge(std::exchange(noted_, {}));
 }

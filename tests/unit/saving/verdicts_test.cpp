@@ -202,6 +202,18 @@ TEST(Verdicts, AFolderThatHasGoneIsNotMadeAgain) {
   EXPECT_FALSE(std::filesystem::exists(cluster.folder("node01")));
 }
 
+TEST(Verdicts, ACopyOnItsWayInStaysInTheInventory) {
+  StorageCluster cluster(1);
+  BlockingLink link =
+      connect_to_keeper("node00", cluster.directory, cluster.key, kStoragePatience, {});
+  send(link, StorageRequest{StorageVerb::store, {{kSave, Rank(0)}, 1000}});
+  ASSERT_EQ(await_reply(link).outcome, StorageOutcome::ready);
+  const DatasetId surveyed{"job-2"};
+  create_folders(cluster.folder("node00") / surveyed.text());
+  ASSERT_TRUE(eventually([&] { return cluster.keeper("node00").inventory().back() == surveyed; }));
+  EXPECT_THAT(cluster.keeper("node00").inventory(), ElementsAre(kSave, surveyed));
+}
+
 TEST(Verdicts, AKeeperListsTheCopiesThatHaveTheirNames) {
   StorageCluster cluster(5);
   const ShardRecord record = cluster.save(kSave, {kBlock, kBlock}).shards[1];
