@@ -1,13 +1,16 @@
+#include <pthread.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <string>
 
 #include "base/error.hpp"
+#include "base/printable.hpp"
 #include "base/vector_width.hpp"
 #include "cli/commands.hpp"
 
@@ -24,6 +27,18 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Under `ulimit -s unlimited` a thread gets only 2 MiB, too little to read the deepest case file.
+void raise_thread_stacks() {
+  constexpr std::size_t kLeastBytes = 8 << 20;
+  pthread_attr_t usual;
+  if (::pthread_getattr_default_np(&usual) != 0) return;
+  std::size_t bytes = 0;
+  ::pthread_attr_getstacksize(&usual, &bytes);
+  ::pthread_attr_setstacksize(&usual, std::max(bytes, kLeastBytes));
+  ::pthread_setattr_default_np(&usual);
+  ::pthread_attr_destroy(&usual);
+}
+
 void apply_vector_width() {
   const char* setting = std::getenv("MILLRACE_VECTOR_BITS");
   if (setting == nullptr || *setting == '\0') return;
@@ -33,7 +48,7 @@ void apply_vector_width() {
 }
 
 ExitStatus report(const std::exception& error, ExitStatus status) {
-  std::fprintf(stderr, "millrace: %s\n", error.what());
+  std::fprintf(stderr, "millrace: %s\n", printable(error.what(), "\n\t").c_str());
   return status;
 }
 
@@ -44,6 +59,7 @@ ExitStatus run(int count, const char* const* arguments) {
     spdlog::set_default_logger(
         std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
     raise_descriptor_limit();
+    raise_thread_stacks();
     apply_vector_width();
     run_command_line(all_commands(), count, arguments);
     if (std::fflush(stdout) != 0) fail_errno("cannot write the output");

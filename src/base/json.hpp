@@ -24,6 +24,8 @@ void from_json(const Json& json, Number<Kind>& number) {
 
 // Throws on malformed or too deeply nested input.
 Json parse_cbor(ByteView bytes);
+// Roughly, and beyond the input's own size. A byte of input may take a hundred. Throws likewise.
+Index memory_to_parse_cbor(ByteView bytes);
 
 template <class T>
 Bytes encode(const T& value) {

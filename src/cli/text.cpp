@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/json.hpp"
+#include "base/printable.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -43,7 +44,7 @@ std::string date_text(double unix_seconds) {
 
 std::string plain_text(const Json& value) {
   if (value.is_null()) return "-";
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  return printable(value.is_string() ? value.get<std::string>() : value.dump(), "\n");
 }
 
 void print_table(const TextTable& rows) {
@@ -57,13 +58,15 @@ void print_table(const TextTable& rows) {
     std::string line;
     for (std::size_t column = 0; column < row.size(); ++column)
       line.append(row[column]).append(widths[column] + 2 - width_of(row[column]), ' ');
-    fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
+    fmt::print("{}\n", printable(line.erase(line.find_last_not_of(' ') + 1), "\n"));
   }
 }
 
-void print_json(const Json& value) { fmt::print("{}\n", value.dump(2)); }
+void print_json(const Json& value) { fmt::print("{}\n", value.dump(2, ' ', true)); }
 
-void remark(std::string_view line) { std::fputs(fmt::format("{}\n", line).c_str(), stderr); }
+void remark(std::string_view line) {
+  std::fputs(fmt::format("{}\n", printable(line, "\n\t")).c_str(), stderr);
+}
 
 void remark_warnings(const Json& warnings) {
   for (const Json& warning : warnings) remark("Warning: " + plain_text(warning));

@@ -2,6 +2,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "base/clock.hpp"
 #include "messages/frame.hpp"
 #include "messages/link.hpp"
 
@@ -51,12 +52,15 @@ BlockingLink BlockingLink::connect(const Address& address, const LinkKey& key, S
 BlockingLink BlockingLink::accepted(Descriptor socket, const ClusterKey& key, Seconds patience,
                                     const std::stop_token& stop) {
   BlockingLink link(std::move(socket), patience, stop);
+  constexpr double kGreetingSeconds = 14;
+  link.deadline_ = monotonic_seconds() + kGreetingSeconds;
   std::uint8_t first = 0;
   link.read_some({&first, 1}, MSG_PEEK);
   if (is_tls_opening(first))
     link.greet(TlsSession::answerer(key));
   else
     link.greet(Handshake::answerer(key));
+  link.deadline_.reset();
   return link;
 }
 
@@ -77,6 +81,8 @@ void BlockingLink::receive(Bytes& frame, Index largest) {
 }
 
 void BlockingLink::require_running() const {
+  if (deadline_ && monotonic_seconds() > *deadline_)
+    throw LinkError("the caller proved no key in time");
   if (socket_->stop.stop_requested()) throw LinkError("cancelled");
 }
 

@@ -100,6 +100,7 @@ class BlockingLink {
 
   std::unique_ptr<StoppableSocket> socket_;
   Seconds patience_;
+  std::optional<double> deadline_;  // until a caller has proved a key
   std::optional<TlsSession> tls_;
 };
 

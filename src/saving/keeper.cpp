@@ -159,6 +159,8 @@ void Keeper::make_way_for(const Foreground& foreground) {
   state_->foreground.stretch = foreground.stretch;
 }
 
+void Keeper::set_era(Index era) { state_->server.set_era(era); }
+
 void Keeper::expect_shard(Index bytes) { state_->store.expect_shard(bytes); }
 
 std::vector<DatasetId> Keeper::inventory() const { return state_->store.inventory(); }

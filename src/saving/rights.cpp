@@ -8,34 +8,42 @@
 namespace millrace::inline saving {
 namespace {
 
+constexpr std::string_view kEra = " era ";
+
 std::string reading(const JobId& job) { return fmt::format("read {} until ", job); }
 
 std::string storing(const Copy& copy) {
   return fmt::format("store {} {} until ", copy.name(), copy.shard_bytes);
 }
 
-TlsKey grant(const ClusterKey& key, const std::string& deed, double date) {
-  return derive_key(key, fmt::format("{}{:.0f}", deed, date + kRightSeconds));
+TlsKey grant(const ClusterKey& key, const std::string& deed, double date, Index era) {
+  return derive_key(key, fmt::format("{}{:.0f}{}{}", deed, date + kRightSeconds, kEra, era));
 }
 
 }  // namespace
 
-TlsKey right_to_read(const ClusterKey& key, const JobId& job, double date) {
-  return grant(key, reading(job), date);
+TlsKey right_to_read(const ClusterKey& key, const JobId& job, double date, Index era) {
+  return grant(key, reading(job), date, era);
 }
 
-TlsKey right_to_store(const ClusterKey& key, const ShardId& shard, Index bytes, double date) {
-  return grant(key, storing({shard, bytes}), date);
+TlsKey right_to_store(const ClusterKey& key, const ShardId& shard, Index bytes, double date,
+                      Index era) {
+  return grant(key, storing({shard, bytes}), date, era);
 }
 
-void storage::require_right(std::string_view identity, const StorageRequest& request, double date) {
+void storage::require_right(std::string_view identity, const StorageRequest& request, double date,
+                            Index era) {
   const Copy& copy = request.copy;
   const std::string deed =
       request.verb == StorageVerb::read ? reading(copy.shard.dataset.job) : storing(copy);
   if (request.verb == StorageVerb::protect || !identity.starts_with(deed))
     fail("the client's right does not allow that for {}", copy.name());
-  Index until = 0;
-  std::from_chars(identity.data() + deed.size(), identity.data() + identity.size(), until);
+  Index until = 0, its_era = 0;
+  const char* const end = identity.data() + identity.size();
+  const char* const rest = std::from_chars(identity.data() + deed.size(), end, until).ptr;
+  if (std::string_view(rest, end).starts_with(kEra))
+    std::from_chars(rest + kEra.size(), end, its_era);
+  if (its_era < era) fail("a token has been revoked since the client's right was given");
   if (date > static_cast<double>(until))
     fail("the client's right has expired, or this machine's clock is ahead of the coordinator's");
 }

@@ -27,11 +27,13 @@ constexpr double kBusy = std::numeric_limits<double>::infinity();
 class Conversation {
  public:
   Conversation(BlockingLink link, const NodeName& name, Store& store,
-               const StorageServer::Protect& protect, std::stop_source stop)
+               const StorageServer::Protect& protect, const std::atomic<Index>& era,
+               std::stop_source stop)
       : link_(std::move(link)),
         name_(name),
         store_(store),
         protect_(protect),
+        era_(era),
         stop_(std::move(stop)) {
     if (is_client()) lower_link_priority(link_);
   }
@@ -44,7 +46,7 @@ class Conversation {
       // Machines behind address translation can share an address, and then each reaches itself.
       if (!request.addressee.empty() && request.addressee != name_)
         fail("its address leads to {}; give each worker a --host that the others can reach", name_);
-      if (is_client()) require_right(*link_.identity(), request, unix_seconds());
+      if (is_client()) require_right(*link_.identity(), request, unix_seconds(), era_);
       const Store::Use use(store_, request.copy.shard.dataset, stop_);
       last_sign_ = monotonic_seconds();
       switch (request.verb) {
@@ -174,6 +176,7 @@ class Conversation {
   const NodeName& name_;
   Store& store_;
   const StorageServer::Protect& protect_;
+  const std::atomic<Index>& era_;
   std::stop_source stop_;
   Bytes frame_;
   double last_sign_ = 0;
@@ -200,7 +203,7 @@ class StorageServer::Session {
     try {
       Conversation conversation(BlockingLink::accepted(std::move(socket), server.key_,
                                                        kSessionPatience, stop_.get_token()),
-                                server.name_, server.store_, server.protect_, stop_);
+                                server.name_, server.store_, server.protect_, server.era_, stop_);
       for (;;) {
         conversation.await_request();
         idle_since_ = kBusy;

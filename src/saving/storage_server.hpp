@@ -1,6 +1,7 @@
 // Answers the requests of storage_link.hpp, with one thread for each link.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "saving/keeper.hpp"
@@ -15,6 +16,8 @@ class StorageServer {
   StorageServer(NodeName name, Store& store, Descriptor listener, ClusterKey key, Protect protect);
   ~StorageServer();
 
+  void set_era(Index era) { era_ = era; }
+
  private:
   class Session;
 
@@ -26,6 +29,7 @@ class StorageServer {
   Descriptor listener_;
   ClusterKey key_;
   Protect protect_;
+  std::atomic<Index> era_ = 0;   // of clients' rights
   std::list<Session> sessions_;  // the acceptor's
   std::jthread acceptor_;
 };

@@ -72,7 +72,8 @@ def test_a_token_outlives_a_restart_until_it_is_replaced_or_removed(cluster, api
 @pytest.mark.parametrize(
     "path, body, status",
     [
-        ("/v1/jobs", "x" * (2**20 + 1), 413),
+        ("/v1/jobs/1/pause", "x" * (2**20 + 1), 413),
+        ("/v1/jobs", "x" * (3 * 2**20 + 2**16 + 1), 413),
         ("/v1/jobs", '{"case": ' + "[" * 400_000 + "]" * 400_000 + "}", 400),
         ("/v1/jobs", b'{"case": "\xff"}', 400),
         ("/v1/jobs", "[]", 400),

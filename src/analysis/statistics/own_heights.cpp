@@ -1,10 +1,14 @@
 #include "analysis/statistics/own_heights.hpp"
 
+#include "base/error.hpp"
+
 namespace millrace::inline analysis {
 namespace {
 
 template <class Record>
 const Record& sums_at(const ConstView& sums, Index j, Index window, Index place = 0) {
+  if (!sums.box.z.contains(window))
+    fail("the stored statistics lack the sums of window {}", window);
   return records_in<Record>(
       {sums.line(j, window), static_cast<std::size_t>(sums.box.x.size())})[place];
 }

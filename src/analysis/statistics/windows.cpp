@@ -172,6 +172,18 @@ void from_json(const Json& json, Windows& value) {
   read_member(json, "costly_samples", value.costly_samples);
   for (const StatisticKind& kind : kStatisticKinds)
     read_member(json.at("weights"), kind.name, value.weights(kind.statistic()));
+  const auto fits = [&](const StatisticKind& kind) {
+    return std::ssize(value.weights(kind.statistic())) <=
+           ceil_div(value.count(), windows_in_slot(kind));
+  };
+  const auto is_possible = [](const Window& window) {
+    return Range{0, kMostSteps + 1}.contains(window.samples) &&
+           Range{0, window.samples + 1}.contains(window.budget_samples);
+  };
+  if (value.count() > kMostWindows ||
+      std::ssize(value.weights(Statistic::moments)) != value.count() ||
+      !std::ranges::all_of(kStatisticKinds, fits) || !std::ranges::all_of(value.all, is_possible))
+    fail("the stored statistics' windows do not agree with their weights");
 }
 
 WindowSums::WindowSums(const StatisticKind& kind, StatisticArray array, const Case& settings)

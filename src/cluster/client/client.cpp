@@ -45,6 +45,7 @@ Json object_in(const std::string& body) {
   const std::string message = body.value("error", fmt::format("HTTP status {}", response.status));
   if (body.value("temporary", false)) throw Unreachable(message);
   if (response.status == 404) throw NotFound(message);
+  if (response.status == 429) throw Busy(message);
   if (response.status == 412) throw Superseded(message);
   if (response.status == 409) throw Refused(message);
   if (response.status >= 400 && response.status < 500) throw BadInput(message);

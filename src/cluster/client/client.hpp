@@ -31,6 +31,11 @@ struct NotFound : BadInput {
   using BadInput::BadInput;
 };
 
+// The user has as many such requests under way as one may.
+struct Busy : Refused {
+  using Refused::Refused;
+};
+
 // What the request was based on has changed since it was read.
 struct Superseded : BadInput {
   using BadInput::BadInput;

@@ -19,6 +19,12 @@ Json ask_for_stage(Client& client, const std::string& stage, const Json& body) {
                    "application/cbor", kStageSeconds}));
 }
 
+Index bytes_in(const Manifest& manifest) {
+  Index bytes = 0;
+  for (const ShardRecord& shard : manifest.shards) bytes += shard.bytes;
+  return bytes;
+}
+
 class Unpacking {
  public:
   Unpacking(const Client& client, Path folder, const std::vector<PackIndex>& parts,
@@ -29,6 +35,7 @@ class Unpacking {
       const PackedDataset& dataset = pack_.datasets[number];
       datasets.push_back({{"id", id_of(number)},
                           {"shards", dataset.manifest.shards.size()},
+                          {"bytes", bytes_in(dataset.manifest)},
                           {"is_snapshot", dataset.is_snapshot}});
     }
     job_ = {{"pack", pack_.id()},        {"records", pack_.records},        {"step", pack_.step},
@@ -75,11 +82,10 @@ class Unpacking {
     constexpr Index kFewest = 4, kMost = 32, kBytesAtOnce = Index{64} << 20;
     Index count = kMost;
     for (Index number = 1; number < std::ssize(pack_.datasets); ++number) {
-      const std::vector<ShardRecord>& shards = pack_.datasets[number].manifest.shards;
-      Index bytes = 1;
-      for (const ShardRecord& shard : shards) bytes += shard.bytes;
-      count =
-          std::min({count, kBytesAtOnce / bytes, kMost / std::max<Index>(std::ssize(shards), 1)});
+      const Manifest& manifest = pack_.datasets[number].manifest;
+      const Index bytes = 1 + bytes_in(manifest);
+      count = std::min(
+          {count, kBytesAtOnce / bytes, kMost / std::max<Index>(std::ssize(manifest.shards), 1)});
     }
     return std::max(count, kFewest);
   }

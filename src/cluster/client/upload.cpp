@@ -19,6 +19,7 @@ constexpr int kMostRounds = 8;  // in which every slab that was missing is sent
 constexpr Index kLanes = 24;
 constexpr Index kBytesInMemory = Index{300} << 20;
 constexpr Index kLargestRelayedSlab = Index{64} << 20;
+constexpr Seconds kTurnPause{1};
 constexpr double kLeastPatienceSeconds = 5;
 // A worker paces the fragments while its job steps, and may first have its own save to protect.
 constexpr double kSlowestProtectingBytesPerSecond = 5e6;
@@ -126,6 +127,20 @@ std::vector<Index> missing_in(const Json& begun, Index slabs) {
   return begun.value("missing", rest);
 }
 
+// Waits for its turn: each other upload ends, or lapses.
+Json open_upload(Transfer& transfer, const Client& client, const Json& request) {
+  for (bool has_waited = false;; std::this_thread::sleep_for(kTurnPause)) {
+    try {
+      Json begun;
+      transfer.persist([&](Client& lane) { begun = lane.post("/v1/uploads", request); });
+      return begun;
+    } catch (const Busy& error) {
+      if (!std::exchange(has_waited, true))
+        client.announce(fmt::format("Waiting: {}", error.what()));
+    }
+  }
+}
+
 // Whether the slabs that the cluster has had are those of the field as it is now.
 bool has_same_slabs(const Json& begun, const std::function<Index(Index)>& bytes_of_slab,
                     const std::function<Payload(Index)>& open) {
@@ -203,14 +218,12 @@ std::string upload_velocity(const Client& client, const Grid& grid, ArraySource&
   };
   // The leader has the last word, since a slab that it took may be lost while the others are sent.
   for (int fresh_starts = 0, rounds = 0;;) {
-    Json begun;
-    transfer.persist([&](Client& lane) {
-      begun = lane.post("/v1/uploads", {{"grid", grid},
-                                        {"slabs", slabs},
-                                        {"scalars", scalars},
-                                        {"resume", upload},
-                                        {"checksums", is_inherited}});
-    });
+    const Json begun = open_upload(transfer, client,
+                                   {{"grid", grid},
+                                    {"slabs", slabs},
+                                    {"scalars", scalars},
+                                    {"resume", upload},
+                                    {"checksums", is_inherited}});
     if (std::exchange(is_inherited, false) && !has_same_slabs(begun, bytes_of_slab, open)) {
       upload.clear();
       continue;

@@ -211,7 +211,8 @@ void Leader::on_link_closed(double now, const NodeName& name) {
 
 void Leader::on_request(double now, Index request_id, const Request& request) {
   state_->advance(now);
-  if (request.action == "upload" || request.action == "slab_place") update_storage(state_->cluster);
+  if (request.action == "upload" || request.action == "unpack" || request.action == "slab_place")
+    update_storage(state_->cluster);
   Answer answer;
   if (request.action == "accept-loss")
     answer = [reply = state_->accept_loss()] { return reply; };
@@ -314,6 +315,7 @@ std::optional<Json> Leader::logs(const JobId& id) const {
 
 Json Leader::queue() const { return queue_view(state_->cluster); }
 Json Leader::workers() const { return workers_view(state_->cluster); }
+Index Leader::era() const { return state_->cluster.ledger.revocations; }
 Json Leader::usage() const { return usage_view(state_->cluster); }
 
 std::optional<Announcement> Leader::next_announcement() const {

@@ -130,6 +130,7 @@ class Leader {
   Json queue() const;
   Json workers() const;
   Json usage() const;
+  Index era() const;  // of the rights that clients are given now
   std::optional<Announcement> next_announcement() const;
   // While there is one, heartbeats with `info` are ignored.
   std::optional<Namesake> namesake(const WorkerInfo& info) const;

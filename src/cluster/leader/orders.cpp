@@ -190,6 +190,7 @@ Orders orders_for(const Cluster& cluster, const Worker& worker) {
   orders.tries_disk = worker.unfit_until > cluster.now || holds_up_a_save(cluster, worker);
   orders.measures_speed = may_have_recovered(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
+  orders.era = cluster.ledger.revocations;
   orders.to_list = datasets_to_list(worker);
   return orders;
 }

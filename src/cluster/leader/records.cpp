@@ -46,7 +46,7 @@ MILLRACE_JSON(FailureCount, failures, machine_seconds)
 MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
 MILLRACE_JSON(Ledger, scrubbed, unannounced, failures, next_job, usage, charges, submissions,
-              user_changes, deletions)
+              user_changes, revocations, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -309,6 +309,7 @@ struct Ledger {
   std::vector<std::uint64_t> deletions;     // marks of the latest requests that deleted a job,
   std::vector<std::uint64_t> submissions;   // of those that had made such jobs,
   std::vector<std::uint64_t> user_changes;  // and of those that added or removed a user
+  Index revocations = 0;                    // of tokens
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
   ScrubPlace scrubbed;

@@ -42,7 +42,7 @@ JSON_WITH_LIST(Heartbeat, ranks, "attempt", info, term, free_disk_bytes, leaving
                inventory, testimony, sound_pace, pace, stored_disk_bytes, is_unwritable, is_hung,
                listings)
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined, rank)
-JSON_WITH_LIST(Orders, duties, "duty", term, repairs, dead, mark, keeps_solver, measures_speed,
+JSON_WITH_LIST(Orders, duties, "duty", era, term, repairs, dead, mark, keeps_solver, measures_speed,
                rehearsal, heartbeat_seconds, to_list, stays_for_saves, tries_disk)
 MILLRACE_JSON(CoordinatorReply, orders, refusal, ages)
 

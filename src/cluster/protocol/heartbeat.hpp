@@ -107,6 +107,7 @@ struct Orders {
   bool measures_speed = false;  // it was found slow, and may have recovered
   std::optional<Rehearsal> rehearsal;  // with no duty: it is a spare of this job
   double heartbeat_seconds = kHeartbeatSeconds;
+  std::optional<Index> era;        // of clients' rights
   std::vector<DatasetId> to_list;  // the leader is looking for copies that no manifest names
   bool stays_for_saves = false;    // if it is told to end, since a job's last save may need it
   bool tries_disk = false;         // a copy has failed on it, or is late

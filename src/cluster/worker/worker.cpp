@@ -129,6 +129,7 @@ class Worker {
       });
     follow(orders.term, orders.repairs);
     keeper_.list(orders.to_list);
+    if (orders.era) keeper_.set_era(*orders.era);
   }
 
   void follow(Index term, const std::vector<Repair>& repairs) {

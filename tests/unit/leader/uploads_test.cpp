@@ -125,6 +125,16 @@ TEST_F(Uploads, ANewLeaderChecksTheCopiesThatTheLastHadYetToCheck) {
   EXPECT_TRUE(has_every_copy(job));
 }
 
+TEST_F(Uploads, OneThatCannotFitBesideThoseUnderWayIsRefused) {
+  world.run_for(2);
+  // It takes 26 GB, and as much again in fragments. The disks have 103 GB.
+  request = upload_of({6, 3, 2048, 2048, tanh_faces(256, 0)}, 4);
+  EXPECT_EQ(world.ask("upload", "", request, "ada").status, 200);
+  EXPECT_EQ(world.ask("upload", "", request, "bo").status, 409);
+  world.run_for(70);
+  EXPECT_EQ(world.ask("upload", "", request, "bo").status, 200);
+}
+
 // Six workers each hold a part of every slab.
 struct RemovingAWorker : Uploads {
   RemovingAWorker() {
@@ -198,6 +208,12 @@ struct Unpacking : Uploads {
   std::optional<Pack> pack;
   JobId job;
 };
+
+TEST_F(Unpacking, AFinishedJobThatCannotFitIsRefusedAndLeavesNothing) {
+  pack->description["datasets"][0]["bytes"] = Index{50} << 30;
+  EXPECT_EQ(world.ask("unpack", "begin", pack->description).status, 409);
+  EXPECT_EQ(world.leader().queue().size(), 1);
+}
 
 TEST_F(Unpacking, APartThatIsDoneOutlastsTheLeaderAndEveryDiskInTurn) {
   EXPECT_EQ(run_part(2)["missing"], Json::array({1}));

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/api/api.hpp"
 
+#include "case/case_file.hpp"
 #include "cluster/coordinator/api/metrics.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/page/page.hpp"
@@ -10,10 +11,13 @@ namespace millrace::coordinator {
 namespace {
 
 constexpr Index kLargestBody = Index{1} << 20;
+// JSON may write a byte of a case file as three.
+constexpr Index kLargestBodyWithCase = 3 * kLargestCaseBytes + (Index{64} << 10);
 constexpr Index kLargestUnknownBody = Index{64} << 10;
 constexpr std::string_view kReadPath = "/v1/datasets/read";
 constexpr std::string_view kAcceptLossPath = "/v1/accept-loss";
 constexpr std::chrono::seconds kTransferPatience(30);
+constexpr Seconds kTokenPatience(3);
 constexpr Seconds kRelayPatience(60);
 constexpr Index kLargestPeerFile = Index{1} << 30;
 
@@ -113,12 +117,13 @@ std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t l
     return nullptr;
   }
   const bool is_upload = request.method == "PUT";
-  const bool is_transfer = is_upload || request.path == kReadPath;
-  require_at_most(is_upload ? kLargestTransfer : kLargestBody);
+  const bool has_case = request.path == "/v1/jobs" || match("/v1/jobs/*/amend", request.path);
+  require_at_most(is_upload ? kLargestTransfer : has_case ? kLargestBodyWithCase : kLargestBody);
+  const bool is_transfer = is_upload || request.path == kReadPath || length > kLargestBody;
   if (!is_transfer && length <= kLargestUnknownBody) return nullptr;
 
   const auto leadership = election_.leadership();
-  if (!leadership) throw Unavailable(election_.excuse());
+  if (!leadership) throw EarlyAnswer(unavailable(election_.excuse(), false));
   user_of(request, *leadership);
   if (!is_transfer) return nullptr;
   if (!transfers_.try_acquire_for(kTransferPatience))
@@ -136,7 +141,7 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
     return {200, "{}"};  // a browser asks this before it sends a token
 
   const auto leadership = election_.leadership();
-  if (!leadership && request.path == "/metrics") return follower_metrics(peers_.own().ready);
+  if (!leadership && request.path == "/metrics") return metrics_of_follower(request);
   if (const auto leader = leadership ? std::nullopt : election_.other_leader();
       leader && request.method == "GET" && request.query.contains("relay"))
     return relay(request, *leader);
@@ -144,15 +149,15 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
   try {
     if (const auto reason = leadership->await_workers();
         reason && request.path != kAcceptLossPath) {
-      if (request.path == "/metrics") return follower_metrics(false);
       user_of(request, *leadership);  // the reason names machines
+      if (request.path == "/metrics") return follower_metrics(false);
       return unavailable(*reason, false);
     }
     if (const auto complaint = leadership->complaint();
         complaint && request.path != kAcceptLossPath) {
-      leadership->confirm();  // a deposed leader is behind too
-      if (request.path == "/metrics") return follower_metrics(false);
+      leadership->confirm();          // a deposed leader is behind too
       user_of(request, *leadership);  // the complaint names machines
+      if (request.path == "/metrics") return follower_metrics(false);
       return json_response({{"error", *complaint}, {"behind", true}, {"in_doubt", false}}, 503);
     }
     HttpResponse response = answer_user(request, *leadership);
@@ -186,6 +191,17 @@ HttpResponse Api::relay(const IncomingRequest& request, const CoordinatorSetting
   if (!request.path.starts_with("/v1/") || !std::ranges::all_of(arguments, is_plain_name))
     throw HttpError(404, "there is nothing at that path to relay");
   return others_.at(leader.name).get(request.path, request.token, kRelayPatience);
+}
+
+// Only the leader knows for sure which users' tokens work.
+HttpResponse Api::metrics_of_follower(const IncomingRequest& request) const {
+  if (digest_of(request.token) != administrator_digest_) {
+    const auto leader = election_.other_leader();
+    if (!leader) return unavailable(election_.excuse(), false);
+    HttpResponse user = others_.at(leader->name).get("/v1/user", request.token, kTokenPatience);
+    if (user.status != 200) return user;
+  }
+  return follower_metrics(peers_.own().ready);
 }
 
 HttpResponse Api::health() const {

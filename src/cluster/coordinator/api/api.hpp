@@ -21,6 +21,7 @@ class Api {
   void require_peer(const IncomingRequest& request) const;
   std::string user_of(const IncomingRequest& request, Leadership& leadership) const;
   HttpResponse health() const;
+  HttpResponse metrics_of_follower(const IncomingRequest& request) const;
   HttpResponse relay(const IncomingRequest& request, const CoordinatorSettings& leader) const;
   HttpResponse answer_user(const IncomingRequest& request, Leadership& leadership) const;
   // `in_doubt`: the request may have taken effect.

@@ -10,13 +10,18 @@ void require_administrator(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may add or remove users");
 }
 
+bool is_user(const Call& call, const std::string& name) {
+  return std::ranges::count(call.leadership.store().users(), name) > 0;
+}
+
 // Another try of the same request changes nothing, whatever has been done to the user since.
-void change_user_once(const Call& call, const std::string& change,
+void change_user_once(const Call& call, const std::string& change, bool revokes,
                       const std::function<void()>& make) {
   static std::mutex changing;
   const std::lock_guard lock(changing);
   const auto note = [&](bool is_made) {
-    const Reply reply = call.ask("user_changed", change, {{"is_made", is_made}});
+    const Reply reply =
+        call.ask("user_changed", change, {{"is_made", is_made}, {"revokes", revokes}});
     if (reply.status != 200) throw Unavailable(reply.body.at("error").get<std::string>());
     return reply.body.at("is_known").get<bool>();
   };
@@ -86,8 +91,8 @@ HttpResponse remove_user(const Call& call) {
   require_administrator(call);
   const std::string& name = call.arguments.at(0);
   bool is_unknown = false;
-  change_user_once(call, "remove " + name, [&] {
-    is_unknown = std::ranges::count(call.leadership.store().users(), name) == 0;
+  change_user_once(call, "remove " + name, true, [&] {
+    is_unknown = !is_user(call, name);
     if (!is_unknown) call.leadership.set_user(name, std::nullopt);
   });
   if (is_unknown) throw HttpError(404, fmt::format("there is no user {}", name));
@@ -106,7 +111,8 @@ HttpResponse add_user(const Call& call) {
   const std::string token =
       request.key.empty() ? new_secret()
                           : digest_of(fmt::format("{} {} {}", request.key, name, request.token));
-  change_user_once(call, "add " + name, [&] { call.leadership.set_user(name, digest_of(token)); });
+  change_user_once(call, "add " + name, is_user(call, name),
+                   [&] { call.leadership.set_user(name, digest_of(token)); });
   return json_response({{"name", name}, {"token", token}});
 }
 

@@ -1,4 +1,6 @@
+#include "analysis/statistics/summary.hpp"
 #include "cluster/coordinator/api/call.hpp"
+#include "cluster/coordinator/credentials.hpp"
 #include "grid/split_array.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/rights.hpp"
@@ -9,6 +11,8 @@ namespace millrace::coordinator {
 namespace {
 
 constexpr Index kLargestExtent = Index{1} << 40;
+// In memory. The manifest of a save on 10,000 workers takes about half of it.
+constexpr Index kLargestTree = Index{256} << 20;
 
 DatasetId dataset_in(const Json& body) {
   try {
@@ -65,6 +69,42 @@ Manifest part_with(const Manifest& manifest, const std::string& array, const Box
         }))
       part.shards.push_back(shard);
   return part;
+}
+
+// Returns the memory that its tree will take.
+Index require_modest_cbor(ByteView bytes, Index most = kLargestTree) {
+  Index memory = 0;
+  try {
+    memory = memory_to_parse_cbor(bytes);
+  } catch (const std::runtime_error& error) {
+    fail<BadInput>("the body is not CBOR: {}", error.what());
+  }
+  if (memory > most) throw HttpError(413, "the body has too many items");
+  return memory;
+}
+
+// A coordinator reads these for a job's status and plots.
+void require_readable(const DatasetHeader& header) {
+  for (const auto& [name, bytes] : header.scalars) {
+    if (name != "convergence" && name != "observers") continue;
+    require_modest_cbor(bytes, kLargestTree / 64);
+    try {
+      if (name == "observers")
+        ObservedSummary::decoded(bytes);
+      else
+        parse_cbor(bytes);
+    } catch (const std::exception& error) {
+      fail<BadInput>("the pack's statistics cannot be read: {}", error.what());
+    }
+  }
+}
+
+// A token is revoked before the era ends, so one that still works after this gets no later era.
+Index era_for(const Call& call) {
+  const Index era = call.leadership.view(std::mem_fn(&Leader::era));
+  if (!call.administrator && !call.leadership.store().user_with(digest_of(call.request.token)))
+    throw HttpError(401, "the token has been revoked");
+  return era;
 }
 
 // Machines that cannot be reached may come back.
@@ -135,7 +175,8 @@ HttpResponse show_header(const Call& call) {
       (body.value("split", false) || access.manifest->format() == 1)) {
     header["shards"] = access.manifest->shards;
     header["directory"] = access.directory;
-    header["right"] = right_to_read(call.key, access.manifest->id.job, unix_seconds());
+    header["right"] =
+        right_to_read(call.key, access.manifest->id.job, unix_seconds(), era_for(call));
   }
   return cbor_response(header);
 }
@@ -177,13 +218,15 @@ HttpResponse begin_upload(const Call& call) {
 }
 
 HttpResponse unpack_job(const Call& call) {
-  Json body;
-  try {
-    body = parse_cbor(bytes_of(call.request.body));
-  } catch (const std::exception& error) {
-    fail<BadInput>("the body is not CBOR: {}", error.what());
-  }
-  return response_for(call.ask("unpack", call.arguments.at(0), std::move(body)));
+  static std::mutex large;
+  std::unique_lock turn(large, std::defer_lock);
+  if (require_modest_cbor(bytes_of(call.request.body)) > kLargestTree / 16) turn.lock();
+  Json body = parse_cbor(bytes_of(call.request.body));
+  const std::string& stage = call.arguments.at(0);
+  if (stage == "dataset") require_readable(body.at("manifest").at("header"));
+  if (stage == "begin" || stage == "finish")
+    for (const Json& record : body.at("records")) require_modest_cbor(record.get_binary());
+  return response_for(call.ask("unpack", stage, std::move(body)));
 }
 
 HttpResponse upload_slab(const Call& call) {
@@ -201,11 +244,11 @@ HttpResponse upload_slab(const Call& call) {
 HttpResponse place_slab(const Call& call) {
   return with_place(call, {}, [&](const SlabPlace& place) {
     const NodeName& owner = place.record.placement.owner;
-    return json_response(
-        {{"shard", place.shard},
-         {"owner", owner},
-         {"directory", place.directory},
-         {"right", right_to_store(call.key, place.shard, place.record.bytes, unix_seconds())}});
+    return json_response({{"shard", place.shard},
+                          {"owner", owner},
+                          {"directory", place.directory},
+                          {"right", right_to_store(call.key, place.shard, place.record.bytes,
+                                                   unix_seconds(), era_for(call))}});
   });
 }
 

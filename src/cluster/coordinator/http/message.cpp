@@ -33,6 +33,8 @@ HttpResponse error_response() {
   };
   try {
     throw;
+  } catch (const EarlyAnswer& answer) {
+    return {answer.status, answer.what()};
   } catch (const HttpError& error) {
     return with(error.status, error.what());
   } catch (const BadInput& error) {

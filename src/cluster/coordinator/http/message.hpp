@@ -34,6 +34,13 @@ struct HttpError : std::runtime_error {
   int status;
 };
 
+// Ends a request with this response.
+struct EarlyAnswer : std::runtime_error {
+  explicit EarlyAnswer(const HttpResponse& response)
+      : runtime_error(response.body), status(response.status) {}
+  int status;
+};
+
 // Another process did not answer, or cannot serve now. What was asked of it may have been done.
 struct Unavailable : std::runtime_error {
   using std::runtime_error::runtime_error;

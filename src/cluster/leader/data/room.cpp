@@ -12,12 +12,12 @@ namespace {
 constexpr double kReportSeconds = 5;  // for every disk to be measured and reported
 constexpr double kGibibyte = 1 << 30;
 
-Index usable_bytes(const Worker& worker, Index freed = 0) {
+}  // namespace
+
+Index usable_bytes(const Worker& worker, Index freed) {
   const Index whole = worker.info().disk_bytes;
   return room_for_copies(std::min(worker.free_disk_bytes.value_or(whole) + freed, whole), whole);
 }
-
-}  // namespace
 
 void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbeat) {
   const bool was_full = is_full(worker);

@@ -8,6 +8,9 @@ namespace millrace::leader {
 // Takes in what a heartbeat says of its sender's disk.
 void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbeat);
 
+// The room for copies on its disk, if that many bytes were freed.
+Index usable_bytes(const Worker& worker, Index freed = 0);
+
 // It has no room for a copy, or cannot write one. It gets neither ranks nor fragments.
 bool is_full(const Worker& worker);
 

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/uploads.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/incoming.hpp"
 #include "cluster/leader/jobs/unpacking.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "grid/start_grid.hpp"
@@ -194,7 +195,9 @@ Json begin_upload(Cluster& cluster, const Request& request) {
         return entry.second.user == request.user && !is_of_a_pack(entry.second) &&
                !has_had_every_slab(cluster, entry.second);
       }) >= kMostOpenUploads)
-    fail<Refused>("a user may have {} unfinished uploads at once", kMostOpenUploads);
+    throw Rejection(429,
+                    fmt::format("a user may have {} unfinished uploads at once", kMostOpenUploads));
+  require_room_for(cluster, bytes_to_come(cluster, upload.plan), "the start field");
   const JobId name = fmt::format("u{:x}-{}", cluster.author, ++cluster.serial);
   upload.plan.id = {name, Attempt(cluster.term), Step(), DatasetKind::upload};
   return progress_of(cluster, name, cluster.uploads[name] = std::move(upload));
@@ -209,7 +212,10 @@ Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest pla
   }
   require_storage(cluster);
   const std::string name = plan.id.text();
-  if (!cluster.uploads.contains(name)) cluster.uploads[name] = {user, std::move(plan), cluster.now};
+  if (!cluster.uploads.contains(name)) {
+    require_room_for(cluster, bytes_to_come(cluster, plan), "the pack");
+    cluster.uploads[name] = {user, std::move(plan), cluster.now};
+  }
   return progress_of(cluster, name, cluster.uploads.at(name));
 }
 

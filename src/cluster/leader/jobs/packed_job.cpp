@@ -2,6 +2,7 @@
 
 #include "case/case_file.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "grid/start_grid.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -28,8 +29,11 @@ T record_named(const Request& request, const char* name) {
 // text has passed the checks that keep the leader's own arithmetic in range.
 void require_possible(const JobSpec& spec) {
   const Case& settings = spec.settings;
-  require(settings.grid.cells() == parse_begun_case(spec.case_text, "its case").grid.cells(),
-          "grid");
+  const Case written = parse_begun_case(spec.case_text, "its case");
+  require(settings.grid.cells() == written.grid.cells(), "grid");
+  Grid grid = settings.grid;
+  settle_walls(grid, settings.walls.open);
+  require(scalar_names(settings) == scalar_names(written), "list of scalars");
   const auto is_count = [](Index count) { return Range{1, kMostWorkers + 1}.contains(count); };
   const ResourceSettings& resources = settings.resources;
   require(is_count(spec.wanted) && is_count(spec.fewest) && spec.fewest <= spec.wanted &&

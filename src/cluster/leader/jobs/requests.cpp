@@ -365,6 +365,10 @@ bool note_user_change(Cluster& cluster, const Request& request) {
   const bool is_known = has_mark(cluster.ledger.user_changes, mark_of(request));
   if (!is_known && request.body.at("is_made")) {
     add_mark(cluster.ledger.user_changes, mark_of(request));
+    if (request.body.at("revokes")) {
+      ++cluster.ledger.revocations;
+      for (const auto& [name, worker] : cluster.workers) cluster.to_order.insert(name);
+    }
     cluster.touch(Singleton::ledger);
   }
   return is_known;

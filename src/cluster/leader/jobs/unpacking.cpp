@@ -2,6 +2,7 @@
 
 #include "case/packed_rows.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/incoming.hpp"
 #include "cluster/leader/data/transfers.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -27,6 +28,20 @@ std::vector<std::string> weigh_room(Cluster& cluster, const JobRecord& record) {
       record.attempt->layout.ranks(), ranks)};
 }
 
+// Less what an earlier try has sent. A client of an earlier release gives no sizes.
+double bytes_to_unpack(const Cluster& cluster, const Request& request, const Job* earlier) {
+  double bytes = 0;
+  for (const Json& listed : request.body.at("datasets")) {
+    bytes += listed.value("bytes", 0.0);
+    DatasetId id = listed.at("id");
+    id.job = earlier != nullptr ? earlier->id : "";
+    if (const Dataset* const dataset = find(cluster.datasets, id))
+      for (const ShardRecord& shard : dataset->next.manifest.shards)
+        bytes -= static_cast<double>(shard.bytes);
+  }
+  return bytes;
+}
+
 const Job* job_made_by(const Cluster& cluster, const std::string& user,
                        const std::string& request_id) {
   for (const auto& [id, job] : cluster.jobs)
@@ -47,6 +62,8 @@ Json begin(Cluster& cluster, const Request& request) {
     return {{"job", earlier->id}, {"warnings", std::vector{warning}}};
   }
   const std::vector<std::string> warnings = weigh_room(cluster, record);
+  require_room_for(cluster, bytes_to_unpack(cluster, request, earlier), "the pack",
+                   earlier != nullptr ? earlier->id : "");
   if (earlier != nullptr) return {{"job", earlier->id}, {"warnings", warnings}};
 
   JobSpec spec = *record.spec;
@@ -169,9 +186,8 @@ Json carry_out(Cluster& cluster, const Request& request) {
   if (stage == "dataset") {
     Manifest plan = request.body.at("manifest");
     plan.id = id_in(*job, plan.id);
-    // The job's status will show this, so it must be readable.
-    if (const Bytes* verdict = find(plan.header.scalars, std::string("convergence")))
-      parse_cbor(*verdict);
+    if (plan.header.field.grid != job->spec().settings.grid && plan.id.step > Step(0))
+      fail<BadInput>("the pack's dataset of step {} is not on its job's grid", plan.id.step);
     return open_packed_dataset(cluster, request.user, std::move(plan));
   }
   if (stage != "rows") throw Rejection(404, fmt::format("unpacking has no stage {}", stage));
