@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/dispatch.hpp"
+#include "case/scales.hpp"
 #include "case/step_size.hpp"
 #include "kernels/coding/ghost_coding.hpp"
 
@@ -19,6 +20,7 @@ constexpr std::array kReynoldsNumbers{350, 250, 150};
 constexpr Index kNarrowBlock = 48;
 // A usual cell's longest side is at most this many times its shortest.
 constexpr double kUsualShape = 4;
+constexpr Index kSmallGrid = Index{1} << 22;
 
 // The pressure takes the rounding's divergence out within one step, so its noise goes as 1 / dt. A
 // case that asks for at most a quarter of the default step gets a bit, and one for each halving.
@@ -35,6 +37,13 @@ int bits_for_shape(const Case& settings) {
   const double shape = std::max(settings.grid.dx(), settings.grid.dz()) /
                        (kUsualShape * StepSize(settings).shortest_side());
   return std::ilogb(std::clamp(shape * shape, 1.0, 0x1p22));
+}
+
+// Coarse rounding would part two layouts too soon where a canopy or convection makes strong small
+// eddies, and on a small grid, where its noise in the energy does not average out.
+bool needs_every_bit(const Case& settings) {
+  return settings.grid.cells().size() < kSmallGrid || settings.canopy.drag != 0 ||
+         convective_speed(settings) > 0;
 }
 
 int bits_in_float(const Case& settings, const Layout& layout) {
@@ -58,13 +67,13 @@ int bits_in_float(const Case& settings, const Layout& layout) {
 // bit.
 template <class Real>
 std::vector<Rounding> ghost_roundings(const Case& settings, const Layout& layout,
-                                      std::span<const FieldKind> fields) {
+                                      std::span<const FieldKind> fields, bool inherited) {
   constexpr int kMost = GhostCoder<Real>::kMostBits;
   const int in_float = bits_in_float(settings, layout);
-  const int for_shape = bits_for_shape(settings);
+  const int more = inherited ? 0 : needs_every_bit(settings) ? kMost : bits_for_shape(settings);
   std::vector<Rounding> roundings;
   for (const FieldKind& field : fields) {
-    const int bits = std::min(in_float - (field.face == kV ? 1 : 0), kMost) + for_shape;
+    const int bits = std::min(in_float - (field.face == kV ? 1 : 0), kMost) + more;
     roundings.push_back(std::is_same_v<Real, double>
                             ? Rounding{kMost, field.usual_size}
                             : Rounding{std::min(bits, kMost), 0, std::max(bits - kMost, 0)});

@@ -8,9 +8,9 @@
 
 namespace millrace::inline stepping {
 
-// For each of these fields, which begin with the velocity.
+// For each of these fields, which begin with the velocity. History says what is `inherited`.
 template <class Real>
 std::vector<Rounding> ghost_roundings(const Case& settings, const Layout& layout,
-                                      std::span<const FieldKind> fields);
+                                      std::span<const FieldKind> fields, bool inherited = false);
 
 }  // namespace millrace::inline stepping

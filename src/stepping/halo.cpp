@@ -30,8 +30,8 @@ template <class Real>
 Halo<Real>::Stream::Stream(const Halo& halo, Tag given_tag, Side towards, bool ghosts)
     : tag(given_tag),
       boxes(halo.boxes_towards(towards.x, towards.z, ghosts)),
-      plan(boxes, ghosts ? towards : Side{-towards.x, -towards.z}, halo.roundings_,
-           kVectorValues<Real>),
+      side(ghosts ? towards : Side{-towards.x, -towards.z}),
+      plan(boxes, side, halo.roundings_, kVectorValues<Real>),
       messages(halo.block_.team.threads.size()) {
   while (coders.size() < messages.size()) coders.emplace_back(plan);
 }
@@ -46,7 +46,7 @@ Halo<Real>::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
 
 template <class Real>
 Halo<Real>::Halo(const Block& block, Index depth, const Case& settings)
-    : block_(block), depth_(depth), kinds_(advanced_fields(settings)) {
+    : block_(block), settings_(settings), depth_(depth), kinds_(advanced_fields(settings)) {
   kinds_.insert(kinds_.begin() + kComponents, pressure_field(settings));
   roundings_ = ghost_roundings<Real>(settings, block.team.layout, kinds_);
   Team& team = block.team;
@@ -70,6 +70,14 @@ Halo<Real>::Halo(const Block& block, Index depth, const Case& settings)
       neighbour.held.resize(chunks_);
   expected_.reserve(neighbours_.size());
   arrivals_.reserve(neighbours_.size() * block.box.y.size());
+}
+
+template <class Real>
+void Halo<Real>::set_inherited(bool inherited) {
+  roundings_ = ghost_roundings<Real>(settings_, block_.team.layout, kinds_, inherited);
+  for (Neighbour& neighbour : neighbours_)
+    for (Stream* stream : {&neighbour.out, &neighbour.in})
+      stream->plan = GhostPlan(stream->boxes, stream->side, roundings_, kVectorValues<Real>);
 }
 
 // The ghosts on one side, or else the cells that are ghosts of the neighbour there.

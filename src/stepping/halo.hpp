@@ -42,6 +42,9 @@ class Halo {
   // Waits for as much of the last `send`'s halo as `part`. All must be received before the next.
   void receive(const HaloFields<Real>& fields, HaloPart part = HaloPart::all);
 
+  // As in History. Nothing may be in flight.
+  void set_inherited(bool inherited);
+
   void exchange(const HaloFields<Real>& fields) {
     send(fields, [](Index) {});
     receive(fields);
@@ -56,6 +59,7 @@ class Halo {
 
     Tag tag;
     Boxes boxes;
+    Side side;  // on which they are ghosts
     GhostPlan plan;
     std::vector<GhostCoder<Real>> coders;  // for each thread
     std::vector<Message> messages;         // likewise, while they are written
@@ -88,6 +92,7 @@ class Halo {
   Spacing spacing_below(Index j) const { return {block_.grid, std::max<Index>(j - 1, 0)}; }
 
   const Block& block_;
+  const Case& settings_;
   Index depth_;
   Index chunks_;
   std::vector<FieldKind> kinds_;

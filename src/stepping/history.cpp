@@ -42,7 +42,7 @@ double share_of_loss(const Case& settings, double residual, double change, doubl
   const double work = std::abs(measures.work.of_walls + measures.work.of_forces);
   const auto share = [&](double error, double excused_of_fluctuations) {
     const double excused = excused_of_fluctuations * measures.turbulent_energy +
-                           kExcusedOfMeans * measures.kinetic_energy;
+                           kExcusedOfMeans * static_cast<double>(measures.kinetic_energy);
     const double loss =
         std::max(measures.dissipation, work) + excused / (most_energy_error(settings) * dt);
     return error > 0 && loss > 0 ? error / loss : 0;
@@ -58,7 +58,8 @@ double share_of_loss(const Case& settings, double residual, double change, doubl
 
 double lasting_share(const Measures& measures) {
   const double in_bursts =
-      kShareOfVInBursts * (measures.turbulent_energy + kWeakestBursts * measures.kinetic_energy);
+      kShareOfVInBursts *
+      (measures.turbulent_energy + kWeakestBursts * static_cast<double>(measures.kinetic_energy));
   return measures.energy_of_v < in_bursts ? 1 - measures.energy_of_v / in_bursts : 0;
 }
 
@@ -84,7 +85,7 @@ PressureTimes History::pressure_times(Scheme scheme) const {
 }
 
 double History::lines() const {
-  return switches_lines != 0 ? std::ceil(share_of_lines(noise)) : share_of_lines(noise);
+  return inherited != 0 ? std::ceil(share_of_lines(noise)) : share_of_lines(noise);
 }
 
 double History::force_at(PressureGuess guess) const {
@@ -100,7 +101,8 @@ void History::record_step(double size, double next_size) {
 
 Row History::record_measures(const Measures& measures, const Case& settings, double speed) {
   const double viscosity = settings.flow.viscosity;
-  const double gain = dt > 0 ? (measures.kinetic_energy - kinetic_energy) / dt : 0;
+  const double gain =
+      dt > 0 ? static_cast<double>(measures.kinetic_energy - kinetic_energy - energy_rest) / dt : 0;
   const double power = mean_force * (measures.bulk_velocity + bulk_velocity) / 2;
   const double new_loss = measures.dissipation - measures.work.of_walls - measures.work.of_forces;
   Row row{step,
@@ -125,7 +127,8 @@ Row History::record_measures(const Measures& measures, const Case& settings, dou
   gradient = measures.max_gradient;
   eddies = measures.eddy_gradient;
   lasting = lasting_share(measures);
-  kinetic_energy = measures.kinetic_energy;
+  kinetic_energy = static_cast<double>(measures.kinetic_energy);
+  energy_rest = static_cast<double>(measures.kinetic_energy - kinetic_energy);
   loss = new_loss;
   bulk_velocity = measures.bulk_velocity;
   return row;
@@ -147,7 +150,7 @@ SavedHistory decode_history(ByteView bytes) {
   const std::size_t expected = bytes_of_format(stored.format);
   if (bytes.size() != expected)
     fail("the save's stepping state has {} bytes, where {} are expected", bytes.size(), expected);
-  if (stored.format < 5) stored.history.switches_lines = 1;
+  if (stored.format < 5) stored.history.inherited = 1;
   return {stored.history, stored.has_p_before != 0, stored.format >= 4};
 }
 

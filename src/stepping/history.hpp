@@ -37,11 +37,12 @@ struct History {
   double gradient = 0;
   double eddies = 0;
   double lasting = 0;
+  double energy_rest = 0;  // what `kinetic_energy` has rounded away
   // For each scalar, its spread when it was first seen; negative until then.
   std::array<double, kMostScalars> first_spreads{-1, -1, -1, -1};
   // 1 from a save of an earlier format, for as long as its build's shown steps are repeated. That
-  // build took whole lines or none.
-  Index switches_lines = 0;
+  // build took whole lines or none, and rounded some ghosts more coarsely.
+  Index inherited = 0;
 
   // For the relaxation of the next step.
   double lines() const;

@@ -41,7 +41,8 @@ template <class Real>
 int Integrator<Real>::advance(int signal, std::optional<double> size, bool watched) {
   signal_out_ = signal;
   pressure_times_ = history_.pressure_times(block.team.layout.scheme);
-  if (!shown_.of(history_.step + 1)) history_.switches_lines = 0;
+  if (!shown_.of(history_.step + 1) && std::exchange(history_.inherited, 0) != 0)
+    stepper_.set_inherited(false);
   double dt = std::min(size.value_or(history_.next_dt), step_size_.longest());
   for (int halvings = 0; !(one_solve_ ? step_one_solve(dt) : step_rk3(dt)); dt /= 2)
     if (++halvings > kMostHalvings) blow_up();
@@ -230,7 +231,7 @@ void Integrator<Real>::restore(ByteView scalars, ArraySource& arrays) {
   measured_ = true;
   rows_.clear();
   rows_taken_ = 0;
-  stepper_.await_ghosts();
+  stepper_.set_inherited(history_.inherited != 0);
   if (saved.is_split) {
     for (Index field = 0; field < std::ssize(kinds); ++field)
       arrays.read_split(kinds[field].name, now_.fluctuations[field], now_.means[field].inside());

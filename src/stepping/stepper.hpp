@@ -53,6 +53,11 @@ class Stepper {
   double correct();
   void await_ghosts(HaloPart part = HaloPart::all);
 
+  void set_inherited(bool inherited) {
+    await_ghosts();
+    halo_.set_inherited(inherited);
+  }
+
   Measures measure(const SplitFields<Real>& fields, double time);
 
   void fill_ghosts(SplitFields<Real>& fields, const BasicView<Real>& pressure, double time,

@@ -145,7 +145,9 @@ void Totals::finish_measures(const SweepTables& tables) {
   for (Index j = 0; j < grid.ny(); ++j) {
     const double u = means[kU][j] + flow_.frame_velocity;
     measures.bulk_velocity += grid.dy(j) / height * u;
-    measures.kinetic_energy += grid.dy(j) / height * (u * u + means[kW][j] * means[kW][j]) / 2;
+    const long double along = static_cast<long double>(means[kU][j]) + flow_.frame_velocity,
+                      across = means[kW][j];
+    measures.kinetic_energy += grid.dy(j) / height * (along * along + across * across) / 2;
   }
   double of_eddies = share * job[kSquaredGradient];
   for (Index j = 0; j <= grid.ny(); ++j) {

@@ -18,7 +18,8 @@ struct Measures {
   double bulk_velocity = 0;
   double wall_stress = 0;
   double turbulent_energy = 0;
-  double kinetic_energy = 0;
+  // The means have nearly all of it, and a double would round away much of a step's error.
+  long double kinetic_energy = 0;
   double dissipation = 0;
   double max_divergence = 0;
   double energy_of_v = 0;
