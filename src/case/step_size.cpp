@@ -214,17 +214,6 @@ double StepSize::choose(Peaks peaks, double previous) const {
     const double excess = std::sqrt(std::sqrt(previous * peaks.divergence / kMostDivergence));
     rate = std::max(rate, std::max(excess, 1 / kFastestGrowth) / previous);
   }
-  if (getenv("MR_TRACE"))
-    fprintf(stderr,
-            "T dt %.3g spd %.2f lag %.2f grad %.2f last %.2f bl %.2f damp %.2f both %.2f eddy %.3f "
-            "mean %.2f shear %.2f settle %.3f div %.2g ee %.2f se %.2f\n",
-            previous, previous * peaks.speed, previous * peaks.lag, previous * peaks.gradient,
-            peaks.lasting, previous * peaks.broad_lag, previous * peaks.damping,
-            previous * peaks.broad_speed_and_damping, previous * peaks.eddies,
-            previous * peaks.mean_speed, previous * peaks.shear, previous * peaks.settling,
-            previous * peaks.divergence,
-            previous * std::cbrt(peaks.energy_error / kMostEnergyError),
-            previous * std::cbrt(peaks.scalar_error / kMostScalarError));  // TRACE
   return rate * longest_ > 1 ? 1 / rate : longest_;
 }
 
