@@ -63,6 +63,7 @@ ExitStatus run(int count, const char* const* arguments) {
     apply_vector_width();
     run_command_line(all_commands(), count, arguments);
     if (std::fflush(stdout) != 0) fail_errno("cannot write the output");
+    if (std::ferror(stdout) != 0) fail("some of the output could not be written");
     return kDone;
   } catch (const BadInput& error) {
     return report(error, kBadInput);

@@ -91,8 +91,28 @@ std::string Submitter::submit(const CaseInput& input, const std::string& request
   const InitialSettings& initial = input.settings.initial;
   const Json request = request_for(input, request_id);
   const bool is_new = initial.is_stored() && try_out(input, request_id);
+  if (shares_saves_ && initial.kind == StartKind::job && !initial.step && initial.job != after_)
+    return send_with_shared_save(initial.job, request, is_new);
   return is_new && initial.kind == StartKind::file ? send_with_field(input, request)
                                                    : send(request);
+}
+
+// The first member decides, even if an interrupted command has submitted it.
+std::string Submitter::send_with_shared_save(const JobId& parent, Json request, bool is_new) {
+  auto& [hold, step] = shared_[parent];
+  if (is_new && !hold) {
+    hold.emplace(client_, parent);
+    if (!step) step = hold->status().at("saved_step").get<Index>();
+  }
+  request["parent_step"] = step;
+  std::string job = send(request);
+  const Index taken = client_.get(job_path(job)).at("parent").at("step");
+  if (step && taken != *step)
+    remark(fmt::format(
+        "Warning: job {} starts from step {} of job {}, and earlier members from step {}", job,
+        taken, parent, *step));
+  step = taken;
+  return job;
 }
 
 std::string Submitter::send_with_field(const CaseInput& input, Json request) {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cli/jobs/start_files.hpp"
-#include "cluster/client/client.hpp"
+#include "cluster/client/held_job.hpp"
 
 namespace millrace::inline cli {
 
@@ -22,6 +22,9 @@ class Submitter {
   // For an id that the user may give again: a repeat with another start field is then refused.
   void compare_fields() { compares_fields_ = true; }
 
+  // Cases that start from the latest save of one job then all get the same one.
+  void share_saves() { shares_saves_ = true; }
+
   // Throws what `submit` would, but uploads nothing and makes no job. False if the request has
   // already made its job. `behind` new jobs will be submitted before it.
   bool try_out(const CaseInput& input, const std::string& request_id, Index behind = 0);
@@ -32,11 +35,19 @@ class Submitter {
   Json request_for(const CaseInput& input, const std::string& request_id);
   std::string send(const Json& request);
   std::string send_with_field(const CaseInput& input, Json request);
+  std::string send_with_shared_save(const JobId& parent, Json request, bool is_new);
+
+  struct SharedSave {
+    std::optional<HeldJob> hold;
+    std::optional<Index> step;
+  };
 
   Client& client_;
   StartFiles files_;
   std::string after_;
   bool compares_fields_ = false;
+  bool shares_saves_ = false;
+  std::map<JobId, SharedSave> shared_;  // by parent
   std::set<std::string> warned_;
 };
 

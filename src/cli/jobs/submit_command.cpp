@@ -33,6 +33,7 @@ void submit(const SubmitOptions& options) {
   if (!options.request_id.empty()) submitter.compare_fields();
   const std::string id = options.request_id.empty() ? new_request_id() : options.request_id;
   const bool is_sweep = !options.sweeps.words.empty();
+  if (is_sweep) submitter.share_saves();
   const auto id_of = [&](Index index) {
     return is_sweep ? fmt::format("{}/{}", id, index + 1) : id;
   };

@@ -58,9 +58,10 @@ Json summary_view(const Job& job) {
   view["started"] = progress.started;
   view["ended"] = progress.ended;
   view["after"] = spec->after.empty() ? Json() : Json(spec->after);
-  view["parent"] = spec->start && spec->start->kind == DatasetKind::save
-                       ? Json{{"job", spec->start->job}, {"step", spec->start->step}}
-                       : Json();
+  view["parent"] =
+      spec->start && spec->start->kind == DatasetKind::save && spec->start->job != job.id
+          ? Json{{"job", spec->start->job}, {"step", spec->start->step}}
+          : Json();
   const Layout* const layout = attempt ? &attempt->layout : nullptr;
   view["layout"] = layout ? Json{layout->in_x(), layout->in_z()} : Json();
   view["layout_id"] = layout ? Json(attempt->lineages.back().layout_id) : Json();

@@ -166,6 +166,20 @@ TEST_F(Transfers, OneThatIsUnderWayIsNotForgottenForOthers) {
   EXPECT_EQ(fetch(2), first);
 }
 
+TEST_F(Transfers, AHoldKeepsAnArchivedSnapshotThroughAChangeOfLeader) {
+  world.run_for(10);
+  const Json held = world.ask("hold", job).body;
+  world.ask("forget", job, {{"step", 10}});
+  world.replace_leader(1);
+  for (Index renewal = 0; renewal < 10; ++renewal) {
+    world.ask("hold", job, {{"hold", held["hold"]}});
+    world.run_for(10);
+  }
+  EXPECT_TRUE(world.leader().dataset(held["snapshots"].at(0)));
+  world.run_for(60);
+  EXPECT_FALSE(world.leader().dataset(held["snapshots"].at(0)));
+}
+
 TEST_F(Transfers, NobodyReleasesAnothersHold) {
   world.run_for(10);
   const Json held = world.ask("hold", job, Json::object(), "ada").body;

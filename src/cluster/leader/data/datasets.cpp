@@ -113,7 +113,7 @@ void adopt(Cluster& cluster, DatasetRecord record) {
         worker != nullptr && worker->record.restarted > 0 && worker->record.restarted >= checked)
       doubt_copies(cluster, dataset, node);
   // A client may hold it through the last leader, and needs time to renew that here.
-  dataset.holds["earlier"] = cluster.now + kHoldSeconds;
+  dataset.holds[kEarlierHold] = cluster.now + kHoldSeconds;
   cluster.loose.insert(dataset.next.manifest.id);
 }
 

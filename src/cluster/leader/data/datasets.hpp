@@ -9,6 +9,7 @@ inline constexpr double kHoldSeconds = 60;
 inline constexpr double kRepairRetrySeconds = 5;
 // Keeps an upload until a job may have taken it.
 inline constexpr const char* kUploadersHold = "new";
+inline constexpr const char* kEarlierHold = "earlier";  // for clients of the last leader
 
 // 0 for the id of an upload.
 Index number_of(const JobId& job);

@@ -75,6 +75,7 @@ class Holding {
       throw Rejection(404, "that hold has expired, and its save has been replaced by a later one");
     const Contents contents = contents_at(save, own(name));
     keep(contents, own(name), !releases);
+    if (save) keep_inherited(*save, own(name), !releases);
     if (part_ && is_known) {
       if (!releases) part_->renew(name, save);
       keep(contents, part_->name(), !releases || part_->release(name, save, is_set("done")));
@@ -114,6 +115,18 @@ class Holding {
       return earlier;
     part_->refuse_if_late(*transfer);
     return latest;
+  }
+
+  // A new leader cannot know which archived snapshots and records an earlier hold had listed.
+  void keep_inherited(const DatasetId& save, const std::string& holder, bool lasts) {
+    const std::string name = "inherited by " + holder;
+    const auto is_inherited = [&](const DatasetId& id, const Dataset& dataset) {
+      return id.step <= save.step &&
+             (dataset.holds.contains(kEarlierHold) || dataset.holds.contains(name));
+    };
+    for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
+      for (const DatasetId& id : stored(cluster_, job_.id, kind, is_inherited))
+        cluster_.datasets.at(id).holds[name] = lasts ? cluster_.now + kHoldSeconds : kLongAgo;
   }
 
   // The name under which snapshots and records are kept, which tells them from a plain save.

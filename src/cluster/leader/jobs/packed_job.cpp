@@ -42,6 +42,13 @@ void require_possible(const JobSpec& spec) {
               is_count(resources.min_workers.value_or(1)) &&
               (!resources.layout || std::ranges::all_of(*resources.layout, is_count)),
           "count of workers");
+  const auto is_period = [](Index steps) { return steps > 0; };
+  const OutputSettings& output = settings.output;
+  require(Range{1, kMostSteps + 1}.contains(settings.statistics.every_steps) &&
+              is_period(settings.checkpoint.every_steps.value_or(1)) &&
+              is_period(output.probe_every_steps) &&
+              std::ranges::all_of(output.planes, is_period, &PlaneSettings::every_steps),
+          "count of steps between samples, saves or records");
   require(spec.file_name.size() <= kLongestLabel, "file name");
 }
 

@@ -22,13 +22,19 @@ bool has_finished(const Job& job) {
          job.durable->progress.state == JobState::finished;
 }
 
-DatasetId parent_save(Cluster& cluster, const InitialSettings& initial) {
+DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
+                      std::optional<Index> shared) {
   const Job* const parent = existing_job(cluster, initial.job);
   if (parent == nullptr)
     fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
   require_latest_save(*parent);
   const std::optional<DatasetId>& latest = parent->durable->progress.save;
   if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
+  if (shared && !initial.step && Step(*shared) < latest->step)
+    for (const auto& [id, dataset] : cluster.datasets)
+      if (id.job == initial.job && id.kind == DatasetKind::save && id.step == Step(*shared) &&
+          find_committed(cluster, id) != nullptr)
+        return id;
   if (initial.step.value_or(latest->step) == latest->step) return *latest;
   std::string steps;
   for (const DatasetId& snapshot : kept_datasets(cluster, initial.job, DatasetKind::save)) {
@@ -49,9 +55,9 @@ void release(Cluster& cluster, Job& job) {
 
 }  // namespace
 
-void start_from_parent(Cluster& cluster, JobSpec& spec) {
+void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> shared) {
   const Case& child = spec.settings;
-  spec.start = parent_save(cluster, child.initial);
+  spec.start = parent_save(cluster, child.initial, shared);
   require_parent_whole(cluster, cluster.jobs.at(child.initial.job), *spec.start);
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
   const FieldInfo& field = cluster.datasets.at(*spec.start).next.manifest.header.field;

@@ -7,7 +7,8 @@ namespace millrace::leader {
 
 // For a case of kind "job": sets the save that it starts from, and that save's conversion. Throws
 // BadInput if there is none.
-void start_from_parent(Cluster& cluster, JobSpec& spec);
+// In place of the latest save it takes that of the step `shared`, if the cluster still has it.
+void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> shared = {});
 
 // For a new job, whose parent must exist: throws BadInput if a buoyant scalar that it does not
 // inherit could never vary.

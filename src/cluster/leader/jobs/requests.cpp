@@ -64,7 +64,8 @@ void require_room(Cluster& cluster, Job& job) {
 }
 
 void choose_start(Cluster& cluster, const Request& request, JobSpec& spec) {
-  if (spec.settings.initial.kind == StartKind::job) start_from_parent(cluster, spec);
+  if (spec.settings.initial.kind == StartKind::job)
+    start_from_parent(cluster, spec, field<Index>(request.body, "parent_step"));
   if (spec.settings.initial.kind != StartKind::file) return;
   const auto upload = field<std::string>(request.body, "upload");
   if (!upload) fail<BadInput>("a case that starts from a file needs an upload of that file");
@@ -110,16 +111,13 @@ Answer submit(Cluster& cluster, const Request& request) {
   // A dry run may ask for room behind other jobs that are about to be submitted.
   const Index behind =
       std::clamp<Index>(field<Index>(request.body, "behind").value_or(0), 0, kMostActiveJobs);
-  if (behind + std::count_if(cluster.jobs.begin(), cluster.jobs.end(),
-                             [&](const auto& entry) {
-                               return entry.second.progress().active &&
-                                      entry.second.spec().user == spec.user;
-                             }) >=
-      kMostActiveJobs)
-    fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
+  require_place_in_queue(cluster, spec.user, behind);
   // A dry run tells a client whether its start field is worth uploading.
   const bool dry_run = field<bool>(request.body, "dry_run").value_or(false);
   require_no_idle_keys(spec.settings);
+  if (spec.settings.initial.kind != StartKind::file &&
+      !field<std::string>(request.body, "upload").value_or("").empty())
+    throw BadInput("the case does not start from a file, so its upload would go unused");
   require_predecessor(cluster, spec);
   if (!starts_from_predecessor(spec) && (!dry_run || spec.settings.initial.kind != StartKind::file))
     choose_start(cluster, request, spec);
@@ -176,6 +174,8 @@ void pause(Cluster& cluster, Job& job, const Request& request) {
 
 void resume(Cluster& cluster, Job& job, const Request& request) {
   require_resumable(job);
+  if (!job.progress().active && job.progress().state != JobState::finished)
+    require_place_in_queue(cluster, job.spec().user);
   job.retry_at = kLongAgo;
   if (!job.progress().active && job.progress().state != JobState::finished)
     enqueue(cluster, job, "it was resumed");
@@ -251,6 +251,8 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
       after.time.reached(last.step - 1, last.time - last.dt))
     fail<BadInput>("job {} is already past that end, at step {} and time {:.6g}", job.id, last.step,
                    last.time);
+  if (after.time != before.time && job.progress().state == JobState::finished)
+    require_place_in_queue(cluster, spec.user);
   if (after.resources != before.resources) {
     if (after.resources.workers || after.resources.layout)
       spec.wanted = wanted_workers(after, spec.wanted);
@@ -418,6 +420,15 @@ Answer dispatch(Cluster& cluster, const Request& request) {
 }
 
 }  // namespace
+
+void require_place_in_queue(const Cluster& cluster, const std::string& user, Index behind) {
+  const Index active =
+      std::count_if(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
+        return entry.second.progress().active && entry.second.spec().user == user;
+      });
+  if (active + behind >= kMostActiveJobs)
+    fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
+}
 
 void count_workers(const Cluster& cluster, JobSpec& spec) {
   spec.fewest = fewest_workers(spec.settings, spec.wanted);

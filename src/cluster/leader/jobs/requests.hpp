@@ -14,6 +14,9 @@ using Answer = std::function<Reply()>;
 // A request that is refused changes nothing, but may be remembered.
 Answer handle(Cluster& cluster, const Request& request);
 
+// Throws Refused unless the user may have another job waiting or running, `behind` that many more.
+void require_place_in_queue(const Cluster& cluster, const std::string& user, Index behind = 0);
+
 // Sets the counts that follow from JobSpec::wanted.
 void count_workers(const Cluster& cluster, JobSpec& spec);
 

@@ -16,6 +16,7 @@ constexpr std::string_view kRequestPrefix = "unpack ";
 
 std::vector<std::string> weigh_room(Cluster& cluster, const JobRecord& record) {
   if (record.progress.state == JobState::finished) return {};
+  require_place_in_queue(cluster, record.spec->user);
   Job trial{.next = record};
   const Index ranks = capacity_for(cluster, trial);
   if (ranks == 0)
