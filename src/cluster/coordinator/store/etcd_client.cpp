@@ -54,7 +54,12 @@ Json put(const std::string& key, const std::string& value) {
 }  // namespace
 
 Json EtcdClient::call(const std::string& method, const Json& request, Seconds patience) {
-  const HttpResponse response = https_.post("/v3/" + method, request.dump(), patience);
+  const auto post = [&] { return https_.post("/v3/" + method, request.dump(), patience); };
+  HttpResponse response = post();
+  // etcd fails the reads that are under way as its leadership passes on.
+  if (response.status != 200 && method == "kv/range" &&
+      response.body.find("leader changed") != std::string::npos)
+    response = post();
   Json answer = Json::parse(response.body, nullptr, false);
   if (response.status == 200 && answer.is_object()) return answer;
   fail<Unavailable>("etcd answered {} with {}", method,

@@ -16,6 +16,7 @@ constexpr Index kExitsBeforeFailing = 10;
 constexpr double kAgeingSeconds = 1;
 constexpr double kHeldBackSeconds = 1;
 constexpr double kCheckingSeconds = 20;
+constexpr Index kChecksWhileLeading = 5;
 constexpr int kEntriesBetweenLooks = 500;
 
 std::map<std::string, EtcdClient> clients_of_others(const Site& site) {
@@ -129,6 +130,11 @@ Seconds EtcdMember::supervise() {
   peers_.set(&Greeting::sole_survivor, is_sole);
   if (is_sole) peers_.set(&Greeting::unvouched, true);
   if (process_ && should_rejoin()) {
+    try {
+      hand_over_etcd();
+    } catch (const Unavailable&) {
+      // The others then elect a leader themselves.
+    }
     set_obstacle("this coordinator's records are damaged; it fetches them again from the others");
     process_.reset();
     rejoins_ = true;
@@ -251,14 +257,18 @@ Seconds EtcdMember::check_entries() {
   if (joins != joins_) return Seconds(0);
   if (!is_sound && !peers_.own().is_damaged())
     spdlog::error("some of this coordinator's records are damaged");
+  failed_checks_ = is_sound ? 0 : failed_checks_ + 1;
   peers_.set(&Greeting::has_sound_entries, is_sound);
-  return Seconds(std::max(kCheckingSeconds, 100 * (monotonic_seconds() - began)));
+  const double rest = std::max(kCheckingSeconds, 100 * (monotonic_seconds() - began));
+  return Seconds(is_sound ? rest : rest / 10);
 }
 
 // Until the others can do without its vote, it is of more use as it is. They go one at a time.
 bool EtcdMember::should_rejoin() const {
   const Greeting own = peers_.own();
   if (!own.is_damaged() || !own.has_quorum()) return false;
+  // A leader mends what was damaged before its term, with no break in its service.
+  if (own.leading && failed_checks_ < kChecksWhileLeading) return false;
   for (const auto& [name, other] : peers_.answering())
     if (other.is_damaged() && other.has_quorum() && name < site_.own.name &&
         (other.has_damaged_head || !own.has_damaged_head))

@@ -62,6 +62,7 @@ class EtcdMember {
   std::atomic<bool> unmended_ = false;  // since etcd last started
   std::atomic<Index> early_exits_ = 0;  // in a row
   std::atomic<Index> joins_ = 0;
+  std::atomic<Index> failed_checks_ = 0;  // in a row
   std::atomic<bool> is_stopping_ = false;
   mutable std::mutex mutex_;
   std::string obstacle_ = "this coordinator is starting";
