@@ -3,11 +3,8 @@
 #include "cluster/leader/jobs/requests.hpp"
 
 namespace millrace::leader {
-namespace {
 
 bool has_lost_case(const Job& job) { return job.spec().wanted == 0; }
-
-}  // namespace
 
 Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
   Progress progress{.state = JobState::failed,

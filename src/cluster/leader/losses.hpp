@@ -8,6 +8,8 @@
 
 namespace millrace::leader {
 
+bool has_lost_case(const Job& job);
+
 // For a job whose Progress is lost, once the datasets are loaded: it has failed, at its last save.
 Progress salvaged_progress(const Cluster& cluster, const JobId& job);
 

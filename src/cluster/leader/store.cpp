@@ -6,6 +6,7 @@
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/releases.hpp"
@@ -116,6 +117,7 @@ void load(Cluster& cluster, const StoredState& stored) {
   if (!cluster.jobs.empty())
     cluster.ledger.next_job =
         std::max(cluster.ledger.next_job, number_of(cluster.jobs.rbegin()->first) + 1);
+  convert_earlier_branches(cluster);
   outrun_stored_dates(cluster);
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/leader/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {
@@ -64,6 +65,27 @@ TEST_F(Releases, ASaveOfNewWorkersWaitsForNewWorkersAndSaysSo) {
   world.machines.start(world.machine(0));
   const Index shown = world.seen[job].step;
   world.run_until([&] { return world.seen[job].step > shown; }, 60);
+}
+
+TEST_F(Releases, AWaitingBranchThatAnEarlierReleaseAcceptedIsGivenItsConversion) {
+  const JobId parent = world.submit(small_case(2, 20));
+  world.run_until(parent, "finished", 60);
+  const JobId ahead = world.submit(small_case(2, 1'000'000));
+  Case child = small_case(2, 20);
+  child.initial.kind = StartKind::job;
+  child.initial.job = parent;
+  Request waiting = world.submission(child, "ada");
+  waiting.body["after"] = ahead;
+  const JobId job = world.ask("submit", "", waiting.body).body.at("job");
+
+  Bytes& stored = world.store.state.files.at("spec/" + job);
+  const Bytes converted = stored;
+  auto spec = leader::unpack<leader::JobSpec>(stored);
+  spec.conversion.reset();
+  stored = leader::pack(spec);
+  world.replace_leader(0);
+  world.run_for(10);
+  EXPECT_EQ(stored, converted);
 }
 
 }  // namespace

@@ -45,6 +45,18 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
                  *initial.step, steps, latest->step);
 }
 
+Conversion conversion_for(const Cluster& cluster, const JobSpec& spec) {
+  const Case& child = spec.settings;
+  const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
+  const FieldInfo& field = cluster.datasets.at(*spec.start).next.manifest.header.field;
+  Conversion conversion =
+      conversion_between(parent, field.time, field.frame_velocity * field.time, child);
+  for (const ScalarSettings& scalar : child.scalars)
+    if (const auto name = stored_name_of(scalar, child, scalar_names(parent)))
+      conversion.stored_as[scalar.array_name()] = ScalarSettings{*name}.array_name();
+  return conversion;
+}
+
 void release(Cluster& cluster, Job& job) {
   JobSpec spec = job.spec();
   if (starts_from_predecessor(spec)) start_from_parent(cluster, spec);
@@ -59,14 +71,28 @@ void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> sha
   const Case& child = spec.settings;
   spec.start = parent_save(cluster, child.initial, shared);
   require_parent_whole(cluster, cluster.jobs.at(child.initial.job), *spec.start);
-  const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
-  const FieldInfo& field = cluster.datasets.at(*spec.start).next.manifest.header.field;
-  require_fillable(field.grid, child.grid);
-  spec.conversion =
-      conversion_between(parent, field.time, field.frame_velocity * field.time, child);
-  for (const ScalarSettings& scalar : child.scalars)
-    if (const auto name = stored_name_of(scalar, child, scalar_names(parent)))
-      spec.conversion->stored_as[scalar.array_name()] = ScalarSettings{*name}.array_name();
+  require_fillable(cluster.datasets.at(*spec.start).next.manifest.header.field.grid, child.grid);
+  spec.conversion = conversion_for(cluster, spec);
+}
+
+void convert_earlier_branches(Cluster& cluster) {
+  for (auto& [id, job] : cluster.jobs) {
+    const JobSpec& spec = job.spec();
+    if (spec.settings.initial.kind != StartKind::job || !spec.start || spec.conversion || job.run ||
+        job.log.end() > Step(0) || spec.start->job != spec.settings.initial.job)
+      continue;
+    const Job* const parent = existing_job(cluster, spec.start->job);
+    if (!parent || has_lost_case(*parent) || !cluster.datasets.contains(*spec.start)) continue;
+    JobSpec converted = spec;
+    try {
+      converted.conversion = conversion_for(cluster, spec);
+    } catch (const BadInput& error) {
+      if (job.progress().active) halt(cluster, job, JobState::failed, error.what());
+      continue;
+    }
+    job.next.spec = std::make_shared<const JobSpec>(std::move(converted));
+    cluster.touch(id);
+  }
 }
 
 void require_buoyancy_from_parent(const Cluster& cluster, const Case& child) {

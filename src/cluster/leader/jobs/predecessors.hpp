@@ -10,6 +10,10 @@ namespace millrace::leader {
 // In place of the latest save it takes that of the step `shared`, if the cluster still has it.
 void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> shared = {});
 
+// Gives a conversion to each job that an earlier release accepted without one, if it has yet to
+// take a step and its parent is still there.
+void convert_earlier_branches(Cluster& cluster);
+
 // For a new job, whose parent must exist: throws BadInput if a buoyant scalar that it does not
 // inherit could never vary.
 void require_buoyancy_from_parent(const Cluster& cluster, const Case& child);
