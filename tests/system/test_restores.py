@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import subprocess
 
 import pytest
 
@@ -130,6 +131,28 @@ def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, ca
     assert (tmp_path / "after" / "final.h5").read_bytes() == field
 
 
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
+                   reason="the export waits for a snapshot that the workers have deleted")
+def test_a_backup_exports_a_job_that_has_been_archived_since(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=2)
+    job = cluster.submit(case(output={"snapshot_times": [0.2]}), "--workers", 1)
+    cluster.watch(job)
+    with Nodes(cluster) as nodes:
+        (lone,) = nodes.coordinators
+        nodes.signal(signal.SIGSTOP, lone)
+        shutil.copytree(nodes.data(lone), tmp_path / "backup")
+        nodes.signal(signal.SIGCONT, lone)
+        cluster.command("archive", job, "--out", tmp_path / "archive")
+        wait_until(lambda: {path.name[-3:] for path in cluster.folder.glob(
+            "nodes/*/storage/save-*")} == {"-40"})
+        nodes.kill(lone)
+        nodes.put_back(lone, tmp_path / "backup")
+        nodes.start(lone)
+        nodes.wait_for_refusal("older than those seen")
+        cluster.command("cluster", "accept-loss")
+        cluster.command("export", job, "--out", tmp_path / "after", timeout=15)
+
+
 def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
@@ -150,9 +173,7 @@ def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cl
         nodes.wait_for_all()
 
 
-def test_a_backup_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
-    start_cluster, case, tmp_path
-):
+def restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes):
     cluster = start_cluster(workers=2)
     job = cluster.submit(case(**ENDLESS), "--workers", 1)
     (busy,) = cluster.wait_for(job, lambda status: status["saved_step"] > 0)["nodes"]
@@ -164,11 +185,29 @@ def test_a_backup_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
         step = cluster.status(job)["step"]
         cluster.wait_for(job, lambda status: status["saved_step"] > step + 400)
         nodes.kill(lone, busy)
-        nodes.put_back(lone, tmp_path / "backup")
+        if keeps_inodes:  # as a snapshot of the whole volume does
+            for name in "etcd", "files", "spare-files":
+                shutil.rmtree(nodes.data(lone) / name)
+                (tmp_path / "backup" / name).rename(nodes.data(lone) / name)
+        else:
+            nodes.put_back(lone, tmp_path / "backup")
         nodes.start(lone, idle)
         nodes.wait_for_refusal(f"waits to hear from {busy}.")
         nodes.start(busy)
         nodes.wait_for_refusal("older than those seen")
+
+
+def test_a_backup_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
+    start_cluster, case, tmp_path
+):
+    restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=False)
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from a start with a worker dead")
+def test_a_snapshot_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
+    start_cluster, case, tmp_path
+):
+    restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=True)
 
 
 def test_records_that_lack_only_changes_of_users_are_known_to_be_old(start_cluster, tmp_path):

@@ -67,6 +67,31 @@ TEST_F(Releases, ASaveOfNewWorkersWaitsForNewWorkersAndSaysSo) {
   world.run_until([&] { return world.seen[job].step > shown; }, 60);
 }
 
+TEST_F(Releases, ABranchIsNotGivenToWorkersThatKnowNoConversion) {
+  make_old(false);
+  const JobId parent = world.submit(small_case(3, 20));
+  world.run_until(parent, "finished", 60);
+  ASSERT_EQ(world.status(parent)["build"], "old");
+  Case child = small_case(2, 20);
+  child.initial.kind = StartKind::job;
+  child.initial.job = parent;
+  const JobId job = world.submit(child);
+  world.run_until(job, "finished", 60);
+  EXPECT_NE(world.status(job)["build"], "old");
+}
+
+// Earlier leaders take only version 2.
+TEST_F(Releases, NoLeaderGivesWorkToALaterRelease) {
+  EXPECT_NE(kAssignmentVersion, 2);
+  for (auto& [name, machine] : world.machines.all) {
+    world.crash(machine);
+    ++machine.info.assignment_version;
+    world.machines.start(machine);
+  }
+  world.run_for(60);
+  EXPECT_EQ(world.ask("submit", "", world.submission(small_case(1, 20), "ada").body).status, 409);
+}
+
 TEST_F(Releases, AWaitingBranchThatAnEarlierReleaseAcceptedIsGivenItsConversion) {
   const JobId parent = world.submit(small_case(2, 20));
   world.run_until(parent, "finished", 60);

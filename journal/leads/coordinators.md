@@ -1,0 +1,24 @@
+# Leads about the coordinators' records
+
+| Lead | Outcome |
+| --- | --- |
+| A backup made within 5 s of a power cut of all workers may show old records | Not for the manual's backup: the coordinator starts a new term after it, whose first mark goes to the workers' disks at once. It remains for a snapshot of a running coordinator, whose last 5 s no worker may remember. Not reproduced |
+| A sole survivor that lacks a row file stops every job | The same cause as [the lost file of rows](../bugs/lost-row-file-stops-every-job.md), and fixed with it. Not run with a survivor |
+| Token digests and files' names have no checksum | Fixed: every entry has one. `damage_test.cpp` flips both kinds |
+| A lone coordinator has one copy of each file | Fixed: it has two |
+| A damaged reference deletes the sound file | Fixed: no file is deleted while any reference is damaged. `WhatIsDamagedInBothCopiesIsNamedAndKept` |
+| A damaged key of the head looks like a new cluster | Fixed: only a store that was never written may lack it. `OneOfThree` |
+| A recall deletes a dataset whose manifest is lost | Fixed, by reading; no test |
+| A missing ledger or roster loads as empty | Fixed: the digest shows it, and the leader waits for the administrator. `RecordsThatLackSomethingUnknownWaitForTheAdministrator` |
+| An old leader that takes over in mid-upgrade drops `transfers` | It no longer can, for it cannot open the store once a new one has led |
+| A queued branch that an old build accepted gets no conversion | Fixed if it has taken no step and its parent still exists. `AWaitingBranchThatAnEarlierReleaseAcceptedIsGivenItsConversion`. Otherwise it follows the bulk velocity alone, as that build would have |
+| In a lone `cluster replace`, the `pause` of step 3 fails | The manual's order was wrong: the workers could no longer reach the coordinator. It now pauses first |
+| After a restore, `export` waits for a snapshot that was archived since the backup | Reproduced, and open. The restored records name a snapshot that the workers have deleted, which the leader cannot tell from lost disks. Giving it up by itself would need the workers to report what they have deleted. The manual gives the way out |
+| A coordinator whose disk hangs is never named | `nodes` says so once a write has taken 10 s. Not for a lone one, and no test |
+| A leader that is cut off from fewer than half the workers is never replaced | Left so, as the manual says. Nothing shows that another would hear more of them, and those workers' jobs move to the rest |
+| Rows and manifests can fill the coordinators' disks | `nodes` now names a full one, which loses nothing. Jobs are still admitted without regard to it |
+| No etcd newer than 3.4.23 has been run | Still so, as neither Debian 12 nor conda-forge had one. The manual says it |
+| After `accept-loss`, a reused id meets the workers' list of deleted datasets | Gone with [the reuse of ids](../bugs/forgotten-job-id-is-used-again.md) |
+| `accept-loss` ends a term if a paused job's former worker was removed | Fixed. `ALossIsAcceptedThoughAWorkerOfAPausedJobHasBeenRemoved` |
+| `cluster.id` and `coordinator.pem` can be read by all | Fixed for new and renewed folders |
+| A forgotten attempt that left nothing on any worker may have its number used again | Seen in the simulation, with one backup restored twice. Left: with no save or solver of it, the number names nothing |
