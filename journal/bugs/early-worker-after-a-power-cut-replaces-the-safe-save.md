@@ -18,10 +18,12 @@ workers out of a manifest, so the old save looked as weak as the new one while m
 that were off. For the same reason a fallback is exchanged for a later save only while every worker answers, or if it
 cannot be read.
 
-What remains: if the layout or build changed after the fallback, the steps are computed again on trial, and a long
-stretch will need `--new-realisation`. A cancelled job does not compute a lost save again. The fallback follows the
-latest save only, so a snapshot or records made during the shortage can still be weak for the time of their repair after
-it has gone. `protection` shows that.
+Snapshots and records that are saved during a shortage are as weak as their saves, and a later, strong save does not
+replace them. So the fallback stays until they are repaired too, and the job also goes back if only they are lost.
+
+What remains: if the layout or build changed after the fallback, a lost save is computed again on trial, and a long
+stretch will need `--new-realisation`. Lost output alone is then not made again, nor after a change of the case. A
+cancelled job computes nothing again. In each case `protection` had shown the weakness.
 
 **Test.** `test_a_weak_save_that_is_lost_comes_back_with_the_same_bits` in `tests/system/test_weak_saves.py`, which
 fails on 78634f5; `weak_saves_test.cpp`; `disk_schedules_test.cpp`.

@@ -32,7 +32,7 @@ MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "
 MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
 MILLRACE_JSON(JobEvent, number, state, reason)
 MILLRACE_JSON(SharedTransfer, name, save, contents, done, lapsed, user, repeated)
-MILLRACE_JSON(SavePoint, save, row)
+MILLRACE_JSON(SavePoint, save, row, had_other_output)
 MILLRACE_JSON(Progress, orders, fallback, lost, unannounced, transfers, state, reason, cause,
               active, blown_up, attempt, live, stop, verified, abandoned, save, saved_row,
               saved_date, save_seconds, seconds_per_step, started, ended, departed, may_break,

@@ -173,6 +173,7 @@ struct SharedTransfer {
 struct SavePoint {
   std::optional<DatasetId> save;  // nothing for the job's start
   Row row;
+  bool had_other_output = false;  // steps after it recorded what no attempt would record now
   bool operator==(const SavePoint&) const = default;
 };
 

@@ -60,7 +60,7 @@ BUGS = [
     ("a pack's part that is run again makes another job", "unpacking.cpp",
      "spec.request_id = job.spec().request_id;", ""),
     ("a weaker save costs the safer one", "fallback.cpp",
-     "progress.saved() - earlier.row.step > kMostStepsBehind", "true"),
+     "return given >= best_for(cluster) &&", "return true ||"),
     ("a lost save is not computed again", "fallback.cpp",
      "} else if (should_go_back(cluster, job)) {", "} else if (false) {"),
     ("a worker is drained while it holds data", "drains.cpp",

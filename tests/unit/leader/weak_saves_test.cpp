@@ -110,6 +110,87 @@ TEST_F(WeakSaves, AFinishedJobGetsItsLastSaveSnapshotsAndRecordsBack) {
   EXPECT_EQ(world_.store.manifest(held["save"])->header.scalars, field);
 }
 
+TEST_F(WeakSaves, OutputThatIsLostIsComputedAgainThoughTheLastSaveIsSound) {
+  for (const bool is_running : {true, false}) {
+    World world(6, 1);
+    Case settings = small_case(1, 600);
+    settings.output.probes = {{1, 0, 1}};
+    const JobId job = world.submit(settings);
+    world.run_for(10);
+    for (Index number = 1; number < 6; ++number) world.machine(number).full_until = world.now + 30;
+    world.run_for(25);
+    // Its records of that time lose their only copy before any can be repaired.
+    std::erase_if(world.machine(0).disk, [](const CopyId& copy) {
+      return copy.dataset.kind == DatasetKind::records && copy.dataset.step == Step(100);
+    });
+    if (!is_running) world.ask("pause", job);
+    world.run_for(100);
+    world.ask("resume", job);
+    world.run_until(job, "finished", 400);
+    world.run_for(70);
+    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+    const std::vector<DatasetId> records = world.ask("hold", job).body["records"];
+    for (const DatasetId& id : records)
+      EXPECT_TRUE(world.machines.is_whole(*world.store.manifest(id))) << id.text();
+  }
+}
+
+TEST_F(WeakSaves, AfterAChangeOfOutputOnlyAUserCanMakeTheJobGoBack) {
+  for (const bool returns : {true, false}) {
+    World world(6, 1);
+    Case settings = small_case(1, 200);
+    settings.output.probes = {{1, 0, 1}};
+    const JobId job = world.submit(settings);
+    world.run_for(10);
+    for (Index number = 1; number < 6; ++number) world.crash(world.machine(number));
+    world.run_for(15);
+    settings.output.probes = {{2, 0, 1}};
+    ASSERT_EQ(world.ask("amend", job, {{"settings", settings}}).status, 200);
+    world.run_until(job, "finished", 100);
+    const Json records = world.ask("hold", job).body["records"];
+    world.crash(world.machine(0));
+    for (Index number = 1; number < 6; ++number) world.machines.start(world.machine(number));
+    world.run_for(200);
+    EXPECT_EQ(world.status(job)["attempt"], 2);
+    EXPECT_THAT(world.status(job)["warnings"].dump(), HasSubstr("--new-realisation"));
+    if (returns)
+      world.machines.start(world.machine(0));
+    else
+      world.ask("resume", job, {{"new_realisation", true}});
+    world.run_for(100);
+    EXPECT_EQ(world.status(job)["state"], "finished");
+    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+    EXPECT_EQ(world.status(job)["breaks"].size(), returns ? 0 : 1);
+    EXPECT_EQ(world.ask("hold", job).body["records"] == records, returns);
+  }
+}
+
+TEST_F(WeakSaves, AWorkerWhoseSaveHasAFallbackCanBeRemoved) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.ask("cancel", job_);
+  lose_own_disk();
+  start_others();
+  world_.run_for(30);
+  EXPECT_EQ(world_.ask("remove", "w0000").status, 200);
+}
+
+TEST_F(WeakSaves, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
+  start(small_case(1, 100));
+  stop_others();
+  world_.run_until(job_, "finished", 60);
+  Case settings = small_case(1, 20);
+  settings.initial.kind = StartKind::job;
+  settings.initial.job = job_;
+  job_ = world_.submit(settings);
+  world_.run_until(job_, "finished", 30);
+  lose_own_disk();
+  start_others();
+  world_.run_until([&] { return status()["attempt"] > 1 && status()["state"] == "finished"; }, 150);
+  EXPECT_EQ(protection(), 3);
+}
+
 TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {
   start();
   stop_others();

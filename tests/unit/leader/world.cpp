@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "cluster/leader/records.hpp"
+
 namespace millrace::model {
 
 Case small_case(Index workers, Index steps, Index save_every) {
@@ -184,7 +186,7 @@ void World::check_assignment(const Assignment& assignment) {
   if (assignment.predecessor) return;
   const JobId& job = assignment.id.job;
   const Index from = assignment.save ? assignment.save->id.step.value : 0;
-  require(from >= seen[job].saved_step || lost_saves_[job] == seen[job].saved_step,
+  require(from >= seen[job].saved_step || from < lost_saves_[job],
           "job {} resumes from step {}, but step {} was saved", job, from, seen[job].saved_step);
   require(!assignment.save || store.manifest(assignment.save->id) != nullptr,
           "job {} resumes from a save that is not committed", job);
@@ -203,12 +205,14 @@ void World::check_assignment(const Assignment& assignment) {
 void World::look_for_lost_saves() {
   const auto is_present = [&](const Machine& machine) { return now - machine.absent_at > 5; };
   if (std::exchange(looked_at_, std::floor(now / 4)) == std::floor(now / 4)) return;
-  for (const auto& [key, manifest] : store.manifests)
-    if (const auto last = seen.find(manifest.id.job);
-        last != seen.end() && manifest.id.kind == DatasetKind::save &&
-        manifest.id.step.value == last->second.saved_step &&
-        !machines.exists_on(manifest, is_present))
-      lost_saves_[last->first] = last->second.saved_step;
+  for (const auto& [key, manifest] : store.manifests) {
+    const auto last = seen.find(manifest.id.job);
+    if (last == seen.end() || machines.exists_on(manifest, is_present)) continue;
+    const Index step = manifest.id.step.value;
+    if (step == last->second.saved_step ||
+        leader::unpack<leader::DatasetRecord>(store.state.files.at(key)).kept)
+      lost_saves_[last->first] = std::max(lost_saves_[last->first], step);
+  }
 }
 
 void World::follow(const JobId& job) {

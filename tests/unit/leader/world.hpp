@@ -111,7 +111,8 @@ class World {
   std::map<Index, Sent> requests_;
   std::set<JobId> deletable_;
   std::set<AttemptId> assigned_;
-  // The step of each job's last save that could not be read. Only then may it use an older one.
+  // The latest step of a job whose last save, or output, could not be read. Only for that may it
+  // use an older save.
   std::map<JobId, Index> lost_saves_;
   double looked_at_ = 0;
   Index requests_sent_ = 0;

@@ -13,6 +13,8 @@ namespace {
 constexpr Index kMostStepsBehind = 1'000'000;
 // The machines of a save are awaited for this share of the time that it would take to compute.
 constexpr double kShareAwaited = 0.5;
+// Copies on workers that have just restarted may have to be checked first.
+constexpr double kLeastWaitForOutputSeconds = 30;
 constexpr Protection kUnreadable{-1, false};
 
 // A machine that is off may return with its copies, until it is removed.
@@ -33,20 +35,60 @@ Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint
 
 SavePoint last_save(const Job& job) { return {job.progress().save, job.progress().saved_row}; }
 
+// The job's snapshots and records after one step, up to another.
+std::vector<DatasetId> output_between(const Cluster& cluster, const Job& job, Step after,
+                                      Step last) {
+  std::vector<DatasetId> ids;
+  for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
+    std::ranges::copy_if(kept_datasets(cluster, job.id, kind), std::back_inserter(ids),
+                         [&](const DatasetId& id) { return id.step > after && id.step <= last; });
+  return ids;
+}
+
+void let_go(Cluster& cluster, const DatasetId& id) {
+  cluster.datasets.at(id).next.kept = false;
+  cluster.touch(id);
+  cluster.loose.insert(id);
+}
+
+// The least that is shown for it.
+Protection protection_of_output(const Cluster& cluster, const Job& job, Step after, Step last) {
+  Protection least{std::numeric_limits<Index>::max(), true};
+  for (const DatasetId& id : output_between(cluster, job, after, last))
+    least = weakest(least, cluster.datasets.at(id).protection.value_or(least));
+  return least;
+}
+
+// Whether the steps after it, computed again, would be the very same, and record the same.
+bool can_be_repeated(const Job& job, const SavePoint& from) {
+  return !from.had_other_output && has_one_author_after(job, from.row.step);
+}
+
+Protection best_for(const Cluster& cluster) {
+  return best_protection(
+      nodes_where(cluster, [](const Worker& worker) { return !worker.record.drained; }));
+}
+
 // An earlier save may be safer than its manifest says, since a repair leaves out the copies of
 // workers that are away, and finds them again if they are needed. So it is kept until the last one
 // is as safe as any could be. Copies on a worker that has restarted count once they are checked.
+bool is_superseded(const Cluster& cluster, const Job& job, const SavePoint& earlier) {
+  Protection given = protection_of(cluster, job, last_save(job), up_nodes(cluster));
+  if (const Dataset* const dataset = find(cluster.datasets, *job.progress().save))
+    given = weakest(given, dataset->protection.value_or(given));
+  const bool is_built_in = !earlier.save && !job.spec().start;
+  return given >= best_for(cluster) &&
+         (is_built_in || given >= protection_of(cluster, job, earlier, listed_nodes(cluster)));
+}
+
+// The output that was saved with weak saves is as weak as they were, until it has been repaired.
 bool is_needless(const Cluster& cluster, const Job& job, const SavePoint& earlier) {
   const Progress& progress = job.progress();
-  if (progress.saved() - earlier.row.step > kMostStepsBehind) return true;
-  Protection given = protection_of(cluster, job, last_save(job), up_nodes(cluster));
-  if (const Dataset* const dataset = find(cluster.datasets, *progress.save))
-    given = weakest(given, dataset->protection.value_or(given));
-  const Protection named = protection_of(cluster, job, earlier, listed_nodes(cluster));
-  const auto staying =
-      nodes_where(cluster, [](const Worker& worker) { return !worker.record.drained; });
-  const bool is_built_in = !earlier.save && !job.spec().start;
-  return given >= best_protection(staying) && (is_built_in || given >= named);
+  return progress.saved() - earlier.row.step > kMostStepsBehind ||
+         (is_superseded(cluster, job, earlier) &&
+          (protection_of_output(cluster, job, earlier.row.step, progress.saved()) >=
+               best_for(cluster) ||
+           !can_be_repeated(job, earlier)));
 }
 
 // What a fallback really survives is known only while every worker answers.
@@ -71,43 +113,91 @@ bool is_readable_on(const Cluster& cluster, const Job& job, const SavePoint& poi
   return protection_of(cluster, job, point, nodes).workers >= 0;
 }
 
-// While the last save may yet return, going back must be sure to give the same bits.
+// Whether output between the two cannot be read, and going back would give the very same.
+bool is_output_worth_making(Cluster& cluster, Job& job, const SavePoint& from, Step last) {
+  return protection_of_output(cluster, job, from.row.step, last).workers < 0 &&
+         can_be_repeated(job, from) && has_authors_crew(cluster, job);
+}
+
+// While the last save may yet return, going back must be sure to give the same results. Even once
+// it is gone, only a user may give up output. A job that is running will soon have another save.
 bool should_go_back(Cluster& cluster, Job& job) {
   const Progress& progress = job.progress();
+  const SavePoint& earlier = *progress.fallback;
   const auto up = up_nodes(cluster);
-  if (is_readable_on(cluster, job, last_save(job), up)) {
+  const bool lacks_save = !job.run && !is_readable_on(cluster, job, last_save(job), up);
+  if (!lacks_save && !is_output_worth_making(cluster, job, earlier, progress.saved())) {
     job.unreadable_since.reset();
     return false;
   }
   job.unreadable_since = job.unreadable_since.value_or(cluster.now);
   const double waited = cluster.now - *job.unreadable_since;
-  const Step from = progress.fallback->row.step;
-  if (waited < kBriefWaitSeconds || !job.has_let_go() || progress.state == JobState::cancelled ||
-      progress.state == JobState::failed || !is_readable_on(cluster, job, *progress.fallback, up))
+  if (waited < (lacks_save ? kBriefWaitSeconds : kLeastWaitForOutputSeconds) ||
+      !(job.run || job.has_let_go()) || progress.state == JobState::cancelled ||
+      progress.state == JobState::failed || !is_readable_on(cluster, job, earlier, up))
     return false;
+  if (lacks_save && progress.may_break) return true;
+  if (earlier.had_other_output) return false;
   if (!is_readable_on(cluster, job, last_save(job), listed_nodes(cluster))) return true;
-  return waited >
-             kShareAwaited * job.seconds_per_step * static_cast<double>(progress.saved() - from) &&
-         has_one_author_after(job, from) && has_authors_crew(cluster, job);
+  const auto steps = static_cast<double>(progress.saved() - earlier.row.step);
+  return waited > kShareAwaited * job.seconds_per_step * steps && can_be_repeated(job, earlier) &&
+         has_authors_crew(cluster, job);
+}
+
+bool can_go_forward(Cluster& cluster, Job& job) {
+  const std::optional<SavePoint>& lost = job.progress().lost;
+  return lost && lost->save && has_one_author_after(job, lost->row.step) &&
+         is_readable_on(cluster, job, *lost, up_nodes(cluster)) &&
+         !is_output_worth_making(cluster, job, last_save(job), lost->row.step);
+}
+
+// A job that started from a save which was lost takes the one that has been made in its place.
+void renew_start(Cluster& cluster, Job& job) {
+  const std::optional<DatasetId>& start = job.spec().start;
+  const Job* const parent = start && start->kind == DatasetKind::save && !job.run
+                                ? find(cluster.jobs, start->job)
+                                : nullptr;
+  if (parent == nullptr || !parent->durable ||
+      std::ranges::count(possible_beginnings(job.next), start) == 0)
+    return;
+  const Dataset* const old = find(cluster.datasets, *start);
+  if (old == nullptr || !old->protection || old->protection->workers >= 0) return;
+  std::vector<DatasetId> saves = kept_datasets(cluster, parent->id, DatasetKind::save);
+  if (const auto& latest = parent->durable->progress.save) saves.push_back(*latest);
+  const auto remade = std::ranges::find_if(saves, [&](const DatasetId& id) {
+    return id.step == start->step && id.attempt > start->attempt && find_committed(cluster, id);
+  });
+  if (remade == saves.end()) return;
+  JobSpec spec = job.spec();
+  spec.start = *remade;
+  job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
+  cluster.touch(job.id);
 }
 
 void go_back(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   const SavePoint earlier = *std::exchange(progress.fallback, std::nullopt);
+  const std::string cause = fmt::format(
+      "what was saved up to step {} cannot be made whole, so it is computed again from {}",
+      progress.saved(), name_of(earlier));
+  if (job.run) end_attempt(cluster, job, cause);
   if (!progress.lost) progress.lost = last_save(job);
-  progress.cause = fmt::format("{} cannot be made whole, so it is computed again from {}",
-                               name_of(last_save(job)), name_of(earlier));
+  progress.cause = cause;
   resume_from(cluster, job, earlier);
   job.unreadable_since.reset();
-  tell(cluster, job, "save", progress.cause);
+  tell(cluster, job, "save", cause);
   if (progress.state == JobState::finished) progress.active = true;
-  show(cluster, job, JobState::recovering, std::string(progress.cause));
+  show(cluster, job, JobState::recovering, cause);
+  if (!earlier.had_other_output) return;
+  progress.departed = progress.resumes_after() + 1;
+  allow_new_realisation(cluster, job);
 }
 
 // An attempt that is under way would get there too, but this is quicker.
 void go_forward(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
-  const SavePoint found = *progress.lost, earlier = progress.fallback.value_or(last_save(job));
+  const SavePoint found = *progress.lost;
+  const SavePoint earlier = progress.fallback.value_or(last_save(job));
   const std::string cause = fmt::format("{} is whole again", name_of(found));
   if (job.run) end_attempt(cluster, job, cause);
   progress.lost.reset();
@@ -130,38 +220,37 @@ bool would_weaken(const Cluster& cluster, const Job& job) {
 
 void advance_save(Cluster& cluster, Job& job, const SavePoint& save) {
   Progress& progress = job.progress();
-  if (!progress.fallback || is_needless(cluster, job, *progress.fallback) ||
-      has_last_save_become_the_safest(cluster, job, save))
-    progress.fallback = last_save(job);
+  // What is lost of the steps that a break has given up would stop every export.
+  if (progress.lost && progress.gap())
+    for (const DatasetId& id : output_between(cluster, job, progress.saved(), progress.gap()->step))
+      if (protection_on(cluster.datasets.at(id).next, up_nodes(cluster)).workers < 0)
+        let_go(cluster, id);
+  const bool keeps_older = progress.fallback && !is_needless(cluster, job, *progress.fallback) &&
+                           !has_last_save_become_the_safest(cluster, job, save);
+  if (!keeps_older) progress.fallback = last_save(job);
   progress.save = save.save;
   progress.saved_row = save.row;
-  if (is_needless(cluster, job, *progress.fallback)) progress.fallback.reset();
+  if (!keeps_older && is_superseded(cluster, job, *progress.fallback)) progress.fallback.reset();
   if (progress.lost && progress.lost->row.step <= save.row.step) progress.lost.reset();
   job.held_up_since.reset();
-  job.unreadable_since.reset();
 }
 
 // Records are cut at each save, and these saves come at other steps than the first time.
 void replace_earlier_output(Cluster& cluster, Job& job, const DatasetId& remade) {
   Progress& progress = job.progress();
-  if (!progress.lost) return;
+  if (!progress.lost || progress.gap()) return;
   const bool is_records = remade.kind == DatasetKind::records;
   if (is_records) progress.lost->save.reset();
-  for (const DatasetId& id : kept_datasets(cluster, job.id, remade.kind)) {
-    if (is_records ? id.step <= progress.saved() : id.step != remade.step) continue;
-    cluster.datasets.at(id).next.kept = false;
-    cluster.touch(id);
-    cluster.loose.insert(id);
-  }
+  for (const DatasetId& id : kept_datasets(cluster, job.id, remade.kind))
+    if (is_records ? id.step > progress.saved() : id.step == remade.step) let_go(cluster, id);
 }
 
 void tend_fallback(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   if (job.deleted || !job.new_datasets.empty()) return;
-  if (const auto& lost = progress.lost; lost && lost->save &&
-                                        has_one_author_after(job, lost->row.step) &&
-                                        is_readable_on(cluster, job, *lost, up_nodes(cluster)))
-    return go_forward(cluster, job);
+  renew_start(cluster, job);
+  if (can_go_forward(cluster, job)) return go_forward(cluster, job);
+  if (!progress.fallback) job.unreadable_since.reset();
   if (!progress.fallback) return;
   if (is_needless(cluster, job, *progress.fallback)) {
     progress.fallback.reset();
@@ -171,21 +260,37 @@ void tend_fallback(Cluster& cluster, Job& job) {
   }
 }
 
+bool has_fallback(const Cluster& cluster, const DatasetId& id) {
+  const Job* const job = find(cluster.jobs, id.job);
+  if (job == nullptr) return false;
+  const Progress& progress = job->progress();
+  const SavePoint earlier = progress.fallback.value_or(last_save(*job));
+  return id.step > earlier.row.step && is_readable_on(cluster, *job, earlier, up_nodes(cluster));
+}
+
 void require_latest_save(const Job& job) {
   const Progress& progress = job.durable->progress;
   if (progress.lost)
-    throw Rejection(503, fmt::format("job {}: {}", job.id, *fallback_warning(progress)));
+    throw Rejection(503, fmt::format("job {}: {}", job.id, *fallback_warning(job)));
 }
 
-std::optional<std::string> fallback_warning(const Progress& progress) {
+std::optional<std::string> fallback_warning(const Job& job) {
+  const Progress& progress = job.durable->progress;
   if (progress.lost)
-    return fmt::format("the save of step {} cannot be made whole, and {}", progress.lost->row.step,
-                       progress.active || is_pausing(progress)
-                           ? "is being computed again"
-                           : "is computed again when the job is resumed");
+    return fmt::format(
+        "what was saved up to step {} cannot be made whole, and {}", progress.lost->row.step,
+        progress.active || is_pausing(progress) ? "is being computed again"
+                                                : "is computed again when the job is resumed");
+  if (progress.fallback && job.unreadable_since && !job.run &&
+      progress.state != JobState::cancelled)
+    return fmt::format(
+        "it has kept {}; if the machines that it lacks will not return, `millrace resume {} "
+        "--new-realisation` goes on from that, and marks a break if the steps cannot be repeated",
+        name_of(*progress.fallback), job.id);
   if (!progress.fallback || !progress.fallback->save) return std::nullopt;
-  return fmt::format("the save of step {} is not fully protected, so {} is kept meanwhile",
-                     progress.saved(), name_of(*progress.fallback));
+  return fmt::format(
+      "what was saved up to step {} is not all fully protected, so {} is kept meanwhile",
+      progress.saved(), name_of(*progress.fallback));
 }
 
 }  // namespace millrace::leader

@@ -19,11 +19,14 @@ void replace_earlier_output(Cluster& cluster, Job& job, const DatasetId& remade)
 // Lets a fallback go once it is needless, or goes back to it. To be called every second or so.
 void tend_fallback(Cluster& cluster, Job& job);
 
+// Whether the dataset's job has an earlier save that the workers which are up can read.
+bool has_fallback(const Cluster& cluster, const DatasetId& id);
+
 // Throws Rejection while the job's latest save is being computed again, so that nobody is given an
 // older one.
 void require_latest_save(const Job& job);
 
 // A sentence for a job that has a fallback, or has gone back to it.
-std::optional<std::string> fallback_warning(const Progress& progress);
+std::optional<std::string> fallback_warning(const Job& job);
 
 }  // namespace millrace::leader

@@ -101,7 +101,9 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   }
   attempt.shown_by =
       author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;
-  if (!has_unsaved_steps(job)) attempt.shown_with.reset();
+  if (!has_unsaved_steps(job) && std::exchange(attempt.shown_with, std::nullopt) &&
+      progress.fallback)
+    progress.fallback->had_other_output = true;
   const bool has_old_output = attempt.shown_with.has_value();
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};

@@ -226,6 +226,11 @@ void pause_at_once(Cluster& cluster, Job& job) {
 }
 
 void allow_new_realisation(Cluster& cluster, Job& job) {
+  // The steps of a save that is lost, as soon as the job has gone back to its fallback.
+  if (job.unreadable_since && !job.run) {
+    job.progress().may_break = true;
+    cluster.touch(job.id);
+  }
   // An attempt that has gone beyond the steps that it began by repeating has none in doubt.
   if (!has_unsaved_steps(job) || (job.run && job.log.end() > job.next.attempt->replay_to)) return;
   job.progress().may_break = true;

@@ -5,6 +5,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 
@@ -48,6 +49,9 @@ bool is_saving(const Cluster& cluster, const Worker& worker) {
 // There is nothing to wait for once the others can do no better.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
   if (!dataset.nodes.contains(node) || is_only_in_reserve(cluster, dataset)) return false;
+  if (dataset.protection && dataset.protection->workers < 0 &&
+      has_fallback(cluster, dataset.next.manifest.id))
+    return false;
   const std::vector<StorageNode> rest = nodes_where(
       cluster, [](const Worker& other) { return !other.record.down && !other.record.drained; });
   if (dataset.protection &&
