@@ -176,6 +176,22 @@ TEST_F(WeakSaves, AWorkerWhoseSaveHasAFallbackCanBeRemoved) {
   EXPECT_EQ(world_.ask("remove", "w0000").status, 200);
 }
 
+TEST_F(WeakSaves, ANewJobCanStartFromTheFallbackOfACancelledOne) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.ask("cancel", job_);
+  lose_own_disk();
+  start_others();
+  Case settings = small_case(1, 20);
+  settings.initial.kind = StartKind::job;
+  settings.initial.job = job_;
+  settings.initial.step = world_.store.manifests.begin()->second.id.step;
+  for (const auto& [key, manifest] : world_.store.manifests)
+    settings.initial.step = std::min(*settings.initial.step, manifest.id.step);
+  world_.run_until(world_.submit(settings), "finished", 30);
+}
+
 TEST_F(WeakSaves, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
   start(small_case(1, 100));
   stop_others();

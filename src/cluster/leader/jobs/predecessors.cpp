@@ -27,8 +27,11 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
   const Job* const parent = existing_job(cluster, initial.job);
   if (parent == nullptr)
     fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
-  require_latest_save(*parent);
-  const std::optional<DatasetId>& latest = parent->durable->progress.save;
+  const Progress& progress = parent->durable->progress;
+  if (progress.fallback && progress.fallback->save && initial.step == progress.fallback->row.step)
+    return *progress.fallback->save;
+  if (!initial.step || *initial.step > progress.saved()) require_latest_save(*parent);
+  const std::optional<DatasetId>& latest = progress.save;
   if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
   if (shared && !initial.step && Step(*shared) < latest->step)
     for (const auto& [id, dataset] : cluster.datasets)
