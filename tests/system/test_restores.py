@@ -75,7 +75,10 @@ def test_a_disk_that_returns_after_its_loss_was_accepted_joins_afresh(start_clus
         survivor, emptied, late = nodes.coordinators
         wait_until(lambda: all(age(nodes, name) > 1 for name in nodes.coordinators))
         nodes.kill(survivor)
-        cluster.watch(cluster.submit(case()))
+        for _ in range(3):  # so that their log has had more elections than the survivor's will
+            nodes.kill(emptied, late)
+            nodes.start(emptied, late)
+            cluster.watch(cluster.submit(case()))
         nodes.kill(emptied, late)
         shutil.rmtree(nodes.data(emptied))
         (nodes.data(survivor) / "sole-survivor").touch()

@@ -171,10 +171,11 @@ def test_a_running_coordinator_takes_no_notice_of_a_renewal(start_cluster, case,
     shutil.copytree(cluster.folder, renewed, ignore=shutil.ignore_patterns("nodes", "local.json"))
     millrace("cluster", "renew", "--dir", renewed)
     for name in "ca.pem", "coordinator.pem", "coordinator.key", "cluster.id":
-        assert name == "ca.pem" or stat.S_IMODE((renewed / name).stat().st_mode) == 0o600
         shutil.copy(renewed / name, cluster.folder)
     with nodes:
         signal_etcd(nodes, signal.SIGSTOP, *nodes.coordinators)
         wait_until(lambda: "no quorum" in logs_of(cluster))  # and its connections are dropped
         signal_etcd(nodes, signal.SIGCONT, *nodes.coordinators)
     assert len(ada.watch(ada.submit(case()))) == 40
+    for name in "coordinator.pem", "coordinator.key", "cluster.id":
+        assert stat.S_IMODE((renewed / name).stat().st_mode) == 0o600
