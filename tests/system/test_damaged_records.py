@@ -38,9 +38,7 @@ def test_a_follower_with_a_damaged_head_never_leads_and_mends_itself(start_clust
     victim = cluster.nodes(leader=False)[0]["name"]
     with Nodes(cluster) as nodes:
         nodes.kill(victim)
-        heads = re.finditer(rb'coordinator-\d","sequence":(\d+)',
-                            database(nodes, victim).read_bytes())
-        flip(database(nodes, victim), max(heads, key=lambda found: int(found[1]))[0])
+        flip(database(nodes, victim), b'","sequence":', -2)  # in the leader's name
         nodes.start(victim)
 
         def has_joined_afresh():
