@@ -8,7 +8,9 @@
 namespace millrace::inline planning {
 namespace {
 
-// In wall units. Rotation about z makes the friction far more sensitive to dz: at 8, it is up to
+constexpr double kLongestCell = 15;  // in wall units
+
+// Likewise. Rotation about z makes the friction far more sensitive to dz: at 8, it is up to
 // 16% high (journal/flows.md).
 double widest_cell(const FlowSettings& flow) {
   const double viscous_time = flow.viscosity / std::pow(flow.expected_friction_velocity, 2);
@@ -45,12 +47,22 @@ std::vector<std::string> resolution_warnings(const Case& settings) {
           fmt::format("{} is {:.1f} wall units, and resolved turbulence needs at most {:.3g}; {}",
                       what, value, limit, remedy));
   };
-  at_most("dx", plus.dx, 15, "add cells in x");
+  at_most("dx", plus.dx, kLongestCell, "add cells in x");
   at_most("dz", plus.dz, widest_cell(settings.flow), "add cells in z");
   at_most("the first cell's height", plus.dy_wall, 1.5, "stretch more, or add cells in y");
   // 2.5 Kolmogorov lengths, which at the centre are about 0.8 Re_tau^(1/4) wall units.
-  at_most("the tallest cell", plus.dy_largest, 2 * std::sqrt(std::sqrt(plus.re_tau)),
-          "stretch less, or add cells in y");
+  const double tallest = 2 * std::sqrt(std::sqrt(plus.re_tau));
+  at_most("the tallest cell", plus.dy_largest, tallest, "stretch less, or add cells in y");
+  // A scalar's smallest scale is the velocity's over the root of its Prandtl number.
+  const double coarseness = std::max(
+      {plus.dx / kLongestCell, plus.dz / widest_cell(settings.flow), plus.dy_largest / tallest});
+  for (const ScalarSettings& scalar : settings.scalars)
+    if (const double factor = coarseness * std::sqrt(scalar.prandtl);
+        scalar.prandtl > 1 && factor > 1)
+      warnings.push_back(
+          fmt::format("the scalar \"{}\" has a Prandtl number of {:g}, and needs cells up to "
+                      "{:.2g} times smaller; add cells",
+                      scalar.name, scalar.prandtl, factor));
   if (plus.lx < 350 || plus.lz < 100)
     warnings.push_back(fmt::format(
         "the box is {:.0f} by {:.0f} wall units, and turbulence dies out below about 350 by 100",

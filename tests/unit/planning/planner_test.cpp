@@ -135,6 +135,18 @@ TEST(Planner, WarnsOfACoarseGridOnly) {
               testing::ElementsAre(testing::HasSubstr("cells in x")));
 }
 
+TEST(Planner, AsksForSmallerCellsAtAHighPrandtlNumber) {
+  Case settings = case_of(256, 128, 128);
+  settings.grid.lx = 12;
+  settings.scalars = {{"heat", 0.71}, {"salt", 7}};
+  EXPECT_THAT(resolution_warnings(settings),
+              testing::ElementsAre(testing::HasSubstr("\"salt\" has a Prandtl number of 7")));
+  Case fine = case_of(768, 384, 384);
+  fine.grid.lx = 12;
+  fine.scalars = settings.scalars;
+  EXPECT_THAT(resolution_warnings(fine), testing::IsEmpty());
+}
+
 TEST(Planner, AsksForNarrowerCellsUnderRotationAboutZ) {
   Case settings = case_of(256, 128, 128);  // dz is 5.6 wall units
   settings.grid.lx = 12;
