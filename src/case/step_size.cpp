@@ -117,6 +117,8 @@ double longest_step(const Case& settings, double scale) {
   return rate > 0 ? 1 / rate : kLongestOfAll;
 }
 
+bool is_mixed(const Case& settings) { return settings.solver.precision == Precision::mixed; }
+
 double scale_of(const Case& settings) {
   return settings.time.cfl.value_or(kDefaultCfl) / kDefaultCfl;
 }
@@ -140,16 +142,23 @@ double rate_for_shear(Peaks peaks, double most) {
                     peaks.shear / kMostShear);
 }
 
-double rate_for_errors(Peaks peaks) {
-  return portable::pow(
-      std::max(peaks.energy_error / kMostEnergyError, peaks.scalar_error / kMostScalarError),
-      1.0 / 3);
+// The energy's error is a small difference of sums, and a shorter step leaves their round-off as it
+// is. So in float a lower `cfl` tightens its bound only in proportion, and not as the cube.
+double scale_for_energy(const Case& settings) {
+  const double scale = scale_of(settings);
+  return is_mixed(settings) && scale < 1 ? portable::pow(scale, 1.0 / 3) : scale;
+}
+
+double rounded_up_to_six_bits(double x) {
+  int exponent = 0;
+  const double fraction = std::frexp(x, &exponent);
+  return std::ldexp(std::ceil(64 * fraction), exponent - 6);
 }
 
 }  // namespace
 
 double most_energy_error(const Case& settings) {
-  return kMostEnergyError * cube(scale_of(settings));
+  return kMostEnergyError * cube(scale_for_energy(settings));
 }
 double most_scalar_error(const Case& settings) {
   return kMostScalarError * cube(scale_of(settings));
@@ -162,7 +171,10 @@ double stiffest_rate(const Case& settings) {
 
 StepSize::StepSize(const Case& settings)
     : fixed_(settings.time.dt.has_value()),
+      mixed_(is_mixed(settings)),
       scale_(scale_of(settings)),
+      most_energy_error_(most_energy_error(settings)),
+      most_scalar_error_(most_scalar_error(settings)),
       most_shear_(most_shear(settings)),
       first_caution_(settings.initial.is_stored() && !fixed_ ? kCautionOfStoredStart : 1),
       rotation_(rotation_rate(settings)),
@@ -173,7 +185,7 @@ StepSize::StepSize(const Case& settings)
   const double height =
       std::max(thinnest_cell(grid), std::sqrt(settings.flow.viscosity * longest_));
   shortest_side_ = std::min({grid.dx(), grid.dz(), kSidesInHeight * height});
-  if (settings.solver.precision == Precision::mixed)
+  if (mixed_)
     least_rate_ = std::max(stiffest_ / kMostStiffnessInFloat,
                            usual_speed(settings) / (kMostSidesInFloat * shortest_side_));
 }
@@ -196,8 +208,15 @@ double StepSize::accurate_rate(Peaks peaks) const {
                    peaks.eddies / kMostEddyTurn, peaks.buoyancy / kMostTurn});
 }
 
-// Every limit is a continuous function of the flow, so two layouts' steps differ as little as their
-// flows do.
+// Two layouts' errors of the energy differ far more than their flows do. In double that is still
+// under 1e-6, which six bits hide in all but one step of millions. In float they would cross such a
+// threshold every few thousand steps, so there the rate is continuous, as all the others are.
+double StepSize::rate_for_errors(Peaks peaks) const {
+  const double of_energy = portable::pow(peaks.energy_error / most_energy_error_, 1.0 / 3);
+  return std::max(mixed_ ? of_energy : rounded_up_to_six_bits(of_energy),
+                  portable::pow(peaks.scalar_error / most_scalar_error_, 1.0 / 3));
+}
+
 double StepSize::choose(Peaks peaks, double previous) const {
   if (fixed_) return longest_;
   double rate = std::max(stable_rate(peaks), accurate_rate(peaks)) / scale_;
@@ -206,7 +225,7 @@ double StepSize::choose(Peaks peaks, double previous) const {
   const double cautious = kMostCaution * std::max(rate, 1 / longest_);
   // A step that follows the fastest diffusion on the grid follows any jump.
   const double resolving = 4 * stiffest_ / scale_;
-  rate = std::max({rate, least_rate_, std::min(rate_for_errors(peaks) / scale_, cautious),
+  rate = std::max({rate, least_rate_, std::min(rate_for_errors(peaks), cautious),
                    std::min(peaks.wall_change / scale_, std::max(cautious, resolving)),
                    std::min(peaks.settling / (kMostSettling * scale_), resolving)});
   if (previous > 0) {

@@ -78,9 +78,13 @@ class StepSize {
  private:
   double stable_rate(Peaks peaks) const;
   double accurate_rate(Peaks peaks) const;
+  double rate_for_errors(Peaks peaks) const;
 
   bool fixed_;
-  double scale_;       // of every limit: the case's cfl over the default
+  bool mixed_;
+  double scale_;  // of every limit: the case's cfl over the default
+  double most_energy_error_;
+  double most_scalar_error_;
   double most_shear_;  // on the coarsest grid
   double first_caution_;
   double rotation_;

@@ -12,9 +12,9 @@ namespace {
 constexpr Index kFormat = 5;
 // A step may always change the energy by these parts of the fluctuations' energy, in double and in
 // float, and of the whole flow's. They are far enough above round-off for that to hardly move it.
-constexpr double kExcusedOfFluctuations = 1e-9;
+constexpr double kExcusedOfFluctuations = 1e-8;
 constexpr double kExcusedOfFloats = 1e-6;
-constexpr double kExcusedOfMeans = 1e-13;
+constexpr double kExcusedOfMeans = 1e-10;
 // A step feeds an inertial wave of frequency f by up to this times (f dt)^4 of its energy.
 constexpr double kGainOfWaves = 0.1;
 // The weight of the last step in the energy's error. Each residual answers to the last few changes

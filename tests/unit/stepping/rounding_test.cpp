@@ -21,8 +21,8 @@ Case canopy(int seed) {
                   seed));
 }
 
-TEST(StepSize, HasNoJumpAsAnErrorGrows) {
-  const StepSize rule(canopy(1));
+TEST(Mixed, TheStepHasNoJumpAsAnErrorGrows) {
+  const StepSize rule(kMixed.for_case(canopy(1)));
   for (double error = 100; error < 1000; error *= 1.0001)
     ASSERT_NEAR(
         rule.choose({.energy_error = 1.0001 * error}, 0) / rule.choose({.energy_error = error}, 0),

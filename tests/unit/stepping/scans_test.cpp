@@ -227,19 +227,21 @@ std::pair<std::string, std::string> turbulent_case(int seed) {
   return {grid_lines(nx, ny, nz, dx, dz, dice.between(1, 2.5), open), rest};
 }
 
+// The first steps of a start, or later ones, at the default step or a shorter one.
 TEST(Scan, LayoutsAgreeForAHundredSteps) {
-  for_each_seed(8, [](int seed) {
+  for_each_seed(10, [](int seed) {
     const auto [grid, rest] = turbulent_case(seed);
-    const Case settings = case_of(grid, rest);
+    Case settings = case_of(grid, rest);
+    settings.time.cfl = std::array{0.25, 1.3, 2.6, 2.6, 2.6, 2.6, 2.6}[seed % 7];
     for (const Method method : {Method(Scheme::rk3_one_solve), kMixed}) {
-      Outcome saved = simulate(settings, {method, 100 + 100 * (seed % 5)});
-      const auto on = [&](Index in_x, Index in_z) {
-        return simulate(
-                   settings,
-                   {.scheme = method, .steps = 100, .in_x = in_x, .in_z = in_z, .saved = &saved})
-            .arrays;
-      };
-      const double gap = distance(on(1, 1), on(seed % 3 == 0 ? 1 : 2, seed % 3 == 1 ? 1 : 2));
+      Outcome saved = simulate(settings, {method, Index{100} * (seed % 5)});
+      Plan plan{.scheme = method, .steps = 100, .saved = &saved};
+      const Outcome whole = simulate(settings, plan);
+      plan.in_x = seed % 3 == 0 ? 1 : 2;
+      plan.in_z = seed % 3 == 1 ? 1 : 2;
+      const Outcome cut = simulate(settings, plan);
+      const double gap = std::max(distance(whole.arrays, cut.arrays),
+                                  std::abs(whole.rows.back().time - cut.rows.back().time));
       EXPECT_LT(gap, method.either(1e-10, 1e-4)) << grid << "\n" << rest;
     }
   });

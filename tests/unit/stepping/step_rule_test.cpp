@@ -27,7 +27,7 @@ Outcome coast(std::string_view grid, Method method, int axis, const Formula& vel
   Arrays start = sample(settings.grid, [&](int component, double x, double y, double z) {
     return (component == axis ? velocity(x, y, z) : 0) + 1e-9 * (random() / 0x1p32 - 0.5);
   });
-  return simulate_until(settings, method, 40, &start);
+  return simulate_until(settings, method, 80, &start);
 }
 
 // Advection, and viscosity in x and z and in y, each reach their own limit on these grids.
@@ -51,7 +51,7 @@ TEST(OneSolve, StreaksAndJetsBreedNoNoise) {
 }
 
 TEST(OneSolve, AStoredFlowAlongZBreedsNoNoise) {
-  const Outcome outcome = coast("size = [3, 2, 0.25]\ncells = [8, 16, 8]", Scheme::rk3_one_solve,
+  const Outcome outcome = coast("size = [3, 2, 0.5]\ncells = [8, 16, 16]", Scheme::rk3_one_solve,
                                 kW, [](double, double y, double) { return 1 - std::pow(y, 8); });
   EXPECT_LT(largest(outcome, "p"), 1e-8);
 }
