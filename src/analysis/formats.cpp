@@ -5,7 +5,7 @@
 
 namespace millrace::inline analysis {
 
-MILLRACE_JSON(ObservedSummary, windows, mean_pressure)
+MILLRACE_JSON(ObservedSummary, windows, mean_pressure, was_rounded)
 MILLRACE_JSON(RecordedProbe, x, y, z, owner)
 MILLRACE_JSON(RecordsIndex, instants, values_in_instant, ranks, planes, probes, probe_every_steps)
 
@@ -43,6 +43,7 @@ Bytes ObservedSummary::encoded() const { return with_format(*this); }
 ObservedSummary ObservedSummary::decoded(ByteView bytes) {
   Json record = of_known_format(bytes, "statistics");
   if (record.at("format") == 1) name_the_weights(record.at("windows"));
+  record.emplace("was_rounded", false);
   return record;
 }
 

@@ -34,6 +34,7 @@ struct Observers::State {
   Reduction pressure_sum{team, Reduction::Over::job, Reduction::To::all, 1, 0};
   Reduction height_sum{team, Reduction::Over::job, Reduction::To::all,
                        most_values_to_judge(settings.grid), 0};
+  bool was_rounded = true;
   bool records_given = false;
   bool ends_job = false;
 };
@@ -44,12 +45,14 @@ Observers::Observers(const Case& settings, Team& team)
 Observers::~Observers() = default;
 
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
-  state_->sampler.restore(ObservedSummary::decoded(scalars).windows, arrays);
+  ObservedSummary summary = ObservedSummary::decoded(scalars);
+  state_->was_rounded = summary.was_rounded;
+  state_->sampler.restore(std::move(summary.windows), arrays);
 }
 
 void Observers::begin(const Flow& flow) {
   state_->records_given = false;
-  state_->recorder.begin(flow);
+  state_->recorder.begin(flow, std::exchange(state_->was_rounded, true));
 }
 
 void Observers::observe(const Flow& flow) {

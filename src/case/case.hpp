@@ -108,6 +108,9 @@ struct InitialSettings {
   bool operator==(const InitialSettings&) const = default;
 };
 
+// A step's time is a sum, and ten steps of 0.1 fall short of 1. It counts as having come this far.
+inline double with_rounding(double time) { return time * (1 + 1e-9); }
+
 struct TimeSettings {
   std::optional<double> end_time;
   std::optional<Step> steps;
@@ -117,7 +120,7 @@ struct TimeSettings {
   std::optional<double> until_converged;
 
   bool reached(Step step, double time) const {
-    return (steps && step >= *steps) || (end_time && time >= *end_time);
+    return (steps && step >= *steps) || (end_time && with_rounding(time) >= *end_time);
   }
   bool operator==(const TimeSettings&) const = default;
 };

@@ -22,8 +22,7 @@ std::optional<double> first_regular_snapshot(const OutputSettings& output) {
 // `earliest` is the key's value, as --set takes it, that records from the start.
 void require_before_end(std::string_view what, std::string_view key, std::optional<double> time,
                         const Case& settings, std::string_view earliest = "0") {
-  constexpr double kRounding = 1e-9;
-  if (const double end = end_of(settings.time); time > end * (1 + kRounding))
+  if (const double end = end_of(settings.time); time > with_rounding(end))
     fail<BadInput>(
         "{0} would begin at time {1:g}, but the job ends at time {2:g}; end later, or begin "
         "earlier: set {3} = {4} in the case, or give amend, run or submit --set '{3}={4}'",

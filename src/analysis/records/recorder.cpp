@@ -199,7 +199,7 @@ void Recorder::add_instant(Step step, double time, Index plane, double pressure_
   pressure_parts_.append(std::array{pressure_part});
 }
 
-void Recorder::begin(const Flow& flow) {
+void Recorder::begin(const Flow& flow, bool was_rounded) {
   for (Index number = 0; number < std::ssize(index_.planes); ++number) {
     const PlaneSettings& plane = index_.planes[number];
     if (!plane.aligned || flow.step > Step(0) || plane.start_time > 0) continue;
@@ -207,6 +207,7 @@ void Recorder::begin(const Flow& flow) {
     record(tracks_[number], flow.time, values_);
     add_instant(flow.step, flow.time, number, pressure_part(flow));
   }
+  recorded_until_ = was_rounded ? with_rounding(flow.time) : flow.time;
   read_ahead(flow);
 }
 
@@ -224,6 +225,7 @@ void Recorder::observe(const Flow& flow) {
   if (recorded) add_instant(flow.step, flow.time, kAtAStep, pressure_part(flow));
   for (Index number = 0; number < std::ssize(index_.planes); ++number)
     if (index_.planes[number].every_time) record_even_times(number, flow);
+  recorded_until_ = with_rounding(flow.time);
   read_ahead(flow);
 }
 
@@ -231,7 +233,7 @@ void Recorder::observe(const Flow& flow) {
 // slowly there than at a fixed place.
 void Recorder::record_even_times(Index number, const Flow& flow) {
   Track& track = tracks_[number];
-  const Range times = even_times(*track.plane, earlier_time_, flow.time);
+  const Range times = even_times(*track.plane, recorded_until_, with_rounding(flow.time));
   for (Index even = times.begin; even < times.end; ++even) {
     const double time = even_time(*track.plane, even);
     double pressure = pressure_part(flow);
@@ -251,7 +253,8 @@ void Recorder::record_even_times(Index number, const Flow& flow) {
 void Recorder::read_ahead(const Flow& flow) {
   for (Track& track : tracks_) {
     if (track.plane == nullptr || !track.plane->every_time) continue;
-    const Range times = even_times(*track.plane, flow.time, flow.time + kStepsAhead * flow.next_dt);
+    const Range times = even_times(*track.plane, recorded_until_,
+                                   with_rounding(flow.time + kStepsAhead * flow.next_dt));
     if (std::ssize(track.earlier) < times.size()) track.earlier.resize(times.size());
     Index even = times.begin;
     for (Earlier& earlier : track.earlier) {

@@ -18,7 +18,8 @@ class Recorder {
   Recorder(const Case& settings, Team& team);
 
   // With the flow before the first step. An aligned plane records the job's start field.
-  void begin(const Flow& flow);
+  // `was_rounded` is as in ObservedSummary.
+  void begin(const Flow& flow, bool was_rounded);
   void observe(const Flow& flow);
 
   // These two are the same on every rank.
@@ -100,6 +101,7 @@ class Recorder {
   std::vector<double> values_;
 
   // Of the step before, and of this one.
+  double recorded_until_ = 0;  // of the even times
   double earlier_time_ = 0;
   std::optional<double> earlier_pressure_part_, pressure_part_;
 };

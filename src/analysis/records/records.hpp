@@ -51,7 +51,8 @@ inline std::vector<Variable> variables_of(const PlaneSettings& plane, const Case
 PlaneSettings as_recorded(PlaneSettings plane, const Grid& grid);
 
 inline bool is_recorded_at(const PlaneSettings& plane, Step step, double time) {
-  return !plane.every_time && step.value % plane.every_steps == 0 && time >= plane.start_time;
+  return !plane.every_time && step.value % plane.every_steps == 0 &&
+         with_rounding(time) >= plane.start_time;
 }
 
 // At the centre of the nearest cell in y and z, and at its own x in the walls' frame.

@@ -125,7 +125,7 @@ void Sampler::observe(const Flow& flow) {
          kAgesOfHops.at(static_cast<Index>(next_hop_)) * std::min(every, last) <= age * last)
     hop();
   const double weight = (flow.dt + flow.next_dt) / 2;
-  if (flow.time >= windows_.start_time &&
+  if (with_rounding(flow.time) >= windows_.start_time &&
       windows_.samples_step(settings_, flow.step, flow.time, weight))
     sample(flow, weight);
 }

@@ -96,7 +96,7 @@ bool Windows::makes_costly(const Case& settings, double time, double weight) {
 }
 
 void Windows::add(const Case& settings, double time, double weight, bool with_costly) {
-  all.resize(static_cast<Index>((time - start_time) / length) + 1);
+  all.resize(static_cast<Index>(std::max(time - start_time, 0.0) / length) + 1);
   Window sample{time, time, 1, weight, with_costly ? 1 : 0};
   if (walls_swing(settings)) {
     const Phasor phase = phase_of_walls(settings, time);

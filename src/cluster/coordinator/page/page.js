@@ -176,7 +176,8 @@ function showAgeOfPlots({ job, step }) {
     sentences.push("Drawing…");
   } else if (plotted.date) {
     const age = duration(Math.max(1, Math.round((Date.now() - plotted.date) / 1000)));
-    sentences.push(`Curves in time reach step ${count(plotted.step)}, and the rest is of the save at step ${count(plotted.saved_step)}.`);
+    const rest = plotted.saved_step > 0 ? `, and the rest is of the save at step ${count(plotted.saved_step)}` : "";
+    sentences.push(`Curves in time reach step ${count(plotted.step)}${rest}.`);
     if (plotted.step !== step) sentences.push(`They were drawn ${age} ago, and the job is now at step ${count(step)}.`);
   }
   const failure = plotted.job === job && plotted.failure;

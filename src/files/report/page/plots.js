@@ -5,6 +5,7 @@ const drawPlots = (() => {
   const COLOURS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#888888"];
   const SHADES = [[8, 29, 88], [34, 94, 168], [65, 182, 196], [237, 248, 217], [253, 174, 97],
                   [215, 48, 39]];
+  const LETTER_WIDTH = 7;
   const MARGIN = {left: 66, right: 16, top: 9, bottom: 44};
   const SMALL_TEXT = "14px";
   const watchers = new WeakMap(); // of each element's width
@@ -78,7 +79,11 @@ const drawPlots = (() => {
     svg(chart, "rect", {x: left, y: top, width: right - left, height: bottom - top, fill: "none",
                         stroke: "currentColor", opacity: 0.5});
     svg(chart, "text", {x: (left + right) / 2, y: bottom + 37}, figure.x.label);
-    svg(chart, "text", {transform: `translate(13 ${(top + bottom) / 2}) rotate(-90)`},
+    // A label that is longer than the chart is high is squeezed, so that its unit stays in view.
+    const length = figure.y.label.length * LETTER_WIDTH, room = bottom + MARGIN.bottom - 4;
+    const fits = length < top + bottom;
+    const squeeze = length > room ? {textLength: room, lengthAdjust: "spacingAndGlyphs"} : {};
+    svg(chart, "text", {transform: `translate(13 ${fits ? (top + bottom) / 2 : room / 2 + 2}) rotate(-90)`, ...squeeze},
         figure.y.label);
   }
 
