@@ -8,7 +8,7 @@ import pytest
 
 from api import Api
 from browser import browser_for
-from cluster import Cluster, wait_until, write_case
+from cluster import Cluster, millrace, wait_until, write_case
 
 MARKUP = "<img src=x onerror=alert(1)>"
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
@@ -106,6 +106,20 @@ def test_the_page_and_the_report_are_legible_with_axes_and_units(study, screen, 
         assert " h/Ub" in browser.text("dl")
 
 
+def test_a_long_label_stays_within_its_chart(study, case, tmp_path):
+    scalar = {"name": "potential_temperature", "bottom_value": 0.0, "top_value": 1.0}
+    millrace("run", case(scalars=[scalar]), "--out", tmp_path / "out")
+    browser = study[1]
+    browser.open((tmp_path / "out" / "report.html").as_uri())
+    browser.wait_for("Fluctuations of potential_temperature")
+    assert browser.run("""
+      return [...document.querySelectorAll('text[transform]')].filter((text) => {
+        const own = text.getBoundingClientRect();
+        const chart = text.closest('svg').getBoundingClientRect();
+        return own.top < chart.top - 1 || own.bottom > chart.bottom + 1;
+      }).map((text) => text.innerHTML)""") == []
+
+
 def test_the_report_of_an_extended_job_shows_its_new_end(study, tmp_path):
     cluster, browser, _, _ = study
     cluster.command("extend", "2", "--end-time", 1.5)
@@ -167,6 +181,7 @@ def test_the_page_says_what_is_down_and_why_and_what_to_start(start_cluster, ope
     browser.wait_for(f"Coordinators: 2 of 3 up, {first['name']} down", "header")
     rows = {row.split("\t")[0]: row for row in browser.text("#machines table").splitlines()}
     assert f"{first['address']} does not answer" in rows[first["name"]]
+    assert "Connection" not in rows[first["name"]]
     assert "its process ended" in rows["worker-2"] and "0 kB" not in rows["worker-2"]
 
     cluster.kill(followers[1])

@@ -30,6 +30,11 @@ constexpr double kFewestTurnoversToCut = 2;
 constexpr double kGainOfALaterCut = 1.5;
 constexpr double kGainOfACutPastHalf = 4;
 
+// A job that ends once its error is small tends to end on an estimate that is low by luck. Shorter
+// batches give a steadier one, and that is its floor. They are less independent, so it is raised.
+constexpr Index kShortBatchesInOne = 3;
+constexpr double kMarginOfFloor = 1.1, kLackOfOneTurnover = 0.2;
+
 constexpr double kUsualFrictionError = 0.005;
 constexpr double kLeastBalanceLimit = 0.02;
 
@@ -311,10 +316,20 @@ class Judge {
         {kMostBatches, kept_.size(), static_cast<Index>(found_.turnovers / kTurnoversInABatch)});
     if (batches < kFewestBatches) return;
     found_.batches = batches;
-    std::vector<double> estimates(batches);
-    for (Index batch = 0; batch < batches; ++batch)
-      estimates[batch] = judged(judged_series().mean(kept_, kept_.part(batch, batches)));
-    found_.friction_error = jackknife_error(estimates) / judged(mean);
+    const auto error_from = [&](Index count) {
+      std::vector<double> estimates(count);
+      for (Index batch = 0; batch < count; ++batch)
+        estimates[batch] = judged(judged_series().mean(kept_, kept_.part(batch, count)));
+      return jackknife_error(estimates) / judged(mean);
+    };
+    const double error = error_from(batches);
+    if (settings_.time.until_converged && windows_.allows_for_stopping && error > 0) {
+      const Index count = std::min(kept_.size(), kShortBatchesInOne * batches);
+      const double margin =
+          kMarginOfFloor + kLackOfOneTurnover * static_cast<double>(count) / found_.turnovers;
+      found_.widening = std::max(1.0, margin * error_from(count) / error);
+    }
+    found_.friction_error = found_.widening * error;
     if (sheared_) found_.re_tau_error = *found_.friction_error * found_.re_tau;
   }
 

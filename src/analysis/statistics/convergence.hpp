@@ -19,6 +19,7 @@ struct Convergence {
   Window total;
   std::optional<double> transient_end;  // if windows before this time were left out unasked
   Index batches = 0;                    // 0 if the average is too short for error bars
+  double widening = 1;                  // of every error
 
   double friction_velocity = 0;
   double re_tau = 0;

@@ -171,7 +171,7 @@ void Statistics::estimate_errors() {
   std::vector<double> estimates(batches);
   for (Index batch = 0; batch < batches; ++batch)
     estimates[batch] = bulk_velocity_of(partial[batch], settings_.grid);
-  bulk_velocity_error_ = jackknife_error(estimates);
+  bulk_velocity_error_ = convergence_.widening * jackknife_error(estimates);
   for (Quantity& quantity : quantities_) {
     std::vector<const Quantity*> found;
     for (Index batch = 0; batch < batches; ++batch)
@@ -184,7 +184,7 @@ void Statistics::estimate_errors() {
         estimates[batch] =
             quantity.is_angle ? within_half_turn(estimate - quantity.values[i]) : estimate;
       }
-      quantity.errors[i] = jackknife_error(estimates);
+      quantity.errors[i] = convergence_.widening * jackknife_error(estimates);
     }
   }
 }

@@ -52,6 +52,7 @@ Windows Windows::for_case(const Case& settings) {
   const double speed = usual_speed(settings);
   Windows windows{settings.statistics.start_time.value_or(0),
                   settings.statistics.window.value_or(0.125 / (speed > 0 ? speed : 1))};
+  windows.allows_for_stopping = true;
   return windows;
 }
 
@@ -161,13 +162,15 @@ void to_json(Json& json, const Windows& value) {
           {"length", value.length},
           {"all", value.all},
           {"steps", value.steps},
-          {"costly_samples", value.costly_samples}};
+          {"costly_samples", value.costly_samples},
+          {"allows_for_stopping", value.allows_for_stopping}};
   for (const StatisticKind& kind : kStatisticKinds)
     json["weights"][kind.name] = value.weights(kind.statistic());
 }
 
 void from_json(const Json& json, Windows& value) {
   value = {json.at("start_time"), json.at("length"), json.at("all")};
+  read_member(json, "allows_for_stopping", value.allows_for_stopping);
   read_member(json, "steps", value.steps);
   read_member(json, "costly_samples", value.costly_samples);
   for (const StatisticKind& kind : kStatisticKinds)

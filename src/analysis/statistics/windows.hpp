@@ -51,6 +51,8 @@ struct Windows {
   // What each statistic's sums weigh, up to the latest sample's slot. They are stored by name.
   ByStatistic<std::vector<double>> weights;
   Turns steps, costly_samples;
+  // False in a job that an earlier release began, which keeps the rule that it may have ended by.
+  bool allows_for_stopping = false;
 
   static Windows for_case(const Case& settings);
   // After this, nothing below allocates.

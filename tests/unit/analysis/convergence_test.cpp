@@ -110,6 +110,26 @@ TEST(Convergence, TwoErrorsCoverTheTruthNineteenTimesInTwenty) {
   }
 }
 
+TEST(Convergence, TwoErrorsCoverTheTruthAsOftenInAJobThatEndsOnceConverged) {
+  Case settings = channel();
+  settings.statistics.start_time = 0;
+  for (const double wanted : {0.003, 0.002}) {
+    settings.time.until_converged = wanted;
+    constexpr unsigned kSeeds = 300;
+    double covered = 0;
+    for (unsigned seed = 0; seed < kSeeds; ++seed) {
+      Convergence found;
+      for (double turnovers = 15; !found.converged; turnovers *= 1.022) {
+        Noise noise(seed);
+        found = verdict_on(settings, turnovers, [&](double) { return noise(); });
+      }
+      const double missed = found.re_tau * settings.flow.viscosity / kFriction - 1;
+      covered += std::abs(missed) < 2 * found.friction_error.value() ? 1 : 0;
+    }
+    EXPECT_NEAR(covered / kSeeds, 0.95, 0.04) << wanted;
+  }
+}
+
 TEST(Convergence, AShortAverageHasNoErrorBarAndSaysHowMuchIsMissing) {
   Case settings = channel();
   settings.statistics.start_time = 0;

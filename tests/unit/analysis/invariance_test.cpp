@@ -206,9 +206,9 @@ TEST(Angles, HalfATurnHasTheErrorAndTheImageOfAnyOtherAngle) {
       flow.viscosity = 0.001
       initial.kind = 'synthetic'
       statistics.start_time = 0
-      time.steps = 1)",
+      time = {steps = 1, dt = 0.1})",
                                    "couette.toml");
-  MemorySave save = last_save(settings, {.last_step = 1500});
+  MemorySave save = last_save(settings, {.last_step = 5000});
   // The upper wall's mean stress is turned to lie just along -x, so that batches fall on both
   // sides.
   Case turned = settings;

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "analysis/observed_run.hpp"
+#include "base/json.hpp"
 
 namespace millrace {
 namespace {
@@ -41,6 +42,18 @@ double distance(const std::vector<double>& a, const std::vector<double>& b) {
   for (std::size_t n = 0; n < std::min(a.size(), b.size()); ++n)
     largest = std::max(largest, std::abs(a[n] - b[n]));
   return largest;
+}
+
+TEST(Records, AnEvenTimeThatAnEarlierReleaseStoppedJustShortOfIsNotLost) {
+  const Case settings = small_channel(
+      "dt = 0.1\n[output]\nplanes = [{normal = 'x', position = 0.0, every_time = 1.0}]");
+  MemorySave save = last_save(settings, {.last_step = 10});
+  ASSERT_LT(save.field.time, 1);
+  EXPECT_TRUE(last_save(settings, {.last_step = 11, .resume = &save}).records_index.empty());
+  Json stored = parse_cbor(save.observers);
+  stored.erase("was_rounded");
+  save.observers = encode(stored);
+  EXPECT_FALSE(last_save(settings, {.last_step = 11, .resume = &save}).records_index.empty());
 }
 
 TEST(Records, APlaneIsTheSameOnAnyLayoutWhileBlocksPassThroughIt) {

@@ -13,15 +13,6 @@ namespace {
 // Well short of the time after which a server closes an idle connection.
 constexpr double kLongestIdleSeconds = 20;
 
-std::string in_words(httplib::Error error) {
-  using enum httplib::Error;
-  if (error == Connection || error == ConnectionTimeout) return "it takes no connection";
-  if (error == SSLConnection) return "no secure connection could be made";
-  if (error == SSLServerVerification) return "its certificate is not of this cluster";
-  if (error == Read || error == Write) return "the connection broke, or fell silent";
-  return to_string(error);
-}
-
 // Not inlined, so that its caller appears in the sanitizer's stacks.
 [[gnu::noinline]] httplib::Result send_through_library(httplib::SSLClient& client,
                                                        const std::string& path,
@@ -82,7 +73,10 @@ HttpResponse HttpsClient::send(const std::string& path, const std::string* body,
   const std::lock_guard lock(mutex_);
   if (!result) {
     idle_.clear();  // they lead to the same process
-    fail<Unavailable>("{} does not answer ({})", address_.text(), in_words(result.error()));
+    fail<Unavailable>("{} does not answer{}", address_.text(),
+                      result.error() == httplib::Error::SSLServerVerification
+                          ? " with a certificate of this cluster"
+                          : "");
   }
   connection->last_used = monotonic_seconds();
   idle_.push_back(std::move(connection));
