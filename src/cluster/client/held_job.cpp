@@ -18,7 +18,7 @@ Json request_for(const std::optional<Part>& part, HeldFor purpose, Try turn) {
   Json request = part ? Json{{"part", part->number}, {"parts", part->count}} : Json::object();
   if (purpose == HeldFor::pack) request["pack"] = true;
   if (turn.is_repeat) request["repeat"] = true;
-  if (part) request["finds_files"] = turn.finds_files;
+  if (part) request.update({{"finds_files", turn.finds_files}, {"folder", turn.folder}});
   return request;
 }
 

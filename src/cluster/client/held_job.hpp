@@ -16,6 +16,7 @@ enum class HeldFor { results, pack };
 struct Try {
   bool is_repeat = false;  // the last one failed
   bool finds_files = false;
+  std::optional<std::uint64_t> folder;  // a checksum of its path
 };
 
 class HeldJob : public JobResults {

@@ -31,7 +31,8 @@ MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "
                    {JobState::cancelled, "cancelled"})
 MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
 MILLRACE_JSON(JobEvent, number, state, reason)
-MILLRACE_JSON(SharedTransfer, name, save, contents, done, lapsed, user, repeated)
+MILLRACE_JSON(PartlyFilled, folder, save, parts)
+MILLRACE_JSON(SharedTransfer, folders, name, save, contents, done, lapsed, user, repeated)
 MILLRACE_JSON(SavePoint, save, row, had_other_output)
 MILLRACE_JSON(Progress, orders, fallback, lost, unannounced, transfers, state, reason, cause,
               active, blown_up, attempt, live, stop, verified, abandoned, save, saved_row,

@@ -155,6 +155,14 @@ struct JobEvent {
   bool operator==(const JobEvent&) const = default;
 };
 
+// A folder that has some of a transfer's parts, but not all.
+struct PartlyFilled {
+  std::uint64_t folder = 0;  // a checksum of its path
+  std::optional<DatasetId> save;
+  std::set<Index> parts;
+  bool operator==(const PartlyFilled&) const = default;
+};
+
 // An export or a pack whose parts separate clients fetch.
 struct SharedTransfer {
   std::string name;               // tells its user, its purpose and its count of parts
@@ -166,6 +174,7 @@ struct SharedTransfer {
   // Parts that were done, and were fetched again while the job was at rest. Each may have mended
   // this transfer, or begun another.
   std::set<Index> repeated;
+  std::vector<PartlyFilled> folders;  // also of earlier transfers of this name, the oldest first
   bool operator==(const SharedTransfer&) const = default;
 };
 

@@ -154,6 +154,26 @@ TEST_F(Transfers, OneThatBeginsWhileTheJobRestsKeepsItsSaveThoughAnotherCameBefo
   for (const Index part : {2, 3}) EXPECT_EQ(fetch(part), first);
 }
 
+TEST_F(Transfers, TwoFoldersThatAreFilledByTurnsEachGetOneSaveOrARefusal) {
+  world.run_for(10);
+  request["parts"] = 2;
+  std::array<std::pair<Index, Index>, 4> turns{{{0, 1}, {0, 2}, {1, 1}, {1, 2}}};
+  Index round = 0;
+  do {
+    std::map<Index, Json> saves;
+    for (const auto& [folder, part] : turns) {
+      request.update({{"folder", 2 * round + folder}, {"finds_files", saves.contains(folder)}});
+      const Reply held = begin(part);
+      if (held.status == 409) continue;
+      EXPECT_EQ(saves.emplace(folder, held.body["save"]).first->second, held.body["save"]);
+      end(part, held.body);
+      world.run_for(4);
+    }
+    EXPECT_EQ(saves.size(), 2);
+    ++round;
+  } while (std::ranges::next_permutation(turns).found);
+}
+
 TEST_F(Transfers, OneThatIsUnderWayIsNotForgottenForOthers) {
   world.run_for(10);
   const Json first = fetch(1);

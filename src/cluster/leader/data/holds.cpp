@@ -56,6 +56,7 @@ class Holding {
         fmt::format("{}{}.{}", prefix_of(contents.save), cluster_.term, ++cluster_.serial);
     // An export by parts cannot be made before the first save.
     if (part_ && (contents.save || is_set("pack"))) {
+      part_->refuse_if_apart(contents.save);
       part_->begin(name, contents.save, contents.sum());
       keep(contents, part_->name(), true);
     }

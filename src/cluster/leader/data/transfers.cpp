@@ -6,6 +6,7 @@ namespace millrace::leader {
 namespace {
 
 constexpr Index kMostTransfers = 16;  // that are remembered for one job and user
+constexpr Index kMostFolders = 32;    // for one of those
 
 // A new leader keeps every dataset for as long as a hold lasts, and presumes clients at work.
 TransferLease& lease_of(Job& job, const std::string& name) {
@@ -33,6 +34,7 @@ TransferPart::TransferPart(Cluster& cluster, Job& job, const Request& request)
       name_(fmt::format("{} parts of {}'s {}", count_, request.user,
                         request.body.contains("pack") ? "pack" : "export")),
       is_repeat_(field<bool>(request.body, "repeat") == true),
+      folder_(field<std::uint64_t>(request.body, "folder")),
       finds_files_(field<bool>(request.body, "finds_files")) {}
 
 SharedTransfer* TransferPart::current() const {
@@ -52,22 +54,56 @@ const SharedTransfer* TransferPart::to_join() const {
 void TransferPart::refuse_if_late(const SharedTransfer& transfer) const {
   const auto done = std::ranges::find(transfer.done, true);
   if (done == transfer.done.end() || transfer.done[place_]) return;
-  refuse(transfer, done - transfer.done.begin());
+  refuse(transfer.save, done - transfer.done.begin());
 }
 
 void TransferPart::refuse_if_in_doubt(std::uint64_t contents) const {
   const SharedTransfer* const transfer = current();
   if (transfer != nullptr && to_join() == nullptr && transfer->contents != contents &&
       finds_files_ == true && !transfer->repeated.empty() && !transfer->repeated.contains(place_))
-    refuse(*transfer, *transfer->repeated.begin());
+    refuse(transfer->save, *transfer->repeated.begin());
 }
 
-void TransferPart::refuse(const SharedTransfer& transfer, Index written) const {
+PartlyFilled* TransferPart::own_folder() const {
+  SharedTransfer* const transfer = current();
+  if (transfer == nullptr || !folder_) return nullptr;
+  const auto found = std::ranges::find(transfer->folders, *folder_, &PartlyFilled::folder);
+  return found == transfer->folders.end() ? nullptr : &*found;
+}
+
+// One user's transfers into two folders have one name, and each may take the other's place.
+void TransferPart::refuse_if_apart(const std::optional<DatasetId>& save) const {
+  const PartlyFilled* const own = own_folder();
+  if (own != nullptr && finds_files_ == true && own->save != save && !own->parts.empty() &&
+      !own->parts.contains(place_))
+    refuse(own->save, *own->parts.begin());
+}
+
+void TransferPart::enter_folder(const std::optional<DatasetId>& save) const {
+  if (PartlyFilled* const own = own_folder(); own != nullptr && own->save != save)
+    *own = {own->folder, save};
+}
+
+void TransferPart::fill_folder(const std::optional<DatasetId>& save) const {
+  if (current() == nullptr || !folder_) return;
+  std::vector<PartlyFilled>& folders = current()->folders;
+  if (own_folder() == nullptr) {
+    if (std::ssize(folders) == kMostFolders) folders.erase(folders.begin());
+    folders.push_back({*folder_, save});
+  }
+  PartlyFilled& own = *own_folder();
+  if (own.save != save) return;
+  own.parts.insert(place_);
+  if (std::ssize(own.parts) == count_) folders.erase(folders.begin() + (&own - folders.data()));
+  cluster_.touch(job_.id);
+}
+
+void TransferPart::refuse(const std::optional<DatasetId>& save, Index written) const {
   ++lease_of(job_, name_).tries[place_];
   fail<Refused>(
       "part {0}/{1} was written as of step {2}, and the job's data has changed since; the parts "
       "must be of one save, so run part {0}/{1} again, and then all the others within a minute",
-      written + 1, count_, transfer.save ? transfer.save->step : Step());
+      written + 1, count_, save ? save->step : Step());
 }
 
 // A transfer is forgotten only once it is over, and then only for another of the same user.
@@ -86,9 +122,10 @@ void TransferPart::make_room() const {
 
 void TransferPart::begin(const std::string& hold, const std::optional<DatasetId>& save,
                          std::uint64_t contents) {
-  const SharedTransfer fresh{name_, save, contents, std::vector<bool>(count_), false, user_};
+  SharedTransfer fresh{name_, save, contents, std::vector<bool>(count_), false, user_};
   std::vector<SharedTransfer>& transfers = job_.progress().transfers;
   SharedTransfer* const transfer = current();
+  if (transfer != nullptr) fresh.folders = transfer->folders;
   if (transfer == nullptr || transfer->save != save || transfer->contents != contents) {
     std::erase_if(transfers, [&](const SharedTransfer& old) { return old.name == name_; });
     make_room();
@@ -103,6 +140,7 @@ void TransferPart::begin(const std::string& hold, const std::optional<DatasetId>
     if (std::ssize(transfer->repeated) == count_) transfer->repeated.clear();
   }
   lease_of(job_, name_).tries[place_] += is_repeat_ ? 2 : 1;
+  enter_folder(save);
   renew(hold, save);
   cluster_.touch(job_.id);
 }
@@ -118,6 +156,7 @@ void TransferPart::renew(const std::string& hold, const std::optional<DatasetId>
 
 bool TransferPart::release(const std::string& hold, const std::optional<DatasetId>& save,
                            bool is_done) {
+  if (is_done) fill_folder(save);
   SharedTransfer* const transfer = current();
   if (transfer == nullptr || transfer->save != save) return false;
   renew(hold, save);

@@ -23,6 +23,8 @@ class TransferPart {
   // The same if this part may be the rest of a transfer that parts fetched again have begun, and
   // the job's `contents` have changed since.
   void refuse_if_in_doubt(std::uint64_t contents) const;
+  // The same if its folder has parts of another save, and has yet to get this one.
+  void refuse_if_apart(const std::optional<DatasetId>& save) const;
 
   // These take in what has been done with the client's hold.
   void begin(const std::string& hold, const std::optional<DatasetId>& save, std::uint64_t contents);
@@ -32,7 +34,10 @@ class TransferPart {
 
  private:
   SharedTransfer* current() const;
-  [[noreturn]] void refuse(const SharedTransfer& transfer, Index written) const;
+  [[noreturn]] void refuse(const std::optional<DatasetId>& save, Index written) const;
+  PartlyFilled* own_folder() const;
+  void enter_folder(const std::optional<DatasetId>& save) const;
+  void fill_folder(const std::optional<DatasetId>& save) const;
   void make_room() const;
 
   Cluster& cluster_;
@@ -42,6 +47,7 @@ class TransferPart {
   std::string user_;
   std::string name_;
   bool is_repeat_;  // its client's last try failed, which this leader may not have seen
+  std::optional<std::uint64_t> folder_;
   std::optional<bool> finds_files_;  // in the folder that it is to be written to
 };
 
