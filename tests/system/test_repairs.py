@@ -78,6 +78,7 @@ def test_a_worker_that_listens_on_every_address_names_its_own(start_cluster, tmp
     assert node["address"] == f"127.0.0.1:{port}"
 
 
+@pytest.mark.timeout(2400)
 def test_a_job_outlives_a_shutdown_a_dead_disk_a_hung_disk_and_a_drain(
     start_cluster, case, tmp_path
 ):
@@ -111,4 +112,5 @@ def test_a_job_outlives_a_shutdown_a_dead_disk_a_hung_disk_and_a_drain(
             cluster.command("drain", drained)
             (node,) = wait_until(lambda: cluster.nodes(name=drained, state="drained"), 300)
             destroy(cluster, [node])
-            expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path)
+            # The twin has to compute all that the job did in those minutes.
+            expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path, timeout=900)

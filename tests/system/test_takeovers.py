@@ -40,11 +40,11 @@ def contents(path):
     return arrays
 
 
-def expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path):
+def expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path, timeout=120):
     cluster.command("pause", job)
     steps = cluster.wait_for(job, "paused")["saved_step"]
     calm = cluster.submit(case(time={"steps": steps}, **TABLES))
-    cluster.wait_for(calm)
+    cluster.wait_for(calm, timeout=timeout)
     ours, theirs = (cluster.export(each, tmp_path / f"out-{each}") for each in (job, calm))
     assert read_rows(ours) == read_rows(theirs)
     files = sorted(path.relative_to(theirs) for path in theirs.rglob("*.h5"))
