@@ -9,8 +9,10 @@
 
 Not yet tried:
 
-- After such a rollback, a snapshot of the abandoned flow should stay in the folder if the new flow takes it at another step.
-  So should abandoned records, if another archive has meanwhile freed the true ones of the same steps.
+- After such a rollback, abandoned records should stay in a folder if another archive has meanwhile freed the true ones of
+  the same steps, or if a kill fell between the planes and their note. With a fixed `dt`, `archive` should replace a lost
+  flow's snapshot without keeping it in `earlier`.
+- When the first of two planes in one cell is dropped, the other's later records go to the first's file (seen once).
 - `archive` exited 1 instead of waiting for a holder that was briefly down.
 - An export before the first save has no scalar columns. `export` hangs with 16 open files.
 - The Slurm script repeats `extend` in each allocation, which should remove an `until_converged` that was just met.

@@ -26,7 +26,8 @@ using Wind = std::array<double, 3>;
 
 struct Plane {
   explicit Plane(const Path& path) try
-      : file(path),
+      : name(path.filename()),
+        file(path),
         heights(need("y").read_all()),
         times(need("time").read_all()),
         columns(need("z").shape().at(0)),
@@ -45,6 +46,8 @@ struct Plane {
   double interval() const {
     return (times.back() - times.front()) / static_cast<double>(times.size() - 1);
   }
+
+  bool ends_before(double time) const { return times.back() + interval() < time; }
 
   // In TurbSim's components and order, at heights that lie among the cells' centres.
   std::vector<Wind> read(Index record, std::span<const double> rows) const {
@@ -77,6 +80,7 @@ struct Plane {
     fail("it has no {}", name);
   }
 
+  const std::string name;
   const hdf5::Reader file;
   const std::vector<double> heights, times;
   const Index columns;
@@ -84,6 +88,20 @@ struct Plane {
   const std::array<hdf5::Dataset, 3> velocity;
   const bool aligned;
 };
+
+// Of any plane across x.
+double latest_record(const Path& results) {
+  double latest = 0;
+  for (const Path& path : plane_files(results, "x")) {
+    try {
+      if (const auto time = hdf5::Reader(path).find("time"))
+        for (const double at : time->read_all()) latest = std::max(latest, at);
+    } catch (const std::runtime_error&) {
+      // It is refused with its cause if it is chosen.
+    }
+  }
+  return latest;
+}
 
 Plane chosen_plane(const Path& results, std::optional<Index> number) {
   std::vector<Path> paths = plane_files(results, "x");
@@ -93,19 +111,17 @@ Plane chosen_plane(const Path& results, std::optional<Index> number) {
   if (paths.empty())
     fail<BadInput>("there is no {}; {}, and give the folder of results",
                    plane_path(results, "x", number.value_or(1)).string(), kRemedy);
-  std::vector<Plane> usable;
+  const double latest = latest_record(results);
+  std::exception_ptr refusal;
   for (const Path& path : paths) {
     try {
-      usable.emplace_back(path);
+      if (Plane plane(path); number || !plane.ends_before(latest)) return plane;
     } catch (const BadInput&) {
-      if (usable.empty() && path == paths.back()) throw;
+      refusal = std::current_exception();
     }
   }
-  // One that ended before another's last interval has been dropped from the case.
-  double latest = 0;
-  for (const Plane& plane : usable) latest = std::max(latest, plane.times.back());
-  return *std::ranges::find_if(
-      usable, [&](const Plane& plane) { return plane.times.back() + plane.interval() >= latest; });
+  if (refusal) std::rethrow_exception(refusal);
+  fail<BadInput>("every plane across x ended early; choose one with --plane");
 }
 
 // Heights y, with the hub among them, as far apart as the cells below y = 0 are on average.
@@ -170,7 +186,7 @@ InflowFigures write_turbsim(const Path& results, std::optional<Index> number,
                    survey.at_hub[0]);
   const double metres = scales.height, speed = scales.speed / survey.at_hub[0];
   const double across = metres * plane.span / static_cast<double>(plane.columns);
-  const InflowFigures figures{
+  InflowFigures figures{
       .columns = plane.columns,
       .rows = std::ssize(rows.heights),
       .records = std::ssize(plane.times),
@@ -178,7 +194,9 @@ InflowFigures write_turbsim(const Path& results, std::optional<Index> number,
       .bottom = metres * (1 + rows.heights.front()),
       .top = metres * (1 + rows.heights.back()),
       .interval = plane.interval() * metres / speed,
-      .direction = 180 / std::numbers::pi * std::atan2(survey.at_hub[1], survey.at_hub[0])};
+      .direction = 180 / std::numbers::pi * std::atan2(survey.at_hub[1], survey.at_hub[0]),
+      .plane = plane.name,
+      .has_ended_early = plane.ends_before(latest_record(results))};
 
   Bytes bytes;
   append<std::int16_t>(bytes, kNotPeriodicInTime);

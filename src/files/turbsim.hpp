@@ -19,10 +19,12 @@ struct InflowFigures {
   Index columns = 0, rows = 0, records = 0;
   double width = 0, bottom = 0, top = 0, interval = 0;
   double direction = 0;  // of the mean wind at the hub: from x, anticlockwise as seen from above
+  std::string plane;     // its file's name
+  bool has_ended_early = false;  // before another plane, so the case has dropped it
 };
 
-// From planes/x_NUMBER.h5 in a folder of results; by default, the first of those that can serve.
-// Throws BadInput.
+// From planes/x_NUMBER.h5 in a folder of results; by default, the first that can serve and has not
+// ended early. Throws BadInput.
 InflowFigures write_turbsim(const Path& results, std::optional<Index> number,
                             const InflowScales& scales, const Path& path);
 

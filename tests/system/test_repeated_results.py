@@ -205,12 +205,23 @@ def test_a_plane_keeps_its_number_in_every_folder(start_cluster, case, tmp_path)
 
 def test_inflow_passes_over_a_plane_that_was_dropped(case, tmp_path):
     out = tmp_path / "out"
-    for steps, every in (10, 0.2), (40, 0.1):
+
+    def inflow(*arguments, **options):
+        return millrace("inflow", out, "--out", tmp_path / "wind.bts", "--height", 300,
+                        "--hub", 90, "--speed", 10, *arguments, **options)
+
+    def go_on(steps, every):
         plane = {"normal": "x", "position": 1.0, "every_time": every, "aligned": True}
-        run(case(output={"planes": [plane]}), out, steps)
-    said = millrace("inflow", out, "--out", tmp_path / "wind.bts", "--height", 300, "--hub", 90,
-                    "--speed", 10).stdout
-    assert f"; {len(arrays(out / 'planes' / 'x_2.h5')['step'])} records" in said
+        run(case(time={"steps": steps, "dt": 0.05}, output={"planes": [plane]}), out, steps)
+
+    go_on(10, 0.2)
+    go_on(40, 0.1)
+    said = inflow()
+    assert f"; {len(arrays(out / 'planes' / 'x_2.h5')['step'])} records" in said.stdout
+    assert "x_2.h5" in said.stdout and not said.stderr
+    assert "x_1.h5 ends before another" in inflow("--plane", 1).stderr
+    go_on(60, 0.2)
+    assert "not evenly spaced" in inflow(status=2).stderr
 
 
 def test_even_times_within_the_first_step_are_interpolated(case, tmp_path):
@@ -255,3 +266,47 @@ def test_an_interrupted_run_that_cannot_save_says_so(case, tmp_path):
         running.send_signal(signal.SIGINT)
         assert "could not be saved" in running.communicate(timeout=120)[1]
     assert running.returncode == 1
+
+
+def test_snapshots_that_a_restored_job_has_given_up_are_set_aside(case, tmp_path):
+    path = case(output={"snapshot_interval": 20.0}, solver={"precision": "mixed"})
+    out = tmp_path / "out"
+    shutil.copytree(run(path, out, 10) / "cluster", tmp_path / "backup")
+    put_back(tmp_path / "backup", run(path, out, 1500))
+    given_up = {each.name for each in out.glob("snapshots/*.h5")}
+    names = {f"step_{step:09}.h5"
+             for step in read_summary(run(path, out, 1500, "--workers", 4))["snapshots"]}
+    assert given_up - names, "the flow must have gone another way"
+    assert {each.name for each in out.glob("snapshots/*.h5")} == names
+    assert given_up - names <= {each.name for each in out.glob("earlier/snapshots/*.h5")}
+
+
+def test_an_export_that_cannot_add_to_a_plane_changes_nothing(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 6}, output=OUTPUT))
+    cluster.wait_for(job)
+    os.truncate((out := cluster.export(job, tmp_path / "out")) / "planes" / "y_1.h5", 100)
+    cluster.command("extend", job, "--steps", 12)
+    cluster.wait_for(job, lambda status: status["saved_step"] == 12)
+    cluster.command("export", job, "--out", out, status=2)
+    assert len(read_rows(out)) == read_summary(out)["steps"] == 6
+
+
+def test_a_run_whose_folder_is_removed_stops(case, tmp_path):
+    out, path = tmp_path / "out", case(time={"steps": 10**9})
+    with background("run", path, "--out", out, "--threads", 1, stderr=subprocess.PIPE) as running:
+        wait_until(lambda: has_rows(out))
+        subprocess.run(["rm", "-rf", out])
+        assert "has been removed" in running.communicate(timeout=60)[1]
+    assert running.returncode == 1
+    assert not [line for _, line in living_processes() if str(out) in line]
+
+
+@pytest.mark.xfail(strict=True, reason="probes are numbered as they are first met in a folder")
+def test_changed_probes_keep_their_number_in_every_folder(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 4}, output={"probes": [[1.0, -0.9, 1.0]]}))
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+    cluster.command("amend", job, case(time={"steps": 8}, output={"probes": [[1.0, 0.5, 1.0]]}))
+    cluster.wait_for(job, lambda status: status["saved_step"] == 8)
+    assert (cluster.export(job, tmp_path / "rest") / "probes_2.h5").exists()

@@ -9,7 +9,7 @@ import subprocess
 import h5py
 import pytest
 
-from cluster import Cluster, background, millrace, read_rows, read_summary, wait_until
+from cluster import BINARY, Cluster, background, millrace, read_rows, read_summary, wait_until
 
 DISTANT = {"steps": 300_000}
 PLANES = [{"normal": "y", "position": 0.0, "every_steps": 1}]
@@ -149,3 +149,17 @@ def test_a_run_leaves_a_cluster_alone_that_it_did_not_make(start_cluster, case, 
     assert "no run has made" in millrace("run", case(), "--out", tmp_path, status=2).stderr
     assert [node["pid"] for node in cluster.nodes()] == nodes
     assert json.loads(cluster.command("queue", "--json").stdout) == []
+
+
+def test_an_export_that_cannot_see_a_runs_nodes_leaves_them_alone(case, tmp_path):
+    out, container = tmp_path / "out", ["unshare", "-rpf", "--mount-proc"]
+    if subprocess.run([*container, "true"]).returncode != 0:
+        pytest.skip("process namespaces are not allowed here")
+    path = case(time=DISTANT, checkpoint={"every_steps": 20})
+    with background("run", path, "--out", out, "--threads", 1) as run:
+        wait_until((out / "diagnostics.csv").exists)
+        settings = (out / "cluster" / "cluster.json").read_text()
+        subprocess.run([*container, BINARY, "export", out, "--out", tmp_path / "look"], check=True)
+        assert (out / "cluster" / "cluster.json").read_text() == settings
+        run.send_signal(signal.SIGINT)
+        assert run.wait(120) == 0

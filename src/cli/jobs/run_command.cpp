@@ -184,11 +184,18 @@ class Run {
     stop_if_moved(own);
   }
 
-  bool has_moved(const RunCluster& own) const { return own.place() != cluster_.folder().path; }
+  bool has_moved(const RunCluster& own) const {
+    return own.place() != cluster_.folder().path || own.is_removed();
+  }
 
   // Its nodes go on in the new place, so it can still save there.
   void stop_if_moved(const RunCluster& own) const {
     if (!has_moved(own)) return;
+    if (own.is_removed())
+      fail(
+          "{} has been removed, or moved to another disk, so the run cannot save; a copy of it "
+          "goes on from its last save",
+          own.place().string());
     Client client({own.place()}, give_up_if_interrupted_twice);
     JobFollower follower(client, record_.job, client.get(job()).at("step").get<Step>() + 1);
     client.post(job() + "/pause");

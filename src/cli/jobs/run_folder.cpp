@@ -54,7 +54,8 @@ RunCluster::RunCluster(LocalCluster& cluster, Use use)
     : cluster_(cluster),
       door_(entered(cluster)),
       users_(cluster.folder().path / kUsersFile, O_RDWR | O_CREAT) {
-  if (try_lock(users_, Lock::exclusive))
+  is_first_ = try_lock(users_, Lock::exclusive);
+  if (is_first_)
     set_size(users_, 0);
   else if (use == Use::run)
     fail<BadInput>("another run or an export is using {}; wait for it, or name another --out",
@@ -83,8 +84,11 @@ void RunCluster::start(const std::string& job) {
 }
 
 void RunCluster::start_if_down(const std::string& job) {
-  cluster_.is_running() ? unlock(door_) : start(job);
+  // Another user's nodes cannot be seen from a container, or from another machine.
+  is_first_ && !cluster_.is_running() ? start(job) : unlock(door_);
 }
+
+bool RunCluster::is_removed() const { return !fs::exists(place() / kUsersFile); }
 
 Path RunCluster::place() const {
   return target_of(fmt::format("/proc/self/fd/{}", door_.descriptor()));

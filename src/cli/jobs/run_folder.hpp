@@ -30,11 +30,14 @@ class RunCluster {
 
   // Where the cluster's folder is now, for it may have been moved.
   Path place() const;
+  // As a move to another file system leaves it, too.
+  bool is_removed() const;
 
  private:
   LocalCluster& cluster_;
   File door_;   // locked while a command arrives or leaves
   File users_;  // each has a shared lock, and it is not empty if the last must stop the cluster
+  bool is_first_ = false;
   bool has_started_ = false;
 };
 

@@ -106,10 +106,11 @@ std::vector<double> centre_heights(const Grid& grid, Range cells, Index stride) 
 void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, const Path& folder,
                       const FolderUser& user, const ExportOptions& options,
                       const std::function<void(Step)>& written) {
-  if (snapshots.empty()) return;
+  if (snapshots.empty() && !std::filesystem::exists(folder / "snapshots")) return;
   check(options, job.settings().grid);
   // One of their own, as their folder may be a link to another file system.
   const FolderLock lock(folder / "snapshots", user, options.part);
+  if (options.has_all_files()) set_lost_snapshots_aside(job, folder);
   // The cluster may let go of what an archive has written at any moment, or has done so since.
   const Path mark = lock.results() / ".archived";
   const bool is_archived = std::filesystem::exists(mark);
@@ -154,6 +155,7 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   Statistics statistics(settings, windows, *save.arrays,
                         {options.statistics_from, options.statistics_to});
   require_samples(statistics, windows);
+  if (options.fields) require_readable_records(folder, settings);
   statistics.add_bulky(*save.arrays);
   begin_writing();
   write_statistics(job, statistics, folder);

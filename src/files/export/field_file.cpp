@@ -332,20 +332,4 @@ bool is_whole_field(const Path& path) {
   }
 }
 
-void set_final_field_aside(const Path& folder, std::optional<Step> step) {
-  const Path field = folder / "final.h5", earlier = folder / "earlier";
-  if (!fs::exists(field)) return;
-  try {
-    if (step && hdf5::Reader(field).number("step") == static_cast<double>(step->value)) return;
-  } catch (const std::runtime_error&) {
-    // Then it is not known to be of that step.
-  }
-  create_folders(earlier);
-  for (const Path& path : {FieldParts::folder_of(field), folder / "final.xdmf", field}) {
-    if (!fs::exists(path)) continue;
-    if (fs::is_directory(path)) fs::remove_all(earlier / path.filename());
-    fs::rename(path, earlier / path.filename());
-  }
-}
-
 }  // namespace millrace::inline files

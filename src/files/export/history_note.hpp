@@ -1,5 +1,5 @@
-// A folder's note of how far the job had come when its planes and probes were last brought up to
-// date. It saves comparing them with the cluster's, and may be lost.
+// A folder's note of how far the job had come when its records, or its snapshots, were last
+// brought up to date. It saves comparing them with the cluster's, and may be lost.
 #pragma once
 
 #include "files/export/export.hpp"

@@ -393,6 +393,11 @@ std::vector<Path> plane_files(const Path& folder, const std::string& normal) {
   return numbered_files(std::bind_front(plane_path, folder, normal));
 }
 
+void require_readable_records(const Path& folder, const Case& settings) {
+  earlier_planes(folder, settings);
+  earlier_probes(folder);
+}
+
 void export_records(JobResults& job, const FolderLock& lock) {
   const Path& folder = lock.results();
   std::vector<DatasetId> ids = job.records();

@@ -34,6 +34,7 @@ ResumableFile::ResumableFile(const FolderLock& lock, const Path& name, Path path
   if (noted_ > 0) return;
   lock.require_held();
   if (fs::remove(note_)) sync_folder(lock.unfinished());
+  fs::remove(partial_);  // a frozen holder of the lock may still have it open
   lay_out(partial_);
 }
 
@@ -50,6 +51,7 @@ ResumableFile::~ResumableFile() {
 void ResumableFile::fill(Index parts, Index lanes,
                          const std::function<void(Index part, File&)>& write) {
   File file(partial_, O_WRONLY);
+  lock_.require_held();
   note_due_ = monotonic_seconds() + kNoteSeconds;
   for_each_in_lanes(noted_, parts, lanes, [&](Index part) {
     write(part, file);

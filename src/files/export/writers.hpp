@@ -31,7 +31,11 @@ void write_field(const JobResults& job, const StoredDataset& save, const Path& p
 bool is_whole_field(const Path& path);
 // Moves a final field into `earlier`, where it cannot pass for the latest, unless it is of `step`.
 void set_final_field_aside(const Path& folder, std::optional<Step> step);
+// Moves into `earlier` the snapshots of a flow that the job has given up, as after a restore.
+void set_lost_snapshots_aside(JobResults& job, const Path& folder);
 void write_statistics(const JobResults& job, const Statistics& statistics, const Path& folder);
+// Throws BadInput as export_records would.
+void require_readable_records(const Path& folder, const Case& settings);
 // Where those across one axis go, and which a folder has.
 Path plane_path(const Path& folder, const std::string& normal, Index number);
 std::vector<Path> plane_files(const Path& folder, const std::string& normal);

@@ -1,0 +1,66 @@
+// Fields that a folder has, and that must no longer pass for the job's.
+#include <map>
+
+#include "base/json.hpp"
+#include "files/export/field_parts.hpp"
+#include "files/export/history_note.hpp"
+#include "files/export/writers.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Nothing if the file cannot be read.
+std::optional<double> attribute_of(const Path& field, const char* name) {
+  try {
+    return hdf5::Reader(field).number(name);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+void move_field(const Path& field, const Path& into) {
+  create_folders(into);
+  for (const Path& path :
+       {FieldParts::folder_of(field), Path(field).replace_extension(".xdmf"), field}) {
+    if (!fs::exists(path)) continue;
+    fs::remove_all(into / path.filename());
+    std::error_code failure;
+    fs::rename(path, into / path.filename(), failure);
+    if (!failure) continue;
+    // The folder of snapshots may be a link to another file system.
+    fs::copy(path, into / path.filename(), fs::copy_options::recursive);
+    fs::remove_all(path);
+  }
+}
+
+}  // namespace
+
+void set_final_field_aside(const Path& folder, std::optional<Step> step) {
+  const Path field = folder / "final.h5";
+  if (step && attribute_of(field, "step") == static_cast<double>(step->value)) return;
+  if (fs::exists(field)) move_field(field, folder / "earlier");
+}
+
+// A flow that has gone another way reaches a step at another time. With a fixed step it does not,
+// but then its snapshots have the same names, and replace the others.
+void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
+  const Path snapshots = folder / "snapshots";
+  if (!follows_note(job, snapshots)) {
+    std::map<double, Path> unjudged;  // by step
+    for (const Path& path : fs::directory_iterator(snapshots))
+      if (path.filename().string().starts_with("step_") && path.extension() == ".h5")
+        if (const auto step = attribute_of(path, "step")) unjudged[*step] = path;
+    if (!unjudged.empty())
+      job.for_each_row([&](const Row& row) {
+        const auto found = unjudged.extract(static_cast<double>(row.step.value));
+        if (found && attribute_of(found.mapped(), "time") != row.time)
+          move_field(found.mapped(), folder / "earlier" / "snapshots");
+      });
+    if (!unjudged.empty()) return remove_note(snapshots);
+  }
+  write_note(job, snapshots);
+}
+
+}  // namespace millrace::inline files
