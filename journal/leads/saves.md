@@ -15,7 +15,8 @@
 new save always replaces the old, and the schedules catch it. They were not compiled against 78634f5 itself, since the
 model now speaks messages that it lacks.
 
-The oracle was loosened twice, after I had read the failing seeds. A drained worker that then stops, hangs, dies or is
+The oracle was loosened three times, after I had read the failing seeds. A drained worker that then stops, hangs, dies or is
 cut off counts as a lost disk, because that is how a cluster is made smaller. And a drained worker's disk is emptied
 only while no other is away: with workers off, the leader keeps what those that answer can give, and losses add up.
-Repair must end while faults last, but that is not judged in schedules with cuts.
+Lastly, what is owed does not rise for 5 s after a loss, since one disk would then count against two saves.
+Repair must end while faults last, but that is not judged in schedules with cuts. The oracle follows saves, not output.

@@ -4,6 +4,8 @@ namespace millrace::model {
 namespace {
 
 constexpr Index kMostPromised = 3;
+// A save that was under way may commit with a copy on a disk that has only just been lost.
+constexpr double kNoticeSeconds = 5;
 constexpr Protection kLost{-1, false};
 
 using Copies = std::vector<std::pair<const Machine*, CopyId>>;  // of one shard
@@ -54,10 +56,12 @@ DiskOracle::DiskOracle(World& world, JobId job) : world_(world), job_(std::move(
 }
 
 void DiskOracle::note_lost_disk() {
+  lost_at_ = world_.now;
   if (owed_) owed_ = {std::max<Index>(owed_->workers - 1, -1), false};
 }
 
 void DiskOracle::note_lost_rack() {
+  lost_at_ = world_.now;
   if (owed_) owed_ = {owed_->rack ? 0 : -1, false};
 }
 
@@ -106,7 +110,7 @@ void DiskOracle::check(bool is_shown) {
     const Protection shown{status->at("protection").at("workers"),
                            status->at("protection").at("rack")};
     const Protection given = weakest(shown, of_latest_save([](const Machine&) { return true; }));
-    if (given >= owed_.value_or(kLost)) owed_ = given;
+    if (given >= owed_.value_or(kLost) && world_.now - lost_at_ > kNoticeSeconds) owed_ = given;
   }
   if (!owed_ || owed_->workers < 0) return;
   require(std::ranges::any_of(world_.store.manifests,

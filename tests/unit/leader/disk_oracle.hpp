@@ -29,6 +29,7 @@ class DiskOracle {
   World& world_;
   JobId job_;
   std::optional<Protection> owed_;
+  double lost_at_ = 0;
   std::vector<std::size_t> counts_;
 };
 
