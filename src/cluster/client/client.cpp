@@ -132,6 +132,7 @@ std::string Client::send(const HttpRequest& request) {
   bool heard = false;
   bool timed_out = false;
   may_have_repeated_ = false;
+  std::string postponement;
   // A try that is given up may still arrive, even after later requests.
   const httplib::Headers headers{{"Idempotency-Key", to_hex(random_bytes(16))}};
   for (std::size_t tries = 1;; ++tries) {
@@ -152,6 +153,7 @@ std::string Client::send(const HttpRequest& request) {
     timed_out = timed_out || (connected && monotonic_seconds() - sent >= kAnswerSeconds);
     const Json refusal = answer ? object_in(answer->body) : Json::object();
     if (refusal.value("behind", false)) throw Behind(refusal.value("error", ""));
+    if (refusal.value("postponed", false)) postponement = refusal.value("error", "");
     may_have_repeated_ = may_have_repeated_ || connected || refusal.value("in_doubt", false);
     failures[current_] = fmt::format("{}: {}", connection.address().text(),
                                      refusal.value("error", describe(answer.error())));
@@ -165,6 +167,7 @@ std::string Client::send(const HttpRequest& request) {
 
     const double waited = monotonic_seconds() - start;
     if (tries >= count && waited >= (ever_heard_ ? patience_ : std::min(patience_, kDownSeconds))) {
+      if (!postponement.empty()) throw Unreachable(postponement);
       const std::string why =
           fmt::format("{} ({})",
                       heard ? "the cluster has no leader, which needs a quorum of coordinators"

@@ -196,6 +196,7 @@ struct Job {
   double seconds_per_step = 0;
   std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
   std::optional<double> unreadable_since;  // its last save, while it has a fallback
+  bool lacks_room_for_fallback = false;    // until it has a fully protected save
   std::set<NodeName> damaged_on;
   KeptBytes kept;
   std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name

@@ -34,10 +34,11 @@ MILLRACE_JSON(JobEvent, number, state, reason)
 MILLRACE_JSON(PartlyFilled, folder, save, parts)
 MILLRACE_JSON(SharedTransfer, folders, name, save, contents, done, lapsed, user, repeated)
 MILLRACE_JSON(SavePoint, save, row, had_other_output)
-MILLRACE_JSON(Progress, orders, fallback, lost, unannounced, transfers, state, reason, cause,
-              active, blown_up, attempt, live, stop, verified, abandoned, save, saved_row,
-              saved_date, save_seconds, seconds_per_step, started, ended, departed, may_break,
-              breaks, met_error, overtaken, pauses_repaid, shrank_at)
+MILLRACE_JSON(OutputRange, first, last, after)
+MILLRACE_JSON(Progress, lost_output, superseded, orders, fallback, lost, unannounced, transfers,
+              state, reason, cause, active, blown_up, attempt, live, stop, verified, abandoned,
+              save, saved_row, saved_date, save_seconds, seconds_per_step, started, ended, departed,
+              may_break, breaks, met_error, overtaken, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release)
 MILLRACE_JSON(WorkerRecord, orders, info, down, drained, restarted, slow, slow_since, measured,
               damaged, speed, down_since, down_cause)

@@ -186,6 +186,17 @@ struct SavePoint {
   bool operator==(const SavePoint&) const = default;
 };
 
+// The snapshots and records that some of a job's attempts saved after a step.
+struct OutputRange {
+  Attempt first;
+  Attempt last;
+  Step after;
+  bool contains(const DatasetId& id) const {
+    return first <= id.attempt && id.attempt <= last && id.step > after;
+  }
+  bool operator==(const OutputRange&) const = default;
+};
+
 // The part of a job that changes with every save.
 struct Progress {
   JobState state = JobState::queued;
@@ -212,6 +223,9 @@ struct Progress {
   // A later one that was shown as saved, and is being computed again. Its dataset is named for as
   // long as it would still be of use if its machines returned.
   std::optional<SavePoint> lost;
+  OutputRange lost_output;  // that goes with it, and is kept until it has all been made again
+  // Of two sets of output for the same steps, those that no longer count and are being let go.
+  std::vector<OutputRange> superseded;
   double saved_date = 0;
   double save_seconds = 0;
   double seconds_per_step = 0;      // at that save

@@ -207,6 +207,45 @@ TEST_F(WeakSaves, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
   EXPECT_EQ(protection(), 3);
 }
 
+TEST_F(WeakSaves, OneThatReturnsCountsWithAllItsRecordsThoughSomeWereMadeAgain) {
+  for (const bool is_cancelled : {true, false}) {
+    World world(6, 1);
+    Case settings = small_case(1, 400);
+    settings.output.probes = {{1, 0, 1}};
+    const JobId job = world.submit(settings);
+    world.run_for(10);
+    for (Index number = 1; number < 6; ++number) world.crash(world.machine(number));
+    world.run_until(job, "finished", 150);
+    const Json before = world.ask("hold", job).body;
+    world.crash(world.machine(0));
+    for (Index number = 1; number < 6; ++number) world.machines.start(world.machine(number));
+    world.run_until([&] { return world.status(job)["attempt"] > 1; }, 100);
+    world.run_for(20);
+    if (is_cancelled) world.ask("cancel", job);
+    world.replace_leader(1);
+    world.machines.start(world.machine(0));
+    world.run_for(100);
+    const Json after = world.ask("hold", job).body;
+    EXPECT_EQ(after.at("save"), before["save"]);
+    EXPECT_EQ(after.at("records"), before["records"]);
+    EXPECT_EQ(world.status(job)["state"], is_cancelled ? "cancelled" : "finished");
+    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+  }
+}
+
+TEST_F(WeakSaves, AFallbackThatIsNoSaferHereGivesWayToSavesThatLackRoom) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  // The disk has room for a new save only beside one other, and keeps its reserve.
+  world_.machine(0).hides_fullness = true;
+  world_.machine(0).foreign_bytes = world_.machine(0).info.disk_bytes - (Index{256} << 20) - 1;
+  world_.watchers.emplace_back([&](bool /*is_shown*/) {
+    world_.machine(0).full_until = world_.store.manifests.size() > 1 ? kForEver : 0;
+  });
+  for (Index round = 0; round < 5; ++round) await_a_new_save(20);
+}
+
 TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {
   start();
   stop_others();

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/fallback.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/remade_output.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/requests.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
@@ -35,30 +36,6 @@ Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint
 
 SavePoint last_save(const Job& job) { return {job.progress().save, job.progress().saved_row}; }
 
-// The job's snapshots and records after one step, up to another.
-std::vector<DatasetId> output_between(const Cluster& cluster, const Job& job, Step after,
-                                      Step last) {
-  std::vector<DatasetId> ids;
-  for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
-    std::ranges::copy_if(kept_datasets(cluster, job.id, kind), std::back_inserter(ids),
-                         [&](const DatasetId& id) { return id.step > after && id.step <= last; });
-  return ids;
-}
-
-void let_go(Cluster& cluster, const DatasetId& id) {
-  cluster.datasets.at(id).next.kept = false;
-  cluster.touch(id);
-  cluster.loose.insert(id);
-}
-
-// The least that is shown for it.
-Protection protection_of_output(const Cluster& cluster, const Job& job, Step after, Step last) {
-  Protection least{std::numeric_limits<Index>::max(), true};
-  for (const DatasetId& id : output_between(cluster, job, after, last))
-    least = weakest(least, cluster.datasets.at(id).protection.value_or(least));
-  return least;
-}
-
 // Whether the steps after it, computed again, would be the very same, and record the same.
 bool can_be_repeated(const Job& job, const SavePoint& from) {
   return !from.had_other_output && has_one_author_after(job, from.row.step);
@@ -86,9 +63,15 @@ bool is_needless(const Cluster& cluster, const Job& job, const SavePoint& earlie
   const Progress& progress = job.progress();
   return progress.saved() - earlier.row.step > kMostStepsBehind ||
          (is_superseded(cluster, job, earlier) &&
-          (protection_of_output(cluster, job, earlier.row.step, progress.saved()) >=
-               best_for(cluster) ||
+          (protection_of_output(cluster, job, earlier.row.step) >= best_for(cluster) ||
            !can_be_repeated(job, earlier)));
+}
+
+// Than the last save, on the workers that are up.
+bool is_safer_here(const Cluster& cluster, const Job& job, const SavePoint& earlier) {
+  const auto up = up_nodes(cluster);
+  return !(protection_of(cluster, job, last_save(job), up) >=
+           protection_of(cluster, job, earlier, up));
 }
 
 // What a fallback really survives is known only while every worker answers.
@@ -113,9 +96,9 @@ bool is_readable_on(const Cluster& cluster, const Job& job, const SavePoint& poi
   return protection_of(cluster, job, point, nodes).workers >= 0;
 }
 
-// Whether output between the two cannot be read, and going back would give the very same.
-bool is_output_worth_making(Cluster& cluster, Job& job, const SavePoint& from, Step last) {
-  return protection_of_output(cluster, job, from.row.step, last).workers < 0 &&
+// Whether output that is so protected cannot be read, and going back would give the very same.
+bool is_worth_making(Cluster& cluster, Job& job, const SavePoint& from, const Protection& output) {
+  return output.workers < 0 && job.progress().state != JobState::cancelled &&
          can_be_repeated(job, from) && has_authors_crew(cluster, job);
 }
 
@@ -126,7 +109,8 @@ bool should_go_back(Cluster& cluster, Job& job) {
   const SavePoint& earlier = *progress.fallback;
   const auto up = up_nodes(cluster);
   const bool lacks_save = !job.run && !is_readable_on(cluster, job, last_save(job), up);
-  if (!lacks_save && !is_output_worth_making(cluster, job, earlier, progress.saved())) {
+  if (!lacks_save && !is_worth_making(cluster, job, earlier,
+                                      protection_of_output(cluster, job, earlier.row.step))) {
     job.unreadable_since.reset();
     return false;
   }
@@ -148,7 +132,7 @@ bool can_go_forward(Cluster& cluster, Job& job) {
   const std::optional<SavePoint>& lost = job.progress().lost;
   return lost && lost->save && has_one_author_after(job, lost->row.step) &&
          is_readable_on(cluster, job, *lost, up_nodes(cluster)) &&
-         !is_output_worth_making(cluster, job, last_save(job), lost->row.step);
+         !is_worth_making(cluster, job, last_save(job), protection_of_lost_output(cluster, job));
 }
 
 // A job that started from a save which was lost takes the one that has been made in its place.
@@ -181,7 +165,13 @@ void go_back(Cluster& cluster, Job& job) {
       "what was saved up to step {} cannot be made whole, so it is computed again from {}",
       progress.saved(), name_of(earlier));
   if (job.run) end_attempt(cluster, job, cause);
-  if (!progress.lost) progress.lost = last_save(job);
+  if (progress.lost) {
+    progress.superseded.push_back(
+        {progress.lost_output.last + 1, progress.attempt, earlier.row.step});
+  } else {
+    progress.lost = last_save(job);
+    progress.lost_output = {Attempt(), progress.attempt, earlier.row.step};
+  }
   progress.cause = cause;
   resume_from(cluster, job, earlier);
   job.unreadable_since.reset();
@@ -197,14 +187,20 @@ void go_back(Cluster& cluster, Job& job) {
 void go_forward(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   const SavePoint found = *progress.lost;
-  const SavePoint earlier = progress.fallback.value_or(last_save(job));
+  SavePoint earlier = progress.fallback.value_or(last_save(job));
+  // The records that count from now on were not cut at the saves that have been made again.
+  if (earlier.row.step != progress.lost_output.after &&
+      !kept_datasets(cluster, job.id, DatasetKind::records).empty())
+    earlier.had_other_output = true;
+  progress.superseded.push_back({progress.lost_output.last + 1, progress.attempt, Step()});
   const std::string cause = fmt::format("{} is whole again", name_of(found));
   if (job.run) end_attempt(cluster, job, cause);
   progress.lost.reset();
   progress.fallback = earlier;
   resume_from(cluster, job, found);
   tell(cluster, job, "save", cause);
-  if (is_complete(job)) halt(cluster, job, JobState::finished, reason_for_finish(job));
+  if (is_complete(job) && progress.state != JobState::cancelled)
+    halt(cluster, job, JobState::finished, reason_for_finish(job));
 }
 
 }  // namespace
@@ -220,35 +216,44 @@ bool would_weaken(const Cluster& cluster, const Job& job) {
 
 void advance_save(Cluster& cluster, Job& job, const SavePoint& save) {
   Progress& progress = job.progress();
-  // What is lost of the steps that a break has given up would stop every export.
-  if (progress.lost && progress.gap())
-    for (const DatasetId& id : output_between(cluster, job, progress.saved(), progress.gap()->step))
-      if (protection_on(cluster.datasets.at(id).next, up_nodes(cluster)).workers < 0)
-        let_go(cluster, id);
+  const bool has_caught_up = progress.lost && progress.lost->row.step <= save.row.step;
+  // After a break, nothing has been made in the place of the old output.
+  if (has_caught_up && progress.gap() && progress.saved() == progress.lost_output.after)
+    give_up_lost_output(cluster, job);
+  else if (has_caught_up)
+    progress.superseded.push_back(progress.lost_output);
   const bool keeps_older = progress.fallback && !is_needless(cluster, job, *progress.fallback) &&
                            !has_last_save_become_the_safest(cluster, job, save);
   if (!keeps_older) progress.fallback = last_save(job);
   progress.save = save.save;
   progress.saved_row = save.row;
-  if (!keeps_older && is_superseded(cluster, job, *progress.fallback)) progress.fallback.reset();
-  if (progress.lost && progress.lost->row.step <= save.row.step) progress.lost.reset();
+  const bool is_safe = !keeps_older && is_superseded(cluster, job, *progress.fallback);
+  if (is_safe) job.lacks_room_for_fallback = false;
+  if (is_safe || (job.lacks_room_for_fallback && !is_safer_here(cluster, job, *progress.fallback)))
+    progress.fallback.reset();
+  if (has_caught_up) progress.lost.reset();
   job.held_up_since.reset();
 }
 
-// Records are cut at each save, and these saves come at other steps than the first time.
-void replace_earlier_output(Cluster& cluster, Job& job, const DatasetId& remade) {
+void make_room_for_saves(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
-  if (!progress.lost || progress.gap()) return;
-  const bool is_records = remade.kind == DatasetKind::records;
-  if (is_records) progress.lost->save.reset();
-  for (const DatasetId& id : kept_datasets(cluster, job.id, remade.kind))
-    if (is_records ? id.step > progress.saved() : id.step == remade.step) let_go(cluster, id);
+  if (!progress.fallback || !progress.fallback->save ||
+      is_safer_here(cluster, job, *progress.fallback))
+    return;
+  tell(cluster, job, "save",
+       fmt::format(
+           "{} is let go, since saves lack room and it is no safer on the workers that are up",
+           name_of(*progress.fallback)));
+  progress.fallback.reset();
+  job.lacks_room_for_fallback = true;
+  cluster.touch(job.id);
 }
 
 void tend_fallback(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   if (job.deleted || !job.new_datasets.empty()) return;
   renew_start(cluster, job);
+  let_superseded_output_go(cluster, job);
   if (can_go_forward(cluster, job)) return go_forward(cluster, job);
   if (!progress.fallback) job.unreadable_since.reset();
   if (!progress.fallback) return;
@@ -271,16 +276,21 @@ bool has_fallback(const Cluster& cluster, const DatasetId& id) {
 void require_latest_save(const Job& job) {
   const Progress& progress = job.durable->progress;
   if (progress.lost)
-    throw Rejection(503, fmt::format("job {}: {}", job.id, *fallback_warning(job)));
+    throw Rejection(progress.state == JobState::cancelled ? 500 : 503,
+                    fmt::format("job {}: {}", job.id, *fallback_warning(job)));
+  if (!progress.superseded.empty())
+    throw Rejection(503, fmt::format("job {} is letting go of output that it has twice", job.id));
 }
 
 std::optional<std::string> fallback_warning(const Job& job) {
   const Progress& progress = job.durable->progress;
   if (progress.lost)
-    return fmt::format(
-        "what was saved up to step {} cannot be made whole, and {}", progress.lost->row.step,
-        progress.active || is_pausing(progress) ? "is being computed again"
-                                                : "is computed again when the job is resumed");
+    return fmt::format("what was saved up to step {} cannot be made whole, and {}",
+                       progress.lost->row.step,
+                       progress.active || is_pausing(progress) ? "is being computed again"
+                       : progress.state == JobState::cancelled
+                           ? "waits for its machines, since the job was cancelled"
+                           : "is computed again when the job is resumed");
   if (progress.fallback && job.unreadable_since && !job.run &&
       progress.state != JobState::cancelled)
     return fmt::format(

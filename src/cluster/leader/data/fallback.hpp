@@ -13,8 +13,9 @@ bool would_weaken(const Cluster& cluster, const Job& job);
 // Makes a save that has just been added to the datasets the job's last.
 void advance_save(Cluster& cluster, Job& job, const SavePoint& save);
 
-// Lets go of what an earlier attempt made of the steps that `remade` has been computed again for.
-void replace_earlier_output(Cluster& cluster, Job& job, const DatasetId& remade);
+// For a job whose save has found no room. It was admitted with room for two, and a fallback that
+// only workers which are down make the safer must not stop all its saves.
+void make_room_for_saves(Cluster& cluster, Job& job);
 
 // Lets a fallback go once it is needless, or goes back to it. To be called every second or so.
 void tend_fallback(Cluster& cluster, Job& job);

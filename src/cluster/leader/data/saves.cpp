@@ -78,7 +78,6 @@ void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind
   // A fragment that was durable when it was reported may have gone with its disk since.
   for (const auto& [name, worker] : cluster.workers)
     if (worker.record.restarted > save.begun_after) mark_copies_bad(record, name);
-  if (record.kept) replace_earlier_output(cluster, job, record.manifest.id);
   job.new_datasets.push_back(record.manifest.id);
   add_dataset(cluster, std::move(record));
 }
@@ -247,6 +246,8 @@ void watch_saves(Cluster& cluster, Job& job) {
     return;
 
   job.held_up_since = job.held_up_since.value_or(save.since);
+  if (lacks_room && is_filled_by_copies(*run.members[rank.value], run.estimate.save_disk_bytes))
+    make_room_for_saves(cluster, job);
   if (required || !run.save_trouble.empty()) name_unwritable(cluster, run, rank, save.since);
   run.save_trouble =
       fmt::format("the save of step {} failed on {}", step, trouble_of(job, rank, error));

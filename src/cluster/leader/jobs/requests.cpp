@@ -460,7 +460,9 @@ Answer handle(Cluster& cluster, const Request& request) {
     return dispatch(cluster, request);
   } catch (...) {
     const Rejection refusal = current_rejection();
-    return answer({{"error", refusal.what()}}, refusal.status);
+    Json body{{"error", refusal.what()}};
+    if (refusal.status == 503) body["postponed"] = true;  // though there is a leader
+    return answer(std::move(body), refusal.status);
   }
 }
 
