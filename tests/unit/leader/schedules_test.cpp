@@ -417,6 +417,13 @@ TEST_P(Schedules, GoOnOrSayWhyNotThroughLastingFaults) {
   });
 }
 
+// In this one, the worker that a weak shard lacks becomes usable again without any event.
+TEST(Schedule, AWeakShardIsReconsidered) {
+  Schedule schedule(300636);
+  schedule.favour_takeovers();
+  EXPECT_NO_THROW(schedule.run());
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, Schedules, testing::Range<Index>(0, kShards));
 
 }  // namespace

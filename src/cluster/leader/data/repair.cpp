@@ -16,6 +16,7 @@ constexpr double kRebuildAfterSeconds = 10;
 constexpr double kSettleSeconds = 10;
 constexpr double kRecordAfterSeconds = 2;  // a large manifest is costly to store for each shard
 constexpr double kFollowUpSeconds = 0.5;
+constexpr double kReconsiderSeconds = 30;
 // Asked of one worker: two repairs of any size, and more while they are small.
 constexpr std::size_t kFewestRepairsAtOnce = 2;
 constexpr std::size_t kMostRepairsAtOnce = 32;
@@ -152,6 +153,10 @@ void Repairer::inspect(Dataset& dataset) {
     };
     return stays(placement.owner) && std::ranges::all_of(placement.holders, stays);
   };
+  const auto is_leaving = [&](const NodeName& name) {
+    const Site* const site = find(sites_, name);
+    return site != nullptr && site->is_leaving;
+  };
   const std::vector<Placement> sound = sound_placements(record);
   // Shards that were saved while few machines were up can do better now.
   std::vector<Placement> intact;
@@ -186,6 +191,10 @@ void Repairer::inspect(Dataset& dataset) {
                                (!is_lost && adopt_strays(dataset, shard, holdings));
     if (!is_dealt_with) {
       dataset.to_scrub.erase(rank);
+      // What kept a worker from helping can lapse without any event.
+      if (!(protection_at(holdings.sound, sites_) >= best_) ||
+          std::ranges::any_of(nodes_of(shard.placement), is_leaving))
+        look_again(dataset, cluster_.now + kReconsiderSeconds);
       // Those who failed it are all that is left, so they have another turn.
       const bool has_avoided = !std::exchange(dataset.care[rank].avoided, {}).empty();
       if (has_avoided || is_lost || !wanted.empty())
