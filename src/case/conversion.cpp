@@ -33,11 +33,11 @@ Drive drive_of(const Case& settings, const Case& other) {
   return drive;
 }
 
-// That of the convection which the walls and sources drive at that time. Neither their past nor a
-// scalar's own start drives a stored field.
-double driven_convection(Case settings, double time) {
+// That of the convection which the walls and sources drive between those times. A scalar's own
+// start does not drive a stored field.
+double driven_convection(Case settings, double from, double to) {
   for (ScalarSettings& scalar : settings.scalars) {
-    scalar = scalar.within(time, time);
+    scalar = scalar.within(from, to);
     scalar.initial.reset();
     scalar.noise = 0;
   }
@@ -49,7 +49,7 @@ double driven_convection_near(double speed, const Case& settings) {
   double least = INFINITY, greatest = 0;
   const auto look_at = [&](const Polyline& wall) {
     for (const auto [time, value] : wall.points()) {
-      const double then = driven_convection(settings, time);
+      const double then = driven_convection(settings, time, time);
       least = std::min(least, then);
       greatest = std::max(greatest, then);
     }
@@ -59,6 +59,20 @@ double driven_convection_near(double speed, const Case& settings) {
     for (const std::size_t side : {0, 1})
       look_at(scalar.values.at(side).value_or(scalar.fluxes.at(side)));
   return std::clamp(speed, least, greatest);
+}
+
+// The speeds of the parent's convection and of the child's, as near each other as they may be. A
+// flow lags its walls, so it may be as fast as anything in its last turnovers made it. Those grow
+// long as the drive nears 0, and then reach back to the start.
+std::array<double, 2> convective_speeds(const Case& parent, double time, const Case& child) {
+  constexpr double kTurnoversOfLag = 2;
+  const double now = driven_convection(parent, time, time);
+  const double wanted = driven_convection_near(now, child);
+  if (now == 0) return {0, wanted};
+  const double since = time - kTurnoversOfLag * height_of(parent.grid) / now;
+  const double fastest =
+      since > 0 ? driven_convection(parent, since, time) : convective_speed(parent);
+  return {std::max(now, std::min(wanted, fastest)), wanted};
 }
 
 // The parent, with the buoyancy that the child gives each of its scalars.
@@ -77,10 +91,9 @@ double ratio_of_speeds(const Case& parent, double time, const Case& child) {
   const auto amplitude = [](const Case& settings) {
     return std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
   };
-  const double driven = driven_convection(parent, time);
   const std::array<std::array<double, 2>, 4> speeds{
       {{norm(drive_of(parent, child).strongest()), norm(drive_of(child, parent).strongest())},
-       {driven, driven_convection_near(driven, child)},
+       convective_speeds(parent, time, child),
        {convective_speed(parent), convective_speed(with_buoyancy_of(child, parent))},
        {amplitude(parent), amplitude(child)}}};
   for (const auto [before, after] : speeds)

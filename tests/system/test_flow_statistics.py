@@ -101,6 +101,21 @@ def test_the_stress_of_an_ekman_layer_is_turned_by_45_degrees(tmp_path):
     assert summary["statistics"]["stress_balance_error"] < 1e-3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is of the stress along x alone")
+def test_the_error_of_the_stress_balance_stays_when_a_case_is_turned(tmp_path):
+    errors = []
+    for name, velocity in ("x", [1.0, 0.0]), ("z", [0.0, 1.0]):
+        (tmp_path / name).mkdir()
+        out = laminar(tmp_path / name, f"""
+            [flow]
+            viscosity = 0.02
+            pressure_gradient = 0
+            [walls]
+            top_velocity = {velocity}""", end=10)
+        errors.append(read_summary(out)["statistics"]["stress_balance_error"])
+    assert errors[1] == pytest.approx(errors[0], rel=1e-3)
+
+
 def test_oscillating_walls_spend_the_power_of_a_stokes_layer(tmp_path):
     out = laminar(tmp_path, """
         [flow]

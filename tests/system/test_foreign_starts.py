@@ -55,7 +55,7 @@ def smoothed(field):
 
 @pytest.mark.parametrize("spell", [
     lambda axis: "i" + axis, lambda axis: axis.replace("_", "") + "cell" * (len(axis) == 1),
-    lambda axis: "grid_" + axis, lambda axis: "Index" + axis.title(),
+    lambda axis: axis + "_axis", lambda axis: "grid_" + axis, lambda axis: "Index" + axis.title(),
     lambda axis: {"x": "streamwise", "y": "level", "z": "spanwise"}[axis[0]] + axis[1:]])
 def test_axes_are_known_by_a_word_of_their_names(turbulent, start, tmp_path, spell):
     xr.Dataset({name: ([spell(AXES[name].split()[n]) for n in (0, 2, 1)], values.swapaxes(1, 2))
@@ -64,8 +64,18 @@ def test_axes_are_known_by_a_word_of_their_names(turbulent, start, tmp_path, spe
     assert np.abs(start()["theta"] - turbulent["theta"]).max() < 1e-6
 
 
-def with_theta(place, value):
+@pytest.mark.parametrize("names", [("axis_0", "axis_1", "axis_2"),
+                                   ("wall_normal", "cross_stream", "streamwise")])
+def test_words_that_fit_several_axes_leave_the_usual_order(turbulent, start, tmp_path, names):
+    xr.Dataset({name: ([names[0] + "_face" * (name == "v"), *names[1:]], values)
+                for name, values in arrays(turbulent).items()}
+               ).to_netcdf(tmp_path / "start", engine="h5netcdf")
+    assert np.abs(start()["theta"] - turbulent["theta"]).max() < 1e-6
+
+
+def with_theta(place, value, offset=0):
     def change(field):
+        field["theta"] += offset
         field["theta"][place] = value
         return field
     return change
@@ -91,6 +101,12 @@ FAULTS = {
     "scalar ends early": (with_theta(np.s_[12:], 0), "theta breaks off"),
     "scalar ends along x": (with_theta(np.s_[..., 11:], 0), "theta breaks off"),
     "scalar with a hole": (with_theta(np.s_[:, 4:8], 0), "theta breaks off"),
+    "no top plane": (with_theta(np.s_[-1], 0), "theta breaks off"),
+    "no bottom plane": (with_theta(np.s_[0], 0, offset=1), "theta breaks off"),
+    "no inner plane": (with_theta(np.s_[7], 0), "theta breaks off"),
+    "no last x": (with_theta(np.s_[..., -1], 0), "theta breaks off"),
+    "no last z": (with_theta(np.s_[:, -1], 0), "theta breaks off"),
+    "pencil of zeros": (with_theta(np.s_[:, 8:10, 8:10], 0, offset=300), "theta is 0 in 96 of"),
     "lone mark": (with_theta(np.s_[5, 5, 5], -9999), "theta is -9999 in 1 of"),
     "block of marks": (with_theta(np.s_[5, :4], 1e20), "theta is 1e+20 in 64 of"),
 }
@@ -103,15 +119,31 @@ def test_a_field_with_a_fault_in_its_values_is_refused(turbulent, start, tmp_pat
     assert cause in start(status=2)
 
 
-def test_scalars_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_path):
+@pytest.mark.parametrize("names", [("front", "layer", "point", "patch"), ("shear", "wave")])
+def test_scalars_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_path, names):
     y, z, x = np.meshgrid(*(turbulent[axis] for axis in "yzx"), indexing="ij")
     dyes = {"front": 1.0 * (y < 0.3 * np.sin(np.pi * z)),
             "layer": np.maximum(-y, 0) * (1.5 + np.cos(np.pi * x)),
             "point": 1.0 * ((y == y[5, 0, 0]) & (z == z[0, 3, 0]) & (x == x[0, 0, 7])),
+            "shear": np.tanh(20 * (y - y[9, 0, 0])),
+            "wave": np.sin(4 * np.pi * np.arange(16) / 16) + 0 * y,
             "patch": (np.hypot(y, z - 1) < 0.4) + 1e-3 * turbulent["theta"]}
+    dyes = {name: dyes[name] for name in names}
     write_field(tmp_path / "start", arrays(turbulent) | dyes)
     after = start(grid=GRID, scalars=[{"name": name} for name in dyes])
     assert max(np.abs(after[name] - dyes[name]).max() for name in dyes) < 1e-6
+
+
+def test_an_open_channels_own_field_is_taken_though_it_is_slow_at_the_lid(start, tmp_path):
+    tables = {"grid": {"size": [1.48, 1.0, 4.35], "cells": [16, 12, 8], "stretch": 0},
+              "flow": {"viscosity": 5e-4, "bulk_velocity": 1.0, "rotation": [0.401, 0.208, 0.0]},
+              "walls": {"top": "free-slip"}, "canopy": {"height": 0.448, "drag": 8.1}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "laminar"},
+                         time={"steps": 5})
+    y = before["y"][:, None, None]
+    with h5py.File(tmp_path / "parent" / "final.h5", "r+") as file:
+        file["u"][...] += -6 * y * (1 + y) - before["u"].mean(axis=(1, 2), keepdims=True)
+    assert start(path="parent/final.h5", **tables)["u"][-1].mean() < 0.3
 
 
 def test_streaks_that_end_as_they_begin_are_taken(turbulent, start, tmp_path):
@@ -155,19 +187,31 @@ def test_a_case_in_text_of_fixed_length_still_converts_the_field(start, tmp_path
 RAMP = {"bottom_value": [[0.0, 4.0], [0.1, 1.0]], "top_value": 0.0}
 FLUXES = {"bottom_flux": 1e-3, "top_flux": 1e-3}
 HEAVY_ABOVE = {"initial": [[-1.0, 1.0], [1.0, 0.0]]}
+STEADY = {"bottom_value": 1.0, "top_value": 0.0}
+
+
+def convection(keys):
+    return {"grid": GRID, "flow": {"viscosity": 1e-2},
+            "scalars": [{"name": "b", "buoyancy": 1.0, **keys}]}
 
 
 @pytest.mark.parametrize("parent, child, factor", [
-    (RAMP, {"bottom_value": 1.0, "top_value": 0.0}, 1), (RAMP, RAMP, 1),
-    (RAMP, {"bottom_value": 9.0, "top_value": 0.0}, 3),
+    (RAMP, STEADY, 1), (RAMP, RAMP, 1), (RAMP, STEADY | {"bottom_value": 9.0}, 3),
     (FLUXES | {"initial": [[-1.0, 0.0], [1.0, 9.0]]}, FLUXES, 1),
     (HEAVY_ABOVE, {"buoyancy": 4.0}, 2)])
 def test_convection_is_scaled_by_what_drives_it_now(start, tmp_path, parent, child, factor):
-    def tables(keys):
-        return {"grid": GRID, "flow": {"viscosity": 1e-2},
-                "scalars": [{"name": "b", "buoyancy": 1.0, **keys}]}
-    before = final_field(tmp_path / "parent", **tables(parent), time={"end_time": 0.2})
-    after = start(path="parent/final.h5", **tables(child))
+    before = final_field(tmp_path / "parent", **convection(parent), time={"end_time": 20.0})
+    after = start(path="parent/final.h5", **convection(child))
+    assert after["v"].std() / before["v"].std() == pytest.approx(factor, rel=1e-4)
+
+
+@pytest.mark.parametrize("wall, child, factor", [
+    ([[0, 1], [1, 1], [2, 1e-13]], 1, 1), ([[0, 1], [1, 1], [2, 0.02]], 1, 1),
+    ([[0, 1], [1, 1], [2, 0.02]], 4, 2), ([[0, -1], [2, 1e-6], [4, 1]], 1, 1)])
+def test_convection_is_not_scaled_up_by_walls_that_it_lags(start, tmp_path, wall, child, factor):
+    before = final_field(tmp_path / "parent", **convection(STEADY | {"bottom_value": wall}),
+                         time={"dt": 2**-6, "end_time": 2.0})
+    after = start(path="parent/final.h5", **convection(STEADY | {"bottom_value": child}))
     assert after["v"].std() / before["v"].std() == pytest.approx(factor, rel=1e-4)
 
 
@@ -184,7 +228,8 @@ def write_cans(folder, field, size=None, frame=0.0):
 
 @pytest.mark.parametrize("re_tau, stretch, frame, status", [
     (180, 0, 0, 0), (2000, 0, 0, 0), (180, 2.2, 0, 0), (180, 2.2, 15, 0), (180, 2.2, 1.5, 0),
-    (395, 0, 15, 2)])
+    (395, 0, 15, 2), pytest.param(395, 0, 1.5, 0, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a slow frame does not show on coarse cells"))])
 def test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it(
         start, tmp_path, re_tau, stretch, frame, status):
     tables = {"grid": {**GRID, "cells": [16, 48, 16], "stretch": stretch},
@@ -200,9 +245,17 @@ def test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it(
     assert ("moving frame" in after["said"]) == (frame != 0)
 
 
-@pytest.mark.parametrize("mirrored", [False, True])
-def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirrored):
-    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]}, "walls": {"top": "free-slip"},
+NO_HAND = pytest.mark.xfail(strict=True, raises=AssertionError,
+                            reason="the veer is not looked at over walls that move along z")
+SLIDING = {"bottom_velocity": [0, 1e-7]}
+OSCILLATING = {"oscillation": {"amplitude": 1e-7, "period": 10.0}}
+
+
+@pytest.mark.parametrize("mirrored, walls", [
+    (False, {}), (True, {}), (False, SLIDING), (False, OSCILLATING),
+    pytest.param(True, SLIDING, marks=NO_HAND), pytest.param(True, OSCILLATING, marks=NO_HAND)])
+def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirrored, walls):
+    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]}, "walls": {"top": "free-slip", **walls},
               "flow": {"viscosity": 1e-3, "geostrophic_wind": [0.8, 0.6], "rotation": [0, 0.1, 0]}}
     before = final_field(tmp_path / "parent", **tables, time={"end_time": 30.0})
     image = {"u": before["u"][:, ::-1], "v": before["v"][:, ::-1],

@@ -29,6 +29,21 @@ def test_a_block_whose_heading_does_not_fit_is_refused(tmp_path, heading):
     assert "line 7 begins another block" in compare(tmp_path, tmp_path / "table", status=2)
 
 
+@pytest.mark.parametrize("heading", ["% y+ R_uu (wall units)\n% -----", "# Y+ UU\n#",
+                                     "# Reynolds stress in the streamwise direction"])
+def test_a_block_under_any_other_comments_is_refused(tmp_path, heading):
+    (tmp_path / "table").write_text(f"{MEANS}{heading}\n2 0.25\n6 4.0\n")
+    assert "begins another block" in compare(tmp_path, tmp_path / "table", status=2)
+
+
+@pytest.mark.parametrize("table", [
+    "# y/h y+ U+\n.01 1 1\n.05 5 4\n# above y+ 30\n.35 35 13\n",
+    "# y+ U+\n1 1\n5 4\n# y+ >30\n35 13\n"])
+def test_a_remark_on_y_plus_is_no_heading(tmp_path, table):
+    (tmp_path / "table").write_text(table)
+    assert compare(tmp_path, tmp_path / "table")["Mean velocity"]["series"][0]["y"] == [1, 4, 13]
+
+
 def test_a_scalar_that_does_not_fold_is_compared_too(case, tmp_path):
     for name, flux in ("alike", 1e-3), ("unlike", 2e-3):
         scalar = {"name": "heat", "bottom_flux": 1e-3, "top_flux": flux}

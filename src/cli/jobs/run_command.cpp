@@ -157,6 +157,7 @@ class Run {
     const Json before = client.get(job());
     if (before.at("state") == "cancelled" || before.value("blown_up", false)) return;
     client.post(job() + "/amend", case_request(input_));
+    tell_of_passed_snapshots(before, client.get(job()));
     if (client.post(job() + "/resume", {{"new_realisation", options_.new_realisation}})
             .at("state") != "finished")
       remark(fmt::format("Resuming from step {}", before.at("saved_step").get<Index>()));

@@ -59,6 +59,23 @@ Json case_request(const CaseInput& input) {
   return request;
 }
 
+void tell_of_passed_snapshots(const Json& before, const Json& after) {
+  const auto times_in = [](const Json& status) {
+    try {
+      return parse_case(status.at("case").get<std::string>(), "case").output.snapshot_times;
+    } catch (const BadInput&) {
+      return std::vector<double>();  // another release took it, and it must stay open to amendment
+    }
+  };
+  const std::vector<double> known = times_in(before);
+  const double now = before.at("time");
+  for (const double time : times_in(after))
+    if (now > 0 && time <= now && std::ranges::count(known, time) == 0)
+      remark(fmt::format(
+          "Warning: The job is already at time {:g}, so it takes no snapshot at time {:g}", now,
+          time));
+}
+
 Submitter::Submitter(Client& client, StartFiles files, std::string after)
     : client_(client), files_(std::move(files)), after_(std::move(after)) {}
 

@@ -13,6 +13,9 @@ std::string new_request_id();
 // The body that `submit` and `amend` share.
 Json case_request(const CaseInput& input);
 
+// Names each snapshot time that an amendment adds too late. It takes the job's status on each side.
+void tell_of_passed_snapshots(const Json& before, const Json& after);
+
 // Submits one or more cases, and tells the user of each different warning once.
 class Submitter {
  public:

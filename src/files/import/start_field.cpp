@@ -72,8 +72,10 @@ class CheckedField : public ArraySource {
           require_whole_scalar(found_.grid, stored_, scalar);
       const Survey survey = survey_of(found_.grid, *this);
       require_plausible(survey, settings_);
-      if (!found_.knows_its_case) require_fit_to_walls_and_wind(survey, settings_);
-      if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);
+      if (!found_.knows_its_case) {
+        require_fit_to_walls_and_wind(survey, settings_);
+        if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);
+      }
       for (const ScalarSettings& scalar : settings_.scalars)
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
           require_range(scalar);

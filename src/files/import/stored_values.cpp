@@ -62,18 +62,23 @@ class PeriodicLines {
 };
 
 // Counts the places along one axis where values that vary break off into zeros. A scalar may
-// rightly be 0 in parts, but it then fades to that, or steps from a level value.
+// rightly be 0 in parts, but it then fades to that, steps from a level value, or changes its sign.
 struct Cliffs {
   double count = 0, height = 0, slope = 0;  // the last two are sums of squares
 
   void look_at(double a, double b, double c, double d) {
     for (const auto [inner, edge, zero, beyond] :
          {std::array{a, b, c, d}, std::array{d, c, b, a}}) {
-      if (zero != 0 || beyond != 0 || edge == 0 || inner == 0 || inner == edge) continue;
+      if (zero != 0 || beyond * edge < 0 || edge == 0 || inner == 0 || inner == edge) continue;
       ++count;
       height += edge * edge;
       slope += (edge - inner) * (edge - inner);
     }
+  }
+  // Takes the values up to `place`, which is 3 or more, on an axis of that many cells.
+  void look_along(Index place, Index cells, double a, double b, double c, double d) {
+    look_at(a, b, c, d);
+    if (place == cells - 1) look_at(b, c, d, 0);
   }
   bool cross(Index cells_of_section) const {
     return 2 * count > static_cast<double>(cells_of_section) && height > 2 * slope;
@@ -93,7 +98,8 @@ struct LeastTwo {
   double next() const { return counts.rbegin()->first; }
 };
 
-// A patch of dye may stand far out from the rest too, but it is neither tiny nor huge.
+// A patch of dye may stand far out from the rest too, but it is neither tiny nor huge. Zeros are
+// what a writer leaves where it wrote nothing.
 void require_no_mark(const LeastTwo& side, double sign, double spread,
                      const ScalarSettings& scalar) {
   constexpr double kFarOut = 10, kLeastMark = 99;
@@ -101,7 +107,8 @@ void require_no_mark(const LeastTwo& side, double sign, double spread,
   const double value = side.least();
   const Index cells = side.counts.begin()->second;
   const bool is_huge = std::abs(value) >= std::max(kLeastMark, 2 * std::abs(side.next()));
-  if (spread > 0 && side.next() - value > kFarOut * spread && (cells <= kFewCells || is_huge))
+  if (spread > 0 && side.next() - value > kFarOut * spread &&
+      (cells <= kFewCells || is_huge || value == 0))
     fail(
         "{} is {:g} in {} of its cells, far from the nearest other value, {:g}. That may stand for "
         "a missing value",
@@ -135,9 +142,13 @@ void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSet
     for (Index n = 0; n < lines * nx; ++n) {
       low.look_at(now[n]);
       high.look_at(-now[n]);
-      if (j >= 3) cliffs[0].look_at(planes[0][n], planes[1][n], planes[2][n], now[n]);
-      if (n >= 3 * nx) cliffs[1].look_at(now[n - 3 * nx], now[n - 2 * nx], now[n - nx], now[n]);
-      if (n % nx >= 3) cliffs[2].look_at(now[n - 3], now[n - 2], now[n - 1], now[n]);
+      if (j == 2) cliffs[0].look_at(0, planes[1][n], planes[2][n], now[n]);
+      if (j >= 3)
+        cliffs[0].look_along(j, grid.ny(), planes[0][n], planes[1][n], planes[2][n], now[n]);
+      if (n >= 3 * nx)
+        cliffs[1].look_along(n / nx, grid.nz, now[n - 3 * nx], now[n - 2 * nx], now[n - nx],
+                             now[n]);
+      if (n % nx >= 3) cliffs[2].look_along(n % nx, nx, now[n - 3], now[n - 2], now[n - 1], now[n]);
     }
   }
   if (cliffs[0].cross(lines * nx) || cliffs[1].cross(grid.ny() * nx) ||

@@ -83,6 +83,13 @@ bool has_number(std::string_view line) {
   });
 }
 
+// As "y+ >30" does. No column is named so.
+bool mentions_a_number(std::string_view comment) {
+  return std::ranges::any_of(fields_of(comment, ",; \t<>=~"), [](std::string_view word) {
+    return !std::isnan(number_in(word).value_or(NAN));
+  });
+}
+
 struct Heading {
   std::vector<std::string> names;
   std::string_view separators;
@@ -159,18 +166,35 @@ bool fits_any(const std::vector<Heading>& headings, std::string_view row) {
                              [&](const Heading& each) { return each.split(row).has_value(); });
 }
 
+// Whether the comments before `row` are only remarks on the block that has `y_plus` so far,
+// although one of them could be the heading `next`.
+bool goes_on(const Heading& heading, const Heading& next, const Fields& comments,
+             std::string_view row, std::span<const double> y_plus) {
+  const std::optional<Fields> fields = heading.split(row);
+  if (!fields || comments.empty() || y_plus.empty()) return false;
+  const auto column = std::ranges::find(heading.names, "y_plus") - heading.names.begin();
+  const double step = number_in((*fields)[column]).value_or(NAN) - y_plus.back();
+  const bool draws = std::ranges::any_of(
+      next.names, [](const std::string& name) { return !name.empty() && name != "y_plus"; });
+  return !draws && (y_plus.back() < y_plus.front() ? step < 0 : step > 0);
+}
+
 // For a row that follows a comment which was not taken for its heading.
 void require_same_block(std::string_view comment, const Heading& heading, const std::string& place,
                         std::span<const double> y_plus) {
   comment = trimmed(comment, "#% \t");
-  const bool has_a_word_for_each = heading.split(comment) && !has_number(comment);
+  const bool has_a_word_for_each = heading.split(comment) && !mentions_a_number(comment);
   const bool names_a_column =
       std::ranges::any_of(fields_of(comment, ",; \t"), [](std::string_view word) {
         return kOtherNames.contains(word) || word == "y_plus" || is_drawn(std::string(word));
       });
   const auto last = y_plus.rbegin();
   const bool begins_again = y_plus.size() > 2 && (last[0] - last[1]) * (last[1] - last[2]) < 0;
-  if (begins_again ? has_a_word_for_each || names_a_column : has_a_word_for_each && names_a_column)
+  // Past the middle of a whole channel y_plus turns too, but it does not leap back.
+  const bool leaps_back =
+      begins_again && std::abs(last[0] - y_plus.front()) < std::abs(last[0] - last[1]);
+  if (leaps_back || (begins_again ? has_a_word_for_each || names_a_column
+                                  : has_a_word_for_each && names_a_column))
     fail<BadInput>(
         "{} begins another block, which needs a heading that names each of its columns, one of "
         "them y_plus",
@@ -195,29 +219,32 @@ WallProfiles read_wall_profiles(const Path& path) {
   std::optional<Heading> heading;
   std::string_view unnamed;  // the last line with numbers that came before any heading
   std::size_t first_of_block = 0;
-  std::string_view comment;  // the last since the latest row
+  Fields comments;  // since the latest row
   for (Index number = 1; !text.empty(); ++number) {
     const std::string_view line = take_line(text);
     if (trimmed(line, ",; \t\"").empty()) continue;
     const std::size_t known = headings.size();
     if (!heading || line.find('y') != std::string_view::npos) add_headings(line, headings);
-    if (heading && is_comment(line)) comment = line;
+    if (heading && is_comment(line)) comments.push_back(line);
     if (headings.size() > known || is_comment(line) || (!heading && !has_number(line))) continue;
     if (!heading && headings.empty()) {
       unnamed = line;
       continue;
     }
+    const auto block = [&] { return std::span(profiles.y_plus).subspan(first_of_block); };
     if (!heading || fits_any(headings, line)) {
-      heading = heading_for(line, headings, path);
-      comment = {};
-      first_of_block = profiles.y_plus.size();
+      const Heading next = heading_for(line, headings, path);
+      if (!heading || !goes_on(*heading, next, comments, line, block())) {
+        heading = next;
+        comments.clear();
+        first_of_block = profiles.y_plus.size();
+      }
     }
     headings.clear();
     const std::string place = fmt::format("{} line {}", path.string(), number);
     add_row(line, *heading, place, profiles);
-    if (!comment.empty())
-      require_same_block(std::exchange(comment, {}), *heading, place,
-                         std::span(profiles.y_plus).subspan(first_of_block));
+    for (const std::string_view comment : std::exchange(comments, {}))
+      require_same_block(comment, *heading, place, block());
   }
   if (!heading && headings.empty() && !unnamed.empty()) refuse_unnamed(unnamed, path);
   if (profiles.y_plus.empty())
