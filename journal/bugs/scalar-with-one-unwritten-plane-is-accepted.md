@@ -14,3 +14,5 @@ sine is exactly 0 there. An exact 0 that is ten ranges from all other values is 
 
 **Cost.** A scalar that is meant to be so needs 1e-30 in place of 0. A small block of zeros is still not seen if 0 is
 near the scalar's range, nor is one plane or pencil of zeros in u.
+`test_a_small_unwritten_part_is_refused` shows those, and is expected to fail. Exact zeros in u are ordinary at a wall's
+nodes and in analytic fields, so the scalars' rule would refuse sound starts there.

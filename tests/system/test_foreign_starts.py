@@ -119,6 +119,16 @@ def test_a_field_with_a_fault_in_its_values_is_refused(turbulent, start, tmp_pat
     assert cause in start(status=2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few zeros are not looked for")
+@pytest.mark.parametrize("name, place", [
+    ("u", np.s_[7]), ("u", np.s_[:, 8:10, 8:10]), ("theta", np.s_[:, 8:9, 8:9])])
+def test_a_small_unwritten_part_is_refused(turbulent, start, tmp_path, name, place):
+    field = arrays(turbulent)
+    field[name][place] = 0
+    write_field(tmp_path / "start", field)
+    start(status=2)
+
+
 @pytest.mark.parametrize("names", [("front", "layer", "point", "patch"), ("shear", "wave")])
 def test_scalars_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_path, names):
     y, z, x = np.meshgrid(*(turbulent[axis] for axis in "yzx"), indexing="ij")
