@@ -1,6 +1,8 @@
 """What a processor or a float cannot do changes no answer."""
 
 import h5py
+import numpy as np
+import pytest
 
 from cluster import millrace
 
@@ -39,3 +41,20 @@ def test_a_start_files_scalar_that_floats_cannot_hold_is_refused(case, tmp_path)
             file["dye"][...] *= factor
         said = millrace("run", case(**tables), "--out", tmp_path / "out", status=2).stderr
         assert 'the spread of the scalar "dye"' in said and side in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="where the energy's error sets the step, its round-off adds up in time")
+def test_mixed_layouts_agree_through_a_transition_on_a_coarse_grid(case, tmp_path):
+    tables = {
+        "grid": {"size": [5.3383614756697915, 2, 2.440195929323125], "cells": [32, 33, 17],
+                 "stretch": 2.0563568654579414},
+        "flow": {"viscosity": 0.0003117580952028632, "bulk_velocity": 1},
+        "initial": {"seed": 240}, "time": {"steps": 100}, "solver": {"precision": "mixed"},
+    }
+    for pencils in 1, 2:
+        millrace("run", case(resources={"layout": [1, pencils]}, **tables),
+                 "--out", tmp_path / str(pencils), status=None).check_returncode()
+    with h5py.File(tmp_path / "1" / "final.h5") as whole, \
+            h5py.File(tmp_path / "2" / "final.h5") as cut:
+        assert max(np.abs(whole[name][()] - cut[name]).max() for name in "uvw") < 1e-4

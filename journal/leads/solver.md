@@ -1,0 +1,19 @@
+# Leads about the solver's answers
+
+| Lead | Outcome |
+| --- | --- |
+| Gradients 2.3% out at dx+ 6.5, and worse below | Fixed: the mean flow crosses at most 0.85 of a cell. The long ensemble was not run again. Its figure was scaled by the cube of the step, as it always was, and short pairs at dx+ 7.2, 6.5, 4.4 and 2.9 gave -0.28, -0.21, -0.07 and -0.03% in the core |
+| A small vortex in a large box is barely seen (4.5%) | Partly fixed. The worst gradient of a dipole at one instant went from 3.2% to 1.6% in double, and from 4.2% to 0.5% between fast sliding walls. In mixed precision it is 2.8%. The limit is still a mean over the box, and I did not try a longer box |
+| Above `stretch` 4 the default start breeds noise | No longer seen. On three grids the residual stays under 0.8% after the first step. The dip in dt that remains is the rolls' breakdown: it is there at `stretch` 2, and at a fifth of the step, whose dissipation is within 1.5% |
+| `plan` does not warn of an unresolved scalar | Fixed, with `AsksForSmallerCellsAtAHighPrandtlNumber` |
+| The wall skewness of v has the wrong sign | The grid: [halving dz](../validation.md#the-low-pressure-and-the-skewness-of-v) turns it, and CaNS has the same sign on the same grid. Nothing new was run |
+| `oscillating200`'s friction is 3.2% low | The grid: cells 2/3 the size leave 1.2%, and the walls at rest miss as much. Nothing new was run |
+| `stratified395`'s Nusselt number is 5.3% high | Half is the grid. The rest is not traced. It is not the step, and the neutral flow agrees within 1%. The finest cells in a large box would tell, and there was no time for that run |
+| 1.1e-4 between mixed layouts with no jump in dt | Reproduced: the flow magnifies a float's rounding. [Mostly fixed](../bugs/mixed-layouts-choose-different-steps.md) |
+| A jump in dt would fail the repeat of shown steps | Fixed: they are repeated at the sizes that were shown |
+| A divergence of 1e-8 in double at `stretch = 6` | Reproduced, at 7e-8, in cells 1.2e-6 high. No bug: times that height it is an error of 1e-14 in v, which is the rounding of the pressure. `check` passes the field |
+| dt times the divergence is 1e-3 on very flat cells in mixed precision | Fixed with [the cells of extreme shapes](../bugs/mixed-check-calls-sound-field-damaged.md): at most 2e-5 on four flat grids |
+| `flatness/u` differed by 5.5e-6 across layouts | No bug. On that grid I saw 6e-11 for u, and 1.5e-5 for v in the first cell, where v is 4e-11. The fields agree within 1e-11, and a ratio of moments of so small a value cannot |
+| The scans' counts were short and old | Run again, and all 65 and 176 cases are sound |
+| The fingerprint covers only some radices | No bug. Every radix is made of the same additions and products, which the fingerprint does cover, and it is no test of memory |
+| Three steps took 150 s with 16,384 cells in y on two pencils | No wrong answer: it took 34 s here and finished. The modes of the pressure are a matrix of a gigabyte on each pencil, and nearly all the time was the system's, not arithmetic |
