@@ -1,5 +1,6 @@
 #include "cluster/client/held_job.hpp"
 
+#include "base/bytes.hpp"
 #include "base/clock.hpp"
 #include "base/pause.hpp"
 #include "cluster/client/remote_dataset.hpp"
@@ -18,7 +19,11 @@ Json request_for(const std::optional<Part>& part, HeldFor purpose, Try turn) {
   Json request = part ? Json{{"part", part->number}, {"parts", part->count}} : Json::object();
   if (purpose == HeldFor::pack) request["pack"] = true;
   if (turn.is_repeat) request["repeat"] = true;
-  if (part) request.update({{"finds_files", turn.finds_files}, {"folder", turn.folder}});
+  // The id also covers the requests that follow a refusal, each of which has a key of its own.
+  if (part)
+    request.update({{"finds_files", turn.finds_files},
+                    {"folder", turn.folder},
+                    {"request_id", to_hex(random_bytes(16))}});
   return request;
 }
 

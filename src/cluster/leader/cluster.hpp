@@ -170,6 +170,7 @@ struct TransferLease {
   double until = 0;
   std::map<std::string, double> clients;  // by hold
   std::map<Index, Index> tries;           // by part, since it was last done
+  std::map<std::string, double> at_work;  // by hold, also for earlier transfers of this name
 };
 
 struct Job {

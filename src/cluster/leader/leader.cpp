@@ -13,6 +13,7 @@
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/failures.hpp"
+#include "cluster/leader/jobs/once.hpp"
 #include "cluster/leader/jobs/requests.hpp"
 #include "cluster/leader/jobs/schedule.hpp"
 #include "cluster/leader/jobs/usage.hpp"
@@ -116,7 +117,20 @@ struct Leader::State {
     schedule(cluster);
   }
 
-  Reply accept_loss() { return {200, {{"accepted", timeline.accept_loss()}}}; }
+  // A late try must not accept a loss that has come to light since the first.
+  Reply accept_loss(const Request& request) {
+    TakenOrders& taken = cluster.ledger.acceptances;
+    const auto mark = mark_of(request);
+    if (has_mark(taken.done, mark) || has_mark(taken.refused, mark)) {
+      if (timeline.is_behind() || timeline.lacks_witnesses())
+        return {400, {{"error", "this request has been tried before; make it anew"}}};
+      return {200, {{"accepted", has_mark(taken.done, mark)}}};
+    }
+    const bool accepted = timeline.accept_loss();
+    add_mark(accepted ? taken.done : taken.refused, mark);
+    if (mark) cluster.touch(Singleton::ledger);
+    return {200, {{"accepted", accepted}}};
+  }
 
   // Instead of any decision, while it is behind.
   Output refuse_all() {
@@ -215,7 +229,7 @@ void Leader::on_request(double now, Index request_id, const Request& request) {
     update_storage(state_->cluster);
   Answer answer;
   if (request.action == "accept-loss")
-    answer = [reply = state_->accept_loss()] { return reply; };
+    answer = [reply = state_->accept_loss(request)] { return reply; };
   else if (state_->timeline.is_behind())
     answer = [reply = Reply{503, {{"error", state_->timeline.complaint()}}}] { return reply; };
   else

@@ -32,7 +32,9 @@ MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "
 MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
 MILLRACE_JSON(JobEvent, number, state, reason)
 MILLRACE_JSON(PartlyFilled, folder, save, parts)
-MILLRACE_JSON(SharedTransfer, folders, name, save, contents, done, lapsed, user, repeated)
+MILLRACE_JSON(PartAtWork, hold, place, folder, save)
+MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, done, lapsed, user,
+              repeated)
 MILLRACE_JSON(SavePoint, save, row, had_other_output)
 MILLRACE_JSON(OutputRange, first, last, after)
 MILLRACE_JSON(Progress, lost_output, superseded, orders, fallback, lost, unannounced, transfers,
@@ -48,7 +50,7 @@ MILLRACE_JSON(FailureCount, failures, machine_seconds)
 MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
 MILLRACE_JSON(Ledger, scrubbed, unannounced, failures, next_job, usage, charges, submissions,
-              user_changes, revocations, deletions)
+              user_changes, removals, acceptances, revocations, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -163,6 +163,15 @@ struct PartlyFilled {
   bool operator==(const PartlyFilled&) const = default;
 };
 
+// A part whose client has a hold, and may be writing it.
+struct PartAtWork {
+  std::string hold;
+  Index place = 0;
+  std::optional<std::uint64_t> folder;
+  std::optional<DatasetId> save;
+  bool operator==(const PartAtWork&) const = default;
+};
+
 // An export or a pack whose parts separate clients fetch.
 struct SharedTransfer {
   std::string name;               // tells its user, its purpose and its count of parts
@@ -175,6 +184,8 @@ struct SharedTransfer {
   // this transfer, or begun another.
   std::set<Index> repeated;
   std::vector<PartlyFilled> folders;  // also of earlier transfers of this name, the oldest first
+  std::vector<PartAtWork> at_work;    // likewise
+  std::vector<std::uint64_t> ended;   // likewise: marks of the holds that have been released
   bool operator==(const SharedTransfer&) const = default;
 };
 
@@ -334,6 +345,8 @@ struct Ledger {
   std::vector<std::uint64_t> submissions;   // of those that had made such jobs,
   std::vector<std::uint64_t> user_changes;  // and of those that added or removed a user
   Index revocations = 0;                    // of tokens
+  std::vector<std::uint64_t> removals;      // marks of requests to remove a worker, refused or not
+  TakenOrders acceptances;                  // of a loss; refused if there was none
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
   ScrubPlace scrubbed;

@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/transfers.hpp"
+#include "cluster/leader/jobs/once.hpp"
 #include "cluster/leader/jobs/packed_job.hpp"
 #include "cluster/leader/losses.hpp"
 #include "cluster/leader/views.hpp"
@@ -36,8 +37,12 @@ struct Contents {
   std::optional<DatasetId> start;  // a job that has not saved is packed with its start field
   std::vector<DatasetId> snapshots;
   std::vector<DatasetId> records;
+  std::string edition;  // of the case, which each part of a pack carries
 
-  std::uint64_t sum() const { return checksum(encode(Json{save, start, snapshots, records})); }
+  std::uint64_t sum() const {
+    return checksum(encode(Json{save, start, snapshots, records})) ^
+           (edition.empty() ? 0 : checksum(bytes_of(edition)));
+  }
 };
 
 class Holding {
@@ -48,12 +53,16 @@ class Holding {
   }
 
   Json make() {
+    const auto mark = mark_by_id(request_);
+    const std::string ending = mark ? fmt::format("{:016x}", *mark)
+                                    : fmt::format("{}-{}", cluster_.term, ++cluster_.serial);
+    if (part_ && part_->has_ended(ending))
+      throw BadInput("this request has made a hold already, which has been released since");
     require_latest_save(job_);
     require_nothing_lost(cluster_, job_);
     const Json records = is_set("pack") ? records_to_pack(job_) : Json();
     const Contents contents = contents_for_a_new_hold();
-    const std::string name =
-        fmt::format("{}{}.{}", prefix_of(contents.save), cluster_.term, ++cluster_.serial);
+    const std::string name = prefix_of(contents.save) + ending;
     // An export by parts cannot be made before the first save.
     if (part_ && (contents.save || is_set("pack"))) {
       part_->refuse_if_apart(contents.save);
@@ -77,7 +86,7 @@ class Holding {
     const Contents contents = contents_at(save, own(name));
     keep(contents, own(name), !releases);
     if (save) keep_inherited(*save, own(name), !releases);
-    if (part_ && is_known) {
+    if (part_ && is_known && !part_->has_ended(name)) {
       if (!releases) part_->renew(name, save);
       keep(contents, part_->name(), !releases || part_->release(name, save, is_set("done")));
     }
@@ -101,7 +110,8 @@ class Holding {
     };
     return {save, !save && is_set("pack") ? job_.spec().start : std::nullopt,
             stored(cluster_, job_.id, DatasetKind::save, is_listed),
-            stored(cluster_, job_.id, DatasetKind::records, is_listed)};
+            stored(cluster_, job_.id, DatasetKind::records, is_listed),
+            is_set("pack") ? edition_of(*job_.durable->spec) : ""};
   }
 
   Contents contents_for_a_new_hold() const {

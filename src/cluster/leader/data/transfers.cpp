@@ -1,12 +1,14 @@
 #include "cluster/leader/data/transfers.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/jobs/once.hpp"
 
 namespace millrace::leader {
 namespace {
 
 constexpr Index kMostTransfers = 16;  // that are remembered for one job and user
 constexpr Index kMostFolders = 32;    // for one of those
+constexpr Index kMostAtWork = 4 * kMostParts;
 
 // A new leader keeps every dataset for as long as a hold lasts, and presumes clients at work.
 TransferLease& lease_of(Job& job, const std::string& name) {
@@ -21,6 +23,11 @@ bool is_complete(const SharedTransfer& transfer) {
 bool has_clients(const Cluster& cluster, const TransferLease& lease) {
   return std::ranges::any_of(lease.clients,
                              [&](const auto& client) { return client.second >= cluster.now; });
+}
+
+// Of what ends its id, which all tries of the request for it have in common.
+std::uint64_t mark_of_hold(const std::string& hold) {
+  return checksum(bytes_of(hold.substr(hold.rfind('.') + 1)));
 }
 
 }  // namespace
@@ -51,7 +58,13 @@ const SharedTransfer* TransferPart::to_join() const {
                                                                                  : nullptr;
 }
 
+bool TransferPart::has_ended(const std::string& hold) const {
+  return current() != nullptr && has_mark(current()->ended, mark_of_hold(hold));
+}
+
 void TransferPart::refuse_if_late(const SharedTransfer& transfer) const {
+  for (const PartAtWork& other : transfer.at_work)
+    if (other.place != place_ && other.save == transfer.save) refuse(other.save, other.place);
   const auto done = std::ranges::find(transfer.done, true);
   if (done == transfer.done.end() || transfer.done[place_]) return;
   refuse(transfer.save, done - transfer.done.begin());
@@ -73,6 +86,10 @@ PartlyFilled* TransferPart::own_folder() const {
 
 // One user's transfers into two folders have one name, and each may take the other's place.
 void TransferPart::refuse_if_apart(const std::optional<DatasetId>& save) const {
+  if (current() == nullptr || !folder_) return;
+  for (const PartAtWork& other : current()->at_work)
+    if (other.place != place_ && other.folder == folder_ && other.save != save)
+      refuse(other.save, other.place);
   const PartlyFilled* const own = own_folder();
   if (own != nullptr && finds_files_ == true && own->save != save && !own->parts.empty() &&
       !own->parts.contains(place_))
@@ -125,7 +142,17 @@ void TransferPart::begin(const std::string& hold, const std::optional<DatasetId>
   SharedTransfer fresh{name_, save, contents, std::vector<bool>(count_), false, user_};
   std::vector<SharedTransfer>& transfers = job_.progress().transfers;
   SharedTransfer* const transfer = current();
-  if (transfer != nullptr) fresh.folders = transfer->folders;
+  if (transfer != nullptr) {
+    if (std::ssize(transfer->at_work) >= kMostAtWork)
+      fail<Refused>("at most {} parts of one export or pack may be at work at once", kMostAtWork);
+    // Its client may be at work on what an earlier try of this request was given.
+    for (const PartAtWork& earlier : transfer->at_work)
+      if (mark_of_hold(earlier.hold) == mark_of_hold(hold) && earlier.save != save)
+        refuse(earlier.save, place_);
+    fresh.folders = transfer->folders;
+    fresh.at_work = transfer->at_work;
+    fresh.ended = transfer->ended;
+  }
   if (transfer == nullptr || transfer->save != save || transfer->contents != contents) {
     std::erase_if(transfers, [&](const SharedTransfer& old) { return old.name == name_; });
     make_room();
@@ -139,7 +166,13 @@ void TransferPart::begin(const std::string& hold, const std::optional<DatasetId>
       transfer->repeated.insert(place_);
     if (std::ssize(transfer->repeated) == count_) transfer->repeated.clear();
   }
-  lease_of(job_, name_).tries[place_] += is_repeat_ ? 2 : 1;
+  TransferLease& lease = lease_of(job_, name_);
+  if (!lease.clients.contains(hold)) lease.tries[place_] += is_repeat_ ? 2 : 1;
+  // This run of the part takes the place of any that was killed.
+  std::erase_if(current()->at_work, [&](const PartAtWork& earlier) {
+    return earlier.place == place_ && earlier.folder == folder_;
+  });
+  current()->at_work.push_back({hold, place_, folder_, save});
   enter_folder(save);
   renew(hold, save);
   cluster_.touch(job_.id);
@@ -147,8 +180,11 @@ void TransferPart::begin(const std::string& hold, const std::optional<DatasetId>
 
 void TransferPart::renew(const std::string& hold, const std::optional<DatasetId>& save) {
   SharedTransfer* const transfer = current();
-  if (transfer == nullptr || transfer->save != save) return;
+  if (transfer == nullptr) return;
   TransferLease& lease = lease_of(job_, name_);
+  std::erase_if(lease.at_work, [&](const auto& client) { return client.second < cluster_.now; });
+  lease.at_work[hold] = cluster_.now + kHoldSeconds;
+  if (transfer->save != save) return;
   std::erase_if(lease.clients, [&](const auto& client) { return client.second < cluster_.now; });
   lease.until = lease.clients[hold] = cluster_.now + kHoldSeconds;
   if (std::exchange(transfer->lapsed, false)) cluster_.touch(job_.id);
@@ -158,13 +194,16 @@ bool TransferPart::release(const std::string& hold, const std::optional<DatasetI
                            bool is_done) {
   if (is_done) fill_folder(save);
   SharedTransfer* const transfer = current();
-  if (transfer == nullptr || transfer->save != save) return false;
+  if (transfer == nullptr) return false;
+  add_mark(transfer->ended, mark_of_hold(hold));
+  cluster_.touch(job_.id);
   renew(hold, save);
   TransferLease& lease = lease_of(job_, name_);
+  std::erase_if(transfer->at_work, [&](const PartAtWork& part) { return part.hold == hold; });
+  if (transfer->save != save) return false;
   lease.clients.erase(hold);
   if (!is_done) return !is_complete(*transfer);
   transfer->done[place_] = true;
-  cluster_.touch(job_.id);
   const bool had_failed = std::exchange(lease.tries[place_], 0) > 1;
   if (!is_complete(*transfer)) return true;
   // It may have been run again by a loop over all the parts. Those that follow it must not begin
@@ -179,6 +218,11 @@ bool TransferPart::release(const std::string& hold, const std::optional<DatasetI
 void expire_transfers(Cluster& cluster) {
   for (auto& [id, job] : cluster.jobs) {
     for (SharedTransfer& transfer : job.progress().transfers) {
+      const auto is_silent = [&](const PartAtWork& part) {
+        const double* const until = find(lease_of(job, transfer.name).at_work, part.hold);
+        return (until != nullptr ? *until : kHoldSeconds) < cluster.now;
+      };
+      if (std::erase_if(transfer.at_work, is_silent) > 0) cluster.touch(id);
       if (transfer.lapsed || lease_of(job, transfer.name).until >= cluster.now) continue;
       transfer.lapsed = true;
       cluster.touch(id);

@@ -18,12 +18,15 @@ class TransferPart {
   const std::string& name() const { return name_; }
   // What a new hold must be of. Null if it is to begin a transfer.
   const SharedTransfer* to_join() const;
-  // Throws Refused if another part of that one is done. It is for when its datasets have gone.
+  // Whether that hold has been released, so that a request about it can only be a late try.
+  bool has_ended(const std::string& hold) const;
+  // Throws Refused if another part of that one is done or at work. It is for when its contents can
+  // no longer be had.
   void refuse_if_late(const SharedTransfer& transfer) const;
   // The same if this part may be the rest of a transfer that parts fetched again have begun, and
   // the job's `contents` have changed since.
   void refuse_if_in_doubt(std::uint64_t contents) const;
-  // The same if its folder has parts of another save, and has yet to get this one.
+  // The same if its folder has or is getting parts of another save, and has yet to get this one.
   void refuse_if_apart(const std::optional<DatasetId>& save) const;
 
   // These take in what has been done with the client's hold.
@@ -51,7 +54,7 @@ class TransferPart {
   std::optional<bool> finds_files_;  // in the folder that it is to be written to
 };
 
-// Marks those that no client has asked about for as long as a hold lasts.
+// Marks those that no client has asked about for as long as a hold lasts, and forgets such parts.
 void expire_transfers(Cluster& cluster);
 
 }  // namespace millrace::leader

@@ -13,6 +13,12 @@ std::optional<std::uint64_t> mark_of(const Request& request) {
   return checksum(encode(std::array{request.user, request.action, request.target, request.key}));
 }
 
+std::optional<std::uint64_t> mark_by_id(const Request& request) {
+  const std::string id = field<std::string>(request.body, "request_id").value_or("");
+  if (id.empty()) return mark_of(request);
+  return checksum(encode(std::array{request.user, request.target, id}));
+}
+
 bool has_mark(const std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> mark) {
   return mark && std::ranges::count(marks, *mark) > 0;
 }

@@ -8,6 +8,8 @@ namespace millrace::leader {
 
 // Tells the request from any other. Nothing if it has no key.
 std::optional<std::uint64_t> mark_of(const Request& request);
+// The same by the body's `request_id`, if it has one, which may stand for several requests.
+std::optional<std::uint64_t> mark_by_id(const Request& request);
 
 bool has_mark(const std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> mark);
 // The oldest gives way once there are a thousand.

@@ -188,22 +188,16 @@ void cancel(Cluster& cluster, Job& job, const Request& request) {
     halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
 }
 
-std::optional<std::uint64_t> mark_of_deletion(const Request& request) {
-  const std::string id = field<std::string>(request.body, "request_id").value_or("");
-  if (id.empty()) return mark_of(request);
-  return checksum(encode(std::array{request.user, request.target, id}));
-}
-
 bool is_repeated_deletion(const Cluster& cluster, const Request& request) {
   const Job* const job = find(cluster.jobs, request.target);
   if (request.action != "delete" || (job != nullptr && !job->deleted)) return false;
-  return has_mark(cluster.ledger.deletions, mark_of_deletion(request));
+  return has_mark(cluster.ledger.deletions, mark_by_id(request));
 }
 
 void erase(Cluster& cluster, Job& job, const Request& request) {
   if (job.progress().active || is_pausing(job.progress()) || !job.has_let_go())
     fail<BadInput>("job {} has not stopped; cancel it first", job.id);
-  add_mark(cluster.ledger.deletions, mark_of_deletion(request));
+  add_mark(cluster.ledger.deletions, mark_by_id(request));
   add_mark(cluster.ledger.submissions, job.spec().request_mark);
   give_up_lost(cluster, job.id, [](const DatasetId&) { return true; });
   job.deleted = true;
@@ -356,8 +350,13 @@ Answer drain(Cluster& cluster, const Request& request) {
 
 Answer remove(Cluster& cluster, const Request& request) {
   require_administrator(request);
+  // The mark may be durable before the removal is, so a repeat is never told that it succeeded.
+  const bool is_repeat = has_mark(cluster.ledger.removals, mark_of(request));
+  if (!is_repeat) add_mark(cluster.ledger.removals, mark_of(request));
+  cluster.touch(Singleton::ledger);
   if (const auto why = reason_to_keep(cluster, find_worker(cluster, request.target)))
     fail<BadInput>("worker {} cannot be removed: {}", request.target, *why);
+  if (is_repeat) throw BadInput("this request has been tried before; make it anew");
   forget_worker(cluster, request.target);
   return answer({{"name", request.target}, {"state", "removed"}});
 }
