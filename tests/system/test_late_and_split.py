@@ -33,6 +33,20 @@ def test_a_hold_that_arrives_again_does_not_split_an_export(start_cluster, case,
     millrace("check", tmp_path / "out" / "final.h5")
 
 
+def test_a_refused_removal_of_a_user_stays_refused(start_cluster, tmp_path):
+    cluster, tries = start_cluster(1), []
+
+    def hook(path, forward):
+        tries.append(forward)
+        return forward()
+
+    with relayed(cluster, tmp_path / "user", hook) as user:
+        user.command("user", "remove", "ada", status=2)
+    cluster.command("user", "add", "ada")
+    assert tries[-1]()[0] == 404
+    assert cluster.json("user", "list") == ["ada"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="the leader cannot know that a try is older than the orders it has seen")
 def test_an_order_that_was_given_up_undoes_no_later_one(start_cluster, case, tmp_path):

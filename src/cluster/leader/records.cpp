@@ -50,7 +50,7 @@ MILLRACE_JSON(FailureCount, failures, machine_seconds)
 MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
 MILLRACE_JSON(Ledger, scrubbed, unannounced, failures, next_job, usage, charges, submissions,
-              user_changes, removals, acceptances, revocations, deletions)
+              user_changes, refused_submissions, removals, acceptances, revocations, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -346,7 +346,8 @@ struct Ledger {
   std::vector<std::uint64_t> user_changes;  // and of those that added or removed a user
   Index revocations = 0;                    // of tokens
   std::vector<std::uint64_t> removals;      // marks of requests to remove a worker, refused or not
-  TakenOrders acceptances;                  // of a loss; refused if there was none
+  TakenOrders refused_submissions;
+  TakenOrders acceptances;  // of a loss; refused if there was none
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
   ScrubPlace scrubbed;

@@ -88,6 +88,20 @@ TEST_F(LateTries, ThePartsOfAPackAreOfOneCase) {
   EXPECT_EQ(ask(hold(2)).status, 200);
 }
 
+TEST_F(LateTries, OfARefusedSubmissionMakeNoJob) {
+  Case settings = small_case(5, 10);
+  settings.resources.min_workers = 5;
+  Request submission = world.submission(settings, "ada");
+  submission.key = "key";
+  ASSERT_EQ(ask(submission).status, 409);
+  world.machines.add("");
+  world.replace_leader(1);
+  world.run_for(10);
+  EXPECT_EQ(ask(submission).status, 409);
+  submission.key = "another";
+  EXPECT_EQ(ask(submission).status, 200);
+}
+
 TEST_F(LateTries, RemoveNoWorkerThatHasGoneSince) {
   world.run_for(10);
   const NodeName name = world.machine(3).info.name;
@@ -114,7 +128,7 @@ TEST_F(LateTries, AcceptNoLossThatHasComeToLightSince) {
   for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
   world.run_for(30);
   ASSERT_TRUE(world.leader().complaint());
-  EXPECT_EQ(ask(acceptance).status, 400);
+  EXPECT_EQ(ask(acceptance).status, 503);
   EXPECT_TRUE(world.leader().complaint());
 }
 

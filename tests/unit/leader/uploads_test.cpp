@@ -135,6 +135,18 @@ TEST_F(Uploads, OneThatCannotFitBesideThoseUnderWayIsRefused) {
   EXPECT_EQ(world.ask("upload", "", request, "bo").status, 200);
 }
 
+TEST_F(Uploads, OneThatWouldFillTheDiskOfARunningJobIsRefusedWhateverRoomOthersHave) {
+  // It takes 4 GB on each disk.
+  request = upload_of({6, 3, 1024, 1024, tanh_faces(384, 0)}, 6);
+  world.machine(0).foreign_bytes = Index{13} << 30;
+  const JobId job = world.submit(small_case(6, 100'000));
+  world.run_until(job, "running", 20);
+  EXPECT_EQ(world.ask("upload", "", request, "ada").status, 409);
+  world.ask("cancel", job);
+  world.run_for(10);
+  EXPECT_EQ(world.ask("upload", "", request, "ada").status, 200);
+}
+
 // Six workers each hold a part of every slab.
 struct RemovingAWorker : Uploads {
   RemovingAWorker() {

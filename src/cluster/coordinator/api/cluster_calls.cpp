@@ -14,20 +14,22 @@ bool is_user(const Call& call, const std::string& name) {
   return std::ranges::count(call.leadership.store().users(), name) > 0;
 }
 
+// Returns whether the leader knew of that outcome of the request already.
+bool note(const Call& call, const std::string& outcome, bool is_made, bool revokes) {
+  const Reply reply =
+      call.ask("user_changed", outcome, {{"is_made", is_made}, {"revokes", revokes}});
+  if (reply.status != 200) throw Unavailable(reply.body.at("error").get<std::string>());
+  return reply.body.at("is_known");
+}
+
 // Another try of the same request changes nothing, whatever has been done to the user since.
 void change_user_once(const Call& call, const std::string& change, bool revokes,
                       const std::function<void()>& make) {
   static std::mutex changing;
   const std::lock_guard lock(changing);
-  const auto note = [&](bool is_made) {
-    const Reply reply =
-        call.ask("user_changed", change, {{"is_made", is_made}, {"revokes", revokes}});
-    if (reply.status != 200) throw Unavailable(reply.body.at("error").get<std::string>());
-    return reply.body.at("is_known").get<bool>();
-  };
-  if (note(false)) return;
+  if (note(call, change, false, revokes)) return;
   make();
-  note(true);
+  note(call, change, true, revokes);
 }
 
 Json describe(const Call& call, const CoordinatorSettings& coordinator,
@@ -90,12 +92,13 @@ HttpResponse show_users(const Call& call) { return json_response(call.leadership
 HttpResponse remove_user(const Call& call) {
   require_administrator(call);
   const std::string& name = call.arguments.at(0);
-  bool is_unknown = false;
   change_user_once(call, "remove " + name, true, [&] {
-    is_unknown = !is_user(call, name);
-    if (!is_unknown) call.leadership.set_user(name, std::nullopt);
+    const bool is_unknown = !is_user(call, name);
+    // An earlier try may have removed the user, and failed before it ended the rights.
+    if (note(call, "miss " + name, is_unknown, true) || is_unknown)
+      throw HttpError(404, fmt::format("there is no user {}", name));
+    call.leadership.set_user(name, std::nullopt);
   });
-  if (is_unknown) throw HttpError(404, fmt::format("there is no user {}", name));
   return json_response({{"name", name}});
 }
 

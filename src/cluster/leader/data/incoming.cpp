@@ -11,15 +11,43 @@ namespace {
 constexpr double kSendingSeconds = 60;
 
 // Workers on one host share its disk.
-double free_bytes(const Cluster& cluster) {
-  std::map<std::string_view, Index> by_host;
+struct Disk {
+  double workers = 0;
+  double spare = 0;  // in bytes, after the next save of each rank on it
+  bool has_ranks = false;
+};
+
+std::map<std::string_view, Disk> disks_of(const Cluster& cluster) {
+  std::map<std::string_view, Disk> disks;
   for (const StorageNode& node : cluster.storage) {
     const Worker& worker = cluster.workers.at(node.name);
-    by_host[worker.host()] = std::max(by_host[worker.host()], usable_bytes(worker));
+    Disk& disk = disks[worker.host()];
+    ++disk.workers;
+    disk.spare = std::max(disk.spare, static_cast<double>(usable_bytes(worker)));
   }
-  double bytes = 0;
-  for (const auto& [host, usable] : by_host) bytes += static_cast<double>(usable);
-  return bytes;
+  for (const auto& [id, job] : cluster.jobs) {
+    if (!job.run) continue;
+    for (const Member& member : job.members()) {
+      const Worker* const worker = find(cluster.workers, member.name);
+      Disk* const disk = worker != nullptr ? find(disks, worker->host()) : nullptr;
+      if (disk == nullptr) continue;
+      disk->spare -= static_cast<double>(job.run->estimate.save_disk_bytes);
+      disk->has_ranks = true;
+    }
+  }
+  return disks;
+}
+
+// For the copies of that many bytes. They go round the workers evenly, and none takes more than
+// one copy of each. An idle worker's disk may fill and be passed over, but not that of a rank.
+double room_for_copies(const Cluster& cluster, double bytes) {
+  const auto disks = disks_of(cluster);
+  double share = bytes;
+  for (const auto& [host, disk] : disks)
+    if (disk.has_ranks) share = std::min(share, disk.spare / disk.workers);
+  double room = 0;
+  for (const auto& [host, disk] : disks) room += std::min(disk.spare, disk.workers * share);
+  return room;
 }
 
 double copies_of_a_shard(const Cluster& cluster) {
@@ -45,17 +73,15 @@ void require_room_for(const Cluster& cluster, double bytes, std::string_view wha
   if (bytes <= 0) return;
   if (cluster.storage.empty()) fail<Refused>("no worker is up to store {}", what);
   const double copies = copies_of_a_shard(cluster);
-  double room = free_bytes(cluster);
-  for (const auto& [id, job] : cluster.jobs)
-    if (job.run)
-      room -= static_cast<double>(job.run->estimate.save_disk_bytes * std::ssize(job.run->members));
+  double others = 0;
   for (const auto& [name, upload] : cluster.uploads)
     if (upload.plan.id.job != owner && cluster.now - upload.touched_at < kSendingSeconds)
-      room -= copies * bytes_to_come(cluster, upload.plan);
+      others += bytes_to_come(cluster, upload.plan);
+  const double room = room_for_copies(cluster, bytes + others) - copies * others;
   if (copies * bytes > room)
     fail<Refused>(
         "{} needs {:.3g} GB on the workers' disks with its redundancy, and they have {:.3g} GB to "
-        "spare",
+        "spare for copies that are spread evenly",
         what, copies * bytes / 1e9, std::max(room, 0.0) / 1e9);
 }
 

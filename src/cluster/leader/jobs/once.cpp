@@ -29,11 +29,10 @@ void add_mark(std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> ma
   marks.push_back(*mark);
 }
 
-void carry_out_once(Cluster& cluster, const Request& request, const RecordId& record,
-                    TakenOrders& taken, const std::function<void()>& act) {
+void keep_refusal(Cluster& cluster, const Request& request, const RecordId& record,
+                  TakenOrders& taken, const std::function<void()>& act) {
   const auto mark = mark_of(request);
   if (!mark) return act();
-  if (has_mark(taken.done, mark)) return;
   if (has_mark(taken.refused, mark)) {
     if (taken.refused.back() == *mark) throw Rejection(taken.last_status, taken.last_refusal);
     throw BadInput("an earlier try of this request was refused; make it anew to see why");
@@ -42,14 +41,22 @@ void carry_out_once(Cluster& cluster, const Request& request, const RecordId& re
     act();
   } catch (...) {
     const Rejection refusal = current_rejection();
+    if (refusal.status == 503) throw;  // which asks for another try
     add_mark(taken.refused, mark);
     taken.last_status = refusal.status;
     taken.last_refusal = fmt::format("{:.{}}", refusal.what(), kLongestRefusal);
     cluster.touch(record);
     throw;
   }
+}
+
+void carry_out_once(Cluster& cluster, const Request& request, const RecordId& record,
+                    TakenOrders& taken, const std::function<void()>& act) {
+  const auto mark = mark_of(request);
+  if (has_mark(taken.done, mark)) return;
+  keep_refusal(cluster, request, record, taken, act);
   add_mark(taken.done, mark);
-  cluster.touch(record);
+  if (mark) cluster.touch(record);
 }
 
 }  // namespace millrace::leader

@@ -15,6 +15,11 @@ bool has_mark(const std::vector<std::uint64_t>& marks, std::optional<std::uint64
 // The oldest gives way once there are a thousand.
 void add_mark(std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> mark);
 
+// Calls `act`, unless another try of the request has been refused. That refusal is thrown again.
+// `taken` must be a part of `record`.
+void keep_refusal(Cluster& cluster, const Request& request, const RecordId& record,
+                  TakenOrders& taken, const std::function<void()>& act);
+
 // Calls `act`, unless another try of the request has been carried out or refused. A refusal is
 // thrown again. `taken` must be a part of `record`, which is what `act` changes.
 void carry_out_once(Cluster& cluster, const Request& request, const RecordId& record,

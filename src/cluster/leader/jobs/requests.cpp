@@ -395,7 +395,12 @@ Answer dispatch(Cluster& cluster, const Request& request) {
                      [&] { (*act)(cluster, job, request); });
     return status_when_durable(cluster, job);
   }
-  if (action == "submit") return submit(cluster, request);
+  if (action == "submit") {
+    Answer accepted;
+    keep_refusal(cluster, request, Singleton::ledger, cluster.ledger.refused_submissions,
+                 [&] { accepted = submit(cluster, request); });
+    return accepted;
+  }
   if (action == "hold") return answer(hold(cluster, find_job(cluster, request.target), request));
   if (action == "drain") return drain(cluster, request);
   if (action == "remove") return remove(cluster, request);
