@@ -218,12 +218,13 @@ bool TransferPart::release(const std::string& hold, const std::optional<DatasetI
 void expire_transfers(Cluster& cluster) {
   for (auto& [id, job] : cluster.jobs) {
     for (SharedTransfer& transfer : job.progress().transfers) {
+      const TransferLease& lease = lease_of(job, transfer.name);
       const auto is_silent = [&](const PartAtWork& part) {
-        const double* const until = find(lease_of(job, transfer.name).at_work, part.hold);
+        const double* const until = find(lease.at_work, part.hold);
         return (until != nullptr ? *until : kHoldSeconds) < cluster.now;
       };
       if (std::erase_if(transfer.at_work, is_silent) > 0) cluster.touch(id);
-      if (transfer.lapsed || lease_of(job, transfer.name).until >= cluster.now) continue;
+      if (transfer.lapsed || lease.until >= cluster.now) continue;
       transfer.lapsed = true;
       cluster.touch(id);
     }
