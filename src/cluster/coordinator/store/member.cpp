@@ -43,6 +43,21 @@ bool has_etcd_data(const Site& site) {
 // An administrator makes this file when the other coordinators' disks are gone for good.
 Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"; }
 
+// The survivor sends its database only to an address that it has stored, and it takes a quorum to
+// store another.
+std::string call_for_old_address(const CoordinatorSettings& survivor,
+                                 const std::vector<EtcdMemberInfo>& listed) {
+  std::vector<std::string> lost;
+  for (const EtcdMemberInfo& member : listed)
+    if (!member.learner && member.peer_url != url_of(survivor.etcd_peer))
+      lost.push_back(member.peer_url);
+  return fmt::format(
+      "the sole survivor, {}, needs one other coordinator at its old address, with etcd at {}. "
+      "Give a new machine that name or address, move its coordinator back with `cluster replace`, "
+      "and move it on once all three are up",
+      survivor.name, fmt::join(lost, " or "));
+}
+
 }  // namespace
 
 EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files)
@@ -101,9 +116,11 @@ Seconds EtcdMember::note_exit(int status) {
   process_.reset();
   if (const auto lack = has_etcd_data(site_) ? lack_of_room(site_) : std::nullopt) {
     set_obstacle(fmt::format(
-        "this coordinator's etcd stopped, for {}. Make room; `nodes` shows it as joining while it "
-        "is catching up",
-        *lack));
+        "this coordinator's etcd has stopped, and {}. Make room without deleting its records, and "
+        "it starts again by itself{}",
+        *lack,
+        site_.alone() ? ""
+                      : ". `nodes` shows it as joining until then, and while it is catching up"));
     early_exits_ = 0;
     return Seconds(kHeldBackSeconds);
   }
@@ -388,8 +405,12 @@ bool EtcdMember::join_survivor() {
       if (!member.learner && member.peer_url == url_of(coordinator.etcd_peer) &&
           coordinator.name != survivor->first)
         voters.push_back(coordinator.name);
-  voters.resize(std::min<std::size_t>(
-      voters.size(), std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2));
+  const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
+  if (voters.size() < needed) {
+    set_obstacle(call_for_old_address(site_.find(survivor->first).value(), listed));
+    return true;
+  }
+  voters.resize(needed);
   if (std::ranges::count(voters, site_.own.name) == 0) return false;
   set_obstacle("this coordinator is catching up from the sole survivor");
   peers_.take_lost_place();

@@ -35,7 +35,7 @@ class EtcdMember {
   // Why the installed etcd must not run beside the others'.
   std::optional<std::string> reason_to_hold_back();
   void join();
-  // Returns false unless a sole survivor needs this one's vote.
+  // Returns false unless a sole survivor needs this one's vote, or a vote that nobody can give.
   bool join_survivor();
   void start_beside(const std::vector<EtcdMemberInfo>& listed);
   void remove_absent_members();
