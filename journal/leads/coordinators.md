@@ -22,3 +22,5 @@
 | `accept-loss` ends a term if a paused job's former worker was removed | Fixed. `ALossIsAcceptedThoughAWorkerOfAPausedJobHasBeenRemoved` |
 | `cluster.id` and `coordinator.pem` can be read by all | Fixed for new and renewed folders |
 | A forgotten attempt that left nothing on any worker may have its number used again | Seen in the simulation, with one backup restored twice. Left: with no save or solver of it, the number names nothing |
+| A save is marked with the release of its first shard's owner, not of its solver | They are the same: a new shard's owner is the worker of that rank, a worker starts solvers from its own running image, and an attempt's workers and spares all have one build. But the owner was asked too late, which is [fixed](../bugs/save-is-marked-with-a-later-start-of-its-worker.md) |
+| The message for a full disk speaks of catching up | It hid that `nodes` shows `joining` from the moment etcd stops, and a lone coordinator has nobody to catch up with. Reworded. It also says that etcd starts again by itself, and not to make room by deleting the records |

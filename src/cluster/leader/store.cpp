@@ -9,7 +9,6 @@
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "cluster/leader/machines/releases.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -248,7 +247,6 @@ bool BatchWriter::write(const DatasetId& id, Batch& batch) {
     effects_.emplace_back([this, id] { forget(cluster_, id); });
     return true;
   }
-  if (!dataset->durable) dataset->next.release = release_that_wrote(cluster_, dataset->next);
   auto record = std::make_shared<const DatasetRecord>(dataset->next);
   batch.files[dataset_key(id)] = pack(*record);
   effects_.emplace_back([this, dataset, record] {

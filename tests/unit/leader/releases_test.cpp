@@ -67,6 +67,25 @@ TEST_F(Releases, ASaveOfNewWorkersWaitsForNewWorkersAndSaysSo) {
   world.run_until([&] { return world.seen[job].step > shown; }, 60);
 }
 
+// A save waits for the batch before its own, and its workers may be started again meanwhile.
+TEST_F(Releases, ASaveKeepsItsReleaseThoughItsWorkersGoBackToAnEarlierOne) {
+  for (Index ticks = 0; ticks < 20; ++ticks) {
+    World slow{2, 1};
+    slow.longest_commit_seconds = 4;
+    const JobId job = slow.submit(small_case(2, 1'000'000));
+    slow.run_until([&] { return slow.seen[job].saved_step > 0; }, 60);
+    for (Index i = 0; i < ticks; ++i) slow.tick();
+    for (auto& [name, machine] : slow.machines.all) {
+      slow.crash(machine);
+      machine.info.build = "old";
+      machine.info.assignment_version = 2;
+      slow.machines.start(machine);
+    }
+    slow.run_for(60);
+    EXPECT_NE(slow.status(job)["build"], "old") << ticks;
+  }
+}
+
 TEST_F(Releases, ABranchIsNotGivenToWorkersThatKnowNoConversion) {
   make_old(false);
   const JobId parent = world.submit(small_case(3, 20));

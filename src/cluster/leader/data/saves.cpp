@@ -9,6 +9,7 @@
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/placing.hpp"
+#include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
 
 namespace millrace::leader {
@@ -72,7 +73,8 @@ void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind
   const SaveNotice& notice = *save.notice;
   DatasetRecord record{.manifest = {{job.id, job.progress().attempt, notice.step, kind},
                                     is_save ? notice.header : *notice.records},
-                       .kept = !is_save || notice.snapshot};
+                       .kept = !is_save || notice.snapshot,
+                       .release = release_of(job.run->members.front()->info())};
   for (const auto& [rank, shard] : is_save ? save.shards : save.records)
     record.manifest.shards.push_back(shard);
   // A fragment that was durable when it was reported may have gone with its disk since.

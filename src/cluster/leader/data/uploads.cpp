@@ -253,7 +253,10 @@ Json take_slab(Cluster& cluster, const Request& request) {
     if (const Worker* const worker = find(cluster.workers, node); worker && worker->record.drained)
       throw Rejection(503, fmt::format("{} has been drained; send the slab again", node));
   if (dataset == nullptr)
-    dataset = &add_dataset(cluster, {{id, upload.plan.header}, is_of_a_pack(upload), upload.user});
+    dataset = &add_dataset(cluster, {.manifest = {id, upload.plan.header},
+                                     .kept = is_of_a_pack(upload),
+                                     .user = upload.user,
+                                     .release = is_of_a_pack(upload) ? kAssignmentVersion : 0});
   keep(cluster, *dataset);
   put_shard(cluster, *dataset, shard);
   // A copy that was durable when it was written may have gone with its disk since.

@@ -27,15 +27,6 @@ Index release_of(const WorkerInfo& worker) {
                             : worker.assignment_version;
 }
 
-Index release_that_wrote(const Cluster& cluster, const DatasetRecord& record) {
-  const Manifest& manifest = record.manifest;
-  if (manifest.id.kind == DatasetKind::upload) return 0;
-  const Worker* const owner = record.user.empty() && !manifest.shards.empty()
-                                  ? find(cluster.workers, manifest.shards.front().placement.owner)
-                                  : nullptr;
-  return owner ? release_of(owner->info()) : kAssignmentVersion;
-}
-
 Index release_to_repair(const DatasetRecord& record) {
   return record.manifest.format() > 1 ? kThirdRelease : 0;
 }

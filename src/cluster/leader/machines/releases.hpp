@@ -8,9 +8,6 @@ namespace millrace::leader {
 // Counted as kAssignmentVersion is.
 Index release_of(const WorkerInfo& worker);
 
-// Of the solvers that wrote a dataset that is about to be committed. It is 0 for a plain field.
-Index release_that_wrote(const Cluster& cluster, const DatasetRecord& record);
-
 // The earliest release that can rebuild its copies.
 Index release_to_repair(const DatasetRecord& record);
 
