@@ -20,3 +20,12 @@ cut off counts as a lost disk, because that is how a cluster is made smaller. An
 only while no other is away: with workers off, the leader keeps what those that answer can give, and losses add up.
 Lastly, what is owed does not rise for 5 s after a loss, since one disk would then count against two saves.
 Repair must end while faults last, but that is not judged in schedules with cuts. The oracle follows saves, not output.
+
+Seeds beyond those that CI plays still fail, and have not been traced. Each needs `MILLRACE_FIRST_SEED` and `MILLRACE_SCHEDULES=40`.
+
+| Test | Seeds | What it says |
+| --- | --- | --- |
+| `*ClaimNoMore*/0` | 100142, 100028, 200091, 400167 | Protection is overstated. In 100142 the audit names a lost save whose step has been saved again, so it may count the wrong one |
+| The same | 200154 | Likewise, around a change of leader |
+| The same | 300198, 400200 | An upload's files are left on a disk |
+| `DiskSchedules`, with 10 schedules | 200540 | A drained worker is `draining` again, once its stray copies were needed |

@@ -4,6 +4,8 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
+
 from cluster import wait_until
 from test_lost_saves import destroy
 
@@ -66,3 +68,31 @@ def test_a_weak_save_that_is_lost_comes_back_with_the_same_bits(start_cluster, c
     folders = [cluster.export(each, tmp_path / each) for each in (job, twin)]
     for name in "diagnostics.csv", "probes.csv", "final.h5", "statistics.h5":
         assert len({(folder / name).read_bytes() for folder in folders}) == 1, name
+
+
+class NotRecovered(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NotRecovered, reason="the fallback is not used by itself")
+@pytest.mark.parametrize("order", [["cancel"], ["amend", "--set", "output.probes=[[1, 0, 1]]"]],
+                         ids=["cancelled", "amended"])
+def test_a_lost_weak_save_comes_back_after_any_order(start_cluster, case, order):
+    cluster = start_cluster(workers=5)
+    job = cluster.submit(case(**CASE))
+    cluster.wait_for(job, is_safe)
+    members = cluster.nodes(job=job)
+    for node in cluster.nodes(role="worker", job=None):
+        cluster.kill(node)
+    alone = cluster.status(job)["step"]
+    cluster.wait_for(job, lambda status: status["saved_step"] > alone + 500)
+    cluster.command(order[0], job, *order[1:])
+    ordered = cluster.status(job)["step"]
+    cluster.wait_for(
+        job, lambda status: status["state"] == "cancelled" or status["saved_step"] > ordered + 1000)
+    destroy(cluster, members)
+    cluster.up()
+    try:
+        cluster.wait_for(job, is_safe, 45)
+    except AssertionError as error:
+        raise NotRecovered from error
