@@ -29,3 +29,6 @@ Seeds beyond those that CI plays still fail, and have not been traced. Each need
 | The same | 200154 | Likewise, around a change of leader |
 | The same | 300198, 400200 | An upload's files are left on a disk |
 | `DiskSchedules`, with 10 schedules | 200540 | A drained worker is `draining` again, once its stray copies were needed |
+
+A model that checked these loosenings found the second a real gap: that disk is then never emptied, so an early `drained` goes
+unchecked whenever any worker was away in the last 30 s. The first is broader than said above, since a brief hang or cut is enough.
