@@ -69,6 +69,11 @@ The mean step over the second half of 800 steps from a synthetic start, as a sha
 
 The small boxes of `retau1000` and `retau5200` had too little friction, and so a long step, which the limit on the mean flow cut. At their true friction I expect 1.00 and about 0.97.
 
+## Validation
+
+`retau180` ran again with this rule, in 19,213 steps, and converged. It meets every limit: Re_tau -1.0%, the mean velocity +1.4% at worst, the peaks of rms u, v and w
++1.6%, -1.5% and -1.5%, and that of uv -0.9%. The run at Re_tau 590 was not repeated; `retau550`'s step is as it was.
+
 ## Going on from 78634f5
 
 Steps that it showed and did not save would now get other sizes. So the leader sends the sizes that were shown, and a save of an older format keeps its switch of
