@@ -5,10 +5,13 @@
 **How it showed.** With all links equally full, a sound machine was named as slow. One at a third of its speed was once
 not found in 35 s.
 
-**Cause.** Not known.
+**Cause.** Where every link is full, only the busiest has a queue, which looks like a slow link. The cause of the second
+is not known. The guess is that other work on the host made the ranks that waited seem busy throughout.
 
 **Fix.** None was tried.
 
-**Test.** None.
+**Test.** Expected to fail, in `tests/unit/leader/stragglers_test.cpp`: `KnownIssueTheBusiestOfEquallyFullLinksIsNamed`,
+and `KnownIssueASlowMachineIsMissedWhileTheOthersSeemBusy`. Both give the leader simulated timings. The second shows
+that the guess would explain the miss, not that it was the cause.
 
 **Cost.** None so far.

@@ -40,7 +40,8 @@ MILLRACE_JSON(OutputRange, first, last, after)
 MILLRACE_JSON(Progress, lost_output, superseded, orders, fallback, lost, unannounced, transfers,
               state, reason, cause, active, blown_up, attempt, live, stop, verified, abandoned,
               save, saved_row, saved_date, save_seconds, seconds_per_step, started, ended, departed,
-              may_break, breaks, met_error, overtaken, pauses_repaid, shrank_at)
+              may_break, breaks, met_error, overtaken, asked_again, was_queued, waits_after,
+              pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release)
 MILLRACE_JSON(WorkerRecord, orders, info, down, drained, restarted, slow, slow_since, measured,
               damaged, speed, down_since, down_cause)

@@ -115,8 +115,8 @@ struct End {
   std::optional<double> until_converged;
 };
 
-// The waiting jobs that another went past, each with the last attempt that it had had. An entry
-// lapses once that job has started again.
+// The waiting jobs that another went past, each with the attempt that was its last turn. An entry
+// lapses once that job has had another.
 using Passed = std::map<JobId, Attempt>;
 
 // A job's latest attempt, running or not, with a bounded account of those before it.
@@ -217,6 +217,11 @@ struct Progress {
   bool blown_up = false;
   // The steady date when it was first overtaken as the head of the queue, until it starts.
   std::optional<double> overtaken;
+  // The date when it was last resumed, extended or resized beyond what it had.
+  std::optional<double> asked_again;
+  bool was_queued = false;  // since its last attempt began, whatever its state is now
+  // Its last attempt before those that only caught up, on fewer workers than it waits for.
+  std::optional<Attempt> waits_after;
 
   Attempt attempt;    // only this attempt can log rows or commit saves,
   bool live = false;  // and only while this is set

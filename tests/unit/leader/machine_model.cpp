@@ -574,7 +574,11 @@ void Machines::advance(double now, double seconds) {
       step_seconds =
           std::max(step_seconds, status.busy_seconds_per_step + machine->sending_seconds);
     }
-    for (Solver* const solver : team->ranks) solver->report.status.seconds_per_step = step_seconds;
+    for (Solver* const solver : team->ranks) {
+      SolverStatus& status = solver->report.status;
+      status.seconds_per_step = step_seconds;
+      if (solver->machine->shares_its_cores) status.busy_seconds_per_step = step_seconds;
+    }
     for (team->owed_seconds += seconds;
          !team->done && !team->handover && team->owed_seconds >= step_seconds &&
          std::ranges::none_of(team->ranks, [](auto* rank) { return rank->unwritten.has_value(); });

@@ -59,6 +59,7 @@ struct Machine {
   double speed = 1;
   bool has_slow_memory = false;  // so an idle machine's probe does not show its speed
   double sending_seconds = 0;
+  bool shares_its_cores = false;  // with other programs, so it seems busy while it waits
   double protect_seconds = 0.3;
   double disk_seconds = 0;  // as reported for each copy that it stores
   // Each fault lasts until its time.

@@ -31,6 +31,11 @@ struct Queue : World {
     run_until([&] { return seen[job].saved_step > 0; }, 30);
     return job;
   }
+  Machine& idle_machine() {
+    const Json workers = leader().workers();
+    const auto is_idle = [](const Json& each) { return each["state"] == "idle"; };
+    return machines.all.at(std::ranges::find_if(workers, is_idle)->at("name"));
+  }
   Machine& member(const JobId& job, Index rank) {
     return machines.all.at(status(job)["nodes"][rank]);
   }
@@ -159,6 +164,81 @@ TEST(Standing, ResizingIsNoWayPastTheHead) {
     world.ask("cancel", head);
     world.run_until([&] { return world.status(small)["workers"] == 3; }, 30);
   }
+}
+
+TEST(Standing, TimeSpentRunningOrStoppedDoesNotCountAsWaiting) {
+  for (const std::string order : {"resize", "resume", "extend"}) {
+    SCOPED_TRACE(order);
+    Queue world(6);
+    const JobId first = world.running(exactly(3));
+    const JobId old = world.running(order == "extend" ? exactly(1, 20) : exactly(1));
+    if (order == "resume") world.ask("pause", old);
+    if (order != "resize") {
+      world.run_for(30);
+      world.ask("resize", old, {{"workers", 3}, {"min_workers", 3}});
+    }
+    world.run_for(60);
+    const JobId head = world.queued(exactly(5));
+    world.ask(order, old, {{"workers", 3}, {"min_workers", 3}, {"steps", kEndless}});
+    world.run_for(30);
+    EXPECT_EQ(world.status(old)["workers"], 3);
+    world.ask("cancel", first);
+    world.run_until(head, "running", 15);
+  }
+}
+
+TEST(Standing, AQueuedJobThatOnceRanGainsNothingWhileAMachineIsAway) {
+  Queue world(7);
+  const JobId old = world.submit(exactly(7, 5));
+  world.run_until(old, "finished", 30);
+  world.running(exactly(1));
+  const JobId first = world.running(exactly(3));
+  const JobId head = world.queued(exactly(5));
+  world.running(exactly(2));
+  world.ask("extend", old, {{"steps", 10}});
+  Machine& idle = world.idle_machine();
+  world.crash(idle);
+  world.run_until(old, "paused", 30);
+  world.replace_leader(1);
+  world.machines.start(idle);
+  world.run_for(30);
+  EXPECT_EQ(world.seen[old].state, "queued");
+  world.ask("cancel", first);
+  world.run_until(head, "running", 15);
+}
+
+TEST(Standing, AFailureIsNoWayToGrowPastTheHead) {
+  Queue world(6);
+  const JobId first = world.running(exactly(2), "bo");
+  Case settings = exactly(1);
+  settings.grid.nx *= 16;  // so that it is still in its first step, with nothing to repeat
+  const JobId small = world.submit(settings, "bo");
+  world.run_until(small, "running", 5);
+  const JobId head = world.submit(exactly(5));
+  world.ask("resize", small, {{"workers", 3}, {"min_workers", 1}});
+  world.run_for(1);
+  Machine& lost = world.member(small, 0);
+  world.crash(lost);
+  world.machines.start(lost);
+  world.run_for(60);
+  EXPECT_GT(world.status(small)["attempt"], 1);
+  EXPECT_EQ(world.status(small)["workers"], 1);
+  world.ask("cancel", first);
+  world.run_until(head, "running", 15);
+}
+
+TEST(Standing, AJobDoesNotGrowPastTheHeadWhileAnIdleWorkerReboots) {
+  Queue world(6);
+  const JobId first = world.running(exactly(2), "bo");
+  const JobId small = world.running(exactly(1), "bo");
+  const JobId head = world.queued(exactly(5));
+  world.ask("resize", small, {{"workers", 3}, {"min_workers", 1}});
+  Machine& idle = world.idle_machine();
+  world.crash(idle);
+  world.run_for(60);
+  world.machines.start(idle);
+  world.ask("cancel", first);
+  world.run_until(head, "running", 30);
 }
 
 TEST(Standing, AJobDoesNotGrowOntoTheWorkersOfOneThatLostAMachine) {

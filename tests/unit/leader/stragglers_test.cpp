@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/leader/records.hpp"
@@ -82,6 +83,30 @@ TEST(Stragglers, ALinkThatIsSlowWhicheverMachineHasTheRankCostsOneSwap) {
   }
   EXPECT_EQ(run.changes(), 1);
   EXPECT_EQ(run.status()["lineage"], 1);
+}
+
+// Expected to fail. Where all links are equally full, only the busiest has a queue.
+TEST(Stragglers, KnownIssueTheBusiestOfEquallyFullLinksIsNamed) {
+  Timed run(4, 3);
+  Index named = 0;
+  for (Index second = 0; second < 60; ++second) {
+    const Json nodes = run.status()["nodes"];
+    for (auto& [name, machine] : run.world.machines.all)
+      machine.sending_seconds = !nodes.empty() && nodes[0] == name ? 1 : 0;
+    run.world.run_for(1);
+    named += std::ssize(run.status()["stragglers"]);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(named, 0), "named");
+}
+
+// Expected to fail. Where other programs fill every core, all ranks have the same busy time.
+TEST(Stragglers, KnownIssueASlowMachineIsMissedWhileTheOthersSeemBusy) {
+  Timed run(8, 1);
+  for (auto& [name, machine] : run.world.machines.all) machine.shares_its_cores = true;
+  run.world.machine(3).speed = 1.0 / 3;
+  run.world.run_for(35);
+  const bool is_named = run.world.leader().workers()[3]["slow"] == "processor";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_named), "is_named");
 }
 
 TEST(Stragglers, ASlowDiskIsNamedAtTheNextSave) {

@@ -75,6 +75,7 @@ void show(Cluster& cluster, Job& job, JobState state, const std::string& reason)
   Progress& progress = job.progress();
   const std::string_view text = std::string_view(reason).substr(0, kLongestReason);
   if (progress.state == state && progress.reason == text) return;
+  if (progress.state == JobState::queued && !progress.live) progress.was_queued = true;
   progress.state = state;
   progress.reason = text;
   const bool over =
@@ -122,9 +123,15 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   attempt.takeovers = 0;
   attempt.takeover.reset();
 
+  if (crew.only_catches_up && crew.layout.ranks() < job.spec().fewest) {
+    progress.waits_after = last_turn(job);
+  } else {
+    progress.waits_after.reset();
+    progress.overtaken.reset();
+  }
+  progress.was_queued = false;
   ++progress.attempt;
   progress.live = true;
-  progress.overtaken.reset();
   progress.verified = progress.resumes_after();
   progress.departed.reset();
   progress.abandoned = Step{};
@@ -150,6 +157,10 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   // The next attempt follows from this one's planned end, not from the loss a second time.
   if (only_catches_up) progress.cause = "it has caught up with the steps that it had shown";
   open_run(cluster, job);
+}
+
+Attempt last_turn(const Job& job) {
+  return job.progress().waits_after.value_or(job.progress().attempt);
 }
 
 bool is_restarting(const Job& job) {
@@ -238,6 +249,7 @@ void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
 void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
   job.progress().active = false;
   job.progress().overtaken.reset();
+  job.progress().waits_after.reset();
   if (job.progress().live) end_attempt(cluster, job, reason);
   cluster.touch(job.id);
   show(cluster, job, state, reason);

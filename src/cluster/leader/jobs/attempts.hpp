@@ -18,6 +18,9 @@ void show(Cluster& cluster, Job& job, JobState state, const std::string& reason)
 
 void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed);
 
+// Its latest attempt, leaving out those that only caught up on fewer workers than it waits for.
+Attempt last_turn(const Job& job);
+
 // Whether it has its workers, or is about to have them again.
 bool is_restarting(const Job& job);
 

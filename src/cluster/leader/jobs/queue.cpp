@@ -6,6 +6,7 @@
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/jobs/restarts.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -20,6 +21,10 @@ constexpr Index kMostEachRound = 50;
 // A job that has waited this long, and lacks only other jobs' spares, takes them.
 constexpr double kRespectSparesSeconds = 600;
 
+double seconds_since_asking(const Round& round, const Job& job) {
+  return round.cluster.date - job.progress().asked_again.value_or(job.spec().submitted);
+}
+
 // Lower goes first: jobs that lost their machines, those that were overtaken, then fair share.
 std::tuple<bool, double, double> priority(Round& round, const Job& job) {
   const Usage* const usage = find(round.cluster.ledger.usage, job.spec().user);
@@ -27,7 +32,7 @@ std::tuple<bool, double, double> priority(Round& round, const Job& job) {
                       kHeldSeconds * static_cast<double>(round.held[job.spec().user]);
   return {!is_displaced(job), job.progress().overtaken.value_or(INFINITY),
           used / static_cast<double>(round.cluster.workers.size() + 1) -
-              kAgeingRate * (round.cluster.date - job.spec().submitted)};
+              kAgeingRate * seconds_since_asking(round, job)};
 }
 
 void sort_queue(Round& round, std::span<Job*> jobs) {
@@ -65,7 +70,9 @@ std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers wo
     for (const Worker* member : other->run->members)
       held[member->host()] -= other->run->estimate.memory_bytes;
   const Room room(job, std::make_shared<const MemoryHeld>(std::move(held)));
-  const auto crew = choose_crew(cluster, job, workers, least, room);
+  auto crew = choose_crew(cluster, job, workers, least, room);
+  if (crew && stopped.empty() && is_displaced(job))
+    crew = without_others_workers(round, job, std::move(*crew));
   return crew ? crew_for_shown_steps(cluster, job, *crew, workers, room) : std::nullopt;
 }
 
@@ -118,6 +125,12 @@ std::string reason_to_wait(Round& round, Job& job, const Workers& open, Index le
 
 void serve_queue(Round& round) {
   std::vector<Job*>& queue = round.waiting;
+  // A job keeps its place while it catches up, so those that start meanwhile go past it.
+  for (auto& [id, job] : round.cluster.jobs) {
+    if (job.waiting() || !round.catching_up.contains(&job)) continue;
+    queue.push_back(&job);
+    round.unready.insert(&job);
+  }
   sort_queue(round, queue);
   for (Index place = 0; Job * job : queue)
     if (!round.unready.contains(job)) job->place = ++place;
@@ -154,12 +167,13 @@ void serve_queue(Round& round) {
                             : std::min(capacity, std::max(round.not_full, job.spec().fewest));
     const bool takes_spares =
         is_displaced(job) ||
-        (head == nullptr && round.cluster.date - job.spec().submitted > kRespectSparesSeconds);
+        (head == nullptr && seconds_since_asking(round, job) > kRespectSparesSeconds);
     const Workers open = round.open_to(job, takes_spares ? round.all_idle() : round.free);
     if (const auto crew = crew_without(round, job, least, open, {})) {
-      queue.erase(queue.begin() + static_cast<std::ptrdiff_t>(--next));
       if (head != nullptr) mark_overtaken(round.cluster, *head);
-      round.start(job, *crew, std::span(queue).first(next));
+      round.start(job, *crew, std::span(queue).first(next - 1));
+      if (!round.catching_up.contains(&job))
+        queue.erase(queue.begin() + static_cast<std::ptrdiff_t>(--next));
       sort_queue(round, std::span(queue).subspan(next));
       continue;
     }

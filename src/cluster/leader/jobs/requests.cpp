@@ -151,6 +151,7 @@ void enqueue(Cluster& cluster, Job& job, const std::string& cause) {
   job.setbacks = job.fruitless = 0;
   job.retry_at = kLongAgo;
   job.progress().active = true;
+  if (!job.run) job.progress().asked_again = cluster.date;
   job.progress().cause = cause;
   cluster.touch(job.id);
   if (job.run)
@@ -266,6 +267,9 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   if (trial.spec().settings.resources != before.resources || capacity_for(cluster, job) > 0)
     require_room(cluster, trial);
   if (trial.spec().settings.output != before.output) keep_output_for_shown_steps(job);
+  if (job.next.attempt &&
+      trial.spec().fewest > std::max(job.spec().fewest, job.next.attempt->machines()))
+    job.progress().asked_again = cluster.date;
   job.next.spec = trial.next.spec;
   job.layouts.clear();
   job.move.reset();

@@ -22,22 +22,21 @@ Workers without_offenders(const Round& round, const Job& job, Workers workers) {
   return workers;
 }
 
-// A planned restart is no way past the queue: it takes more workers only where the job could grow.
-Crew without_others_workers(Round& round, Job& job, Crew crew) {
-  const Index had = std::max(job.next.attempt->layout.ranks(), job.spec().fewest);
-  if (job.setbacks > 0 || job.move || std::ssize(crew.workers) <= had) return crew;
-  Workers allowed = round.to_grow_on(job, {crew.workers.begin() + had, crew.workers.end()});
-  allowed.insert(allowed.begin(), crew.workers.begin(), crew.workers.begin() + had);
-  if (allowed.size() == crew.workers.size()) return crew;
-  return choose_crew(round.cluster, job, allowed, job.spec().fewest).value_or(crew);
-}
-
 bool has_rivals(const Round& round, const Job& job) {
   return std::ranges::any_of(round.waiting,
                              [&](const Job* other) { return other != &job && !other->run; });
 }
 
 }  // namespace
+
+Crew without_others_workers(Round& round, Job& job, Crew crew) {
+  const Index had = std::max(job.next.attempt->layout.ranks(), job.spec().fewest);
+  if (job.move || std::ssize(crew.workers) <= had) return crew;
+  Workers allowed = round.to_grow_on(job, {crew.workers.begin() + had, crew.workers.end()});
+  allowed.insert(allowed.begin(), crew.workers.begin(), crew.workers.begin() + had);
+  if (allowed.size() == crew.workers.size()) return crew;
+  return choose_crew(round.cluster, job, allowed, job.spec().fewest).value_or(crew);
+}
 
 bool can_begin(Round& round, Job& job) {
   if (job.retry_at > round.cluster.now) return false;

@@ -5,6 +5,9 @@
 
 namespace millrace::leader {
 
+// A restart is no way past the queue: it takes more workers only where the job could grow.
+Crew without_others_workers(Round& round, Job& job, Crew crew);
+
 // Whether there is anything to wait for but workers. It never falls back to an earlier save.
 bool can_begin(Round& round, Job& job);
 

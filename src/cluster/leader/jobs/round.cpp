@@ -13,16 +13,29 @@ namespace millrace::leader {
 
 // A worker that still runs an ended attempt after this long may never hear that it has ended.
 constexpr double kLettingGoSeconds = 20;
+// For this long, no job grows on the grounds that a waiting one lacks a machine that is down.
+constexpr double kRebootSeconds = 600;
+
+namespace {
+
+bool awaits_turn(const Job& job) {
+  return job.progress().state == JobState::queued || job.progress().was_queued;
+}
+
+bool is_catching_up(const Job& job) {
+  return job.progress().active && job.progress().waits_after && is_restarting(job);
+}
+
+}  // namespace
 
 bool is_displaced(const Job& job) {
   // One that has been resized beyond what it had asks for more, like a new job.
-  return job.next.attempt && job.progress().state != JobState::queued &&
-         job.next.attempt->machines() >= job.spec().fewest;
+  return job.next.attempt && !awaits_turn(job) && job.next.attempt->machines() >= job.spec().fewest;
 }
 
 bool has_passed(const Job& job, const Job& other) {
   const Attempt* const then = find(job.next.attempt->passed, other.id);
-  return then != nullptr && *then == other.progress().attempt;
+  return then != nullptr && *then == last_turn(other);
 }
 
 Round::Round(Cluster& whole) : cluster(whole) {
@@ -38,6 +51,7 @@ Round::Round(Cluster& whole) : cluster(whole) {
   for (auto& [id, job] : cluster.jobs) {
     if (job.run) running.push_back(&job);
     if (job.waiting() && job.spec().after.empty()) waiting.push_back(&job);
+    if (is_catching_up(job)) catching_up.insert(&job);
     if (is_pausing(job.progress()) && job.has_let_go()) pausing.push_back(&job);
   }
   for (const Job* job : running) held[job->spec().user] += job->next.attempt->machines();
@@ -91,12 +105,20 @@ Workers Round::only_sound(Workers workers) const {
 }
 
 Workers Round::to_grow_on(const Job& job, Workers idle) const {
-  const Index others = std::ssize(healthy_workers(cluster)) - job.next.attempt->machines();
+  if (std::ranges::any_of(catching_up, [&](const Job* other) { return other != &job; })) return {};
+  const Index healthy = std::ssize(healthy_workers(cluster));
+  const Index rebooting = std::ranges::count_if(cluster.workers, [&](const auto& entry) {
+    const Worker& worker = entry.second;
+    return worker.record.down && !worker.record.drained &&
+           cluster.now - worker.down_at < kRebootSeconds;
+  });
+  const Index others = healthy + rebooting - job.next.attempt->machines();
   std::set<const Worker*> awaited;
   for (const Job* other : waiting) {
     if (other == &job || other->run) continue;
     // A job that must wait for this one's present workers anyway is not delayed.
-    if (!unready.contains(other) && other->capacity > 0 && other->capacity <= others) return {};
+    const Index needs = other->spec().fewest > healthy ? other->spec().fewest : other->capacity;
+    if (!unready.contains(other) && needs > 0 && needs <= others) return {};
     if (is_displaced(*other))
       for (const Worker* member : members_of(*other)) awaited.insert(member);
   }
@@ -108,13 +130,14 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
   constexpr std::size_t kMostPassed = 1000;
   Passed passed;
   for (const Job* other : ahead.first(std::min(ahead.size(), kMostPassed)))
-    passed[other->id] = other->progress().attempt;
+    passed[other->id] = last_turn(*other);
   // Until it has been back in the queue, it has its workers by the same right as before.
-  if (job.next.attempt && job.progress().state != JobState::queued)
+  if (job.next.attempt && !awaits_turn(job))
     for (const auto& [id, attempt] : job.next.attempt->passed)
       if (const Job* const other = find(cluster.jobs, id); other && has_passed(job, *other))
         passed[id] = attempt;
   start_attempt(cluster, job, crew, std::move(passed));
+  if (is_catching_up(job)) catching_up.insert(&job);
   ++starts;
   held[job.spec().user] += job.next.attempt->machines();
   drop_busy_workers();
