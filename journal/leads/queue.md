@@ -12,3 +12,4 @@
 | A trial that needs two required saves before its last shown step is reported as having come out differently | True by reading `watch_attempt`, and not reproduced. The job pauses and loses nothing, but its reason is wrong |
 | A successor is lost silently after its takeover is ordered, with a save in flight | Not looked into |
 | A job goes back to a save from before an amendment of `[output]` that it had acted on | By reading, those steps get the present output. Not reproduced |
+| The simulation rejects any attempt below `min_workers`, but a job that is resized with unsaved steps catches up on its old layout | The check was left as it is. Only a system test covers that path |
