@@ -96,3 +96,32 @@ def test_a_lost_weak_save_comes_back_after_any_order(start_cluster, case, order)
         cluster.wait_for(job, is_safe, 45)
     except AssertionError as error:
         raise NotRecovered from error
+
+
+@pytest.mark.xfail(strict=True, raises=NotRecovered, reason="its start is not made again")
+def test_a_job_comes_back_though_its_parent_went_on_from_its_lost_start(start_cluster, case):
+    cluster = start_cluster(workers=5)
+    settings = {**CASE, "time": {"steps": 100}, "checkpoint": {"every_steps": 10**6}}
+
+    def reach(job, steps):
+        cluster.wait_for(job, lambda now: (now["state"], now["saved_step"]) == ("finished", steps))
+
+    parent = cluster.submit(case(**settings))
+    reach(parent, 100)
+    survivor, *others = cluster.nodes(role="worker")
+    for node in others:
+        cluster.kill(node)
+    wait_until(lambda: len(cluster.nodes(role="worker", state="down")) == 4)
+    cluster.command("extend", parent, "--steps", 200)
+    reach(parent, 200)
+    child = cluster.submit(case(**settings, initial={"kind": "job", "job": parent}))
+    cluster.wait_for(child)
+    cluster.command("extend", parent, "--steps", 300)
+    reach(parent, 300)
+    destroy(cluster, [survivor])
+    cluster.up()
+    cluster.wait_for(parent, lambda status: is_safe(status) and status["attempt"] > 3)
+    try:
+        cluster.wait_for(child, is_safe, 30)
+    except AssertionError as error:
+        raise NotRecovered from error

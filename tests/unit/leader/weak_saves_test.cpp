@@ -233,6 +233,63 @@ TEST_F(WeakSaves, OneThatReturnsCountsWithAllItsRecordsThoughSomeWereMadeAgain) 
   }
 }
 
+TEST_F(WeakSaves, ASnapshotThatWasMadeAgainIsNotGivenUpForTheLostOne) {
+  for (const bool is_cancelled : {true, false}) {
+    World world(6, 1);
+    Case settings = small_case(2, 600);
+    settings.output.snapshot_times = {70};
+    const JobId job = world.submit(settings);
+    world.run_for(10);
+    for (Index number = 2; number < 6; ++number) world.crash(world.machine(number));
+    world.run_until(job, "finished", 250);
+    for (const Index number : {0, 1})
+      std::erase_if(world.machine(number).disk,
+                    [](const CopyId& copy) { return copy.dataset.step == Step(70); });
+    for (Index number = 2; number < 6; ++number) world.machines.start(world.machine(number));
+    const auto has_made = [&](Step from, Step to) {
+      return std::ranges::any_of(world.store.manifests, [&](const auto& entry) {
+        const auto& manifest = entry.second;
+        return manifest.id.attempt > Attempt(1) && from <= manifest.id.step &&
+               manifest.id.step <= to && world.machines.is_whole(manifest);
+      });
+    };
+    world.run_until([&] { return has_made(Step(100), Step(200)); }, 300);
+    if (is_cancelled) {
+      world.ask("cancel", job);
+    } else {
+      for (Index number = 1; number < 6; ++number) world.crash(world.machine(number));
+      world.run_for(20);
+      for (Index number = 1; number < 6; ++number) world.machines.start(world.machine(number));
+    }
+    world.run_for(300);
+    EXPECT_TRUE(has_made(Step(70), Step(70)));
+    EXPECT_EQ(world.status(job)["snapshots"], Json({70}));
+    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+  }
+}
+
+TEST_F(WeakSaves, AWorkerThatReturnsForAMomentCostsNothingThatWasMadeAgain) {
+  Case settings = small_case(1, 400);
+  settings.output.probes = {{1, 0, 1}};
+  settings.output.snapshot_times = {70};
+  start(settings);
+  stop_others();
+  world_.run_until(job_, "finished", 150);
+  world_.crash(world_.machine(0));
+  start_others();
+  world_.run_until([&] { return status()["attempt"] > 1; }, 100);
+  world_.run_for(25);
+  // Nothing of it can be repaired while it is back.
+  fill_others(12);
+  world_.machines.start(world_.machine(0));
+  world_.run_for(10);
+  lose_own_disk();
+  world_.run_for(300);
+  EXPECT_EQ(status()["state"], "finished");
+  EXPECT_EQ(status()["snapshots"], Json({70}));
+  EXPECT_EQ(protection(), 3);
+}
+
 TEST_F(WeakSaves, AFallbackThatIsNoSaferHereGivesWayToSavesThatLackRoom) {
   start();
   stop_others();

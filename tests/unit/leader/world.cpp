@@ -186,8 +186,12 @@ void World::check_assignment(const Assignment& assignment) {
   if (assignment.predecessor) return;
   const JobId& job = assignment.id.job;
   const Index from = assignment.save ? assignment.save->id.step.value : 0;
-  require(from >= seen[job].saved_step || from < lost_saves_[job],
-          "job {} resumes from step {}, but step {} was saved", job, from, seen[job].saved_step);
+  const Index saved = seen[job].saved_step;
+  // A job that rightly went back may go on from the saves that it has made on the way.
+  const bool goes_on = assignment.save && replays_[{job, assignment.save->id.attempt}] == saved;
+  require(from >= saved || from < lost_saves_[job] || goes_on,
+          "job {} resumes from step {}, but step {} was saved", job, from, saved);
+  if (from < saved) replays_.insert_or_assign(assignment.id, saved);
   require(!assignment.save || store.manifest(assignment.save->id) != nullptr,
           "job {} resumes from a save that is not committed", job);
   const std::vector<Row>& log = store.logs[job];

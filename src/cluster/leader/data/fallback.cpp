@@ -128,11 +128,24 @@ bool should_go_back(Cluster& cluster, Job& job) {
          has_authors_crew(cluster, job);
 }
 
+// Going forward is only a short cut, so it must cost nothing that the replay has made or could
+// still make. Once the replay has saved, the job can no longer go back to where it began.
 bool can_go_forward(Cluster& cluster, Job& job) {
-  const std::optional<SavePoint>& lost = job.progress().lost;
-  return lost && lost->save && has_one_author_after(job, lost->row.step) &&
-         is_readable_on(cluster, job, *lost, up_nodes(cluster)) &&
-         !is_worth_making(cluster, job, last_save(job), protection_of_lost_output(cluster, job));
+  const Progress& progress = job.progress();
+  const std::optional<SavePoint>& lost = progress.lost;
+  const auto up = up_nodes(cluster);
+  if (!lost || !lost->save || !has_one_author_after(job, lost->row.step) ||
+      !is_readable_on(cluster, job, *lost, up))
+    return false;
+  const Protection output = protection_of_lost_output(cluster, job);
+  if (progress.saved() == progress.lost_output.after)
+    return !is_worth_making(cluster, job, last_save(job), output);
+  if (progress.state == JobState::cancelled || !can_be_repeated(job, last_save(job)))
+    return can_spare_remade_records(cluster, job);
+  if (!is_readable_on(cluster, job, last_save(job), up))
+    return output.workers >= 0 && can_spare_remade_records(cluster, job);
+  return weakest(output, present_protection(cluster, cluster.datasets.at(*lost->save))) >=
+         best_for(cluster);
 }
 
 // A job that started from a save which was lost takes the one that has been made in its place.

@@ -12,6 +12,13 @@ Protection protection_of_output(const Cluster& cluster, const Job& job, Step aft
 // The same for the output that goes with the lost save.
 Protection protection_of_lost_output(const Cluster& cluster, const Job& job);
 
+// Whether the records that go with the lost save can be read, and are as safe as any that have been
+// made in their place.
+bool can_spare_remade_records(const Cluster& cluster, const Job& job);
+
+// The less of what is shown for a dataset and of what the workers that are up give it.
+Protection present_protection(const Cluster& cluster, const Dataset& dataset);
+
 // Lets go of what cannot be read of that output, since a break has given up its steps.
 void give_up_lost_output(Cluster& cluster, const Job& job);
 
