@@ -70,8 +70,10 @@ std::array<double, 2> convective_speeds(const Case& parent, double time, const C
   const double wanted = driven_convection_near(now, child);
   if (now == 0) return {0, wanted};
   const double since = time - kTurnoversOfLag * height_of(parent.grid) / now;
+  Case so_far = parent;
+  for (ScalarSettings& scalar : so_far.scalars) scalar = scalar.within(0, time);
   const double fastest =
-      since > 0 ? driven_convection(parent, since, time) : convective_speed(parent);
+      since > 0 ? driven_convection(parent, since, time) : convective_speed(so_far);
   return {std::max(now, std::min(wanted, fastest)), wanted};
 }
 

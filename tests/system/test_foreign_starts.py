@@ -129,12 +129,17 @@ def test_a_small_unwritten_part_is_refused(turbulent, start, tmp_path, name, pla
     start(status=2)
 
 
-@pytest.mark.parametrize("names", [("front", "layer", "point", "patch"), ("shear", "wave")])
+@pytest.mark.parametrize("names", [
+    ("front", "layer", "point", "patch"), ("shear", "wave"), ("ball",),
+    pytest.param(("sawtooth",), marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="it looks like a scalar that breaks off"))])
 def test_scalars_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_path, names):
     y, z, x = np.meshgrid(*(turbulent[axis] for axis in "yzx"), indexing="ij")
     dyes = {"front": 1.0 * (y < 0.3 * np.sin(np.pi * z)),
             "layer": np.maximum(-y, 0) * (1.5 + np.cos(np.pi * x)),
             "point": 1.0 * ((y == y[5, 0, 0]) & (z == z[0, 3, 0]) & (x == x[0, 0, 7])),
+            "ball": (y**2 + (z - 1)**2 + (x - x.mean())**2 < 0.36) * (1 + 0.01 * y),
+            "sawtooth": np.arange(16) % 8 / 8 + 0 * y,
             "shear": np.tanh(20 * (y - y[9, 0, 0])),
             "wave": np.sin(4 * np.pi * np.arange(16) / 16) + 0 * y,
             "patch": (np.hypot(y, z - 1) < 0.4) + 1e-3 * turbulent["theta"]}
@@ -217,7 +222,8 @@ def test_convection_is_scaled_by_what_drives_it_now(start, tmp_path, parent, chi
 
 @pytest.mark.parametrize("wall, child, factor", [
     ([[0, 1], [1, 1], [2, 1e-13]], 1, 1), ([[0, 1], [1, 1], [2, 0.02]], 1, 1),
-    ([[0, 1], [1, 1], [2, 0.02]], 4, 2), ([[0, -1], [2, 1e-6], [4, 1]], 1, 1)])
+    ([[0, 1], [1, 1], [2, 0.02]], 4, 2), ([[0, -1], [2, 1e-6], [4, 1]], 1, 1),
+    ([[0, 1], [500, 1], [600, 4]], 4, 2)])
 def test_convection_is_not_scaled_up_by_walls_that_it_lags(start, tmp_path, wall, child, factor):
     before = final_field(tmp_path / "parent", **convection(STEADY | {"bottom_value": wall}),
                          time={"dt": 2**-6, "end_time": 2.0})

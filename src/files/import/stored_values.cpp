@@ -99,8 +99,8 @@ struct LeastTwo {
 };
 
 // A patch of dye may stand far out from the rest too, but it is neither tiny nor huge. Zeros are
-// what a writer leaves where it wrote nothing.
-void require_no_mark(const LeastTwo& side, double sign, double spread,
+// what a writer leaves where it wrote nothing, unless they are most of the field.
+void require_no_mark(const LeastTwo& side, double sign, double spread, Index points,
                      const ScalarSettings& scalar) {
   constexpr double kFarOut = 10, kLeastMark = 99;
   constexpr Index kFewCells = 3;
@@ -108,7 +108,7 @@ void require_no_mark(const LeastTwo& side, double sign, double spread,
   const Index cells = side.counts.begin()->second;
   const bool is_huge = std::abs(value) >= std::max(kLeastMark, 2 * std::abs(side.next()));
   if (spread > 0 && side.next() - value > kFarOut * spread &&
-      (cells <= kFewCells || is_huge || value == 0))
+      (cells <= kFewCells || is_huge || (value == 0 && 2 * cells < points)))
     fail(
         "{} is {:g} in {} of its cells, far from the nearest other value, {:g}. That may stand for "
         "a missing value",
@@ -158,8 +158,8 @@ void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSet
         "early. If that is meant, put 1e-30 there",
         scalar.name);
   const double spread = std::max(-high.next() - low.next(), span_of_given_values(scalar));
-  require_no_mark(low, 1, spread, scalar);
-  require_no_mark(high, -1, spread, scalar);
+  require_no_mark(low, 1, spread, grid.points(), scalar);
+  require_no_mark(high, -1, spread, grid.points(), scalar);
 }
 
 }  // namespace millrace::inline files
