@@ -147,6 +147,14 @@ TEST_F(Uploads, OneThatWouldFillTheDiskOfARunningJobIsRefusedWhateverRoomOthersH
   EXPECT_EQ(world.ask("upload", "", request, "ada").status, 200);
 }
 
+TEST(UploadsToFourWorkers, AnIdleDiskThatCannotHoldACopyIsPassedOver) {
+  World world{4, 1};
+  const Json request = upload_of({6, 3, 512, 1024, tanh_faces(384, 0)}, 4);  // 4.8 GB
+  world.machine(0).foreign_bytes = Index{13} << 30;
+  world.run_for(10);
+  EXPECT_EQ(world.ask("upload", "", request, "ada").status, 200);
+}
+
 // Six workers each hold a part of every slab.
 struct RemovingAWorker : Uploads {
   RemovingAWorker() {

@@ -50,11 +50,18 @@ double room_for_copies(const Cluster& cluster, double bytes) {
   return room;
 }
 
-double copies_of_a_shard(const Cluster& cluster) {
+// Where every worker would take a whole copy, an idle one that cannot is passed over, as a full one
+// is. But most must be able to.
+double copies_of(const Cluster& cluster, double bytes) {
   const Placement placement =
       place_shards({&cluster.storage.front().name, 1}, cluster.storage).front();
-  return 1 + static_cast<double>(placement.holders.size()) /
-                 static_cast<double>(std::max<Index>(placement.data_fragments, 1));
+  const double copies = 1 + static_cast<double>(placement.holders.size()) /
+                                static_cast<double>(std::max<Index>(placement.data_fragments, 1));
+  if (copies < static_cast<double>(cluster.storage.size())) return copies;
+  double able = 0;
+  for (const auto& [host, disk] : disks_of(cluster))
+    if (disk.has_ranks || disk.spare >= disk.workers * bytes) able += disk.workers;
+  return 2 * able > copies ? able : copies;
 }
 
 }  // namespace
@@ -72,11 +79,11 @@ void require_room_for(const Cluster& cluster, double bytes, std::string_view wha
                       const JobId& owner) {
   if (bytes <= 0) return;
   if (cluster.storage.empty()) fail<Refused>("no worker is up to store {}", what);
-  const double copies = copies_of_a_shard(cluster);
   double others = 0;
   for (const auto& [name, upload] : cluster.uploads)
     if (upload.plan.id.job != owner && cluster.now - upload.touched_at < kSendingSeconds)
       others += bytes_to_come(cluster, upload.plan);
+  const double copies = copies_of(cluster, bytes + others);
   const double room = room_for_copies(cluster, bytes + others) - copies * others;
   if (copies * bytes > room)
     fail<Refused>(
