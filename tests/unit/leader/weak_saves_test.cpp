@@ -1,5 +1,6 @@
 // Saves that are less well protected than the one before them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/running_job.hpp"
 
@@ -43,6 +44,20 @@ class WeakSaves : public testing::Test {
   void await_a_new_save(double limit) {
     const Index later = world_.seen[job_].step + 20;
     world_.run_until([&] { return saved() > later; }, limit);
+  }
+  void leave_only_the_old_save_in_mid_replay() {
+    Case settings = small_case(1, 400);
+    settings.output.snapshot_times = {70};
+    start(settings);
+    stop_others();
+    world_.run_until(job_, "finished", 150);
+    world_.crash(world_.machine(0));
+    start_others();
+    world_.run_until([&] { return status()["attempt"] > 1; }, 100);
+    world_.run_for(25);
+    stop_others();
+    world_.machines.start(world_.machine(0));
+    world_.run_for(30);
   }
 
   World world_{6, 1};
@@ -284,6 +299,21 @@ TEST_F(WeakSaves, AWorkerThatReturnsForAMomentCostsNothingThatWasMadeAgain) {
   world_.machines.start(world_.machine(0));
   world_.run_for(10);
   lose_own_disk();
+  world_.run_for(300);
+  EXPECT_EQ(status()["state"], "finished");
+  EXPECT_EQ(status()["snapshots"], Json({70}));
+  EXPECT_EQ(protection(), 3);
+}
+
+TEST_F(WeakSaves, KnownIssueAJobWithoutItsWorkersDoesNotTakeASaveThatHasReturned) {
+  leave_only_the_old_save_in_mid_replay();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status()["state"], "finished"), "finished");
+}
+
+TEST_F(WeakSaves, WhatWasMadeAgainIsKeptWhileItsWorkersAreOnlyOff) {
+  leave_only_the_old_save_in_mid_replay();
+  lose_own_disk();
+  start_others();
   world_.run_for(300);
   EXPECT_EQ(status()["state"], "finished");
   EXPECT_EQ(status()["snapshots"], Json({70}));

@@ -140,10 +140,13 @@ bool can_go_forward(Cluster& cluster, Job& job) {
   const Protection output = protection_of_lost_output(cluster, job);
   if (progress.saved() == progress.lost_output.after)
     return !is_worth_making(cluster, job, last_save(job), output);
+  const bool has_own_save = is_readable_on(cluster, job, last_save(job), up);
+  // Machines that are only off may have the safest copies, which cannot be weighed meanwhile.
+  if (!has_own_save && is_readable_on(cluster, job, last_save(job), listed_nodes(cluster)))
+    return false;
   if (progress.state == JobState::cancelled || !can_be_repeated(job, last_save(job)))
     return can_spare_remade_records(cluster, job);
-  if (!is_readable_on(cluster, job, last_save(job), up))
-    return output.workers >= 0 && can_spare_remade_records(cluster, job);
+  if (!has_own_save) return output.workers >= 0 && can_spare_remade_records(cluster, job);
   return weakest(output, present_protection(cluster, cluster.datasets.at(*lost->save))) >=
          best_for(cluster);
 }
