@@ -116,7 +116,7 @@ Seconds EtcdMember::note_exit(int status) {
   process_.reset();
   if (const auto lack = has_etcd_data(site_) ? lack_of_room(site_) : std::nullopt) {
     set_obstacle(fmt::format(
-        "this coordinator's etcd has stopped, and {}. Make room without deleting its records, and "
+        "this coordinator's etcd stopped, and {}. Make room without deleting its records, and "
         "it starts again by itself{}",
         *lack,
         site_.alone() ? ""
