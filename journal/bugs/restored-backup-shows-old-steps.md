@@ -9,12 +9,23 @@
 **Fix.** A folder holds an empty file whose time of change is recorded. No program can copy that time, so a restore by
 `cp`, `tar` or `rsync` into a new folder is known, and waits for every worker that was up. Hiding each job until its own
 workers have called was turned down: after a power cut that also takes one of them for good, the job must go on by
-itself. For a snapshot of the whole volume no rule can do both. Its disk and the callers' are bit for bit those of an
-ordinary start at which the other workers are dead.
+itself.
+
+A snapshot of the whole volume keeps that time. Its disk and the callers' are bit for bit those of an ordinary start at
+which the other workers are dead, so a rule can only choose which of those starts need an administrator. Now 10 s are
+enough only if a caller has the process that the records name, since that one would have met any later leader. Otherwise
+more than half of the workers must call. Two majorities share a worker, so a snapshot of a stopped cluster is always
+exposed. Records that have every worker as down wait in the same way for the last to go.
+
+**What stays open.** Most of the workers fail as the snapshot is made, the cluster goes on with the rest, and after the
+restore only the first come back. Or the one caller has been frozen or cut off ever since. Only waiting for every worker
+closes that. It was turned down: every power cut that one machine does not survive would then stop all jobs until an
+administrator came, against the promise that a run resumes after any failure.
 
 **Test.** `test_a_backup_is_not_shown_on_the_word_of_a_worker_that_was_off_since` in `tests/system/test_restores.py`,
 and `ACopyIsNotShownUntilEveryWorkerThatWasUpHasCalled` in `tests/unit/leader/losses_test.cpp`.
-`test_a_snapshot_is_not_shown_on_the_word_of_a_worker_that_was_off_since` is expected to fail.
+For snapshots, `test_a_snapshot_is_not_shown_on_the_word_of_a_worker_that_was_off_since` and
+`HalfTheWorkersDoNotVouchIfTheyHaveBeenOff`. `test_a_snapshot_is_not_shown_though_most_workers_were_off_since` is expected to fail.
 
 **Cost.** After a restore, a move of the folder to another disk, or `chown -R`, one missing worker means an
-`accept-loss`.
+`accept-loss`. So does a power cut of everything from which half of the workers or more never return.

@@ -3,7 +3,6 @@
 import json
 import shutil
 import signal
-import subprocess
 
 import pytest
 
@@ -179,8 +178,6 @@ def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, ca
     assert (tmp_path / "after" / "final.h5").read_bytes() == field
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
-                   reason="the export waits for a snapshot that the workers have deleted")
 def test_a_backup_exports_a_job_that_has_been_archived_since(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=2)
     job = cluster.submit(case(output={"snapshot_times": [0.2]}), "--workers", 1)
@@ -199,6 +196,8 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(start_cluster, case
         nodes.wait_for_refusal("older than those seen")
         cluster.command("cluster", "accept-loss")
         cluster.command("export", job, "--out", tmp_path / "after", timeout=15)
+        assert (tmp_path / "after" / "final.h5").exists()
+        assert "workers have deleted its snapshot" in cluster.command("logs", job).stdout
 
 
 def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cluster, case):
@@ -221,13 +220,13 @@ def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cl
         nodes.wait_for_all()
 
 
-def restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes):
-    cluster = start_cluster(workers=2)
+def restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes, off=1):
+    cluster = start_cluster(workers=1 + off)
     job = cluster.submit(case(**ENDLESS), "--workers", 1)
     (busy,) = cluster.wait_for(job, lambda status: status["saved_step"] > 0)["nodes"]
     with Nodes(cluster) as nodes:
-        (lone,), (idle,) = nodes.coordinators, set(nodes.workers) - {busy}
-        nodes.kill(lone, idle)
+        (lone,), idle = nodes.coordinators, set(nodes.workers) - {busy}
+        nodes.kill(lone, *idle)
         shutil.copytree(nodes.data(lone), tmp_path / "backup")
         nodes.start(lone)
         step = cluster.status(job)["step"]
@@ -236,10 +235,11 @@ def restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_in
         if keeps_inodes:  # as a snapshot of the whole volume does
             for name in "etcd", "files", "spare-files":
                 shutil.rmtree(nodes.data(lone) / name)
+            for name in "etcd", "files", "spare-files", "spare-log":
                 (tmp_path / "backup" / name).rename(nodes.data(lone) / name)
         else:
             nodes.put_back(lone, tmp_path / "backup")
-        nodes.start(lone, idle)
+        nodes.start(lone, *idle)
         nodes.wait_for_refusal(f"waits to hear from {busy}.")
         nodes.start(busy)
         nodes.wait_for_refusal("older than those seen")
@@ -251,11 +251,16 @@ def test_a_backup_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
     restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=False)
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a start with a worker dead")
 def test_a_snapshot_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
     start_cluster, case, tmp_path
 ):
     restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="it cannot be told from a power cut that one of three did not survive")
+def test_a_snapshot_is_not_shown_though_most_workers_were_off_since(start_cluster, case, tmp_path):
+    restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=True, off=2)
 
 
 def test_records_that_lack_only_changes_of_users_are_known_to_be_old(start_cluster, tmp_path):

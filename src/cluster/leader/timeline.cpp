@@ -12,6 +12,8 @@ namespace {
 constexpr double kListeningSeconds = 1.25;
 // The first witness may have failed just after a backup was made. The rest get this long.
 constexpr double kWitnessesSeconds = 10;
+// Workers that went down within this time of each other were stopped together.
+constexpr double kStoppingSeconds = 60;
 constexpr std::size_t kMostTermsRemembered = 1000;
 constexpr Index kJobsInAnEra = 100'000;
 
@@ -35,11 +37,24 @@ void Timeline::load(const StoredState& stored, Records records) {
   if (is_damaged_) cluster_.notes.push_back(complaint());
   expected_ = std::ranges::count_if(cluster_.workers,
                                     [](const auto& entry) { return !entry.second.record.down; });
-  if (records == Records::current) return;
+  if (records != Records::current) list_witnesses();
+}
+
+void Timeline::list_witnesses() {
+  double last_down = 0;
+  for (const auto& [name, worker] : cluster_.workers) {
+    if (worker.info().disk_id.empty()) continue;
+    witnesses_[name] = worker.record;
+    last_down = std::max(last_down, worker.record.down_since);
+  }
+  // If the workers were stopped before the coordinators, the last to go count as having been up.
+  if (expected_ == 0)
+    for (auto& [name, record] : witnesses_) {
+      record.down = record.down_since < last_down - kStoppingSeconds;
+      if (!record.down) ++expected_;
+    }
   // Even records that name no worker may have been copied before the first one joined.
   expected_ = std::max<Index>(expected_, 1);
-  for (const auto& [name, worker] : cluster_.workers)
-    if (!worker.info().disk_id.empty()) witnesses_[name] = worker.record;
 }
 
 void Timeline::stamp(Batch& batch) {
@@ -61,7 +76,10 @@ bool Timeline::has_passed(const Mark& mark) const {
 void Timeline::count_witness(const WorkerInfo& info) {
   const auto known = witnesses_.extract(info.name);
   if (!known || known.mapped().info.disk_id != info.disk_id) return;
-  if (!known.mapped().down) ++testified_;
+  if (!known.mapped().down) {
+    ++testified_;
+    if (known.mapped().info.boot_id == info.boot_id) has_running_witness_ = true;
+  }
   // One that these records have as down may have been so ever since, and would know of no later.
   const auto was_up = [](const auto& entry) { return !entry.second.down; };
   has_witness_ = testified_ > 0 || std::ranges::none_of(witnesses_, was_up);
@@ -72,12 +90,17 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   count_witness(heartbeat.info);
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
-  if (mark.era < era_) return Standing::abandoned;
+  if (mark.era < era_) {
+    archived_.hear(cluster_, heartbeat);
+    if (!is_behind()) archived_.give_up(cluster_);
+    return Standing::abandoned;
+  }
   if (mark.era == era_ && heartbeat.term <= cluster_.term && has_passed(mark))
     return Standing::current;
 
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
+  archived_.hear(cluster_, heartbeat);
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
   const auto note = [&](const auto& id) {
@@ -93,21 +116,23 @@ bool Timeline::is_listening() const {
          (!is_behind() && cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_);
 }
 
-// Of the workers that were up when a copy was made, any one may be the only one to know better.
-bool Timeline::awaits_all() const {
-  return is_copy_ &&
+// Of the workers that were up when a copy was made, any one may be the only one to know better. A
+// snapshot of a volume is not known for a copy. But a worker that has run ever since would have met
+// any later leader, and so would one of a majority, on whose word that leader had to begin.
+bool Timeline::needs_more_witnesses() const {
+  return (is_copy_ || (!has_running_witness_ && 2 * testified_ <= expected_)) &&
          std::ranges::any_of(witnesses_, [](const auto& entry) { return !entry.second.down; });
 }
 
 bool Timeline::lacks_witnesses() const {
   if (is_behind() || witnesses_.empty()) return false;
-  return awaits_all() || (2 * testified_ < expected_ && cluster_.now < kWitnessesSeconds);
+  return needs_more_witnesses() || (2 * testified_ < expected_ && cluster_.now < kWitnessesSeconds);
 }
 
 std::string Timeline::call_for_witnesses() const {
   std::set<NodeName> names;
   for (const auto& [name, record] : witnesses_)
-    if (!record.down || !awaits_all()) names.insert(name);
+    if (!record.down || !needs_more_witnesses()) names.insert(name);
   return fmt::format(
       "the coordinators have started again{}, and only the workers can tell whether their records "
       "are the newest. It waits to hear from {}. If they are gone for good, `millrace cluster "
@@ -160,6 +185,7 @@ bool Timeline::accept_loss() {
     }
   }
   skip_job_ids();
+  archived_.give_up(cluster_);
   return true;
 }
 

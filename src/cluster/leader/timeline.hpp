@@ -2,6 +2,7 @@
 // not if they come from a backup, or from a quorum that an old disk helped to make.
 #pragma once
 
+#include "cluster/leader/archived.hpp"
 #include "cluster/leader/cluster.hpp"
 #include "cluster/leader/leader.hpp"
 
@@ -36,7 +37,7 @@ class Timeline {
   std::string call_for_witnesses() const;
   // No time passes for a leader that can do nothing but wait for people or machines.
   bool stands_still() const {
-    return is_behind() || awaits_all() || (lacks_witnesses() && !has_witness_);
+    return is_behind() || needs_more_witnesses() || (lacks_witnesses() && !has_witness_);
   }
   bool is_refuted() const { return !ahead_.empty(); }
   // Of the workers, or of what the records were before they were damaged.
@@ -53,8 +54,9 @@ class Timeline {
 
  private:
   bool has_passed(const Mark& mark) const;
+  void list_witnesses();
   void count_witness(const WorkerInfo& info);
-  bool awaits_all() const;
+  bool needs_more_witnesses() const;
   void skip_job_ids();
 
   Cluster& cluster_;
@@ -70,11 +72,13 @@ class Timeline {
   // The workers of records that may be a backup, as those have them, until they have called.
   std::map<NodeName, WorkerRecord> witnesses_;
   bool has_witness_ = false;
-  Index testified_ = 0;  // of those expected
+  bool has_running_witness_ = false;  // whose process is the one that the records name
+  Index testified_ = 0;               // of those expected
   std::set<NodeName> ahead_;
   Index latest_era_ = 0;  // among those
   Index latest_job_ = 0;
   std::map<JobId, Attempt> latest_attempts_;
+  ArchivedSince archived_;
 };
 
 }  // namespace millrace::leader

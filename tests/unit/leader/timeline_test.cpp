@@ -114,16 +114,37 @@ TEST_F(Timeline, AWorkerThatHasBeenDownSinceBeforeTheBackupNeverVouchesForIt) {
   world.run_until([&] { return world.leader().complaint().has_value(); }, 3);
 }
 
-TEST_F(Timeline, AnOrdinaryStartWaitsOnlyForHalfTheWorkersOrForOneAndTenSeconds) {
+TEST_F(Timeline, AnOrdinaryStartWaitsOnlyForMostWorkersOrForOneThatKeptRunningAndTenSeconds) {
   world.records = Records::maybe_old;
-  for (const auto& [workers, seconds] : {std::pair(2, 0.5), std::pair(1, 10.5)}) {
-    cut_power();
-    world.run_for(100);
-    for (Index i = 0; i < workers; ++i) world.machines.start(world.machine(i));
-    world.run_until([&] { return !world.leader().is_listening(); }, seconds);
-    start_workers();
+  cut_power();
+  world.run_for(100);
+  for (Index i = 0; i < 3; ++i) world.machines.start(world.machine(i));
+  world.run_until([&] { return !world.leader().is_listening(); }, 0.5);
+  world.machines.start(world.machine(3));
+  for (const auto& [running, seconds] : {std::pair(2, 4.0), std::pair(1, 14.0)}) {
     const Index shown = world.seen[job].step;
-    world.run_until([&] { return world.seen[job].saved_step > shown; }, 60);
+    world.run_until([&] { return world.seen[job].saved_step > shown; }, 600);
+    world.replace_leader(1);
+    for (Index i = running; i < 4; ++i) world.machines.stop(world.machine(i));
+    world.run_until([&] { return world.has_leader() && !world.leader().is_listening(); }, seconds);
+    for (Index i = running; i < 4; ++i) world.machines.start(world.machine(i));
+  }
+}
+
+// A snapshot of a whole volume looks like an ordinary start.
+TEST_F(Timeline, HalfTheWorkersDoNotVouchIfTheyHaveBeenOff) {
+  for (const bool were_stopped_first : {false, true}) {
+    for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
+    if (were_stopped_first) world.run_for(30);
+    world.records = Records::maybe_old;
+    world.replace_leader(1);
+    for (Index i = 0; i < 2; ++i) world.machines.start(world.machine(i));
+    world.run_for(600);
+    EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("w0002 and w0003."));
+    world.machines.start(world.machine(2));
+    world.run_until([&] { return !world.leader().is_listening(); }, 1);
+    world.machines.start(world.machine(3));
+    world.run_for(30);
   }
 }
 

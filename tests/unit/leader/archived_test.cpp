@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+// A finished job with two snapshots, and a copy of the records that names both.
+struct ArchivedSince : testing::Test {
+  ArchivedSince() {
+    Case settings = small_case(1, 40);
+    settings.output.snapshot_times = {10, 20};
+    job = world.submit(settings);
+    world.run_until(job, "finished", 60);
+    world.run_for(5);
+    backup = world.store;
+    world.submit(small_case(1, 10));
+    world.run_for(30);
+  }
+  void archive_the_first() {
+    world.ask("forget", job, {{"step", 10}});
+    world.run_for(100);
+  }
+  void erase_the_first(Machine& machine) const {
+    std::erase_if(machine.disk, [&](const CopyId& copy) {
+      return copy.dataset.job == job && copy.dataset.step == Step(10);
+    });
+  }
+  void restore() {
+    world.replace_leader(1);
+    for (auto& [id, copies] : world.store.written) backup.written[id].merge(copies);
+    world.store = backup;
+    world.seen.clear();
+    world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
+    world.run_for(5);
+    world.ask("accept-loss", "");
+    world.run_for(5);
+  }
+  Json snapshots() { return world.status(job)["snapshots"]; }
+
+  World world{4, 1};
+  JobId job;
+  Store backup;
+};
+
+TEST_F(ArchivedSince, IsGivenUpWithTheNewerRecords) {
+  archive_the_first();
+  restore();
+  EXPECT_EQ(snapshots(), Json({20}));
+}
+
+TEST_F(ArchivedSince, IsGivenUpOnceTheLastWorkerThatCouldHaveItHasCalled) {
+  archive_the_first();
+  world.machines.stop(world.machine(0));
+  restore();
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+  world.machines.start(world.machine(0));
+  world.run_for(10);
+  EXPECT_EQ(snapshots(), Json({20}));
+}
+
+TEST_F(ArchivedSince, IsNotWhatWentWithADisk) {
+  world.replace_leader(1);
+  for (Index i = 0; i < 3; ++i) erase_the_first(world.machine(i));
+  const Mark mark = world.machine(3).mark;
+  world.machines.stop(world.machine(3));
+  world.machines.wipe(world.machine(3));
+  world.machine(3).mark = mark;
+  world.machines.start(world.machine(3));
+  restore();
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+TEST_F(ArchivedSince, IsNotWhatHasMovedToAnotherWorker) {
+  world.machines.add("");
+  world.ask("drain", "w0000");
+  world.run_for(100);
+  world.replace_leader(1);
+  for (Index i = 0; i < 4; ++i) erase_the_first(world.machine(i));
+  restore();
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+}  // namespace
+}  // namespace millrace::model
