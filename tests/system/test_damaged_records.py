@@ -72,17 +72,22 @@ def test_a_damaged_key_and_a_damaged_row_change_no_job(start_cluster, case, tmp_
     wait_until(lambda: "damaged" in log.read_text(), timeout=30)
 
 
-@pytest.mark.xfail(strict=True, reason="the spares lie in the database that etcd cannot open")
-def test_a_lone_coordinator_outlives_damage_to_the_framing_of_etcds_database(start_cluster, case):
+def test_a_lone_coordinator_outlives_damage_to_the_framing_of_etcds_database(
+    start_cluster, case, tmp_path
+):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case())
-    cluster.watch(job)
-    with Nodes(cluster) as nodes:
-        (lone,) = nodes.coordinators
-        settle(cluster)
-        flip(database(nodes, lone), b"\x0a\x13spare/inline/spec/1\x10", bit=4)
-        log = cluster.folder / "logs" / f"{lone}.log"
-        log.write_text("")
-        nodes.start(lone)
-        wait_until(lambda: re.search("leading in term|etcd stopped", log.read_text()))
-        assert "etcd stopped" not in log.read_text()
+    rows = cluster.watch(job)
+    field = (cluster.export(job, tmp_path / "before") / "final.h5").read_bytes()
+    running = cluster.submit(case(**ENDLESS))
+    shown = cluster.wait_for(running, lambda status: status["saved_step"] > 0)["step"]
+    nodes = Nodes(cluster)
+    (lone,) = nodes.coordinators
+    settle(cluster)
+    flip(database(nodes, lone), b"\x0a\x13spare/inline/spec/1\x10", bit=4)
+    assert cluster.up().status(running)["step"] >= shown
+    assert list(nodes.data(lone).glob("set-aside/*/etcd/member/snap/db"))
+    assert cluster.watch(job) == rows
+    assert (cluster.export(job, tmp_path / "after") / "final.h5").read_bytes() == field
+    shown = cluster.status(running)["step"]
+    cluster.wait_for(running, lambda status: status["saved_step"] > shown)

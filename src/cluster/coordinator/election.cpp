@@ -117,7 +117,7 @@ void Election::on_damaged_head() {
   if (!peers_.own().has_damaged_head) spdlog::error("{}", HeadDamaged().what());
   peers_.set(&Greeting::has_damaged_head, true);
   try {
-    if (site_.alone()) replace_head(etcd_);
+    if (site_.alone()) replace_head(etcd_, read_spare_log(site_).value_or(SparedEntries{}).term);
   } catch (const Unavailable& error) {
     spdlog::warn("{}", error.what());
   }

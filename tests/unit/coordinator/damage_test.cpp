@@ -1,6 +1,7 @@
 // Flipped bits in what a coordinator stores, made in etcd's own database file while it is stopped.
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <random>
 
 #include "cluster/coordinator/store/seals.hpp"
@@ -129,9 +130,83 @@ TEST(Damage, ALoneCoordinatorLosesNothingToAnyOneKeyValueOrFile) {
   }
 }
 
+TEST(Damage, ALoneCoordinatorLosesNothingWithEtcdsOwnFiles) {
+  Filled store(1);
+  const Path etcd = store.cluster.data_folder(0) / "etcd";
+  const std::vector<std::function<void()>> harms{
+      [&] { write_file_durably(store.database(0), Bytes(1 << 16, 7)); },
+      [&] {
+        write_file_durably(etcd / "member/wal/0000000000000000-0000000000000000.wal",
+                           Bytes(4096, 7));
+      },
+      [&] { fs::remove_all(etcd); },
+      [&] {  // as a crash leaves it while it is being filled again
+        write_file_durably(store.cluster.data_folder(0) / "refilling", {});
+      }};
+  for (const auto& harm : harms) {
+    const Index term = TestLeader(store.cluster[0]).term.number();
+    store.cluster.stop(0);
+    harm();
+    store.cluster.start_all();
+    EXPECT_GT(TestLeader(store.cluster[0]).term.number(), term);
+    store.expect_whole(0);
+  }
+}
+
+TEST(Damage, WhatIsDamagedInBothOfEtcdsCopiesIsMendedFromTheSpareLog) {
+  Filled store(1);
+  const Values entries = store.stop(0);
+  for (const std::string key : {"inline/small", "spare/inline/small"})
+    store.flip(0, key, entries.at(key), true);
+  store.cluster.start_all();
+  store.expect_whole(0);
+}
+
+TEST(SpareLog, HoldsEveryChangeAndStaysShort) {
+  Filled store(1);
+  TestNode& node = store.cluster[0];
+  TestLeader leader(node);
+  for (std::uint8_t round = 0; round < 250; ++round)
+    leader.store.commit({.files = {{"small", Bytes(30'000, round)}}});
+  leader.store.commit(
+      {.records = {{"job/1", std::nullopt}}, .logs = {{.job = "1", .erase = true}}});
+  Values entries = node.etcd.list("");
+  EXPECT_EQ(read_spare_log(node.site).value().entries, take_under(kSpares, entries));
+  EXPECT_LT(fs::file_size(store.cluster.data_folder(0) / "spare-log"), 5'000'000U);
+}
+
+// Only the last change can have been under way at a crash.
+TEST(SpareLog, NoFlippedBitIsBelievedAndATornEndIsPassedOver) {
+  const TemporaryFolder folder;
+  const Site site{.data_folder = folder.path()};
+  const Path file = folder.path() / "spare-log";
+  SpareLog log(site);
+  log.begin(7, {{"a", "1"}});
+  log.add({{{"b", "2"}}});
+  const std::size_t acknowledged = fs::file_size(file);
+  log.add({{{"a", std::nullopt}}});
+  const std::string sound = read_file(file);
+  const auto read_as = [&](const std::string& contents) {
+    std::ofstream(file) << contents;
+    return read_spare_log(site);
+  };
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    std::string changed = sound;
+    if (at < acknowledged) {
+      changed[at] ^= 1;
+      EXPECT_FALSE(read_as(changed)) << at;
+      continue;
+    }
+    changed.resize(at);
+    for (const std::string& torn : {changed, changed + std::string(sound.size() - at, '\0')})
+      EXPECT_EQ(read_as(torn).value().entries, (Values{{"a", "1"}, {"b", "2"}})) << at;
+  }
+}
+
 TEST(Damage, WhatIsDamagedInBothCopiesIsNamedAndKept) {
   Filled store(1);
   const Values entries = store.stop(0);
+  fs::remove(store.cluster.data_folder(0) / "spare-log");
   for (const std::string key : {"record/job/1", "ref/file/large", "tail/1/000000000000009001"}) {
     std::string value = entries.at(key);
     value.resize(value.size() - 8);  // the seal stays
@@ -156,6 +231,7 @@ TEST(Damage, WhatIsDamagedInBothCopiesIsNamedAndKept) {
 TEST(Damage, AKeyThatIsGoneFromBothCopiesIsMissedUntilALeaderCommits) {
   Filled store(1);
   const Values entries = store.stop(0);
+  fs::remove(store.cluster.data_folder(0) / "spare-log");
   for (const std::string key : {"inline/small", "spare/inline/small"})
     store.flip(0, key, entries.at(key), true);
   store.cluster.start_all();

@@ -39,7 +39,7 @@ struct TestNode {
       is_ready = member.obstacle().empty() && (read_head(etcd, Seconds(1)), true);
     } catch (const HeadDamaged&) {
       is_damaged = true;
-      if (site.alone()) replace_head(etcd);
+      if (site.alone()) replace_head(etcd, read_spare_log(site).value_or(SparedEntries{}).term);
     } catch (const Unavailable&) {
     }
     peers.set(&Greeting::ready, is_ready);
@@ -64,7 +64,9 @@ struct TestLeader {
   explicit TestLeader(TestNode& node)
       : term(node.etcd, claim(node), Seconds(20)),
         store(node.site, node.etcd, node.files, term),
-        loaded(store.load()) {}
+        loaded(store.load()) {
+    node.peers.set(&Greeting::leading, true);
+  }
 
   static Head claim(TestNode& node) {
     std::optional<Head> claimed;

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMostKeys = 1000;
 constexpr std::size_t kMostBytes = 1 << 20;
 constexpr Seconds kHeadPatience(3);
+constexpr Seconds kRefillPatience(40);
 
 // It is written once every entry has a seal, and says so even if the head's digest is lost.
 const std::string kSealedKey = "sealed";
@@ -24,6 +25,36 @@ Values entries_of(EtcdClient& etcd) {
 Values without_seals(Values entries) {
   for (auto& [key, stored] : entries)
     stored.resize(stored.size() - std::min(stored.size(), sizeof(std::uint64_t)));
+  return entries;
+}
+
+Changes with_spares(const Site& site, const Changes& changes) {
+  Changes all = changes;
+  if (!site.alone()) return all;
+  for (const auto& [key, stored] : changes.values) all.values[kSpares + key] = stored;
+  for (const std::string& prefix : changes.removed_prefixes)
+    all.removed_prefixes.push_back(kSpares + prefix);
+  return all;
+}
+
+// In as many transactions as it takes.
+void write_all(const Site& site, Term& term,
+               std::map<std::string, std::optional<std::string>>& entries) {
+  while (!entries.empty()) {
+    Changes changes;
+    for (std::size_t bytes = 0;
+         !entries.empty() && changes.values.size() < kMostKeys && bytes < kMostBytes;) {
+      auto entry = entries.extract(entries.begin());
+      bytes += entry.mapped() ? entry.mapped()->size() : 0;
+      changes.values.insert(std::move(entry));
+    }
+    term.commit(with_spares(site, changes));
+  }
+}
+
+Values all_of(const Recovered& found) {
+  Values entries = found.sound;
+  entries.insert(found.lost.begin(), found.lost.end());
   return entries;
 }
 
@@ -44,17 +75,6 @@ bool are_sound(EtcdClient& etcd, Index revision, bool has_seals,
 }
 
 }  // namespace
-
-Values take_under(const std::string& prefix, Values& values) {
-  Values taken;
-  for (auto next = values.lower_bound(prefix);
-       next != values.end() && next->first.starts_with(prefix);) {
-    auto entry = values.extract(next++);
-    entry.key().erase(0, prefix.size());
-    taken.insert(taken.end(), std::move(entry));
-  }
-  return taken;
-}
 
 // A member that has missed this term's claim has stopped taking changes, and is no copy.
 std::vector<Values> Entries::copies_of_others() const {
@@ -93,6 +113,12 @@ LoadedEntries Entries::load() {
     if (!has_seals && site_.alone()) copies[1].insert(copies[0].begin(), copies[0].end());
     found = recover(copies, claimed_digest_);
   }
+  if (site_.alone() && (!found.is_complete || !found.lost.empty()))
+    if (auto spared = read_spare_log(site_);
+        spared && digest_of(spared->entries) == claimed_digest_) {
+      copies.push_back(std::move(spared->entries));
+      found = recover(copies, claimed_digest_);
+    }
   // Nothing is given up, and no tie is broken, while a better copy may be out of reach.
   if (const bool is_open =
           !found.is_complete || !found.lost.empty() ||
@@ -102,6 +128,7 @@ LoadedEntries Entries::load() {
         "some records are damaged, or have yet to be compared, and it needs the copies of all the "
         "other coordinators");
   term_.confirm();
+  if (spare_log_ && found.is_complete) spare_log_->begin(term_.number(), all_of(found));
 
   for (const Values* entries : {&found.sound, &found.lost})
     for (const auto& [key, stored] : *entries) {
@@ -124,26 +151,20 @@ LoadedEntries Entries::load() {
           found.is_complete};
 }
 
-void Entries::write(const std::string& key, std::optional<std::string> stored,
-                    Changes& into) const {
-  if (site_.alone()) into.values[kSpares + key] = stored;
-  into.values[key] = std::move(stored);
+void Entries::renew_spare_log() {
+  std::vector<Values> copies{entries_of(etcd_)};
+  copies.push_back(take_under(kSpares, copies[0]));
+  const Recovered found = recover(copies, digest_);
+  if (!found.is_complete) fail<Unavailable>("some records have been damaged during this term");
+  spare_log_->begin(term_.number(), all_of(found));
 }
 
 // The digest goes in last, so a term that ends half way leaves the rest to the next.
 void Entries::mend() {
-  while (!to_mend_.empty()) {
-    Changes changes;
-    for (std::size_t bytes = 0;
-         !to_mend_.empty() && changes.values.size() < kMostKeys && bytes < kMostBytes;) {
-      auto entry = to_mend_.extract(to_mend_.begin());
-      bytes += entry.mapped() ? entry.mapped()->size() : 0;
-      write(entry.key(), std::move(entry.mapped()), changes);
-    }
-    term_.commit(changes);
-  }
+  write_all(site_, term_, to_mend_);
   if (term_.next_head().digest != digest_ || !shares_.contains(kSealedKey))
     commit({{{kSealedKey, ""}}});
+  if (spare_log_ && spare_log_->is_due()) renew_spare_log();
 }
 
 void Entries::commit(const Changes& changes) {
@@ -153,20 +174,29 @@ void Entries::commit(const Changes& changes) {
          next != shares_.end() && next->first.starts_with(prefix); next = shares_.erase(next))
       digest_ -= next->second;
     sent.removed_prefixes.push_back(prefix);
-    if (site_.alone()) sent.removed_prefixes.push_back(kSpares + prefix);
   }
   for (const auto& [key, value] : changes.values) {
     const auto before = shares_.extract(key);
     if (before) digest_ -= before.mapped();
     if (!value) {
-      if (before) write(key, std::nullopt, sent);
+      if (before) sent.values[key] = std::nullopt;
       continue;
     }
     std::string stored = sealed(key, *value);
     digest_ += shares_[key] = share_of_digest(key, stored);
-    write(key, std::move(stored), sent);
+    sent.values[key] = std::move(stored);
   }
-  term_.commit(sent, digest_);
+  if (spare_log_) spare_log_->add(sent);
+  term_.commit(with_spares(site_, sent), digest_);
+}
+
+void refill(const Site& site, EtcdClient& etcd, const SparedEntries& spared) {
+  if (read_head(etcd, kHeadPatience)) fail("the etcd that is to be filled again is not empty");
+  Term term(etcd, replace_head(etcd, spared.term), kRefillPatience, false);
+  std::map<std::string, std::optional<std::string>> entries(spared.entries.begin(),
+                                                            spared.entries.end());
+  write_all(site, term, entries);
+  term.commit({}, digest_of(spared.entries));
 }
 
 bool has_sound_entries(EtcdClient& etcd, const std::function<void()>& go_on) {

@@ -2,8 +2,7 @@
 // sealed.
 #pragma once
 
-#include "cluster/coordinator/site.hpp"
-#include "cluster/coordinator/store/head.hpp"
+#include "cluster/coordinator/store/spare_log.hpp"
 
 namespace millrace::coordinator {
 
@@ -14,17 +13,16 @@ struct LoadedEntries {
   bool is_complete = true;  // otherwise something else is lost too, and nothing says what
 };
 
-// Takes those that begin with `prefix` out of `values`, and the prefix off their keys.
-Values take_under(const std::string& prefix, Values& values);
-
 // For one thread at a time.
 class Entries {
  public:
   Entries(const Site& site, EtcdClient& etcd, Term& term)
-      : site_(site), etcd_(etcd), term_(term), claimed_digest_(term.next_head().digest) {}
+      : site_(site), etcd_(etcd), term_(term), claimed_digest_(term.next_head().digest) {
+    if (site.alone()) spare_log_.emplace(site);
+  }
 
-  // Call once, before any change. It changes nothing, so the term may pulse meanwhile. Throws
-  // Unavailable if it cannot tell what is right without a coordinator that does not answer.
+  // Call once, before any change. It changes nothing in etcd, so the term may pulse meanwhile.
+  // Throws Unavailable if it cannot tell what is right without a coordinator that does not answer.
   LoadedEntries load();
   // Writes again whatever `load` found damaged, or without a seal. It does so even for entries that
   // are not complete, after which they count as complete. Throws as Term::commit does.
@@ -34,7 +32,7 @@ class Entries {
 
  private:
   std::vector<Values> copies_of_others() const;
-  void write(const std::string& key, std::optional<std::string> stored, Changes& into) const;
+  void renew_spare_log();
 
   const Site& site_;
   EtcdClient& etcd_;
@@ -43,7 +41,11 @@ class Entries {
   std::map<std::string, std::uint64_t> shares_;  // of the digest, by key
   std::uint64_t digest_ = 0;
   std::map<std::string, std::optional<std::string>> to_mend_;
+  std::optional<SpareLog> spare_log_;
 };
+
+// Puts a lone coordinator's entries into an etcd that has never been written.
+void refill(const Site& site, EtcdClient& etcd, const SparedEntries& spared);
 
 // Whether this member's entries show no damage. It may be called during any term, or between them.
 // `go_on` is called for each entry, and may wait.

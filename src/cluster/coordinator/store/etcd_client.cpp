@@ -53,6 +53,17 @@ Json put(const std::string& key, const std::string& value) {
 
 }  // namespace
 
+Values take_under(const std::string& prefix, Values& values) {
+  Values taken;
+  for (auto next = values.lower_bound(prefix);
+       next != values.end() && next->first.starts_with(prefix);) {
+    auto entry = values.extract(next++);
+    entry.key().erase(0, prefix.size());
+    taken.insert(taken.end(), std::move(entry));
+  }
+  return taken;
+}
+
 Json EtcdClient::call(const std::string& method, const Json& request, Seconds patience) {
   const auto post = [&] { return https_.post("/v3/" + method, request.dump(), patience); };
   HttpResponse response = post();

@@ -13,6 +13,9 @@ namespace millrace::coordinator {
 
 using Values = std::map<std::string, std::string>;
 
+// Takes those that begin with `prefix` out of `values`, and the prefix off their keys.
+Values take_under(const std::string& prefix, Values& values);
+
 // No key may be both put and removed.
 struct Changes {
   std::map<std::string, std::optional<std::string>> values;  // nothing removes the key

@@ -53,11 +53,12 @@ std::optional<Head> read_head(EtcdClient& etcd, Seconds patience) {
   return found.value ? std::optional(head_in(*found.value)) : std::nullopt;
 }
 
-// Neither the terms nor the transactions so far can outnumber the revisions.
-void replace_head(EtcdClient& etcd) {
+// Neither the terms nor the transactions of one database can outnumber its revisions.
+Head replace_head(EtcdClient& etcd, Index term) {
   const LookedUp found = etcd.look_up(kHeadKey, kCheckPatience);
-  const Head fresh{.term = found.store_revision, .sequence = found.store_revision};
+  Head fresh{.term = std::max(term, found.store_revision), .sequence = found.store_revision};
   etcd.swap(kHeadKey, found.value, text_of_head(fresh), {}, kClaimPatience);
+  return fresh;
 }
 
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,

@@ -41,8 +41,9 @@ Head head_in(const std::string& text);
 // Perhaps a moment old. Nothing in a new cluster. Throws as `head_in` does.
 std::optional<Head> read_head(EtcdClient& etcd, Seconds patience);
 
-// For a lone coordinator whose head is damaged. The new one has no digest.
-void replace_head(EtcdClient& etcd);
+// For a lone coordinator whose head is damaged or gone, and that is known to have had `term`. The
+// new one has no digest.
+Head replace_head(EtcdClient& etcd, Index term);
 
 // Begins the next term, unless the head is no longer `seen`.
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,

@@ -43,6 +43,9 @@ bool has_etcd_data(const Site& site) {
 // An administrator makes this file when the other coordinators' disks are gone for good.
 Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"; }
 
+// While it exists, a lone coordinator's etcd holds only a part of its spare log.
+Path refilling_file(const Site& site) { return site.data_folder / "refilling"; }
+
 // The survivor sends its database only to an address that it has stored, and it takes a quorum to
 // store another.
 std::string call_for_old_address(const CoordinatorSettings& survivor,
@@ -69,7 +72,10 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
       checker_("checking the records", [this] { return check_entries(); }),
       supervisor_("looking after etcd", [this] { return supervise(); }),
       janitor_("tidying files", [this] {
-        if (!peers_.own().ready) return Seconds(0.2);
+        // Until a term has begun it again, the spare log may name files that etcd does not.
+        if (const Greeting own = peers_.own();
+            !own.ready || (site_.alone() && (!own.leading || own.loading)))
+          return Seconds(0.2);
         std::unique_lock lock(reconciling_);
         const double began = monotonic_seconds();
         files_.reconcile(etcd_);
@@ -164,7 +170,7 @@ Seconds EtcdMember::supervise() {
     return Seconds(held_back_ ? kHeldBackSeconds : 0.02);
   }
   process_->trim_log();
-  if (!voting_) catch_up();
+  if (!voting_) site_.alone() ? finish_refilling() : catch_up();
   peers_.follow_verdict();
   if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
     peers_.grow_older();
@@ -174,13 +180,47 @@ Seconds EtcdMember::supervise() {
   return Seconds(0.1);
 }
 
+// If etcd stops for another reason than its data, this is of no use, and loses nothing.
+void EtcdMember::start_alone() {
+  bool refills = std::filesystem::exists(refilling_file(site_));
+  const bool is_broken = early_exits_ >= kExitsBeforeJoining && !has_refilled_;
+  if (!refills && (is_broken || !has_etcd_data(site_)) && read_spare_log(site_)) {
+    set_aside(site_);
+    write_file_durably(refilling_file(site_), {});
+    refills = has_refilled_ = true;
+  }
+  set_obstacle(refills ? "this coordinator's etcd cannot open its database, which is damaged or "
+                         "gone; a new one is being filled from the spare log"
+                       : "");
+  if (refills) std::filesystem::remove_all(etcd_folder(site_));
+  process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found);
+  voting_ = !refills;
+}
+
+void EtcdMember::finish_refilling() {
+  etcd_.require_quorum();
+  const std::optional<SparedEntries> spared = read_spare_log(site_);
+  if (!spared) return set_obstacle("this coordinator's records are damaged; restore a backup");
+  try {
+    refill(site_, etcd_, *spared);
+  } catch (const std::exception&) {
+    process_.reset();
+    throw;
+  }
+  std::filesystem::remove(refilling_file(site_));
+  sync_folder(site_.data_folder);
+  voting_ = true;
+  early_exits_ = 0;
+  set_obstacle("");
+}
+
 void EtcdMember::start() {
+  if (site_.alone()) return start_alone();
   const auto resume_or_found = [&] {
     process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found);
-    voting_ = site_.alone();
-    set_obstacle(std::string(voting_ ? "" : kNoQuorum));
+    voting_ = false;
+    set_obstacle(std::string(kNoQuorum));
   };
-  if (site_.alone()) return resume_or_found();
 
   if (std::exchange(rejoins_, false)) return join();
   const bool has_data = has_etcd_data(site_);

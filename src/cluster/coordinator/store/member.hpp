@@ -1,6 +1,6 @@
 // Keeps this coordinator's etcd member running, and keeps it from voting with a disk that has
 // forgotten what it promised. One whose records are old or damaged sets them aside and joins
-// afresh.
+// afresh, or if it is alone, is filled again from its spare log.
 #pragma once
 
 #include "cluster/coordinator/store/etcd_process.hpp"
@@ -27,6 +27,8 @@ class EtcdMember {
   Seconds supervise();
   Seconds note_exit(int status);
   void start();
+  void start_alone();
+  void finish_refilling();
   // Whether its start must wait until some disks have given way to others.
   bool awaits_newer_disks();
   void give_way();
@@ -58,7 +60,8 @@ class EtcdMember {
   double aged_ = 0;
   bool voting_ = false;
   bool held_back_ = false;
-  bool rejoins_ = false;                // at its next start
+  bool rejoins_ = false;  // at its next start
+  bool has_refilled_ = false;
   std::atomic<bool> unmended_ = false;  // since etcd last started
   std::atomic<Index> early_exits_ = 0;  // in a row
   std::atomic<Index> joins_ = 0;

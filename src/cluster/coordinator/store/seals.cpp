@@ -18,12 +18,6 @@ std::string_view seal_on(std::string_view stored) {
   return stored.substr(stored.size() - std::min(stored.size(), kSealBytes));
 }
 
-std::uint64_t digest_of(const Values& entries) {
-  std::uint64_t digest = 0;
-  for (const auto& [key, stored] : entries) digest += share_of_digest(key, stored);
-  return digest;
-}
-
 std::vector<std::string_view> versions_of(const std::string& key,
                                           const std::vector<Values>& copies) {
   std::vector<std::string_view> versions;
@@ -85,6 +79,12 @@ std::optional<std::string_view> unsealed(std::string_view key, std::string_view 
 
 std::uint64_t share_of_digest(std::string_view key, std::string_view stored) {
   return checksum(bytes_of(key), checksum(bytes_of(seal_on(stored))));
+}
+
+std::uint64_t digest_of(const Values& entries) {
+  std::uint64_t digest = 0;
+  for (const auto& [key, stored] : entries) digest += share_of_digest(key, stored);
+  return digest;
 }
 
 std::string with_seal(const std::string& key, std::string stored) {

@@ -26,6 +26,7 @@ std::string sealed(std::string_view key, std::string_view value);
 std::optional<std::string_view> unsealed(std::string_view key, std::string_view stored);
 // The digest is the sum of these.
 std::uint64_t share_of_digest(std::string_view key, std::string_view stored);
+std::uint64_t digest_of(const Values& entries);
 
 // An entry from a store whose seals are still to be written, with its seal. If it is known to be
 // damaged, the seal is wrong.
