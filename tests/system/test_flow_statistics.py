@@ -101,7 +101,6 @@ def test_the_stress_of_an_ekman_layer_is_turned_by_45_degrees(tmp_path):
     assert summary["statistics"]["stress_balance_error"] < 1e-3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is of the stress along x alone")
 def test_the_error_of_the_stress_balance_stays_when_a_case_is_turned(tmp_path):
     errors = []
     for name, velocity in ("x", [1.0, 0.0]), ("z", [0.0, 1.0]):
@@ -114,6 +113,18 @@ def test_the_error_of_the_stress_balance_stays_when_a_case_is_turned(tmp_path):
             top_velocity = {velocity}""", end=10)
         errors.append(read_summary(out)["statistics"]["stress_balance_error"])
     assert errors[1] == pytest.approx(errors[0], rel=1e-3)
+
+
+def test_the_eddies_of_a_flow_along_z_close_its_stress_balance(tmp_path):
+    out = run(tmp_path, """
+        grid = { size = [3.0, 2.0, 6.0], cells = [16, 32, 16], stretch = 1.3 }
+        flow = { viscosity = 1e-3, pressure_gradient = 0 }
+        walls = { bottom_velocity = [0, -1], top_velocity = [0, 1] }
+        initial.kind = "synthetic"
+        time.end_time = 1000.0
+        statistics.start_time = 200.0""")
+    statistics = read_summary(out)["statistics"]
+    assert statistics["re_tau"] > 50 and 1e-4 < statistics["stress_balance_error"] < 0.05
 
 
 def test_oscillating_walls_spend_the_power_of_a_stokes_layer(tmp_path):

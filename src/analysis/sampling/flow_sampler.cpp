@@ -38,6 +38,8 @@ void FlowSampler::add(const Flow& flow) {
   add_rows(Statistic::scalar_moments, scalars_, scalar_moments_,
            [&](Index j, Index scalar) { return sum_scalar_moments(flow, settings_, scalar, j); });
   add_rows(Statistic::drag, 1, drag_, [&](Index j, Index) { return sum_drag(flow, settings_, j); });
+  add_rows(Statistic::spanwise_flux, 1, spanwise_flux_,
+           [&](Index j, Index) { return sum_spanwise_flux(flow, j); });
   add_wall_waves(Statistic::wall_wave, flow);
   add_rows(Statistic::wall_offsets, scalars_, wall_offsets_, [&](Index j, Index scalar) {
     const Box box = flow.u.box();

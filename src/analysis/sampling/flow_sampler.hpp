@@ -35,6 +35,7 @@ class FlowSampler {
   std::vector<ScalarBudgetSums<>> scalar_budgets_;
   std::vector<ForceSums<>> forces_;
   std::vector<DragSums<>> drag_;
+  std::vector<SpanwiseFluxSums<>> spanwise_flux_;
   std::vector<double> wall_offsets_;
 };
 

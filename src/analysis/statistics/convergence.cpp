@@ -333,20 +333,28 @@ class Judge {
     if (sheared_) found_.re_tau_error = *found_.friction_error * found_.re_tau;
   }
 
-  // The total stress's largest departure from the straight line between the walls.
+  // The total stress's largest departure from the straight line between the walls. Samples of
+  // earlier releases lack vw, and leave only the part along x.
   std::optional<double> stress_balance_error() const {
     const Grid& grid = settings_.grid;
     const Index ny = grid.ny();
     std::vector<MeanMomentum> means(ny);
-    for (Index n = kept_.begin; n < kept_.end; ++n)
-      own_.add_momentum(places_[n], found_.total.weight, means);
+    bool along_z = has_skewed_stress(settings_);
+    for (const Index place : std::span(places_).subspan(kept_.begin)) {
+      own_.add_momentum(place, windows_.all[place], found_.total.weight, means);
+      along_z = along_z && windows_.has_every_sample(Statistic::spanwise_flux, place);
+    }
     sum_(values_of(std::span(means)));
     if (!sheared_ || !has_something_to_judge()) return std::nullopt;
-    const std::vector<double> total = shear_stresses(means, settings_).total;
+    const std::vector<double> x = shear_stresses(means, settings_, 0).total,
+                              z = shear_stresses(means, settings_, 1).total;
     double largest = 0;
     for (Index j = 0; j <= ny; ++j) {
       const double along = (grid.y_faces[j] - grid.y_faces[0]) / height_of(grid);
-      largest = std::max(largest, std::abs(total[j] - total[0] - along * (total[ny] - total[0])));
+      const auto departure = [&](const std::vector<double>& total) {
+        return total[j] - total[0] - along * (total[ny] - total[0]);
+      };
+      largest = std::max(largest, norm(InPlane{departure(x), along_z ? departure(z) : 0}));
     }
     return largest / stress_.mean(kept_);
   }

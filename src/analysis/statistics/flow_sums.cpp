@@ -183,6 +183,18 @@ struct DragTerms {
   }
 };
 
+struct SpanwiseFluxTerms {
+  template <class T>
+  using Sums = SpanwiseFluxSums<T>;
+  const Flow& flow;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    const auto v = at.of(flow.v), w = at.of(flow.w);
+    sums.vw += At::all(0.25) * (v() + v(0, -1)) * (w() + w(-1));
+  }
+};
+
 struct WallWaveTerms {
   template <class T>
   using Sums = WallWaveSums<T>;
@@ -227,6 +239,10 @@ void mean_drag(const Flow& flow, const Case& settings, Index j, DragSums<>& sums
   sums = total_of(DragTerms{{flow, settings, BodyForce::drag, j}}, flow.u, j);
 }
 
+void spanwise_flux(const Flow& flow, Index j, SpanwiseFluxSums<>& sums) {
+  sums = total_of(SpanwiseFluxTerms{flow}, flow.u, j);
+}
+
 void wall_wave(const Flow& flow, Index j, Index outward, double steady, WallWaveSums<>& sums) {
   sums = total_of(WallWaveTerms{flow, outward, steady}, flow.u, j);
 }
@@ -241,6 +257,7 @@ HWY_EXPORT(scalar_moments);
 HWY_EXPORT(scalar_budgets);
 HWY_EXPORT(force_work);
 HWY_EXPORT(mean_drag);
+HWY_EXPORT(spanwise_flux);
 HWY_EXPORT(wall_wave);
 
 bool acts(BodyForce force, const Case& settings) {
@@ -273,6 +290,12 @@ ForceSums<> sum_force(const Flow& flow, const Case& settings, BodyForce force, I
 DragSums<> sum_drag(const Flow& flow, const Case& settings, Index j) {
   DragSums<> sums{};
   if (canopy_drag(settings, kU, j) != 0) HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, j, sums);
+  return sums;
+}
+
+SpanwiseFluxSums<> sum_spanwise_flux(const Flow& flow, Index j) {
+  SpanwiseFluxSums<> sums{};
+  HWY_DYNAMIC_DISPATCH(spanwise_flux)(flow, j, sums);
   return sums;
 }
 

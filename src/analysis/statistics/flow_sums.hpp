@@ -61,6 +61,12 @@ struct DragSums {
   T x, z;
 };
 
+// On the lower face: the solver's own flux of momentum along z.
+template <class T = double>
+struct SpanwiseFluxSums {
+  T vw;
+};
+
 // b is a wall's w, and a is that of the cell beside it. Both are about the wall's steady velocity.
 template <class T = double>
 struct WallWaveSums {
@@ -72,6 +78,7 @@ ScalarMomentSums<> sum_scalar_moments(const Flow& flow, const Case& settings, In
 ScalarBudgetSums<> sum_scalar_budgets(const Flow& flow, const Grid& grid, Index scalar, Index j);
 ForceSums<> sum_force(const Flow& flow, const Case& settings, BodyForce force, Index j);
 DragSums<> sum_drag(const Flow& flow, const Case& settings, Index j);
+SpanwiseFluxSums<> sum_spanwise_flux(const Flow& flow, Index j);
 // `outward` is -1 at the lower wall, and 1 at the upper.
 WallWaveSums<> sum_wall_wave(const Flow& flow, Index j, Index outward, double steady);
 

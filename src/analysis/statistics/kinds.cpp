@@ -2,6 +2,7 @@
 
 #include "analysis/statistics/spectra.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "case/scales.hpp"
 #include "physics/forces.hpp"
 
 namespace millrace::inline analysis {
@@ -31,6 +32,7 @@ Index of_forces(const Case& settings) {
 Index of_drag(const Case& settings) {
   return acts(BodyForce::drag, settings) ? kValuesIn<DragSums<>> : 0;
 }
+Index of_skewed_stress(const Case& settings) { return has_skewed_stress(settings) ? 1 : 0; }
 Index of_wave(const Case& settings) {
   return settings.walls.oscillation ? kValuesIn<WallWaveSums<>> : 0;
 }
@@ -78,6 +80,7 @@ const std::array<StatisticKind, kStatisticCount> kStatisticKinds{{
   {"plane_moments",       all,    false, false, of_unsteady_mean},
   {"wall_offsets",        all,    false, false, of_unsteady_walls},
   {"wall_wave_pdfs",      walls,  true,  true,  of_wave_pdfs},
+  {"spanwise_flux",       all,    false, false, of_skewed_stress},
 }};
 // clang-format on
 

@@ -36,6 +36,7 @@ enum class Statistic {
   // If the walls oscillate, the density of the stress in z. Its half of `wall_shear_pdfs` is then
   // unused: earlier releases left the oscillation out of what they put there.
   wall_wave_pdfs,
+  spanwise_flux,  // vw on the lower face, if the stress is skewed
 };
 
 struct StatisticKind {
@@ -51,7 +52,7 @@ struct StatisticKind {
   Statistic statistic() const;
 };
 
-inline constexpr Index kStatisticCount = 19;
+inline constexpr Index kStatisticCount = 20;
 extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
 
 inline const StatisticKind& kind_of(Statistic statistic) {

@@ -20,7 +20,8 @@ OwnHeights::OwnHeights(const Case& settings, const OwnSums& own)
       moments_(own(Statistic::moments)),
       drag_(own(Statistic::drag)),
       scalars_(own(Statistic::scalar_moments)),
-      offsets_(own(Statistic::wall_offsets)) {}
+      offsets_(own(Statistic::wall_offsets)),
+      spanwise_flux_(own(Statistic::spanwise_flux)) {}
 
 WindowTotals OwnHeights::totals(Index place, const Window& window) const {
   WindowTotals totals{};
@@ -78,13 +79,22 @@ void OwnHeights::add_height(Index j, Index window, double weight, std::optional<
   }
 }
 
-void OwnHeights::add_momentum(Index window, double weight, std::span<MeanMomentum> means) const {
+void OwnHeights::add_momentum(Index place, const Window& window, double weight,
+                              std::span<MeanMomentum> means) const {
+  const auto add = [&](InPlane& mean, double x, double z) {
+    mean[0] += x / weight;
+    mean[1] += z / weight;
+  };
+  const bool has_vw = !spanwise_flux_.box.empty() && spanwise_flux_.box.z.contains(place);
   for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j) {
-    const auto& sums = sums_at<MomentSample>(moments_, j, window);
-    means[j].u += sums.u.first / weight;
-    means[j].w += sums.w.first / weight;
-    means[j].uv += sums.uv / weight;
-    if (!drag_.box.empty()) means[j].drag += sums_at<DragSums<>>(drag_, j, window).x / weight;
+    const auto& sums = sums_at<MomentSample>(moments_, j, place);
+    const double swing = window.weight * swing_.at_height(j, window.mean_phase().value_or(0));
+    add(means[j].velocity, sums.u.first, sums.w.first - swing);
+    add(means[j].flux, sums.uv,
+        has_vw ? sums_at<SpanwiseFluxSums<>>(spanwise_flux_, j, place).vw : 0);
+    if (drag_.box.empty()) continue;
+    const auto [x, z] = sums_at<DragSums<>>(drag_, j, place);
+    add(means[j].drag, x, z);
   }
 }
 

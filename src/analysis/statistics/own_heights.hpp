@@ -26,14 +26,15 @@ class OwnHeights {
   // The mean flow is taken past the walls, and without what their swing leaves in it.
   WindowTotals totals(Index place, const Window& window) const;
   // Divides the window's sums by `weight`. `means` has an entry for every height of the grid.
-  void add_momentum(Index window, double weight, std::span<MeanMomentum> means) const;
+  void add_momentum(Index place, const Window& window, double weight,
+                    std::span<MeanMomentum> means) const;
 
  private:
   void add_height(Index j, Index window, double weight, std::optional<Phasor> phase,
                   WindowTotals& totals) const;
 
   const Case& settings_;
-  ConstView moments_, drag_, scalars_, offsets_;
+  ConstView moments_, drag_, scalars_, offsets_, spanwise_flux_;
   Walls walls_ = walls_of(settings_);
   std::vector<FrictionWall> friction_walls_ = friction_walls(settings_);
   Swing swing_{settings_};

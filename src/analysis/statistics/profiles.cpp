@@ -102,8 +102,9 @@ ShearStresses shear_stresses_of(const Averages& averages, const Case& settings) 
   const auto drag = records_in<DragSums<>>(averages(Statistic::drag));
   std::vector<MeanMomentum> rows;
   for (const MomentSample& at : records_in<MomentSample>(averages(Statistic::moments)))
-    rows.push_back({at.u.first, at.w.first, at.uv, drag.empty() ? 0 : drag[rows.size()].x});
-  return shear_stresses(rows, settings);
+    rows.push_back(
+        {{at.u.first, at.w.first}, {at.uv, 0}, {drag.empty() ? 0 : drag[rows.size()].x, 0}});
+  return shear_stresses(rows, settings, 0);
 }
 
 }  // namespace

@@ -130,7 +130,7 @@ Averages Statistics::average(Range windows, Range left_out) const {
     if (!kind.costly) means.resize(stored.box.y.size() * stored.box.x.size());
   }
   if (has_unsteady_mean(settings_) && !windows.empty() &&
-      !has_every_sample(Statistic::plane_moments, places_[windows.begin]))
+      !stored_.has_every_sample(Statistic::plane_moments, places_[windows.begin]))
     averages(Statistic::plane_moments) =
         plane_moments_from(averages(Statistic::budgets), settings_.grid.ny());
   Window joined;
@@ -148,12 +148,6 @@ void Statistics::add_swing(std::optional<Phasor> known, Averages& averages) cons
   averages.swing_on_walls = swing_.on_walls(phase);
   for (Index j = 0; j < settings_.grid.ny(); ++j)
     averages.swing.push_back(swing_.at_height(j, phase));
-}
-
-bool Statistics::has_every_sample(Statistic statistic, Index place) const {
-  const std::vector<double>& weights = stored_.weights(statistic);
-  return place < std::ssize(weights) &&
-         weights[place] == stored_.weights(Statistic::moments)[place];
 }
 
 void Statistics::estimate_errors() {

@@ -55,8 +55,6 @@ class Statistics {
   // Both count among `windows()`.
   Averages average(Range windows, Range left_out = {}) const;
   void add_swing(std::optional<Phasor> known, Averages& averages) const;
-  // Of one stored window. A statistic that has them has those of all later windows too.
-  bool has_every_sample(Statistic statistic, Index place) const;
   void estimate_errors();
   double friction_scalar(Index number) const;
   double wall_unit(Dimension dimension) const;

@@ -28,22 +28,27 @@ bool has_unsteady_mean(const Case& settings) {
   return settings.walls.oscillation || settings.flow.rotation[kV] != 0;
 }
 
-ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings) {
+ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings,
+                             std::size_t axis) {
   const Grid& grid = settings.grid;
   const std::vector<double> zeros(grid.ny() + 1);
   ShearStresses stress{zeros, zeros, zeros, zeros};
   for (Index j = grid.ny() - 1; j >= 0; --j) {
+    const InPlane velocity = means[j].velocity;
     if (j > 0)
-      stress.viscous[j] = settings.flow.viscosity * (means[j].u - means[j - 1].u) / grid.gap(j);
-    stress.canopy[j] = stress.canopy[j + 1] - grid.dy(j) * means[j].drag;
-    stress.coriolis[j] =
-        stress.coriolis[j + 1] + grid.dy(j) * 2 * settings.flow.rotation[kV] * means[j].w;
+      stress.viscous[j] =
+          settings.flow.viscosity * less(velocity, means[j - 1].velocity).at(axis) / grid.gap(j);
+    stress.canopy[j] = stress.canopy[j + 1] - grid.dy(j) * means[j].drag.at(axis);
+    stress.coriolis[j] = stress.coriolis[j + 1] + grid.dy(j) * 2 * settings.flow.rotation[kV] *
+                                                      (axis == 0 ? velocity[1] : -velocity[0]);
   }
-  for (const FrictionWall& wall : friction_walls(settings))
-    stress.viscous[wall.face] = (wall.face == 0 ? 1 : -1) * wall.stress(means[wall.cell].u, 0)[0];
+  for (const FrictionWall& wall : friction_walls(settings)) {
+    const auto [u, w] = means[wall.cell].velocity;
+    stress.viscous[wall.face] = (wall.face == 0 ? 1 : -1) * wall.stress(u, w).at(axis);
+  }
   for (Index j = 0; j <= grid.ny(); ++j)
-    stress.total[j] = stress.viscous[j] - (j < grid.ny() ? means[j].uv : 0) + stress.canopy[j] +
-                      stress.coriolis[j];
+    stress.total[j] = stress.viscous[j] - (j < grid.ny() ? means[j].flux.at(axis) : 0) +
+                      stress.canopy[j] + stress.coriolis[j];
   return stress;
 }
 

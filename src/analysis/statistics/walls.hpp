@@ -36,17 +36,20 @@ bool is_sheared(const Case& settings);
 // instant's mean.
 bool has_unsteady_mean(const Case& settings);
 
-// Means over time, at each height. u is in the walls' frame, and uv is on the lower faces.
+// Means over time, at each height, along x and z.
 struct MeanMomentum {
-  double u, w, uv;
-  double drag;  // the canopy's force along x
+  InPlane velocity;  // in the walls' frame
+  InPlane flux;      // uv and vw, on the lower face
+  InPlane drag;      // the canopy's force
 };
 
-// The shear stresses along x on all the faces. A force counts as the stress that would balance it
-// from that face upwards, so that the total is a straight line once the flow is steady.
+// The shear stresses along one axis on all the faces. A force counts as the stress that would
+// balance it from that face upwards, so that the total is a straight line once the flow is steady.
 struct ShearStresses {
   std::vector<double> viscous, canopy, coriolis, total;
 };
-ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings);
+// `axis` is 0 for x, and 1 for z.
+ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings,
+                             std::size_t axis);
 
 }  // namespace millrace::inline analysis

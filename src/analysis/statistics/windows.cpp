@@ -113,6 +113,11 @@ void Windows::add(const Case& settings, double time, double weight, bool with_co
   }
 }
 
+bool Windows::has_every_sample(Statistic statistic, Index place) const {
+  return place < std::ssize(weights(statistic)) &&
+         weights(statistic)[place] == weights(Statistic::moments)[place];
+}
+
 Window Windows::total(Range windows) const {
   Window sum;
   for (Index window = windows.begin; window < std::min(windows.end, count()); ++window)

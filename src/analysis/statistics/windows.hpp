@@ -67,6 +67,9 @@ struct Windows {
   // Counts a sample, whose window is then the last.
   void add(const Case& settings, double time, double weight, bool with_costly);
   Window total(Range windows = {0, kMostWindows}) const;
+  // False for a window in which an earlier release took samples without that statistic.
+  // One that has them all has those of all later windows too.
+  bool has_every_sample(Statistic statistic, Index place) const;
 
   // Whether samples that an earlier release spaced evenly fell at the same few phases of walls that
   // swing, and spoil these windows' average. `every` is 1 for all of them, or costly_period().

@@ -118,6 +118,29 @@ TEST_P(Invariance, UnderATurn) {
   }
 }
 
+TEST_P(Invariance, OfTheStressBalanceWhileTheFlowStarts) {
+  for (const bool rotates : {false, true}) {
+    Setting setting = random_setting(rotates);
+    setting.kind = "rest";
+    const auto error = [&] {
+      Case settings = setting.parsed();
+      settings.statistics.start_time = 0;
+      return *last_save(settings, {.last_step = 200})
+                  .statistics(settings)
+                  .convergence()
+                  .stress_balance_error;
+    };
+    setting.amplitude = 0;
+    const double before = error();
+    const Vector turn = direction();
+    setting.bottom *= turn;
+    setting.top *= turn;
+    if (setting.wind) *setting.wind *= turn;
+    EXPECT_GT(before, 0.02);
+    EXPECT_NEAR(error(), before, 1e-3 * before);
+  }
+}
+
 TEST_P(Invariance, InAnotherFrame) {
   for (const bool rotates : {false, true}) {
     Setting setting = random_setting(rotates);
