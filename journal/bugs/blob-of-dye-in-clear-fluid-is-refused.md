@@ -7,10 +7,8 @@
 **Cause.** The fix for unwritten pencils took any zeros far from the rest for a hole.
 
 **Fix.** They count as one only if they are the lesser part of the field. The same tester saw a sawtooth and a noisy
-sharp front refused as breaking off. That stays open: such a scalar cannot yet be told from one with an unwritten plane,
-and needs 1e-30 in place of its zeros.
+sharp front refused as breaking off. That was [fixed later](small-unwritten-part-of-a-start.md).
 
-**Test.** `test_scalars_that_are_rightly_zero_in_parts_are_taken` in `tests/system/test_foreign_starts.py`, whose
-sawtooth is expected to fail.
+**Test.** `test_scalars_that_are_rightly_zero_in_parts_are_taken` in `tests/system/test_foreign_starts.py`.
 
 **Cost.** A scalar of which most was never written is caught only if it breaks off over half a section.

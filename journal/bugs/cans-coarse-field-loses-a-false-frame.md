@@ -14,4 +14,4 @@ size is unsure and no flow rate would correct it. A frame that is taken out is n
 **Test.** `test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it` in `tests/system/test_foreign_starts.py`.
 
 **Cost.** Coarse fields in a moving frame, under a pressure gradient, are refused. On coarse cells a frame slower than
-the gap cannot be seen, since the files do not record it.
+the gap cannot be seen [without the run's input](cans-slow-frame-on-coarse-cells.md).

@@ -6,13 +6,10 @@
 
 **Cause.** A break needed two zeros in a row, and a far value in many cells had to be huge.
 
-**Fix.** One zero is a break too, unless the scalar changes its sign there. A first plane in x or z is left out, since a
-sine is exactly 0 there. An exact 0 that is ten ranges from all other values is refused in any number of cells.
+**Fix.** One zero is a break too, unless the scalar changes its sign there. An exact 0 that is ten ranges from all other values is refused in any number of cells.
 
 **Test.** `test_a_field_with_a_fault_in_its_values_is_refused` and
 `test_scalars_that_are_rightly_zero_in_parts_are_taken` in `tests/system/test_foreign_starts.py`.
 
-**Cost.** A scalar that is meant to be so needs 1e-30 in place of 0. A small block of zeros is still not seen if 0 is
-near the scalar's range, nor is one plane or pencil of zeros in u.
-`test_a_small_unwritten_part_is_refused` shows those, and is expected to fail. Exact zeros in u are ordinary at a wall's
-nodes and in analytic fields, so the scalars' rule would refuse sound starts there.
+**Cost.** A scalar that is meant to be so needs 1e-30 in place of 0. Smaller parts, and the velocity, came
+[later](small-unwritten-part-of-a-start.md).

@@ -119,20 +119,64 @@ def test_a_field_with_a_fault_in_its_values_is_refused(turbulent, start, tmp_pat
     assert cause in start(status=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few zeros are not looked for")
-@pytest.mark.parametrize("name, place", [
-    ("u", np.s_[7]), ("u", np.s_[:, 8:10, 8:10]), ("theta", np.s_[:, 8:9, 8:9])])
-def test_a_small_unwritten_part_is_refused(turbulent, start, tmp_path, name, place):
+@pytest.mark.parametrize("names, place", [
+    ("u", np.s_[7]), ("u", np.s_[:, 8:10, 8:10]), ("theta", np.s_[:, 8:9, 8:9]),
+    ("theta", np.s_[..., 0]), ("u v w", np.s_[8:12, :4, :4]), ("w", np.s_[8:]), ("w", np.s_[7]),
+    ("v", np.s_[:, 8:12, 8:12])])
+def test_a_small_unwritten_part_is_refused(turbulent, start, tmp_path, names, place):
     field = arrays(turbulent)
-    field[name][place] = 0
+    for name in names.split():
+        field[name][place] = 0
     write_field(tmp_path / "start", field)
-    start(status=2)
+    assert "exactly 0 in" in start(status=2)
+
+
+def test_a_fault_at_the_far_side_of_a_large_field_is_refused(start, tmp_path):
+    y_face, plane = np.linspace(-1, 1, 1025), np.ones((512, 136), "f4")
+    profile = 1.5 * (1 - (y_face[1:] + y_face[:-1])**2 / 4)
+    with h5py.File(tmp_path / "start", "w") as file:
+        file["y_face"], file["z"], file["x"] = y_face, np.arange(512) / 256, np.arange(136) / 34
+        for name, means in {"u": profile, "v": 0 * y_face, "w": 0 * profile}.items():
+            stored = file.create_dataset(name, (len(means), *plane.shape), "f4",
+                                         chunks=(1, *plane.shape), compression="lzf")
+            for j, mean in enumerate(means):
+                stored[j] = mean * plane
+        file["w"][500, 510, 4] = -999
+    assert "w[500, 510, 4] is -999" in start(status=2, grid=GRID)
+
+
+def rounded(field):
+    return field | {name: field[name].round(2) for name in "vw"}
+
+
+def with_noise_in_the_core(field):
+    field["w"][:6] = field["w"][18:] = 0
+    field["w"][6:18] = np.random.default_rng(1).normal(0, 0.02, (12, 16, 16))
+    return field
+
+
+def with_walls_zeros(field):
+    for name in "uw":
+        field[name][[0, -1]] = 0
+    return field
+
+
+def with_a_disturbance_cut_off(field):
+    for name in "uvw":
+        mean = field[name].mean(axis=(1, 2), keepdims=True) * (name == "u")
+        field[name][..., 12:] = mean
+    return field
+
+
+@pytest.mark.parametrize("change", [
+    rounded, with_noise_in_the_core, with_walls_zeros, with_a_disturbance_cut_off])
+def test_velocities_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_path, change):
+    write_field(tmp_path / "start", change(arrays(turbulent)))
+    assert np.abs(start()["u"] - turbulent["u"]).mean() < 0.05
 
 
 @pytest.mark.parametrize("names", [
-    ("front", "layer", "point", "patch"), ("shear", "wave"), ("ball",),
-    pytest.param(("sawtooth",), marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="it looks like a scalar that breaks off"))])
+    ("front", "layer", "point", "patch"), ("shear", "wave", "clipped"), ("ball", "sawtooth")])
 def test_scalars_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_path, names):
     y, z, x = np.meshgrid(*(turbulent[axis] for axis in "yzx"), indexing="ij")
     dyes = {"front": 1.0 * (y < 0.3 * np.sin(np.pi * z)),
@@ -140,6 +184,7 @@ def test_scalars_that_are_rightly_zero_in_parts_are_taken(turbulent, start, tmp_
             "point": 1.0 * ((y == y[5, 0, 0]) & (z == z[0, 3, 0]) & (x == x[0, 0, 7])),
             "ball": (y**2 + (z - 1)**2 + (x - x.mean())**2 < 0.36) * (1 + 0.01 * y),
             "sawtooth": np.arange(16) % 8 / 8 + 0 * y,
+            "clipped": np.maximum(turbulent["theta"] - 0.25, 0),
             "shear": np.tanh(20 * (y - y[9, 0, 0])),
             "wave": np.sin(4 * np.pi * np.arange(16) / 16) + 0 * y,
             "patch": (np.hypot(y, z - 1) < 0.4) + 1e-3 * turbulent["theta"]}
@@ -242,17 +287,35 @@ def write_cans(folder, field, size=None, frame=0.0):
         (folder / "geometry.out").write_text(f"{nx} {nz} {ny}\n{size[0]} {size[2]} {size[1]}\n")
 
 
+CANS_INPUT = """&dns
+ng(1:3) = {cells}
+cbcvel(0:1,1:3,1) = 'P','P',  'P','P',  'D','D'
+! bcvel(0:1,1:3,1) = 0.,0.,  0.,0.,  -7.,-7.
+bcvel(0:1,1:3,1) = 0.,0.,  0.,0.,  {wall}d0,{wall}
+bcvel(0:1,1:3,2) = 0.,0.,  0.,0.,  0.,0.
+/
+"""
+
+
+@pytest.fixture
+def in_a_frame(tmp_path):
+    def write(re_tau, stretch, frame):
+        tables = {"grid": {**GRID, "cells": [16, 48, 16], "stretch": stretch},
+                  "flow": {"re_tau": re_tau}}
+        before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                             time={"steps": 2})
+        write_cans(tmp_path / "start", before, GRID["size"], frame)
+        return tables, before
+    return write
+
+
 @pytest.mark.parametrize("re_tau, stretch, frame, status", [
     (180, 0, 0, 0), (2000, 0, 0, 0), (180, 2.2, 0, 0), (180, 2.2, 15, 0), (180, 2.2, 1.5, 0),
     (395, 0, 15, 2), pytest.param(395, 0, 1.5, 0, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a slow frame does not show on coarse cells"))])
+        strict=True, raises=AssertionError, reason="without input.nml, nothing shows this frame"))])
 def test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it(
-        start, tmp_path, re_tau, stretch, frame, status):
-    tables = {"grid": {**GRID, "cells": [16, 48, 16], "stretch": stretch},
-              "flow": {"re_tau": re_tau}}
-    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
-                         time={"steps": 2})
-    write_cans(tmp_path / "start", before, GRID["size"], frame)
+        start, in_a_frame, re_tau, stretch, frame, status):
+    tables, before = in_a_frame(re_tau, stretch, frame)
     after = start(status, **tables)
     if status != 0:
         assert "too coarse to show that frame's speed" in after
@@ -261,17 +324,59 @@ def test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it(
     assert ("moving frame" in after["said"]) == (frame != 0)
 
 
-NO_HAND = pytest.mark.xfail(strict=True, raises=AssertionError,
-                            reason="the veer is not looked at over walls that move along z")
-SLIDING = {"bottom_velocity": [0, 1e-7]}
-OSCILLATING = {"oscillation": {"amplitude": 1e-7, "period": 10.0}}
+@pytest.mark.parametrize("frame, place, cells", [
+    (1.5, ".", "16, 16, 48"), (15, "start", "16, 16, 48"), (0, ".", "16, 16, 48"),
+    (0, ".", "32, 16, 48")])
+def test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells(
+        start, in_a_frame, tmp_path, frame, place, cells):
+    tables, before = in_a_frame(395, 0, frame)
+    of_another_run = cells.startswith("32")
+    (tmp_path / place / "input.nml").write_text(
+        CANS_INPUT.format(cells=cells, wall=-3.0 if of_another_run else -frame))
+    after = start(**tables)
+    assert np.abs(after["u"] - before["u"]).max() < 1e-4
+    assert ("add its run's input.nml" in after["said"]) == of_another_run
 
 
-@pytest.mark.parametrize("mirrored, walls", [
-    (False, {}), (True, {}), (False, SLIDING), (False, OSCILLATING),
-    pytest.param(True, SLIDING, marks=NO_HAND), pytest.param(True, OSCILLATING, marks=NO_HAND)])
+def sliding(speed, gradient=0):
+    return {"grid": GRID, "flow": {"viscosity": 1e-2, "pressure_gradient": gradient},
+            "walls": {"bottom_velocity": [-speed, 0], "top_velocity": [speed, 0]}}
+
+
+@pytest.mark.parametrize("parent, child, frame", [
+    (sliding(1), sliding(1.5), 0), (sliding(0, 0.03), sliding(1, 0.03), 0),
+    (sliding(1), sliding(1), 1)])
+def test_walls_that_slid_at_another_speed_are_no_frame(start, tmp_path, parent, child, frame):
+    before = final_field(tmp_path / "parent", **parent, initial={"kind": "laminar"},
+                         time={"steps": 2})
+    write_cans(tmp_path / "start", before, frame=frame)
+    assert np.abs(start(**child)["u"] - before["u"]).max() < 0.01
+
+
+@pytest.mark.parametrize("factor, status", [(1, 0), (1 / 16, 2), (16, 2)])
+def test_a_gradient_between_sliding_walls_refuses_other_units(start, tmp_path, factor, status):
+    tables = sliding(0.1, 0.03)
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "laminar"},
+                         time={"steps": 2})
+    before["u"] -= 0.1 * before["y"][:, None, None]
+    write_field(tmp_path / "start", {name: factor * before[name] for name in "uvw"})
+    said = start(status, **tables)
+    assert status == 0 or "other units" in said
+
+
+EKMAN_WALLS = {
+    "at rest": {"top": "free-slip"},
+    "creeping": {"top": "free-slip", "bottom_velocity": [0, 1e-7]},
+    "trembling": {"top": "free-slip", "oscillation": {"amplitude": 1e-7, "period": 10.0}},
+    "sliding": {"top": "free-slip", "bottom_velocity": [0, -0.5]},
+    "oscillating": {"top": "free-slip", "oscillation": {"amplitude": 0.8, "period": 1.7}},
+    "past each other": {"bottom_velocity": [-0.6, 0.4], "top_velocity": [0.6, -0.4]}}
+
+
+@pytest.mark.parametrize("mirrored", [False, True])
+@pytest.mark.parametrize("walls", EKMAN_WALLS.values(), ids=EKMAN_WALLS)
 def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirrored, walls):
-    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]}, "walls": {"top": "free-slip", **walls},
+    tables = {"grid": {**GRID, "size": [4.0, 1.0 if "top" in walls else 2.0, 2.0]}, "walls": walls,
               "flow": {"viscosity": 1e-3, "geostrophic_wind": [0.8, 0.6], "rotation": [0, 0.1, 0]}}
     before = final_field(tmp_path / "parent", **tables, time={"end_time": 30.0})
     image = {"u": before["u"][:, ::-1], "v": before["v"][:, ::-1],

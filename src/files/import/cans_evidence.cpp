@@ -2,6 +2,7 @@
 
 #include <Eigen/Dense>
 #include <cmath>
+#include <numbers>
 
 #include "analysis/cubic.hpp"
 #include "base/error.hpp"
@@ -17,6 +18,9 @@ constexpr double kSmallDoubt = 0.015, kExact = 1e-4;
 // In wall units. A parabola leads to the wall from a first centre this low.
 constexpr double kHighestFirstCentre = 4;
 constexpr double kLeastVeer = 0.05;  // as a sine
+// As shares of the change of the mean velocity from a cell to mid-height.
+constexpr double kInnerPart = 1.0 / 3, kFaintSwing = 0.02, kLeastOuterPart = 0.1,
+                 kClearlyNearer = 0.05;
 
 // The share of dv/dy's square that du/dx and dw/dz cannot balance, whatever dx and dz are.
 double imbalance(const FlatPlane& plane, Index nx) {
@@ -31,53 +35,111 @@ double imbalance(const FlatPlane& plane, Index nx) {
   return 1 - along.dot(products.topLeftCorner<2, 2>().ldlt().solve(along)) / products(2, 2);
 }
 
-}  // namespace
+// The change of the mean velocity across the inner and the whole part of a wall's layer. Neither
+// depends on the frame.
+struct WallLayer {
+  InPlane inner{}, whole{};
+};
 
-// The mean profile is continued to the lower wall. From coarse cells a turbulent one stops short of
-// the wall's velocity by far more than polynomials differ, but never goes much past it.
-double velocity_of_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
-  std::vector<double> lowest(std::min<Index>(grid.ny(), 4));
-  for (Index j = 0; double& u : lowest) u = mean(j++)[0];
-  const auto continued = [&](Index cells) {
-    const Index count = std::min(cells, std::ssize(lowest));
-    const Cubic to_wall = Cubic::through(0, count, -1, [&](Index j) { return grid.y(j); });
-    double u = 0;
-    for (Index j = 0; j < count; ++j) u += to_wall.weights[j] * lowest[j];
-    return u;
+// It begins beyond the Stokes layer of a wall that oscillates, and is empty if little is left.
+WallLayer layer_of(const Grid& grid, const MeanOfPlane& mean, bool upper, const Case& settings) {
+  const Index last = settings.walls.open ? grid.ny() - 1 : grid.ny() / 2;
+  const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
+  const Oscillation wave = settings.walls.oscillation.value_or(Oscillation{});
+  const double depth = std::sqrt(settings.flow.viscosity * wave.period / std::numbers::pi);
+  const auto swing = [&](Index n) {
+    const double distance = std::abs(grid.y(plane(n)) - grid.y_faces[upper ? grid.ny() : 0]);
+    return wave.wavenumber != 0 ? 0
+                                : std::abs(wave.amplitude / settings.initial.scale.value_or(1)) *
+                                      std::exp(-distance / depth);
   };
-  const double wall = continued(3), across = mean(grid.ny() / 2)[0] - wall;
-  const double offset = wall - settings.walls.bottom_velocity[0], share = offset / across;
-  const bool is_parabola =
-      grid.ny() > 3 && std::abs(continued(4) - wall) < kExact * std::abs(across);
-  const double doubt = is_parabola ? 0 : std::abs((continued(2) - wall) / across);
-  if (!(std::abs(share) > std::clamp(5 * doubt, kSlowestFrame, kSureFrame)) ||
-      std::abs(share) > kFastestFrame)
-    return 0;
-  if (doubt < kSmallDoubt) return offset;
-  if (share > 0) return 0;
-  // An imposed flow rate makes up for any error.
-  const FlowSettings& flow = settings.flow;
-  if (!flow.bulk_velocity &&
-      grid.dy(0) / 2 * flow.expected_friction_velocity > kHighestFirstCentre * flow.viscosity)
-    fail(
-        "the mean of u is {:.3g} in its lowest cells, so it is in a moving frame, and those cells "
-        "are too coarse to show that frame's speed; add the speed to u",
-        lowest[0]);
-  return offset;
+  const InPlane outer = mean(plane(last));
+  const double least = kLeastOuterPart * norm(less(outer, mean(plane(0))));
+  for (Index first = 0; first < last; ++first) {
+    const InPlane base = mean(plane(first)), whole = less(outer, base);
+    if (norm(whole) < least || swing(first) > kFaintSwing * norm(whole)) continue;
+    for (Index n = first + 1; n <= last; ++n)
+      if (const InPlane inner = less(mean(plane(n)), base); norm(inner) >= kInnerPart * norm(whole))
+        return {inner, whole};
+  }
+  return {};
 }
 
-// With positive rotation, the flow beside a wall lags towards -z of a flow along x.
-bool veers_the_wrong_way(const Grid& grid, const MeanOfPlane& mean, double walls,
-                         const Case& settings) {
+// Where the mean of u leads at a wall. From coarse cells a turbulent profile stops short of the
+// wall's velocity by far more than polynomials differ, but never goes much past it.
+struct Continued {
+  double wall, across, doubt;  // across is from there to mid-height
+};
+
+Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool upper) {
+  const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
+  const auto through = [&](Index cells) {
+    const Index count = std::min(cells, grid.ny());
+    const Cubic to_wall = Cubic::through(
+        0, count, -1, [&](Index n) { return upper ? -grid.y(plane(n)) : grid.y(n); });
+    double u = 0;
+    for (Index n = 0; n < count; ++n) u += to_wall.weights[n] * mean(plane(n))[0];
+    return u;
+  };
+  const double wall = through(3), across = mean(plane(grid.ny() / 2))[0] - wall;
+  const bool is_parabola = grid.ny() > 3 && std::abs(through(4) - wall) < kExact * std::abs(across);
+  return {wall, across, is_parabola ? 0 : std::abs(through(2) - wall)};
+}
+
+}  // namespace
+
+// Walls that slide past each other may have done so at another speed, so their mean counts.
+Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
+               const Case& settings) {
+  const Continued lower = continued_to_wall(grid, mean, false);
+  const Continued upper =
+      sliding_velocity(settings)[0] != 0 ? continued_to_wall(grid, mean, true) : lower;
+  const double across =
+      std::abs(upper.across) > std::abs(lower.across) ? upper.across : lower.across;
+  const double wanted = mean_wall_velocity(settings)[0] / settings.initial.scale.value_or(1);
+  const double offset = (lower.wall + upper.wall) / 2 - wanted, share = offset / across;
+  const double doubt = std::max(lower.doubt, upper.doubt) / std::abs(across);
+  const bool is_coarse = doubt >= kSmallDoubt;
+  if (is_coarse && stated) return {*stated - wanted};
+  // An imposed flow rate makes up for any error.
+  const FlowSettings& flow = settings.flow;
+  const bool is_unsure =
+      is_coarse && !flow.bulk_velocity &&
+      grid.dy(0) / 2 * flow.expected_friction_velocity > kHighestFirstCentre * flow.viscosity;
+  if (!(std::abs(share) > std::clamp(5 * doubt, kSlowestFrame, kSureFrame)) ||
+      std::abs(share) > kFastestFrame || (is_coarse && share > 0))
+    return {.is_assumed = is_unsure};
+  if (is_unsure)
+    fail(
+        "the mean of u is {:.3g} in its lowest cells, so it is in a moving frame, and those cells "
+        "are too coarse to show that frame's speed; add its run's input.nml, with all six values "
+        "of bcvel(0:1,1:3,1)",
+        mean(0)[0]);
+  return {offset};
+}
+
+// With positive rotation, the flow beside a wall lags towards -z of a flow along x. Walls that
+// slide past each other add a veer to each layer, but the two cancel.
+bool veers_the_wrong_way(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
   const double rotation = settings.flow.rotation[1];
-  if (rotation == 0 || settings.walls.bottom_velocity[1] != 0 ||
-      sliding_velocity(settings) != InPlane{} || settings.walls.oscillation)
+  if (rotation == 0) return false;
+  double veer = 0, size = 0, speed = 0, misfit = 0, misfit_of_image = 0;
+  for (const bool upper : {false, true}) {
+    if (upper && settings.walls.open) break;
+    const auto [inner, whole] = layer_of(grid, mean, upper, settings);
+    veer += whole[0] * inner[1] - whole[1] * inner[0];
+    size += norm(inner) * norm(whole);
+    speed += norm(whole);
+    const double w = mean(upper ? grid.ny() - 1 : 0)[1];
+    const double wall = (upper ? settings.walls.top_velocity : settings.walls.bottom_velocity)[1] /
+                        settings.initial.scale.value_or(1);
+    misfit += std::abs(w - wall);
+    misfit_of_image += std::abs(w + wall);
+  }
+  // A field that moves along z as the walls do has the case's hand, whatever its own rotation was.
+  if (!settings.walls.oscillation && misfit_of_image > 2 * misfit + kClearlyNearer * speed)
     return false;
-  const InPlane wall{walls + settings.walls.bottom_velocity[0], 0};
-  const InPlane inner = less(mean(0), wall);
-  const InPlane outer = less(mean(settings.walls.open ? grid.ny() - 1 : grid.ny() / 2), wall);
-  return std::copysign(1, rotation) * (outer[0] * inner[1] - outer[1] * inner[0]) >
-         kLeastVeer * norm(inner) * norm(outer);
+  return std::copysign(1, rotation) * veer > kLeastVeer * size;
 }
 
 std::optional<Index> other_cells_along_x(const Grid& grid, const FlatPlane& plane) {

@@ -12,13 +12,18 @@ namespace millrace::inline files {
 using MeanOfPlane = std::function<InPlane(Index j)>;
 
 // The walls' velocity along x in the files, less that in the case. It is 0 unless the mean profile
-// shows a moving frame. Throws the cause if it shows one, but not its speed.
-double velocity_of_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings);
+// shows a moving frame. Cells that are too coarse for that go by the walls' `stated`
+// velocity. Without one, this throws the cause if they show a frame, but not its speed.
+struct Frame {
+  double velocity = 0;
+  bool is_assumed = false;  // a slow one would not show, and no flow rate would make up for it
+};
+Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
+               const Case& settings);
 
 // Whether the mean flow turns with height against the case's rotation about y, as it does in a
 // mirror.
-bool veers_the_wrong_way(const Grid& grid, const MeanOfPlane& mean, double walls,
-                         const Case& settings);
+bool veers_the_wrong_way(const Grid& grid, const MeanOfPlane& mean, const Case& settings);
 
 // The first values of one plane, in the files' order. Each velocity is on its cell's upper face.
 struct FlatPlane {

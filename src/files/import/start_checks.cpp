@@ -116,11 +116,13 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
           settings.walls.bottom_velocity[0], settings.walls.top_velocity[0],
           (below + above) / 2 / scale);
   }
+  const double expected = usual_speed(settings);
+  if (settings.initial.scale || bulk_tells_units(settings) || expected == 0) return;
+  const double ratio = survey.rms_speed / expected;
   // A pressure gradient may rightly have far to go.
-  const bool is_bounded = flow.geostrophic_wind || flow.pressure_gradient.value_or(0) == 0;
-  if (settings.initial.scale || bulk_tells_units(settings) || !is_bounded) return;
-  const double expected = usual_speed(settings), ratio = survey.rms_speed / expected;
-  if (expected != 0 && (ratio > kHighestSpeed || (ratio > kAtRest && ratio < 0.15)))
+  const double gradient = flow.geostrophic_wind ? 0 : std::abs(flow.pressure_gradient.value_or(0));
+  const double laminar = gradient == 0 ? 0 : gradient / (3 * flow.viscosity);
+  if (ratio > std::max(kHighestSpeed, 2 * laminar / expected) || (ratio > kAtRest && ratio < 0.15))
     fail(
         "its speed is {:.3g} in the root mean square, but what drives this case has a speed of "
         "{:.3g}. If it is in other units, set initial.scale; if it is meant, set initial.scale = 1",

@@ -16,7 +16,6 @@
 namespace millrace::inline files {
 namespace {
 
-// Coordinates are often stored in single precision.
 constexpr Index kSlabPoints = 1 << 20;
 
 [[noreturn]] void refuse(const Path& path, const std::exception& cause) {
@@ -72,6 +71,7 @@ class CheckedField : public ArraySource {
           require_whole_scalar(found_.grid, stored_, scalar);
       const Survey survey = survey_of(found_.grid, *this);
       require_plausible(survey, settings_);
+      require_whole_velocity(found_.grid, stored_);
       if (!found_.knows_its_case) {
         require_fit_to_walls_and_wind(survey, settings_);
         if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);

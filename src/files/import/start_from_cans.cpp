@@ -16,6 +16,7 @@
 #include "base/error.hpp"
 #include "case/scales.hpp"
 #include "files/import/cans_evidence.hpp"
+#include "files/import/cans_input.hpp"
 #include "files/import/start_formats.hpp"
 
 namespace millrace::inline files {
@@ -121,15 +122,24 @@ class CansRestart : public StoredVelocity {
   }
 
   // Brings the field into the case's frame, and to its hand. Says what that took.
-  std::vector<std::string> adapt_to(const Case& settings) {
-    const MeanOfPlane mean = [&](Index j) { return InPlane{mean_of("u", j), mean_of("w", j)}; };
-    const double walls = velocity_of_walls(grid_, mean, settings);
-    is_mirrored_ = veers_the_wrong_way(grid_, mean, walls, settings);
-    wall_velocity_ = walls;
+  std::vector<std::string> adapt_to(const Case& settings, std::optional<double> stated_wall) {
+    std::vector<std::optional<InPlane>> means(grid_.ny());
+    const MeanOfPlane mean = [&](Index j) {
+      if (!means[j]) means[j] = {mean_of("u", j), mean_of("w", j)};
+      return *means[j];
+    };
+    const Frame frame = frame_of(grid_, mean, stated_wall, settings);
+    is_mirrored_ = veers_the_wrong_way(grid_, mean, settings);
+    wall_velocity_ = frame.velocity;
     std::vector<std::string> changes;
-    if (walls != 0)
-      changes.push_back(
-          fmt::format("The start is in a moving frame, so {:.4g} is added to its u", -walls));
+    if (frame.velocity != 0)
+      changes.push_back(fmt::format("The start is in a moving frame, so {:.4g} is added to its u",
+                                    -frame.velocity));
+    if (frame.is_assumed)
+      changes.emplace_back(
+          "The start's cells are too coarse to show the speed of its walls, which is taken to be "
+          "the case's; if it "
+          "was not, add its run's input.nml");
     if (is_mirrored_)
       changes.emplace_back(
           "The start veers against the case's rotation, so its z is taken as CaNS's -y");
@@ -237,7 +247,7 @@ FoundField open_cans_restart(const Path& folder, const Case& settings) {
   return {.grid = restart->grid(),
           .arrays = restart,
           .scalars = restart->scalars(),
-          .changes = restart->adapt_to(settings)};
+          .changes = restart->adapt_to(settings, stated_wall_velocity(folder, restart->grid()))};
 }
 
 }  // namespace millrace::inline files

@@ -5,7 +5,7 @@
 
 #include "base/error.hpp"
 #include "case/scales.hpp"
-#include "files/import/survey.hpp"
+#include "files/import/holes.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -61,30 +61,6 @@ class PeriodicLines {
   std::array<std::vector<double>, 3> values_;
 };
 
-// Counts the places along one axis where values that vary break off into zeros. A scalar may
-// rightly be 0 in parts, but it then fades to that, steps from a level value, or changes its sign.
-struct Cliffs {
-  double count = 0, height = 0, slope = 0;  // the last two are sums of squares
-
-  void look_at(double a, double b, double c, double d) {
-    for (const auto [inner, edge, zero, beyond] :
-         {std::array{a, b, c, d}, std::array{d, c, b, a}}) {
-      if (zero != 0 || beyond * edge < 0 || edge == 0 || inner == 0 || inner == edge) continue;
-      ++count;
-      height += edge * edge;
-      slope += (edge - inner) * (edge - inner);
-    }
-  }
-  // Takes the values up to `place`, which is 3 or more, on an axis of that many cells.
-  void look_along(Index place, Index cells, double a, double b, double c, double d) {
-    look_at(a, b, c, d);
-    if (place == cells - 1) look_at(b, c, d, 0);
-  }
-  bool cross(Index cells_of_section) const {
-    return 2 * count > static_cast<double>(cells_of_section) && height > 2 * slope;
-  }
-};
-
 // The two least of the values seen, with their counts.
 struct LeastTwo {
   std::map<double, Index> counts;
@@ -115,6 +91,13 @@ void require_no_mark(const LeastTwo& side, double sign, double spread, Index poi
         scalar.name, sign * value, cells, sign * side.next());
 }
 
+[[noreturn]] void refuse_zeros(std::string_view name) {
+  fail(
+      "{} breaks off, and is exactly 0 in a part of the channel; its writer may have stopped "
+      "early. If that is meant, put 1e-30 there",
+      name);
+}
+
 }  // namespace
 
 void require_no_repeated_cells(const Grid& grid, ArraySource& velocity) {
@@ -129,37 +112,36 @@ void require_no_repeated_cells(const Grid& grid, ArraySource& velocity) {
   }
 }
 
+// The planes beside the walls are left out, since some writers put the walls' zeros there. A
+// disturbance may be cut off sharply, but then leaves the other components level too.
+void require_whole_velocity(const Grid& grid, ArraySource& velocity) {
+  Box inner = grid.cells();
+  inner.y = {1, grid.ny() - 1};
+  const std::array names{"u", "v", "w"};
+  std::array<Zeros, 3> zeros;
+  std::ranges::transform(names, zeros.begin(),
+                         [&](const char* name) { return zeros_of(velocity, name, inner); });
+  if (zeros[0].are_a_hole) refuse_zeros("u");
+  for (std::size_t c = 0; c < names.size(); ++c)
+    if (zeros.at(c).lie_among_eddies &&
+        (zeros.at((c + 1) % 3).varies_throughout || zeros.at((c + 2) % 3).varies_throughout))
+      refuse_zeros(names.at(c));
+}
+
 void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSettings& scalar) {
-  const Index lines = surveyed_lines(grid), nx = grid.nx;
-  std::array<std::vector<double>, 4> planes;  // the newest last
-  std::array<Cliffs, 3> cliffs;
   LeastTwo low, high;
-  for (Index j = 0; j < grid.ny(); ++j) {
-    std::rotate(planes.begin(), planes.begin() + 1, planes.end());
-    std::vector<double>& now = planes.back();
-    now.resize(lines * nx);
-    arrays.read(scalar.array_name(), View::packed(now.data(), {{j, j + 1}, {0, lines}, {0, nx}}));
-    for (Index n = 0; n < lines * nx; ++n) {
-      low.look_at(now[n]);
-      high.look_at(-now[n]);
-      if (j == 2) cliffs[0].look_at(0, planes[1][n], planes[2][n], now[n]);
-      if (j >= 3)
-        cliffs[0].look_along(j, grid.ny(), planes[0][n], planes[1][n], planes[2][n], now[n]);
-      if (n >= 3 * nx)
-        cliffs[1].look_along(n / nx, grid.nz, now[n - 3 * nx], now[n - 2 * nx], now[n - nx],
-                             now[n]);
-      if (n % nx >= 3) cliffs[2].look_along(n % nx, nx, now[n - 3], now[n - 2], now[n - 1], now[n]);
-    }
-  }
-  if (cliffs[0].cross(lines * nx) || cliffs[1].cross(grid.ny() * nx) ||
-      cliffs[2].cross(grid.ny() * lines))
-    fail(
-        "{} breaks off, and is exactly 0 in a part of the channel; its writer may have stopped "
-        "early. If that is meant, put 1e-30 there",
-        scalar.name);
+  const Zeros zeros =
+      zeros_of(arrays, scalar.array_name(), grid.cells(), [&](std::span<const double> plane) {
+        for (const double value : plane) {
+          low.look_at(value);
+          high.look_at(-value);
+        }
+      });
+  if (zeros.cut_across) refuse_zeros(scalar.name);
   const double spread = std::max(-high.next() - low.next(), span_of_given_values(scalar));
   require_no_mark(low, 1, spread, grid.points(), scalar);
   require_no_mark(high, -1, spread, grid.points(), scalar);
+  if (zeros.are_a_hole) refuse_zeros(scalar.name);
 }
 
 }  // namespace millrace::inline files

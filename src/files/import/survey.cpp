@@ -8,8 +8,6 @@
 namespace millrace::inline files {
 namespace {
 
-// About two seconds of reading and sums.
-constexpr Index kMostSurveyedPoints = Index{1} << 26;
 constexpr Index kMostCoarseCells = 32;
 // Another reading of a field is the true one if it leaves this share of the divergence's square. An
 // interpolated field is not free of divergence on any reading.
@@ -38,16 +36,15 @@ double squared_wavenumber(Index mode, Index cells, double length) {
 // while holding one plane. The mean mode is left out.
 class CoarseProjection {
  public:
-  CoarseProjection(const Grid& grid, Index lines)
+  explicit CoarseProjection(const Grid& grid)
       : grid_(grid),
-        along_z_(hartley(std::min(lines, kMostCoarseCells))),
+        along_z_(hartley(std::min(grid.nz, kMostCoarseCells))),
         along_x_(hartley(std::min(grid.nx, kMostCoarseCells))),
         wavenumbers_(along_z_.rows(), along_x_.rows()) {
     for (Index n = 0; n < along_z_.rows(); ++n)
       for (Index m = 0; m < along_x_.rows(); ++m)
-        wavenumbers_(n, m) =
-            squared_wavenumber(n, along_z_.rows(), static_cast<double>(lines) * grid.dz()) +
-            squared_wavenumber(m, along_x_.rows(), grid.lx);
+        wavenumbers_(n, m) = squared_wavenumber(n, along_z_.rows(), grid.lz) +
+                             squared_wavenumber(m, along_x_.rows(), grid.lx);
     wavenumbers_(0, 0) = 1;
   }
 
@@ -84,11 +81,11 @@ class CoarseProjection {
   double energy_ = 0;
 };
 
-// The velocity in one layer of cells. w has a line more, for the last cells' upper faces.
+// The velocity in one layer of cells.
 struct Layer {
   Plane u, v, v_above, w;
 
-  // du/dx, dv/dy and dw/dz in a strip, or in a whole plane with its axes exchanged.
+  // du/dx, dv/dy and dw/dz, perhaps with the axes exchanged.
   template <bool kExchanged>
   std::array<Plane, 3> divergence_terms(const Grid& grid, Index j) const {
     const auto at = [](const Plane& plane, Index k, Index i) {
@@ -124,17 +121,12 @@ void look_for_spike(const char* name, const Plane& values, double spacing, Index
 
 }  // namespace
 
-Index surveyed_lines(const Grid& grid) {
-  return std::min(std::max<Index>(kMostSurveyedPoints / (grid.ny() * grid.nx), 2), grid.nz);
-}
-
 Survey survey_of(const Grid& grid, ArraySource& velocity) {
-  const Index ny = grid.ny();
-  const Index lines = surveyed_lines(grid);
-  const bool may_be_transposed = lines == grid.nz && grid.nx == grid.nz;
-  const Plane zeros = Plane::Zero(lines, grid.nx);
-  Layer layer{zeros, zeros, zeros, Plane(std::min(lines + 1, grid.nz), grid.nx)};
-  CoarseProjection coarse(grid, lines);
+  const Index ny = grid.ny(), lines = grid.nz;
+  const bool may_be_transposed = grid.nx == grid.nz;
+  const auto zeros = Plane::Zero(lines, grid.nx);
+  Layer layer{zeros, zeros, zeros, zeros};
+  CoarseProjection coarse(grid);
   Survey survey;
   std::array<double, 3> upper_energy{};
   double mean_energy = 0, fine_energy = 0, exchanged_energy = 0, normal_energy = 0,

@@ -35,10 +35,7 @@ struct Survey {
   const char* on_upper_faces = nullptr;
 };
 
-// How many lines along x each plane has in the strip that is surveyed.
-Index surveyed_lines(const Grid& grid);
-
-// Reads "u", "v" and "w" once, in rising y. Of a very large field it reads only a strip along x.
+// Reads "u", "v" and "w" once, in rising y.
 Survey survey_of(const Grid& grid, ArraySource& velocity);
 
 }  // namespace millrace::inline files
