@@ -1,7 +1,8 @@
 // Preloaded, it gives a machine the troubles for which the folder $TROUBLES has a file:
 //   full       its disks say that they have no room
 //   slow       each fsync takes as many microseconds as the file says
-//   slow-files reading a coordinator's files/ waits until this trouble is over
+//   hangs      each fsync waits until this trouble is over
+//   slow-files reading a coordinator's files/ waits likewise
 //   no-answer  looking up dead.test waits likewise. Any other name under .test is this machine
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -39,6 +40,7 @@ int statvfs(const char* path, struct statvfs* disk) {
 }
 
 int fsync(int descriptor) {
+  outwait("hangs");
   const int delay = trouble("slow");
   if (delay > 0) usleep(delay);
   return NEXT(fsync)(descriptor);

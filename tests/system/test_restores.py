@@ -110,48 +110,27 @@ def test_a_sole_survivor_goes_on_though_a_lost_one_has_a_new_address(start_clust
     assert cluster.watch(job) == rows
 
 
-def move_both_lost_ones(cluster, nodes):
-    """Leaves the cluster down, and gives the old address of each."""
-    *lost, survivor = nodes.coordinators
-    old = {name: cluster.nodes(name=name)[0]["address"] for name in lost}
-    wait_until(lambda: age(nodes, survivor) > 1)
-    cluster.down()
-    for name, address in old.items():
-        shutil.rmtree(nodes.data(name))
-        millrace("cluster", "replace", name, "--dir", cluster.folder,
-                 "--host", address.replace("127.0.0.1", "127.0.0.2"))
-    (nodes.data(survivor) / "sole-survivor").touch()
-    return old
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the survivor's etcd reaches the others only at their old addresses")
-def test_a_sole_survivor_goes_on_though_both_lost_ones_have_new_addresses(start_cluster):
-    cluster = start_cluster(workers=1, coordinators=3)
-    with Nodes(cluster) as nodes:
-        move_both_lost_ones(cluster, nodes)
-        nodes.start(*nodes.coordinators, *nodes.workers)
-
-        def goes_on():
-            answers = nodes.answers()
-            assert "at its old address" not in str(answers)
-            return any(status == 200 for status, _ in answers)
-
-        wait_until(goes_on)
-
-
-def test_a_sole_survivor_asks_for_an_old_address_and_goes_on_with_it(start_cluster, case):
+@pytest.mark.parametrize("moves_too", [False, True])
+def test_a_sole_survivor_goes_on_though_both_lost_ones_have_new_addresses(
+    start_cluster, case, moves_too
+):
     cluster = start_cluster(workers=1, coordinators=3)
     job = cluster.submit(case())
     rows = cluster.watch(job)
     with Nodes(cluster) as nodes:
-        name, address = move_both_lost_ones(cluster, nodes).popitem()
-        nodes.start(*nodes.coordinators)
-        nodes.wait_for_refusal("needs one other coordinator at its old address")
-        nodes.kill(*nodes.coordinators)
-        millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
+        *lost, survivor = nodes.coordinators
+        moved = {name: cluster.nodes(name=name)[0]["address"].replace("127.0.0.1", "127.0.0.2")
+                 for name in lost + [survivor] * moves_too}
+        wait_until(lambda: age(nodes, survivor) > 1)
+        cluster.down()
+        for name in lost:
+            shutil.rmtree(nodes.data(name))
+        for name, address in moved.items():
+            millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
+        (nodes.data(survivor) / "sole-survivor").touch()
         nodes.start(*nodes.coordinators, *nodes.workers)
         nodes.wait_for_all()
+        nodes.kill(survivor)
         assert cluster.watch(job) == rows
 
 

@@ -68,6 +68,24 @@ def test_a_full_disk_is_named_and_costs_a_coordinator_nothing(start_cluster, sic
         assert mark.exists()
 
 
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_a_disk_that_hangs_is_named(start_cluster, sicken, case, coordinators):
+    cluster = start_cluster(workers=1, coordinators=coordinators)
+    with Nodes(cluster) as nodes:
+        name = nodes.coordinators[0]
+        troubles = sicken(nodes, name)
+        nodes.wait_for_all()
+        (troubles / "hangs").touch()
+        if coordinators == 1:  # etcd makes its own system calls, so it is frozen instead
+            wait_until(lambda: "its disk hangs" in str(nodes.answers("/v1/nodes")))
+            signal_etcd(nodes, signal.SIGSTOP, name)
+            wait_until(lambda: "answer yet; its disk hangs" in str(nodes.answers()))
+            signal_etcd(nodes, signal.SIGCONT, name)
+        wait_until(lambda: "its disk hangs" in str(nodes.answers("/v1/nodes")))
+        (troubles / "hangs").unlink()
+        assert len(cluster.watch(cluster.submit(case()))) == 40
+
+
 def test_slow_disks_lead_if_the_fast_one_cannot_and_otherwise_it_does(start_cluster, sicken):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:

@@ -207,8 +207,9 @@ std::string Election::excuse() const {
     return fmt::format("the coordinators are choosing a leader; {} last failed to lead: {}{}",
                        site_.own.name, failure_, advice);
   }
-  return site_.alone() ? "this coordinator's etcd does not answer yet"
-                       : std::string(kNoQuorum) + advice;
+  if (!site_.alone()) return std::string(kNoQuorum) + advice;
+  const std::string trouble = peers_.own().trouble();
+  return "this coordinator's etcd does not answer yet" + (trouble.empty() ? "" : "; " + trouble);
 }
 
 }  // namespace millrace::coordinator

@@ -53,6 +53,20 @@ TEST_F(Losses, ASnapshotWithoutItsManifestIsKeptAndNamedUntilItIsGivenUp) {
   world.run_until([&] { return world.store.declared_dead.contains(snapshot); }, 60);
 }
 
+TEST_F(Losses, AcceptingAnotherLossKeepsASnapshotWithoutItsManifest) {
+  DatasetId snapshot = save.id;
+  snapshot.step = Step(5);
+  lose(leader::dataset_key(snapshot));
+  world.store.state.is_complete = false;
+  world.seen.clear();
+  world.replace_leader(0);
+  world.machine(0).disk.insert({snapshot, Rank(0)});
+  world.run_for(10);
+  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  expect_the_other_to_go_on();
+  EXPECT_FALSE(world.store.declared_dead.contains(snapshot));
+}
+
 TEST_F(Losses, AJobWithoutItsRecordKeepsItsStepAndItsSave) {
   lose(std::string(leader::kProgressPrefix) + job);
   world.seen.erase(job);

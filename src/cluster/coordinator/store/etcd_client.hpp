@@ -73,7 +73,7 @@ class EtcdClient {
   void add_learner(const std::string& peer_url);
   // Refused until the learner has caught up.
   void promote(const std::string& id);
-  // Changes nothing, but has every member write its record of this voting one again.
+  // Has every member write its record of this voting one again, with that address.
   void rewrite(const EtcdMemberInfo& voter);
   // Whether this member is etcd's own leader, and making another that.
   bool leads();

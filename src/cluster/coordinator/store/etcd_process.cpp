@@ -66,6 +66,7 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
   // replays its log, but first refuses to start with more learners than this.
   if (version >= EtcdVersion{3, 6, 0})
     options.emplace_back("max-learners", std::to_string(site.settings.coordinators.size()));
+  if (start == EtcdStart::without_others) options.emplace_back("force-new-cluster", "true");
   for (const std::string side : {"", "peer-"}) {
     options.emplace_back(side + "cert-file", site.cluster.certificate_file());
     options.emplace_back(side + "key-file", site.cluster.private_key_file());

@@ -34,6 +34,7 @@ Path etcd_log(const Site& site);
 enum class EtcdStart {
   resume_or_found,  // from its data; with none, as a founder of the cluster
   join,             // without data, having been added to the cluster
+  without_others,   // from its data, as the only member; see etcd_wal.hpp
 };
 
 // It is killed if the thread that started it ends.

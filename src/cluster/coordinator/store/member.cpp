@@ -6,6 +6,7 @@
 
 #include "base/file_lock.hpp"
 #include "cluster/coordinator/store/entries.hpp"
+#include "cluster/coordinator/store/etcd_wal.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -14,6 +15,9 @@ constexpr double kEarlyExitSeconds = 10;
 constexpr Index kExitsBeforeJoining = 3;
 constexpr Index kExitsBeforeFailing = 10;
 constexpr double kAgeingSeconds = 1;
+constexpr double kTryingDiskSeconds = 2;
+// In this time a member has read its log, and knows the other members.
+constexpr double kSettlingSeconds = 3;
 constexpr double kHeldBackSeconds = 1;
 constexpr double kCheckingSeconds = 20;
 constexpr Index kChecksWhileLeading = 5;
@@ -46,19 +50,22 @@ Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"
 // While it exists, a lone coordinator's etcd holds only a part of its spare log.
 Path refilling_file(const Site& site) { return site.data_folder / "refilling"; }
 
-// The survivor sends its database only to an address that it has stored, and it takes a quorum to
-// store another.
-std::string call_for_old_address(const CoordinatorSettings& survivor,
-                                 const std::vector<EtcdMemberInfo>& listed) {
-  std::vector<std::string> lost;
-  for (const EtcdMemberInfo& member : listed)
-    if (!member.learner && member.peer_url != url_of(survivor.etcd_peer))
-      lost.push_back(member.peer_url);
-  return fmt::format(
-      "the sole survivor, {}, needs one other coordinator at its old address, with etcd at {}. "
-      "Give a new machine that name or address, move its coordinator back with `cluster replace`, "
-      "and move it on once all three are up",
-      survivor.name, fmt::join(lost, " or "));
+// The coordinators whose votes would just elect the survivor. It sends its database only to an
+// address that it has stored, so there are none if too many have moved. One of the lost may also
+// have been removed, or have had no vote yet.
+std::optional<std::vector<std::string>> voters_for(const Site& site,
+                                                   const CoordinatorSettings& survivor,
+                                                   const std::vector<EtcdMemberInfo>& listed) {
+  std::vector<std::string> voters;
+  for (const auto& coordinator : site.settings.coordinators)
+    for (const EtcdMemberInfo& member : listed)
+      if (!member.learner && member.peer_url == url_of(coordinator.etcd_peer) &&
+          coordinator.name != survivor.name)
+        voters.push_back(coordinator.name);
+  const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
+  if (voters.size() < needed) return std::nullopt;
+  voters.resize(needed);
+  return voters;
 }
 
 }  // namespace
@@ -170,12 +177,17 @@ Seconds EtcdMember::supervise() {
     return Seconds(held_back_ ? kHeldBackSeconds : 0.02);
   }
   process_->trim_log();
+  if (is_sole && !voting_ && !site_.alone()) drop_others_if_none_can_vote();
   if (!voting_) site_.alone() ? finish_refilling() : catch_up();
   peers_.follow_verdict();
   if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
     peers_.grow_older();
     aged_ = monotonic_seconds();
     hand_over_etcd();
+  }
+  if (site_.alone() && now - aged_ >= kTryingDiskSeconds) {
+    aged_ = now;
+    peers_.try_disk();
   }
   return Seconds(0.1);
 }
@@ -430,32 +442,39 @@ void EtcdMember::start_beside(const std::vector<EtcdMemberInfo>& listed) {
 }
 
 // Just enough empty members take their old places to elect a sole survivor, and too few to elect
-// one of themselves. etcd's own --force-new-cluster would drop the survivor's last commits.
+// one of themselves.
 bool EtcdMember::join_survivor() {
   const auto others = peers_.answering();
   const auto survivor = std::ranges::find_if(others, [](const auto& other) {
     return has_taken_part(other) && other.second.sole_survivor;
   });
   if (survivor == others.end() || survivor->second.ready) return false;
-  // One of the lost may have been removed, or have had no vote yet.
-  const auto listed = members_known_to(site_.find(survivor->first)->etcd_peer, site_.cluster);
-  std::vector<std::string> voters;
-  for (const auto& coordinator : site_.settings.coordinators)
-    for (const EtcdMemberInfo& member : listed)
-      if (!member.learner && member.peer_url == url_of(coordinator.etcd_peer) &&
-          coordinator.name != survivor->first)
-        voters.push_back(coordinator.name);
-  const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
-  if (voters.size() < needed) {
-    set_obstacle(call_for_old_address(site_.find(survivor->first).value(), listed));
-    return true;
-  }
-  voters.resize(needed);
-  if (std::ranges::count(voters, site_.own.name) == 0) return false;
+  const CoordinatorSettings settings = site_.find(survivor->first).value();
+  const auto listed = members_known_to(settings.etcd_peer, site_.cluster);
+  const auto voters = voters_for(site_, settings, listed);
+  if (!voters || std::ranges::count(*voters, site_.own.name) == 0) return false;
   set_obstacle("this coordinator is catching up from the sole survivor");
   peers_.take_lost_place();
   start_beside(listed);
   return true;
+}
+
+// The others then join it as they would any quorum.
+void EtcdMember::drop_others_if_none_can_vote() {
+  // Others that have records may have a quorum, at addresses that this one never heard of.
+  const auto others = peers_.answering();
+  if (std::ssize(others) + 1 < site_.majority() || std::ranges::any_of(others, has_taken_part))
+    return;
+  if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
+      voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster)))
+    return;
+  set_obstacle("the lost coordinators have moved, so the sole survivor begins a quorum by itself");
+  process_.reset();
+  commit_whole_wal(site_);
+  peers_.set_doubted();
+  started_ = monotonic_seconds();
+  process_.emplace(site_, site_.settings.coordinators, EtcdStart::without_others);
+  has_dropped_others_ = true;
 }
 
 // A disk that was taken for lost may yet come back, with a log that contradicts the survivor's.
@@ -480,6 +499,9 @@ void EtcdMember::catch_up() {
       etcd.promote(entry->id);
   }
   etcd_.require_quorum();
+  // A survivor that has moved too would be taken for a predecessor by those that join it.
+  if (const auto members = etcd_.members(); members.size() == 1)
+    etcd_.rewrite({members.front().id, url_of(site_.own.etcd_peer)});
   voting_ = true;
   unmended_ = true;
   set_obstacle("");

@@ -37,9 +37,10 @@ class EtcdMember {
   // Why the installed etcd must not run beside the others'.
   std::optional<std::string> reason_to_hold_back();
   void join();
-  // Returns false unless a sole survivor needs this one's vote, or a vote that nobody can give.
+  // Returns false unless a sole survivor needs this one's vote.
   bool join_survivor();
   void start_beside(const std::vector<EtcdMemberInfo>& listed);
+  void drop_others_if_none_can_vote();
   void remove_absent_members();
   void catch_up();
   void mend_stored_members();
@@ -62,6 +63,7 @@ class EtcdMember {
   bool held_back_ = false;
   bool rejoins_ = false;  // at its next start
   bool has_refilled_ = false;
+  bool has_dropped_others_ = false;
   std::atomic<bool> unmended_ = false;  // since etcd last started
   std::atomic<Index> early_exits_ = 0;  // in a row
   std::atomic<Index> joins_ = 0;

@@ -129,6 +129,7 @@ std::optional<std::string> Peers::faster_peer() const {
 }
 
 double Peers::slowness() const {
+  if (site_.alone()) return 1;  // nobody else is waiting to take over
   std::vector<double> seconds{own().write_seconds};
   for (const auto& [name, other] : answering())
     if (other.trouble().empty()) seconds.push_back(other.write_seconds);
