@@ -159,7 +159,7 @@ void Keeper::make_way_for(const Foreground& foreground) {
   state_->foreground.stretch = foreground.stretch;
 }
 
-void Keeper::set_era(Index era) { state_->server.set_era(era); }
+void Keeper::honour_rights(Index era, double until) { state_->server.honour_rights(era, until); }
 
 void Keeper::expect_shard(Index bytes) { state_->store.expect_shard(bytes); }
 

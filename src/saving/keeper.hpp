@@ -80,8 +80,9 @@ class Keeper {
   // Deletes all of a dead dataset, and ends the tasks that work on it.
   void remove(const DatasetId& dataset);
 
-  // It then refuses the rights that were given in an earlier one.
-  void set_era(Index era);
+  // It honours those of that era or a later one, until that monotonic time. At first it honours
+  // none.
+  void honour_rights(Index era, double until);
 
   // A copy of this size could not be written here. Free space need not show why, as under a quota,
   // so the disk counts as unwritable until a trial succeeds.

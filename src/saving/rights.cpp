@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/clock.hpp"
 #include "base/error.hpp"
 #include "saving/storage_link.hpp"
 
@@ -32,7 +33,7 @@ TlsKey right_to_store(const ClusterKey& key, const ShardId& shard, Index bytes, 
 }
 
 void storage::require_right(std::string_view identity, const StorageRequest& request, double date,
-                            Index era) {
+                            const HonouredRights& honoured) {
   const Copy& copy = request.copy;
   const std::string deed =
       request.verb == StorageVerb::read ? reading(copy.shard.dataset.job) : storing(copy);
@@ -43,7 +44,9 @@ void storage::require_right(std::string_view identity, const StorageRequest& req
   const char* const rest = std::from_chars(identity.data() + deed.size(), end, until).ptr;
   if (std::string_view(rest, end).starts_with(kEra))
     std::from_chars(rest + kEra.size(), end, its_era);
-  if (its_era < era) fail("a token has been revoked since the client's right was given");
+  if (monotonic_seconds() > honoured.until)
+    fail("this machine has lost touch with the leader, and cannot tell whether the right holds");
+  if (its_era < honoured.era) fail("a token has been revoked since the client's right was given");
   if (date > static_cast<double>(until))
     fail("the client's right has expired, or this machine's clock is ahead of the coordinator's");
 }

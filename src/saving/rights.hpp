@@ -2,6 +2,8 @@
 // such as "read 12 until 1767225600 era 0", and every keeper honours that without having been told.
 #pragma once
 
+#include <atomic>
+
 #include "messages/tls.hpp"
 #include "saving/dataset.hpp"
 
@@ -20,9 +22,14 @@ namespace storage {
 
 struct StorageRequest;
 
-// Throws unless the right with that identity allows the request at that date, in that era.
+struct HonouredRights {
+  std::atomic<Index> era = 0;     // the earliest
+  std::atomic<double> until = 0;  // a monotonic time
+};
+
+// Throws unless the right with that identity is honoured, and allows the request at that date.
 void require_right(std::string_view identity, const StorageRequest& request, double date,
-                   Index era);
+                   const HonouredRights& honoured);
 
 }  // namespace storage
 }  // namespace millrace::inline saving

@@ -27,13 +27,13 @@ constexpr double kBusy = std::numeric_limits<double>::infinity();
 class Conversation {
  public:
   Conversation(BlockingLink link, const NodeName& name, Store& store,
-               const StorageServer::Protect& protect, const std::atomic<Index>& era,
+               const StorageServer::Protect& protect, const HonouredRights& rights,
                std::stop_source stop)
       : link_(std::move(link)),
         name_(name),
         store_(store),
         protect_(protect),
-        era_(era),
+        rights_(rights),
         stop_(std::move(stop)) {
     if (is_client()) lower_link_priority(link_);
   }
@@ -46,7 +46,7 @@ class Conversation {
       // Machines behind address translation can share an address, and then each reaches itself.
       if (!request.addressee.empty() && request.addressee != name_)
         fail("its address leads to {}; give each worker a --host that the others can reach", name_);
-      if (is_client()) require_right(*link_.identity(), request, unix_seconds(), era_);
+      if (is_client()) require_right(*link_.identity(), request, unix_seconds(), rights_);
       const Store::Use use(store_, request.copy.shard.dataset, stop_);
       last_sign_ = monotonic_seconds();
       switch (request.verb) {
@@ -176,7 +176,7 @@ class Conversation {
   const NodeName& name_;
   Store& store_;
   const StorageServer::Protect& protect_;
-  const std::atomic<Index>& era_;
+  const HonouredRights& rights_;
   std::stop_source stop_;
   Bytes frame_;
   double last_sign_ = 0;
@@ -203,7 +203,8 @@ class StorageServer::Session {
     try {
       Conversation conversation(BlockingLink::accepted(std::move(socket), server.key_,
                                                        kSessionPatience, stop_.get_token()),
-                                server.name_, server.store_, server.protect_, server.era_, stop_);
+                                server.name_, server.store_, server.protect_, server.rights_,
+                                stop_);
       for (;;) {
         conversation.await_request();
         idle_since_ = kBusy;

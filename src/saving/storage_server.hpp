@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "saving/keeper.hpp"
+#include "saving/rights.hpp"
 #include "saving/store.hpp"
 
 namespace millrace::inline saving::storage {
@@ -16,7 +17,10 @@ class StorageServer {
   StorageServer(NodeName name, Store& store, Descriptor listener, ClusterKey key, Protect protect);
   ~StorageServer();
 
-  void set_era(Index era) { era_ = era; }
+  void honour_rights(Index era, double until) {
+    rights_.era = era;
+    rights_.until = until;
+  }
 
  private:
   class Session;
@@ -29,7 +33,7 @@ class StorageServer {
   Descriptor listener_;
   ClusterKey key_;
   Protect protect_;
-  std::atomic<Index> era_ = 0;   // of clients' rights
+  HonouredRights rights_;
   std::list<Session> sessions_;  // the acceptor's
   std::jthread acceptor_;
 };

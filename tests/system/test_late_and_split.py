@@ -43,31 +43,59 @@ def test_a_refused_removal_of_a_user_stays_refused(start_cluster, tmp_path):
     with relayed(cluster, tmp_path / "user", hook) as user:
         user.command("user", "remove", "ada", status=2)
     cluster.command("user", "add", "ada")
-    assert tries[-1]()[0] == 404
+    method, path, _, key = tries[-1].args
+    assert tries[-1]()[0] == 412
+    assert tries[-1].func(method, path, b"{}", key)[0] == 404  # by its key alone
     assert cluster.json("user", "list") == ["ada"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the leader cannot know that a try is older than the orders it has seen")
 def test_an_order_that_was_given_up_undoes_no_later_one(start_cluster, case, tmp_path):
-    cluster, delayed = start_cluster(1), []
+    cluster, delayed = start_cluster(2), {}
+    job = cluster.submit(case(time=ENDLESS, resources={"workers": 1}))
+    worker = cluster.nodes(role="worker")[0]["name"]
+    cluster.command("user", "add", "ada")
+
+    def hook(path, forward):
+        if forward.args[0] == "GET":
+            return forward()
+        delayed[path] = forward
+        return 500, b'{"error": "lost on the way"}'
+
+    with relayed(cluster, tmp_path / "user", hook) as user:
+        user.command("extend", job, "--steps", 2 * 10**9, status=1)
+        user.command("cancel", job, status=1)
+        user.command("drain", worker, status=1)
+        user.command("user", "remove", "ada", status=1)
+    cluster.command("extend", job, "--steps", 3 * 10**9)
+    cluster.command("drain", worker, "--undo")
+    cluster.command("user", "add", "ada")
+    assert [forward()[0] for forward in delayed.values()] == [412] * 4
+    status = cluster.status(job)
+    assert status["end"]["steps"] == 3 * 10**9 and status["ended"] is None
+    assert not cluster.nodes(name=worker)[0]["state"].startswith("drain")
+    assert cluster.json("user", "list") == ["ada"]
+
+
+def test_an_order_that_another_overtakes_is_made_anew(start_cluster, case, tmp_path):
+    cluster, answers = start_cluster(1), []
     job = cluster.submit(case(time=ENDLESS))
 
     def hook(path, forward):
         if not path.endswith("/extend"):
             return forward()
-        delayed.append(forward)
-        raise Hangup
+        if not answers:
+            cluster.command("pause", job)
+        answers.append(forward())
+        return answers[-1]
 
     with relayed(cluster, tmp_path / "user", hook) as user:
-        user.command("extend", job, "--steps", 2 * 10**9, status=1)
-    cluster.command("extend", job, "--steps", 3 * 10**9)
-    delayed[0]()
-    assert cluster.status(job)["end"]["steps"] == 3 * 10**9
+        user.command("extend", job, "--steps", 2 * 10**9)
+    assert [status for status, _ in answers] == [412, 200]
+    status = cluster.status(job)
+    assert (status["end"]["steps"], status["state"]) == (2 * 10**9, "paused")
 
 
-@pytest.mark.parametrize("mends", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a pack's id leaves out its case"))])
+@pytest.mark.parametrize("mends", [False, True])
 def test_the_parts_of_a_pack_are_of_one_case(start_cluster, case, tmp_path, mends):
     cluster = start_cluster(1)
     job = cluster.submit(case())
@@ -82,17 +110,31 @@ def test_the_parts_of_a_pack_are_of_one_case(start_cluster, case, tmp_path, mend
         pack(2)
     cluster.command("amend", job, "--set", "checkpoint.every_steps=77")
     if mends:
-        pack(2, status=None)
+        assert "before the job's case was changed" in pack(2, status=2).stderr
     else:
         assert "run part 1/2 again" in pack(2, status=3).stderr
         pack(1)
         pack(2)
-    unpacked = cluster.command("unpack", tmp_path / "pack", status=None if mends else 0)
-    assert unpacked.returncode or "= 77" in cluster.status(unpacked.stdout.strip())["case"]
+    unpacked = cluster.command("unpack", tmp_path / "pack")
+    assert ("= 77" in cluster.status(unpacked.stdout.strip())["case"]) != mends
 
 
-@pytest.mark.parametrize("is_cut_off", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the leader tells a worker of a revocation"))])
+def test_packs_from_before_and_after_an_amend_are_two(start_cluster, case, tmp_path):
+    cluster = start_cluster(1)
+    job = cluster.submit(case())
+    cluster.wait_for(job)
+    for name in "before", "after":
+        for part in 1, 2:
+            cluster.command("pack", job, "--out", tmp_path / name, "--part", f"{part}/2")
+        unpacked = cluster.command("unpack", tmp_path / name).stdout.strip()
+        assert ("= 77" in cluster.status(unpacked)["case"]) == (name == "after")
+        cluster.command("amend", job, "--set", "checkpoint.every_steps=77")
+    for file in (tmp_path / "after").glob("part-2-*"):
+        file.replace(tmp_path / "before" / file.name)
+    assert "case was changed" in cluster.command("unpack", tmp_path / "before", status=2).stderr
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
 def test_a_right_that_a_removed_user_has_kept_is_void(start_cluster, case, tmp_path, is_cut_off):
     cluster, answers, is_removed = start_cluster(1), {}, False
     nodes = Nodes(cluster)

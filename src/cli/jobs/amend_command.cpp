@@ -47,16 +47,6 @@ Json amendment(const Client& client, const AmendOptions& options) {
   return request;
 }
 
-Json amend(Client& client, const AmendOptions& options) {
-  for (;;) {
-    try {
-      return client.post(job_path(options.job) + "/amend", amendment(client, options));
-    } catch (const Superseded&) {
-      // Another order came first, and this one must build on it.
-    }
-  }
-}
-
 }  // namespace
 
 Command amend_command() {
@@ -68,7 +58,8 @@ Command amend_command() {
        set_option(options->sets)},
       [options](Client& client) {
         const Json before = client.get(job_path(options->job));
-        const Json status = amend(client, *options);
+        const Json status = client.order_with(job_path(options->job) + "/amend",
+                                              [&] { return amendment(client, *options); });
         tell_of_passed_snapshots(before, client.get(job_path(options->job)));
         fmt::print("Job {} is amended, and is {}\n", options->job, state_text(status));
       });

@@ -35,14 +35,14 @@ Command cancel() {
   const auto job = std::make_shared<std::string>();
   return client_command(
       "cancel", "Stop a job for good, keeping its results", {job_option(*job)},
-      [job](Client& client) { print_state(*job, client.post(job_path(*job) + "/cancel")); });
+      [job](Client& client) { print_state(*job, client.order(job_path(*job) + "/cancel")); });
 }
 
 Command delete_job() {
   const auto job = std::make_shared<std::string>();
   return client_command(
       "delete", "Remove a job and all its data", {job_option(*job)}, [job](Client& client) {
-        client.post(job_path(*job) + "/delete", {{"request_id", new_request_id()}});
+        client.order(job_path(*job) + "/delete", {{"request_id", new_request_id()}});
         fmt::print("Job {} is deleted\n", *job);
       });
 }
@@ -68,7 +68,7 @@ Command pause(const Options& options) {
       {job_option(options->target), {"--no-wait", &options->no_wait, "Do not wait for the save"}},
       [options](Client& client) {
         const std::string path = job_path(options->target);
-        Json status = client.post(path + "/pause");
+        Json status = client.order(path + "/pause");
         while (is_pausing(status)) {
           if (options->no_wait)
             return fmt::print("Job {} will pause once it has saved\n", options->target);
@@ -92,8 +92,8 @@ Command resume(const Options& options) {
        {"--new-realisation", &options->new_realisation,
         "If the steps since its save cannot be computed again, go on without them"}},
       [options](Client& client) {
-        print_state(options->target, client.post(job_path(options->target) + "/resume",
-                                                 {{"new_realisation", options->new_realisation}}));
+        print_state(options->target, client.order(job_path(options->target) + "/resume",
+                                                  {{"new_realisation", options->new_realisation}}));
       });
 }
 
@@ -108,7 +108,7 @@ Command extend(const Options& options) {
                           const Json end = options->steps ? Json{{"steps", *options->steps}}
                                                           : Json{{"end_time", *options->end_time}};
                           print_state(options->target,
-                                      client.post(job_path(options->target) + "/extend", end));
+                                      client.order(job_path(options->target) + "/extend", end));
                         });
 }
 
@@ -121,7 +121,7 @@ Command resize(const Options& options) {
       [options](Client& client) {
         Json size{{"workers", options->workers}};
         if (options->min_workers) size["min_workers"] = *options->min_workers;
-        print_state(options->target, client.post(job_path(options->target) + "/resize", size));
+        print_state(options->target, client.order(job_path(options->target) + "/resize", size));
       });
 }
 
@@ -131,7 +131,7 @@ Command drain(const Options& options) {
       {{"NODE", &options->target, "The worker's name", kRequired},
        {"--undo", &options->undo, "Put it back into service"}},
       [options](Client& client) {
-        client.post(node_path(options->target) + "/drain", {{"undo", options->undo}});
+        client.order(node_path(options->target) + "/drain", {{"undo", options->undo}});
         fmt::print("{} is {}\n", options->target,
                    options->undo ? "back in service"
                                  : "draining; `millrace nodes` says when it is drained");
@@ -157,7 +157,8 @@ Command add_user(const Options& options) {
             fail<BadInput>("{} already holds a token; name a new folder", folder.path.string());
           create_folders(folder.path);
         }
-        const std::string token = client.post("/v1/users", {{"name", options->target}}).at("token");
+        const std::string token =
+            client.order("/v1/users", {{"name", options->target}}).at("token");
         if (folder.path.empty()) return fmt::print("{}\n", token);
         write_user_folder(client.folder(), folder, token);
         fmt::print("Give {} the folder {}\n", options->target, folder.path.string());
@@ -177,7 +178,7 @@ Command list_users(const Options& options) {
 // A request that is sent again after its answer was lost finds the thing gone, which is a success.
 void remove(Client& client, const std::string& path) {
   try {
-    client.post(path + "/remove");
+    client.order(path + "/remove");
   } catch (const NotFound&) {
     if (!client.may_have_repeated()) throw;
   }

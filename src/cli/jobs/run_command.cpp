@@ -156,9 +156,9 @@ class Run {
   void resume(Client& client) {
     const Json before = client.get(job());
     if (before.at("state") == "cancelled" || before.value("blown_up", false)) return;
-    client.post(job() + "/amend", case_request(input_));
+    client.order(job() + "/amend", case_request(input_));
     tell_of_passed_snapshots(before, client.get(job()));
-    if (client.post(job() + "/resume", {{"new_realisation", options_.new_realisation}})
+    if (client.order(job() + "/resume", {{"new_realisation", options_.new_realisation}})
             .at("state") != "finished")
       remark(fmt::format("Resuming from step {}", before.at("saved_step").get<Index>()));
   }
@@ -174,7 +174,7 @@ class Run {
       stop_if_moved(own);
       if (interrupts() > 0 && !std::exchange(pausing, true)) {
         follower.progress().announce("Saving, then stopping. Ctrl-C again stops without saving.");
-        client.post(job() + "/pause");
+        client.order(job() + "/pause");
       }
       for (const Row& row : follower.poll()) diagnostics.add(row);
       follower.caught_up() ? diagnostics.trim() : diagnostics.flush();
@@ -199,7 +199,7 @@ class Run {
           own.place().string());
     Client client({own.place()}, give_up_if_interrupted_twice);
     JobFollower follower(client, record_.job, client.get(job()).at("step").get<Step>() + 1);
-    client.post(job() + "/pause");
+    client.order(job() + "/pause");
     while (!follower.has_ended() && !follower.is_paused()) follower.poll();
     fail(
         "the run's saves have been moved to {}, so it has saved there and stopped; run it again "

@@ -220,6 +220,25 @@ Json Client::post(const std::string& path, const Json& body) {
 
 Json Client::post(const std::string& path) { return post(path, Json::object()); }
 
+Json Client::order_with(const std::string& path, const std::function<Json()>& body) {
+  for (;;) {
+    Json turn = get("/v1/user").value("turn", Json());
+    Json request = body();
+    request["turn"] = std::move(turn);
+    try {
+      return post(path, request);
+    } catch (const Superseded&) {
+      // Nothing was changed, and no try of that request ever can.
+    }
+  }
+}
+
+Json Client::order(const std::string& path, const Json& body) {
+  return order_with(path, [&] { return body; });
+}
+
+Json Client::order(const std::string& path) { return order(path, Json::object()); }
+
 bool Client::is_ready(std::size_t coordinator) {
   const auto answer = connections_.at(coordinator).send({"GET", "/v1/health"}, kAnswerSeconds);
   return answer && object_in(answer->body).value("ready", false);

@@ -79,6 +79,11 @@ class Client {
   Json get(const std::string& path);
   Json post(const std::string& path, const Json& body);
   Json post(const std::string& path);
+  // A change that can undo no later one, however late a try of it arrives. If another order comes
+  // first, `body` is made and sent anew.
+  Json order_with(const std::string& path, const std::function<Json()>& body);
+  Json order(const std::string& path, const Json& body);
+  Json order(const std::string& path);
   // Whether an earlier try of the latest request may have taken effect.
   bool may_have_repeated() const { return may_have_repeated_; }
 

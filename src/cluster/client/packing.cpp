@@ -22,8 +22,9 @@ constexpr Index kValuesInARunOfRows = 200'000;
 
 PackIndex index_of(HeldJob& job, const Part& part) {
   const Json& status = job.status();
-  PackIndex index{part, status.at("job"), status.at("submitted"), status.at("saved_step"),
-                  job.leaders_records()};
+  PackIndex index{
+      part,          status.at("job"),     status.at("submitted"), status.at("saved_step"),
+      job.edition(), job.leaders_records()};
   std::vector<DatasetId> ids;
   if (const auto first = job.beginning()) ids.push_back(*first);
   const std::vector<DatasetId> snapshots = job.snapshots();
@@ -49,7 +50,14 @@ std::optional<PackIndex> pack_to_replace(const PackIndex& index, const Path& fol
       if (path != PackIndex::path(folder, index.part)) throw;
       continue;
     }
-    if (found.id() == id) continue;
+    if (found.id() == id) {
+      if (found.part.number != index.part.number && found.has_another_case_than(index))
+        fail<BadInput>(
+            "{} holds part {} from before the job's case was changed; name another --out, or "
+            "remove it",
+            folder.string(), found.part.name());
+      continue;
+    }
     if (found.job == index.job && found.submitted == index.submitted && found.part.count == 1 &&
         index.part.count == 1)
       return found;

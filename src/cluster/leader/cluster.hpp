@@ -25,6 +25,7 @@ struct Worker {
   WorkerRecord record;
   bool heard = false;   // by this leader; until then it is presumed to be as the record says
   double heard_at = 0;  // or when this leader began
+  std::optional<RightsReport> rights;
   double down_at = kLongAgo;
   std::optional<Index> free_disk_bytes;
   std::optional<Index> stored_disk_bytes;
@@ -304,7 +305,8 @@ struct Cluster {
   Ledger ledger;
   bool usage_unwritten = false;
   Index durable_next_job = 1;
-  Index serial = 0;  // for the ids of uploads, holds and repairs
+  Index requests = 0;  // taken in this term
+  Index serial = 0;    // for the ids of uploads, holds and repairs
 
   std::vector<StorageNode> storage;  // where new copies may go
   Index storage_changes = 0;
@@ -321,6 +323,7 @@ struct Cluster {
   Index touches = 0;
   std::set<NodeName> to_order;
 
+  Turn turn() const { return {term, requests}; }
   // Unlike `date` it never falls, whatever is done to the coordinators' clocks.
   double steady_date() const { return date + clock_lag; }
 

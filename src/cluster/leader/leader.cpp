@@ -187,6 +187,7 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
       job != nullptr && job->members()[worker.claim->ranks.begin()->value].boot_id != info.boot_id)
     lose_member(cluster, worker, "it restarted");
 
+  worker.rights = heartbeat.rights;
   take_disk_report(cluster, worker, heartbeat);
   if (std::exchange(worker.leaving, heartbeat.leaving) != heartbeat.leaving) {
     worker.leaving_since = cluster.now;
@@ -329,6 +330,17 @@ std::optional<Json> Leader::logs(const JobId& id) const {
 
 Json Leader::queue() const { return queue_view(state_->cluster); }
 Json Leader::workers() const { return workers_view(state_->cluster); }
+Json Leader::turn() const { return state_->cluster.turn(); }
+
+bool Leader::honours_rights_before(Index era) const {
+  const Cluster& cluster = state_->cluster;
+  return std::ranges::any_of(cluster.workers, [&](const auto& entry) {
+    const Worker& worker = entry.second;
+    const bool may_be_behind = !worker.heard || (worker.rights && worker.rights->era < era);
+    return may_be_behind && cluster.now - worker.heard_at <= kRightsLeaseSeconds;
+  });
+}
+
 Index Leader::era() const { return state_->cluster.ledger.revocations; }
 Json Leader::usage() const { return usage_view(state_->cluster); }
 

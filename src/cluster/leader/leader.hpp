@@ -130,6 +130,9 @@ class Leader {
   Json queue() const;
   Json workers() const;
   Json usage() const;
+  Json turn() const;  // which an order that is made now should name
+  // Whether a worker may still honour a right that was given before that era.
+  bool honours_rights_before(Index era) const;
   Index era() const;  // of the rights that clients are given now
   std::optional<Announcement> next_announcement() const;
   // While there is one, heartbeats with `info` are ignored.

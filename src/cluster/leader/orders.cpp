@@ -191,6 +191,7 @@ Orders orders_for(const Cluster& cluster, const Worker& worker) {
   orders.measures_speed = may_have_recovered(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);
   orders.era = cluster.ledger.revocations;
+  orders.rights_until = worker.rights ? worker.rights->clock + kRightsLeaseSeconds : 0;
   orders.to_list = datasets_to_list(worker);
   return orders;
 }

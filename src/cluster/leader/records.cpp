@@ -10,7 +10,7 @@ namespace millrace::leader {
 
 constexpr Index kFormat = 2;
 
-MILLRACE_JSON(TakenOrders, done, refused, last_status, last_refusal)
+MILLRACE_JSON(TakenOrders, done, refused, last_status, last_refusal, turn)
 MILLRACE_JSON(JobSpec, request_terms, request_mark, user, request_id, request_sum, file_name,
               case_text, settings, wanted, fewest, start, submitted, revision, left_over, after,
               conversion, all_planes)
@@ -50,8 +50,9 @@ MILLRACE_JSON(Charge, attempt, seconds)
 MILLRACE_JSON(FailureCount, failures, machine_seconds)
 MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
-MILLRACE_JSON(Ledger, scrubbed, unannounced, failures, next_job, usage, charges, submissions,
-              user_changes, refused_submissions, removals, acceptances, revocations, deletions)
+MILLRACE_JSON(Ledger, user_change_turn, scrubbed, unannounced, failures, next_job, usage, charges,
+              submissions, user_changes, refused_submissions, removals, acceptances, revocations,
+              deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -17,12 +17,16 @@ namespace millrace::leader {
 // In bytes, of a file's name, or of an id that a client chooses.
 inline constexpr std::size_t kLongestLabel = 256;
 
+// A term, and a count of the requests that it has taken.
+using Turn = std::array<Index, 2>;
+
 // The latest orders that concerned one record, by their marks.
 struct TakenOrders {
   std::vector<std::uint64_t> done;
   std::vector<std::uint64_t> refused;
   int last_status = 0;  // of the last of those
   std::string last_refusal;
+  Turn turn{};  // of the last that was done
   bool operator==(const TakenOrders&) const = default;
 };
 
@@ -349,8 +353,9 @@ struct Ledger {
   std::vector<std::uint64_t> deletions;     // marks of the latest requests that deleted a job,
   std::vector<std::uint64_t> submissions;   // of those that had made such jobs,
   std::vector<std::uint64_t> user_changes;  // and of those that added or removed a user
-  Index revocations = 0;                    // of tokens
-  std::vector<std::uint64_t> removals;      // marks of requests to remove a worker, refused or not
+  Turn user_change_turn{};
+  Index revocations = 0;                // of tokens
+  std::vector<std::uint64_t> removals;  // marks of requests to remove a worker, refused or not
   TakenOrders refused_submissions;
   TakenOrders acceptances;  // of a loss; refused if there was none
   FailureCount failures;

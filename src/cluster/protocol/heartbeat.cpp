@@ -38,12 +38,13 @@ MILLRACE_JSON(WorkerInfo, gives_verdicts, name, rack, boot_id, disk_id, storage,
 MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards, joined)
 MILLRACE_JSON(Repair, id, task)
 MILLRACE_JSON(RepairReport, id, result)
-JSON_WITH_LIST(Heartbeat, ranks, "attempt", info, term, free_disk_bytes, leaving, repairs,
+MILLRACE_JSON(RightsReport, era, clock)
+JSON_WITH_LIST(Heartbeat, ranks, "attempt", rights, info, term, free_disk_bytes, leaving, repairs,
                inventory, testimony, sound_pace, pace, stored_disk_bytes, is_unwritable, is_hung,
                listings)
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined, rank)
-JSON_WITH_LIST(Orders, duties, "duty", era, term, repairs, dead, mark, keeps_solver, measures_speed,
-               rehearsal, heartbeat_seconds, to_list, stays_for_saves, tries_disk)
+JSON_WITH_LIST(Orders, duties, "duty", era, rights_until, term, repairs, dead, mark, keeps_solver,
+               measures_speed, rehearsal, heartbeat_seconds, to_list, stays_for_saves, tries_disk)
 MILLRACE_JSON(CoordinatorReply, orders, refusal, ages)
 
 }  // namespace millrace::inline protocol

@@ -65,6 +65,15 @@ struct RepairReport {
   ProtectResult result;
 };
 
+// A worker that the leader has not heard for this long may have missed the end of an era, and
+// honours no client's right.
+inline constexpr double kRightsLeaseSeconds = 12;
+
+struct RightsReport {
+  Index era = 0;     // the latest that the worker has been told
+  double clock = 0;  // its monotonic time
+};
+
 // Every Orders::heartbeat_seconds, and sooner when there is news.
 struct Heartbeat {
   WorkerInfo info;
@@ -83,6 +92,7 @@ struct Heartbeat {
   bool is_unwritable = false;              // its disk has refused a copy, and every trial since
   bool is_hung = false;           // a trial of its disk has long been waiting for an answer
   std::vector<Listing> listings;  // of those in the last Orders, once they are ready
+  std::optional<RightsReport> rights;
 };
 
 struct Duty {
@@ -107,10 +117,11 @@ struct Orders {
   bool measures_speed = false;  // it was found slow, and may have recovered
   std::optional<Rehearsal> rehearsal;  // with no duty: it is a spare of this job
   double heartbeat_seconds = kHeartbeatSeconds;
-  std::optional<Index> era;        // of clients' rights
-  std::vector<DatasetId> to_list;  // the leader is looking for copies that no manifest names
-  bool stays_for_saves = false;    // if it is told to end, since a job's last save may need it
-  bool tries_disk = false;         // a copy has failed on it, or is late
+  std::optional<Index> era;            // of clients' rights
+  std::optional<double> rights_until;  // by the worker's clock
+  std::vector<DatasetId> to_list;      // the leader is looking for copies that no manifest names
+  bool stays_for_saves = false;        // if it is told to end, since a job's last save may need it
+  bool tries_disk = false;             // a copy has failed on it, or is late
 };
 
 // A coordinator's frame to a worker.

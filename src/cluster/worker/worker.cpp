@@ -129,7 +129,10 @@ class Worker {
       });
     follow(orders.term, orders.repairs);
     keeper_.list(orders.to_list);
-    if (orders.era) keeper_.set_era(*orders.era);
+    if (orders.era.value_or(era_) != era_) has_news_ = true;
+    era_ = orders.era.value_or(era_);
+    // An earlier release's leader gives neither.
+    keeper_.honour_rights(era_, orders.rights_until.value_or(ordered_at_ + kRightsLeaseSeconds));
   }
 
   void follow(Index term, const std::vector<Repair>& repairs) {
@@ -154,6 +157,7 @@ class Worker {
                    .term = line_.term(),
                    .free_disk_bytes = keeper_.free_bytes(),
                    .leaving = leaving_since_.has_value()};
+    beat.rights = {era_, monotonic_seconds()};
     beat.stored_disk_bytes = keeper_.stored_bytes();
     if (disk_probe_.take_failure()) keeper_.note_failed_write(1);
     beat.is_hung = disk_probe_.is_hung();
@@ -197,6 +201,7 @@ class Worker {
   std::optional<double> leaving_since_;
   bool stays_for_saves_ = false;
   double ordered_at_ = 0;
+  Index era_ = 0;
   Repairs repairs_;
   std::vector<DatasetId> inventory_;  // as last sent
   double inventory_due_ = 0;

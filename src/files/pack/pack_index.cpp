@@ -44,6 +44,10 @@ void require_all_parts(const std::vector<PackIndex>& indexes, const Path& folder
           "step {}",
           folder.string(), first.part.name(), first.job, first.step, index.part.name(), index.job,
           index.step);
+    if (index.has_another_case_than(first))
+      fail<BadInput>(
+          "{} holds parts of two packs: the job's case was changed between part {} and part {}",
+          folder.string(), first.part.name(), index.part.name());
     std::erase(missing, index.part.number);
   }
   if (missing.empty()) return;
@@ -58,7 +62,7 @@ void require_all_parts(const std::vector<PackIndex>& indexes, const Path& folder
 MILLRACE_JSON(Part, number, count)
 MILLRACE_JSON(PackedDataset, manifest, is_snapshot)
 MILLRACE_JSON(PackedRows, bytes, checksum)
-MILLRACE_JSON(PackIndex, part, job, submitted, step, records, datasets, rows)
+MILLRACE_JSON(PackIndex, part, job, submitted, step, edition, records, datasets, rows)
 
 std::string PackIndex::id() const {
   std::uint64_t sum = checksum(encode(Json{job, submitted, step, part.count}));

@@ -31,13 +31,17 @@ struct PackIndex {
   JobId job;
   double submitted = 0;
   Step step;
-  Json records;  // the leader's, as it stores them
+  std::string edition;  // of the job's case; empty from an earlier release
+  Json records;         // the leader's, as it stores them
   // The first is what the job goes on from, unless it has neither a save nor a start field.
   std::vector<PackedDataset> datasets;
   std::vector<PackedRows> rows;  // in the first part
 
-  // The same for all the parts of a pack, and for no others.
+  // The same for all the parts of a pack, and for no others but those with another edition.
   std::string id() const;
+  bool has_another_case_than(const PackIndex& other) const {
+    return !edition.empty() && !other.edition.empty() && edition != other.edition;
+  }
   // The part's share of each dataset, in the order of its file.
   std::vector<PackedShard> shards() const;
   Index data_bytes() const;

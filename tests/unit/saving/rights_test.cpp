@@ -25,6 +25,11 @@ void known_payload(const std::function<void(ByteView)>& add) {
 
 class Rights : public testing::Test {
  protected:
+  Rights() { honour_rights(0, monotonic_seconds() + 3600); }
+  void honour_rights(Index era, double until) {
+    for (const auto& [name, address] : cluster_.directory)
+      cluster_.keeper(name).honour_rights(era, until);
+  }
   bool reads(const TlsKey& right) {
     return reads_known_values(*DatasetReader::with_right(save_, cluster_.directory, right), "u",
                               kBlock);
@@ -41,6 +46,13 @@ class Rights : public testing::Test {
   Manifest save_ = cluster_.save(kSave, {kBlock});
   Copy slab_{kSlab, kSlabBytes, shard_checksum(kSlab, kSlabBytes, known_payload)};
 };
+
+TEST_F(Rights, NoneIsHonouredOnceTheLeadersWordHasLapsed) {
+  honour_rights(0, monotonic_seconds());
+  EXPECT_THROW(reads(reading(kSave.job)), Unreadable);
+  honour_rights(0, monotonic_seconds() + 3600);
+  EXPECT_TRUE(reads(reading(kSave.job)));
+}
 
 TEST_F(Rights, AClientReadsAShardFromItsOwnerOrRebuildsItFromFragments) {
   EXPECT_TRUE(reads(reading(kSave.job)));

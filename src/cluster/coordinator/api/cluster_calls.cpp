@@ -16,20 +16,33 @@ bool is_user(const Call& call, const std::string& name) {
 
 // Returns whether the leader knew of that outcome of the request already.
 bool note(const Call& call, const std::string& outcome, bool is_made, bool revokes) {
-  const Reply reply =
-      call.ask("user_changed", outcome, {{"is_made", is_made}, {"revokes", revokes}});
+  const Json turn = is_made ? Json() : json_body(call.request).value("turn", Json());
+  const Reply reply = call.ask("user_changed", outcome,
+                               {{"is_made", is_made}, {"revokes", revokes}, {"turn", turn}});
+  if (reply.status / 100 == 4)
+    throw HttpError(reply.status, reply.body.at("error").get<std::string>());
   if (reply.status != 200) throw Unavailable(reply.body.at("error").get<std::string>());
   return reply.body.at("is_known");
+}
+
+// A worker that does not answer ends them by itself, within kRightsLeaseSeconds.
+void await_end_of_old_rights(Leadership& leadership) {
+  const Index era = leadership.view(std::mem_fn(&Leader::era));
+  while (leadership.view([&](const Leader& leader) { return leader.honours_rights_before(era); })) {
+    if (leadership.is_over()) fail<Unavailable>("this coordinator no longer leads");
+    std::this_thread::sleep_for(Seconds(0.02));
+  }
 }
 
 // Another try of the same request changes nothing, whatever has been done to the user since.
 void change_user_once(const Call& call, const std::string& change, bool revokes,
                       const std::function<void()>& make) {
   static std::mutex changing;
-  const std::lock_guard lock(changing);
-  if (note(call, change, false, revokes)) return;
-  make();
-  note(call, change, true, revokes);
+  if (const std::lock_guard lock(changing); !note(call, change, false, revokes)) {
+    make();
+    note(call, change, true, revokes);
+  }
+  if (revokes) await_end_of_old_rights(call.leadership);
 }
 
 Json describe(const Call& call, const CoordinatorSettings& coordinator,
@@ -73,7 +86,7 @@ HttpResponse drain_node(const Call& call) {
 }
 
 HttpResponse remove_node(const Call& call) {
-  return response_for(call.ask("remove", call.arguments.at(0), Json::object()));
+  return response_for(call.ask("remove", call.arguments.at(0), json_body(call.request)));
 }
 
 HttpResponse accept_loss(const Call& call) {
@@ -85,7 +98,10 @@ HttpResponse show_usage(const Call& call) {
   return json_response(call.leadership.view(std::mem_fn(&Leader::usage)));
 }
 
-HttpResponse show_user(const Call& call) { return json_response({{"name", call.user}}); }
+HttpResponse show_user(const Call& call) {
+  return json_response(
+      {{"name", call.user}, {"turn", call.leadership.view(std::mem_fn(&Leader::turn))}});
+}
 
 HttpResponse show_users(const Call& call) { return json_response(call.leadership.store().users()); }
 
@@ -95,8 +111,10 @@ HttpResponse remove_user(const Call& call) {
   change_user_once(call, "remove " + name, true, [&] {
     const bool is_unknown = !is_user(call, name);
     // An earlier try may have removed the user, and failed before it ended the rights.
-    if (note(call, "miss " + name, is_unknown, true) || is_unknown)
+    if (note(call, "miss " + name, is_unknown, true) || is_unknown) {
+      await_end_of_old_rights(call.leadership);
       throw HttpError(404, fmt::format("there is no user {}", name));
+    }
     call.leadership.set_user(name, std::nullopt);
   });
   return json_response({{"name", name}});

@@ -29,6 +29,13 @@ void add_mark(std::vector<std::uint64_t>& marks, std::optional<std::uint64_t> ma
   marks.push_back(*mark);
 }
 
+void require_no_order_since(const Cluster& cluster, const Request& request, const Turn& latest) {
+  const auto made = field<Turn>(request.body, "turn");
+  // A turn that has yet to come is of terms that a loss of records has undone.
+  if (made && *made < latest && latest <= cluster.turn())
+    throw Rejection(412, "another order has been carried out since this one was made");
+}
+
 void keep_refusal(Cluster& cluster, const Request& request, const RecordId& record,
                   TakenOrders& taken, const std::function<void()>& act) {
   const auto mark = mark_of(request);
@@ -54,9 +61,11 @@ void carry_out_once(Cluster& cluster, const Request& request, const RecordId& re
                     TakenOrders& taken, const std::function<void()>& act) {
   const auto mark = mark_of(request);
   if (has_mark(taken.done, mark)) return;
+  require_no_order_since(cluster, request, taken.turn);
   keep_refusal(cluster, request, record, taken, act);
   add_mark(taken.done, mark);
-  if (mark) cluster.touch(record);
+  taken.turn = cluster.turn();
+  cluster.touch(record);
 }
 
 }  // namespace millrace::leader

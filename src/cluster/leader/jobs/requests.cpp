@@ -358,7 +358,9 @@ Answer remove(Cluster& cluster, const Request& request) {
   const bool is_repeat = has_mark(cluster.ledger.removals, mark_of(request));
   if (!is_repeat) add_mark(cluster.ledger.removals, mark_of(request));
   cluster.touch(Singleton::ledger);
-  if (const auto why = reason_to_keep(cluster, find_worker(cluster, request.target)))
+  const Worker& worker = find_worker(cluster, request.target);
+  require_no_order_since(cluster, request, worker.record.orders.turn);
+  if (const auto why = reason_to_keep(cluster, worker))
     fail<BadInput>("worker {} cannot be removed: {}", request.target, *why);
   if (is_repeat) throw BadInput("this request has been tried before; make it anew");
   forget_worker(cluster, request.target);
@@ -368,7 +370,9 @@ Answer remove(Cluster& cluster, const Request& request) {
 // The users are not among the leader's records, so it only remembers which changes were made.
 bool note_user_change(Cluster& cluster, const Request& request) {
   const bool is_known = has_mark(cluster.ledger.user_changes, mark_of(request));
+  if (!is_known) require_no_order_since(cluster, request, cluster.ledger.user_change_turn);
   if (!is_known && request.body.at("is_made")) {
+    cluster.ledger.user_change_turn = cluster.turn();
     add_mark(cluster.ledger.user_changes, mark_of(request));
     if (request.body.at("revokes")) {
       ++cluster.ledger.revocations;
@@ -464,6 +468,7 @@ std::string edition_of(const JobSpec& spec) {
 
 Answer handle(Cluster& cluster, const Request& request) {
   cluster.reschedule = true;
+  ++cluster.requests;
   try {
     return dispatch(cluster, request);
   } catch (...) {
