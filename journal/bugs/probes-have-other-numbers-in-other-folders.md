@@ -7,10 +7,10 @@
 
 **Cause.** Probes are numbered as they are first met in a folder.
 
-**Fix.** Open. The planes' rule would leave a job with no `probes.h5` if its probes were changed before their first
-record, and the Python package opens only that file. The job must remember only the sets that it has recorded.
+**Fix.** The planes' rule would have left a job with no `probes.h5` if its probes were changed before their first record.
+Only `archive` can make two folders differ, so it now tells the leader which sets it has taken, and every export counts
+those first.
 
-**Test.** `test_changed_probes_keep_their_number_in_every_folder` in `tests/system/test_repeated_results.py`, which is
-expected to fail.
+**Test.** `test_changed_probes_keep_their_number_in_every_folder` in `tests/system/test_repeated_results.py`.
 
-**Cost.** None yet.
+**Cost.** Eight bytes of the job's record for each set.

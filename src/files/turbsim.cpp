@@ -103,7 +103,7 @@ double latest_record(const Path& results) {
   return latest;
 }
 
-Plane chosen_plane(const Path& results, std::optional<Index> number) {
+Plane chosen_plane(const Path& results, std::optional<Index> number, double latest) {
   std::vector<Path> paths = plane_files(results, "x");
   if (number)
     std::erase_if(paths,
@@ -111,7 +111,6 @@ Plane chosen_plane(const Path& results, std::optional<Index> number) {
   if (paths.empty())
     fail<BadInput>("there is no {}; {}, and give the folder of results",
                    plane_path(results, "x", number.value_or(1)).string(), kRemedy);
-  const double latest = latest_record(results);
   std::exception_ptr refusal;
   for (const Path& path : paths) {
     try {
@@ -178,7 +177,8 @@ void append(Bytes& bytes, const auto&... values) {
 
 InflowFigures write_turbsim(const Path& results, std::optional<Index> number,
                             const InflowScales& scales, const Path& path) {
-  const Plane plane = chosen_plane(results, number);
+  const double latest = latest_record(results);
+  const Plane plane = chosen_plane(results, number, latest);
   const Rows rows(plane, scales);
   const Survey survey = survey_of(plane, rows);
   if (!(survey.at_hub[0] > 0))
@@ -196,7 +196,7 @@ InflowFigures write_turbsim(const Path& results, std::optional<Index> number,
       .interval = plane.interval() * metres / speed,
       .direction = 180 / std::numbers::pi * std::atan2(survey.at_hub[1], survey.at_hub[0]),
       .plane = plane.name,
-      .has_ended_early = plane.ends_before(latest_record(results))};
+      .has_ended_early = plane.ends_before(latest)};
 
   Bytes bytes;
   append<std::int16_t>(bytes, kNotPeriodicInTime);

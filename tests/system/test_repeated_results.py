@@ -281,6 +281,35 @@ def test_snapshots_that_a_restored_job_has_given_up_are_set_aside(case, tmp_path
     assert given_up - names <= {each.name for each in out.glob("earlier/snapshots/*.h5")}
 
 
+@pytest.mark.parametrize("command", ["export", "archive"])
+def test_an_archived_snapshot_of_a_lost_flow_with_a_fixed_step_is_set_aside(
+        start_cluster, case, tmp_path, command):
+    path = case(time={"steps": 10, "dt": 0.01}, output={"snapshot_times": [0.0, 0.195]},
+                solver={"precision": "mixed"})
+    out, archive = tmp_path / "out", tmp_path / "archive"
+
+    def ask(*words):
+        cluster = out / "cluster"
+        millrace("cluster", "up", "--dir", cluster, "--workers", 4)
+        try:
+            millrace(*words, "--cluster", cluster)
+        finally:
+            millrace("cluster", "down", "--dir", cluster)
+
+    shutil.copytree(run(path, out, 10) / "cluster", tmp_path / "backup")
+    run(path, out, 30)
+    ask("archive", 1, "--out", archive)
+    first, lost = sorted(archive.glob("*/snapshots/*.h5"))
+    folder, given_up, untouched = lost.parents[1], lost.read_bytes(), first.read_bytes()
+    put_back(tmp_path / "backup", out)
+    run(path, out, 30, "--workers", 4)
+    ask(command, 1, "--out", folder if command == "export" else archive)
+    with h5py.File(lost) as kept, h5py.File(out / "snapshots" / lost.name) as true:
+        assert np.array_equal(kept["u"], true["u"])
+    assert [each.read_bytes() for each in folder.glob("earlier/snapshots/*.h5")] == [given_up]
+    assert first.read_bytes() == untouched
+
+
 def test_an_export_that_cannot_add_to_a_plane_changes_nothing(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(time={"steps": 6}, output=OUTPUT))
@@ -302,11 +331,14 @@ def test_a_run_whose_folder_is_removed_stops(case, tmp_path):
     assert not [line for _, line in living_processes() if str(out) in line]
 
 
-@pytest.mark.xfail(strict=True, reason="probes are numbered as they are first met in a folder")
 def test_changed_probes_keep_their_number_in_every_folder(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(time={"steps": 4}, output={"probes": [[1.0, -0.9, 1.0]]}))
     cluster.command("archive", job, "--out", tmp_path / "archive")
     cluster.command("amend", job, case(time={"steps": 8}, output={"probes": [[1.0, 0.5, 1.0]]}))
     cluster.wait_for(job, lambda status: status["saved_step"] == 8)
-    assert (cluster.export(job, tmp_path / "rest") / "probes_2.h5").exists()
+    rest = cluster.export(job, tmp_path / "rest")
+    assert [path.name for path in rest.glob("probes*.h5")] == ["probes_2.h5"]
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+    [archived] = tmp_path.glob("archive/*/probes_2.h5")
+    assert arrays(archived) == arrays(rest / "probes_2.h5")

@@ -11,6 +11,7 @@
 #include "cluster/client/row_stream.hpp"
 #include "cluster/client/snapshot_drain.hpp"
 #include "cluster/client/transfer.hpp"
+#include "files/export/breaks.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -37,9 +38,11 @@ class RecordsDrain {
     if (saved == looked_at_ || (began < due_ && !is_last)) return;
     HeldJob job(client_, options_.job);
     if (const std::vector<DatasetId> records = job.records(); !records.empty()) {
-      export_records(job, FolderLock(folder_, user_));
+      const ProbeSets probes = write(job);
       const Step last = records.back().step;
-      if (!options_.keep) client_.post(job_path(options_.job) + "/forget", {{"records_to", last}});
+      if (!options_.keep)
+        client_.post(job_path(options_.job) + "/forget",
+                     {{"records_to", last}, {"probes", probes}});
       fmt::print("The planes and probes up to step {} are in {}\n", last, folder_.string());
       std::fflush(stdout);
     }
@@ -48,6 +51,12 @@ class RecordsDrain {
   }
 
  private:
+  ProbeSets write(HeldJob& job) const {
+    const FolderLock lock(folder_, user_);
+    write_breaks_csv(breaks_in(job.status()), folder_);
+    return export_records(job, lock);
+  }
+
   Client& client_;
   const ArchiveOptions& options_;
   Path folder_;

@@ -1,6 +1,5 @@
 #include "cli/jobs/output_folder.hpp"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -79,7 +78,7 @@ bool holds_results(const Path& folder) {
 
 void claim_output_folder(const Path& folder, const Json& status, const FolderUser& user,
                          Unmarked unmarked) {
-  const Path path = folder / ".millrace-job";
+  const Path path = folder / kJobMark;
   const Json own = mark_of(status);
   // In this order, since a sibling part marks the folder before it writes any results.
   const bool is_used = holds_results(folder);
@@ -90,13 +89,7 @@ void claim_output_folder(const Path& folder, const Json& status, const FolderUse
     if (const Json summary = read_object(folder / "summary.json"); !is_summary_of(summary, status))
       refuse(folder, summary, status);
   if (is_used_for_another_job(folder, user.job)) refuse(folder, found, status);
-  // Not under a partial name in the folder, which part 1 might clear away.
-  const Path written = fmt::format("{}.{}", path.string(), to_hex(random_bytes(4)));
-  File mark(written, O_WRONLY | O_CREAT | O_EXCL);
-  mark.write_at(0, bytes_of(own.dump() + "\n"));
-  mark.sync();
-  fs::rename(written, path);
-  sync_folder(folder);
+  write_file_durably(path, bytes_of(own.dump() + "\n"));
 }
 
 FolderUser folder_user(FolderUser::Command command, std::string job, std::function<void()> check) {

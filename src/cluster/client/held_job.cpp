@@ -89,6 +89,8 @@ std::vector<DatasetId> HeldJob::snapshots() const { return held_.at("snapshots")
 
 std::vector<DatasetId> HeldJob::records() const { return held_.at("records"); }
 
+ProbeSets HeldJob::archived_probes() const { return held_.value("archived_probes", ProbeSets()); }
+
 std::vector<PlaneSettings> HeldJob::all_planes() const {
   return held_.value("all_planes", Json::array());
 }

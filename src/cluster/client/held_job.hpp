@@ -34,6 +34,7 @@ class HeldJob : public JobResults {
   std::vector<DatasetId> snapshots() const override;
   std::vector<DatasetId> records() const override;
   std::vector<PlaneSettings> all_planes() const override;
+  ProbeSets archived_probes() const override;
   StoredDataset open(const DatasetId& id) override;
 
   // Of the case. Null if the leader is of an earlier release.

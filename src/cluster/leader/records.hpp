@@ -53,6 +53,8 @@ struct JobSpec {
   std::optional<Conversion> conversion;  // of a parent's save, kept since the parent may be deleted
   // Once its planes have been changed: all that it has had, in the order that numbers their files.
   std::vector<PlaneSettings> all_planes;
+  // Likewise, checksums of the sets of probes that had been recorded when `archive` last took any.
+  std::vector<std::uint64_t> archived_probes;
 };
 
 // Machines with the same arithmetic give the same bits.

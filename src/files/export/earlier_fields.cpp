@@ -44,7 +44,7 @@ void set_final_field_aside(const Path& folder, std::optional<Step> step) {
 }
 
 // A flow that has gone another way reaches a step at another time. With a fixed step it does not,
-// but then its snapshots have the same names, and replace the others.
+// but then it takes a snapshot at the same step, which can be compared.
 void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
   const Path snapshots = folder / "snapshots";
   if (!follows_note(job, snapshots)) {
@@ -52,10 +52,16 @@ void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
     for (const Path& path : fs::directory_iterator(snapshots))
       if (path.filename().string().starts_with("step_") && path.extension() == ".h5")
         if (const auto step = attribute_of(path, "step")) unjudged[*step] = path;
+    const std::vector<DatasetId> listed = job.snapshots();
+    const auto is_lost = [&](const Path& path, const Row& row) {
+      const auto own = std::ranges::find(listed, row.step, &DatasetId::step);
+      return attribute_of(path, "time") != row.time ||
+             (own != listed.end() && is_another_whole_field(job, *own, path));
+    };
     if (!unjudged.empty())
       job.for_each_row([&](const Row& row) {
         const auto found = unjudged.extract(static_cast<double>(row.step.value));
-        if (found && attribute_of(found.mapped(), "time") != row.time)
+        if (found && is_lost(found.mapped(), row))
           move_field(found.mapped(), folder / "earlier" / "snapshots");
       });
     if (!unjudged.empty()) return remove_note(snapshots);

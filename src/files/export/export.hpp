@@ -23,6 +23,9 @@ struct StoredDataset {
   Index readers = 1;        // threads that may read `arrays` at once
 };
 
+// Checksums of the places of each set of probes, in the order that numbers their files.
+using ProbeSets = std::vector<std::uint64_t>;
+
 // A job as of its latest saved step, wherever it is read from.
 class JobResults {
  public:
@@ -38,6 +41,8 @@ class JobResults {
   virtual std::vector<DatasetId> records() const = 0;
   // Every plane that it has had, in order. It may be empty if they were never changed.
   virtual std::vector<PlaneSettings> all_planes() const { return {}; }
+  // What export_records gave when the cluster last let records go.
+  virtual ProbeSets archived_probes() const { return {}; }
   // Thread-safe.
   virtual StoredDataset open(const DatasetId& id) = 0;
 };
@@ -61,7 +66,7 @@ struct ExportOptions {
 void export_results(JobResults& job, const FolderLock& lock, const ExportOptions& options);
 
 // Brings the folder's planes and probes up to date, as export_results would.
-void export_records(JobResults& job, const FolderLock& lock);
+ProbeSets export_records(JobResults& job, const FolderLock& lock);
 
 // Writes those snapshots as export_results would, and tells of each once it is durable.
 void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, const Path& folder,

@@ -148,13 +148,13 @@ class FieldExport {
     FieldParts::remove_others(path_, part_ ? part_->count : 0);
   }
 
- private:
-  using Axes = std::map<std::string, std::vector<hdf5::Dataset>>;  // by array
-  using Targets = std::vector<Target>;                             // by array
-
   // It depends on no date or job number, so that the same results give the same bytes. A double
   // holds it exactly.
   Index identity() const { return static_cast<Index>(checksum(Json::to_cbor(facts_)) >> 11); }
+
+ private:
+  using Axes = std::map<std::string, std::vector<hdf5::Dataset>>;  // by array
+  using Targets = std::vector<Target>;                             // by array
 
   // The stamp is written after it, so a file that is newer has been changed since.
   bool is_current(const Path& path, const Path& stamp) const {
@@ -321,6 +321,15 @@ class FieldExport {
 void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
                  const ExportOptions& options, const FolderLock& lock) {
   FieldExport(job, save, path, options).write(lock);
+}
+
+bool is_another_whole_field(JobResults& job, const DatasetId& save, const Path& path) {
+  if (!is_whole_field(path)) return false;
+  const hdf5::Reader file(path);
+  const std::optional<double> identity = file.number("identity");
+  const StoredDataset stored = job.open(save);
+  const FieldExport same(job, stored, path, {.aligned = file.number("aligned") == 1.0});
+  return identity && identity != static_cast<double>(same.identity());
 }
 
 bool is_whole_field(const Path& path) {

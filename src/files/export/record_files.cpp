@@ -5,7 +5,6 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "files/export/aligned_cells.hpp"
-#include "files/export/breaks.hpp"
 #include "files/export/dataset_sequence.hpp"
 #include "files/export/history_note.hpp"
 #include "files/export/record_series.hpp"
@@ -342,10 +341,10 @@ std::vector<Path> numbered_files(const PathOf& path_of) {
   return found;
 }
 
-// The first name that no series has.
+// The first name that no series has, from that number on.
 template <class What, class PathOf>
-Path free_path(const std::vector<SeriesOf<What>>& all, const PathOf& path_of) {
-  for (Index number = 1;; ++number)
+Path free_path(const std::vector<SeriesOf<What>>& all, const PathOf& path_of, Index number = 1) {
+  for (;; ++number)
     if (std::ranges::count(all, path_of(number), &Series::path) == 0) return path_of(number);
 }
 
@@ -398,7 +397,7 @@ void require_readable_records(const Path& folder, const Case& settings) {
   earlier_probes(folder);
 }
 
-void export_records(JobResults& job, const FolderLock& lock) {
+ProbeSets export_records(JobResults& job, const FolderLock& lock) {
   const Path& folder = lock.results();
   std::vector<DatasetId> ids = job.records();
   std::sort(ids.begin(), ids.end(), [](const auto& a, const auto& b) { return a.step < b.step; });
@@ -430,7 +429,6 @@ void export_records(JobResults& job, const FolderLock& lock) {
     if (!places.empty()) series_for(probes, places).add({id, index}, instants);
   }
 
-  write_breaks_csv(breaks_in(job.status()), folder);
   const bool is_doubtful = !follows_note(job, folder);
   for (auto& series : planes) {
     if (is_doubtful) compare_plane(job, series);
@@ -439,11 +437,17 @@ void export_records(JobResults& job, const FolderLock& lock) {
       series.path = free_path(planes, std::bind_front(plane_path, folder, series.what.normal));
     if (!series.stretches.empty()) write_plane(job, series, lock);
   }
+  // So that a set of probes has one number in every folder too.
+  ProbeSets sets = job.archived_probes();
   for (auto& series : probes) {
     if (is_doubtful) compare_probes(job, series);
     series.join(job);
     if (series.path.empty() && series.stretches.empty()) continue;
-    if (series.path.empty()) series.path = free_path(probes, std::bind_front(probes_path, folder));
+    const std::uint64_t sum = checksum(bytes_of(std::span(series.what)));
+    const Index number = 1 + (std::ranges::find(sets, sum) - sets.begin());
+    if (number > std::ssize(sets)) sets.push_back(sum);
+    if (series.path.empty())
+      series.path = free_path(probes, std::bind_front(probes_path, folder), number);
     const bool has_table = fs::exists(Path(series.path).replace_extension(".csv"));
     if (!series.stretches.empty() || !has_table) write_probes(job, series, lock);
   }
@@ -455,6 +459,7 @@ void export_records(JobResults& job, const FolderLock& lock) {
     remove_note(folder);
   else if (!ids.empty())
     write_note(job, folder);
+  return sets;
 }
 
 }  // namespace millrace::inline files

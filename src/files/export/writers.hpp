@@ -29,6 +29,8 @@ void write_field(const JobResults& job, const StoredDataset& save, const Path& p
                  const ExportOptions& options, const FolderLock& lock);
 // Whether the file holds every cell of a field by itself.
 bool is_whole_field(const Path& path);
+// Whether it does, and they are known not to be those of that save.
+bool is_another_whole_field(JobResults& job, const DatasetId& save, const Path& path);
 // Moves a final field into `earlier`, where it cannot pass for the latest, unless it is of `step`.
 void set_final_field_aside(const Path& folder, std::optional<Step> step);
 // Moves into `earlier` the snapshots of a flow that the job has given up, as after a restore.

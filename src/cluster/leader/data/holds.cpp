@@ -171,6 +171,7 @@ class Holding {
             {"status", std::move(status)},
             {"settings", job_.durable->spec->settings},
             {"all_planes", job_.durable->spec->all_planes},
+            {"archived_probes", job_.durable->spec->archived_probes},
             {"edition", edition_of(*job_.durable->spec)},
             {"save", contents.save},
             {"snapshots", contents.snapshots},

@@ -205,12 +205,25 @@ void erase(Cluster& cluster, Job& job, const Request& request) {
   cluster.touch(job.id);
 }
 
+void remember_probes(Cluster& cluster, Job& job, const Request& request) {
+  constexpr std::size_t kMostSets = 1000;
+  auto sets = field<std::vector<std::uint64_t>>(request.body, "probes");
+  if (!sets) return;
+  sets->resize(std::min(sets->size(), kMostSets));
+  if (sets->size() <= job.spec().archived_probes.size()) return;
+  JobSpec spec = job.spec();
+  spec.archived_probes = std::move(*sets);
+  job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
+  cluster.touch(job.id);
+}
+
 // Lets a snapshot go, or the planes and probes up to a step, once they have been archived.
 void forget_data(Cluster& cluster, Job& job, const Request& request) {
   const auto step = field<Index>(request.body, "step");
   const auto last = field<Index>(request.body, "records_to");
   if (step.has_value() == last.has_value())
     fail<BadInput>("give either the step of the snapshot to forget, or records_to");
+  remember_probes(cluster, job, request);
   const DatasetKind kind = step ? DatasetKind::save : DatasetKind::records;
   const auto is_meant = [&](const DatasetId& id) {
     return id.kind == kind && (step ? id.step == Step(*step) : id.step <= Step(*last));
@@ -224,7 +237,6 @@ void forget_data(Cluster& cluster, Job& job, const Request& request) {
   }
 }
 
-// Gives `job` new settings, from its next save on if it is running.
 void remember_planes(JobSpec& spec, const Case& before) {
   constexpr std::size_t kMostPlanes = 1000;
   const std::vector<PlaneSettings>& planes = spec.settings.output.planes;
@@ -237,6 +249,7 @@ void remember_planes(JobSpec& spec, const Case& before) {
     fail<BadInput>("a job may have at most {} different planes in its life", kMostPlanes);
 }
 
+// Gives `job` new settings, from its next save on if it is running.
 void change(Cluster& cluster, Job& job, JobSpec spec) {
   require_resumable(job);
   const Case& before = job.spec().settings;
