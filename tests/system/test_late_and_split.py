@@ -6,7 +6,7 @@ import pytest
 
 from cluster import millrace, wait_until
 from nodes import Nodes
-from relay import Hangup, relayed
+from relay import relayed
 
 ENDLESS = {"steps": 10**9, "dt": 1e-3}
 
