@@ -316,6 +316,9 @@ class Judge {
         {kMostBatches, kept_.size(), static_cast<Index>(found_.turnovers / kTurnoversInABatch)});
     if (batches < kFewestBatches) return;
     found_.batches = batches;
+    for (Index batch = 0; batch < batches; ++batch)
+      found_.friction_without_batch.push_back(
+          std::sqrt(stress_.mean(kept_, kept_.part(batch, batches))));
     const auto error_from = [&](Index count) {
       std::vector<double> estimates(count);
       for (Index batch = 0; batch < count; ++batch)

@@ -22,6 +22,7 @@ struct Convergence {
   double widening = 1;                  // of every error
 
   double friction_velocity = 0;
+  std::vector<double> friction_without_batch;  // the same, with each batch left out in turn
   double re_tau = 0;
   double turnovers = 0;  // the span, in units of h / u_tau, or of the plumes' own time
   std::optional<double> re_tau_error;

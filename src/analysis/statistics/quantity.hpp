@@ -53,6 +53,8 @@ struct Quantity {
   // The sign that it takes in a mirror between the walls, or 0 if it is not to be folded.
   double mirror = 1;
   bool is_angle = false;  // in degrees
+  // Those of its ratio to its wall unit, which is itself an average. Empty while unknown.
+  std::vector<double> errors_in_wall_units;
 };
 
 inline double within_half_turn(double degrees) { return std::remainder(degrees, 360); }

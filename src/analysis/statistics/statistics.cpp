@@ -172,14 +172,25 @@ void Statistics::estimate_errors() {
       if (find_quantity(alone[batch], quantity.name) != nullptr)
         found.push_back(find_quantity(partial[batch], quantity.name));
     if (std::ssize(found) < batches) continue;
-    for (std::size_t i = 0; i < quantity.values.size(); ++i) {
-      for (Index batch = 0; batch < batches; ++batch) {
-        const double estimate = found[batch]->values[i];
-        estimates[batch] =
-            quantity.is_angle ? within_half_turn(estimate - quantity.values[i]) : estimate;
+    const auto errors_in = [&](const std::vector<double>& units) {
+      std::vector<double> errors(quantity.values.size());
+      for (std::size_t i = 0; i < errors.size(); ++i) {
+        for (Index batch = 0; batch < batches; ++batch) {
+          const double estimate = found[batch]->values[i] / units[batch];
+          estimates[batch] =
+              quantity.is_angle ? within_half_turn(estimate - quantity.values[i]) : estimate;
+        }
+        errors[i] = convergence_.widening * jackknife_error(estimates);
       }
-      quantity.errors[i] = convergence_.widening * jackknife_error(estimates);
-    }
+      return errors;
+    };
+    std::vector<double> units(batches, 1);
+    quantity.errors = errors_in(units);
+    if (!has_wall_units()) continue;
+    for (Index batch = 0; batch < batches; ++batch)
+      units[batch] =
+          wall_unit(quantity.dimension, partial[batch], convergence_.friction_without_batch[batch]);
+    quantity.errors_in_wall_units = errors_in(units);
   }
 }
 
@@ -236,38 +247,40 @@ double Statistics::bulk_velocity() const { return bulk_velocity_of(quantities_, 
 double Statistics::re_tau() const { return total().samples > 0 ? convergence_.re_tau : kUnknown; }
 double Statistics::re_tau_error() const { return convergence_.re_tau_error.value_or(kUnknown); }
 
-// From the lower wall's flux, or from the upper's if the lower is sealed.
-double Statistics::friction_scalar(Index number) const {
-  const std::vector<double>& flux = find(group_of(settings_.scalars[number]) + "wall_flux")->values;
-  const double size = symmetry_.folds_scalar(number) ? (std::abs(flux[0]) + std::abs(flux[1])) / 2
-                                                     : std::abs(flux[0] != 0 ? flux[0] : flux[1]);
-  return size > 0 ? size / friction_velocity() : kUnknown;
-}
-
 bool Statistics::has_wall_units() const { return re_tau() > 0 && is_sheared(settings_); }
 
-double Statistics::wall_unit(Dimension dimension) const {
+double Statistics::wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
+                             double friction) const {
   const auto power = [](double base, int exponent) {
     double product = 1;
     for (int n = 0; n < std::abs(exponent); ++n) product *= base;
     return exponent < 0 ? 1 / product : product;
   };
+  // From the lower wall's flux, or from the upper's if the lower is sealed.
+  const auto friction_scalar = [&](Index number) {
+    const std::vector<double>& flux =
+        find_quantity(quantities, group_of(settings_.scalars[number]) + "wall_flux")->values;
+    const double size = symmetry_.folds_scalar(number) ? (std::abs(flux[0]) + std::abs(flux[1])) / 2
+                                                       : std::abs(flux[0] != 0 ? flux[0] : flux[1]);
+    return size > 0 ? size / friction : kUnknown;
+  };
   const double of_scalar = dimension.scalar != 0 ? friction_scalar(dimension.which_scalar) : 1;
-  return power(friction_velocity(), dimension.velocity) * power(re_tau(), -dimension.length) *
+  return power(friction, dimension.velocity) *
+         power(friction / settings_.flow.viscosity, -dimension.length) *
          power(of_scalar, dimension.scalar);
 }
 
 Quantity Statistics::in_wall_units(Quantity quantity) const {
-  const double unit = wall_unit(quantity.dimension);
+  const double unit = wall_unit(quantity.dimension, quantities_, friction_velocity());
   for (double& value : quantity.values) value /= unit;
-  for (double& error : quantity.errors) error /= unit;
+  if (!quantity.errors_in_wall_units.empty()) quantity.errors = quantity.errors_in_wall_units;
   return quantity;
 }
 
 Coordinate Statistics::in_wall_units(Coordinate coordinate) const {
   const double origin = coordinate.is_height ? settings_.grid.y_faces.front() : 0;
   for (double& value : coordinate.values)
-    value = (value - origin) / wall_unit(coordinate.dimension);
+    value = (value - origin) / wall_unit(coordinate.dimension, quantities_, friction_velocity());
   if (coordinate.dimension.length != 0 || coordinate.dimension.velocity != 0)
     coordinate.name += "_plus";
   return coordinate;

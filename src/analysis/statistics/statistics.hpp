@@ -56,8 +56,9 @@ class Statistics {
   Averages average(Range windows, Range left_out = {}) const;
   void add_swing(std::optional<Phasor> known, Averages& averages) const;
   void estimate_errors();
-  double friction_scalar(Index number) const;
-  double wall_unit(Dimension dimension) const;
+  // For an average with those quantities, and that friction velocity.
+  double wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
+                   double friction) const;
 
   const Case& settings_;
   Windows stored_;

@@ -249,6 +249,28 @@ TEST(Angles, HalfATurnHasTheErrorAndTheImageOfAnyOtherAngle) {
   EXPECT_THAT(veer.back().values, testing::Each(-179));
 }
 
+TEST(Errors, InWallUnitsTakeInThoseOfTheUnits) {
+  const Case settings = parse_case(R"(
+      grid = {size = [4, 2, 2], cells = [12, 16, 12], stretch = 1.5}
+      flow.re_bulk = 2800
+      scalars = [{name = 'heat', bottom_value = 1, top_value = 0}]
+      initial.kind = 'synthetic'
+      statistics.start_time = 0
+      time = {steps = 1, dt = 0.1})",
+                                   "channel.toml");
+  const Statistics statistics = last_save(settings, {.last_step = 4000}).statistics(settings);
+  ASSERT_GT(statistics.convergence().batches, 0);
+  const auto share = [&](const char* name, Index place) {
+    const Quantity quantity = statistics.in_wall_units(*statistics.find(name));
+    return std::abs(quantity.errors.at(place) / quantity.values.at(place));
+  };
+  // The first cell's u goes as the wall stress, so in wall units it goes as u_tau.
+  const double of_friction = statistics.re_tau_error() / statistics.re_tau();
+  EXPECT_NEAR(share("folded/u_mean", 0), of_friction, 0.01 * of_friction);
+  // And the scalar's, which goes as its flux, likewise.
+  EXPECT_NEAR(share("folded/scalars/heat/from_wall", 0), of_friction, 0.01 * of_friction);
+}
+
 TEST(Spans, SpectrogramsHoldNoSampleFromOutside) {
   const Case settings = small_channel("dt = 0.01\n[statistics]\nevery_steps = 1\nwindow = 0.1");
   const MemorySave save = last_save(settings, {.last_step = 160});
