@@ -127,6 +127,21 @@ def test_the_eddies_of_a_flow_along_z_close_its_stress_balance(tmp_path):
     assert statistics["re_tau"] > 50 and 1e-4 < statistics["stress_balance_error"] < 0.05
 
 
+def test_a_span_that_does_not_fold_leaves_no_earlier_folded_table(tmp_path):
+    for end, folds in (10, True), (20, False):
+        out = run(tmp_path, f"""
+            grid = {{ size = [1.0, 2.0, 1.0], cells = [4, 16, 4] }}
+            flow.re_bulk = 100
+            time.end_time = {end}
+            statistics.start_time = 0
+            [[scalars]]
+            name = "heat"
+            bottom_value = [[12.0, 0.0], [20.0, 0.5]]
+            top_value = 1.0
+            buoyancy = 0.01""")
+        assert (out / "statistics_folded.csv").exists() == folds
+
+
 def test_oscillating_walls_spend_the_power_of_a_stokes_layer(tmp_path):
     out = laminar(tmp_path, """
         [flow]

@@ -141,7 +141,7 @@ void write_csv(const Table& table, const std::vector<Abscissa>& abscissae, std::
   std::vector<Quantity> columns;
   for (const Quantity& quantity : table.statistics.quantities())
     if (quantity.abscissae == abscissae) columns.push_back(table.scaled(quantity));
-  if (columns.empty()) return;
+  if (columns.empty()) return void(std::filesystem::remove(path));  // of an earlier export
   std::vector<Coordinate> coordinates;
   CsvFile file(path);
   for (const Abscissa abscissa : abscissae) {
