@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import BINARY, ROOT, millrace, write_case
+from cluster import BINARY, ROOT, millrace, read_summary, write_case
 
 LX, LZ, NX, NZ, DT = 6.0, 3.0, 15, 12, 0.03125
 HEIGHT, ACROSS = -0.7, 1.55
@@ -153,9 +153,10 @@ def test_plan_takes_set_and_says_which_way_is_up():
     assert "y is up" in text and "more theta sinks" in text and "northern" in text
 
 
-@pytest.mark.parametrize("night", [False, True])
-def test_the_worked_page_runs_on_a_small_grid(tmp_path, night):
-    page = (ROOT / "docs" / "stable-layer.md").read_text()
+@pytest.mark.parametrize("night, left_out", [
+    (False, ""), (True, ""), (True, "--set statistics.start_time=0")])
+def test_the_worked_page_runs_on_a_small_grid(tmp_path, night, left_out):
+    page = (ROOT / "docs" / "stable-layer.md").read_text().replace(left_out, "")
     for large, small in (("[128, 64, 96]", "[24, 24, 16]"), ("end_time = 4000.0", "end_time = 3.0"),
                          ("end_time=20", "end_time=1.25")):
         assert large in page
@@ -172,3 +173,13 @@ def test_the_worked_page_runs_on_a_small_grid(tmp_path, night):
         subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True,
                        env={**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}"})
     assert read_turbsim(tmp_path / "stable.bts")[0]["records"] >= 25
+    assert read_summary(tmp_path / "wind")["statistics"]["samples"] > 0
+
+
+@pytest.mark.parametrize("keys", [
+    [], ["initial.kind=rest"],
+    ["initial.kind=job", "initial.job=1", "statistics.start_time=30"]])
+def test_statistics_that_are_meant_for_the_job_must_still_begin_before_its_end(case, keys):
+    path = case(time={"end_time": 40.0}, statistics={"start_time": 30.0})
+    sets = [f"--set={key}" for key in ["time.end_time=20", *keys]]
+    assert "would begin at time 30" in millrace("plan", path, *sets, status=2).stderr

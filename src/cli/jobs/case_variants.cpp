@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "cli/text.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -88,6 +89,17 @@ void require_all_kept(const CaseInput& input, const Assignments& assignments) {
   }
 }
 
+// A case's statistics wait for the transient of its own start. If the command gives it a stored
+// start instead, and an end before they would begin, that time cannot be meant for this job.
+bool has_stale_statistics(const Case& settings, const Assignments& assignments) {
+  const auto sets = [&](std::string_view key) {
+    return std::ranges::count(assignments, key, &Assignment::key) > 0;
+  };
+  const std::optional<double> end = settings.time.end_time;
+  return sets("initial.kind") && settings.initial.is_stored() && sets("time.end_time") && end &&
+         !sets("statistics.start_time") && settings.statistics.start_time > with_rounding(*end);
+}
+
 CaseInput apply(const Path& path, std::string text, std::optional<Index> workers,
                 const Assignments& assignments) {
   if (assignments.empty()) return case_of_text(path, text, workers);
@@ -95,7 +107,13 @@ CaseInput apply(const Path& path, std::string text, std::optional<Index> workers
     for (const auto& [key, value] : assignments) text = with_key(text, path.string(), key, value);
     CaseInput input = case_of_text(path, text, workers);
     require_all_kept(input, assignments);
-    return input;
+    if (!has_stale_statistics(input.settings, assignments)) return input;
+    remark(
+        fmt::format("Warning: the case's statistics would begin at time {:g}, after the new end. "
+                    "Since the start is new too, statistics.start_time is set to 0",
+                    *input.settings.statistics.start_time));
+    return case_of_text(path, with_key(text, path.string(), "statistics.start_time", "0.0"),
+                        workers);
   } catch (const BadInput& error) {
     fail<BadInput>("with {:.300}: {}", text_of(assignments), error.what());
   }
