@@ -87,8 +87,10 @@ class Results:
         """`name` is a file's in the folder `planes`, such as "y_1"."""
         return with_coordinates(open_file(self.folder / "planes" / f"{name}.h5"), "step", "x_shift")
 
-    def probes(self) -> xr.Dataset:
-        return with_coordinates(open_file(self.folder / "probes.h5"), "step", "x", "y", "z")
+    def probes(self, number: int = 1) -> xr.Dataset:
+        """If the job's probes were changed, 2 gives those of `probes_2.h5`, and so on."""
+        name = "probes.h5" if number == 1 else f"probes_{number}.h5"
+        return with_coordinates(open_file(self.folder / name), "step", "x", "y", "z")
 
     def export(
         self,

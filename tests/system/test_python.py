@@ -37,6 +37,14 @@ assert jobs[1].status()["parent"] == {"job": "1", "step": 24}
     subprocess.run([sys.executable, "-c", study + checks], cwd=tmp_path, env=env, check=True)
 
 
+def test_probes_that_were_changed_open_too(package, case, tmp_path):
+    for steps, x in (4, 1), (8, 4):
+        results = package.run(case(), tmp_path / "out",
+                              set={"time.steps": steps, "output.probes": [(x, 0, 1)]})
+    first, second = results.probes(), results.probes(2)
+    assert first.step[-1] == 4 and second.step[-1] == 8 and first.x[0] < 2 < second.x[0]
+
+
 def test_results_open_with_their_coordinates(package, case, tmp_path):
     results = package.run(case(), tmp_path / "-my results", set={
         "name": 'a "b", \\ é', "time.steps": np.int64(20), "statistics.start_time": 0,
