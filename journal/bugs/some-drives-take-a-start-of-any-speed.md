@@ -7,8 +7,8 @@ in silence.
 
 **Cause.** Such a flow may rightly have far to go, so no bound was set.
 
-**Fix.** It has the bounds of other moving walls, but may be as fast as twice the gradient's laminar flow, as in a plain
-channel.
+**Fix.** It must have 0.15 of the gradient's expected flow, and may be as fast as twice its laminar one, much as in a
+plain channel. A first version measured the lower bound against the walls' speed too, and refused sound fields.
 
 **Test.** `test_a_gradient_between_sliding_walls_refuses_other_units` in `tests/system/test_foreign_starts.py`.
 

@@ -353,6 +353,26 @@ def test_walls_that_slid_at_another_speed_are_no_frame(start, tmp_path, parent, 
     assert np.abs(start(**child)["u"] - before["u"]).max() < 0.01
 
 
+def test_a_wind_along_z_shows_no_frame_along_x(start, tmp_path):
+    tables = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [12, 16, 12], "stretch": 0},
+              "walls": {"top": "free-slip"},
+              "flow": {"viscosity": 3e-4, "geostrophic_wind": [0, 1], "rotation": [0, 3e-3, 0]}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    y = before["y"][:, None, None]
+    before["u"] += 0.01 * np.log(y + 1) + 0.03 - before["u"].mean(axis=(1, 2), keepdims=True)
+    write_cans(tmp_path / "start", before)
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
+
+
+def test_a_flow_through_coarse_cells_between_sliding_walls_is_no_frame(start, tmp_path):
+    tables = {"grid": {**GRID, "stretch": 1.2}, "walls": sliding(0.2)["walls"]}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    write_field(tmp_path / "start", {name: before[name] for name in "uvw"})
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
+
+
 @pytest.mark.parametrize("factor, status", [(1, 0), (1 / 16, 2), (16, 2)])
 def test_a_gradient_between_sliding_walls_refuses_other_units(start, tmp_path, factor, status):
     tables = sliding(0.1, 0.03)

@@ -68,7 +68,7 @@ WallLayer layer_of(const Grid& grid, const MeanOfPlane& mean, bool upper, const 
 // Where the mean of u leads at a wall. From coarse cells a turbulent profile stops short of the
 // wall's velocity by far more than polynomials differ, but never goes much past it.
 struct Continued {
-  double wall, across, doubt;  // across is from there to mid-height
+  double wall, across, doubt;  // across is the speed at mid-height past that, signed as its u
 };
 
 Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool upper) {
@@ -81,7 +81,9 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
     for (Index n = 0; n < count; ++n) u += to_wall.weights[n] * mean(plane(n))[0];
     return u;
   };
-  const double wall = through(3), across = mean(plane(grid.ny() / 2))[0] - wall;
+  const double wall = through(3);
+  const InPlane change = less(mean(plane(grid.ny() / 2)), {wall, mean(plane(0))[1]});
+  const double across = std::copysign(norm(change), change[0]);
   const bool is_parabola = grid.ny() > 3 && std::abs(through(4) - wall) < kExact * std::abs(across);
   return {wall, across, is_parabola ? 0 : std::abs(through(2) - wall)};
 }

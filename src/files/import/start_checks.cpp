@@ -14,6 +14,8 @@ constexpr double kHighestSpeed = 5;
 // As a root mean square; where it is largest, such a change is as much as the bulk velocity.
 constexpr double kLargestProjection = 0.5;
 constexpr double kAtRest = 0.02;
+// From the first cell to the second, over the first's slip. A log law has this at 1,000 wall units.
+constexpr double kLeastRise = 0.12;
 
 // The ratios of the field's bulk velocity to the case's that pass for the same units. An imposed
 // flow rate makes up the difference in one step, but a pressure gradient may rightly have far to
@@ -107,7 +109,12 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
   if (const double sliding = sliding_velocity(settings)[0]; sliding != 0) {
     const double below = scale * survey.mean_u.front() - settings.walls.bottom_velocity[0];
     const double above = scale * survey.mean_u.back() - settings.walls.top_velocity[0];
-    if (std::abs(below - above) < 0.6 * std::abs(sliding) &&
+    // On coarse cells, a flow through the channel carries both along too.
+    const std::vector<double>& u = survey.mean_u;
+    const double rise = scale * (u[1] - u.front() + u[u.size() - 2] - u.back()),
+                 sum = below + above;
+    const bool is_carried = sum * through_flow(settings)[0] > 0 && rise / sum > kLeastRise;
+    if (!is_carried && std::abs(below - above) < 0.6 * std::abs(sliding) &&
         std::abs(below + above) > 0.6 * std::abs(sliding))
       fail(
           "the mean of u is {:.3g} beside the lower wall and {:.3g} beside the upper, which move "
@@ -119,10 +126,12 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
   const double expected = usual_speed(settings);
   if (settings.initial.scale || bulk_tells_units(settings) || expected == 0) return;
   const double ratio = survey.rms_speed / expected;
-  // A pressure gradient may rightly have far to go.
+  // A pressure gradient may rightly have far to go, and only its own flow must be there.
   const double gradient = flow.geostrophic_wind ? 0 : std::abs(flow.pressure_gradient.value_or(0));
   const double laminar = gradient == 0 ? 0 : gradient / (3 * flow.viscosity);
-  if (ratio > std::max(kHighestSpeed, 2 * laminar / expected) || (ratio > kAtRest && ratio < 0.15))
+  const double least = 0.15 * (gradient == 0 ? expected : std::abs(through_flow(settings)[0]));
+  if (ratio > std::max(kHighestSpeed, 2 * laminar / expected) ||
+      (ratio > kAtRest && survey.rms_speed < least))
     fail(
         "its speed is {:.3g} in the root mean square, but what drives this case has a speed of "
         "{:.3g}. If it is in other units, set initial.scale; if it is meant, set initial.scale = 1",
