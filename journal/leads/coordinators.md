@@ -7,20 +7,22 @@
 | Token digests and files' names have no checksum | Fixed: every entry has one. `damage_test.cpp` flips both kinds |
 | A lone coordinator has one copy of each file | Fixed: it has two |
 | A damaged reference deletes the sound file | Fixed: no file is deleted while any reference is damaged. `WhatIsDamagedInBothCopiesIsNamedAndKept` |
-| A damaged key of the head looks like a new cluster | Fixed: only a store that was never written may lack it. `OneOfThree` |
-| A recall deletes a dataset whose manifest is lost | Fixed, by reading; no test |
+| A damaged key of the head looks like a new cluster | Fixed: only a store that was never written may lack it. `AStoreThatHasLostItIsNotTakenForANewOne` |
+| A recall deletes a dataset whose manifest is lost | Fixed. `AcceptingAnotherLossKeepsASnapshotWithoutItsManifest` |
 | A missing ledger or roster loads as empty | Fixed: the digest shows it, and the leader waits for the administrator. `RecordsThatLackSomethingUnknownWaitForTheAdministrator` |
 | An old leader that takes over in mid-upgrade drops `transfers` | It no longer can, for it cannot open the store once a new one has led |
 | A queued branch that an old build accepted gets no conversion | Fixed if it has taken no step and its parent still exists. `AWaitingBranchThatAnEarlierReleaseAcceptedIsGivenItsConversion`. Otherwise it follows the bulk velocity alone, as that build would have |
 | In a lone `cluster replace`, the `pause` of step 3 fails | The manual's order was wrong: the workers could no longer reach the coordinator. It now pauses first |
-| After a restore, `export` waits for a snapshot that was archived since the backup | Reproduced, and open. The restored records name a snapshot that the workers have deleted, which the leader cannot tell from lost disks. Giving it up by itself would need the workers to report what they have deleted. The manual gives the way out |
-| A coordinator whose disk hangs is never named | `nodes` says so once a write has taken 10 s. Not for a lone one, and no test |
+| After a restore, `export` waits for a snapshot that was archived since the backup | [Fixed](../bugs/export-waits-for-what-was-archived-since-a-backup.md) |
+| A coordinator whose disk hangs is never named | `nodes` says so once a write has taken 10 s, [for a lone one too](../bugs/lone-coordinators-hanging-disk-is-not-named.md). `test_a_disk_that_hangs_is_named` |
 | A leader that is cut off from fewer than half the workers is never replaced | Left so, as the manual says. Nothing shows that another would hear more of them, and those workers' jobs move to the rest |
-| Rows and manifests can fill the coordinators' disks | `nodes` now names a full one, which loses nothing. Jobs are still admitted without regard to it |
-| No etcd newer than 3.4.23 has been run | Still so, as neither Debian 12 nor conda-forge had one. The manual says it |
+| Rows and manifests can fill the coordinators' disks | `nodes` names a full one, which loses nothing. Jobs are still admitted without regard to it; [the limits](limits-coordinators.md) say why |
+| No etcd newer than 3.4.23 has been run | Still so: neither Debian 12 nor conda-forge had one, and its Go modules were not at hand. The manual says it |
 | After `accept-loss`, a reused id meets the workers' list of deleted datasets | Gone with [the reuse of ids](../bugs/forgotten-job-id-is-used-again.md) |
 | `accept-loss` ends a term if a paused job's former worker was removed | Fixed. `ALossIsAcceptedThoughAWorkerOfAPausedJobHasBeenRemoved` |
 | `cluster.id` and `coordinator.pem` can be read by all | Fixed for new and renewed folders |
 | A forgotten attempt that left nothing on any worker may have its number used again | Seen in the simulation, with one backup restored twice. Left: with no save or solver of it, the number names nothing |
 | A save is marked with the release of its first shard's owner, not of its solver | They are the same: a new shard's owner is the worker of that rank, a worker starts solvers from its own running image, and an attempt's workers and spares all have one build. But the owner was asked too late, which is [fixed](../bugs/save-is-marked-with-a-later-start-of-its-worker.md) |
-| The message for a full disk speaks of catching up | It hid that `nodes` shows `joining` from the moment etcd stops, and a lone coordinator has nobody to catch up with. Reworded. It also says that etcd starts again by itself, and not to make room by deleting the records |
+| The message for a full disk speaks of catching up | It hid that `nodes` shows `joining` from the moment etcd stops, and a lone coordinator has nobody to catch up with. Reworded. It keeps the released words "etcd stopped", for which operators may search |
+| Most tests in `damage_test.cpp` had never been seen to fail | 21 fixes were undone one at a time, and every test of the file failed for at least one. Only the check for a lost head went unnoticed, since the digest shows that damage too. It now has a test of its own |
+| etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | By reading only. The workers refute such records, as they do a backup, but the spare log is not used |

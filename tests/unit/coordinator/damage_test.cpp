@@ -1,5 +1,6 @@
 // Flipped bits in what a coordinator stores, made in etcd's own database file while it is stopped.
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <random>
@@ -203,6 +204,23 @@ TEST(SpareLog, NoFlippedBitIsBelievedAndATornEndIsPassedOver) {
   }
 }
 
+TEST(SpareLog, IsRemovedRatherThanLeftStaleWhenItCannotGrow) {
+  const TemporaryFolder folder;
+  const Site site{.data_folder = folder.path()};
+  SpareLog log(site);
+  log.begin(7, {{"a", "1"}});
+  constexpr rlim_t kLargestFile = 64 << 20;  // more than this test's own output
+  rlimit before{};
+  ::getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit limit{kLargestFile, before.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+  EXPECT_NO_THROW(log.add({{{"b", std::string(kLargestFile, 'b')}}}));
+  ::setrlimit(RLIMIT_FSIZE, &before);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_FALSE(read_spare_log(site));
+}
+
 TEST(Damage, WhatIsDamagedInBothCopiesIsNamedAndKept) {
   Filled store(1);
   const Values entries = store.stop(0);
@@ -328,6 +346,17 @@ TEST(Head, NoFlippedBitIsBelieved) {
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
     EXPECT_THROW(head_in(damaged), HeadDamaged) << damaged;
   }
+}
+
+TEST(Head, AStoreThatHasLostItIsNotTakenForANewOne) {
+  const TestCluster cluster(1);
+  const Site site{cluster.folder(), cluster.folder().settings(), cluster.settings(0),
+                  cluster.data_folder(0)};
+  const EtcdProcess process(site, site.settings.coordinators, EtcdStart::resume_or_found);
+  EtcdClient etcd(site.own.etcd_client, site.cluster);
+  ASSERT_TRUE(eventually([&] { return !read_head(etcd, Seconds(1)); }));
+  etcd.swap("heae", std::nullopt, kOldHead, {}, Seconds(20));
+  EXPECT_THROW(read_head(etcd, Seconds(20)), HeadDamaged);
 }
 
 // A term may end after any of the transactions that give a store of format 2 its seals.
