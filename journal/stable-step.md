@@ -47,13 +47,38 @@ The largest and the mean gap after 100 steps, in 60 seeds of the dense canopy, w
 
 Finer joins and halos did not help there. I took 0.18, since a million cells still reached 6e-5 at 0.2.
 
-What is left is the energy's limit. It allows about 3e-5 of the turbulent energy in a step, and rounding moves that by 1e-8 or more, so the time drifts by up to a
+That left the energy's limit. It allows about 3e-5 of the turbulent energy in a step, and rounding moves that by 1e-8 or more, so the time drifts by up to a
 thousandth of a step. The finest halos took the worst of 120 random cases from 2.4e-4 to 7e-5. These did not help:
 
 - An average over 250 steps, held tighter, so that 100 steps could not move it. The worst cases are transitions, which the quick average still rules; the worst of 300 was 5.7e-4.
 - Rounding the limit, as in double. I estimate that it makes the miss a few times rarer, and thirty times larger.
 
-A cure needs an estimate of the error that is a sum of squares, as the scalars have. I had no time to calibrate one.
+- Summing the energy in double, and adding the product of each plane's mean flow with the mean that rounding leaves in its fluctuation. That only halved the noise,
+  from 6e-8 of the turbulent energy in a step: the rest is in the stored floats themselves, and is there on one pencil too.
+
+## An error that is a sum of squares
+
+So the step no longer reads the residual. Three stages take (dt² u_tt)² / 24 from the energy, and their inputs give u_tt, as they do for a scalar. The work of the
+guessed pressure on the stages' divergence goes as (dt² grad p_t)². These are in per cent of the dissipation, at the step that the residual had chosen:
+
+| Flow | Residual | The pressure's term | The velocity's term |
+| --- | --- | --- | --- |
+| A dipole, in flight; at the wall | +0.25; +0.24 | 0.96; 0.47 | 0.01; 0.004 |
+| A transition on 32 x 33 x 17 cells | +0.22 to -0.12 | 1.0 to 0.4 | 0.3 to 0.6 |
+| Fast rotation on 32 x 32 x 16 | -0.25 | 0.5 to 1.0 | 0.24 to 0.44 |
+| A canopy | -0.25 | 0.7 to 0.9 | 0.5 |
+| Re_tau 180; 1000 | -0.03; -0.01 | 0.07; 0.02 | 0.06; 0.02 |
+
+The two have opposite signs, and partly cancel in the residual, which had hidden them in a transition. The larger one is held to 0.25%. With half the pressure's term the
+dipole's worst gradient was 2.4% out, with all of it 2.0%, and with the residual in float 4.3%. Most of what is left is there by time 0.2, whatever the weight.
+
+I first kept the residual beside the estimate, and took the larger. A stored start then still parted by 8e-5: its first steps are short, and their noise over dt³ is large.
+Without it, 30 rotating and transitional cases differ in dt by 1e-7, and part no more than they do with equal steps.
+
+The plane's mean goes into each cell's bend before that is squared. With `rk3` the mean and the fluctuation trade the Reynolds stress between the stages, and only their sum
+is smooth. Double takes the same rule, which did away with its rounding to six bits, a separate term for inertial waves, and a float's own scaling with `cfl`.
+
+Of 475 random cases of every flow, three quarters keep their step, one in fifty loses over a fifth of it, and the worst covers 0.44 of the time in its first 100 steps.
 
 ## The cost
 
@@ -65,7 +90,7 @@ The mean step over the second half of 800 steps from a synthetic start, as a sha
 | `ekman500`, `cooled_ekman500` | 0.99 |
 | `couette93`, `oscillating200` | 0.97 |
 | `retau1000`, `retau5200` | 0.88, 0.87 |
-| `canopy180` | 0.83 |
+| `canopy180` | 0.72 |
 
 The small boxes of `retau1000` and `retau5200` had too little friction, and so a long step, which the limit on the mean flow cut. At their true friction I expect 1.00 and about 0.97.
 

@@ -9,9 +9,8 @@
 **Fix.** Advection conserves a scalar's variance and diffusion lowers it, so its start, its walls and its source bound
 its rms. Four times that bound fails the job. A bound from the present mean would not do, as the blow-up spoils the mean
 too. Such a dt is not refused beforehand: a scalar that is uniform in each plane is right with it. The bound for a flux
-is that of pure conduction, so in turbulence it is some tens of times too generous, which a growing wave crosses in a
-few steps more.
+was at first [far too generous](driven-scalar-blows-up-unseen.md).
 
 **Test.** `AScalarThatBlowsUpEndsTheRunBeforeItIsHuge` in `tests/unit/stepping/step_rule_test.cpp`.
 
-**Cost.** The stepping state has format 5, which keeps each scalar's first spread.
+**Cost.** The stepping state has format 5, which keeps each scalar's bound.

@@ -8,9 +8,10 @@ after 100 steps. 78634f5 had 3e-15.
 **Cause.** The same as in [short-steps-follow-round-off](short-steps-follow-round-off.md): my fix had made that limit
 continuous in double too. No release had this.
 
-**Fix.** It is rounded to six bits again. The same case now gives 1.3e-15.
+**Fix.** At first it was rounded to six bits again, and the same case gave 1.3e-15. But two layouts could still cross a
+threshold of that rounding apart, perhaps once in some hundred thousand changes of layout. The limit is now
+[a sum of squares](mixed-layouts-part-in-a-rotating-channel.md), and is continuous.
 
-**Test.** `Scan.LayoutsAgreeForAHundredSteps`. I ran the finder's case again by hand, and it is not among the tests.
+**Test.** `Scan.LayoutsAgreeForAHundredSteps`, and `TheStepHasNoJumpAsAnErrorGrows` in both precisions.
 
-**Cost.** Two layouts can still cross a threshold of that rounding apart. I estimate once in some hundred thousand
-changes of layout, in flows where that limit sets the step.
+**Cost.** That of the new estimate.

@@ -7,9 +7,8 @@
 **Cause.** An error under 1e-6 of the energy in a step was put down to round-off, in either precision, and the step
 swung about that.
 
-**Fix.** In double that part is 1e-8, and it is added to the allowance, so the step no longer swings. A float cannot
-measure less than 1e-6, so the gain of inertial waves is also foreseen from the rotation, as 0.1 (f dt)^4. The wave now
-gains 0.05%. Other flows without viscosity may still change by 1e-6 a step in mixed precision.
+**Fix.** That part is 1e-8, and it is added to the allowance, so the step no longer swings. A float's residual cannot
+show so little, but [the bends](mixed-layouts-part-in-a-rotating-channel.md) that have taken its place do.
 
 **Test.** `AnInviscidWaveKeepsItsEnergy` in `tests/unit/stepping/step_rule_test.cpp`.
 

@@ -11,12 +11,10 @@ relaxation's switch to whole lines was a second threshold.
 **Fix.** In float the limit is continuous, and is averaged over about four steps. Lines come in by degrees. That alone
 left gaps of 5e-4, and even equal steps left 1.5e-4, since the flow magnifies a float's rounding so fast. So the step is
 also at most 0.18 of the eddies' time, and small grids, canopies and convection get the finest halos. Shown steps are
-repeated at their shown sizes. **A small part stays open:** where the energy's error sets the step, its round-off adds
-up in the time, and a rare case still passes 1e-4. [stable-step.md](../stable-step.md) has the scans, and what else I
-tried.
+repeated at their shown sizes. That left [the round-off of the energy's error](mixed-layouts-part-in-a-rotating-channel.md).
+[stable-step.md](../stable-step.md) has the scans, and what else I tried.
 
 **Test.** `LayoutsAgreeOverADenseCanopy`, `TheStepHasNoJumpAsAnErrorGrows` and `TheFlowHasNoJumpAsItsNoiseGrows` in
-`tests/unit/stepping/rounding_test.cpp`, and `Scan.LayoutsAgreeForAHundredSteps`. `tests/system/test_arithmetic.py` has
-the open part, as an expected failure.
+`tests/unit/stepping/rounding_test.cpp`, and `Scan.LayoutsAgreeForAHundredSteps`.
 
 **Cost.** A step 17% shorter in `canopy180`, and larger halos on those grids.

@@ -9,10 +9,10 @@
 energy's error continuous in double too. That limit goes as the cube of `cfl`, and the residual's round-off does not. My
 scan had only the default step. No release had this.
 
-**Fix.** In double the limit is rounded to six bits again, the mean flow's energy is summed in extended precision, and a
-step may always change it by 1e-10. In float a lower `cfl` tightens the bound only in proportion.
+**Fix.** The mean flow's energy is summed in extended precision, and a step may always change it by 1e-10. The limit was
+also rounded to six bits again, until it [ceased to read the residual](mixed-layouts-part-in-a-rotating-channel.md).
 
 **Test.** `Scan.LayoutsAgreeForAHundredSteps`, which now draws short steps and compares the time, and the fault
 campaign.
 
-**Cost.** Where that limit sets the step in mixed precision, `cfl = 1.3` shortens it by a fifth, and not by half.
+**Cost.** None.

@@ -3,13 +3,14 @@
 | Lead | Outcome |
 | --- | --- |
 | Gradients 2.3% out at dx+ 6.5, and worse below | Fixed: the mean flow crosses at most 0.85 of a cell. The long ensemble was not run again. Its figure was scaled by the cube of the step, as it always was, and short pairs at dx+ 7.2, 6.5, 4.4 and 2.9 gave -0.28, -0.21, -0.07 and -0.03% in the core |
-| A small vortex in a large box is barely seen (4.5%) | Partly fixed. The worst gradient of a dipole at one instant went from 3.2% to 1.6% in double, and from 4.2% to 0.5% between fast sliding walls. In mixed precision it is 2.8%. The limit is still a mean over the box, and I did not try a longer box |
+| A small vortex in a large box is barely seen (4.5%) | [Fixed](../bugs/mixed-dipole-has-wrong-gradients.md): the worst gradient of that dipole at one instant is 2.0% out. The limit is still a mean over the box |
+| The test of an inviscid flow allowed 1/32 of the first step, and the manual says sixteenfold | The manual is right, and the test measured from the wrong step. The other limits fall as the eddies grow, and the step is a sixteenth of what they allow then. The test now holds it to that, and `ErrorsShortenItAtMostSixteenfold` holds the rule exactly |
 | Above `stretch` 4 the default start breeds noise | No longer seen. On three grids the residual stays under 0.8% after the first step. The dip in dt that remains is the rolls' breakdown: it is there at `stretch` 2, and at a fifth of the step, whose dissipation is within 1.5% |
 | `plan` does not warn of an unresolved scalar | Fixed, with `AsksForSmallerCellsAtAHighPrandtlNumber` |
 | The wall skewness of v has the wrong sign | The grid: [halving dz](../validation.md#the-low-pressure-and-the-skewness-of-v) turns it, and CaNS has the same sign on the same grid. Nothing new was run |
 | `oscillating200`'s friction is 3.2% low | The grid: cells 2/3 the size leave 1.2%, and the walls at rest miss as much. Nothing new was run |
 | `stratified395`'s Nusselt number is 5.3% high | Half is the grid. The rest is not traced. It is not the step, and the neutral flow agrees within 1%. The finest cells in a large box would tell, and there was no time for that run |
-| 1.1e-4 between mixed layouts with no jump in dt | Reproduced: the flow magnifies a float's rounding. [Mostly fixed](../bugs/mixed-layouts-choose-different-steps.md) |
+| 1.1e-4 between mixed layouts with no jump in dt | Reproduced: the flow magnifies a float's rounding. [Fixed](../bugs/mixed-layouts-choose-different-steps.md) |
 | A jump in dt would fail the repeat of shown steps | Fixed: they are repeated at the sizes that were shown |
 | A divergence of 1e-8 in double at `stretch = 6` | Reproduced, at 7e-8, in cells 1.2e-6 high. No bug: times that height it is an error of 1e-14 in v, which is the rounding of the pressure. `check` passes the field |
 | dt times the divergence is 1e-3 on very flat cells in mixed precision | Fixed with [the cells of extreme shapes](../bugs/mixed-check-calls-sound-field-damaged.md): at most 2e-5 on four flat grids |

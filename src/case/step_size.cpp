@@ -142,23 +142,10 @@ double rate_for_shear(Peaks peaks, double most) {
                     peaks.shear / kMostShear);
 }
 
-// The energy's error is a small difference of sums, and a shorter step leaves their round-off as it
-// is. So in float a lower `cfl` tightens its bound only in proportion, and not as the cube.
-double scale_for_energy(const Case& settings) {
-  const double scale = scale_of(settings);
-  return is_mixed(settings) && scale < 1 ? portable::pow(scale, 1.0 / 3) : scale;
-}
-
-double rounded_up_to_six_bits(double x) {
-  int exponent = 0;
-  const double fraction = std::frexp(x, &exponent);
-  return std::ldexp(std::ceil(64 * fraction), exponent - 6);
-}
-
 }  // namespace
 
 double most_energy_error(const Case& settings) {
-  return kMostEnergyError * cube(scale_for_energy(settings));
+  return kMostEnergyError * cube(scale_of(settings));
 }
 double most_scalar_error(const Case& settings) {
   return kMostScalarError * cube(scale_of(settings));
@@ -171,7 +158,6 @@ double stiffest_rate(const Case& settings) {
 
 StepSize::StepSize(const Case& settings)
     : fixed_(settings.time.dt.has_value()),
-      mixed_(is_mixed(settings)),
       scale_(scale_of(settings)),
       most_energy_error_(most_energy_error(settings)),
       most_scalar_error_(most_scalar_error(settings)),
@@ -185,7 +171,7 @@ StepSize::StepSize(const Case& settings)
   const double height =
       std::max(thinnest_cell(grid), std::sqrt(settings.flow.viscosity * longest_));
   shortest_side_ = std::min({grid.dx(), grid.dz(), kSidesInHeight * height});
-  if (mixed_)
+  if (is_mixed(settings))
     least_rate_ = std::max(stiffest_ / kMostStiffnessInFloat,
                            usual_speed(settings) / (kMostSidesInFloat * shortest_side_));
 }
@@ -208,13 +194,10 @@ double StepSize::accurate_rate(Peaks peaks) const {
                    peaks.eddies / kMostEddyTurn, peaks.buoyancy / kMostTurn});
 }
 
-// Two layouts' errors of the energy differ far more than their flows do. In double that is still
-// under 1e-6, which six bits hide in all but one step of millions. In float they would cross such a
-// threshold every few thousand steps, so there the rate is continuous, as all the others are.
 double StepSize::rate_for_errors(Peaks peaks) const {
-  const double of_energy = portable::pow(peaks.energy_error / most_energy_error_, 1.0 / 3);
-  return std::max(mixed_ ? of_energy : rounded_up_to_six_bits(of_energy),
-                  portable::pow(peaks.scalar_error / most_scalar_error_, 1.0 / 3));
+  return portable::pow(
+      std::max(peaks.energy_error / most_energy_error_, peaks.scalar_error / most_scalar_error_),
+      1.0 / 3);
 }
 
 double StepSize::choose(Peaks peaks, double previous) const {

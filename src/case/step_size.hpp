@@ -41,6 +41,9 @@ struct Peaks {
   double buoyancy = 0;     // the frequency, or rate of growth, that the scalars give
   double drag = 0;         // the rate at which the canopy damps a gust
   double wall_change = 0;  // see wall_change_rate
+  // About the most that the last step can have made or lost of the kinetic energy in error. It is
+  // a sum of squares, which round-off hardly moves. The energy's residual would magnify that.
+  double false_energy = 0;
   // Errors that steps were seen to make, each as a part of the physical loss and over the cube of
   // its step. So they hold for a step of any size, and may be a few steps old.
   double energy_error = 0;  // of the kinetic energy
@@ -81,7 +84,6 @@ class StepSize {
   double rate_for_errors(Peaks peaks) const;
 
   bool fixed_;
-  bool mixed_;
   double scale_;  // of every limit: the case's cfl over the default
   double most_energy_error_;
   double most_scalar_error_;

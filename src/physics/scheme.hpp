@@ -37,6 +37,11 @@ inline constexpr std::array<Stage, 3> kStages{{
     {2.0 / 3, -1.0, 3.0 / 4, {4.0 / 15, 5.0 / 24}, {0.2691, 0.2184}, 3.0 / 4},
 }};
 
+// The second stage's input has gone straight on from the first's, and the third's has begun to
+// bend. With these weights they give the second derivative in time, times the step squared.
+inline constexpr double kBendOnThird = 1 / (kStages[1].rate * kStages[1].node);
+inline constexpr double kBendOnFirst = kBendOnThird * (kStages[2].node / kStages[1].node - 1);
+
 // The relaxation is solved along vertical lines only after a step whose *noise*, its size times its
 // largest divergence, was above the first of these. Lines matter only in strong bursts, and keep
 // planes out of the cache. They come in by degrees, or round-off would choose between two flows.

@@ -10,15 +10,12 @@ namespace millrace::inline stepping {
 namespace {
 
 constexpr Index kFormat = 5;
-// A step may always change the energy by these parts of the fluctuations' energy, in double and in
-// float, and of the whole flow's. They are far enough above round-off for that to hardly move it.
+// A step may always change the energy by these parts of the fluctuations' energy, and of
+// the whole flow's. They are far enough above round-off for that to hardly move it.
 constexpr double kExcusedOfFluctuations = 1e-8;
-constexpr double kExcusedOfFloats = 1e-6;
 constexpr double kExcusedOfMeans = 1e-10;
-// A step feeds an inertial wave of frequency f by up to this times (f dt)^4 of its energy.
-constexpr double kGainOfWaves = 0.1;
-// The weight of the last step in the energy's error. Each residual answers to the last few changes
-// of the step, so a rule that followed it at once would swing, and magnify round-off.
+// The weight of the last step in the energy's error. Each step's error answers to the last few
+// changes of the step, so a rule that followed it at once would swing, and magnify round-off.
 constexpr double kWeightOfLastError = 0.25;
 // Bursts overturn: in turbulence v has a tenth of the fluctuations' energy or more. Its share is
 // far lower in jets and streaks, which stay where they are, even if they have bred grid noise.
@@ -33,27 +30,14 @@ struct Stored {
   History history;
 };
 
-// The part of a step's residual that is surely its own error, over the dissipation. The trapezoidal
-// rule is wrong too: by up to half the `change` of the budget's terms in the step, and by its
-// square if that is small.
-double share_of_loss(const Case& settings, double residual, double change, double dt,
-                     const Measures& measures) {
-  const double of_rule = change > 0 ? change * change / (2 * (change + measures.dissipation)) : 0;
+// The energy that a step made or lost in error, over what the flow itself lost.
+double share_of_loss(const Case& settings, double error, double dt, const Measures& measures) {
   const double work = std::abs(measures.work.of_walls + measures.work.of_forces);
-  const auto share = [&](double error, double excused_of_fluctuations) {
-    const double excused = excused_of_fluctuations * measures.turbulent_energy +
-                           kExcusedOfMeans * static_cast<double>(measures.kinetic_energy);
-    const double loss =
-        std::max(measures.dissipation, work) + excused / (most_energy_error(settings) * dt);
-    return error > 0 && loss > 0 ? error / loss : 0;
-  };
-  // Floats hide an error that is small in each step, but that of waves is known without measuring.
-  const double turn = rotation_rate(settings) * dt;
-  const double of_waves = kGainOfWaves * turn * turn * turn * turn * measures.turbulent_energy / dt;
-  const bool mixed = settings.solver.precision == Precision::mixed;
-  return std::max(
-      share(std::abs(residual) - of_rule, mixed ? kExcusedOfFloats : kExcusedOfFluctuations),
-      share(of_waves, kExcusedOfFluctuations));
+  const double excused = kExcusedOfFluctuations * measures.turbulent_energy +
+                         kExcusedOfMeans * static_cast<double>(measures.kinetic_energy);
+  const double loss =
+      dt * std::max(measures.dissipation, work) + excused / most_energy_error(settings);
+  return loss > 0 ? error / loss : 0;
 }
 
 double lasting_share(const Measures& measures) {
@@ -99,7 +83,7 @@ void History::record_step(double size, double next_size) {
   next_dt = next_size;
 }
 
-Row History::record_measures(const Measures& measures, const Case& settings, double speed) {
+Row History::record_measures(const Measures& measures, const Case& settings, const Peaks& peaks) {
   const double viscosity = settings.flow.viscosity;
   const double gain =
       dt > 0 ? static_cast<double>(measures.kinetic_energy - kinetic_energy - energy_rest) / dt : 0;
@@ -108,7 +92,7 @@ Row History::record_measures(const Measures& measures, const Case& settings, dou
   Row row{step,
           time,
           dt,
-          dt * speed,
+          dt * peaks.speed,
           measures.bulk_velocity,
           mean_force,
           measures.wall_stress,
@@ -118,10 +102,7 @@ Row History::record_measures(const Measures& measures, const Case& settings, dou
           measures.dissipation,
           gain - (power - (new_loss + loss) / 2)};
   if (dt > 0) {
-    const double change =
-        std::abs(new_loss - loss) + std::abs(mean_force * (measures.bulk_velocity - bulk_velocity));
-    const double last =
-        share_of_loss(settings, row.energy_residual, change, dt, measures) / (dt * dt * dt);
+    const double last = share_of_loss(settings, peaks.false_energy, dt, measures) / (dt * dt * dt);
     energy_error += kWeightOfLastError * (last - energy_error);
   }
   gradient = measures.max_gradient;

@@ -38,8 +38,8 @@ struct History {
   double eddies = 0;
   double lasting = 0;
   double energy_rest = 0;  // what `kinetic_energy` has rounded away
-  // For each scalar, its spread when it was first seen; negative until then.
-  std::array<double, kMostScalars> first_spreads{-1, -1, -1, -1};
+  // For each scalar, as in next_bound.
+  std::array<double, kMostScalars> scalar_bounds{-1, -1, -1, -1};
   // 1 from a save of an earlier format, for as long as its build's shown steps are repeated. That
   // build took whole lines or none, and rounded some ghosts more coarsely.
   Index inherited = 0;
@@ -51,8 +51,8 @@ struct History {
 
   // Moves on by a step, whose flow is not yet measured.
   void record_step(double size, double next_size);
-  // Takes in the measures of the present flow, and gives its row.
-  Row record_measures(const Measures& measures, const Case& settings, double speed);
+  // Takes in the measures of the present flow and the peaks of its step, and gives its row.
+  Row record_measures(const Measures& measures, const Case& settings, const Peaks& peaks);
 };
 
 struct SavedHistory {

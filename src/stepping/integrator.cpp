@@ -47,7 +47,7 @@ int Integrator<Real>::advance(int signal, std::optional<double> size, bool watch
   for (int halvings = 0; !(one_solve_ ? step_one_solve(dt) : step_rk3(dt)); dt /= 2)
     if (++halvings > kMostHalvings) blow_up();
   if (step_size_.is_runaway(peaks_.speed)) blow_up();
-  guard_scalars(history_.time + dt);
+  guard_scalars(dt);
   complete_peaks(history_.time + dt);
   history_.record_step(dt, shown_.size_for(history_.step + 2, step_size_.choose(peaks_, dt)));
   history_.noise = dt * peaks_.divergence;
@@ -123,7 +123,7 @@ bool Integrator<Real>::predict(std::span<const StageTask> stages, const SplitFie
 
 template <class Real>
 void Integrator<Real>::take_measures(const Measures& measures) {
-  const Row row = history_.record_measures(measures, settings, peaks_.speed);
+  const Row row = history_.record_measures(measures, settings, peaks_);
   measured_ = true;
   if (block.team.rank() == Rank(0) && row.step > Step(0)) rows_.emplace_back(row, measures);
 }
@@ -144,14 +144,13 @@ void Integrator<Real>::blow_up(std::string_view what) const {
 }
 
 template <class Real>
-void Integrator<Real>::guard_scalars(double time) {
+void Integrator<Real>::guard_scalars(double dt) {
   for (std::size_t n = 0; n < settings.scalars.size(); ++n) {
     const ScalarSettings& scalar = settings.scalars[n];
-    const std::vector<ScalarPlane>& planes = stepper_.predicted().scalars[n];
-    double& first = history_.first_spreads[n];
-    if (first < 0) first = spread_of(settings.grid, scalar, planes);
-    if (is_runaway(settings, scalar, first, time, planes))
-      blow_up(fmt::format("the scalar \"{}\"", scalar.name));
+    const std::optional<double> bound = next_bound(settings.grid, scalar, history_.scalar_bounds[n],
+                                                   dt, stepper_.predicted().scalars[n]);
+    if (!bound) blow_up(fmt::format("the scalar \"{}\"", scalar.name));
+    history_.scalar_bounds[n] = *bound;
   }
 }
 
@@ -201,7 +200,7 @@ void Integrator<Real>::start(const Start& fill) {
     stepper_.correct();
     std::swap(now_, other_);
   }
-  guard_scalars(history_.time);
+  guard_scalars(0);
   complete_peaks(history_.time);
   history_.next_dt = shown_.size_for(Step(1), step_size_.first(peaks_));
   find_first_pressure();

@@ -43,7 +43,7 @@ class Integrator {
   void take_measures(const Measures& measures);
   [[noreturn]] void blow_up(std::string_view what = "the flow") const;
   void require_range(const ScalarSettings& scalar, const ConstView& values) const;
-  void guard_scalars(double time);
+  void guard_scalars(double dt);
   void complete_peaks(double time);
   void find_first_pressure();
   void split_stored(ArraySource& arrays, bool has_p_before);

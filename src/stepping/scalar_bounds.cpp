@@ -27,23 +27,22 @@ Moments moments_of(const Grid& grid, std::span<const ScalarPlane> planes) {
   return {mean, std::sqrt(variance)};
 }
 
-// The most that the fluxes and the source can have added to the deviation.
-double added_by(const Case& settings, const ScalarSettings& scalar, double time) {
-  const Grid& grid = settings.grid;
-  const double diffusivity = scalar.diffusivity(settings.flow);
-  const double height = height_of(grid);
-  const double crossing = height * height / diffusivity;  // infinite without diffusion
-  double added = std::abs(scalar.source) * std::min(time, crossing);
-  for (const std::size_t side : {0, 1}) {
-    const double flux = std::max(scalar.fluxes[side].greatest(), -scalar.fluxes[side].least());
-    const double cell = grid.dy(side == 0 ? 0 : grid.ny() - 1);
-    added += flux * std::min(time / cell, crossing / height);
-  }
-  return added;
+// The most that the fluxes and the source can make of a bound in a step that ends in these planes.
+// A flux adds to the variance in proportion to how far the scalar that it enters lies from the
+// rest.
+double raised(const Grid& grid, const ScalarSettings& scalar, double bound, double dt,
+              std::span<const ScalarPlane> planes) {
+  double flux = 0;
+  for (const Polyline& wall : scalar.fluxes) flux += std::max(wall.greatest(), -wall.least());
+  const double mean = moments_of(grid, planes).mean;
+  double furthest = 0;
+  for (const ScalarPlane& plane : planes)
+    furthest = std::max(furthest, std::abs(plane.mean - mean) + std::sqrt(plane.variance));
+  const double gain = 2 * dt * flux * (furthest + bound) / height_of(grid);
+  return (gain > 0 ? std::sqrt(bound * bound + gain) : bound) + dt * std::abs(scalar.source);
 }
 
-}  // namespace
-
+// The deviation, plus the furthest that a wall's value ever lies from the mean.
 double spread_of(const Grid& grid, const ScalarSettings& scalar,
                  std::span<const ScalarPlane> planes) {
   const auto [mean, deviation] = moments_of(grid, planes);
@@ -53,10 +52,17 @@ double spread_of(const Grid& grid, const ScalarSettings& scalar,
   return deviation + furthest + kRoundOff * std::abs(mean);
 }
 
-bool is_runaway(const Case& settings, const ScalarSettings& scalar, double first, double time,
-                std::span<const ScalarPlane> planes) {
-  const double bound = first + added_by(settings, scalar, time);
-  return !(moments_of(settings.grid, planes).deviation <= kMargin * bound);
+}  // namespace
+
+// A scalar that nothing drives keeps its first bound, as it may fade into round-off.
+std::optional<double> next_bound(const Grid& grid, const ScalarSettings& scalar, double bound,
+                                 double dt, std::span<const ScalarPlane> planes) {
+  const double spread = spread_of(grid, scalar, planes);
+  if (bound < 0) bound = spread;
+  const double most = raised(grid, scalar, bound, dt, planes);
+  if (!std::isfinite(spread) || moments_of(grid, planes).deviation > kMargin * most)
+    return std::nullopt;
+  return most > bound ? std::min(most, spread) : bound;
 }
 
 }  // namespace millrace::inline stepping

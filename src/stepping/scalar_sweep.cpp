@@ -57,16 +57,12 @@ void ScalarSweep<Real>::fill_ghosts(int level, const Wall& wall, bool before_sol
               levels_[level][wall.inside].line(0, 0), centres_of(patch));
 }
 
-// The second stage's input has gone straight on from the first's, and the third's has begun to
-// bend.
 template <class Real>
 void ScalarSweep<Real>::measure(int stage, const Tile& tile, Index j, const Spacing& spacing,
                                 Patch own) {
-  constexpr double kOnThird = 1 / (kStages[1].rate * kStages[1].node);
-  constexpr double kOnFirst = kOnThird * (kStages[2].node / kStages[1].node - 1);
   measure_bend<Real>(
-      {older_of(stage)[j], levels_[stage][j], levels_[stage + 1][j], kOnFirst, kOnThird}, spacing,
-      own, tables_.bends.of(tile, j));
+      {older_of(stage)[j], levels_[stage][j], levels_[stage + 1][j], kBendOnFirst, kBendOnThird},
+      spacing, own, tables_.bends.of(tile, j));
 }
 
 template <class Real>

@@ -28,8 +28,10 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
       weights(kStages.size(), StageWeights(grid, band)),
       waves(kStages.size(), WallWave(settings, with_margins(x))),
+      mean_bends(grid.ny()),
       measures(tiling, grid.ny()),
       work(tiling, measures_work() ? grid.ny() : 0),
+      bends(tiling, grid.ny()),
       drift(tiling, grid.ny()),
       surveys(tiling, grid.ny()),
       settings_(settings) {
@@ -70,11 +72,24 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
     advance(weights[stage], kU);
     advance(weights[stage], kW);
     weights[stage].carry_by(of_stage.now, now);
+    if (plan.stages[stage].is_second()) prepare_bends(plan.stages[stage], of_stage);
     for (ScalarTables& scalar : scalars) {
       advance(scalar.weights[stage], scalar.field);
       scalar.weights[stage].carry_by(of_stage.now, now);
     }
   }
+}
+
+void SweepTables::prepare_bends(const StageTask& second, const StageMeans& around) {
+  for (Index j = 0; j < grid.ny(); ++j) {
+    const auto bend = [&](int c) {
+      return kBendOnThird * (around.next[c][j] - around.now[c][j]) +
+             kBendOnFirst * (around.older[c][j] - around.now[c][j]);
+    };
+    mean_bends[j] = {bend(kU), bend(kW)};
+  }
+  const double change = second.pressure.newer - plan.stages.front().pressure.newer;
+  pressure_scale = second.divergent ? second.dt * change / second.stage.node : 0;
 }
 
 Horizontal SweepTables::mean_of_lag(Index j) const {

@@ -66,13 +66,20 @@ struct SweepTables {
   std::vector<StageWeights> weights;
   std::vector<WallWave> waves;
   std::deque<ScalarTables> scalars;
+  // For the second stage: the bend of each plane's mean velocity, and the step squared over the
+  // time from p_before to p. That is 0 if every stage is projected, and so makes good its guess.
+  std::vector<Horizontal> mean_bends;
+  double pressure_scale = 0;
 
   GroupSums<CellMeasures> measures;
   GroupSums<CellWork> work;
+  GroupSums<CellBends> bends;  // of the last second stage
   GroupSums<Horizontal> drift;
   GroupSums<CellSurvey> surveys;
 
  private:
+  void prepare_bends(const StageTask& second, const StageMeans& around);
+
   const Case& settings_;
   std::optional<double> lines_;  // of `relaxation`
 };

@@ -159,9 +159,7 @@ bool TileSweep<Real>::try_stage(int stage) {
   if (joined && !last) return true;
   if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
   if (weights.task.is_second())
-    for (ScalarSweep<Real>& scalar : scalars_)
-      for (Index plane = next.finished; plane <= j; ++plane)
-        scalar.measure(stage, tile_, plane, tables_.spacings[plane], own_);
+    for (Index plane = next.finished; plane <= j; ++plane) measure_bends(stage, plane);
   finish_planes(stage + 1, j + 1);
   return true;
 }
@@ -197,6 +195,19 @@ void TileSweep<Real>::measure(Index j) {
   measure_plane(levels_[0].sheets.around(j), tables_.means[0].around(j), tables_.spacings[j],
                 j == 0, j + 1 == ny_, own_, tables_.measures.of(tile_, j));
   if (tables_.measures_work()) measure_work(j);
+}
+
+// After the second stage.
+template <class Real>
+void TileSweep<Real>::measure_bends(int stage, Index j) {
+  for (ScalarSweep<Real>& scalar : scalars_)
+    scalar.measure(stage, tile_, j, tables_.spacings[j], own_);
+  const std::array pressures{fields_->p, fields_->p_before};
+  sum_bends<Real>({older_of(stage)[j], levels_[stage].sheets[j], levels_[stage + 1].sheets[j],
+                   kBendOnFirst, kBendOnThird},
+                  tables_.mean_bends[j],
+                  {in_memory(pressures, std::max<Index>(j - 1, 0)), in_memory(pressures, j)},
+                  tables_.pressure_scale, tables_.spacings[j], own_, tables_.bends.of(tile_, j));
 }
 
 template <class Real>

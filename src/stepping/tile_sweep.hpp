@@ -55,6 +55,7 @@ class TileSweep {
   void finish_sponge(int stage, Index j, Patch patch);
   void measure(Index j);
   void measure_work(Index j);
+  void measure_bends(int stage, Index j);
   ForceSheets<Real> force_sheets(int level, Index j);
   void solve_system(int stage, Range planes);
   void finish_planes(int level, Index end);

@@ -21,6 +21,8 @@ enum JobValue {
   kWorkOfWalls,
   kCanopyStressX,
   kCanopyStressZ,
+  kBendOfVelocity,
+  kBendOfPressure,
   kSignal,
   kCornerPressure,
   kDivergenceOfFirst,
@@ -42,6 +44,11 @@ constexpr double kFaintOfBend = 1e-6;
 constexpr double kFaintOfStirring = 1e-8;
 // Near this a float's square is flushed to zero.
 constexpr double kFaintInFloat = 1e-34;
+
+// Three stages take this part of the velocity's squared bend from the kinetic energy. Their guess
+// of the pressure gives it up to this part of the pressure's (journal/stable-step.md).
+constexpr double kLossOfBend = 1.0 / 24;
+constexpr double kGainOfPressure = 1;
 
 Index plane_sums_of(const Case& settings) {
   return kPlaneSums + kScalarSums * std::ssize(settings.scalars);
@@ -87,14 +94,15 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
                                    bend.sum, bend.squares, bend.squared_gradient},
                         &values_[plane_sums_ * j + kPlaneSums + kScalarSums * scalar.number]);
     }
+    const CellBends bends = tables.bends.total(j);
     const CellWork work =
         sweep.measures && tables.measures_work() ? tables.work.total(j) : CellWork{};
     std::ranges::copy(
         std::array{first.departure, first.squared_departure, first.squared_gradient,
                    first.squared_v, work.of_forces, work.of_walls, work.canopy_stress.u,
-                   work.canopy_stress.w, 0.0, 0.0, first.largest_divergence,
-                   last.largest_divergence, last.largest_speed, last.largest_lag,
-                   first.largest_squared_gradient},
+                   work.canopy_stress.w, bends.of_velocity, bends.of_pressure, 0.0, 0.0,
+                   first.largest_divergence, last.largest_divergence, last.largest_speed,
+                   last.largest_lag, first.largest_squared_gradient},
         &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
@@ -120,8 +128,13 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
   totals_.corner_pressure = job[kCornerPressure];
   if (sweep.measures) finish_measures(tables);
   if (sweep.delivers) finish_planes(tables);
-  if (!sweep.stages.empty() && sweep.stages.back().has_older())
+  if (!sweep.stages.empty() && sweep.stages.back().has_older()) {
     totals_.peaks.scalar_error = worst_scalar_error(sweep.stages.back().dt);
+    // The loss and the gain have opposite signs, so the larger bounds what is left of the two.
+    totals_.peaks.false_energy =
+        std::max(kLossOfBend * job[kBendOfVelocity], kGainOfPressure * job[kBendOfPressure]) /
+        (height_of(block_.grid) * static_cast<double>(block_.grid.nx * block_.grid.nz));
+  }
   return totals_;
 }
 

@@ -2,7 +2,6 @@
 
 import h5py
 import numpy as np
-import pytest
 
 from cluster import millrace
 
@@ -43,8 +42,6 @@ def test_a_start_files_scalar_that_floats_cannot_hold_is_refused(case, tmp_path)
         assert 'the spread of the scalar "dye"' in said and side in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="where the energy's error sets the step, its round-off adds up in time")
 def test_mixed_layouts_agree_through_a_transition_on_a_coarse_grid(case, tmp_path):
     tables = {
         "grid": {"size": [5.3383614756697915, 2, 2.440195929323125], "cells": [32, 33, 17],

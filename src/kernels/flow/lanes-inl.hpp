@@ -164,6 +164,14 @@ struct Cells {
 };
 
 template <class Real>
+HWY_INLINE Vector<Real> bend_at(const BendSheets<Real>& sheets, int slot, Index row, Index i) {
+  const Spread<Real> all;
+  const Vector<Real> second = load(sheets.second.line(slot, row) + i);
+  return multiply_add(all(sheets.on_third), load(sheets.third.line(slot, row) + i) - second,
+                      all(sheets.on_first) * (load(sheets.first.line(slot, row) + i) - second));
+}
+
+template <class Real>
 HWY_INLINE Triple<Real> per_cell_length(const Spacing& spacing, double scale = 1) {
   const Spread<Real> all;
   return {all(scale * spacing.per_dx), all(scale * spacing.per_dy), all(scale * spacing.per_dz)};

@@ -82,6 +82,37 @@ void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, cons
 }
 
 template <class Real>
+HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
+                           const Stencil<Real>& pressures, double scale, const Spacing& spacing,
+                           Patch own, CellBends* groups) {
+  const Spread<Real> all;
+  const BendSheets<Real> sheets = velocity;
+  const Stencil<Real> planes = pressures;
+  const Triple<Real> per_gap{all(scale * spacing.per_dx), all(scale * spacing.per_gap),
+                             all(scale * spacing.per_dz)};
+  const Vector<Real> v_height = all(spacing.per_dy / spacing.per_gap);
+  const auto squared = [&](const auto& of) HWY_ATTR {
+    const Vector<Real> v = of(kV);
+    return multiply_add(v_height * v, v, squares(of(kU), of(kW)));
+  };
+  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+    LineSum<Real> of_velocity;
+    LineSum<Real> of_pressure;
+    for (Index row = rows.begin; row < rows.end; ++row) {
+      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
+        const Cells<Real> cells{planes, row, i};
+        const auto change = [&](Shift at) HWY_ATTR { return cells.at(0, at) - cells.at(1, at); };
+        of_velocity.add(inside(squared(
+            [&](int c) HWY_ATTR { return bend_at(sheets, c, row, i) + all(of_mean.of(c)); })));
+        of_pressure.add(inside(squared(
+            [&](int c) HWY_ATTR { return per_gap[c] * (change({}) - change(-along(c))); })));
+      });
+    }
+    groups[group] = {of_velocity.total() / spacing.per_dy, of_pressure.total() / spacing.per_dy};
+  });
+}
+
+template <class Real>
 HWY_FLATTEN void sum_drift(const Stencil<Real>& velocity, Horizontal mean, const Spacing& spacing,
                            Patch own, Horizontal* groups) {
   const Spread<Real> all;
@@ -115,6 +146,13 @@ void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, cons
   (velocity, means, spacing, on_lower_wall, on_upper_wall, own, groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(measure_plane);
+
+template <class Real>
+void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean, const Stencil<Real>& pressures,
+               double scale, const Spacing& spacing, Patch own, CellBends* groups) {
+  MILLRACE_CHOSEN(sum_bends<Real>)(velocity, of_mean, pressures, scale, spacing, own, groups);
+}
+MILLRACE_IN_BOTH_PRECISIONS(sum_bends);
 
 template <class Real>
 void sum_drift(const Stencil<Real>& velocity, Horizontal mean, const Spacing& spacing, Patch own,

@@ -35,6 +35,23 @@ template <class Real>
 void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, const Spacing& spacing,
                    bool on_lower_wall, bool on_upper_wall, Patch own, CellMeasures* groups);
 
+// Sums of squares, over all three components. Each cell counts by the height of its control volume.
+struct CellBends {
+  double of_velocity = 0;
+  double of_pressure = 0;  // the bend that the pressure's change alone would give the velocity
+
+  void add(const CellBends& more) {
+    of_velocity += more.of_velocity;
+    of_pressure += more.of_pressure;
+  }
+};
+
+// `pressures` has p and p_before in two slots, and is read one cell back each way. The pressure's
+// bend is `scale` times the gradient of their difference.
+template <class Real>
+void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean, const Stencil<Real>& pressures,
+               double scale, const Spacing& spacing, Patch own, CellBends* groups);
+
 // Sums the divergence times the velocity at the cells' centres: the momentum that advection makes
 // out of nothing while the velocity has a divergence. It takes scratch sheets.
 template <class Real>

@@ -83,7 +83,6 @@ void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& wei
 template <class Real>
 HWY_FLATTEN void measure_bend(const BendSheets<Real>& given, const Spacing& spacing, Patch own,
                               ScalarBend* groups) {
-  const Spread<Real> all;
   const BendSheets<Real> sheets = given;
   const Triple<Real> per_length = per_cell_length<Real>(spacing);
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
@@ -91,14 +90,10 @@ HWY_FLATTEN void measure_bend(const BendSheets<Real>& given, const Spacing& spac
     LineSum<Real> squares;
     LineSum<Real> squared_gradient;
     for (Index row = rows.begin; row < rows.end; ++row) {
-      const Real* first = sheets.first.line(0, row);
       const Real* second = sheets.second.line(0, row);
-      const Real* third = sheets.third.line(0, row);
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Vector<Real> here = load(second + i);
-        const Vector<Real> bend =
-            inside(multiply_add(all(sheets.on_third), load(third + i) - here,
-                                all(sheets.on_first) * (load(first + i) - here)));
+        const Vector<Real> bend = inside(bend_at(sheets, 0, row, i));
         const Vector<Real> in_x = per_length[kU] * (here - load(second + i - 1));
         const Vector<Real> in_z = per_length[kW] * (here - load(second + i - sheets.second.pitch));
         sum.add(bend);

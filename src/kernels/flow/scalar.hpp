@@ -35,7 +35,7 @@ template <class Real>
 void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
                     ScalarDrift* drift);
 
-// Sums over cells. The *bend* is the second derivative in time, times the step squared.
+// Sums over cells.
 struct ScalarBend {
   double sum = 0;
   double squares = 0;
@@ -48,14 +48,7 @@ struct ScalarBend {
   }
 };
 
-// From the inputs of a step's three stages: bend = on_third (third - second) - on_first (second -
-// first). Reads `second` one cell back in x and z.
-template <class Real>
-struct BendSheets {
-  Sheet<Real> first, second, third;
-  double on_first = 0;
-  double on_third = 0;
-};
+// Reads `second` one cell back in x and z.
 template <class Real>
 void measure_bend(const BendSheets<Real>& sheets, const Spacing& spacing, Patch own,
                   ScalarBend* groups);

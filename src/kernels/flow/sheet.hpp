@@ -36,6 +36,15 @@ struct Stencil {
   Sheet<Real> below, here, above;
 };
 
+// The *bend* is the second derivative in time, times the step squared. From the inputs of a step's
+// three stages, it is on_third (third - second) - on_first (second - first).
+template <class Real>
+struct BendSheets {
+  Sheet<Real> first, second, third;
+  double on_first = 0;
+  double on_third = 0;
+};
+
 // Part of a scratch sheet. The end of one row may share a vector with the start of the next, but
 // only if the tile is as wide as its block, whose rows then do the same.
 struct Patch {

@@ -4,6 +4,7 @@
 
 #include "case/step_size.hpp"
 #include "stepping/harness.hpp"
+#include "stepping/history.hpp"
 
 namespace millrace {
 namespace {
@@ -17,15 +18,32 @@ std::pair<Outcome, Outcome> with_truth(Case settings, const Plan& plan, Index st
   return {std::move(run), simulate(settings, {.steps = steps, .velocity = plan.velocity})};
 }
 
-// The rms change from cell to cell along x, over some planes.
-double roughness(Outcome& outcome, const std::string& name, Range planes) {
+// The rms change from cell to cell along x or y, over some planes.
+double roughness(Outcome& outcome, const std::string& name, Range planes, int axis = kU) {
   const View field = outcome.arrays[name];
   double sum = 0;
-  for (Index j = planes.begin; j < planes.end; ++j)
-    for (Index k = 0; k < field.box.z.end; ++k)
-      for (Index i = 0; i < field.box.x.end; ++i)
-        sum += std::pow(field(j, k, (i + 1) % field.box.x.end) - field(j, k, i), 2);
+  for (Index j = planes.begin; j < planes.end; ++j) {
+    for (Index k = 0; k < field.box.z.end; ++k) {
+      for (Index i = 0; i < field.box.x.end; ++i) {
+        const double beside = axis == kU ? field(j, k, (i + 1) % field.box.x.end)
+                                         : field(std::max<Index>(j - 1, 0), k, i);
+        sum += std::pow(beside - field(j, k, i), 2);
+      }
+    }
+  }
   return std::sqrt(sum / static_cast<double>(planes.size() * field.box.z.end * field.box.x.end));
+}
+
+Arrays dipole(const Grid& grid, double middle) {
+  return sample(grid, [middle](int component, double x, double y, double) {
+    double velocity = 0;
+    for (const double sign : {1, -1}) {
+      const double across = x - middle - 0.1 * sign;
+      const double spin = 150 * sign * std::exp(-(across * across + y * y) / 0.01);
+      velocity += component == kU ? -spin * y : component == kV ? spin * across : 0;
+    }
+    return velocity;
+  });
 }
 
 // The job's longest step is some hundred times the steps that it takes.
@@ -40,20 +58,29 @@ TEST_P(EachMethod, VeryLongCellsDoNotBlowUp) {
 TEST_P(EachMethod, CompactVorticesLoseTheEnergyThatViscosityTakes) {
   const Case settings = case_of("size = [1.2, 2, 2]\ncells = [80, 128, 2]\nstretch = 0",
                                 "[flow]\nviscosity = 0.0008\npressure_gradient = 0");
-  Arrays dipole = sample(settings.grid, [](int component, double x, double y, double) {
-    double velocity = 0;
-    for (const double sign : {1, -1}) {
-      const double across = x - 0.6 - 0.1 * sign;
-      const double spin = 150 * sign * std::exp(-(across * across + y * y) / 0.01);
-      velocity += component == kU ? -spin * y : component == kV ? spin * across : 0;
-    }
-    return velocity;
-  });
+  Arrays start = dipole(settings.grid, 0.6);
   const auto [run, truth] = with_truth(
-      settings, {.scheme = GetParam(), .steps = kMostSteps, .velocity = &dipole, .end_time = 0.2},
+      settings, {.scheme = GetParam(), .steps = kMostSteps, .velocity = &start, .end_time = 0.2},
       160);
   EXPECT_NEAR(run.rows.back().turbulent_energy / truth.rows.back().turbulent_energy, 1, 0.002);
   EXPECT_NEAR(run.rows.back().dissipation / truth.rows.back().dissipation, 1, 0.01);
+}
+
+// Clercx and Bruneau's dipole, just after it has rebounded from a wall.
+TEST(Mixed, ADipoleKeepsItsGradientsAtEveryHeight) {
+  Case settings = case_of("size = [2, 2, 2]\ncells = [256, 192, 2]\nstretch = 1.8",
+                          "[flow]\nviscosity = 0.0008\npressure_gradient = 0");
+  settings.initial.kind = StartKind::file;
+  Arrays start = dipole(settings.grid, 1);
+  auto [run, truth] = with_truth(
+      settings, {.scheme = kMixed, .steps = kMostSteps, .velocity = &start, .end_time = 0.6}, 1000);
+  for (const char* name : {"u", "v"})
+    for (const int axis : {kU, kV})
+      for (Index j = 0; j < 192; j += 16)
+        EXPECT_NEAR(
+            roughness(run, name, {j, j + 16}, axis) / roughness(truth, name, {j, j + 16}, axis), 1,
+            0.02)
+            << name << " from plane " << j;
 }
 
 TEST_P(EachMethod, AScalarAtAHighPrandtlNumberKeepsItsGradients) {
@@ -150,8 +177,26 @@ TEST(DefaultStep, IsLongerInViscousUnitsOnlyOnACoarseGrid) {
 TEST_P(EachMethod, AFlowWithoutViscosityKeepsAStep) {
   Case settings = driven_by_gradient(channel({4, 3, 12, 10, tanh_faces(24, 1.5)}, 0), 0);
   settings.scalars = {{"s", 1, {}, {}, 0, 0, 0.1}};
-  const std::vector<Row> rows = simulate(settings, {GetParam(), 100}).rows;
-  for (const Row& row : rows) EXPECT_GT(row.dt, rows.front().dt / 32);
+  Outcome outcome = simulate(settings, {GetParam(), 1});
+  const double first = outcome.rows.back().dt;
+  for (int step = 1; step < 100; ++step) {
+    // The first step was chosen before the eddies had been measured.
+    const double eddies = decode_history(outcome.scalars).history.eddies;
+    const double allowed = std::min(first, StepSize(settings).choose({.eddies = eddies}, 0));
+    outcome = simulate(settings, {.scheme = GetParam(), .saved = &outcome});
+    EXPECT_GT(outcome.rows.back().dt, allowed / 16) << step;
+  }
+}
+
+TEST(DefaultStep, ErrorsShortenItAtMostSixteenfold) {
+  const StepSize rule(channel({4, 3, 12, 10, tanh_faces(24, 1.5)}, 0));
+  for (const Peaks& peaks : {Peaks{}, Peaks{.speed = 100}, Peaks{.eddies = 100}}) {
+    for (const auto error : {&Peaks::energy_error, &Peaks::scalar_error}) {
+      Peaks wrong = peaks;
+      wrong.*error = 1e30;
+      EXPECT_DOUBLE_EQ(16 * rule.choose(wrong, 0), rule.choose(peaks, 0));
+    }
+  }
 }
 
 // The force takes a fluid at rest past the limit of stability only in the step's last third.

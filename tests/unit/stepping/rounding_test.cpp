@@ -21,8 +21,8 @@ Case canopy(int seed) {
                   seed));
 }
 
-TEST(Mixed, TheStepHasNoJumpAsAnErrorGrows) {
-  const StepSize rule(kMixed.for_case(canopy(1)));
+TEST_P(EachMethod, TheStepHasNoJumpAsAnErrorGrows) {
+  const StepSize rule(GetParam().for_case(canopy(1)));
   for (double error = 100; error < 1000; error *= 1.0001)
     ASSERT_NEAR(
         rule.choose({.energy_error = 1.0001 * error}, 0) / rule.choose({.energy_error = error}, 0),
@@ -41,6 +41,23 @@ TEST(Mixed, LayoutsAgreeOverADenseCanopy) {
           .arrays;
     };
     EXPECT_LT(distance(on(1), on(2)), 1e-4) << seed;
+  }
+}
+
+// On so coarse a grid the energy's error sets the step.
+TEST(Mixed, LayoutsAgreeInAFastRotatingChannel) {
+  for (const auto& [reynolds, rate] : {std::pair{5158, 1.03}, {9723, 0.74}, {68443, 0.71}}) {
+    Case settings = case_of(
+        "size = [2.61, 2, 1.65]\ncells = [32, 32, 16]\nstretch = 1",
+        fmt::format("[flow]\nre_bulk = {}\nrotation = [0, 0, {}]\n[initial]\nkind = 'synthetic'",
+                    reynolds, rate));
+    Outcome saved = simulate(settings, {kMixed, 300});
+    const Outcome whole = simulate(settings, {.scheme = kMixed, .steps = 100, .saved = &saved});
+    const Outcome cut =
+        simulate(settings, {.scheme = kMixed, .steps = 100, .in_x = 2, .saved = &saved});
+    EXPECT_LT(distance(whole.arrays, cut.arrays), 1e-5) << reynolds;
+    for (std::size_t n = 0; n < whole.rows.size(); ++n)
+      ASSERT_NEAR(cut.rows[n].dt / whole.rows[n].dt, 1, 2e-6) << reynolds;
   }
 }
 

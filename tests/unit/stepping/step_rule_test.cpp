@@ -116,6 +116,26 @@ TEST_P(EachMethod, AScalarThatBlowsUpEndsTheRunBeforeItIsHuge) {
   EXPECT_THAT(run_on, ThrowsMessage<BlowUp>(HasSubstr("the scalar \"heat\" blew up")));
 }
 
+TEST_P(EachMethod, ADrivenScalarThatBlowsUpEndsTheRunWithinAFewTimesItsSize) {
+  for (const char* drive : {"bottom_flux = 1e-3", "bottom_flux = 1e-3\ntop_value = 0",
+                            "source = 1e-3\ntop_value = 0"}) {
+    Case settings = case_of(
+        "size = [1.65, 2, 0.8]\ncells = [16, 24, 16]\nstretch = 2.5",
+        fmt::format("[flow]\nre_bulk = 2800\n[[scalars]]\nname = 'heat'\nprandtl = 0.011\n{}",
+                    drive));
+    settings.time.dt = 0.05;
+    Outcome outcome = simulate(settings, {GetParam(), 1});
+    const auto run_on = [&] {
+      for (int step = 0; step < 300; ++step)
+        outcome = simulate(settings, {.scheme = GetParam(), .saved = &outcome});
+    };
+    EXPECT_THAT(run_on, ThrowsMessage<BlowUp>(HasSubstr("the scalar \"heat\" blew up")));
+    settings.time.dt.reset();
+    const Outcome sound = simulate_until(settings, GetParam(), outcome.rows.back().time);
+    EXPECT_LT(largest(outcome, "scalar_heat"), 10 * largest(sound, "scalar_heat")) << drive;
+  }
+}
+
 TEST_P(EachMethod, AnInviscidWaveKeepsItsEnergy) {
   Case settings = case_of("size = [4, 2, 4]\ncells = [8, 8, 2]",
                           "[flow]\nviscosity = 0\npressure_gradient = 0\nrotation = [0, 1, 0]");
