@@ -6,14 +6,13 @@
 | One lost snapshot blocks all later ones | Reproduced and fixed: [lost-snapshot-blocks-the-archive](../bugs/lost-snapshot-blocks-the-archive.md) |
 | Old parts are deleted before their replacement exists; whole exports and part 1 take different locks | Fixed: [refused-export-replaces-the-diagnostics](../bugs/refused-export-replaces-the-diagnostics.md) |
 | After a rollback, record files keep the abandoned history | Reproduced and fixed: [planes-get-other-steps-values-after-a-restore](../bugs/planes-get-other-steps-values-after-a-restore.md) |
+| With a fixed `dt`, `archive` replaces a lost flow's snapshot without keeping it | Reproduced and fixed: [restored-run-keeps-snapshots-of-the-lost-flow](../bugs/restored-run-keeps-snapshots-of-the-lost-flow.md) |
+| When the first of two planes in one cell is dropped, the other's later records go to the first's file | No wrong number: the two files had the same place, variables and records, so nothing tells them apart |
+| `archive` exits 1 beside a holder that is briefly down | Not reproduced. With its only worker dead for 25 s it waited, said why, and ended whole |
+| `export` hangs with 16 open files | Not reproduced with limits of 16 to 64. With 10 it exits 1 and names the cause |
+| An export before the first save has no scalar columns | No bug. It has no rows either, and the next export writes the file anew |
+| The Slurm script repeats `extend`, which removes an `until_converged` that was just met | True by reading, if the job converges in the seconds between the signal and its pause. It then runs to the end that the user gave, which costs time and no number |
+| An export that lists no snapshots still locks `snapshots/` | Meant. The folder's archived snapshots may be of a flow that was given up |
 
-Not yet tried:
-
-- After such a rollback, abandoned records should stay in a folder if another archive has meanwhile freed the true ones of
-  the same steps, or if a kill fell between the planes and their note. With a fixed `dt`, `archive` should replace a lost
-  flow's snapshot without keeping it in `earlier`.
-- When the first of two planes in one cell is dropped, the other's later records go to the first's file (seen once).
-- `archive` exited 1 instead of waiting for a holder that was briefly down.
-- An export before the first save has no scalar columns. `export` hangs with 16 open files.
-- The Slurm script repeats `extend` in each allocation, which should remove an `until_converged` that was just met.
-- `Results.probes()` cannot open `probes_2.h5`.
+Not yet tried: after a rollback, abandoned records should stay in a folder if another archive has meanwhile freed the true
+ones of the same steps. Nothing is then left on the cluster to compare them with.

@@ -116,19 +116,63 @@ def test_an_export_leaves_an_archived_snapshot_whole(start_cluster, case, tmp_pa
     assert snapshot.read_bytes() == whole
 
 
-def test_an_export_into_a_run_leaves_it_its_rows(case, tmp_path):
+def test_an_export_into_a_run_leaves_it_its_rows(case, tmp_path, env):
     out = tmp_path / "out"
     cluster = Cluster(out / "cluster")
     path = case(time=DISTANT, checkpoint={"every_steps": 20}, output=OUTPUT)
-    with background("run", path, "--out", out, "--threads", 1) as run:
+    with background("run", path, "--out", out, "--threads", 1, env=env) as run:
         wait_until(lambda: list(out.glob("snapshots/*.h5")))
-        millrace("export", out, "--out", out)
+        millrace("run", path, "--out", out, status=2, env=env, timeout=60)
+        millrace("export", out, "--out", out, env=env)
         exported = read_summary(out)["steps"]
         cluster.wait_for("1", lambda status: status["step"] > exported)
         run.send_signal(signal.SIGINT)
         assert run.wait(120) == 0
     assert len(read_rows(out)) == read_summary(out)["steps"] > exported
     assert steps_in(out / "probes.h5") == [row["step"] for row in read_rows(out)]
+
+
+def test_a_run_that_meets_an_export_of_it_changes_nothing(case, tmp_path, env, frozen):
+    out, path = tmp_path / "out", case(time={"steps": 2}, output=OUTPUT)
+    words = "run", path, "--out", out, "--threads", 1
+    millrace(*words, env=env)
+    (out / "final.h5").unlink()
+    with frozen("export", out, "--out", out, env=env) as export:
+        before = results_in(out)
+        refused = millrace(*words, "--set", "time.steps=6", status=2, env=env, timeout=60)
+        assert "an export is using" in refused.stderr and results_in(out) == before
+        assert thawed(export) == 0
+    assert read_summary(out)["steps"] == len(read_rows(out)) == 2
+    millrace("check", out / "final.h5")
+
+
+def test_a_run_is_refused_the_folder_of_an_archive(start_cluster, case, tmp_path, env):
+    cluster, out = start_cluster(workers=1), tmp_path / "out"
+    path = case(time=DISTANT, checkpoint={"every_steps": 50}, output=OUTPUT)
+    job = cluster.submit(path)
+    words = "archive", job, "--out", out, "--cluster", cluster.folder
+    with background(*words, stdout=subprocess.DEVNULL, env=env) as archive:
+        folder = wait_until(lambda: list(out.glob("*/probes.h5")))[0].parent
+        millrace("run", path, "--out", folder, status=2, env=env, timeout=60)
+        cluster.command("cancel", job)
+        assert archive.wait(120) == 0
+    assert steps_in(folder / "probes.h5") == list(range(1, cluster.status(job)["saved_step"] + 1))
+    assert not {"cluster", "diagnostics.csv"} & {each.name for each in folder.iterdir()}
+
+
+def test_an_archive_of_a_run_into_its_folder_loses_no_record(case, tmp_path, env):
+    out = tmp_path / "out"
+    path = case(time=DISTANT, checkpoint={"every_steps": 20}, output=OUTPUT)
+    with background("run", path, "--out", out, "--threads", 1, env=env) as run:
+        wait_until(lambda: list(out.glob("snapshots/*.h5")))
+        words = "archive", 1, "--out", out, "--cluster", out / "cluster"
+        with background(*words, stdout=subprocess.PIPE, env=env) as archive:
+            assert any("planes and probes" in line for line in archive.stdout)
+            run.send_signal(signal.SIGINT)
+            assert run.wait(120) == 0
+    [archived] = out.glob("job-*/probes.h5")
+    steps = {step for file in (archived, *out.glob("probes.h5")) for step in steps_in(file)}
+    assert sorted(steps) == [row["step"] for row in read_rows(out)]
 
 
 def test_a_runs_cluster_lives_until_its_last_export_ends(case, tmp_path, frozen):

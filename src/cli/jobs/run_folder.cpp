@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kUsersFile = "run.lock";
+constexpr std::string_view kUserMark = ".used-by-";
 
 File entered(const LocalCluster& cluster) {
   const Path& folder = cluster.folder().path;
@@ -53,8 +54,10 @@ std::string job_of_run(const Path& out) {
 RunCluster::RunCluster(LocalCluster& cluster, Use use)
     : cluster_(cluster),
       door_(entered(cluster)),
-      users_(cluster.folder().path / kUsersFile, O_RDWR | O_CREAT) {
-  is_first_ = try_lock(users_, Lock::exclusive);
+      users_(cluster.folder().path / kUsersFile, O_RDWR | O_CREAT),
+      mark_name_(std::string(kUserMark) + to_hex(random_bytes(4))) {
+  if (!has_locks(place())) mark_ = PathLock::try_take(place() / mark_name_, "a run's cluster");
+  is_first_ = is_alone();
   if (is_first_)
     set_size(users_, 0);
   else if (use == Use::run)
@@ -71,10 +74,21 @@ RunCluster::~RunCluster() {
   try {
     wait_for_lock(door_, Lock::exclusive);
     if (has_started_) set_size(users_, 1);
-    if (try_lock(users_, Lock::exclusive) && users_.size() > 0) LocalCluster(place()).stop();
+    if (is_alone() && users_.size() > 0) LocalCluster(place()).stop();
   } catch (const std::exception& error) {
     remark(fmt::format("Warning: {}", error.what()));
   }
+}
+
+// Each makes its mark before it looks for the others', so two cannot miss each other.
+bool RunCluster::is_alone() const {
+  if (!mark_) return try_lock(users_, Lock::exclusive);
+  std::vector<Path> others;
+  std::error_code removed;
+  for (const Path& path : fs::directory_iterator(place(), removed))
+    if (path.stem().string().starts_with(kUserMark) && path.filename() != mark_name_)
+      others.push_back(path);
+  return PathLock::holders_of(others).empty();
 }
 
 void RunCluster::start(const std::string& job) {

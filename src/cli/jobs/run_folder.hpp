@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/path_lock.hpp"
 #include "cluster/client/client.hpp"
 #include "cluster/local/local_cluster.hpp"
 
@@ -34,9 +35,13 @@ class RunCluster {
   bool is_removed() const;
 
  private:
+  bool is_alone() const;
+
   LocalCluster& cluster_;
   File door_;   // locked while a command arrives or leaves
   File users_;  // each has a shared lock, and it is not empty if the last must stop the cluster
+  std::string mark_name_;
+  std::unique_ptr<PathLock> mark_;  // in place of that lock, on a file system that has none
   bool is_first_ = false;
   bool has_started_ = false;
 };
