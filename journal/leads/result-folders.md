@@ -13,6 +13,4 @@
 | An export before the first save has no scalar columns | No bug. It has no rows either, and the next export writes the file anew |
 | The Slurm script repeats `extend`, which removes an `until_converged` that was just met | True by reading, if the job converges in the seconds between the signal and its pause. It then runs to the end that the user gave, which costs time and no number |
 | An export that lists no snapshots still locks `snapshots/` | Meant. The folder's archived snapshots may be of a flow that was given up |
-
-Not yet tried: after a rollback, abandoned records should stay in a folder if another archive has meanwhile freed the true
-ones of the same steps. Nothing is then left on the cluster to compare them with.
+| After a rollback, abandoned records stay in a folder if an archive has freed the true ones | Reproduced and fixed: [lost-flow-stays-if-an-archive-took-the-true-records](../bugs/lost-flow-stays-if-an-archive-took-the-true-records.md) |

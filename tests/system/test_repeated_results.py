@@ -35,6 +35,15 @@ def has_rows(out):
     return table.exists() and table.read_text().count("\n") > 2
 
 
+def ask(out, *words):
+    """Of the cluster of the run in `out`, which is started for that."""
+    millrace("cluster", "up", "--dir", out / "cluster", "--workers", 4)
+    try:
+        millrace(*words, "--cluster", out / "cluster")
+    finally:
+        millrace("cluster", "down", "--dir", out / "cluster")
+
+
 def put_back(backup, out):
     shutil.rmtree(out / "cluster")
     shutil.copytree(backup, out / "cluster")
@@ -287,27 +296,38 @@ def test_an_archived_snapshot_of_a_lost_flow_with_a_fixed_step_is_set_aside(
     path = case(time={"steps": 10, "dt": 0.01}, output={"snapshot_times": [0.0, 0.195]},
                 solver={"precision": "mixed"})
     out, archive = tmp_path / "out", tmp_path / "archive"
-
-    def ask(*words):
-        cluster = out / "cluster"
-        millrace("cluster", "up", "--dir", cluster, "--workers", 4)
-        try:
-            millrace(*words, "--cluster", cluster)
-        finally:
-            millrace("cluster", "down", "--dir", cluster)
-
     shutil.copytree(run(path, out, 10) / "cluster", tmp_path / "backup")
     run(path, out, 30)
-    ask("archive", 1, "--out", archive)
+    ask(out, "archive", 1, "--out", archive)
     first, lost = sorted(archive.glob("*/snapshots/*.h5"))
     folder, given_up, untouched = lost.parents[1], lost.read_bytes(), first.read_bytes()
     put_back(tmp_path / "backup", out)
     run(path, out, 30, "--workers", 4)
-    ask(command, 1, "--out", folder if command == "export" else archive)
+    ask(out, command, 1, "--out", folder if command == "export" else archive)
     with h5py.File(lost) as kept, h5py.File(out / "snapshots" / lost.name) as true:
         assert np.array_equal(kept["u"], true["u"])
     assert [each.read_bytes() for each in folder.glob("earlier/snapshots/*.h5")] == [given_up]
     assert first.read_bytes() == untouched
+
+
+def test_a_lost_flow_leaves_a_folder_though_the_cluster_has_nothing_to_compare(case, tmp_path):
+    planes = [{"normal": "y", "position": 0.0, "every_steps": every} for every in (5, 15)]
+    path = case(time={"steps": 10, "dt": 0.01}, solver={"precision": "mixed"}, output={
+        "snapshot_times": [0.0, 0.145], "planes": planes, "probes": [[1.0, 0.0, 1.0]]})
+    out, kept = tmp_path / "out", tmp_path / "kept"
+    shutil.copytree(run(path, out, 10) / "cluster", tmp_path / "backup")
+    millrace("export", run(path, out, 20), "--out", kept)
+    given_up = arrays(kept / "probes.h5")
+    put_back(tmp_path / "backup", out)
+    ask(run(path, out, 20, "--workers", 4), "archive", 1, "--out", tmp_path / "archive")
+    millrace("export", run(path, out, 25), "--out", kept)
+    assert arrays(kept / "probes.h5")["step"] == [*range(1, 11), *range(21, 26)]
+    assert arrays(kept / "planes" / "y_1.h5")["step"] == [5, 10, 25]
+    assert not (kept / "planes" / "y_2.h5").exists()
+    assert arrays(kept / "earlier" / "y_2.1.h5")["step"] == [15]
+    assert arrays(kept / "earlier" / "probes.1.h5") == given_up
+    assert [each.name for each in kept.glob("snapshots/*.h5")] == ["step_000000001.h5"]
+    assert (kept / "earlier" / "snapshots" / "step_000000015.h5").exists()
 
 
 def test_an_export_that_cannot_add_to_a_plane_changes_nothing(start_cluster, case, tmp_path):

@@ -52,6 +52,12 @@ void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
     for (const Path& path : fs::directory_iterator(snapshots))
       if (path.filename().string().starts_with("step_") && path.extension() == ".h5")
         if (const auto step = attribute_of(path, "step")) unjudged[*step] = path;
+    const auto set_aside = [&](const Path& path) {
+      move_field(path, folder / "earlier" / "snapshots");
+    };
+    if (const auto parting = parting_from_note(job, snapshots))
+      while (!unjudged.empty() && unjudged.rbegin()->first >= static_cast<double>(parting->value))
+        set_aside(unjudged.extract(std::prev(unjudged.end())).mapped());
     const std::vector<DatasetId> listed = job.snapshots();
     const auto is_lost = [&](const Path& path, const Row& row) {
       const auto own = std::ranges::find(listed, row.step, &DatasetId::step);
@@ -61,10 +67,9 @@ void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
     if (!unjudged.empty())
       job.for_each_row([&](const Row& row) {
         const auto found = unjudged.extract(static_cast<double>(row.step.value));
-        if (found && is_lost(found.mapped(), row))
-          move_field(found.mapped(), folder / "earlier" / "snapshots");
+        if (found && is_lost(found.mapped(), row)) set_aside(found.mapped());
       });
-    if (!unjudged.empty()) return remove_note(snapshots);
+    if (!unjudged.empty()) return;
   }
   write_note(job, snapshots);
 }

@@ -8,6 +8,9 @@ namespace millrace::inline files {
 
 // True if the job has only gone on since the note, and was not put back to an earlier save.
 bool follows_note(const JobResults& job, const Path& folder);
+// The first saved step that the job has since computed in another layout or build, and so with
+// other bits than the folder has.
+std::optional<Step> parting_from_note(const JobResults& job, const Path& folder);
 void write_note(const JobResults& job, const Path& folder);
 void remove_note(const Path& folder);
 

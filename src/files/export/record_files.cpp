@@ -66,21 +66,34 @@ bool are_alike(std::span<const double> values, std::span<const double> kept, dou
   });
 }
 
-// The records that the job has given up may have no other copy, so they go into `earlier`.
+// The records that the job has given up may have no other copy.
+void copy_into_earlier(const Series& series, const FolderLock& lock) {
+  const Path folder = lock.results() / "earlier";
+  const auto name = [&](Index number) {
+    return folder / fmt::format("{}.{}.h5", series.path.stem().string(), number);
+  };
+  Index number = 1;
+  while (fs::exists(name(number))) ++number;
+  PendingFile copy(name(number));
+  fs::copy_file(series.path, copy.temporary());
+  copy.commit();
+}
+
 void commit(hdf5::Writer& file, const Series& series, const FolderLock& lock) {
   lock.require_held();
-  if (series.has_departed) {
-    const Path folder = lock.results() / "earlier";
-    const auto name = [&](Index number) {
-      return folder / fmt::format("{}.{}.h5", series.path.stem().string(), number);
-    };
-    Index number = 1;
-    while (fs::exists(name(number))) ++number;
-    PendingFile copy(name(number));
-    fs::copy_file(series.path, copy.temporary());
-    copy.commit();
-  }
+  if (series.has_departed) copy_into_earlier(series, lock);
   file.commit();
+}
+
+// Whether the series has any record. If the job has given up all of its file's, that goes.
+bool has_records(const Series& series, const FolderLock& lock) {
+  if (!series.kept.empty() || !series.stretches.empty()) return true;
+  if (!series.has_departed) return false;
+  lock.require_held();
+  copy_into_earlier(series, lock);
+  fs::remove(Path(series.path).replace_extension(".csv"));
+  fs::remove(series.path);
+  return false;
 }
 
 std::vector<hdf5::Dataset> create_plane_datasets(const hdf5::Writer& file, const Case& settings,
@@ -430,35 +443,39 @@ ProbeSets export_records(JobResults& job, const FolderLock& lock) {
   }
 
   const bool is_doubtful = !follows_note(job, folder);
+  const auto parting = is_doubtful ? parting_from_note(job, folder) : std::nullopt;
   for (auto& series : planes) {
+    if (parting) series.depart_at(*parting);
     if (is_doubtful) compare_plane(job, series);
     series.join(job);
     if (series.path.empty())
       series.path = free_path(planes, std::bind_front(plane_path, folder, series.what.normal));
-    if (!series.stretches.empty()) write_plane(job, series, lock);
+    if (has_records(series, lock) && series.has_changed()) write_plane(job, series, lock);
   }
   // So that a set of probes has one number in every folder too.
   ProbeSets sets = job.archived_probes();
   for (auto& series : probes) {
+    if (parting) series.depart_at(*parting);
     if (is_doubtful) compare_probes(job, series);
     series.join(job);
-    if (series.path.empty() && series.stretches.empty()) continue;
+    if (!has_records(series, lock)) continue;
     const std::uint64_t sum = checksum(bytes_of(std::span(series.what)));
     const Index number = 1 + (std::ranges::find(sets, sum) - sets.begin());
     if (number > std::ssize(sets)) sets.push_back(sum);
     if (series.path.empty())
       series.path = free_path(probes, std::bind_front(probes_path, folder), number);
     const bool has_table = fs::exists(Path(series.path).replace_extension(".csv"));
-    if (!series.stretches.empty() || !has_table) write_probes(job, series, lock);
+    if (series.has_changed() || !has_table) write_probes(job, series, lock);
   }
   // Records that lie beyond the job's save have yet to be compared.
   const auto is_ahead = [saved = job.status().at("saved_step").get<Step>()](const Series& series) {
     return !series.kept.empty() && series.kept.back().step > saved;
   };
-  if (std::ranges::any_of(planes, is_ahead) || std::ranges::any_of(probes, is_ahead))
-    remove_note(folder);
-  else if (!ids.empty())
+  if (std::ranges::any_of(planes, is_ahead) || std::ranges::any_of(probes, is_ahead)) {
+    if (!is_doubtful) remove_note(folder);
+  } else if (!ids.empty() || parting) {
     write_note(job, folder);
+  }
   return sets;
 }
 

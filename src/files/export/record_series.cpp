@@ -74,7 +74,11 @@ void Series::add(Stretch stretch, const std::function<std::span<const Instant>()
 }
 
 void Series::compare(JobResults& job, const Comparison& is_same) {
-  has_departed = !kept.empty() && !agrees(job, *this, is_same);
+  has_departed = has_departed || (!kept.empty() && !agrees(job, *this, is_same));
+}
+
+void Series::depart_at(Step step) {
+  has_departed = std::erase_if(kept, [&](const Instant& at) { return at.step >= step; }) > 0;
 }
 
 void Series::join(JobResults& job) {
@@ -87,7 +91,7 @@ void Series::join(JobResults& job) {
           stretch.instants, [&](const Instant& at) { return !follows(at, kept.back()); }));
   }
   std::erase_if(stretches, [](const Stretch& stretch) { return stretch.instants.empty(); });
-  if (has_departed)
+  if (has_departed && !stretches.empty())
     std::erase_if(kept, [&](const Instant& at) { return !follows(stretches[0].instants[0], at); });
 }
 

@@ -52,9 +52,12 @@ struct Series {
   // A job that was put back to an earlier save may have gone another way since. Sets
   // `has_departed`.
   void compare(JobResults& job, const Comparison& is_same);
+  // Gives up the file's records from that step on, whether or not the cluster has others.
+  void depart_at(Step step);
   // Leaves in `stretches` what the file lacks, which after a departure is all that the cluster has.
   void join(JobResults& job);
 
+  bool has_changed() const { return has_departed || !stretches.empty(); }
   std::vector<DatasetId> datasets() const;
   std::vector<double> of_instants(const std::function<double(const Instant&)>& value) const;
 };
