@@ -8,11 +8,15 @@ walls slid or oscillated.
 **Cause.** The files do not say which hand their author meant. The veer decides that, but it was measured from the
 wall's velocity, which itself has a hand, so it was not looked at over such walls.
 
-**Fix.** The veer is now that between two differences of the field's own mean profile, which need no wall velocity. It is
-summed over both walls, so the part that their sliding adds cancels. Over oscillating walls it begins beyond the Stokes
-layer. A field that already moves along z as the walls do is never mirrored.
+**Fix.** The field and its image are each set against the case's walls. The image is taken if it veers with the
+rotation, and the field either does not or is clearly further from the walls' w. The veer is summed over both walls, so
+the part that their sliding adds cancels. Over oscillating walls it is measured beyond the Stokes layer.
 
-**Test.** `test_a_cans_ekman_layer_turns_with_the_cases_rotation` in `tests/system/test_foreign_starts.py`.
+**Test.** `test_a_cans_ekman_layer_turns_with_the_cases_rotation` and `test_a_cans_field_of_the_cases_hand_is_left_as_it_is`
+in `tests/system/test_foreign_starts.py`.
 
-**Cost.** With rotation about y, up to half of the planes of u and w are read once more. If the Stokes layer covers nine
-tenths of the Ekman layer, one instant does not show the hand, and the documented axes hold.
+**Cost.** If the Stokes layer covers the Ekman layer, one instant does not show the hand, and the documented axes hold.
+
+**Tried and dropped.** The veer between two differences of the profile needs no wall velocity. But in 150 random cases
+that were started from their own fields, it mirrored five: the cells did not resolve their Ekman layers, or they were
+young.

@@ -9,7 +9,8 @@ coarse field with its wind along z was refused as being in a moving frame.
 against u at mid-height, however small a part of the flow that was.
 
 **Fix.** If the case's walls slide past each other, the mean of both is compared, after that scale. The gap is measured
-against the whole speed.
+against the whole speed. Under rotation it must be three times that by which w misses the wall, since an Ekman layer on
+coarse cells overshoots.
 
 **Test.** `test_walls_that_slid_at_another_speed_are_no_frame` and `test_a_wind_along_z_shows_no_frame_along_x`
 in `tests/system/test_foreign_starts.py`.

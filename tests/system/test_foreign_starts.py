@@ -406,6 +406,24 @@ def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirro
     assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
 
 
+@pytest.mark.parametrize("kind, steps, cells, tables", [
+    ("synthetic", 20, 32, {
+        "flow": {"viscosity": 3e-4, "bulk_velocity": 1.0, "rotation": [0, 0.3, 0]},
+        "walls": {"top": "free-slip", "oscillation": {"amplitude": 0.95, "period": 7.0}}}),
+    ("laminar", 1000, 25, {
+        "flow": {"viscosity": 3e-4, "geostrophic_wind": [0.7, -0.68], "rotation": [0, 0.03, 0]},
+        "walls": {"top": "free-slip"}})])
+def test_a_cans_field_of_the_cases_hand_is_left_as_it_is(
+        start, tmp_path, kind, steps, cells, tables):
+    tables = tables | {"grid": {"size": [4.0, 1.0, 2.0], "cells": [12, cells, 12],
+                                "stretch": 1.2 * (kind == "synthetic")}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": kind},
+                         time={"steps": steps})
+    write_cans(tmp_path / "start", before)
+    after = start(**tables)
+    assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
+
+
 def test_a_cans_folder_of_other_cells_than_the_cases_is_refused(start, tmp_path):
     before = final_field(tmp_path / "parent", grid={**GRID, "cells": [24, 24, 16]},
                          initial={"kind": "synthetic"}, time={"steps": 5})

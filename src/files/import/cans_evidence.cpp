@@ -18,9 +18,9 @@ constexpr double kSmallDoubt = 0.015, kExact = 1e-4;
 // In wall units. A parabola leads to the wall from a first centre this low.
 constexpr double kHighestFirstCentre = 4;
 constexpr double kLeastVeer = 0.05;  // as a sine
-// As shares of the change of the mean velocity from a cell to mid-height.
-constexpr double kInnerPart = 1.0 / 3, kFaintSwing = 0.02, kLeastOuterPart = 0.1,
-                 kClearlyNearer = 0.05;
+// As shares of the speed at mid-height past a wall.
+constexpr double kFaintSwing = 0.02, kClearlyNearer = 0.05;
+constexpr double kLeastFrameOverMiss = 3;
 
 // The share of dv/dy's square that du/dx and dw/dz cannot balance, whatever dx and dz are.
 double imbalance(const FlatPlane& plane, Index nx) {
@@ -35,57 +35,67 @@ double imbalance(const FlatPlane& plane, Index nx) {
   return 1 - along.dot(products.topLeftCorner<2, 2>().ldlt().solve(along)) / products(2, 2);
 }
 
-// The change of the mean velocity across the inner and the whole part of a wall's layer. Neither
-// depends on the frame.
-struct WallLayer {
-  InPlane inner{}, whole{};
+// How well the mean flow fits the case, with its w times `hand`. Walls that slide past each other
+// add a veer to each wall's layer, but the two cancel.
+struct Fit {
+  double veer;    // the sine of its turn with height, which is positive if it is the rotation's
+  double misfit;  // of w to the walls', over the speed past them
 };
 
-// It begins beyond the Stokes layer of a wall that oscillates, and is empty if little is left.
-WallLayer layer_of(const Grid& grid, const MeanOfPlane& mean, bool upper, const Case& settings) {
-  const Index last = settings.walls.open ? grid.ny() - 1 : grid.ny() / 2;
-  const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
-  const Oscillation wave = settings.walls.oscillation.value_or(Oscillation{});
-  const double depth = std::sqrt(settings.flow.viscosity * wave.period / std::numbers::pi);
-  const auto swing = [&](Index n) {
-    const double distance = std::abs(grid.y(plane(n)) - grid.y_faces[upper ? grid.ny() : 0]);
-    return wave.wavenumber != 0 ? 0
-                                : std::abs(wave.amplitude / settings.initial.scale.value_or(1)) *
-                                      std::exp(-distance / depth);
-  };
-  const InPlane outer = mean(plane(last));
-  const double least = kLeastOuterPart * norm(less(outer, mean(plane(0))));
-  for (Index first = 0; first < last; ++first) {
-    const InPlane base = mean(plane(first)), whole = less(outer, base);
-    if (norm(whole) < least || swing(first) > kFaintSwing * norm(whole)) continue;
-    for (Index n = first + 1; n <= last; ++n)
-      if (const InPlane inner = less(mean(plane(n)), base); norm(inner) >= kInnerPart * norm(whole))
-        return {inner, whole};
+Fit fit_of(const Grid& grid, const MeanOfPlane& mean, double frame, double hand,
+           const Case& settings) {
+  const WallSettings& walls = settings.walls;
+  const double scale = settings.initial.scale.value_or(1);
+  const Oscillation wave = walls.oscillation.value_or(Oscillation{});
+  const double swing = wave.wavenumber == 0 ? std::abs(wave.amplitude) : 0;
+  const double stokes_depth = std::sqrt(settings.flow.viscosity * wave.period / std::numbers::pi);
+  const Index last = walls.open ? grid.ny() - 1 : grid.ny() / 2;
+  double veer = 0, size = 0, misfit = 0, speed = 0;
+  for (const bool upper : {false, true}) {
+    if (upper && walls.open) break;
+    const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
+    const auto past_wall = [&](Index n) {
+      const auto [u, w] = mean(plane(n));
+      return less({scale * (u - frame), scale * hand * w},
+                  upper ? walls.top_velocity : walls.bottom_velocity);
+    };
+    const InPlane outer = past_wall(last);
+    Index first = 0;  // beyond the Stokes layer
+    while (first < last && swing * std::exp((std::abs(grid.y(plane(first))) - 1) / stokes_depth) >
+                               kFaintSwing * norm(outer))
+      ++first;
+    const InPlane inner = past_wall(first);
+    // With positive rotation, the flow beside a wall lags towards -z of a flow along x.
+    veer += outer[1] * inner[0] - outer[0] * inner[1];
+    size += norm(inner) * norm(outer);
+    misfit += std::abs(inner[1]);
+    speed += norm(outer);
   }
-  return {};
+  return {std::copysign(1, settings.flow.rotation[1]) * veer / size, misfit / speed};
 }
 
 // Where the mean of u leads at a wall. From coarse cells a turbulent profile stops short of the
 // wall's velocity by far more than polynomials differ, but never goes much past it.
 struct Continued {
   double wall, across, doubt;  // across is the speed at mid-height past that, signed as its u
+  double w;                    // continued likewise
 };
 
 Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool upper) {
   const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
-  const auto through = [&](Index cells) {
+  const auto through = [&](Index cells, std::size_t axis = 0) {
     const Index count = std::min(cells, grid.ny());
     const Cubic to_wall = Cubic::through(
         0, count, -1, [&](Index n) { return upper ? -grid.y(plane(n)) : grid.y(n); });
     double u = 0;
-    for (Index n = 0; n < count; ++n) u += to_wall.weights[n] * mean(plane(n))[0];
+    for (Index n = 0; n < count; ++n) u += to_wall.weights[n] * mean(plane(n)).at(axis);
     return u;
   };
   const double wall = through(3);
   const InPlane change = less(mean(plane(grid.ny() / 2)), {wall, mean(plane(0))[1]});
   const double across = std::copysign(norm(change), change[0]);
   const bool is_parabola = grid.ny() > 3 && std::abs(through(4) - wall) < kExact * std::abs(across);
-  return {wall, across, is_parabola ? 0 : std::abs(through(2) - wall)};
+  return {wall, across, is_parabola ? 0 : std::abs(through(2) - wall), through(3, 1)};
 }
 
 }  // namespace
@@ -100,7 +110,14 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
       std::abs(upper.across) > std::abs(lower.across) ? upper.across : lower.across;
   const double wanted = mean_wall_velocity(settings)[0] / settings.initial.scale.value_or(1);
   const double offset = (lower.wall + upper.wall) / 2 - wanted, share = offset / across;
-  const double doubt = std::max(lower.doubt, upper.doubt) / std::abs(across);
+  // An Ekman layer that the cells do not resolve overshoots. No frame moves along z, so the miss in
+  // w shows by how much.
+  const double along_z =
+      std::abs(settings.walls.bottom_velocity[1]) / settings.initial.scale.value_or(1);
+  const double miss = settings.flow.rotation[1] == 0 || settings.walls.oscillation
+                          ? 0
+                          : std::min(std::abs(lower.w), std::abs(std::abs(lower.w) - along_z));
+  const double doubt = std::max({lower.doubt, upper.doubt, miss}) / std::abs(across);
   const bool is_coarse = doubt >= kSmallDoubt;
   if (is_coarse && stated) return {*stated - wanted};
   // An imposed flow rate makes up for any error.
@@ -109,7 +126,8 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
       is_coarse && !flow.bulk_velocity &&
       grid.dy(0) / 2 * flow.expected_friction_velocity > kHighestFirstCentre * flow.viscosity;
   if (!(std::abs(share) > std::clamp(5 * doubt, kSlowestFrame, kSureFrame)) ||
-      std::abs(share) > kFastestFrame || (is_coarse && share > 0))
+      std::abs(offset) < kLeastFrameOverMiss * miss || std::abs(share) > kFastestFrame ||
+      (is_coarse && share > 0))
     return {.is_assumed = is_unsure};
   if (is_unsure)
     fail(
@@ -120,28 +138,16 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
   return {offset};
 }
 
-// With positive rotation, the flow beside a wall lags towards -z of a flow along x. Walls that
-// slide past each other add a veer to each layer, but the two cancel.
-bool veers_the_wrong_way(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
-  const double rotation = settings.flow.rotation[1];
-  if (rotation == 0) return false;
-  double veer = 0, size = 0, speed = 0, misfit = 0, misfit_of_image = 0;
-  for (const bool upper : {false, true}) {
-    if (upper && settings.walls.open) break;
-    const auto [inner, whole] = layer_of(grid, mean, upper, settings);
-    veer += whole[0] * inner[1] - whole[1] * inner[0];
-    size += norm(inner) * norm(whole);
-    speed += norm(whole);
-    const double w = mean(upper ? grid.ny() - 1 : 0)[1];
-    const double wall = (upper ? settings.walls.top_velocity : settings.walls.bottom_velocity)[1] /
-                        settings.initial.scale.value_or(1);
-    misfit += std::abs(w - wall);
-    misfit_of_image += std::abs(w + wall);
-  }
-  // A field that moves along z as the walls do has the case's hand, whatever its own rotation was.
-  if (!settings.walls.oscillation && misfit_of_image > 2 * misfit + kClearlyNearer * speed)
-    return false;
-  return std::copysign(1, rotation) * veer > kLeastVeer * size;
+// Over walls that move along z, the wrong hand may veer either way, but is further from them.
+bool is_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame,
+                     const Case& settings) {
+  if (settings.flow.rotation[1] == 0) return false;
+  const Fit own = fit_of(grid, mean, frame, 1, settings),
+            image = fit_of(grid, mean, frame, -1, settings);
+  const auto is_nearer = [](const Fit& a, const Fit& b) {
+    return 2 * a.misfit + kClearlyNearer < b.misfit;
+  };
+  return image.veer > kLeastVeer && (own.veer < 0 ? !is_nearer(own, image) : is_nearer(image, own));
 }
 
 std::optional<Index> other_cells_along_x(const Grid& grid, const FlatPlane& plane) {

@@ -21,9 +21,8 @@ struct Frame {
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
                const Case& settings);
 
-// Whether the mean flow turns with height against the case's rotation about y, as it does in a
-// mirror.
-bool veers_the_wrong_way(const Grid& grid, const MeanOfPlane& mean, const Case& settings);
+// Whether the mean flow turns with height as the case's rotation about y does only in a mirror.
+bool is_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame, const Case& settings);
 
 // The first values of one plane, in the files' order. Each velocity is on its cell's upper face.
 struct FlatPlane {

@@ -129,7 +129,7 @@ class CansRestart : public StoredVelocity {
       return *means[j];
     };
     const Frame frame = frame_of(grid_, mean, stated_wall, settings);
-    is_mirrored_ = veers_the_wrong_way(grid_, mean, settings);
+    is_mirrored_ = is_mirror_image(grid_, mean, frame.velocity, settings);
     wall_velocity_ = frame.velocity;
     std::vector<std::string> changes;
     if (frame.velocity != 0)
