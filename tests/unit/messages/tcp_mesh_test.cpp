@@ -1,6 +1,7 @@
 #include "messages/tcp_mesh.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -45,14 +46,17 @@ class Ports {
   std::map<Rank, Address> addresses_;
 };
 
-// Passes on one connection, and can flip a bit of what its caller sends.
+// Passes on one connection, and can flip bits of what its caller sends.
 class FaultyWire {
  public:
   explicit FaultyWire(const Address& to) : thread_([this, to] { carry(resolve(to)); }) {}
 
   Address address() const { return {"127.0.0.1", port_of(listener_)}; }
   // Counting from the next byte.
-  void flip(Index bit) { flipped_ = 8 * carried_ + bit; }
+  void flip(Index bit) {
+    const std::lock_guard lock(mutex_);
+    flipped_.insert(8 * carried_ + bit);
+  }
 
  private:
   void carry(const sockaddr_in& to) {
@@ -66,16 +70,20 @@ class FaultyWire {
       const Index count = ::read(ends.at(from).get(), bytes.data(), bytes.size());
       if (count <= 0) return;
       if (from == 0) {
-        const Index bit = flipped_ - 8 * carried_.fetch_add(count);
-        if (bit >= 0 && bit < 8 * count) bytes.at(bit / 8) ^= 1 << bit % 8;
+        const std::lock_guard lock(mutex_);
+        for (const Index flipped : flipped_)
+          if (const Index bit = flipped - 8 * carried_; bit >= 0 && bit < 8 * count)
+            bytes.at(bit / 8) ^= 1 << bit % 8;
+        carried_ += count;
       }
       ::send(ends.at(1 - from).get(), bytes.data(), count, MSG_NOSIGNAL);
     }
   }
 
   Descriptor listener_ = listen_on({"127.0.0.1", 0});
-  std::atomic<Index> carried_ = 0;
-  std::atomic<Index> flipped_ = -1;
+  std::mutex mutex_;
+  Index carried_ = 0;
+  std::set<Index> flipped_;
   std::jthread thread_;
 };
 
@@ -241,6 +249,31 @@ TEST(TcpMesh, AFlippedBitAnywhereBreaksItAndIsNeverDelivered) {
     ASSERT_THAT(broken.what(), testing::HasSubstr("damaged")) << bit;
     ASSERT_EQ(broken.suspect, Rank(0));
   }
+}
+
+// Expected to fail. A seal needs no key, so whoever alters a message on its way can mend its seal.
+TEST(TcpMesh, KnownIssueAMessageThatIsAlteredAndSealedAgainIsDelivered) {
+  const MeshTimes no_keep_alives{.tick = Seconds(1000)};
+  Ports ports(2);
+  FaultyWire wire(ports.address(1));
+  ports.divert(1, wire.address());
+  const auto sender = ports.mesh(0, 1, no_keep_alives);
+  const auto receiver = ports.mesh(1, 1, no_keep_alives);
+  const Tag tag = sender->new_tag();
+  const std::array sent{1.0}, altered{2.0};
+  sender->send(Rank(1), tag, sender->copy_of(sent));
+  receiver->receive(Rank(0), tag);
+
+  const auto on_the_wire = [&](std::span<const double> values) {
+    const SealedHeader header(tag.value, bytes_of(values));
+    return std::string(text_of(bytes_of(std::span(&header, 1)))).append(text_of(bytes_of(values)));
+  };
+  const std::string one = on_the_wire(sent), other = on_the_wire(altered);
+  for (Index bit = 0; bit < 8 * std::ssize(one); ++bit)
+    if (((one[bit / 8] ^ other[bit / 8]) >> bit % 8 & 1) != 0) wire.flip(bit);
+  sender->send(Rank(1), tag, sender->copy_of(sent));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(receiver->receive(Rank(0), tag), MeshBroken),
+                          "throws nothing");
 }
 
 TEST(TcpMesh, APeerThatNeverStartsOrFallsSilentIsTheSuspect) {
