@@ -9,8 +9,8 @@ made that save again. And a cancelled job's fallback could not be had at all.
 **Cause.** `node remove` knew nothing of fallbacks, a start names one dataset, and a cancelled job never runs.
 
 **Fix.** `node remove` does not wait for unreadable data that has a readable fallback, and `resume --new-realisation`
-ends the wait too. A start that is lost is replaced by its parent's new save of that step. A cancelled job still does
-not run again, since that would undo an order. So its export fails, but a new job can start from its fallback's step.
+ends the wait too. A start that is lost is replaced by its parent's new save of that step. A new job can start from a
+fallback's step. A cancelled job [now computes its lost save again](lost-weak-save-after-cancel-or-amend.md).
 
 **Test.** `WeakSaves.AWorkerWhoseSaveHasAFallbackCanBeRemoved`, `AJobThatStartedFromOneThatIsLostTakesTheNewOne` and
 `ANewJobCanStartFromTheFallbackOfACancelledOne`.

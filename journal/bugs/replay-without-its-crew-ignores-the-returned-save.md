@@ -1,16 +1,16 @@
-# A replay without its workers ignores the save that has returned
+# A replay without its workers ignored the save that had returned
 
 **Found by.** A model that tested the later fixes to lost saves.
 
 **How it showed.** The old save came back while too few workers were up to go on computing it. The job stayed paused,
 and `export` waited, until the workers returned or the job was cancelled.
 
-**Cause.** Once a replay has saved, the job goes forward only when the old save is fully protected, which so few workers
-cannot give.
+**Cause.** Going forward deleted what the replay had made. So it was allowed only when the old save was fully protected,
+which so few workers cannot give.
 
-**Fix.** Open. Going forward early is what lost output twice before. It needs both sets of output to be kept until one
-is safe.
+**Fix.** Under [the one rule for fallbacks](../fallback-rule.md), going forward deletes nothing, so the job does it at
+once.
 
-**Test.** `WeakSaves.KnownIssueAJobWithoutItsWorkersDoesNotTakeASaveThatHasReturned`, which is expected to fail.
+**Test.** `WeakSaves.AJobWithoutItsWorkersTakesASaveThatHasReturnedAndKeepsWhatTheyMade`.
 
-**Cost.** None yet.
+**Cost.** Both sets of output take disk until one is fully protected.

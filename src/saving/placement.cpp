@@ -8,6 +8,8 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "base/json.hpp"
+
 namespace millrace::inline saving {
 namespace {
 
@@ -189,6 +191,12 @@ std::partial_ordering Protection::operator<=>(const Protection& other) const {
   if (least == other) return std::partial_ordering::greater;
   return least == *this ? std::partial_ordering::less : std::partial_ordering::unordered;
 }
+
+Protection strongest(const Protection& a, const Protection& b) {
+  return {std::max(a.workers, b.workers), a.rack || b.rack};
+}
+
+MILLRACE_JSON(Protection, workers, rack)
 
 Protection weakest(const Protection& a, const Protection& b) {
   return {std::min(a.workers, b.workers), a.rack && b.rack};

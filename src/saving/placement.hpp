@@ -41,6 +41,9 @@ struct Protection {
 };
 // What both survive.
 Protection weakest(const Protection& a, const Protection& b);
+// The better of each part.
+Protection strongest(const Protection& a, const Protection& b);
+MILLRACE_HAS_JSON(Protection);
 // The least over all the shards, counting only copies on `nodes`.
 Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
 

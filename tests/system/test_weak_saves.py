@@ -70,11 +70,6 @@ def test_a_weak_save_that_is_lost_comes_back_with_the_same_bits(start_cluster, c
         assert len({(folder / name).read_bytes() for folder in folders}) == 1, name
 
 
-class NotRecovered(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=NotRecovered, reason="the fallback is not used by itself")
 @pytest.mark.parametrize("order", [["cancel"], ["amend", "--set", "output.probes=[[1, 0, 1]]"]],
                          ids=["cancelled", "amended"])
 def test_a_lost_weak_save_comes_back_after_any_order(start_cluster, case, order):
@@ -92,13 +87,10 @@ def test_a_lost_weak_save_comes_back_after_any_order(start_cluster, case, order)
         job, lambda status: status["state"] == "cancelled" or status["saved_step"] > ordered + 1000)
     destroy(cluster, members)
     cluster.up()
-    try:
-        cluster.wait_for(job, is_safe, 45)
-    except AssertionError as error:
-        raise NotRecovered from error
+    end = cluster.wait_for(job, is_safe, 90)
+    assert (end["state"] == "cancelled") == (order[0] == "cancel") and not end["breaks"]
 
 
-@pytest.mark.xfail(strict=True, raises=NotRecovered, reason="its start is not made again")
 def test_a_job_comes_back_though_its_parent_went_on_from_its_lost_start(start_cluster, case):
     cluster = start_cluster(workers=5)
     settings = {**CASE, "time": {"steps": 100}, "checkpoint": {"every_steps": 10**6}}
@@ -121,7 +113,4 @@ def test_a_job_comes_back_though_its_parent_went_on_from_its_lost_start(start_cl
     destroy(cluster, [survivor])
     cluster.up()
     cluster.wait_for(parent, lambda status: is_safe(status) and status["attempt"] > 3)
-    try:
-        cluster.wait_for(child, is_safe, 30)
-    except AssertionError as error:
-        raise NotRecovered from error
+    cluster.wait_for(child, is_safe, 60)

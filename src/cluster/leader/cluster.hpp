@@ -197,8 +197,8 @@ struct Job {
   std::map<NodeName, Index> suspicions;
   double seconds_per_step = 0;
   std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
-  std::optional<double> unreadable_since;  // its last save, while it has a fallback
-  bool lacks_room_for_fallback = false;    // until it has a fully protected save
+  std::optional<double> unreadable_since;  // its last save or output, while it has a fallback
+  bool was_held_up = false;                // when it last went from one of its saves to another
   std::set<NodeName> damaged_on;
   KeptBytes kept;
   std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name
@@ -262,6 +262,8 @@ struct Dataset {
   Strays strays;
   double written_at = kLongAgo;  // if in this leader's time
   std::set<Rank> to_scrub;
+
+  const DatasetId& id() const { return next.manifest.id; }
 };
 
 // A start field, or a dataset of a pack, whose slabs are arriving. Each joins its Dataset at once.

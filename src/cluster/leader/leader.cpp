@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_places.hpp"
@@ -94,7 +95,8 @@ struct Leader::State {
     for (auto& [id, job] : cluster.jobs) {
       if (job.run) measure_speeds(cluster, job);
       if (job.run) tell_pause(cluster, job);
-      tend_fallback(cluster, job);
+      tend_fallbacks(cluster, job);
+      choose_save(cluster, job);
     }
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);

@@ -50,6 +50,12 @@ Assignment bare_assignment(const Job& job, Rank rank) {
     time.steps = attempt.replay_to;
     time.end_time.reset();
   }
+  if (!attempt.until) return assignment;
+  assignment.settings.output =
+      std::ranges::lower_bound(attempt.legs, *attempt.until, {}, &Leg::until)->settings.output;
+  time.steps = attempt.until;
+  time.end_time.reset();
+  if (attempt.until < attempt.replay_to) time.until_converged.reset();
   return assignment;
 }
 

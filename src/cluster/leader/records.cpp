@@ -23,8 +23,10 @@ MILLRACE_JSON(Event, date, step, kind, text)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(End, end_time, steps, until_converged)
-MILLRACE_JSON(AttemptRecord, shown_with, end, began, layout, members, arithmetic, revision, from,
-              replay_to, passed, lineages, history, takeovers, takeover, past_takeovers, shown_by)
+MILLRACE_JSON(Leg, after, until, author, settings)
+MILLRACE_JSON(AttemptRecord, legs, until, shown_with, end, began, layout, members, arithmetic,
+              revision, from, replay_to, passed, lineages, history, takeovers, takeover,
+              past_takeovers, shown_by)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -35,13 +37,13 @@ MILLRACE_JSON(PartlyFilled, folder, save, parts)
 MILLRACE_JSON(PartAtWork, hold, place, folder, save)
 MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, done, lapsed, user,
               repeated)
-MILLRACE_JSON(SavePoint, save, row, had_other_output)
-MILLRACE_JSON(OutputRange, first, last, after)
-MILLRACE_JSON(Progress, lost_output, superseded, orders, fallback, lost, unannounced, transfers,
-              state, reason, cause, active, blown_up, attempt, live, stop, verified, abandoned,
-              save, saved_row, saved_date, save_seconds, seconds_per_step, started, ended, departed,
-              may_break, breaks, met_error, overtaken, asked_again, was_queued, waits_after,
-              pauses_repaid, shrank_at)
+MILLRACE_JSON(Detour, attempt, step, last)
+MILLRACE_JSON(SavePoint, save, row, met_error, protection, detours)
+MILLRACE_JSON(Progress, is_called_off, saved_protection, detours, orders, fallbacks, lost,
+              unannounced, transfers, state, reason, cause, active, blown_up, attempt, live, stop,
+              verified, abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step,
+              started, ended, departed, may_break, breaks, met_error, overtaken, asked_again,
+              was_queued, waits_after, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release)
 MILLRACE_JSON(WorkerRecord, orders, info, down, drained, restarted, slow, slow_since, measured,
               damaged, speed, down_since, down_cause)

@@ -11,6 +11,7 @@
 
 #include "case/conversion.hpp"
 #include "cluster/protocol/heartbeat.hpp"
+#include "saving/placement.hpp"
 
 namespace millrace::leader {
 
@@ -125,6 +126,14 @@ struct End {
 // lapses once that job has had another.
 using Passed = std::map<JobId, Attempt>;
 
+// The steps since the leg before, which all had one [output].
+struct Leg {
+  Step after;  // those up to here were not computed by `author` alone
+  Step until;
+  Author author;
+  Case settings;
+};
+
 // A job's latest attempt, running or not, with a bounded account of those before it.
 struct AttemptRecord {
   Layout layout;
@@ -141,7 +150,9 @@ struct AttemptRecord {
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
   // The settings before [output] was amended, until every step that they showed has been saved.
   std::optional<Case> shown_with;
-  Index takeovers = 0;  // planned so far; the number of the latest
+  std::vector<Leg> legs;      // since its earliest fallback; later steps may not be in one yet
+  std::optional<Step> until;  // where it saves and stops, if it repeats a leg
+  Index takeovers = 0;        // planned so far; the number of the latest
   std::optional<PlannedTakeover> takeover;
   std::vector<TakeoverSummary> past_takeovers;  // of every attempt
 
@@ -195,23 +206,29 @@ struct SharedTransfer {
   bool operator==(const SharedTransfer&) const = default;
 };
 
+// All that a job saved after one save, up to the end of an attempt, before it went back there.
+struct Detour {
+  Attempt attempt;
+  Step step;
+  Attempt last;
+  bool operator==(const Detour&) const = default;
+};
+
+bool is_on_a_detour(const DatasetId& id, std::span<const Detour> detours);
+
 // A point from which a job can go on.
 struct SavePoint {
   std::optional<DatasetId> save;  // nothing for the job's start
   Row row;
-  bool had_other_output = false;  // steps after it recorded what no attempt would record now
-  bool operator==(const SavePoint&) const = default;
-};
+  std::optional<double> met_error;       // the `until_converged` that ended the job there
+  std::optional<Protection> protection;  // the most that it has had, if that is known
+  std::vector<Detour> detours;           // that did not lead to it
 
-// The snapshots and records that some of a job's attempts saved after a step.
-struct OutputRange {
-  Attempt first;
-  Attempt last;
-  Step after;
-  bool contains(const DatasetId& id) const {
-    return first <= id.attempt && id.attempt <= last && id.step > after;
-  }
-  bool operator==(const OutputRange&) const = default;
+  // Whether that was saved on the way to it.
+  bool goes_with(const DatasetId& id) const;
+  // As the job goes on from it once more.
+  void leave_out_attempts_to(Attempt last);
+  bool operator==(const SavePoint&) const = default;
 };
 
 // The part of a job that changes with every save.
@@ -239,20 +256,20 @@ struct Progress {
   bool may_break = false;        // its user would give up the unsaved steps
   std::vector<Break> breaks;
 
+  // These five are its last SavePoint.
   std::optional<DatasetId> save;
   Row saved_row;
-  std::optional<SavePoint> fallback;  // an earlier one, kept while `save` is less well protected
-  // A later one that was shown as saved, and is being computed again. Its dataset is named for as
-  // long as it would still be of use if its machines returned.
+  std::optional<double> met_error;
+  std::optional<Protection> saved_protection;
+  std::vector<Detour> detours;
+  std::vector<SavePoint> fallbacks;  // all the others that it keeps, by step
+  // The row and `met_error` of a later one that was shown as saved, and is being computed again.
   std::optional<SavePoint> lost;
-  OutputRange lost_output;  // that goes with it, and is kept until it has all been made again
-  // Of two sets of output for the same steps, those that no longer count and are being let go.
-  std::vector<OutputRange> superseded;
+  bool is_called_off = false;  // it was cancelled in that, and goes back only once it is resumed
   double saved_date = 0;
   double save_seconds = 0;
-  double seconds_per_step = 0;      // at that save
-  std::optional<double> met_error;  // the `until_converged` that ended the job there
-  double pauses_repaid = 0;         // the steady date when its budget will have paid for its moves
+  double seconds_per_step = 0;  // at that save
+  double pauses_repaid = 0;     // the steady date when its budget will have paid for its moves
   std::array<double, 2> shrank_at{};  // to leave slow machines, the last two times
 
   std::optional<double> started;
@@ -265,14 +282,22 @@ struct Progress {
   // Users never see it go back.
   const Row& shown_saved_row() const { return lost ? lost->row : saved_row; }
   // The rows after this one may have to be computed again.
-  const Row& earliest_row() const { return fallback ? fallback->row : saved_row; }
+  const Row& earliest_row() const;
+  SavePoint last_save() const { return {save, saved_row, met_error, saved_protection, detours}; }
+  std::vector<SavePoint> save_points() const;
+  // The last save until now becomes a fallback.
+  void go_on_from(SavePoint point);
+
   // The break that follows the last save, if one does.
-  std::optional<Break> gap() const {
-    if (breaks.empty() || breaks.back().saved_step != saved()) return std::nullopt;
-    return breaks.back();
+  std::optional<Break> gap() const;
+  // The first row of an attempt from a save of that step follows this one.
+  Step goes_on_after(Step step) const;
+  Step resumes_after() const { return goes_on_after(saved()); }
+  bool has_given_up(Step step) const;
+  // Its state never changes again. It is active only while it computes a lost save again.
+  bool is_final() const {
+    return state == JobState::cancelled || (state == JobState::failed && blown_up);
   }
-  // The next attempt's first row follows this one.
-  Step resumes_after() const { return gap() ? breaks.back().step : saved(); }
   bool operator==(const Progress&) const = default;
 };
 

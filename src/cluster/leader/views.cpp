@@ -5,8 +5,9 @@
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
-#include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/room.hpp"
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/losses.hpp"
@@ -146,9 +147,8 @@ std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& 
   if (job.durable->progress.lost) return Protection{-1, false};
   const std::optional<DatasetId>& latest = beginning(*job.durable);
   if (!latest) return std::nullopt;
-  std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
-  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
-    ids.push_back(id);
+  std::vector<DatasetId> ids = counted_output(cluster, job, DatasetKind::save);
+  for (const DatasetId& id : counted_output(cluster, job, DatasetKind::records)) ids.push_back(id);
   ids.push_back(*latest);
   Protection weakest{std::numeric_limits<Index>::max(), true};
   for (const DatasetId& id : ids) {
@@ -250,7 +250,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["spares"] = job.run ? job.run->spares : std::vector<NodeName>();
   view["step_breakdown"] = breakdown_view(job);
   Json& snapshots = view["snapshots"] = Json::array();
-  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))
+  for (const DatasetId& id : counted_output(cluster, job, DatasetKind::save))
     snapshots.push_back(id.step);
   Json& stragglers = view["stragglers"] = Json::array();
   if (job.run)

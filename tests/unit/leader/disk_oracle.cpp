@@ -7,6 +7,10 @@ constexpr Index kMostPromised = 3;
 // A save that was under way may commit with a copy on a disk that has only just been lost.
 constexpr double kNoticeSeconds = 5;
 constexpr Protection kLost{-1, false};
+// A repair that began while a worker was away may end this long after its return.
+constexpr double kAwaySeconds = 30;
+
+bool is_any(const Machine& /*unused*/) { return true; }
 
 using Copies = std::vector<std::pair<const Machine*, CopyId>>;  // of one shard
 
@@ -65,7 +69,39 @@ void DiskOracle::note_lost_rack() {
   if (owed_) owed_ = {owed_->rack ? 0 : -1, false};
 }
 
-Protection DiskOracle::of_latest_save(const std::function<bool(const Machine&)>& counts) const {
+void DiskOracle::note_smaller_cluster(const Counts& stays) {
+  Copies whole;
+  for (const auto& [name, machine] : world_.machines.all)
+    if (stays(machine)) whole.emplace_back(&machine, CopyId{});
+  if (owed_) owed_ = weakest(*owed_, tried_protection(whole));
+}
+
+// Losses add up, so each worker that is away counts as one. The others must give all the rest.
+void DiskOracle::empty_drained(Machine& machine) {
+  machine.disk.clear();
+  machine.inventory_changed = true;
+  const auto is_here = [&](const Machine& each) {
+    return each.absent_at <= world_.now - kAwaySeconds;
+  };
+  const Index away = std::ranges::count_if(world_.machines.all,
+                                           [&](auto& entry) { return !is_here(entry.second); });
+  if (away == 0 || !owed_ || has_save_that_survives(*owed_, is_any)) return;
+  const Protection rest{owed_->workers - away, false};
+  require(rest.workers < 0 || has_save_that_survives(rest, is_here),
+          "{} was shown as drained too soon", machine.info.name);
+  owed_->rack = owed_->rack && has_save_that_survives({0, true}, is_any);
+  while (owed_->workers > 0 && !has_save_that_survives(*owed_, is_any)) --owed_->workers;
+}
+
+bool DiskOracle::has_save_that_survives(const Protection& losses, const Counts& counts) const {
+  return std::ranges::any_of(world_.store.manifests, [&](const auto& entry) {
+    const DatasetId& id = entry.second.id;
+    return id.job == job_ && id.kind == DatasetKind::save &&
+           of_any_copies(entry.second, counts) >= losses;
+  });
+}
+
+Protection DiskOracle::of_latest_save(const Counts& counts) const {
   Protection best = kLost;
   for (const auto& [key, manifest] : world_.store.manifests) {
     const DatasetId& id = manifest.id;
@@ -86,13 +122,13 @@ Protection DiskOracle::of_latest_save(const std::function<bool(const Machine&)>&
   return best;
 }
 
-Protection DiskOracle::of_any_copies(const Manifest& manifest) const {
+Protection DiskOracle::of_any_copies(const Manifest& manifest, const Counts& counts) const {
   Protection least{kMostPromised, true};
   for (const ShardRecord& shard : manifest.shards) {
     Copies copies;
     for (const auto& [name, machine] : world_.machines.all)
       for (const CopyId& copy : machine.disk)
-        if (copy.dataset == manifest.id && copy.rank == shard.rank)
+        if (copy.dataset == manifest.id && copy.rank == shard.rank && (!counts || counts(machine)))
           copies.emplace_back(&machine, copy);
     least = weakest(least, tried_protection(copies));
   }
@@ -103,22 +139,17 @@ void DiskOracle::check(bool is_shown) {
   // Trying losses is slow, so it is done only when copies or manifests have come or gone.
   std::vector<std::size_t> counts{world_.store.manifests.size()};
   for (const auto& [name, machine] : world_.machines.all) counts.push_back(machine.disk.size());
-  if (std::exchange(counts_, counts) == counts) return;
+  if (is_over_ || std::exchange(counts_, counts) == counts) return;
 
   if (const auto status = is_shown ? world_.leader().status(job_) : std::nullopt;
       status && status->at("saved_step") > 0 && !status->at("protection").is_null()) {
     const Protection shown{status->at("protection").at("workers"),
                            status->at("protection").at("rack")};
-    const Protection given = weakest(shown, of_latest_save([](const Machine&) { return true; }));
+    const Protection given = weakest(shown, of_latest_save(is_any));
     if (given >= owed_.value_or(kLost) && world_.now - lost_at_ > kNoticeSeconds) owed_ = given;
   }
   if (!owed_ || owed_->workers < 0) return;
-  require(std::ranges::any_of(world_.store.manifests,
-                              [&](const auto& entry) {
-                                const DatasetId& id = entry.second.id;
-                                return id.job == job_ && id.kind == DatasetKind::save &&
-                                       of_any_copies(entry.second) >= *owed_;
-                              }),
+  require(has_save_that_survives(*owed_, is_any),
           "at {} s, no save of job {} survives {} workers{} any more", world_.now, job_,
           owed_->workers, owed_->rack ? " or a rack" : "");
 }

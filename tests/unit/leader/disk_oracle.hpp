@@ -9,6 +9,8 @@ namespace millrace::model {
 
 class DiskOracle {
  public:
+  using Counts = std::function<bool(const Machine&)>;
+
   DiskOracle(World& world, JobId job);
   DiskOracle(const DiskOracle&) = delete;
   DiskOracle& operator=(const DiskOracle&) = delete;
@@ -18,18 +20,28 @@ class DiskOracle {
   // Call these as the test destroys one disk, or all those of a rack.
   void note_lost_disk();
   void note_lost_rack();
+  double lost_at() const { return lost_at_; }
+  // As the job is deleted.
+  void owe_nothing() { is_over_ = true; }
+  // No more is owed than the machines that stay could give.
+  void note_smaller_cluster(const Counts& stays);
+  // Destroys the copies of a worker that is shown as drained.
+  void empty_drained(Machine& machine);
 
   // Of the copies that the latest save's manifest names, on the machines that count.
-  Protection of_latest_save(const std::function<bool(const Machine&)>& counts) const;
+  Protection of_latest_save(const Counts& counts) const;
+  // Of all its copies, named or not.
+  Protection of_any_copies(const Manifest& manifest, const Counts& counts = {}) const;
 
  private:
   void check(bool is_shown);
-  Protection of_any_copies(const Manifest& manifest) const;
+  bool has_save_that_survives(const Protection& losses, const Counts& counts) const;
 
   World& world_;
   JobId job_;
   std::optional<Protection> owed_;
   double lost_at_ = 0;
+  bool is_over_ = false;
   std::vector<std::size_t> counts_;
 };
 

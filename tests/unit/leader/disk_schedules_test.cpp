@@ -11,6 +11,7 @@ namespace millrace::model {
 namespace {
 
 constexpr double kForEver = 1e9;
+constexpr double kBriefSeconds = 10;
 
 class DiskSchedule {
  public:
@@ -181,35 +182,32 @@ class DiskSchedule {
       world_.machines.start(world_.machines.all.at(start.first));
       return true;
     });
-    // A worker that is drained, and then gone, has made the cluster smaller.
-    for (const auto& [name, is_shown_drained] : drained_)
-      if (const Machine& machine = world_.machines.all.at(name);
-          (!machine.up || machine.hung_until > world_.now || std::isinf(machine.full_until) ||
-           !machine.cut_until.empty()) &&
-          given_up_.insert(name).second)
-        oracle_->note_lost_disk();
+    for (const auto& [name, is_shown_drained] : drained_) watch_for_departure(name);
     if (is_shown && !drained_.empty()) empty_drained_workers();
   }
 
-  // Nothing that is owed may rest on them. But losses add up, so while other workers are away, the
-  // leader need only keep what those that answer can give.
+  // A worker that is being drained, and then stays away, has made the cluster smaller.
+  void watch_for_departure(const NodeName& name) {
+    const Machine& machine = world_.machines.all.at(name);
+    const auto is_cut = [&](const auto& cut) { return cut.second > world_.now; };
+    if (machine.absent_at < world_.now && !std::isinf(machine.full_until) &&
+        std::ranges::none_of(machine.cut_until, is_cut))
+      away_since_.erase(name);
+    else if (world_.now - away_since_.try_emplace(name, world_.now).first->second >= kBriefSeconds)
+      oracle_->note_smaller_cluster(
+          [&](const Machine& each) { return !drained_.contains(each.info.name); });
+  }
+
+  // Each loses its disk as soon as it is shown as drained, so nothing that is owed may rest on it.
   void empty_drained_workers() {
     for (const Json& worker : world_.leader().workers()) {
       const auto known = drained_.find(worker.at("name"));
       if (known == drained_.end()) continue;
-      // Its old copies may be all that is left of a save.
-      require(!known->second || worker.at("state") != "draining" ||
-                  !world_.machines.all.at(known->first).disk.empty(),
-              "{} is draining again", known->first);
+      require(!known->second || worker.at("state") != "draining", "{} is draining again",
+              known->first);
       if (worker.at("state") != "drained" || std::exchange(known->second, true)) continue;
       note("drained:", known->first);
-      if (std::ranges::any_of(world_.machines.all, [&](const auto& entry) {
-            return entry.second.absent_at > world_.now - 30;
-          }))
-        continue;
-      Machine& machine = world_.machines.all.at(known->first);
-      machine.disk.clear();
-      machine.inventory_changed = true;
+      oracle_->empty_drained(world_.machines.all.at(known->first));
     }
   }
 
@@ -244,7 +242,7 @@ class DiskSchedule {
   std::map<NodeName, double> starts_;
   std::map<NodeName, double> stops_;  // by when, of those that have been told to end
   std::map<NodeName, bool> drained_;  // whether that has been shown
-  std::set<NodeName> given_up_;
+  std::map<NodeName, double> away_since_;
   bool has_cuts_ = false;
 };
 
@@ -252,6 +250,12 @@ class DiskSchedules : public testing::TestWithParam<Index> {};
 
 TEST_P(DiskSchedules, GiveUpNoProtectionAndRebuildItWhileFaultsLast) {
   play<DiskSchedule>(GetParam(), 10, [](DiskSchedule& schedule) { schedule.run(); });
+}
+
+// In these, a drained worker's old copies were the only ones on any machine that was up.
+TEST(DiskSchedule, ADrainedWorkerIsNotNeededAgain) {
+  for (const Index seed : {598, 200540})
+    play_one<DiskSchedule>(seed, [](DiskSchedule& schedule) { schedule.run(); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, DiskSchedules, testing::Range<Index>(0, kShards));

@@ -28,6 +28,11 @@ void show_first_failure(Solver& solver) {
   solver.report.status.save_error_step = *solver.failed_saves.begin();
 }
 
+bool is_snapshot(const Assignment& assignment, Step step) {
+  return std::ranges::any_of(assignment.settings.output.snapshot_times,
+                             [&](double time) { return step.value == std::lround(time); });
+}
+
 ShardRecord shard_of(const Solver& solver) {
   const Assignment& assignment = *solver.team->assignment;
   const Rank rank = solver.report.rank;
@@ -38,6 +43,10 @@ ShardRecord shard_of(const Solver& solver) {
 }
 
 }  // namespace
+
+Recorded recorded_in(const Manifest& records) {
+  return parse_cbor(records.header.scalars.at("records")).get<Recorded>();
+}
 
 std::uint64_t hash_of(const Layout& layout, const std::string& build) {
   return checksum(bytes_of(layout.id() + build));
@@ -483,16 +492,24 @@ bool Machines::is_ready(Team& team, double seconds) {
   return false;
 }
 
+bool Machines::is_at_end(const Team& team) const {
+  const TimeSettings& time = team.assignment->settings.time;
+  return time.reached(team.field.step, team.field.time) ||
+         (time.until_converged && team.field.step == converges_at);
+}
+
 void Machines::save(Team& team, bool last) {
   const Assignment& assignment = *team.assignment;
-  const Step step = team.last_save = team.field.step;
+  const Step step = team.field.step, after = std::exchange(team.last_save, step);
   const ByteView field = bytes_of(std::span(&team.field, 1));
-  SaveNotice notice{.step = step, .last = last};
+  SaveNotice notice{.step = step, .last = last, .finished = is_at_end(team)};
   notice.header = {{assignment.settings.grid, step, team.field.time},
                    {{"field", {field.begin(), field.end()}}}};
-  if (!assignment.settings.output.probes.empty()) notice.records = notice.header;
-  for (const double time : assignment.settings.output.snapshot_times)
-    if (step.value == std::lround(time)) notice.snapshot = true;
+  if (const auto& probes = assignment.settings.output.probes; !probes.empty()) {
+    notice.records = notice.header;
+    notice.records->scalars["records"] = encode(Json(Recorded{after, probes[0][0]}));
+  }
+  notice.snapshot = is_snapshot(assignment, step);
   team.ranks[0]->report.notices.push_back(notice);
   for (Solver* const solver : team.ranks) write_shard(*solver, notice);
 }
@@ -533,13 +550,14 @@ void Machines::step(Team& team) {
   first.report.rows.push_back(row);
   first.machine->has_news = true;
 
-  const bool last =
-      assignment.settings.time.reached(row.step, row.time) || first.duty.directive.save_and_stop;
+  const bool last = is_at_end(team) || first.duty.directive.save_and_stop;
   const Index every = assignment.settings.checkpoint.every_steps.value_or(1'000'000);
   const std::optional<Takeover>& takeover = first.duty.directive.takeover;
-  if (!last && takeover && takeover->number > team.takeovers && first.report.notices.empty())
+  const bool required = last || (saves_each_snapshot && is_snapshot(assignment, row.step));
+  if (!required && takeover && takeover->number > team.takeovers && first.report.notices.empty())
     begin_handover(team, *takeover);
-  if (!team.handover && (last || (row.step.value % every == 0 && first.report.notices.size() < 2)))
+  if (!team.handover &&
+      (required || (row.step.value % every == 0 && first.report.notices.size() < 2)))
     save(team, last);
   team.done = last;
   for (Solver* const solver : team.ranks) {

@@ -19,6 +19,10 @@ struct Field {
   Row advance(std::uint64_t layout, double spread);
 };
 
+// What records hold: the step that they follow, and where the first probe was.
+using Recorded = std::pair<Step, double>;
+Recorded recorded_in(const Manifest& records);
+
 // What the ranks of one attempt share.
 struct Team {
   std::vector<struct Solver*> ranks;  // null until started, and once ended
@@ -104,6 +108,8 @@ class Machines {
   double handover_seconds = 1;
   Index handovers = 0;
   std::optional<Step> blow_up_at;
+  std::optional<Step> converges_at;  // for a case that asks for that
+  bool saves_each_snapshot = false;  // and not only those that fall on some other save
   double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
 
   Machine& add(const std::string& rack = "");
@@ -137,6 +143,7 @@ class Machines {
   bool waits_for_silence(Solver& solver, const DatasetId& id) const;
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
+  bool is_at_end(const Team& team) const;
   void save(Team& team, bool last);
   void join(Machine& machine, const Duty& duty);
   Solver* successor_for(const Team& team, const Takeover& takeover, Rank rank) const;

@@ -1,7 +1,5 @@
 #include "leader/protection_audit.hpp"
 
-#include "cluster/leader/records.hpp"
-
 namespace millrace::model {
 
 const Manifest* start_of(const Store& store, const JobId& job) {
@@ -11,10 +9,17 @@ const Manifest* start_of(const Store& store, const JobId& job) {
   return start ? store.manifest(*start) : nullptr;
 }
 
+std::optional<leader::Progress> progress_of(const Store& store, const JobId& job) {
+  const auto record = store.state.records.find(std::string(leader::kProgressPrefix) + job);
+  if (record == store.state.records.end()) return std::nullopt;
+  return leader::unpack<leader::Progress>(record->second);
+}
+
 ProtectionAudit::ProtectionAudit(World& world) : world_(world) {
   world.watchers.emplace_back([this](bool is_shown) {
     look_at_disks();
     // The leader measures protection at the tick after it has heard.
+    if (std::exchange(term_, world_.term()) != world_.term()) had_heard_ = false;
     const bool had_heard = std::exchange(had_heard_, is_shown && has_heard_of_every_restart());
     if (had_heard && had_heard_)
       for (const auto& [job, seen] : world_.seen) check(job);
@@ -47,13 +52,27 @@ void ProtectionAudit::check(const JobId& job) {
   if (claimed < 1) return;
 
   const Step saved = status->at("saved_step");
-  const std::set<Step> snapshots = status->at("snapshots");
+  const Store& store = world_.store;
+  // Another save of the same step may still be stored, for a hold or as another job's start.
+  // The store can be a batch ahead of what the leader shows.
+  const std::optional<leader::Progress> progress = progress_of(store, job);
+  if (progress && progress->saved() == saved) last_saves_[job] = progress->last_save();
+  const leader::SavePoint& last = last_saves_[job];
   std::vector<DatasetId> kept;
-  for (const auto& [key, manifest] : world_.store.manifests)
-    if (const DatasetId& id = manifest.id;
-        id.job == job && id.step <= saved &&
-        (id.kind == DatasetKind::records || id.step == saved || snapshots.contains(id.step)))
-      kept.push_back(id);
+  std::map<Step, DatasetId> snapshots;  // the safest of each step
+  for (const auto& [key, manifest] : store.manifests) {
+    const DatasetId& id = manifest.id;
+    if (id.job != job || id.step > saved) continue;
+    if (id.step == saved && id == last.save) kept.push_back(id);
+    if (!store.kept.contains(id)) continue;
+    if (id.kind == DatasetKind::records) {
+      if (!leader::is_on_a_detour(id, last.detours)) kept.push_back(id);
+    } else if (DatasetId& safest = snapshots.try_emplace(id.step, id).first->second;
+               losses_survived(manifest) > losses_survived(*store.manifest(safest))) {
+      safest = id;
+    }
+  }
+  for (const auto& [step, id] : snapshots) kept.push_back(id);
   if (saved == Step(0) && !starts_.contains(job))
     if (const Manifest* const start = start_of(world_.store, job)) starts_[job] = start->id;
   if (saved == Step(0) && starts_.contains(job)) kept.push_back(starts_.at(job));
@@ -61,12 +80,18 @@ void ProtectionAudit::check(const JobId& job) {
   for (const DatasetId& id : kept) {
     const std::optional<leader::DatasetAccess> access = world_.leader().dataset(id);
     if (!access) continue;
-    for (const ShardRecord& shard : access->manifest->shards)
-      require(losses_survived(id, shard) >= claimed,
-              "job {} is said to survive {} losses, but shard {} of {} survives {}", job, claimed,
-              shard.rank, id.text(), losses_survived(id, shard));
+    const Index survived = losses_survived(*access->manifest);
+    require(survived >= claimed, "job {} is said to survive {} losses, but {} survives {}", job,
+            claimed, id.text(), survived);
     ++claims_;
   }
+}
+
+Index ProtectionAudit::losses_survived(const Manifest& manifest) const {
+  Index least = std::numeric_limits<Index>::max();
+  for (const ShardRecord& shard : manifest.shards)
+    least = std::min(least, losses_survived(manifest.id, shard));
+  return least;
 }
 
 Index ProtectionAudit::losses_survived(const DatasetId& id, const ShardRecord& shard) const {

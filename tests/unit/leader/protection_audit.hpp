@@ -3,12 +3,15 @@
 // under a running worker.
 #pragma once
 
+#include "cluster/leader/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {
 
 // Null unless the job has a start field, and that is still stored.
 const Manifest* start_of(const Store& store, const JobId& job);
+// Nothing once the job has been deleted.
+std::optional<leader::Progress> progress_of(const Store& store, const JobId& job);
 
 class ProtectionAudit {
  public:
@@ -27,12 +30,15 @@ class ProtectionAudit {
   void look_at_disks();
   bool has_heard_of_every_restart();
   void check(const JobId& job);
+  Index losses_survived(const Manifest& manifest) const;
   Index losses_survived(const DatasetId& id, const ShardRecord& shard) const;
 
   World& world_;
   std::map<NodeName, Disk> disks_;
   std::map<JobId, DatasetId> starts_;
+  std::map<JobId, leader::SavePoint> last_saves_;
   bool had_heard_ = false;
+  Index term_ = 0;  // of the leader that had
   Index claims_ = 0;
 };
 

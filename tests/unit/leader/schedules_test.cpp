@@ -424,6 +424,15 @@ TEST(Schedule, AWeakShardIsReconsidered) {
   EXPECT_NO_THROW(schedule.run());
 }
 
+// A step that is saved twice, a restart at a change of leader, and an upload that begins anew.
+TEST(Schedule, RareOnesClaimNoMoreProtectionThanTheDisksGive) {
+  for (const Index seed : {100028, 100142, 200091, 400167, 200154, 300198, 400200})
+    play_one<Schedule>(seed, [](Schedule& schedule) {
+      schedule.favour_uploads();
+      schedule.run();
+    });
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, Schedules, testing::Range<Index>(0, kShards));
 
 }  // namespace

@@ -75,10 +75,12 @@ void Store::apply(const Batch& batch) {
   put(state.files, batch.files);
   for (const auto& [key, value] : batch.files) {
     if (!key.starts_with(leader::kDatasetPrefix)) continue;
-    const bool is_new = manifests.erase(key) == 0;
+    const auto old = manifests.extract(key);
+    if (old) kept.erase(old.mapped().id);
     if (!value) continue;
     const auto record = leader::unpack<leader::DatasetRecord>(*value);
-    check_commit(*this, manifests[key] = record.manifest, is_new, !record.user.empty());
+    if (record.kept) kept.insert(record.manifest.id);
+    check_commit(*this, manifests[key] = record.manifest, old.empty(), !record.user.empty());
   }
 }
 

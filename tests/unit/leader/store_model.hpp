@@ -35,6 +35,7 @@ struct Store {
   StoredState state;
   std::map<JobId, std::vector<Row>> logs;
   std::map<std::string, Manifest> manifests;  // by key
+  std::set<DatasetId> kept;                   // of those, the snapshots and records
   std::map<DatasetId, std::set<std::pair<NodeName, CopyId>>>
       written;  // to a disk, and not yet declared dead
   std::set<DatasetId> declared_dead;

@@ -1,7 +1,7 @@
 // Saves that are less well protected than the one before them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "leader/protection_audit.hpp"
 #include "leader/running_job.hpp"
 
 namespace millrace::model {
@@ -11,9 +11,19 @@ using testing::HasSubstr;
 
 constexpr double kForEver = 1e9;
 
+Case with_output(Index steps, Index workers = 1) {
+  Case settings = small_case(workers, steps);
+  settings.resources.min_workers = 1;
+  settings.output.probes = {{1, 0, 1}};
+  settings.output.snapshot_times = {70};
+  return settings;
+}
+
 // A job on the first of six workers, which has a save that survives any three.
 class WeakSaves : public testing::Test {
  protected:
+  WeakSaves() { world_.machines.spread = 0.1; }
+
   void start(const Case& settings = small_case(1, kEndless)) {
     job_ = world_.submit(settings);
     world_.run_until([&] { return saved() >= 20; }, 30);
@@ -22,15 +32,16 @@ class WeakSaves : public testing::Test {
   Json status() { return world_.status(job_); }
   Index saved() { return world_.seen[job_].saved_step; }
   Index protection() { return status()["protection"]["workers"]; }
+  Json exported() { return world_.ask("hold", job_).body; }
   void fill_others(double seconds) {
     for (Index number = 1; number < 6; ++number)
       world_.machine(number).full_until = world_.now + seconds;
   }
-  void stop_others() {
-    for (Index number = 1; number < 6; ++number) world_.crash(world_.machine(number));
+  void stop_others(Index first = 1) {
+    for (Index number = first; number < 6; ++number) world_.crash(world_.machine(number));
   }
-  void start_others() {
-    for (Index number = 1; number < 6; ++number) world_.machines.start(world_.machine(number));
+  void start_others(Index first = 1) {
+    for (Index number = first; number < 6; ++number) world_.machines.start(world_.machine(number));
   }
   void await_weak_save(double limit) {
     const Index later = world_.seen[job_].step + 60;
@@ -41,23 +52,58 @@ class WeakSaves : public testing::Test {
     world_.crash(world_.machine(0));
     world_.machines.wipe(world_.machine(0));
   }
+  void lose_copies(DatasetKind kind, Step step) {
+    for (auto& [name, machine] : world_.machines.all)
+      std::erase_if(machine.disk, [&](const CopyId& copy) {
+        return copy.dataset.kind == kind && copy.dataset.step == step;
+      });
+  }
   void await_a_new_save(double limit) {
     const Index later = world_.seen[job_].step + 20;
     world_.run_until([&] { return saved() > later; }, limit);
   }
-  void leave_only_the_old_save_in_mid_replay() {
-    Case settings = small_case(1, 400);
-    settings.output.snapshot_times = {70};
+  void await_replay() {
+    const Json attempt = status()["attempt"];
+    world_.run_until([&] { return status()["attempt"] != attempt; }, 150);
+  }
+  void finish_alone(const Case& settings) {
     start(settings);
     stop_others();
-    world_.run_until(job_, "finished", 150);
+    world_.run_until(job_, "finished", 250);
+  }
+  // The job's worker is off, and the others have made a quarter of its steps again.
+  void begin_replay() {
     world_.crash(world_.machine(0));
     start_others();
-    world_.run_until([&] { return status()["attempt"] > 1; }, 100);
+    await_replay();
     world_.run_for(25);
-    stop_others();
-    world_.machines.start(world_.machine(0));
-    world_.run_for(30);
+  }
+  // Gives the job time to come to rest with all that `with_output` asks for, once each.
+  void expect_whole(std::string_view state = "finished") {
+    world_.run_for(400);
+    ASSERT_EQ(status()["state"], state);
+    ASSERT_EQ(protection(), 3);
+    EXPECT_EQ(status()["snapshots"], Json({70}));
+    EXPECT_EQ(status()["breaks"], Json::array());
+    const Json held = exported();
+    EXPECT_TRUE(progress_of(world_.store, job_)->fallbacks.empty());
+    EXPECT_EQ(world_.store.kept.size(), held.at("records").size() + 1);
+    Step reached;
+    for (const DatasetId id : held.at("records"))
+      EXPECT_EQ(recorded_in(*world_.store.manifest(id)).first, std::exchange(reached, id.step));
+    EXPECT_EQ(reached.value, saved());
+  }
+  // The field that an export has, and where the probe was at each step.
+  std::pair<Bytes, std::vector<std::pair<Index, double>>> results() {
+    const Json held = exported();
+    std::vector<std::pair<Index, double>> probes;
+    for (const DatasetId id : held.at("records"))
+      for (auto [step, probe] = recorded_in(*world_.store.manifest(id)); step < id.step;)
+        probes.emplace_back((++step).value, probe);
+    return {world_.store.manifest(held.at("save"))->header.scalars.at("field"), probes};
+  }
+  void give_others_a_new_build() {
+    for (Index number = 1; number < 6; ++number) world_.machine(number).info.build = "b";
   }
 
   World world_{6, 1};
@@ -105,79 +151,122 @@ TEST_F(WeakSaves, OneThatIsLostIsComputedAgainFromTheSafeOneAndNoOlderIsShown) {
 }
 
 TEST_F(WeakSaves, AFinishedJobGetsItsLastSaveSnapshotsAndRecordsBack) {
-  Case settings = small_case(1, 100);
-  settings.output.probes = {{1, 0, 1}};
-  settings.output.snapshot_times = {10, 70};
-  start(settings);
+  start(with_output(100));
   fill_others(40);
   world_.run_until(job_, "finished", 39);
   ASSERT_EQ(protection(), 0);
-  const auto field = world_.store.manifest({job_, Attempt(1), Step(100)})->header.scalars;
+  const auto before = results();
   lose_own_disk();
   world_.machines.start(world_.machine(0));
-  world_.run_until([&] { return status()["attempt"] > 1; }, 20);
+  expect_whole();
+  EXPECT_EQ(results(), before);
+}
+
+class WeakSavesEitherWay : public WeakSaves, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Both, WeakSavesEitherWay, testing::Bool());
+
+TEST_P(WeakSavesEitherWay, OutputThatIsLostIsComputedAgainThoughTheLastSaveIsSound) {
+  start(with_output(600));
+  fill_others(30);
+  world_.run_for(25);
+  lose_copies(DatasetKind::records, Step(100));
+  if (GetParam()) world_.ask("pause", job_);
+  world_.run_for(100);
+  world_.ask("resume", job_);
+  expect_whole();
+}
+
+TEST_F(WeakSaves, StepsComeBackWithEachOutputAndLayoutThatTheyHad) {
+  Case settings = with_output(300, 2);
+  start(settings);
+  stop_others(2);
+  world_.run_for(20);
+  stop_others();
+  world_.run_until([&] { return saved() > 150; }, 150);
+  ASSERT_EQ(status()["lineage"], 2);
+  settings.output.probes = {{2, 0, 1}};
+  ASSERT_EQ(world_.ask("amend", job_, {{"settings", settings}}).status, 200);
+  world_.run_until(job_, "finished", 200);
+  const auto before = results();
+  const Json lineages = status()["lineages"];
+  lose_own_disk();
+  start_others();
+  expect_whole();
+  EXPECT_EQ(results(), before);
+  EXPECT_EQ(status()["lineages"], lineages);
+}
+
+TEST_P(WeakSavesEitherWay, WithoutItsBuildOnlyAUserCanMakeAJobGoBackOverAChangeOfOutput) {
+  const bool returns = GetParam();
+  Case settings = with_output(200);
+  start(settings);
+  stop_others();
+  world_.run_for(15);
+  settings.output.probes = {{2, 0, 1}};
+  ASSERT_EQ(world_.ask("amend", job_, {{"settings", settings}}).status, 200);
   world_.run_until(job_, "finished", 100);
-  world_.run_for(60);
-  EXPECT_EQ(status()["snapshots"], Json({10, 70}));
+  const Json records = exported()["records"];
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(200);
+  EXPECT_EQ(status()["attempt"], 2);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
+  if (returns)
+    world_.machines.start(world_.machine(0));
+  else
+    world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_for(100);
+  EXPECT_EQ(status()["state"], "finished");
   EXPECT_EQ(protection(), 3);
-  const Json held = world_.ask("hold", job_).body;
-  EXPECT_EQ(held["records"].size(), 10);
-  EXPECT_EQ(world_.store.manifest(held["save"])->header.scalars, field);
+  EXPECT_EQ(status()["breaks"].size(), returns ? 0 : 1);
+  EXPECT_EQ(exported()["records"] == records, returns);
 }
 
-TEST_F(WeakSaves, OutputThatIsLostIsComputedAgainThoughTheLastSaveIsSound) {
-  for (const bool is_running : {true, false}) {
-    World world(6, 1);
-    Case settings = small_case(1, 600);
-    settings.output.probes = {{1, 0, 1}};
-    const JobId job = world.submit(settings);
-    world.run_for(10);
-    for (Index number = 1; number < 6; ++number) world.machine(number).full_until = world.now + 30;
-    world.run_for(25);
-    // Its records of that time lose their only copy before any can be repaired.
-    std::erase_if(world.machine(0).disk, [](const CopyId& copy) {
-      return copy.dataset.kind == DatasetKind::records && copy.dataset.step == Step(100);
-    });
-    if (!is_running) world.ask("pause", job);
-    world.run_for(100);
-    world.ask("resume", job);
-    world.run_until(job, "finished", 400);
-    world.run_for(70);
-    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
-    const std::vector<DatasetId> records = world.ask("hold", job).body["records"];
-    for (const DatasetId& id : records)
-      EXPECT_TRUE(world.machines.is_whole(*world.store.manifest(id))) << id.text();
-  }
+TEST_F(WeakSaves, ACancelledJobGetsItsResultsBackAndGoesNoFurther) {
+  start(with_output(kEndless));
+  stop_others();
+  await_weak_save(40);
+  world_.run_for(1);
+  world_.ask("cancel", job_);
+  const auto before = results();
+  const Index step = world_.seen[job_].step;
+  world_.watchers.emplace_back([&](bool) { ASSERT_EQ(world_.seen[job_].state, "cancelled"); });
+  lose_own_disk();
+  start_others();
+  expect_whole("cancelled");
+  EXPECT_EQ(results(), before);
+  EXPECT_EQ(status()["step"], step);
+  EXPECT_EQ(world_.ask("resume", job_).status, 400);
 }
 
-TEST_F(WeakSaves, AfterAChangeOfOutputOnlyAUserCanMakeTheJobGoBack) {
-  for (const bool returns : {true, false}) {
-    World world(6, 1);
-    Case settings = small_case(1, 200);
-    settings.output.probes = {{1, 0, 1}};
-    const JobId job = world.submit(settings);
-    world.run_for(10);
-    for (Index number = 1; number < 6; ++number) world.crash(world.machine(number));
-    world.run_for(15);
-    settings.output.probes = {{2, 0, 1}};
-    ASSERT_EQ(world.ask("amend", job, {{"settings", settings}}).status, 200);
-    world.run_until(job, "finished", 100);
-    const Json records = world.ask("hold", job).body["records"];
-    world.crash(world.machine(0));
-    for (Index number = 1; number < 6; ++number) world.machines.start(world.machine(number));
-    world.run_for(200);
-    EXPECT_EQ(world.status(job)["attempt"], 2);
-    EXPECT_THAT(world.status(job)["warnings"].dump(), HasSubstr("--new-realisation"));
-    if (returns)
-      world.machines.start(world.machine(0));
-    else
-      world.ask("resume", job, {{"new_realisation", true}});
-    world.run_for(100);
-    EXPECT_EQ(world.status(job)["state"], "finished");
-    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
-    EXPECT_EQ(world.status(job)["breaks"].size(), returns ? 0 : 1);
-    EXPECT_EQ(world.ask("hold", job).body["records"] == records, returns);
-  }
+TEST_F(WeakSaves, ACancelStopsTheMakingOfLostOutputAndLeavesTheLastSaveWithinReach) {
+  finish_alone(with_output(400));
+  lose_copies(DatasetKind::records, Step(300));
+  start_others();
+  await_replay();
+  world_.run_for(10);
+  world_.ask("cancel", job_);
+  const Json attempt = status()["attempt"];
+  world_.run_for(300);
+  EXPECT_EQ(status()["attempt"], attempt);
+  EXPECT_EQ(exported().at("save").at("step"), 400);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("`millrace resume`"));
+  world_.ask("resume", job_);
+  expect_whole("cancelled");
+}
+
+TEST_F(WeakSaves, AReplayThatIsHeldUpLeavesTheLastSaveWithinReachForAWhile) {
+  finish_alone(with_output(400));
+  lose_copies(DatasetKind::records, Step(300));
+  start_others();
+  await_replay();
+  world_.run_for(10);
+  world_.ask("pause", job_, {{"at_once", true}});
+  world_.run_for(5);
+  for (Index minute = 0; minute < 9; ++minute, world_.run_for(60))
+    ASSERT_EQ(exported().at("save").at("step"), 400);
+  expect_whole();
 }
 
 TEST_F(WeakSaves, AWorkerWhoseSaveHasAFallbackCanBeRemoved) {
@@ -207,117 +296,132 @@ TEST_F(WeakSaves, ANewJobCanStartFromTheFallbackOfACancelledOne) {
   world_.run_until(world_.submit(settings), "finished", 30);
 }
 
-TEST_F(WeakSaves, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
-  start(small_case(1, 100));
-  stop_others();
-  world_.run_until(job_, "finished", 60);
+TEST_P(WeakSavesEitherWay, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
+  finish_alone(small_case(1, 105));
   Case settings = small_case(1, 20);
-  settings.initial.kind = StartKind::job;
-  settings.initial.job = job_;
-  job_ = world_.submit(settings);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId parent = std::exchange(job_, world_.submit(settings));
   world_.run_until(job_, "finished", 30);
+  if (GetParam()) world_.ask("extend", parent, {{"steps", 200}});
+  world_.run_for(40);
   lose_own_disk();
   start_others();
-  world_.run_until([&] { return status()["attempt"] > 1 && status()["state"] == "finished"; }, 150);
+  await_replay();
+  world_.run_until(job_, "finished", 30);
   EXPECT_EQ(protection(), 3);
 }
 
-TEST_F(WeakSaves, OneThatReturnsCountsWithAllItsRecordsThoughSomeWereMadeAgain) {
-  for (const bool is_cancelled : {true, false}) {
-    World world(6, 1);
-    Case settings = small_case(1, 400);
-    settings.output.probes = {{1, 0, 1}};
-    const JobId job = world.submit(settings);
-    world.run_for(10);
-    for (Index number = 1; number < 6; ++number) world.crash(world.machine(number));
-    world.run_until(job, "finished", 150);
-    const Json before = world.ask("hold", job).body;
-    world.crash(world.machine(0));
-    for (Index number = 1; number < 6; ++number) world.machines.start(world.machine(number));
-    world.run_until([&] { return world.status(job)["attempt"] > 1; }, 100);
-    world.run_for(20);
-    if (is_cancelled) world.ask("cancel", job);
-    world.replace_leader(1);
-    world.machines.start(world.machine(0));
-    world.run_for(100);
-    const Json after = world.ask("hold", job).body;
-    EXPECT_EQ(after.at("save"), before["save"]);
-    EXPECT_EQ(after.at("records"), before["records"]);
-    EXPECT_EQ(world.status(job)["state"], is_cancelled ? "cancelled" : "finished");
-    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
-  }
+TEST_F(WeakSaves, AJobThatWaitsForOneThatIsComputedAgainStartsOnceThatHasFinished) {
+  finish_alone(with_output(400));
+  begin_replay();
+  Case settings = small_case(1, 20);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  Json body = world_.submission(settings, "ada").body;
+  body["after"] = job_;
+  world_.run_until(world_.ask("submit", "", body).body.at("job"), "finished", 200);
 }
 
-TEST_F(WeakSaves, ASnapshotThatWasMadeAgainIsNotGivenUpForTheLostOne) {
-  for (const bool is_cancelled : {true, false}) {
-    World world(6, 1);
-    Case settings = small_case(2, 600);
-    settings.output.snapshot_times = {70};
-    const JobId job = world.submit(settings);
-    world.run_for(10);
-    for (Index number = 2; number < 6; ++number) world.crash(world.machine(number));
-    world.run_until(job, "finished", 250);
-    for (const Index number : {0, 1})
-      std::erase_if(world.machine(number).disk,
-                    [](const CopyId& copy) { return copy.dataset.step == Step(70); });
-    for (Index number = 2; number < 6; ++number) world.machines.start(world.machine(number));
-    const auto has_made = [&](Step from, Step to) {
-      return std::ranges::any_of(world.store.manifests, [&](const auto& entry) {
-        const auto& manifest = entry.second;
-        return manifest.id.attempt > Attempt(1) && from <= manifest.id.step &&
-               manifest.id.step <= to && world.machines.is_whole(manifest);
-      });
-    };
-    world.run_until([&] { return has_made(Step(100), Step(200)); }, 300);
-    if (is_cancelled) {
-      world.ask("cancel", job);
-    } else {
-      for (Index number = 1; number < 6; ++number) world.crash(world.machine(number));
-      world.run_for(20);
-      for (Index number = 1; number < 6; ++number) world.machines.start(world.machine(number));
-    }
-    world.run_for(300);
-    EXPECT_TRUE(has_made(Step(70), Step(70)));
-    EXPECT_EQ(world.status(job)["snapshots"], Json({70}));
-    EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+TEST_P(WeakSavesEitherWay, OneThatReturnsCountsWithAllItsRecordsThoughSomeWereMadeAgain) {
+  finish_alone(with_output(400));
+  const Json before = exported();
+  begin_replay();
+  if (GetParam()) world_.ask("cancel", job_);
+  world_.replace_leader(1);
+  world_.machines.start(world_.machine(0));
+  expect_whole(GetParam() ? "cancelled" : "finished");
+  EXPECT_EQ(exported().at("save"), before["save"]);
+  EXPECT_EQ(exported().at("records"), before["records"]);
+}
+
+TEST_P(WeakSavesEitherWay, AJobThatHadConvergedEndsWhereItDid) {
+  Case settings = with_output(kEndless);
+  settings.time.until_converged = 0.01;
+  world_.machines.converges_at = Step(400);
+  finish_alone(settings);
+  begin_replay();
+  if (GetParam()) world_.machines.start(world_.machine(0));
+  expect_whole();
+  EXPECT_EQ(status()["step"], 400);
+}
+
+TEST_P(WeakSavesEitherWay, ASnapshotThatWasMadeAgainIsNotGivenUpForTheLostOne) {
+  finish_alone(with_output(600));
+  lose_copies(DatasetKind::save, Step(70));
+  start_others();
+  world_.run_until([&] { return world_.store.kept.contains({job_, Attempt(2), Step(70)}); }, 300);
+  if (GetParam()) {
+    world_.ask("cancel", job_);
+  } else {
+    stop_others();
+    world_.run_for(20);
+    start_others();
   }
+  expect_whole(status()["state"] == "cancelled" ? "cancelled" : "finished");
 }
 
 TEST_F(WeakSaves, AWorkerThatReturnsForAMomentCostsNothingThatWasMadeAgain) {
-  Case settings = small_case(1, 400);
-  settings.output.probes = {{1, 0, 1}};
-  settings.output.snapshot_times = {70};
-  start(settings);
-  stop_others();
-  world_.run_until(job_, "finished", 150);
-  world_.crash(world_.machine(0));
-  start_others();
-  world_.run_until([&] { return status()["attempt"] > 1; }, 100);
-  world_.run_for(25);
+  finish_alone(with_output(400));
+  begin_replay();
   // Nothing of it can be repaired while it is back.
   fill_others(12);
   world_.machines.start(world_.machine(0));
   world_.run_for(10);
   lose_own_disk();
-  world_.run_for(300);
+  expect_whole();
+}
+
+TEST_F(WeakSaves, AJobWithoutItsWorkersTakesASaveThatHasReturnedAndKeepsWhatTheyMade) {
+  finish_alone(with_output(400));
+  begin_replay();
+  stop_others();
+  world_.machines.start(world_.machine(0));
+  world_.run_for(30);
   EXPECT_EQ(status()["state"], "finished");
-  EXPECT_EQ(status()["snapshots"], Json({70}));
-  EXPECT_EQ(protection(), 3);
-}
-
-TEST_F(WeakSaves, KnownIssueAJobWithoutItsWorkersDoesNotTakeASaveThatHasReturned) {
-  leave_only_the_old_save_in_mid_replay();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status()["state"], "finished"), "finished");
-}
-
-TEST_F(WeakSaves, WhatWasMadeAgainIsKeptWhileItsWorkersAreOnlyOff) {
-  leave_only_the_old_save_in_mid_replay();
+  EXPECT_EQ(exported().at("save").at("step"), 400);
   lose_own_disk();
   start_others();
-  world_.run_for(300);
-  EXPECT_EQ(status()["state"], "finished");
-  EXPECT_EQ(status()["snapshots"], Json({70}));
+  expect_whole();
+  EXPECT_GT(status()["history"].back()["from_step"], 70);
+}
+
+TEST_F(WeakSaves, OutputThatWasMadeAgainAsWeaklyDoesNotCostTheOld) {
+  start(with_output(200));
+  stop_others(2);
+  world_.run_until(job_, "finished", 100);
+  // The fallback is left on a third worker, which makes it all again by itself.
+  for (const Index number : {0, 1}) world_.crash(world_.machine(number));
+  for (const Index number : {2, 3, 4}) world_.machines.start(world_.machine(number));
+  await_replay();
+  world_.run_for(1);
+  for (const Index number : {3, 4}) world_.crash(world_.machine(number));
+  world_.run_until(job_, "finished", 100);
+  world_.run_for(100);
+  for (Index number = 2; number < 6; ++number) world_.machines.wipe(world_.machine(number));
+  start_others(0);
+  expect_whole();
+}
+
+TEST_F(WeakSaves, ABreakCostsNoFallbackAndAReplayOverItRecordsEachStepOnce) {
+  start(with_output(kEndless));
+  stop_others();
+  await_weak_save(40);
+  // It shows steps with a flipped bit, which it cannot compute again.
+  world_.run_until([&] { return world_.seen[job_].step == saved() + 3; }, 10);
+  world_.machine(0).flips_a_bit = true;
+  world_.run_for(0.75);
+  world_.machines.start(world_.machine(0));
+  world_.run_until(job_, "paused", 30);
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  await_weak_save(40);
+  world_.ask("pause", job_);
+  world_.run_until(job_, "paused", 10);
+  const auto before = results();
+  lose_own_disk();
+  start_others();
+  world_.run_for(200);
   EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(status()["breaks"].size(), 1);
+  EXPECT_EQ(results(), before);
 }
 
 TEST_F(WeakSaves, AFallbackThatIsNoSaferHereGivesWayToSavesThatLackRoom) {
@@ -379,30 +483,25 @@ TEST_F(WeakSaves, OneWhoseMachineReturnsIsTakenUpAgain) {
   await_a_new_save(30);
 }
 
-TEST_F(WeakSaves, StepsOfSeveralLayoutsAreComputedAgainOnTrial) {
-  for (const double spread : {1e-12, 0.1}) {
-    World world(6, 1);
-    world.machines.spread = spread;
-    Case settings = small_case(2, kEndless);
-    settings.resources.min_workers = 1;
-    const JobId job = world.submit(settings);
-    world.run_for(10);
-    for (Index number = 1; number < 6; ++number) world.machine(number).full_until = kForEver;
-    world.ask("resize", job, {{"workers", 1}});
-    world.run_until([&] { return world.status(job)["lineage"] == 2; }, 200);
-    world.run_for(10);
-    world.machines.wipe(world.machine(0));
-    world.machines.start(world.machine(0));
-    for (auto& [name, machine] : world.machines.all) machine.full_until = 0;
-    const Index shown = world.seen[job].step;
-    world.run_for(200);
-    if (spread == 0.1) {
-      EXPECT_THAT(world.status(job).value("reason", ""), HasSubstr("--new-realisation"));
-      world.ask("resume", job, {{"new_realisation", true}});
-    }
-    world.run_until([&] { return world.seen[job].saved_step > shown + 20; }, 30);
-    EXPECT_EQ(world.status(job)["breaks"].size(), spread == 0.1 ? 1 : 0);
+TEST_P(WeakSavesEitherWay, StepsOfABuildThatHasGoneAreComputedAgainOnTrial) {
+  const bool has_drifted = GetParam();
+  world_.machines.spread = has_drifted ? 0.1 : 1e-12;
+  start();
+  stop_others();
+  await_weak_save(40);
+  lose_own_disk();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  const Index shown = world_.seen[job_].step;
+  world_.run_for(200);
+  if (has_drifted) {
+    EXPECT_THAT(status().value("reason", ""), HasSubstr("--new-realisation"));
+    world_.ask("resume", job_, {{"new_realisation", true}});
   }
+  world_.run_until([&] { return saved() > shown + 20; }, 30);
+  EXPECT_EQ(status()["breaks"].size(), has_drifted ? 1 : 0);
 }
 
 TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {

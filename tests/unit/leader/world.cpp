@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "cluster/leader/records.hpp"
+#include "leader/protection_audit.hpp"
 
 namespace millrace::model {
 
@@ -213,8 +213,11 @@ void World::look_for_lost_saves() {
     const auto last = seen.find(manifest.id.job);
     if (last == seen.end() || machines.exists_on(manifest, is_present)) continue;
     const Index step = manifest.id.step.value;
-    if (step == last->second.saved_step ||
-        leader::unpack<leader::DatasetRecord>(store.state.files.at(key)).kept)
+    const auto starts_there = [&, &save = manifest](const auto& job) {
+      return start_of(store, job.first) == &save;
+    };
+    if (step == last->second.saved_step || std::ranges::any_of(seen, starts_there) ||
+        store.kept.contains(manifest.id))
       lost_saves_[last->first] = std::max(lost_saves_[last->first], step);
   }
 }

@@ -56,6 +56,7 @@ class World {
   bool has_requests() const { return !requests_.empty(); }
 
   bool has_leader() const { return !seats_.empty() && seats_.back().term == term_; }
+  Index term() const { return term_; }
   Leader& leader() { return *seats_.back().leader; }
   Json status(const JobId& job) { return leader().status(job).value(); }
   // As last seen by a client that polls whichever leader there is.

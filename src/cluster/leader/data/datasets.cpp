@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/strays.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -20,8 +22,7 @@ bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& datas
   if (dataset.next.kept && cluster.jobs.contains(id.job)) return true;
   return std::any_of(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
     const Job& job = entry.second;
-    return std::ranges::count(possible_beginnings(job.next), id) > 0 ||
-           (job.durable && std::ranges::count(possible_beginnings(*job.durable), id) > 0);
+    return may_begin_at(job.next, id) || (job.durable && may_begin_at(*job.durable, id));
   });
 }
 
@@ -162,13 +163,16 @@ const std::optional<DatasetId>& beginning(const JobRecord& record) {
   return record.progress.save ? record.progress.save : record.spec->start;
 }
 
-std::array<std::optional<DatasetId>, 3> possible_beginnings(const JobRecord& record) {
-  const Progress& progress = record.progress;
-  std::array<std::optional<DatasetId>, 3> ids{beginning(record)};
-  if (const auto& earlier = progress.fallback)
-    ids[1] = earlier->save ? earlier->save : record.spec->start;
-  if (progress.lost) ids[2] = progress.lost->save;
-  return ids;
+bool may_begin_at(const JobRecord& record, const DatasetId& id) {
+  return beginning(record) == id ||
+         std::ranges::any_of(record.progress.fallbacks, [&](const SavePoint& point) {
+           return (point.save ? point.save : record.spec->start) == id;
+         });
+}
+
+void stop_keeping(Cluster& cluster, const DatasetId& id) {
+  if (std::exchange(cluster.datasets.at(id).next.kept, false)) cluster.touch(id);
+  cluster.loose.insert(id);
 }
 
 void collect_garbage(Cluster& cluster) {
@@ -187,7 +191,8 @@ void collect_garbage(Cluster& cluster) {
 
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset) {
   const DatasetId& id = dataset.next.manifest.id;
-  return !dataset.next.kept && is_needed(cluster, id, dataset) &&
+  return (!dataset.next.kept || is_spare_output(cluster, dataset)) &&
+         is_needed(cluster, id, dataset) &&
          std::ranges::none_of(cluster.jobs,
                               [&](const auto& job) { return beginning(job.second.next) == id; });
 }
@@ -296,8 +301,10 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   std::sort(inventory.begin(), inventory.end());
   for (const DatasetId& id : worker.inventory)
     if (Dataset* const dataset = find_committed(cluster, id);
-        dataset != nullptr && !std::ranges::binary_search(inventory, id))
+        dataset != nullptr && !std::ranges::binary_search(inventory, id)) {
       doubt_copies(cluster, *dataset, worker.name());
+      forget_strays_on(*dataset, worker.name());
+    }
   worker.inventory = std::move(inventory);
   worker.unlisted.clear();
   for (const DatasetId& id : worker.inventory)
@@ -325,7 +332,7 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk) {
   if (has_new_disk) worker.note = "it came back with an empty disk";
   for (auto& [id, dataset] : cluster.datasets) {
     if (dataset.deleted) continue;
-    dataset.strays.listed_by.erase(worker.name());
+    forget_strays_on(dataset, worker.name());
     // A repair may have written to it before the restart.
     for (auto repair = dataset.repairs.begin(); repair != dataset.repairs.end();) {
       const auto [rank, where] = *repair++;

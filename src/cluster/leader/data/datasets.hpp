@@ -24,14 +24,17 @@ void forget(Cluster& cluster, const DatasetId& id);
 
 // Committed and not being deleted, or null.
 Dataset* find_committed(Cluster& cluster, const DatasetId& id);
-// A job's committed snapshots or records, by step.
+// A job's committed snapshots or records, by step, with any that it has twice.
 std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, DatasetKind kind);
 
 // What an attempt of `record` would begin at, if not the case's built-in start.
 const std::optional<DatasetId>& beginning(const JobRecord& record);
 
-// That, and those of its fallback and of its lost save.
-std::array<std::optional<DatasetId>, 3> possible_beginnings(const JobRecord& record);
+// Whether it is that, or what one of its fallbacks would begin at.
+bool may_begin_at(const JobRecord& record, const DatasetId& id);
+
+// It is a snapshot, or records that count, no longer.
+void stop_keeping(Cluster& cluster, const DatasetId& id);
 
 // Deletes the manifests of datasets that no job or hold needs.
 void collect_garbage(Cluster& cluster);
@@ -69,7 +72,7 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
 
-// A job's fallback, or its lost save, that nothing else needs.
+// A job's fallback, or output that it has twice, that nothing else needs.
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset);
 
 // An upload that no job has, and that no client is reading.

@@ -1,7 +1,8 @@
 #include "cluster/leader/data/holds.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/going_back.hpp"
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/transfers.hpp"
 #include "cluster/leader/jobs/once.hpp"
 #include "cluster/leader/jobs/packed_job.hpp"
@@ -103,10 +104,13 @@ class Holding {
 
   // With the snapshots and records that have been archived since `holder` began to keep them.
   Contents contents_at(const std::optional<DatasetId>& save, const std::string& holder) const {
+    std::set<DatasetId> counted;
+    for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
+      for (const DatasetId& id : counted_output(cluster_, job_, kind)) counted.insert(id);
     const auto is_listed = [&](const DatasetId& id, const Dataset& dataset) {
       const double* const until = find(dataset.holds, listing(holder));
       return save && id.step <= save->step &&
-             (dataset.durable->kept || (until != nullptr && *until >= cluster_.now));
+             (counted.contains(id) || (until != nullptr && *until >= cluster_.now));
     };
     return {save, !save && is_set("pack") ? job_.spec().start : std::nullopt,
             stored(cluster_, job_.id, DatasetKind::save, is_listed),

@@ -102,11 +102,13 @@ void commit(Cluster& cluster, Job& job, Step step) {
                     job.members()[save.last_safe.value].name, save.last_safe_at - save.since));
   add_to_job(cluster, job, save, DatasetKind::save);
   if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
-  advance_save(cluster, job, {job.new_datasets.front(), job.log.at(step)});
+  const Row& row = job.log.at(step);
+  const bool has_ended = save.notice->finished && !job.next.attempt->until;
+  advance_save(cluster, job,
+               {job.new_datasets.front(), row, has_ended ? error_met_at(job, row) : std::nullopt});
   Progress& progress = job.progress();
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
-  progress.met_error = save.notice->finished ? error_met_at(job, progress.saved_row) : std::nullopt;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   run.committed = {run.committed[1], cluster.steady_date()};

@@ -5,6 +5,7 @@
 #include "case/snapshot_times.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/room.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
 #include "planning/kept_data.hpp"
 #include "saving/copy.hpp"
 
@@ -68,7 +69,10 @@ BytesByHost spread_over(const Cluster& cluster, const Job& job, double bytes_of_
 // The records that are not yet saved, and whatever the next moments will add.
 double coming_bytes(const Job& job, double save_bytes) {
   const Case& settings = job.spec().settings;
-  const Row& last = job.log.last();
+  // A job that has gone back saves on its way, and lets go of what it then has twice.
+  const Row& last = !job.progress().lost ? job.log.last()
+                    : job.run            ? job.log.at(computed(job.next, job.log.end()))
+                                         : job.progress().saved_row;
   const double seconds = job.run ? kLookAheadSeconds : 2 * kLookAheadSeconds;
   double ahead = job.seconds_per_step > 0 ? std::ceil(seconds / job.seconds_per_step) : 1;
   if (settings.time.steps) ahead = std::min<double>(ahead, *settings.time.steps - last.step);

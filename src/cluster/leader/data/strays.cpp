@@ -36,6 +36,12 @@ std::vector<DatasetId> datasets_to_list(const Worker& worker) {
   return {first, std::next(first, std::min(worker.to_list.size(), kMostListingsAtOnce))};
 }
 
+void forget_strays_on(Dataset& dataset, const NodeName& node) {
+  dataset.strays.listed_by.erase(node);
+  for (auto& [rank, copies] : dataset.strays.copies)
+    std::erase_if(copies, [&](const auto& copy) { return copy.first == node; });
+}
+
 Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,
                       const Sites& sites, const std::function<bool(const NodeName&)>& may_hold) {
   std::vector<std::pair<NodeName, CopyKind>> copies;

@@ -11,6 +11,8 @@ namespace millrace::leader {
 void look_for_strays(Cluster& cluster, Dataset& dataset);
 void take_listings(Cluster& cluster, Worker& worker, std::span<const Listing> listings);
 std::vector<DatasetId> datasets_to_list(const Worker& worker);
+// Once what it has listed may no longer be true.
+void forget_strays_on(Dataset& dataset, const NodeName& node);
 
 // The best placement of the shard's sound copies and the listed strays, on nodes that `may_hold`.
 Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,

@@ -190,6 +190,11 @@ Json begin_upload(Cluster& cluster, const Request& request) {
     }
     return progress;
   }
+  // Its client goes on under a new name, so it would only take a place and keep its files.
+  if (const Upload* const empty = find(cluster.uploads, earlier);
+      empty != nullptr && empty->user == request.user && !is_of_a_pack(*empty) &&
+      !cluster.datasets.contains(empty->plan.id))
+    cluster.uploads.erase(earlier);
   require_storage(cluster);
   if (std::count_if(cluster.uploads.begin(), cluster.uploads.end(), [&](const auto& entry) {
         return entry.second.user == request.user && !is_of_a_pack(entry.second) &&

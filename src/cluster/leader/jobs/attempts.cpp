@@ -3,8 +3,10 @@
 #include <cmath>
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
+#include "cluster/leader/jobs/legs.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/placing.hpp"
 #include "cluster/leader/machines/takeover.hpp"
@@ -74,7 +76,7 @@ void release_members(Cluster& cluster, const Job& job, const JobRecord& ended) {
 void show(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
   Progress& progress = job.progress();
   const std::string_view text = std::string_view(reason).substr(0, kLongestReason);
-  if (progress.state == state && progress.reason == text) return;
+  if (progress.is_final() || (progress.state == state && progress.reason == text)) return;
   if (progress.state == JobState::queued && !progress.live) progress.was_queued = true;
   progress.state = state;
   progress.reason = text;
@@ -87,6 +89,7 @@ void show(Cluster& cluster, Job& job, JobState state, const std::string& reason)
 
 void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) {
   Progress& progress = job.progress();
+  if (job.next.attempt && !has_unsaved_steps(job)) close_leg(job);
   AttemptRecord attempt = job.next.attempt ? *job.next.attempt : AttemptRecord{};
   const Arithmetic arithmetic = crew.workers.front()->arithmetic();
   const Author author{crew.layout, arithmetic};
@@ -94,7 +97,11 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   if (is_on_trial(job)) attempt.lineages.pop_back();
   const bool follows_break =
       progress.gap() && progress.gap()->step >= attempt.lineages.back().first_step;
-  if (author != before || follows_break) {
+  // The last attempt may have repeated a leg of an earlier lineage.
+  const bool is_misnamed = job.next.attempt && !has_unsaved_steps(job) &&
+                           (attempt.lineages.back().layout_id != crew.layout.id() ||
+                            attempt.lineages.back().build != arithmetic.build);
+  if (author != before || follows_break || is_misnamed) {
     const Index number = attempt.lineages.empty() ? 1 : attempt.lineages.back().lineage + 1;
     append_bounded(attempt.lineages,
                    {number, job.log.end() + 1, crew.layout.id(), arithmetic.build}, kMostLineages);
@@ -102,10 +109,9 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   }
   attempt.shown_by =
       author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;
-  if (!has_unsaved_steps(job) && std::exchange(attempt.shown_with, std::nullopt) &&
-      progress.fallback)
-    progress.fallback->had_other_output = true;
-  const bool has_old_output = attempt.shown_with.has_value();
+  if (!has_unsaved_steps(job)) attempt.shown_with.reset();
+  attempt.until = end_of_replay(cluster, job, attempt.shown_by.has_value());
+  const bool only_catches_up = crew.only_catches_up || attempt.until || attempt.shown_with;
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};
   attempt.layout = crew.layout;
@@ -152,7 +158,6 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
     show(cluster, job, JobState::running, "");
   else if (job.fruitless < kFailuresShownAsPause)
     show(cluster, job, JobState::recovering, progress.cause);
-  const bool only_catches_up = crew.only_catches_up || progress.lost || has_old_output;
   if (only_catches_up || !progress.active) progress.stop = Stop::restart;
   // The next attempt follows from this one's planned end, not from the loss a second time.
   if (only_catches_up) progress.cause = "it has caught up with the steps that it had shown";
@@ -343,9 +348,10 @@ void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
   order_takeover(cluster, job, before);
   if (!after.progress.live) cluster.reschedule = true;
   if (!before.spec) return;
-  const auto needed = possible_beginnings(after);
-  for (const std::optional<DatasetId>& old : possible_beginnings(before))
-    if (old && std::ranges::count(needed, old) == 0) cluster.loose.insert(*old);
+  for (const SavePoint& point : before.progress.save_points())
+    if (const std::optional<DatasetId>& old = point.save ? point.save : before.spec->start;
+        old && !may_begin_at(after, *old))
+      cluster.loose.insert(*old);
 }
 
 }  // namespace millrace::leader

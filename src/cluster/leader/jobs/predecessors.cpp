@@ -3,7 +3,8 @@
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/going_back.hpp"
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/losses.hpp"
 #include "grid/start_grid.hpp"
@@ -28,8 +29,10 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
   if (parent == nullptr)
     fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
   const Progress& progress = parent->durable->progress;
-  if (progress.fallback && progress.fallback->save && initial.step == progress.fallback->row.step)
-    return *progress.fallback->save;
+  for (const SavePoint& point : progress.fallbacks)
+    if (point.save && initial.step == point.row.step && point.row.step < progress.saved() &&
+        progress.last_save().goes_with(*point.save))
+      return *point.save;
   if (!initial.step || *initial.step > progress.saved()) require_latest_save(*parent);
   const std::optional<DatasetId>& latest = progress.save;
   if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
@@ -40,7 +43,7 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
         return id;
   if (initial.step.value_or(latest->step) == latest->step) return *latest;
   std::string steps;
-  for (const DatasetId& snapshot : kept_datasets(cluster, initial.job, DatasetKind::save)) {
+  for (const DatasetId& snapshot : counted_output(cluster, *parent, DatasetKind::save)) {
     if (snapshot.step == *initial.step) return snapshot;
     if (snapshot != *latest) steps += fmt::format("{}, ", snapshot.step);
   }

@@ -6,6 +6,7 @@
 #include "case/case_file.hpp"
 #include "case/idle_keys.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/holds.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
@@ -174,6 +175,11 @@ void pause(Cluster& cluster, Job& job, const Request& request) {
 }
 
 void resume(Cluster& cluster, Job& job, const Request& request) {
+  if (job.progress().is_final() && has_lost_steps(job.progress())) {
+    job.progress().is_called_off = false;
+    return enqueue(cluster, job, "it computes its lost save again");
+  }
+  if (std::exchange(job.progress().is_called_off, false)) return cluster.touch(job.id);
   require_resumable(job);
   if (!job.progress().active && job.progress().state != JobState::finished)
     require_place_in_queue(cluster, job.spec().user);
@@ -185,8 +191,9 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
 }
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {
-  if (!job.progress().ended)
-    halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
+  if (job.progress().ended && !job.progress().active) return;
+  job.progress().is_called_off = job.progress().lost.has_value();
+  halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
 }
 
 bool is_repeated_deletion(const Cluster& cluster, const Request& request) {
@@ -229,12 +236,8 @@ void forget_data(Cluster& cluster, Job& job, const Request& request) {
     return id.kind == kind && (step ? id.step == Step(*step) : id.step <= Step(*last));
   };
   give_up_lost(cluster, job.id, is_meant);
-  for (const DatasetId& id : kept_datasets(cluster, job.id, kind)) {
-    if (!is_meant(id)) continue;
-    cluster.datasets.at(id).next.kept = false;
-    cluster.touch(id);
-    cluster.loose.insert(id);
-  }
+  for (const DatasetId& id : kept_datasets(cluster, job.id, kind))
+    if (is_meant(id)) stop_keeping(cluster, id);
 }
 
 void remember_planes(JobSpec& spec, const Case& before) {

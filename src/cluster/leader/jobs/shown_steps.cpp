@@ -3,6 +3,7 @@
 #include <cmath>
 #include "case/scales.hpp"
 
+#include "cluster/leader/jobs/legs.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 
 namespace millrace::leader {
@@ -30,34 +31,59 @@ bool is_close(const Row& a, const Row& b, const Case& settings) {
   });
 }
 
-std::optional<Crew> authors_crew(Cluster& cluster, Job& job, std::vector<Worker*> candidates,
-                                 const Room& room) {
-  const Author author = author_of(job);
+std::optional<Crew> crew_of(const Author& author, Cluster& cluster, Job& job,
+                            std::vector<Worker*> candidates, const Room& room) {
   std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(author.arithmetic); });
   return crew_sharing(cluster, job, author.layout, std::move(candidates), room);
 }
 
+bool has_crew_of(const Author& author, Cluster& cluster, Job& job) {
+  return crew_of(author, cluster, job, healthy_workers(cluster), Room(cluster, job, true))
+      .has_value();
+}
+
+// Whether only their own authors could record what the steps to repeat did.
+bool allows_no_trial(const Job& job) {
+  return leg_ahead(job) != nullptr && !can_be_tried(job, job.progress().saved());
+}
+
 Author author_of(const Crew& crew) { return {crew.layout, crew.workers.front()->arithmetic()}; }
 
-// Whether it has just failed to give the rows that were shown.
+// Whether it has just failed to give the rows that were shown, or must not try.
 bool is_refuted(const Job& job, const Crew& crew) {
   const AttemptRecord& last = *job.next.attempt;
-  return job.progress().departed && author_of(crew) == Author{last.layout, last.arithmetic};
+  return allows_no_trial(job) ||
+         (job.progress().departed && author_of(crew) == Author{last.layout, last.arithmetic});
+}
+
+// The saves of the steps that are given up lead nowhere, but their records stay if they join on.
+void drop_later_saves(Progress& progress) {
+  std::vector<SavePoint>& fallbacks = progress.fallbacks;
+  const auto is_later = [&](const SavePoint& point) { return point.row.step > progress.saved(); };
+  for (SavePoint point : fallbacks) {
+    if (!is_later(point) || (progress.save && !point.goes_with(*progress.save))) continue;
+    point.leave_out_attempts_to(progress.attempt);
+    progress.detours = std::move(point.detours);
+  }
+  std::erase_if(fallbacks, is_later);
 }
 
 void make_break(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   const Row& last = job.log.last();
+  close_leg(job);
+  std::erase_if(progress.breaks, [&](auto& later) { return later.saved_step > progress.saved(); });
   progress.breaks.push_back({progress.saved(), progress.saved_row.time, last.step, last.time});
   progress.departed.reset();
   progress.may_break = false;
-  // Neither leads to the rows that follow the break.
-  progress.fallback.reset();
-  if (progress.lost) progress.lost->save.reset();
+  drop_later_saves(progress);
   progress.cause = fmt::format("it goes on as a new realisation after step {}", last.step);
   cluster.touch(job.id);
   cluster.reschedule = true;
 }
+
+// With its own author, and so bit for bit.
+bool repeats_a_leg(const AttemptRecord& attempt) { return attempt.until && !attempt.shown_by; }
 
 // Stands for the several layouts or builds that steps were computed with. No machine has it.
 const Arithmetic kSeveral{.build = "several"};
@@ -70,6 +96,9 @@ bool has_unsaved_steps(const Job& job) {
 
 Author author_of(const Job& job) {
   const AttemptRecord& attempt = *job.next.attempt;
+  if (const Leg* const leg = leg_ahead(job))
+    return leg->after <= job.progress().resumes_after() ? leg->author
+                                                        : Author{leg->author.layout, kSeveral};
   return is_on_trial(job) ? *attempt.shown_by : Author{attempt.layout, attempt.arithmetic};
 }
 
@@ -82,7 +111,8 @@ bool is_on_trial(const Job& job) {
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
                                          std::vector<Worker*> candidates, const Room& room) {
   if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;
-  if (std::optional<Crew> crew = authors_crew(cluster, job, std::move(candidates), room)) {
+  if (std::optional<Crew> crew =
+          crew_of(author_of(job), cluster, job, std::move(candidates), room)) {
     crew->only_catches_up = true;
     return crew;
   }
@@ -92,10 +122,12 @@ std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted
 
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
   const Progress& progress = job.progress();
-  if (!progress.departed) return std::nullopt;
+  if (!progress.departed && !allows_no_trial(job)) return std::nullopt;
   const std::vector<Worker*> healthy = healthy_workers(cluster);
   const auto best = choose_crew(cluster, job, healthy, job.spec().fewest, true);
-  if (has_authors_crew(cluster, job) || (best && !is_refuted(job, *best))) return std::nullopt;
+  if (has_crew_of(author_of(job), cluster, job) ||
+      (best ? !is_refuted(job, *best) : !progress.departed))
+    return std::nullopt;
   return what_shown_steps_need(job, healthy, "up");
 }
 
@@ -103,6 +135,12 @@ std::string what_shown_steps_need(const Job& job, std::span<Worker* const> worke
                                   std::string_view how) {
   const Progress& progress = job.progress();
   const Author author = author_of(job);
+  if (!progress.departed)
+    return fmt::format(
+        "steps {} to {} were lost with a save, and can be computed again only with the layouts "
+        "and builds that they had. `millrace resume {} --new-realisation` goes on from the earlier "
+        "save, and marks the break",
+        progress.resumes_after() + 1, job.log.end(), job.id);
   if (author.arithmetic == kSeveral)
     return fmt::format(
         "steps {} to {} were lost with a save, and step {} came out differently, since they were "
@@ -129,32 +167,20 @@ std::string what_shown_steps_need(const Job& job, std::span<Worker* const> worke
       ranks == 1 ? "is" : "are", how, alike, job.id);
 }
 
-bool has_one_author_after(const Job& job, Step save) {
-  const std::vector<Lineage>& lineages = job.next.attempt->lineages;
-  const std::vector<Break>& breaks = job.progress().breaks;
-  if (!breaks.empty() && breaks.back().saved_step == save) save = breaks.back().step;
-  return lineages.rbegin()[is_on_trial(job) ? 1 : 0].first_step <= save + 1;
+bool can_repeat_steps_after(Cluster& cluster, Job& job, Step save) {
+  const auto authors = authors_after(job, save);
+  return authors && std::ranges::all_of(*authors, [&](const Author& author) {
+           return has_crew_of(author, cluster, job);
+         });
 }
 
-bool has_authors_crew(Cluster& cluster, Job& job) {
-  return authors_crew(cluster, job, healthy_workers(cluster), Room(cluster, job, true)).has_value();
-}
-
-void resume_from(Cluster& cluster, Job& job, const SavePoint& point) {
+void resume_from(Cluster& cluster, Job& job, SavePoint point) {
   AttemptRecord attempt = *job.next.attempt;
-  const bool was_on_trial = is_on_trial(job);
-  if (!was_on_trial) attempt.shown_by.reset();
-  if (!has_one_author_after(job, point.row.step)) {
-    // It is left as after a trial, whose lineage the next attempt replaces.
-    if (!was_on_trial) attempt.lineages.push_back(Lineage(attempt.lineages.back()));
-    attempt.shown_by = {attempt.layout, kSeveral};
-    attempt.replay_to = job.log.end();
-  }
-  attempt.from = point.row.step;
+  if (is_on_trial(job)) attempt.lineages.pop_back();
+  attempt.shown_by.reset();
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
   Progress& progress = job.progress();
-  progress.save = point.save;
-  progress.saved_row = point.row;
+  progress.go_on_from(std::move(point));
   progress.departed.reset();
   job.retry_at = kLongAgo;
   job.fruitless = 0;
@@ -164,7 +190,7 @@ void resume_from(Cluster& cluster, Job& job, const SavePoint& point) {
 
 ShownSizes sizes_to_repeat(const Job& job) {
   const JobRecord& record = *job.durable;
-  if (record.attempt->lineages.empty()) return {};
+  if (record.attempt->lineages.empty() || repeats_a_leg(*record.attempt)) return {};
   const Step end = record.attempt->lineages.back().first_step;
   const Step first =
       std::max(record.progress.resumes_after() + 1, Step(end.value - kMostShownSizes));
@@ -183,7 +209,9 @@ void keep_output_for_shown_steps(Job& job) {
 
 bool agrees_with_log(const Job& job, const Row& row) {
   const Row& shown = job.log.at(row.step);
-  if (row.step >= job.next.attempt->lineages.back().first_step) return row.hash() == shown.hash();
+  const AttemptRecord& attempt = *job.next.attempt;
+  if (row.step >= attempt.lineages.back().first_step || repeats_a_leg(attempt))
+    return row.hash() == shown.hash();
   return is_close(row, shown, job.spec().settings);
 }
 
@@ -235,7 +263,7 @@ void allow_new_realisation(Cluster& cluster, Job& job) {
   if (!has_unsaved_steps(job) || (job.run && job.log.end() > job.next.attempt->replay_to)) return;
   job.progress().may_break = true;
   cluster.touch(job.id);
-  if (!job.progress().departed) return;
+  if (!job.progress().departed && (job.run || !why_stranded(cluster, job))) return;
   make_break(cluster, job);
   show(cluster, job, JobState::recovering, std::string(job.progress().cause));
 }

@@ -40,13 +40,11 @@ std::string what_shown_steps_need(const Job& job, std::span<Worker* const> worke
 // Why `job` could not go on even if it had every healthy machine, and what would cure that.
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job);
 
-// Whether one layout and build computed every step that was shown after that save.
-bool has_one_author_after(const Job& job, Step save);
-// Whether the healthy machines could compute as `author_of` did.
-bool has_authors_crew(Cluster& cluster, Job& job);
-// Makes `point` the last save of a job that has had an attempt, and has none now. Every step after
-// it is then one that was shown but not saved.
-void resume_from(Cluster& cluster, Job& job, const SavePoint& point);
+// Whether the healthy machines could compute every step after that save as it first was.
+bool can_repeat_steps_after(Cluster& cluster, Job& job, Step save);
+// Makes `point` the last save of a job that has closed its legs, and has no attempt. Every step
+// after it is then one that was shown but not saved.
+void resume_from(Cluster& cluster, Job& job, SavePoint point);
 
 // Before [output] is changed: any steps that must be computed again still get the present one.
 void keep_output_for_shown_steps(Job& job);

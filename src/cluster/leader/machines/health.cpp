@@ -293,6 +293,10 @@ std::vector<StorageNode> up_nodes(const Cluster& cluster) {
   return nodes_where(cluster, [](const Worker& worker) { return !worker.record.down; });
 }
 
+std::vector<StorageNode> listed_nodes(const Cluster& cluster) {
+  return nodes_where(cluster, [](const Worker&) { return true; });
+}
+
 // A shard in the largest rack has the fewest holders to choose from.
 Protection best_protection(std::span<const StorageNode> nodes) {
   std::map<std::string_view, Index> sizes;

@@ -62,6 +62,8 @@ std::vector<StorageNode> within_reach(const Worker& sender, std::vector<StorageN
 std::vector<StorageNode> nodes_where(const Cluster& cluster,
                                      const std::function<bool(const Worker&)>& holds);
 std::vector<StorageNode> up_nodes(const Cluster& cluster);  // as far as is known
+// A machine that is off may return with its copies, until it is removed.
+std::vector<StorageNode> listed_nodes(const Cluster& cluster);
 // What a shard survives if it is placed afresh on `nodes`, whichever of them owns it.
 Protection best_protection(std::span<const StorageNode> nodes);
 

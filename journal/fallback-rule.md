@@ -1,0 +1,34 @@
+# One rule for fallbacks
+
+Four models in a row tested the fallback save, and each found lost data. Every loss had the same form: the job changed
+which save it went on from, and something was deleted as a part of that change. Each fix had added a condition on when
+the change was allowed, and the conditions then kept jobs from saves that were whole.
+
+So the two are now apart.
+
+| Question | Where | Answer |
+| --- | --- | --- |
+| What is kept? | `fallback.cpp` | A save stays until a later one, and the output between, are as safe as it has been |
+| Which save does the job go on from? | `going_back.cpp` | The one that lacks the least output, and then the latest. This deletes nothing |
+| Which output counts? | `save_points.cpp` | The safest snapshot of each step, and the records that were saved on the way to the last save |
+| How are steps repeated? | `legs.cpp` | With the layout, build and `[output]` that each first had |
+
+A job's saves form a tree, since it can go back. They are made in the order of attempt and step, so the way to a save is
+all that came before it, less its *detours*. Each save point carries those. One write of the job's record thus changes
+the save and all its records together.
+
+## What was considered and left
+
+- **Overlapping records, joined by the reader.** It would let an export mix old and new records. But packs, `archive`
+  and older clients all take records to be disjoint. So a job whose fallback is lost, and whose two sets of records are
+  each partly lost, cannot be exported although every step is on some disk. Neither set is deleted.
+- **Deleting a fallback only from the full disks.** A worker never again accepts a dataset that it has been told to
+  delete, so the fallback could not be repaired afterwards. It therefore still gives way as a whole when saves have no
+  room, if it is no safer on the workers that are up.
+- **Making lost output again on trial.** A trial that passes would change the bits of a last save that is whole.
+
+## Cost
+
+A job can keep more than one fallback, and both sets of output, for as long as workers are away. A weak save that is no
+safer than the next goes at once, as before. The leader's records gain the legs and detours, which are empty for a job
+without a fallback. Machines that are down are awaited for at least 15 s, where it was 10 s.

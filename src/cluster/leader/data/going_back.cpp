@@ -1,0 +1,197 @@
+#include "cluster/leader/data/going_back.hpp"
+
+#include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/jobs/legs.hpp"
+#include "cluster/leader/jobs/requests.hpp"
+#include "cluster/leader/jobs/shown_steps.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// The machines of a save are awaited for this share of the time that it would take to compute.
+constexpr double kShareAwaited = 0.5;
+// Copies on workers that have just restarted may have to be checked first, by repairs that begin
+// 10 s after a loss.
+constexpr double kLeastWaitForSaveSeconds = 15;
+constexpr double kLeastWaitForOutputSeconds = 30;
+// After a replay that was held up. Its results can be archived meanwhile, which makes room.
+constexpr double kRestSeconds = 600;
+
+// The less output it lacks the better, and then the later.
+std::pair<Index, Step> merit_of(const Cluster& cluster, const Job& job, const SavePoint& point) {
+  return {-std::ranges::count_if(output_with(cluster, job, point),
+                                 [](const Dataset* each) { return is_unreadable(*each); }),
+          point.row.step};
+}
+
+// It has gone back, but its user or a lack of room or machines has stopped it.
+bool is_held_up(const Cluster& cluster, const Job& job) {
+  const Progress& progress = job.progress();
+  return progress.lost && !job.run && (progress.state == JobState::paused || job.kept.complaint) &&
+         is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster));
+}
+
+// Whether the job would be sure to have its latest save again, with the very same results.
+bool is_sure(Cluster& cluster, Job& job, const SavePoint& point) {
+  const Progress& progress = job.progress();
+  return is_readable_on(cluster, job, point, up_nodes(cluster)) &&
+         (point.row.step >= progress.shown_saved_row().step ||
+          (!progress.is_called_off && !is_held_up(cluster, job) &&
+           can_repeat_steps_after(cluster, job, point.row.step)));
+}
+
+// A job that is running will soon have another save.
+const SavePoint* best_sure_fallback(Cluster& cluster, Job& job) {
+  const SavePoint last = job.progress().last_save();
+  std::optional<std::pair<Index, Step>> to_beat;
+  if (job.run || is_sure(cluster, job, last)) to_beat = merit_of(cluster, job, last);
+  const SavePoint* best = nullptr;
+  for (const SavePoint& point : job.progress().fallbacks)
+    if (const auto merit = merit_of(cluster, job, point);
+        merit > to_beat && is_sure(cluster, job, point)) {
+      to_beat = merit;
+      best = &point;
+    }
+  return best;
+}
+
+// A trial may fail, so it is not made while the last save may yet return. Only a user may give
+// steps up.
+const SavePoint* last_resort(const Cluster& cluster, const Job& job) {
+  const Progress& progress = job.progress();
+  if (progress.is_called_off) return nullptr;
+  const bool is_gone = !is_readable_on(cluster, job, progress.last_save(), listed_nodes(cluster));
+  const SavePoint* latest = nullptr;
+  for (const SavePoint& point : progress.fallbacks)
+    if (is_readable_on(cluster, job, point, up_nodes(cluster)) &&
+        (progress.may_break || (is_gone && can_be_tried(job, point.row.step))))
+      latest = &point;
+  return latest;
+}
+
+double seconds_to_wait(const Cluster& cluster, const Job& job, const SavePoint& point,
+                       bool lacks_save) {
+  const Progress& progress = job.progress();
+  if (point.row.step > progress.saved()) return 0;
+  if (lacks_save && (progress.may_break ||
+                     !is_readable_on(cluster, job, progress.last_save(), listed_nodes(cluster))))
+    return kLeastWaitForSaveSeconds;
+  const auto steps = static_cast<double>(progress.saved() - point.row.step);
+  const double least = lacks_save        ? kLeastWaitForSaveSeconds
+                       : job.was_held_up ? kRestSeconds
+                                         : kLeastWaitForOutputSeconds;
+  return std::max(least, kShareAwaited * job.seconds_per_step * steps);
+}
+
+void go_to(Cluster& cluster, Job& job, SavePoint point) {
+  Progress& progress = job.progress();
+  const bool goes_back = point.row.step < progress.saved();
+  const std::string cause = goes_back ? fmt::format(
+                                            "what was saved up to step {} cannot be made whole, so "
+                                            "it is computed again from {}",
+                                            progress.saved(), name_of(point))
+                                      : fmt::format("{} is whole again", name_of(point));
+  job.was_held_up = is_held_up(cluster, job);
+  if (job.run) end_attempt(cluster, job, cause);
+  if (!progress.lost) progress.lost = {.row = progress.saved_row, .met_error = progress.met_error};
+  close_leg(job);
+  std::erase(progress.fallbacks, point);
+  point.leave_out_attempts_to(progress.attempt);
+  resume_from(cluster, job, std::move(point));
+  note_catching_up(job);
+  job.unreadable_since.reset();
+  tell(cluster, job, "save", cause);
+  if (is_complete(job)) return halt(cluster, job, JobState::finished, reason_for_finish(job));
+  if (!goes_back) return;
+  progress.cause = cause;
+  if (progress.ended) progress.active = true;
+  show(cluster, job, JobState::recovering, cause);
+  if (progress.may_break) allow_new_realisation(cluster, job);
+}
+
+}  // namespace
+
+void choose_save(Cluster& cluster, Job& job) {
+  Progress& progress = job.progress();
+  if (job.deleted || !job.new_datasets.empty()) return;
+  if (progress.fallbacks.empty() || !job.next.attempt) return job.unreadable_since.reset();
+  const bool lacks_save =
+      !job.run && !is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster));
+  const SavePoint* point = best_sure_fallback(cluster, job);
+  if (point == nullptr && !lacks_save) {
+    // The order was about this loss, and not about the next.
+    if (!has_unsaved_steps(job) && std::exchange(progress.may_break, false)) cluster.touch(job.id);
+    return job.unreadable_since.reset();
+  }
+  job.unreadable_since = job.unreadable_since.value_or(cluster.now);
+  if (point == nullptr) point = last_resort(cluster, job);
+  // One that has failed, and could be resumed, waits for that.
+  const bool may_go =
+      (job.run || job.has_let_go()) && (progress.state != JobState::failed || progress.is_final());
+  if (point != nullptr && may_go &&
+      cluster.now - *job.unreadable_since >= seconds_to_wait(cluster, job, *point, lacks_save))
+    go_to(cluster, job, *point);
+}
+
+bool has_lost_steps(const Progress& progress) {
+  return progress.lost && progress.lost->row.step > progress.resumes_after();
+}
+
+void note_catching_up(Job& job) {
+  Progress& progress = job.progress();
+  if (progress.lost && progress.lost->row.step <= progress.saved()) progress.lost.reset();
+  if (progress.is_final() && !has_lost_steps(progress)) progress.active = false;
+}
+
+std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job, bool is_trial) {
+  const Leg* const leg = leg_ahead(job);
+  if (leg == nullptr) return std::nullopt;
+  if (is_trial) return job.log.end();
+  const Progress& progress = job.progress();
+  Step end = leg->until;
+  const auto stop_at = [&](Step step) {
+    if (step > progress.resumes_after()) end = std::min(end, step);
+  };
+  if (progress.lost) stop_at(progress.lost->row.step);
+  for (const Break& gap : progress.breaks) stop_at(gap.saved_step);
+  for (const Dataset* start : starts_of_others(cluster, job))
+    if (is_unreadable(*start)) stop_at(start->id().step);
+  return end;
+}
+
+void require_latest_save(const Job& job) {
+  const Progress& progress = job.durable->progress;
+  if (progress.lost)
+    throw Rejection(progress.is_final() && !progress.active ? 500 : 503,
+                    fmt::format("job {}: {}", job.id, *fallback_warning(job)));
+}
+
+std::optional<std::string> fallback_warning(const Job& job) {
+  const Progress& progress = job.durable->progress;
+  if (progress.lost)
+    return fmt::format(
+        "what was saved up to step {} cannot be made whole, and {}", progress.lost->row.step,
+        progress.active || is_pausing(progress) ? "is being computed again"
+        : progress.is_final() ? "`millrace resume` computes it again, but takes the job no further"
+                              : "is computed again when the job is resumed");
+  if (!progress.fallbacks.empty() && progress.is_called_off)
+    return fmt::format(
+        "it has kept {}, from which `millrace resume` computes again whatever is lost, but takes "
+        "the job no further",
+        name_of(progress.fallbacks.front()));
+  if (!progress.fallbacks.empty() && job.unreadable_since && !job.run && !progress.is_final())
+    return fmt::format(
+        "it has kept {}; if the machines that it lacks will not return, `millrace resume {} "
+        "--new-realisation` goes on from that, and marks a break if the steps cannot be repeated",
+        name_of(progress.fallbacks.front()), job.id);
+  const auto kept = std::ranges::find_if(
+      progress.fallbacks, [](const SavePoint& point) { return point.save.has_value(); });
+  if (kept == progress.fallbacks.end()) return std::nullopt;
+  return fmt::format(
+      "what was saved up to step {} is not all fully protected, so {} is kept meanwhile",
+      progress.saved(), name_of(*kept));
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,76 @@
+#include "cluster/leader/jobs/legs.hpp"
+
+#include "cluster/leader/jobs/shown_steps.hpp"
+
+namespace millrace::leader {
+namespace {
+
+std::vector<Leg> closed_legs(const Job& job) {
+  const AttemptRecord& attempt = *job.next.attempt;
+  std::vector<Leg> legs = attempt.legs;
+  const Step closed = legs.empty() ? Step() : legs.back().until;
+  if (closed >= job.log.end()) return legs;
+  const Lineage& lineage = attempt.lineages.rbegin()[is_on_trial(job) ? 1 : 0];
+  Leg open{std::max(lineage.first_step - 1, closed), job.log.end(), author_of(job),
+           attempt.shown_with.value_or(job.spec().settings)};
+  if (!legs.empty() && open.after == closed && open.author == legs.back().author &&
+      open.settings.output == legs.back().settings.output)
+    legs.back().until = open.until;
+  else
+    legs.push_back(std::move(open));
+  return legs;
+}
+
+void set_legs(Job& job, std::vector<Leg> legs) {
+  AttemptRecord attempt = *job.next.attempt;
+  attempt.legs = std::move(legs);
+  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
+}
+
+}  // namespace
+
+void close_leg(Job& job) {
+  std::vector<Leg> legs = closed_legs(job);
+  std::erase_if(legs,
+                [&](const Leg& leg) { return leg.until <= job.progress().earliest_row().step; });
+  set_legs(job, std::move(legs));
+}
+
+void forget_authors_after(Job& job, Step step) {
+  std::vector<Leg> legs = job.next.attempt->legs;
+  for (Leg& leg : legs)
+    if (leg.until > step) leg.after = leg.until;
+  set_legs(job, std::move(legs));
+}
+
+const Leg* leg_ahead(const Job& job) {
+  if (!job.next.attempt) return nullptr;
+  const std::vector<Leg>& legs = job.next.attempt->legs;
+  const auto leg = std::ranges::upper_bound(legs, job.progress().resumes_after(), {}, &Leg::until);
+  return leg == legs.end() ? nullptr : &*leg;
+}
+
+std::optional<std::vector<Author>> authors_after(const Job& job, Step save) {
+  std::vector<Author> authors;
+  for (const Leg& leg : closed_legs(job)) {
+    save = job.progress().goes_on_after(save);
+    if (leg.until <= save) continue;
+    if (leg.after > save) return std::nullopt;
+    authors.push_back(leg.author);
+    save = leg.until;
+  }
+  return authors;
+}
+
+bool can_be_tried(const Job& job, Step save) {
+  const Progress& progress = job.progress();
+  const std::vector<Leg> legs = closed_legs(job);
+  const auto records_the_same = [&](const Leg& leg) {
+    return leg.until <= progress.goes_on_after(save) ||
+           leg.settings.output == legs.back().settings.output;
+  };
+  return (progress.breaks.empty() || progress.breaks.back().saved_step <= save) &&
+         std::ranges::all_of(legs, records_the_same);
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,24 @@
+// A job that goes back to a fallback computes its steps again leg by leg, each with the layout,
+// build and [output] that it first had. So it gets the very same bits, snapshots and records.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// Makes a leg of the steps that have been shown since the last one. The job has had an attempt.
+void close_leg(Job& job);
+
+// For steps that are computed by another author than the one that showed them.
+void forget_authors_after(Job& job, Step step);
+
+// The leg of the job's next step, if that is in one.
+const Leg* leg_ahead(const Job& job);
+
+// Of the steps that were shown after a save, in order. Nothing unless all are known.
+std::optional<std::vector<Author>> authors_after(const Job& job, Step save);
+
+// Whether a single attempt could record all that those steps did, as a trial must.
+bool can_be_tried(const Job& job, Step save);
+
+}  // namespace millrace::leader

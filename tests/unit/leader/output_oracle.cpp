@@ -1,0 +1,103 @@
+#include "leader/output_oracle.hpp"
+
+#include "leader/protection_audit.hpp"
+
+namespace millrace::model {
+namespace {
+
+// The leader may not yet know of a disk that has been lost since.
+constexpr double kNoticeSeconds = 20;
+
+}  // namespace
+
+OutputOracle::OutputOracle(World& world, const DiskOracle& disks, JobId job)
+    : world_(world), disks_(disks), job_(std::move(job)) {
+  world.watchers.emplace_back([this](bool /*is_shown*/) { watch(); });
+}
+
+void OutputOracle::remember(const Manifest& manifest, bool is_output) {
+  const DatasetId& id = manifest.id;
+  if (!manifests_.try_emplace(id, manifest).second) return;
+  const Bytes& field = manifest.header.scalars.at("field");
+  require(fields_.try_emplace(id.step, field).first->second == field, "{} has other bits",
+          id.text());
+  if (id.kind == DatasetKind::save) {
+    if (is_output) snapshots_.insert(id.step);
+    return;
+  }
+  const auto [after, probe] = recorded_in(manifest);
+  for (Step step = after + 1; step <= id.step; ++step)
+    require(probes_.try_emplace(step, probe).first->second == probe,
+            "{} has another probe at step {}", id.text(), step);
+}
+
+std::map<OutputOracle::Item, Index> OutputOracle::safety_by(const Ways& ways, Step saved) const {
+  std::map<Item, Index> safety{{{DatasetKind::save, saved}, -1}};
+  for (const Step step : snapshots_) safety[{DatasetKind::save, step}] = -1;
+  for (const auto& [step, probe] : probes_) safety[{DatasetKind::records, step}] = -1;
+  const auto add = [&](const std::optional<DatasetId>& id, const auto& leads_to) {
+    const Index losses = id ? disks_.of_any_copies(manifests_.at(*id)).workers : 3;
+    for (auto& [item, most] : safety)
+      if (leads_to(item.first, item.second)) most = std::max(most, losses);
+  };
+  for (const std::optional<DatasetId>& id : ways.saves)
+    add(id, [&](DatasetKind kind, Step step) {
+      return !id || step > id->step || (step == id->step && kind == DatasetKind::save);
+    });
+  for (const DatasetId& id : ways.output) {
+    const Step after =
+        id.kind == DatasetKind::records ? recorded_in(manifests_.at(id)).first : id.step - 1;
+    add(id, [&](DatasetKind kind, Step step) {
+      return kind == id.kind && after < step && step <= id.step;
+    });
+  }
+  return safety;
+}
+
+void OutputOracle::watch() {
+  const Store& store = world_.store;
+  if (std::exchange(batches_, store.batches) == store.batches) return;
+  const std::optional<leader::Progress> progress = progress_of(store, job_);
+  if (!progress) return;
+  Ways ways;
+  for (const leader::SavePoint& point : progress->save_points()) ways.saves.push_back(point.save);
+  for (const auto& [key, manifest] : store.manifests) {
+    if (manifest.id.job != job_) continue;
+    const bool is_output = store.kept.contains(manifest.id);
+    remember(manifest, is_output);
+    if (is_output) ways.output.push_back(manifest.id);
+  }
+  const Ways before = std::exchange(ways_, ways);
+  if (before == ways || world_.now - disks_.lost_at() < kNoticeSeconds) return;
+  const Step saved = progress->shown_saved_row().step;
+  const std::map<Item, Index> left = safety_by(ways, saved);
+  for (const auto& [item, losses] : safety_by(before, saved))
+    require(left.at(item) >= losses,
+            "at {} s, job {} let go of its safest way to {}, which survived {} losses and not {}",
+            world_.now, job_, DatasetId{job_, Attempt(), item.second, item.first}.text(), losses,
+            left.at(item));
+}
+
+void OutputOracle::check_export(const Json& held) const {
+  const auto read = [&](const DatasetId& id) -> const Manifest& {
+    const Manifest* const manifest = world_.store.manifest(id);
+    require(manifest != nullptr && world_.machines.exists(*manifest), "{} is lost", id.text());
+    return *manifest;
+  };
+  const Step saved = read(held.at("save")).id.step;
+  require(saved == fields_.rbegin()->first, "the export has the older save of step {}", saved);
+  std::vector<Step> snapshots;
+  for (const DatasetId id : held.at("snapshots")) snapshots.push_back(read(id).id.step);
+  std::ranges::sort(snapshots);
+  require(std::ranges::equal(snapshots, snapshots_), "the export has the snapshots {}",
+          Json(snapshots).dump());
+  std::vector<DatasetId> records = held.at("records");
+  std::ranges::sort(records, {}, &DatasetId::step);
+  Step reached;
+  for (const DatasetId& id : records)
+    require(recorded_in(read(id)).first == std::exchange(reached, id.step), "{} does not join on",
+            id.text());
+  require(reached == saved, "the export's records end at step {}", reached);
+}
+
+}  // namespace millrace::model
