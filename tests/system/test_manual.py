@@ -60,6 +60,29 @@ def test_the_example_plots_show_a_profile_from_the_wall_to_y_0(case, tmp_path, t
         assert int(printed) == cells
 
 
+def test_the_examples_that_take_a_finished_job_run(start_cluster, case, tmp_path):
+    def page(name):
+        return (ROOT / "docs" / f"{name}.md").read_text()
+    path = case(grid={"size": [6.0, 2.0, 3.0], "cells": [16, 24, 16]}, time={"steps": 200},
+                statistics={"start_time": 0.0})
+    path.write_text("\n".join([path.read_text(), *examples(page("precision"), "toml")]))
+    here = start_cluster(workers=1)
+    here.wait_for(here.submit(path))
+    here.export("1", tmp_path / "out")
+    (tmp_path / "millrace").symlink_to(BINARY)
+    script = "".join(examples(page("convergence") + page("packs"), "sh"))
+    for old, new in ((" 12 ", " 1 "), ("350", "5"), ("--cluster here", ""), ("--cluster there", "")):
+        assert old in script
+        script = script.replace(old, new)
+    environment = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}", "MPLBACKEND": "agg",
+                   "MILLRACE_CLUSTER": str(here.folder)}
+    for command in (["sh", "-ec", script],
+                    [sys.executable, "-c", *examples(page("statistics"), "python")]):
+        subprocess.run(command, cwd=tmp_path, env=environment, check=True)
+    assert read_summary(tmp_path / "late")["statistics"]["first_time"] > 1
+    assert here.json("status", "2")["step"] == 200
+
+
 def test_the_tutorial_runs_on_small_grids(tmp_path):
     page = (ROOT / "docs" / "tutorial.md").read_text()
     for large, small in (("[64, 96, 64]", "[12, 24, 12]"), ("[80,128,80]", "[16,24,16]"),
