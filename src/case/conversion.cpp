@@ -30,18 +30,12 @@ Drive drive_of(const Case& settings, const Case& other) {
   if (gradient != 0 && !flow.geostrophic_wind && !other.flow.bulk_velocity)
     drive.through[1] =
         drive.through[0] * 2 * flow.rotation[1] * unturned_speed(settings) / gradient;
+  // A laminar start with nothing to disturb it stays far faster than the expected, turbulent flow.
+  if (gradient != 0 && other.flow.bulk_velocity && settings.initial.kind == StartKind::laminar &&
+      flow.viscosity > 0 && rotation_rate(settings) == 0 && settings.canopy.drag == 0 &&
+      !is_buoyant(settings))
+    drive.through[0] = *flow.pressure_gradient / (3 * flow.viscosity);
   return drive;
-}
-
-// That of the convection which the walls and sources drive between those times. A scalar's own
-// start does not drive a stored field.
-double driven_convection(Case settings, double from, double to) {
-  for (ScalarSettings& scalar : settings.scalars) {
-    scalar = scalar.within(from, to);
-    scalar.initial.reset();
-    scalar.noise = 0;
-  }
-  return convective_speed(settings);
 }
 
 // If the walls change, it is the one nearest to `speed` that they pass through.
@@ -70,10 +64,8 @@ std::array<double, 2> convective_speeds(const Case& parent, double time, const C
   const double wanted = driven_convection_near(now, child);
   if (now == 0) return {0, wanted};
   const double since = time - kTurnoversOfLag * height_of(parent.grid) / now;
-  Case so_far = parent;
-  for (ScalarSettings& scalar : so_far.scalars) scalar = scalar.within(0, time);
   const double fastest =
-      since > 0 ? driven_convection(parent, since, time) : convective_speed(so_far);
+      since > 0 ? driven_convection(parent, since, time) : convection_until(parent, time);
   return {std::max(now, std::min(wanted, fastest)), wanted};
 }
 

@@ -156,6 +156,20 @@ double convective_speed(const Case& settings) {
   return kShareOfFreeFall * std::sqrt(fall * height_of(settings.grid));
 }
 
+double driven_convection(Case settings, double from, double to) {
+  for (ScalarSettings& scalar : settings.scalars) {
+    scalar = scalar.within(from, to);
+    scalar.initial.reset();
+    scalar.noise = 0;
+  }
+  return convective_speed(settings);
+}
+
+double convection_until(Case settings, double time) {
+  for (ScalarSettings& scalar : settings.scalars) scalar = scalar.within(0, time);
+  return convective_speed(settings);
+}
+
 double stirring_speed(const Case& settings) {
   const InPlane through = through_flow(settings);
   return std::copysign(std::max({std::abs(through[0]), std::abs(through[1]),

@@ -127,6 +127,24 @@ def test_the_eddies_of_a_flow_along_z_close_its_stress_balance(tmp_path):
     assert statistics["re_tau"] > 50 and 1e-4 < statistics["stress_balance_error"] < 0.05
 
 
+@pytest.mark.parametrize("keys", [
+    "bottom_value = [[100.0, 1.0], [110.0, 100.0]]", "bottom_value = [[0.0, 9.0], [2.0, 1.0]]",
+    "bottom_value = 1.0, initial = 9.0"])
+def test_turnovers_follow_the_walls_within_the_span(tmp_path, keys):
+    turnovers = []
+    for name, heat in ("plain", "bottom_value = 1.0"), ("other", keys):
+        (tmp_path / name).mkdir()
+        out = run(tmp_path / name, f"""
+            grid = {{ size = [4.0, 2.0, 4.0], cells = [4, 12, 4], stretch = 0 }}
+            flow.viscosity = 0.01
+            scalars = [{{ name = "heat", top_value = 0.0, buoyancy = 1.0, {heat} }}]
+            initial.kind = "rest"
+            time = {{ end_time = 12.0, dt = 0.04 }}
+            statistics.start_time = 4.0""")
+        turnovers.append(read_summary(out)["statistics"]["turnovers"])
+    assert turnovers[1] == pytest.approx(turnovers[0]) and turnovers[0] > 0
+
+
 def test_a_span_that_does_not_fold_leaves_no_earlier_folded_table(tmp_path):
     for end, folds in (10, True), (20, False):
         out = run(tmp_path, f"""

@@ -276,6 +276,37 @@ def test_convection_is_not_scaled_up_by_walls_that_it_lags(start, tmp_path, wall
     assert after["v"].std() / before["v"].std() == pytest.approx(factor, rel=1e-4)
 
 
+def test_a_laminar_flow_under_a_gradient_is_scaled_to_a_flow_rate(start, tmp_path):
+    final_field(tmp_path / "parent", grid=GRID, flow={"re_tau": 100}, initial={"kind": "laminar"},
+                time={"steps": 2})
+    after = start(path="parent/final.h5", grid=GRID, flow={"re_bulk": 1000})
+    assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a branch is scaled by its parent's case, and not by its flow")
+def test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards(
+        start_cluster, case, tmp_path):
+    laminar = {"grid": GRID, "flow": {"re_tau": 100}, "time": {"steps": 2}}
+    final_field(tmp_path / "laminar", **laminar, initial={"kind": "laminar"})
+    cluster = start_cluster(workers=1)
+    parent = cluster.submit(case(**laminar, initial={"kind": "file", "path": "laminar/final.h5"}))
+    cluster.wait_for(parent)
+    child = cluster.submit(case(grid=GRID, flow={"re_bulk": 1000}, time=ONE_STEP,
+                                initial={"kind": "job", "job": parent}))
+    cluster.wait_for(child)
+    assert read(cluster.export(child, tmp_path / "child"))["u"].min() > 0
+
+
+def test_the_advised_scale_is_that_of_the_stored_field(start, tmp_path):
+    final_field(tmp_path / "parent", grid=GRID, flow={"re_tau": 100}, initial={"kind": "rest"},
+                time={"dt": 0.01, "steps": 50})
+    with h5py.File(tmp_path / "parent" / "final.h5") as file:
+        bulk = np.diff(file["y_face"]) @ file["u"][:, 0, 0] / 2
+    said = start(2, path="parent/final.h5", grid=GRID, flow={"re_bulk": 1000})
+    assert float(said.split("initial.scale = ")[1]) == pytest.approx(1 / bulk, rel=1e-3)
+
+
 def write_cans(folder, field, size=None, frame=0.0):
     folder.mkdir()
     upper = np.roll(field["u"], -1, 2) - frame, np.roll(field["w"], -1, 1), field["v"][1:]

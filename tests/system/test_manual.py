@@ -71,7 +71,8 @@ def test_the_examples_that_take_a_finished_job_run(start_cluster, case, tmp_path
     here.export("1", tmp_path / "out")
     (tmp_path / "millrace").symlink_to(BINARY)
     script = "".join(examples(page("convergence") + page("packs"), "sh"))
-    for old, new in ((" 12 ", " 1 "), ("350", "5"), ("--cluster here", ""), ("--cluster there", "")):
+    for old, new in {" 12 ": " 1 ", "350": "5", "--cluster here": "",
+                     "--cluster there": ""}.items():
         assert old in script
         script = script.replace(old, new)
     environment = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}", "MPLBACKEND": "agg",

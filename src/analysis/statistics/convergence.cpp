@@ -207,6 +207,18 @@ class Judge {
   double judged(double mean) const { return sheared_ ? std::sqrt(mean) : mean; }
   bool has_something_to_judge() const { return judged_series().mean(kept_) > 0; }
 
+  // As the walls and sources drive them within the span, or else as what went before it did.
+  double speed_of_plumes() const {
+    Series speeds{weights_};
+    for (const Index place : places_)
+      speeds.values.push_back(driven_convection(settings_, windows_.all[place].first_time,
+                                                windows_.all[place].last_time));
+    const double last = speeds.values.back();
+    if (last == 0) return convection_until(settings_, found_.total.last_time);
+    for (double& speed : speeds.values) speed -= last;  // so that a steady drive keeps its bits
+    return last + speeds.mean(kept_);
+  }
+
   void average_from(Index first) {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
@@ -214,8 +226,7 @@ class Judge {
     stress_ = stress_along_mean();
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
-    turnover_speed_ =
-        sheared_ ? found_.friction_velocity : kTurnoversOfPlumes * convective_speed(settings_);
+    turnover_speed_ = sheared_ ? found_.friction_velocity : kTurnoversOfPlumes * speed_of_plumes();
     // Steps that were given up for a new realisation lie within the span, but have no samples.
     const double sampled =
         found_.total.weight * static_cast<double>(settings_.statistics.every_steps);

@@ -87,7 +87,7 @@ void require_same_units(const Survey& survey) {
 
 }  // namespace
 
-void require_right_units(double bulk_velocity, const Case& settings) {
+void require_right_units(double bulk_velocity, const Case& settings, double factor) {
   const double expected = settings.flow.expected_bulk_velocity;
   const double scaled = bulk_velocity * settings.initial.scale.value_or(1);
   if (expected == 0 || !bulk_tells_units(settings) || has_right_units(scaled / expected, settings))
@@ -96,7 +96,7 @@ void require_right_units(double bulk_velocity, const Case& settings) {
       std::abs(bulk_velocity) < 1e-3 * std::abs(expected)
           ? "A start needs the mean flow too, in the walls' frame"
           : fmt::format("If it is in other units, such as wall units, set initial.scale = {:.4g}",
-                        expected / bulk_velocity);
+                        factor * expected / bulk_velocity);
   fail("its bulk velocity is {:.4g}{}, but the case's is {}{:.4g}. {}{}", scaled,
        settings.initial.scale ? " after initial.scale" : "",
        settings.flow.bulk_velocity ? "" : "about ", expected, remedy,
@@ -151,7 +151,7 @@ void require_lid(const Survey& survey, const Case& settings) {
         survey.mean_u.back());
 }
 
-void require_plausible(const Survey& survey, const Case& settings) {
+void require_plausible(const Survey& survey, const Case& settings, double factor) {
   if (survey.is_transposed)
     fail(
         "it is free of divergence only with x and z exchanged, so its axes are (ny, nx, nz); store "
@@ -186,7 +186,7 @@ void require_plausible(const Survey& survey, const Case& settings) {
   if (settings.flow.viscosity > 0 && has_walls_at_rest(settings) && !settings.walls.open &&
       settings.canopy.drag == 0)
     require_two_walls(survey.mean_u, kAtRest * expected / scale);
-  require_right_units(survey.bulk_velocity, settings);
+  require_right_units(survey.bulk_velocity, settings, factor);
   require_same_units(survey);
   if (scale * survey.projection_change > kLargestProjection * bulk)
     fail(

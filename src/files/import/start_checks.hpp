@@ -7,8 +7,9 @@
 
 namespace millrace::inline files {
 
-// `survey` is of the field before initial.scale.
-void require_plausible(const Survey& survey, const Case& settings);
+// `survey` is of the field before initial.scale, but after a conversion by `factor`, which that
+// scale would replace.
+void require_plausible(const Survey& survey, const Case& settings, double factor);
 
 // For a field of unknown units and frame, where the bulk velocity cannot tell them.
 void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings);
@@ -17,6 +18,6 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings);
 void require_lid(const Survey& survey, const Case& settings);
 
 // The part of that which needs only the bulk velocity, also before initial.scale.
-void require_right_units(double bulk_velocity, const Case& settings);
+void require_right_units(double bulk_velocity, const Case& settings, double factor = 1);
 
 }  // namespace millrace::inline files

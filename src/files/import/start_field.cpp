@@ -70,7 +70,7 @@ class CheckedField : public ArraySource {
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
           require_whole_scalar(found_.grid, stored_, scalar);
       const Survey survey = survey_of(found_.grid, *this);
-      require_plausible(survey, settings_);
+      require_plausible(survey, settings_, found_.conversion.factor);
       require_whole_velocity(found_.grid, stored_);
       if (!found_.knows_its_case) {
         require_fit_to_walls_and_wind(survey, settings_);
