@@ -22,9 +22,9 @@ the save and all its records together.
 - **Overlapping records, joined by the reader.** It would let an export mix old and new records. But packs, `archive`
   and older clients all take records to be disjoint. So a job whose fallback is lost, and whose two sets of records are
   each partly lost, cannot be exported although every step is on some disk. Neither set is deleted.
-- **Deleting a fallback only from the full disks.** A worker never again accepts a dataset that it has been told to
-  delete, so the fallback could not be repaired afterwards. It therefore still gives way as a whole when saves have no
-  room, if it is no safer on the workers that are up.
+- **Never giving a fallback up for room.** A job that was admitted with room for two saves would then never save again.
+  So it is deleted from the workers that are up, and [stays on the others](bugs/fallback-is-deleted-for-room.md).
+- **Keeping a fallback beyond a million steps.** The leader holds every row since in memory, to check a replay.
 - **Making lost output again on trial.** A trial that passes would change the bits of a last save that is whole.
 
 ## Cost

@@ -11,24 +11,35 @@
 
 ## The simulation
 
-`disk_schedules_test.cpp` passes 10,000 seeds, of which CI plays 1,000. `plant_bugs.py` puts back the rule of 78634f5 that a
-new save always replaces the old, and the schedules catch it. They were not compiled against 78634f5 itself, since the
-model now speaks messages that it lacks.
+`plant_bugs.py` puts back the rule of 78634f5 that a new save always replaces the old, and the schedules catch it. They
+were not compiled against 78634f5 itself, since the model now speaks messages that it lacks.
 
-The oracle was loosened three times, after I had read the failing seeds. A drained worker that then stops, hangs, dies or is
-cut off counts as a lost disk, because that is how a cluster is made smaller. And a drained worker's disk is emptied
-only while no other is away: with workers off, the leader keeps what those that answer can give, and losses add up.
-Lastly, what is owed does not rise for 5 s after a loss, since one disk would then count against two saves.
-Repair must end while faults last, but that is not judged in schedules with cuts. The oracle follows saves, not output.
+The disk oracle excuses three things.
 
-Seeds beyond those that CI plays still fail, and have not been traced. Each needs `MILLRACE_FIRST_SEED` and `MILLRACE_SCHEDULES=40`.
-
-| Test | Seeds | What it says |
+| Excuse | Why | How far |
 | --- | --- | --- |
-| `*ClaimNoMore*/0` | 100142, 100028, 200091, 400167 | Protection is overstated. In 100142 the audit names a lost save whose step has been saved again, so it may count the wrong one |
-| The same | 200154 | Likewise, around a change of leader |
-| The same | 300198, 400200 | An upload's files are left on a disk |
-| `DiskSchedules`, with 10 schedules | 200540 | A drained worker is `draining` again, once its stray copies were needed |
+| A worker that is being drained stays away, hung, dead or cut off for 10 s | That is how a cluster is made smaller | To what the other workers could give. At first any brief hang counted as a lost disk |
+| A worker is shown as drained while others are away | Losses add up | Its disk is emptied all the same, and the workers that answer must give what is owed, less one for each that is away. At first that disk was never emptied. A drained worker that is itself away counts too, since a hung disk is drained to be rid of it |
+| What is owed does not rise for 5 s after a loss | One disk would count against two saves | |
 
-A model that checked these loosenings found the second a real gap: that disk is then never emptied, so an early `drained` goes
-unchecked whenever any worker was away in the last 30 s. The first is broader than said above, since a brief hang or cut is enough.
+Repair must end while faults last, but that is not judged in schedules with cuts.
+
+Eight seeds beyond those of CI failed. CI now plays them all.
+
+| Seeds | What it said | Cause |
+| --- | --- | --- |
+| 100028, 100142, 200091, 400167 | Protection is overstated | The audit was wrong. It judged every stored save of the step, and so a lost one that was only still held, or another job's start. It now judges the save that the job's record names |
+| 400167, beyond that | A row differs | A bug: [an attempt that showed no step made earlier ones look unrepeatable](../bugs/lost-weak-save-after-cancel-or-amend.md) |
+| 200154 | Protection is overstated | The audit was wrong. It allows a leader one tick after hearing of a restart, and had charged that tick to the leader before |
+| 300198, 400200 | An upload's files are left | A bug: [an upload that began anew](../bugs/upload-that-begins-anew-leaves-its-files.md) |
+| 200540 | A drained worker is `draining` again | The check was wrong. The worker had the only copies within reach, and was wiped afterwards. Every drained worker is now emptied, and none may go back. That showed [a bug](../bugs/emptied-worker-is-draining-again.md) |
+
+## Fallbacks
+
+| Lead | Outcome |
+| --- | --- |
+| A snapshot that was made again replaces one whose holders are off | [A bug](../bugs/remade-output-replaces-the-safer.md) |
+| A job that has passed a trial still keeps the save that it had left, of other bits | By reading, and not tried. If it ever went on from that save, the next row would differ and it would pause |
+| A job that is deleted takes with it the only way to a child's weak start | True, and its user's order. The manual says so |
+| A replay makes again the snapshots and records that have been archived | True. `archive` takes them again, and no result changes |
+| A finished job that goes back waits for its turn on a busy cluster, and so does its `export` | True by reading, and left so. `pause` brings its last save back within reach if that is whole |

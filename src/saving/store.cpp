@@ -13,7 +13,9 @@
 namespace millrace::inline saving::storage {
 namespace {
 
-constexpr std::size_t kRememberedDead = 1024;
+// Late copies of a removed dataset are refused for this long. One that comes later still is removed
+// again, unless it is of a fallback that was only making room.
+constexpr double kRememberedDeadSeconds = 60;
 constexpr Seconds kMeasureInterval{1};
 constexpr Seconds kSurveyInterval{10};
 constexpr Seconds kLongestSurvey{60};
@@ -168,11 +170,7 @@ void Store::remove(const DatasetId& dataset) {
   const std::lock_guard lock(mutex_);
   held_.erase(dataset);
   noted_.erase(dataset);
-  if (dead_.insert(dataset).second) dead_in_order_.push_back(dataset);
-  if (dead_in_order_.size() > kRememberedDead) {
-    dead_.erase(dead_in_order_.front());
-    dead_in_order_.pop_front();
-  }
+  dead_[dataset] = monotonic_seconds();
   for (auto& [used, work] : uses_)
     if (used == dataset) work.request_stop();
   to_delete_.insert(dataset);
@@ -188,6 +186,9 @@ void Store::keep_house(const std::stop_token& stop) {
       wake_.wait_for(lock, stop, kMeasureInterval, [&] { return !to_delete_.empty(); });
       is_last = stop.stop_requested();
       doomed.swap(to_delete_);
+      std::erase_if(dead_, [now = monotonic_seconds()](const auto& dead) {
+        return now - dead.second > kRememberedDeadSeconds;
+      });
     }
     try {
       std::error_code ignored;  // the next survey finds whatever is left
@@ -270,7 +271,7 @@ void Store::survey() {
   lock.lock();
   surveying_since_ = kNever;
   is_dead_ = false;
-  for (const DatasetId& dataset : dead_)
+  for (const auto& [dataset, since] : dead_)
     if (found.erase(dataset) > 0) to_delete_.insert(dataset);
   // A copy that is on its way in has no folder yet.
   for (const auto& [dataset, work] : uses_)

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <limits>
 #include <list>
 #include <map>
@@ -81,8 +80,7 @@ class Store {
   std::set<DatasetId> noted_;  // since the present survey began
   // The latest removed, to turn late writers away. Whatever an even later one leaves is listed by
   // a survey, and so removed again.
-  std::set<DatasetId> dead_;
-  std::deque<DatasetId> dead_in_order_;
+  std::map<DatasetId, double> dead_;  // since when
   std::set<DatasetId> to_delete_;
   std::map<DatasetId, std::optional<Listing>> listings_;  // that are wanted
   double surveying_since_ = std::numeric_limits<double>::infinity();

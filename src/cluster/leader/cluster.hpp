@@ -262,6 +262,7 @@ struct Dataset {
   Strays strays;
   double written_at = kLongAgo;  // if in this leader's time
   std::set<Rank> to_scrub;
+  Index set_aside_as_of = -1;  // Cluster::health_changes
 
   const DatasetId& id() const { return next.manifest.id; }
 };

@@ -8,7 +8,7 @@
 
 namespace millrace::leader {
 
-constexpr Index kFormat = 2;
+constexpr Index kFormat = 3;
 
 MILLRACE_JSON(TakenOrders, done, refused, last_status, last_refusal, turn)
 MILLRACE_JSON(JobSpec, request_terms, request_mark, user, request_id, request_sum, file_name,
@@ -98,6 +98,9 @@ Index format_of(const T& record) {
     const std::vector<ShardRecord>& shards = record.manifest.shards;
     if (!shards.empty() && shards.back().rank.value >= std::ssize(shards)) return 2;
   }
+  // A leader that passed over these would show an older save, or some output twice.
+  if constexpr (std::is_same_v<T, Progress>)
+    if (record.lost || !record.detours.empty()) return 3;
   return 1;
 }
 

@@ -133,7 +133,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
   for (const Break& gap : record.progress.breaks)
     warnings.push_back(fmt::format(
         "it is a new realisation after step {} (time {:.6g}); the rows of steps {} to {} are of a "
-        "flow that was lost, and have no statistics, planes or probes",
+        "flow that was lost, and have no statistics, nor any planes or probes that were not saved",
         gap.step, gap.time, gap.saved_step + 1, gap.step));
   if (auto loss = loss_of(cluster, job)) warnings.push_back(std::move(*loss));
   if (!job.damaged_on.empty())

@@ -50,6 +50,21 @@ TEST(Drains, NoneCostsAFinishedJobAWorkerOrItsRack) {
   }
 }
 
+TEST(Drains, ALostSaveHoldsUpOnlyAWorkerThatHasSomeOfItAndThatSaysSo) {
+  World world(6, 1);
+  world.run_until(world.submit(small_case(1, 10)), "finished", 30);
+  for (Index number = 0; number < 5; ++number) {
+    world.machines.wipe(world.machine(number));
+    world.machines.start(world.machine(number));
+  }
+  world.run_for(10);
+  for (const char* name : {"w0004", "w0005"}) world.ask("drain", name);
+  world.run_for(60);
+  EXPECT_EQ(state_of(world, 4), "drained");
+  EXPECT_EQ(state_of(world, 5), "draining");
+  EXPECT_THAT(world.leader().workers()[5].value("note", ""), HasSubstr("job 1"));
+}
+
 TEST(Drains, AWorkerThatARepairIsAboutToWriteToNeverGoesBackToDraining) {
   World world(14, 1);
   world.run_until(world.submit(small_case(1, 10)), "finished", 30);

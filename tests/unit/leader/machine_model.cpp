@@ -340,7 +340,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
     machine.has_news = machine.inventory_changed = true;
   }
   for (const DatasetId& id : orders.dead) {
-    store_.declare_dead(id);
+    if (!store_.has_given_up(id, machine.info.name)) store_.declare_dead(id);
     if (std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == id; }) > 0)
       machine.inventory_changed = true;
   }

@@ -25,9 +25,9 @@ TEST(Records, NoFlippedBitChangesWhatIsRead) {
 
 TEST(Records, ANewerFormatIsRefused) {
   StoredState stored;
-  stored.records["ledger"] = Json::to_cbor({{"format", 3}, {"record", Json::object()}});
+  stored.records["ledger"] = Json::to_cbor({{"format", 4}, {"record", Json::object()}});
   EXPECT_THAT([&] { Leader(1, stored, {}, 0, 0); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr("format 3")));
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("format 4")));
 }
 
 TEST(Records, ALostManifestPausesItsJobAndDeletesNothing) {

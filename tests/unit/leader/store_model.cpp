@@ -90,6 +90,15 @@ void Store::declare_dead(const DatasetId& id) {
   written.erase(id);
 }
 
+bool Store::has_given_up(const DatasetId& id, const NodeName& node) const {
+  if (manifest(id) == nullptr) return false;
+  const auto record =
+      leader::unpack<leader::DatasetRecord>(state.files.at(leader::dataset_key(id)));
+  return !record.bad.empty() && std::ranges::all_of(record.manifest.shards, [&](const auto& shard) {
+    return !copy_on(shard.placement, node) || record.bad.contains({shard.rank, node});
+  });
+}
+
 const Manifest* Store::manifest(const DatasetId& id) const {
   const auto found = manifests.find(leader::dataset_key(id));
   return found == manifests.end() ? nullptr : &found->second;

@@ -424,17 +424,24 @@ TEST_F(WeakSaves, ABreakCostsNoFallbackAndAReplayOverItRecordsEachStepOnce) {
   EXPECT_EQ(results(), before);
 }
 
-TEST_F(WeakSaves, AFallbackThatIsNoSaferHereGivesWayToSavesThatLackRoom) {
+TEST_F(WeakSaves, AFallbackGivesWayToSavesThatLackRoomButStaysOnTheWorkersThatAreDown) {
   start();
+  const DatasetId first{job_, Attempt(1), Step(20)};
   stop_others();
   await_weak_save(40);
   // The disk has room for a new save only beside one other, and keeps its reserve.
-  world_.machine(0).hides_fullness = true;
-  world_.machine(0).foreign_bytes = world_.machine(0).info.disk_bytes - (Index{256} << 20) - 1;
-  world_.watchers.emplace_back([&](bool /*is_shown*/) {
-    world_.machine(0).full_until = world_.store.manifests.size() > 1 ? kForEver : 0;
+  Machine& own = world_.machine(0);
+  own.hides_fullness = true;
+  own.foreign_bytes = own.info.disk_bytes - (Index{256} << 20) - 1;
+  world_.watchers.emplace_back([&own, first](bool /*is_shown*/) {
+    own.full_until = own.disk.contains({first, Rank(0)}) ? kForEver : 0;
   });
   for (Index round = 0; round < 5; ++round) await_a_new_save(20);
+  EXPECT_FALSE(own.disk.contains({first, Rank(0)}));
+  EXPECT_EQ(world_.leader().workers()[0]["damaged"], 0);
+  lose_own_disk();
+  start_others();
+  await_a_new_save(200);
 }
 
 TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {

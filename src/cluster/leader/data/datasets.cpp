@@ -27,7 +27,9 @@ bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& datas
 }
 
 bool is_dead(const Cluster& cluster, const DatasetId& id) {
-  if (cluster.datasets.contains(id) || cluster.lost_datasets.contains(id)) return false;
+  if (const Dataset* const dataset = find(cluster.datasets, id))
+    return is_set_aside(cluster, *dataset) && dataset->durable->bad == dataset->next.bad;
+  if (cluster.lost_datasets.contains(id)) return false;
   // An upload's `attempt` is the term of the only leader that can make its dataset.
   if (id.kind == DatasetKind::upload)
     return id.attempt.value <= cluster.term && !cluster.uploads.contains(id.job);
@@ -208,6 +210,25 @@ void give_up_copies(Cluster& cluster, const NodeName& node) {
     if (!dataset.deleted) lose_copies(cluster, dataset, node);
 }
 
+bool set_aside(Cluster& cluster, Dataset& dataset) {
+  dataset.set_aside_as_of = cluster.health_changes;
+  cancel_repairs(cluster, dataset);
+  bool frees_room = false;
+  for (auto& [name, worker] : cluster.workers) {
+    if (worker.record.down) continue;
+    lose_copies(cluster, dataset, name);
+    if (!has_listed(worker, dataset.id()) || std::ranges::count(worker.unlisted, dataset.id()) > 0)
+      continue;
+    worker.unlisted.push_back(dataset.id());
+    frees_room = true;
+  }
+  return frees_room;
+}
+
+bool is_set_aside(const Cluster& cluster, const Dataset& dataset) {
+  return dataset.set_aside_as_of == cluster.health_changes;
+}
+
 std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker) {
   std::vector<DatasetId> dead;
   for (const DatasetId& id : worker.unlisted)
@@ -308,7 +329,9 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   worker.inventory = std::move(inventory);
   worker.unlisted.clear();
   for (const DatasetId& id : worker.inventory)
-    if (!cluster.datasets.contains(id)) worker.unlisted.push_back(id);
+    if (const Dataset* const dataset = find(cluster.datasets, id);
+        dataset == nullptr || is_set_aside(cluster, *dataset))
+      worker.unlisted.push_back(id);
 
   // A process's first inventory is newer than any commit that its predecessor took part in.
   const bool is_first = worker.checked_at == kLongAgo;

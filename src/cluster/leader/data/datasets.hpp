@@ -40,7 +40,8 @@ void stop_keeping(Cluster& cluster, const DatasetId& id);
 void collect_garbage(Cluster& cluster);
 
 // Those in the worker's inventory that no leader, of this term or a later one, can ever commit or
-// read. That rests only on durable records, so even a deposed leader is right.
+// read. That rests only on durable records, so even a deposed leader is right. Also those that have
+// been set aside, once their copies there are durably given up.
 std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker);
 
 // Null if that one has yet to be uploaded.
@@ -80,6 +81,11 @@ bool is_unclaimed_upload(const Cluster& cluster, const Dataset& dataset);
 
 // The node's copies count no more, even if it returns, unless a repair finds them sound.
 void give_up_copies(Cluster& cluster, const NodeName& node);
+
+// Leaves a committed dataset only on the workers that are down, and unrepaired until any worker
+// comes or goes. Returns whether that newly frees some room.
+bool set_aside(Cluster& cluster, Dataset& dataset);
+bool is_set_aside(const Cluster& cluster, const Dataset& dataset);
 
 // Of each shard, with no name in the place of a bad copy.
 std::vector<Placement> sound_placements(const DatasetRecord& record);

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/drains.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/takeover.hpp"
@@ -8,13 +9,26 @@
 namespace millrace::leader {
 namespace {
 
+// A manifest goes on naming them for as long as nothing can replace them.
+bool has_lost_its_copies(const Worker& worker, const Dataset& dataset) {
+  const auto is_sound = [&](const ShardRecord& shard) {
+    return has_copy(shard.placement, worker.name()) &&
+           !dataset.next.bad.contains({shard.rank, worker.name()});
+  };
+  return is_unreadable(dataset) && worker.checked_at != kLongAgo &&
+         !std::ranges::binary_search(worker.inventory, dataset.id()) &&
+         std::ranges::none_of(dataset.next.manifest.shards, is_sound);
+}
+
 bool names(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
   const auto is_sent = [&](const auto& entry) {
     const auto& [runner, id] = entry.second;
     return has_copy(cluster.workers.at(runner).repairs.at(id).task.record.placement, node);
   };
   if (holds_only_lost_slabs(cluster, dataset, node) && dataset.repairs.empty()) return false;
-  return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
+  if (std::ranges::any_of(dataset.repairs, is_sent)) return true;
+  if (has_lost_its_copies(cluster.workers.at(node), dataset)) return false;
+  return dataset.nodes.contains(node) ||
          std::ranges::any_of(dataset.next.manifest.shards, [&](const ShardRecord& shard) {
            return has_copy(shard.placement, node);
          });
@@ -49,13 +63,19 @@ bool is_in_use(const Cluster& cluster, const Worker& worker) {
 std::optional<std::string> why_still_draining(const Cluster& cluster, const Worker& worker) {
   if (!worker.record.drained) return std::nullopt;
   const Protection elsewhere = best_protection(cluster.storage);
-  for (const auto& [id, dataset] : cluster.datasets)
-    if (dataset.nodes.contains(worker.name()) && dataset.protection && dataset.repairs.empty() &&
-        !(elsewhere >= *dataset.protection))
+  for (const auto& [id, dataset] : cluster.datasets) {
+    if (!dataset.nodes.contains(worker.name()) || !dataset.protection) continue;
+    const std::string_view what = id.kind == DatasetKind::upload ? "upload" : "job";
+    if (is_unreadable(dataset) && names(cluster, dataset, worker.name()))
+      return fmt::format(
+          "it has a part of the data of {} {}, which cannot be moved while it cannot be made whole",
+          what, id.job);
+    if (dataset.repairs.empty() && !(elsewhere >= *dataset.protection))
       return fmt::format(
           "the other workers that have room cannot protect the data of {} {} as well; add a worker "
           "or free a disk, or else stop it and `millrace node remove` it to accept less protection",
-          id.kind == DatasetKind::upload ? "upload" : "job", id.job);
+          what, id.job);
+  }
   return std::nullopt;
 }
 

@@ -139,6 +139,10 @@ void note_protection(Cluster& cluster, const Job& job, const std::optional<Datas
   cluster.touch(job.id);
 }
 
+bool is_held(const Cluster& cluster, const Dataset& dataset) {
+  return std::ranges::any_of(dataset.holds, [&](auto& hold) { return hold.second >= cluster.now; });
+}
+
 // A job that started from a save which is lost takes the one that has been made in its place.
 void renew_start(Cluster& cluster, Job& job) {
   const Dataset* const start = dataset_of(cluster, job, {});
@@ -188,16 +192,20 @@ void advance_save(Cluster& cluster, Job& job, SavePoint save) {
 
 void make_room_for_saves(Cluster& cluster, Job& job) {
   const Scales scales(cluster, job);
+  const auto down = nodes_where(cluster, [](const Worker& worker) { return worker.record.down; });
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
+    Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
     const Protection here = protection_of(cluster, job, fallback, up_nodes(cluster));
-    if (!fallback.save ||
+    if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset) ||
         !scales.can_replace(job.progress().last_save(), fallback, strongest(here, Protection{})))
       return false;
-    tell(cluster, job, "save",
-         fmt::format(
-             "{} is let go, since saves lack room and it is no safer on the workers that are up",
-             name_of(fallback)));
-    return true;
+    const bool stays = is_readable_on(cluster, job, fallback, down);
+    if (!stays || (!is_held(cluster, *dataset) && set_aside(cluster, *dataset)))
+      tell(cluster, job, "save",
+           fmt::format(
+               "{} is {}, since saves lack room and it is no safer on the workers that are up",
+               name_of(fallback), stays ? "left to the workers that are down" : "let go"));
+    return !stays;
   });
 }
 

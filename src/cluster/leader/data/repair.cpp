@@ -145,6 +145,7 @@ void Repairer::inspect(Dataset& dataset) {
       dataset.next.bad != record.bad)
     return;
   if (dataset.inspected == 0) dataset.inspect_at = kNever;
+  if (is_set_aside(cluster_, dataset)) return;
 
   const auto is_intact = [&](const Placement& placement) {
     const auto stays = [&](const NodeName& name) {

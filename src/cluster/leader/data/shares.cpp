@@ -5,7 +5,6 @@
 #include "case/snapshot_times.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/room.hpp"
-#include "cluster/leader/jobs/attempts.hpp"
 #include "planning/kept_data.hpp"
 #include "saving/copy.hpp"
 
@@ -69,19 +68,20 @@ BytesByHost spread_over(const Cluster& cluster, const Job& job, double bytes_of_
 // The records that are not yet saved, and whatever the next moments will add.
 double coming_bytes(const Job& job, double save_bytes) {
   const Case& settings = job.spec().settings;
-  // A job that has gone back saves on its way, and lets go of what it then has twice.
-  const Row& last = !job.progress().lost ? job.log.last()
-                    : job.run            ? job.log.at(computed(job.next, job.log.end()))
-                                         : job.progress().saved_row;
+  const Row& last = job.log.last();
   const double seconds = job.run ? kLookAheadSeconds : 2 * kLookAheadSeconds;
   double ahead = job.seconds_per_step > 0 ? std::ceil(seconds / job.seconds_per_step) : 1;
   if (settings.time.steps) ahead = std::min<double>(ahead, *settings.time.steps - last.step);
   if (settings.time.end_time && last.dt > 0)
     ahead = std::min(ahead, (*settings.time.end_time - last.time) / last.dt);
-  const double steps = static_cast<double>(last.step - job.progress().saved()) + ahead;
+  // A job that has gone back saves on its way, and soon lets go of a snapshot that it has twice.
+  const bool has_gone_back = job.progress().lost.has_value();
+  const double steps =
+      (has_gone_back ? 0 : static_cast<double>(last.step - job.progress().saved())) + ahead;
   const double snapshots =
-      std::min(steps, count_snapshot_times(settings.output, job.progress().saved_row.time,
-                                           last.time + ahead * last.dt));
+      std::min(has_gone_back ? 1 : steps,
+               count_snapshot_times(settings.output, job.progress().saved_row.time,
+                                    last.time + ahead * last.dt));
   return steps * recorded_bytes_per_step(settings, settings.grid.cells(),
                                          last.time + ahead * last.dt, last.dt) +
          snapshots * save_bytes;
