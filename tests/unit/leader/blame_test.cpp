@@ -39,6 +39,18 @@ TEST(Blame, SparesThatAreCutOffAreNotTriedInTurnBesideSoundOnes) {
   EXPECT_LE(world.status(job)["attempt"], 5);
 }
 
+TEST(Blame, ASpareThatIsStillDoubtedIsTriedBeforeTheWorkerThatIsCutOff) {
+  World world(3, 1);
+  const JobId job = start_pair(world);
+  for (Index turn = 0; turn < 8; ++turn) {
+    world.machines.start(world.machine(2));
+    world.run_for(2);
+  }
+  world.machine(1).isolated_until = kForEver;
+  seconds_to_go_on(world, job);
+  EXPECT_LE(world.status(job)["attempt"], 4);
+}
+
 TEST(Blame, TroubleThatHasPassedDoesNotHideALaterStall) {
   Running running(1);
   World& world = running.world;

@@ -483,11 +483,19 @@ bool Machines::is_ready(Team& team, double seconds) {
   if (!closed && team.blocked_seconds < kMeshTimeoutSeconds) return ready && !silent;
 
   const Rank lost = closed ? *closed : *silent;
+  const Machine* const gone = team.ranks[lost.value] ? team.ranks[lost.value]->machine : nullptr;
+  const bool is_gone = gone == nullptr || std::max(gone->frozen_until, gone->isolated_until) > now_;
   for (Rank rank; rank.value < std::ssize(team.ranks); ++rank) {
     Solver* const solver = team.ranks[rank.value];
-    if (solver != nullptr && solver->machine->frozen_until <= now_)
-      set_phase(*solver, SolverPhase::broken, "lost a peer",
-                rank != lost ? lost : Rank(wrap(rank.value + 1, std::ssize(team.ranks))));
+    if (solver == nullptr || solver->machine->frozen_until > now_) continue;
+    // Of a machine that is only cut off from some, only those complain.
+    std::optional<Rank> suspect;
+    if (closed || is_gone)
+      suspect = rank != lost ? lost : Rank(wrap(rank.value + 1, std::ssize(team.ranks)));
+    for (const Solver* const peer : team.ranks)
+      if (!closed && peer != nullptr && is_cut(*solver->machine, *peer->machine))
+        suspect = peer->report.rank;
+    if (suspect) set_phase(*solver, SolverPhase::broken, "lost a peer", suspect);
   }
   return false;
 }

@@ -227,18 +227,22 @@ TEST(Standing, AFailureIsNoWayToGrowPastTheHead) {
   world.run_until(head, "running", 15);
 }
 
-TEST(Standing, AJobDoesNotGrowPastTheHeadWhileAnIdleWorkerReboots) {
-  Queue world(6);
-  const JobId first = world.running(exactly(2), "bo");
-  const JobId small = world.running(exactly(1), "bo");
-  const JobId head = world.queued(exactly(5));
-  world.ask("resize", small, {{"workers", 3}, {"min_workers", 1}});
-  Machine& idle = world.idle_machine();
-  world.crash(idle);
-  world.run_for(60);
-  world.machines.start(idle);
-  world.ask("cancel", first);
-  world.run_until(head, "running", 30);
+TEST(Standing, AJobDoesNotGrowPastTheHeadWhileAnIdleWorkerIsDown) {
+  for (const auto& [seconds, has_new_leader] : {std::pair(60, false), {60, true}, {900, false}}) {
+    Queue world(6);
+    const JobId first = world.running(exactly(2), "bo");
+    const JobId small = world.running(exactly(1), "bo");
+    const JobId head = world.queued(exactly(5));
+    world.ask("resize", small, {{"workers", 3}, {"min_workers", 1}});
+    Machine& idle = world.idle_machine();
+    world.crash(idle);
+    world.run_for(5);
+    if (has_new_leader) world.replace_leader(1);
+    world.run_for(seconds);
+    world.machines.start(idle);
+    world.ask("cancel", first);
+    EXPECT_NO_THROW(world.run_until(head, "running", 30)) << seconds << " s";
+  }
 }
 
 TEST(Standing, AJobDoesNotGrowOntoTheWorkersOfOneThatLostAMachine) {

@@ -65,6 +65,28 @@ TEST(Takeovers, ASuccessorThatTheLeaderHasGivenUpNeverKeepsTheRank) {
   EXPECT_EQ(run.status()["nodes"][3], "w0009");
 }
 
+// It falls silent at every moment from the order until after the save that follows the handover.
+TEST(Takeovers, ASuccessorThatVanishesDuringASaveCostsNoSaveAndNoBits) {
+  for (const Index rank : {0, 3})
+    for (double delay = 0; delay < 10; delay += 0.5) {
+      SCOPED_TRACE(fmt::format("rank {}, after {} s", rank, delay));
+      Timed run(8, 2);
+      World& world = run.world;
+      for (auto& [name, machine] : world.machines.all) machine.protect_seconds = 5;
+      const Solver& first = world.machine(0).solvers.front();
+      world.run_until([&] { return !first.report.notices.empty(); }, 60);
+      world.machine(rank).leaving = true;
+      world.run_until([&] { return first.duty.directive.takeover.has_value(); }, 3);
+      world.run_for(delay);
+      world.machine(8).frozen_until = 1e9;
+      world.run_until([&] { return world.seen[run.job].saved_step >= 400; }, 200);
+      const Json status = run.status();
+      EXPECT_EQ(status["nodes"][rank], "w0009");
+      EXPECT_EQ(status["lineage"], 1);
+      EXPECT_LE(status["attempt"], 3);
+    }
+}
+
 TEST(Takeovers, AJobThatIsCatchingUpOnTooFewMachinesTakesOneThatReturns) {
   Timed run(8, 0);
   run.world.run_until([&] { return run.status()["step"] > 190; }, 60);

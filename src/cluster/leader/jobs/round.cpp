@@ -13,8 +13,6 @@ namespace millrace::leader {
 
 // A worker that still runs an ended attempt after this long may never hear that it has ended.
 constexpr double kLettingGoSeconds = 20;
-// For this long, no job grows on the grounds that a waiting one lacks a machine that is down.
-constexpr double kRebootSeconds = 600;
 
 namespace {
 
@@ -107,12 +105,11 @@ Workers Round::only_sound(Workers workers) const {
 Workers Round::to_grow_on(const Job& job, Workers idle) const {
   if (std::ranges::any_of(catching_up, [&](const Job* other) { return other != &job; })) return {};
   const Index healthy = std::ssize(healthy_workers(cluster));
-  const Index rebooting = std::ranges::count_if(cluster.workers, [&](const auto& entry) {
-    const Worker& worker = entry.second;
-    return worker.record.down && !worker.record.drained &&
-           cluster.now - worker.down_at < kRebootSeconds;
+  // A machine that is down may return, and workers that a job has grown onto are not taken back.
+  const Index down = std::ranges::count_if(cluster.workers, [](const auto& entry) {
+    return entry.second.record.down && !entry.second.record.drained;
   });
-  const Index others = healthy + rebooting - job.next.attempt->machines();
+  const Index others = healthy + down - job.next.attempt->machines();
   std::set<const Worker*> awaited;
   for (const Job* other : waiting) {
     if (other == &job || other->run) continue;

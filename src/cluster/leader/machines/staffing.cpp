@@ -42,15 +42,20 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
   std::set<std::string_view> former;
   if (job.next.attempt)
     for (const Member& member : job.members()) former.insert(member.name);
-  using Key = std::tuple<bool, bool, bool, bool, double, bool, bool, double>;
+  // Whatever the others have done before, one of them is a better guess.
+  const auto ended_last_attempt = [&](const Worker& worker) {
+    return job.setbacks > 0 && worker.struck_at == job.stopped_at;
+  };
+  using Key = std::tuple<bool, bool, bool, bool, bool, double, bool, bool, double>;
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
   for (Worker* const worker : candidates)
     keyed.emplace_back(
-        Key(is_repeat_offender(cluster, *worker), is_doubted(cluster, *worker),
-            is_slow(cluster, *worker), !former.contains(worker->name()),
-            std::round(strikes_of(cluster, *worker)), worker->unfit_until > cluster.now,
-            !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
+        Key(ended_last_attempt(*worker), is_repeat_offender(cluster, *worker),
+            is_doubted(cluster, *worker), is_slow(cluster, *worker),
+            !former.contains(worker->name()), std::round(strikes_of(cluster, *worker)),
+            worker->unfit_until > cluster.now, !stands_by(cluster, *worker, job),
+            slowness_of(cluster, *worker)),
         worker);
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
