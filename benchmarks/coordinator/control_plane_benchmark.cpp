@@ -1,15 +1,14 @@
 // Loads three coordinators that run on this machine, without workers: simulated ones run a job of
-// 25 million points each and save it every 10 s, while clients poll. Then it kills the leader.
+// 25 million points each and save it every 20 s, while clients poll. Then it kills the leader.
 //
 //   control_plane_benchmark CLUSTER_FOLDER [WORKERS] [CLIENTS] [SECONDS]
 #include <httplib.h>
-#include <sys/resource.h>
+#include <spdlog/spdlog.h>
 
 #include <csignal>
-#include <list>
 
 #include "cluster/protocol/cluster_settings.hpp"
-#include "simulated_worker.hpp"
+#include "simulated_workers.hpp"
 
 namespace millrace {
 namespace {
@@ -73,24 +72,6 @@ CoordinatorSettings find_leader(const ClusterFolder& folder) {
   fail("no coordinator leads");
 }
 
-// Each worker once a second, evenly spread. The job steps once all its ranks have begun.
-void keep_beating(std::list<SimulatedWorker>& workers, const std::stop_token& stop) {
-  const Seconds gap(kHeartbeatSeconds / static_cast<double>(workers.size()));
-  auto due = std::chrono::steady_clock::now() + Seconds(0);
-  for (double steps = 0; !stop.stop_requested();) {
-    Index ranks = 0, busy = 0;
-    for (SimulatedWorker& worker : workers) {
-      ranks = std::max(ranks, worker.ranks());
-      busy += worker.ranks() > 0 ? 1 : 0;
-    }
-    if (busy > 0 && busy == ranks) steps += kHeartbeatSeconds / SimulatedWorker::kStepSeconds;
-    for (SimulatedWorker& worker : workers) {
-      worker.beat(Step(static_cast<Index>(steps)));
-      std::this_thread::sleep_until(due += gap);
-    }
-  }
-}
-
 void print_status(User& user, const std::string& job) {
   const Json status = User::json_of(user.Get("/v1/jobs/" + job));
   fmt::print("{} on {} workers in attempt {}, at step {}; last save {}\n",
@@ -98,8 +79,7 @@ void print_status(User& user, const std::string& job) {
              status.at("step").dump(), status.at("last_save").dump());
 }
 
-void kill_leader(const ClusterFolder& folder, User& user, const std::string& job,
-                 std::list<SimulatedWorker>& workers) {
+void kill_leader(const ClusterFolder& folder, User& user, const std::string& job) {
   for (const Json& node : User::json_of(user.Get("/v1/nodes")))
     if (node.value("leader", false)) ::kill(node.at("pid").get<pid_t>(), SIGKILL);
   const double killed = monotonic_seconds();
@@ -108,7 +88,6 @@ void kill_leader(const ClusterFolder& folder, User& user, const std::string& job
   fmt::print("another led {:.1f} s after the leader was killed\n", monotonic_seconds() - killed);
   User next(folder, leader.api);
   const Index step = User::json_of(next.Get("/v1/jobs/" + job)).at("step");
-  for (SimulatedWorker& worker : workers) worker.follow(leader.nodes);
   User::json_of(next.Get(fmt::format("/v1/jobs/{}/rows?from={}&wait=30", job, step + 1)));
   fmt::print("the next row came after {:.1f} s\n", monotonic_seconds() - killed);
   std::this_thread::sleep_for(Seconds(20));
@@ -118,24 +97,13 @@ void kill_leader(const ClusterFolder& folder, User& user, const std::string& job
 void run(const ClusterFolder& folder, Index worker_count, Index client_count, double seconds) {
   const CoordinatorSettings leader = find_leader(folder);
   User user(folder, leader.api);
-  std::list<SimulatedWorker> workers;
-  Network network(folder.key());
   const double began = monotonic_seconds();
-  for (Index index = 0; index < worker_count; ++index) {
-    workers.emplace_back(index).connect(network, leader.nodes);
-    workers.back().follow(leader.nodes);
-  }
-  const std::jthread beats([&](const std::stop_token& stop) { keep_beating(workers, stop); });
+  SimulatedWorkers workers(folder, worker_count);
+  const std::jthread beats([&](const std::stop_token& stop) { workers.run(stop); });
   while (std::ssize(User::json_of(user.Get("/v1/nodes"))) <= worker_count)
     std::this_thread::sleep_for(Seconds(0.5));
   std::this_thread::sleep_for(Seconds(kHeartbeatSeconds));
   fmt::print("{} workers joined within {:.1f} s\n", worker_count, monotonic_seconds() - began);
-  for (const auto& coordinator : folder.settings().coordinators)
-    for (SimulatedWorker& worker : workers) {
-      if (coordinator.name == leader.name) break;
-      worker.connect(network, coordinator.nodes);
-      std::this_thread::sleep_for(Seconds(0.001));
-    }
 
   const double submitted = monotonic_seconds();
   const Json submission{{"case", fmt::format(kCase, 2 * worker_count)}, {"workers", worker_count}};
@@ -165,7 +133,7 @@ void run(const ClusterFolder& folder, Index worker_count, Index client_count, do
   statuses.print("status");
   nodes.print("nodes");
   print_status(user, job);
-  kill_leader(folder, user, job, workers);
+  kill_leader(folder, user, job);
 }
 
 }  // namespace
@@ -173,10 +141,7 @@ void run(const ClusterFolder& folder, Index worker_count, Index client_count, do
 
 int main(int count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
-  rlimit descriptors{};
-  ::getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  spdlog::set_level(spdlog::level::err);
   const auto number = [&](int index, int otherwise) {
     return index < count ? std::stoi(arguments[index]) : otherwise;
   };

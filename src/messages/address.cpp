@@ -53,6 +53,13 @@ Descriptor new_tcp_socket() {
   return socket;
 }
 
+std::array<Descriptor, 2> socket_pair(int type) {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    fail_errno("cannot make a socket pair");
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
 Descriptor listen_on(const Address& address) {
   const sockaddr_in endpoint = resolve(address);
   Descriptor socket = new_tcp_socket();

@@ -32,6 +32,8 @@ struct ClusterKey {
 // A listening TCP socket that can be bound again at once after a crash. Port 0 takes a free one.
 Descriptor listen_on(const Address& address);
 std::uint16_t port_of(const Descriptor& socket);
+// Two local sockets that are joined. `type` is as for socket(2).
+std::array<Descriptor, 2> socket_pair(int type);
 
 // May wait for a name server.
 sockaddr_in resolve(const Address& address);

@@ -66,12 +66,7 @@ void SharedPort::direct(Rank rank, std::weak_ptr<const Descriptor> passage) {
              });
 }
 
-std::array<Descriptor, 2> make_passage() {
-  std::array<int, 2> ends{};
-  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
-    fail_errno("cannot make a socket pair");
-  return {Descriptor(ends[0]), Descriptor(ends[1])};
-}
+std::array<Descriptor, 2> make_passage() { return socket_pair(SOCK_SEQPACKET); }
 
 bool is_passage(const Descriptor& socket) {
   int type = 0;

@@ -11,8 +11,7 @@ constexpr double kAbandonedSeconds = 1;
 // If it says that it leads. It may be waiting out a lost proposal, so only time with a quorum
 // counts.
 constexpr double kStuckSeconds = 6;
-// Workers that hear nothing from the leader try every coordinator. If this one hears no fewer of
-// them than the leader does for this long, the leader is cut off from them.
+// For which the leader must seem cut off from the workers.
 constexpr double kStrandedSeconds = 6;
 constexpr double kRescueGapSeconds = 60;
 
@@ -71,11 +70,11 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
 }
 
 bool Election::should_rescue(const Greeting& leader, double now) {
-  const Index stranded = peers_.own().workers;
-  if (stranded == 0 || stranded < leader.workers || leader.loading)
+  const Greeting own = peers_.own();
+  if (!own.hears_workers_that_miss(leader))
     rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds * slowness_);
   if (now < rescue_at_) return false;
-  spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", stranded);
+  spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", own.workers);
   return true;
 }
 

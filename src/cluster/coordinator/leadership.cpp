@@ -85,8 +85,11 @@ Seconds Leadership::decide() {
   if (!loaded_) load();
   std::unique_lock lock(mutex_);
   const double now = monotonic_seconds();
-  if (now - ticked_ >= kTickSeconds) {
+  // A tick takes time in proportion to the cluster, which an overrun leader needs for heartbeats.
+  const double gap = kTickSeconds * std::clamp(backlog_ / leader::kOverrunSeconds, 1.0, 10.0);
+  if (now - ticked_ >= gap) {
     leader_->set_unix_offset(unix_seconds() - monotonic_seconds());
+    leader_->set_backlog(backlog_);
     leader_->on_tick(now);
     ticked_ = now;
   }
@@ -105,7 +108,7 @@ Seconds Leadership::decide() {
   for (auto& [worker, orders] : output.orders) send_orders_(worker, std::move(orders));
   // However busy the workers keep it, heartbeats and views get the lock half of the time.
   std::this_thread::sleep_for(Seconds(std::min(held, kTickSeconds)));
-  return Seconds(ticked_ + kTickSeconds - monotonic_seconds());
+  return Seconds(std::min(ticked_ + gap - monotonic_seconds(), kTickSeconds));
 }
 
 Seconds Leadership::commit() {

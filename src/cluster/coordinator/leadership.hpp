@@ -30,6 +30,7 @@ class Leadership {
   // Why it ended before it could serve, if it did.
   std::string failure() const;
   void set_slowness(double slowness) { term_.set_slowness(slowness); }
+  void set_backlog(double seconds) { backlog_ = seconds; }
   void end();
   // Ends the term and waits for its threads.
   void stop();
@@ -84,6 +85,7 @@ class Leadership {
   std::atomic<bool> loaded_ = false;
   std::atomic<Index> commits_ = 0;
   std::atomic<double> commit_seconds_ = 0;
+  std::atomic<double> backlog_ = 0;
   double ticked_ = 0;
   double pulsed_ = 0;
 

@@ -46,6 +46,7 @@ WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& 
       peers_(peers),
       second_opinion_(site, peers),
       network_(site.cluster.key()) {
+  backlog_.attach(network_);
   network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
     const auto line = std::make_shared<Line>(Line{link});
     link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
@@ -57,6 +58,7 @@ WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& 
 WorkerLinks::~WorkerLinks() {
   const std::lock_guard lock(mutex_);
   closing_ = true;
+  backlog_.detach();
   lines_.clear();
   probes_.clear();
 }
@@ -76,7 +78,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
       const auto first = decode<Heartbeat>(frame);
       peers_.hear_worker(first.info.name, first.testimony.value_or(Testimony{}).ages);
     }
-    return line->link->send(encode(CoordinatorReply{}));
+    return line->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
   }
 
   auto heartbeat = decode<Heartbeat>(frame);
@@ -149,7 +151,7 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
   if (found == lines_.end() || found->second->term != orders.term) return;
   // Without orders a worker tries every coordinator, this one included, and so finds any successor.
   if (!leadership || leadership->is_in_doubt())
-    return found->second->link->send(encode(CoordinatorReply{}));
+    return found->second->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
   // The leader repeats an assignment until the worker reports it. It is large and a link loses
   // nothing, so repeats would only slow the start of a large job, and thereby cause more.
   Line& line = *found->second;
@@ -162,13 +164,20 @@ void WorkerLinks::send(const NodeName& worker, Orders orders) {
   const std::shared_ptr<Link> link = line.link;
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();
-  link->send(encode(CoordinatorReply{.orders = std::move(orders), .ages = peers_.ages()}));
+  link->send(encode(CoordinatorReply{
+      .orders = std::move(orders), .ages = peers_.ages(), .backlog = leaders_backlog_}));
 }
 
 void WorkerLinks::poll() {
   const auto period = static_cast<Index>(monotonic_seconds() / kCountingSeconds);
   if (period_.exchange(period) != period) heard_before_ = heard_now_.exchange(0);
   const auto leadership = election_.leadership();
+  backlog_.measure();
+  if (leadership) leadership->set_backlog(backlog());
+  double longest = leadership ? backlog() : 0;
+  for (const auto& [name, other] : peers_.answering())
+    if (other.leading) longest = std::max(longest, other.backlog);
+  leaders_backlog_ = longest;
   const Index term = term_of(leadership);
   if (leadership && term == term_ && roll_call_at_ && monotonic_seconds() >= *roll_call_at_) {
     roll_call_at_.reset();

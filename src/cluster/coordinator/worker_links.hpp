@@ -1,6 +1,7 @@
 // The workers' connections: heartbeats in, orders out.
 #pragma once
 
+#include "cluster/coordinator/backlog_gauge.hpp"
 #include "cluster/coordinator/election.hpp"
 #include "cluster/coordinator/second_opinion.hpp"
 #include "messages/link.hpp"
@@ -18,6 +19,8 @@ class WorkerLinks {
   void poll();
   // How many links brought a heartbeat lately.
   Index heard() const { return heard_before_; }
+  // How long one waits to be read, in seconds.
+  double backlog() const { return backlog_.seconds(); }
 
  private:
   struct Line;
@@ -46,6 +49,8 @@ class WorkerLinks {
   std::atomic<Index> heard_now_ = 0;
   Index heard_before_ = 0;
   SecondOpinion second_opinion_;
+  std::atomic<double> leaders_backlog_ = 0;
+  BacklogGauge backlog_;
   Network network_;
 };
 

@@ -292,7 +292,7 @@ struct Cluster {
   Index term = 0;
   Index author = 0;  // as in Mark; unlike `term`, it is not used again after a restore
   MachineFigures machine;
-  double now = 0;        // seconds for which this leader has been awake
+  double now = 0;        // seconds for which this leader has been awake; fewer if it is overrun
   double date = 0;       // seconds since 1970, by this leader's clock
   double clock_lag = 0;  // behind the latest steady date that an earlier leader stored
 

@@ -75,6 +75,7 @@ struct Leader::State {
   std::deque<PendingReply> replies;
   std::vector<std::pair<NodeName, Orders>> recalls;
   double unix_offset = 0;
+  double stretch = 1;
   double called_at = 0;
   double charged_at = 0;
   double round_at = 0;
@@ -83,7 +84,8 @@ struct Leader::State {
 
   void advance(double now) {
     if (now <= called_at) return;
-    if (!timeline.stands_still()) cluster.now += std::min(now - called_at, kLongestGapSeconds);
+    if (!timeline.stands_still())
+      cluster.now += std::min(now - called_at, kLongestGapSeconds) / stretch;
     cluster.date = unix_offset + now;
     called_at = now;
   }
@@ -254,6 +256,10 @@ void Leader::set_unix_offset(double unix_offset) {
   state_->unix_offset = unix_offset;
   state_->cluster.date += jump;
   state_->cluster.clock_lag -= jump;
+}
+
+void Leader::set_backlog(double seconds) {
+  state_->stretch = std::max(seconds / kOverrunSeconds, 1.0);
 }
 
 void Leader::on_tick(double now) {

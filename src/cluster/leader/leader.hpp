@@ -14,6 +14,8 @@
 
 namespace millrace::leader {
 
+inline constexpr double kOverrunSeconds = 1;
+
 // What a new leader starts from: the effect of every batch that was ever committed.
 struct StoredState {
   std::map<std::string, Bytes> records;
@@ -108,6 +110,9 @@ class Leader {
   void on_committed(double now);
   // The system's clock may be set at any time.
   void set_unix_offset(double unix_offset);
+  // How long a heartbeat now waits to be read. Beyond kOverrunSeconds, all the leader's limits of
+  // time stretch in proportion, so that its own delay is nobody's silence.
+  void set_backlog(double seconds);
   // About ten times a second.
   void on_tick(double now);
   // Call after any run of the above.

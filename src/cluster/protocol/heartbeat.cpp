@@ -45,6 +45,6 @@ JSON_WITH_LIST(Heartbeat, ranks, "attempt", rights, info, term, free_disk_bytes,
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined, rank)
 JSON_WITH_LIST(Orders, duties, "duty", era, rights_until, term, repairs, dead, mark, keeps_solver,
                measures_speed, rehearsal, heartbeat_seconds, to_list, stays_for_saves, tries_disk)
-MILLRACE_JSON(CoordinatorReply, orders, refusal, ages)
+MILLRACE_JSON(CoordinatorReply, orders, refusal, ages, backlog)
 
 }  // namespace millrace::inline protocol

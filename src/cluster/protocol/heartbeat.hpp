@@ -129,6 +129,7 @@ struct CoordinatorReply {
   std::optional<Orders> orders;  // only from the leader
   std::string refusal;           // why the worker may not join, and must end
   DiskAges ages;                 // with orders
+  double backlog = 0;            // seconds for which the leader now takes to get to a heartbeat
 };
 
 MILLRACE_HAS_JSON(WorkerInfo);

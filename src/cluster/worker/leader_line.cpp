@@ -58,7 +58,7 @@ void LeaderLine::send(Heartbeat heartbeat) {
       if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
       continue;
     }
-    if (silence(coordinator) > kReconnectAfterSeconds) disconnect(coordinator);
+    if (silence(coordinator) > kReconnectAfterSeconds + 2 * backlog_) disconnect(coordinator);
     if (!coordinator.link) connect(coordinator);
     if (coordinator.unanswered_since && now < coordinator.repeat_at) continue;
     coordinator.repeat_at = now + std::max(period_, silence(coordinator));
@@ -105,6 +105,7 @@ void LeaderLine::on_reply(Coordinator& coordinator, const CoordinatorReply& repl
   if (!reply.refusal.empty()) fail<BadInput>("{}", reply.refusal);
   coordinator.unanswered_since.reset();
   coordinator.answered_at = monotonic_seconds();
+  backlog_ = reply.backlog;
   const std::pair obeyed(witness_.testimony().mark.era, term_);
   if (!reply.orders || std::pair(reply.orders->mark.era, reply.orders->term) < obeyed) {
     if (leader_ == &coordinator) leader_ = nullptr;

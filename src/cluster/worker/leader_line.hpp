@@ -19,7 +19,7 @@ namespace millrace::inline worker {
 // the others are kept open too, so that a new leader does not begin with thousands of handshakes.
 //
 // A coordinator may be slow to answer because it has too many heartbeats, so one that owes an
-// answer is sent ever fewer.
+// answer is sent ever fewer. Nor is a link given up for a delay that the leader's backlog explains.
 class LeaderLine {
  public:
   // `fresh`: these are the first orders over this link, or of this term.
@@ -61,6 +61,7 @@ class LeaderLine {
   Coordinator* leader_ = nullptr;
   Index term_ = 0;
   double period_ = kHeartbeatSeconds;  // as the last leader asked
+  double backlog_ = 0;                 // of the leader, as any coordinator last gave it
   double sent_at_ = 0;
   double ordered_at_ = 0;
   int searches_ = 0;  // heartbeats since there was last a leader

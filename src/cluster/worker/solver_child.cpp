@@ -9,11 +9,7 @@
 namespace millrace::inline worker {
 
 SolverChild::SolverChild(SharedPort& port, Network& network, Inbox& inbox) : port_(port) {
-  std::array<int, 2> ends{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
-    fail_errno("cannot make a socket pair");
-  Descriptor ours(ends[0]);
-  const Descriptor theirs(ends[1]);
+  auto [ours, theirs] = socket_pair(SOCK_STREAM);
   auto [near_end, far_end] = make_passage();
   passage_ = std::make_shared<const Descriptor>(std::move(near_end));
   // This path stays the worker's own build even if the file has since been replaced.

@@ -1,7 +1,5 @@
 // Several users give orders to jobs that seldom end by themselves, while machines, links and
 // leaders come and go. QueueOracle has the rules.
-#include <ranges>
-
 #include "leader/queue_oracle.hpp"
 #include "leader/running_job.hpp"
 #include "leader/seeds.hpp"
@@ -127,12 +125,11 @@ class TurnsSchedule {
     if (victim["job"].is_null()) return;
     const JobId job = victim["job"];
     Machine& machine = world_.machines.all.at(victim["name"]);
-    machine.cut_until.clear();
-    for (const Json& other : workers)
-      if (other["job"] == job && other != victim && world_.pick(2) == 0)
-        Machines::cut(machine, world_.machines.all.at(other["name"]), world_.now + 150);
-    tell("{} is cut off from {} in job {}", machine.info.name,
-         fmt::join(machine.cut_until | std::views::keys, " "), job);
+    for (const Json& other : workers) {
+      if (other["job"] != job || other == victim || world_.pick(2) != 0) continue;
+      Machines::cut(machine, world_.machines.all.at(other["name"]), world_.now + 150);
+      tell("{} is cut off from {}", machine.info.name, other["name"].get<std::string>());
+    }
     const bool has_spare =
         machine.info.storage.host == machine.info.name &&
         std::ranges::any_of(workers, [](const Json& each) { return each["state"] == "idle"; });

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "leader/world.hpp"
@@ -46,15 +45,33 @@ TEST(Scale, ALargeClustersWorkersBeatLessOftenAndAreWaitedForLonger) {
   }
 }
 
-// A known issue, so the check is expected to fail. One small core takes about 1,000 a second.
-TEST(Scale, KnownIssueFourThousandWorkersBeatMoreOftenThanOneCoreCanHear) {
+// One small core takes about 1,000 a second.
+TEST(Scale, FourThousandWorkersBeatNoMoreOftenThanOneCoreCanHear) {
   constexpr int kWorkers = 4000;
   Store store;
   Machines machines(store);
   Leader leader(1, {}, {}, 0, 0);
   for (int i = 0; i < kWorkers; ++i) leader.on_heartbeat(0, *machines.heartbeat(machines.add()));
   const double each_second = kWorkers / leader.take_output(1).orders.at(0).second.heartbeat_seconds;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(each_second, 1000), "each_second");
+  EXPECT_LE(each_second, 1000);
+}
+
+TEST(Scale, AnOverrunLeaderGivesUpNoWorkerForItsOwnDelay) {
+  World world(4, 1);
+  const JobId job = world.submit(small_case(4, 1'000'000));
+  world.run_until([&] { return world.seen[job].saved_step > 0; }, 30);
+  world.leader().set_backlog(20);
+  for (Index turn = 0; turn < 10; ++turn) {
+    for (auto& [name, machine] : world.machines.all) machine.mute_until = world.now + 20;
+    world.run_for(21);
+  }
+  EXPECT_EQ(world.status(job)["attempt"], 1);
+  EXPECT_GT(world.seen[job].saved_step, 100);
+
+  world.leader().set_backlog(0);
+  world.machine(0).mute_until = world.now + 20;
+  world.run_for(13);
+  EXPECT_EQ(world.leader().workers()[0]["state"], "down");
 }
 
 TEST(Scale, OrdersGrowOnlyWithARowAndAColumn) {

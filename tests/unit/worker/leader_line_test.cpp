@@ -63,6 +63,19 @@ TEST_F(LeaderLineTest, ASearchDoesNotFloodACoordinatorThatOwesAnAnswer) {
   EXPECT_LE(coordinators[1].heartbeats, 2 + std::log2(monotonic_seconds() - began));
 }
 
+TEST_F(LeaderLineTest, KeepsItsLinkToALeaderThatIsSaidToBeOverrun) {
+  coordinators[0].lead(1);
+  coordinators[1].answer(CoordinatorReply{.backlog = 100});
+  ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));
+  coordinators[0].answer(std::nullopt);
+  // They come ever further apart, so the last is long after a link would have been given up.
+  const int before = coordinators[0].heartbeats;
+  ASSERT_TRUE(beat_until([&] { return coordinators[0].heartbeats >= before + 6; }));
+  EXPECT_EQ(coordinators[0].opened_links, 1);
+  coordinators[1].answer(CoordinatorReply{});
+  EXPECT_TRUE(beat_until([&] { return coordinators[0].opened_links == 2; }));
+}
+
 TEST_F(LeaderLineTest, BeatsAsSeldomAsTheLeaderAsks) {
   coordinators[0].answer(CoordinatorReply{.orders = Orders{.term = 1, .heartbeat_seconds = 600}});
   ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));

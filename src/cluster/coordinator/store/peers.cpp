@@ -7,6 +7,7 @@
 #include "base/json.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/store/head.hpp"
+#include "cluster/leader/leader.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -21,11 +22,18 @@ constexpr double kUsualWriteSeconds = 0.4;
 
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
-              has_damaged_head, has_sound_entries, lack_of_room)
+              has_damaged_head, has_sound_entries, lack_of_room, backlog)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
          kMuchFaster * write_seconds < other.write_seconds;
+}
+
+// Workers that hear nothing from the leader try every coordinator. A leader that hears no more of
+// them than this one is cut off from them, unless it is only behind, as any other would be.
+bool Greeting::hears_workers_that_miss(const Greeting& leader) const {
+  return workers > 0 && workers >= leader.workers && !leader.loading &&
+         leader.backlog <= leader::kOverrunSeconds;
 }
 
 std::string Greeting::trouble() const {

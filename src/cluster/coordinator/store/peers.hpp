@@ -38,9 +38,11 @@ struct Greeting {
   bool has_damaged_head = false;  // its etcd member votes, but takes no changes
   std::optional<bool> has_sound_entries;  // once it has checked them
   std::string lack_of_room;
+  double backlog = 0;  // seconds for which a heartbeat waits to be read
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;
+  bool hears_workers_that_miss(const Greeting& leader) const;
   bool has_quorum() const { return ready || has_damaged_head; }
   bool is_damaged() const { return has_damaged_head || has_sound_entries == false; }
   // What is wrong with it, for people. Empty if nothing is.

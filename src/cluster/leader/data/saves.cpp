@@ -68,6 +68,15 @@ bool is_ready(const Job& job, Step step, const PendingSave& save) {
          needed <= computed(job.next, job.log.end());
 }
 
+std::optional<Step> newest_ready_save(const Job& job) {
+  std::optional<Step> newest;
+  for (const auto& [step, save] : job.run->saves) {
+    if (is_ready(job, step, save)) newest = step;
+    if (!save.notice || save.notice->required()) break;
+  }
+  return newest;
+}
+
 void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind kind) {
   const bool is_save = kind == DatasetKind::save;
   const SaveNotice& notice = *save.notice;
@@ -221,13 +230,10 @@ void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
 
 void commit_ready_save(Cluster& cluster, Job& job) {
   // One save a batch keeps a job's entries few enough to commit together.
-  if (!job.run || job.run->saves.empty() || !job.new_datasets.empty()) return;
+  if (!job.run || !job.new_datasets.empty() || !newest_ready_save(job)) return;
+  // This takes time in proportion to the job, so it must not be done for each heartbeat.
   place_saves(cluster, job);
-  std::optional<Step> newest;
-  for (const auto& [step, save] : job.run->saves) {
-    if (is_ready(job, step, save)) newest = step;
-    if (!save.notice || save.notice->required()) break;
-  }
+  const std::optional<Step> newest = newest_ready_save(job);
   if (newest && !puts_off_weak_save(cluster, job, *newest)) commit(cluster, job, *newest);
 }
 

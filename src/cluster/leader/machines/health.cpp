@@ -12,9 +12,12 @@
 namespace millrace::leader {
 namespace {
 
-// 1,000 a second took all of a virtual machine's core (journal/overloaded-leader.md).
+// A longer period delays the notice of a loss, so a large cluster has more heartbeats, up to what a
+// small core can hear (journal/overloaded-leader.md).
 constexpr double kHeartbeatsEachSecond = 400;
-constexpr double kLongestHeartbeatSeconds = 2.5;
+constexpr double kLongHeartbeatSeconds = 2.5;
+constexpr double kMostHeartbeatsEachSecond = 1000;
+constexpr double kLongestHeartbeatSeconds = 4;
 constexpr double kOverdueSeconds = 2;
 // If it is the leader that is cut off, another must take its place before it gives a worker up.
 // That worker was last heard a period earlier, and looks for another leader two periods later.
@@ -64,8 +67,10 @@ bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Nod
 }  // namespace
 
 double heartbeat_seconds(const Cluster& cluster) {
-  return std::clamp(static_cast<double>(cluster.workers.size()) / kHeartbeatsEachSecond,
-                    kHeartbeatSeconds, kLongestHeartbeatSeconds);
+  const auto workers = static_cast<double>(cluster.workers.size());
+  return std::max(
+      std::clamp(workers / kHeartbeatsEachSecond, kHeartbeatSeconds, kLongHeartbeatSeconds),
+      std::min(workers / kMostHeartbeatsEachSecond, kLongestHeartbeatSeconds));
 }
 
 const Worker* namesake_of(const Cluster& cluster, const WorkerInfo& info) {
