@@ -42,6 +42,15 @@ constexpr double kFaintOfBend = 1e-6;
 // So it is below this part of the square of what the fluctuations of the velocity would make, if
 // they all carried the mean profile across its steepest cell. Their rounding does so.
 constexpr double kFaintOfStirring = 1e-8;
+// A bend must be far above round-off before it may set the step, or that would differ between
+// layouts. So a step may always change this part of a plane's variance.
+constexpr double kExcusedOfVariance = 1e-7;
+// And a plane counts less if its variance is under this many times what such stirring would make
+// there in a step. That holds for a scalar that has just begun to fluctuate, and in a wall's cells.
+constexpr double kStirringsOfVariance = 10;
+// The fluctuations' speed includes the rounding of the mean flow's. These are parts of that flow.
+constexpr double kStirringOfRounding = 1e-6;
+constexpr double kStirringThatIsSure = 1e-3;
 // Near this a float's square is flushed to zero.
 constexpr double kFaintInFloat = 1e-34;
 
@@ -257,33 +266,44 @@ void Totals::finish_planes(const SweepTables& tables) {
 double Totals::worst_scalar_error(double dt) const {
   const Grid& grid = block_.grid;
   const double share = 1 / static_cast<double>(grid.nx * grid.nz);
+  const bool mixed = settings_.solver.precision == Precision::mixed;
+  const double stream = totals_.peaks.mean_speed;
+  const double stirring = std::max(stirring_, mixed ? kStirringOfRounding * stream : 0);
+  const double sure = stirring > 0 ? stirring / (stirring + kStirringThatIsSure * stream) : 0;
   double worst = 0;
   for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
     const std::vector<ScalarPlane>& planes = totals_.scalars[n];
     const ScalarSettings& scalar = settings_.scalars[n];
-    double faint = settings_.solver.precision == Precision::mixed ? kFaintInFloat : 0;
+    const auto squared_stirring = [&](Index face) {
+      if (face == 0 || face == grid.ny()) return 0.0;
+      const double stirred = dt * stirring * (planes[face].mean - planes[face - 1].mean);
+      return stirred * stirred;
+    };
+    double faint = mixed ? kFaintInFloat : 0;
     for (Index j = 0; j < grid.ny(); ++j) {
       const ScalarPlane& plane = planes[j];
-      const double stirred = dt * stirring_ * (plane.mean - planes[std::max<Index>(j - 1, 0)].mean);
       faint = std::max(faint, kFaintOfVariance * plane.variance +
                                   kFaintOfMean * plane.mean * plane.mean +
-                                  kFaintOfStirring * stirred * stirred);
+                                  kFaintOfStirring * squared_stirring(j));
     }
     for (Index j = 0; j < grid.ny(); ++j) {
       const double* sums = &values_[plane_sums_ * j + kPlaneSums + kScalarSums * n];
       const double mean = share * sums[kBend];
       const double squared_bend = share * sums[kSquaredBend] - mean * mean;
-      if (!(squared_bend > 0)) continue;
+      const double variance = planes[j].variance;
+      if (!(squared_bend > 0 && variance > 0)) continue;
       const double stability =
           j > 0 ? scalar.buoyancy * (planes[j].mean - planes[j - 1].mean) / grid.gap(j) : 0;
       const auto error_of = [&](double bend) {
-        return bend / 12 +
-               dt * dt * std::max(stability, 0.0) * std::sqrt(bend * planes[j].variance);
+        return bend / 12 + dt * dt * std::max(stability, 0.0) * std::sqrt(bend * variance);
       };
       const double loss = 2 * dt * scalar.diffusivity(flow_) * share * sums[kInPlane];
       const double excused =
-          error_of(faint + kFaintOfBend * mean * mean) / most_scalar_error(settings_);
-      worst = std::max(worst, error_of(squared_bend) / (loss + excused));
+          error_of(faint + kFaintOfBend * mean * mean) + kExcusedOfVariance * variance;
+      const double stirred = sure * sure * std::max(squared_stirring(j), squared_stirring(j + 1));
+      const double weight = variance / (variance + kStirringsOfVariance * stirred);
+      worst = std::max(
+          worst, weight * error_of(squared_bend) / (loss + excused / most_scalar_error(settings_)));
     }
   }
   return worst / (dt * dt * dt);

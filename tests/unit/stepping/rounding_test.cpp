@@ -61,6 +61,41 @@ TEST(Mixed, LayoutsAgreeInAFastRotatingChannel) {
   }
 }
 
+// In each of these the scalar's error sets the step, in planes where its bend is near round-off.
+TEST_P(EachMethod, LayoutsAgreeWhereAFaintScalarSetsTheStep) {
+  const auto gap = [](std::string_view grid, std::string_view rest) {
+    const Case settings = case_of(grid, rest);
+    return distance(simulate(settings, {GetParam(), 100}).arrays,
+                    simulate(settings, {GetParam(), 100, 1, 2}).arrays);
+  };
+  const double tolerance = GetParam().either(1e-10, 1e-4);
+  EXPECT_LT(gap("size = [6.08, 2, 1.42]\ncells = [24, 48, 8]\nstretch = 3.2", R"(
+    [flow]
+    re_bulk = 2110
+    [sponge]
+    depth = 0.3
+    rate = 0.347
+    [[scalars]]
+    name = "t"
+    prandtl = 100
+    bottom_value = [[0.5, 0], [0.50508, -1]]
+    top_value = 0)"),
+            tolerance);
+  EXPECT_LT(gap("size = [11.3, 2, 1.73]\ncells = [16, 16, 24]\nstretch = 1.7", R"(
+    [flow]
+    viscosity = 0.00021598272138228941
+    geostrophic_wind = [1, 0]
+    rotation = [0, 0.451, 0]
+    [[scalars]]
+    name = "t"
+    prandtl = 7
+    bottom_flux = -0.001
+    top_flux = 0.001
+    initial = 300
+    source = 0.435)"),
+            tolerance);
+}
+
 TEST(OneSolve, TheFlowHasNoJumpAsItsNoiseGrows) {
   const Case settings = channel({4, 2, 16, 16, tanh_faces(48, 2)}, 1.0 / 2800);
   Outcome saved = simulate(settings, {Scheme::rk3_one_solve, 100});

@@ -76,10 +76,14 @@ TEST_P(EachMethod, AScalarIsConservedToRoundOff) {
   Outcome outcome = simulate(settings, {GetParam(), 60, 2, 2});
   EXPECT_GT(largest_cfl_in_y(settings.grid, outcome.arrays, outcome.rows.back().dt),
             kExplicitCflInY);
-  Row first = outcome.rows.front();
+  const auto made = [](Row from, Row to) {
+    return std::abs(to["heat_mean"] - from["heat_mean"] - 0.0035 * (to.time - from.time));
+  };
+  // A float's rounding adds up as a random walk, of about 3e-10 a step.
+  for (std::size_t n = 1; n < outcome.rows.size(); ++n)
+    EXPECT_LT(made(outcome.rows[n - 1], outcome.rows[n]), GetParam().either(1e-15, 1.5e-9)) << n;
   Row last = outcome.rows.back();
-  EXPECT_NEAR(last["heat_mean"] - first["heat_mean"], 0.0035 * (last.time - first.time),
-              GetParam().either(1e-15, 3e-9));
+  EXPECT_LT(made(outcome.rows.front(), last), GetParam().either(1e-15, 1e-8));
   double mean = 0;
   for (Index n = 0; const double value : outcome.arrays.values().at("scalar_heat"))
     mean += value * settings.grid.dy(n++ / (20 * 18)) / (2 * 20 * 18);
