@@ -114,3 +114,42 @@ def test_a_job_comes_back_though_its_parent_went_on_from_its_lost_start(start_cl
     cluster.up()
     cluster.wait_for(parent, lambda status: is_safe(status) and status["attempt"] > 3)
     cluster.wait_for(child, is_safe, 60)
+
+
+def test_a_cancelled_job_has_the_same_results_after_changes_of_layout_and_output(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=5)
+    plane = {"normal": "y", "position": 0.0, "every_time": 0.5}
+    job = cluster.submit(case(
+        time={"steps": 100}, resources={"workers": 2, "min_workers": 1},
+        output={"probes": [[1.0, 0.0, 1.0]], "planes": [plane], "snapshot_times": [4, 8, 12]},
+    ))
+
+    def go_to(steps):
+        cluster.command("extend", job, "--steps", steps)
+        cluster.wait_for(job, lambda now: (now["state"], now["saved_step"]) == ("finished", steps))
+
+    cluster.wait_for(job)
+    first, second, *others = cluster.nodes(role="worker")
+    for node in others:
+        cluster.kill(node)
+    wait_until(lambda: len(cluster.nodes(role="worker", state="down")) == 3)
+    go_to(200)
+    cluster.command("resize", job, "--workers", 1)
+    go_to(300)
+    cluster.command("amend", job, "--set", "output.probe_every_steps=7")
+    go_to(400)
+    cluster.command("extend", job, "--steps", 10**6)
+    cluster.wait_for(job, lambda status: status["step"] > 400)
+    cluster.command("cancel", job)
+    before = cluster.export(job, tmp_path / "before")
+    attempt = cluster.status(job)["attempt"]
+    destroy(cluster, [first, second])
+    cluster.up()
+    cluster.wait_for(job, lambda status: is_safe(status) and status["attempt"] > attempt)
+    after = cluster.export(job, tmp_path / "after")
+    names = [path.relative_to(before) for path in (*before.rglob("*.h5"), *before.rglob("*.csv"))]
+    assert len(names) > 5
+    for name in names:
+        assert (after / name).read_bytes() == (before / name).read_bytes(), name

@@ -1,6 +1,7 @@
 #include "leader/output_oracle.hpp"
 
 #include "leader/protection_audit.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::model {
 namespace {
@@ -17,6 +18,11 @@ OutputOracle::OutputOracle(World& world, const DiskOracle& disks, JobId job)
 
 void OutputOracle::remember(const Manifest& manifest, bool is_output) {
   const DatasetId& id = manifest.id;
+  Index least = 3;
+  for (const ShardRecord& shard : manifest.shards)
+    least = std::min(least, std::ssize(nodes_of(shard.placement)) -
+                                std::max<Index>(shard.placement.data_fragments, 1));
+  named_[id] = std::max(named_[id], least);
   if (!manifests_.try_emplace(id, manifest).second) return;
   const Bytes& field = manifest.header.scalars.at("field");
   require(fields_.try_emplace(id.step, field).first->second == field, "{} has other bits",
@@ -31,12 +37,14 @@ void OutputOracle::remember(const Manifest& manifest, bool is_output) {
             "{} has another probe at step {}", id.text(), step);
 }
 
-std::map<OutputOracle::Item, Index> OutputOracle::safety_by(const Ways& ways, Step saved) const {
+std::map<OutputOracle::Item, Index> OutputOracle::safety_by(const Ways& ways, Step saved,
+                                                            bool only_as_named) const {
   std::map<Item, Index> safety{{{DatasetKind::save, saved}, -1}};
   for (const Step step : snapshots_) safety[{DatasetKind::save, step}] = -1;
   for (const auto& [step, probe] : probes_) safety[{DatasetKind::records, step}] = -1;
   const auto add = [&](const std::optional<DatasetId>& id, const auto& leads_to) {
-    const Index losses = id ? disks_.of_any_copies(manifests_.at(*id)).workers : 3;
+    Index losses = id ? disks_.of_any_copies(manifests_.at(*id)).workers : 3;
+    if (id && only_as_named) losses = std::min(losses, named_.at(*id));
     for (auto& [item, most] : safety)
       if (leads_to(item.first, item.second)) most = std::max(most, losses);
   };
@@ -70,34 +78,40 @@ void OutputOracle::watch() {
   const Ways before = std::exchange(ways_, ways);
   if (before == ways || world_.now - disks_.lost_at() < kNoticeSeconds) return;
   const Step saved = progress->shown_saved_row().step;
-  const std::map<Item, Index> left = safety_by(ways, saved);
-  for (const auto& [item, losses] : safety_by(before, saved))
+  const std::map<Item, Index> left = safety_by(ways, saved, false);
+  for (const auto& [item, losses] : safety_by(before, saved, true))
     require(left.at(item) >= losses,
             "at {} s, job {} let go of its safest way to {}, which survived {} losses and not {}",
             world_.now, job_, DatasetId{job_, Attempt(), item.second, item.first}.text(), losses,
             left.at(item));
 }
 
-void OutputOracle::check_export(const Json& held) const {
-  const auto read = [&](const DatasetId& id) -> const Manifest& {
-    const Manifest* const manifest = world_.store.manifest(id);
-    require(manifest != nullptr && world_.machines.exists(*manifest), "{} is lost", id.text());
-    return *manifest;
-  };
-  const Step saved = read(held.at("save")).id.step;
-  require(saved == fields_.rbegin()->first, "the export has the older save of step {}", saved);
+void OutputOracle::check_listing(const Json& held) const {
+  const Step saved = held.at("save").get<DatasetId>().step;
   std::vector<Step> snapshots;
-  for (const DatasetId id : held.at("snapshots")) snapshots.push_back(read(id).id.step);
+  for (const DatasetId id : held.at("snapshots")) snapshots.push_back(id.step);
   std::ranges::sort(snapshots);
-  require(std::ranges::equal(snapshots, snapshots_), "the export has the snapshots {}",
-          Json(snapshots).dump());
+  require(snapshots == std::vector(snapshots_.begin(), snapshots_.upper_bound(saved)),
+          "the export has the snapshots {}", Json(snapshots).dump());
   std::vector<DatasetId> records = held.at("records");
   std::ranges::sort(records, {}, &DatasetId::step);
   Step reached;
   for (const DatasetId& id : records)
-    require(recorded_in(read(id)).first == std::exchange(reached, id.step), "{} does not join on",
-            id.text());
+    require(recorded_in(manifests_.at(id)).first == std::exchange(reached, id.step),
+            "{} does not join on", id.text());
   require(reached == saved, "the export's records end at step {}", reached);
+}
+
+void OutputOracle::check_export(const Json& held) const {
+  check_listing(held);
+  std::vector<DatasetId> ids{held.at("save")};
+  require(ids[0].step == fields_.rbegin()->first, "the export has the older {}", ids[0].text());
+  for (const char* list : {"snapshots", "records"})
+    for (const DatasetId id : held.at(list)) ids.push_back(id);
+  for (const DatasetId& id : ids) {
+    const Manifest* const manifest = world_.store.manifest(id);
+    require(manifest != nullptr && world_.machines.exists(*manifest), "{} is lost", id.text());
+  }
 }
 
 }  // namespace millrace::model

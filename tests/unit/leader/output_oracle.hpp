@@ -13,7 +13,9 @@ class OutputOracle {
   OutputOracle(const OutputOracle&) = delete;
   OutputOracle& operator=(const OutputOracle&) = delete;
 
-  // Throws unless that reply to `hold` has all that was shown, once, readable, and as it first was.
+  // Throws unless that reply to `hold` has all the output up to its save, once each.
+  void check_listing(const Json& held) const;
+  // And unless that is the latest save, and all can be read.
   void check_export(const Json& held) const;
 
  private:
@@ -27,7 +29,7 @@ class OutputOracle {
   void watch();
   void remember(const Manifest& manifest, bool is_output);
   // The losses that the safest way to each item survives.
-  std::map<Item, Index> safety_by(const Ways& ways, Step saved) const;
+  std::map<Item, Index> safety_by(const Ways& ways, Step saved, bool only_as_named) const;
 
   World& world_;
   const DiskOracle& disks_;
@@ -35,6 +37,8 @@ class OutputOracle {
   Index batches_ = 0;
   Ways ways_;
   std::map<DatasetId, Manifest> manifests_;  // also of those that are gone
+  // The most losses that each has had named copies for. Stray copies can add to that by chance.
+  std::map<DatasetId, Index> named_;
   std::map<Step, Bytes> fields_;
   std::set<Step> snapshots_;
   std::map<Step, double> probes_;  // where the probe was at each step

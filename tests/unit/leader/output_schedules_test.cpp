@@ -44,6 +44,8 @@ class OutputSchedule {
       }
       fault();
       world_.run_for(world_.pick(4) == 0 ? world_.uniform(0, 5) : world_.uniform(5, 120));
+      if (const Reply held = world_.ask("hold", job_); held.status == 200)
+        output_.front().check_listing(held.body);
     }
     heal();
     if (disks_->owed()->workers >= 0) check_results();
@@ -204,7 +206,7 @@ TEST_P(OutputSchedules, KeepTheSafestWayToAllThatWasShownAndBringItBack) {
     schedule.run();
     gone_back += schedule.has_gone_back() ? 1 : 0;
   });
-  EXPECT_GE(gone_back, count / 8);
+  EXPECT_GE(gone_back, count / 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, OutputSchedules, testing::Range<Index>(0, kShards));

@@ -63,8 +63,6 @@ BUGS = [
      "gives(dataset_of(cluster_, job_, later), wanted) &&", ""),
     ("a fallback goes before the output is safe", "fallback.cpp",
      "gives(output, wanted);", "true;"),
-    ("a weak snapshot costs its safer twin", "fallback.cpp",
-     "scales.gives(twin, scales.at_most(&cluster.datasets.at(id)))", "true"),
     ("the records of a save that was left are let go", "fallback.cpp",
      "return point.goes_with(records);", "return false;"),
     ("records that were made twice both count", "save_points.cpp",

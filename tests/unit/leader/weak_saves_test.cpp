@@ -388,7 +388,7 @@ TEST_F(WeakSaves, OutputThatWasMadeAgainAsWeaklyDoesNotCostTheOld) {
   start(with_output(200));
   stop_others(2);
   world_.run_until(job_, "finished", 100);
-  // The fallback is left on a third worker, which makes it all again by itself.
+  // A third worker makes it all again by itself, and is then lost with the fallback.
   for (const Index number : {0, 1}) world_.crash(world_.machine(number));
   for (const Index number : {2, 3, 4}) world_.machines.start(world_.machine(number));
   await_replay();
@@ -397,6 +397,7 @@ TEST_F(WeakSaves, OutputThatWasMadeAgainAsWeaklyDoesNotCostTheOld) {
   world_.run_until(job_, "finished", 100);
   world_.run_for(100);
   for (Index number = 2; number < 6; ++number) world_.machines.wipe(world_.machine(number));
+  lose_copies(DatasetKind::save, Step(20));
   start_others(0);
   expect_whole();
 }
