@@ -26,6 +26,13 @@ on_nodes=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 
 ending=0
 trap 'ending=1' USR1
 
+# Under --no-kill a job stays RUNNING on its other nodes when the one that runs its script has failed.
+has_lost_its_script() {
+  local first nodes hosts
+  read -r first nodes < <(squeue --noheader --jobs="$1" --format='%B %N') || return 1
+  [ -n "$nodes" ] && hosts=$(scontrol show hostnames "$nodes") && ! grep -qxF -- "$first" <<< "$hosts"
+}
+
 # Two jobs in one folder would replace each other's packs. Each marks it before it looks for the
 # other's mark, so at most one goes on. Shared file systems often have no locks.
 claim_folder() {
@@ -36,8 +43,11 @@ claim_folder() {
     [ "$other" != "$task" ] || continue
     living=$(squeue --noheader --array --states=PENDING,CONFIGURING,RUNNING,SUSPENDED --format=%i)
     if grep -qxF -- "$other" <<< "$living"; then
-      rm "$out/.used-by-$task"
-      refuse "Slurm's job $other is using $out; give each job, and each task of an array, its own folder"
+      if ! has_lost_its_script "$other"; then
+        rm "$out/.used-by-$task"
+        refuse "Slurm's job $other is using $out; give each job, and each task of an array, its own folder"
+      fi
+      echo "Slurm's job $other has lost its first node and does nothing; end it with scancel" >&2
     fi
     rm -f "$mark"
   done
@@ -99,6 +109,12 @@ stop_cluster() {
   "${on_nodes[@]}" rm -rf "$data" || true
 }
 
+# If so, no machine is to blame for a lack of progress, and the next allocation would get no further.
+are_all_nodes_up() {
+  local nodes
+  nodes=$(millrace nodes --json) && [[ $nodes != *'"down"'* ]]
+}
+
 saved_step() { millrace status "$job" --json | grep '"saved_step"'; }
 
 claim_folder
@@ -128,9 +144,11 @@ if ((status <= 3)); then
 elif write_pack; then
   rm -rf "$out/results"
   millrace export "$job" --out "$out/results" --no-fields || true
-  [ "$(saved_step)" != "$began_at" ] || { echo "the allocation is too short" >&2 && status=1; }
-elif ((!has_packed)) && nodes=$(millrace nodes --json) && [[ $nodes != *'"down"'* ]]; then
-  # No machine is to blame, so the next allocation would get no further.
+  if [ "$(saved_step)" = "$began_at" ] && are_all_nodes_up; then
+    echo "the allocation is too short" >&2
+    status=1
+  fi
+elif ((!has_packed)) && are_all_nodes_up; then
   status=1
 fi
 stop_cluster

@@ -14,3 +14,5 @@
 | The Slurm script repeats `extend`, which removes an `until_converged` that was just met | True by reading, if the job converges in the seconds between the signal and its pause. It then runs to the end that the user gave, which costs time and no number |
 | An export that lists no snapshots still locks `snapshots/` | Meant. The folder's archived snapshots may be of a flow that was given up |
 | After a rollback, abandoned records stay in a folder if an archive has freed the true ones | Reproduced and fixed: [lost-flow-stays-if-an-archive-took-the-true-records](../bugs/lost-flow-stays-if-an-archive-took-the-true-records.md) |
+| Saves stay in `$TMPDIR` after `scancel`, or once Slurm has dropped a node | Seen under Slurm 22.05, and not changed. They only take room, on disks that a site clears after a job |
+| `inflow` uses a plane that was dropped early, if no other across x goes on | Seen once. No wrong number: it prints the span that it wrote |

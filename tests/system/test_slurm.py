@@ -29,7 +29,8 @@ trap 'kill $(jobs -p); wait' TERM
 wait""",
     "scontrol": """
 if [[ $1 == show ]]; then printf '%s\\n' $NODES; else echo "$*" >> "$STATE/requests"; fi""",
-    "squeue": 'printf "%s\\n" $LIVING',
+    "squeue": """
+if [[ $* == *%B* ]]; then echo "${ITS_FIRST:-${NODES%% *}} all"; else printf '%s\\n' $LIVING; fi""",
 }
 LAST_OF_AN_ARRAY = {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}
 
@@ -144,6 +145,28 @@ def test_it_requeues_although_its_last_pack_fails(allocation, case, tmp_path):
     script.send_signal(signal.SIGUSR1)
     assert status_of(script) > 3
     assert (tmp_path / "requests").read_text() == "requeue 7\n" and "pack" in packs_in(out)
+
+
+def test_it_requeues_if_nodes_are_lost_before_its_first_save(allocation, case, tmp_path):
+    out = tmp_path / "out"
+    script = allocation(case(time={"steps": 10**8}, checkpoint={"every_steps": 10**7}), out)
+    [settings] = wait_until(lambda: list(out.glob("cluster-*/cluster.json")))
+    cluster = Cluster(settings.parent)
+    wait_until(lambda: cluster.command("status", 1, status=None).returncode == 0)
+    cluster.wait_for("1", lambda status: status["step"] > 0)
+    for node in cluster.nodes(role="worker"):
+        os.kill(node["pid"], signal.SIGKILL)
+    cluster.wait_for("1", lambda status: status["state"] == "paused")
+    script.send_signal(signal.SIGUSR1)
+    assert status_of(script) > 3
+    assert (tmp_path / "requests").read_text() == "requeue 7\n"
+
+
+def test_a_job_that_has_lost_its_first_node_does_not_keep_the_folder(allocation, case, tmp_path):
+    (tmp_path / "out").mkdir()
+    (tmp_path / "out" / ".used-by-5").touch()
+    assert status_of(allocation(case(), tmp_path / "out", LIVING="5 7", ITS_FIRST="failed")) == 0
+    assert "job 5 has lost its first node" in (tmp_path / "log").read_text()
 
 
 @pytest.mark.parametrize("names, complaint", [
