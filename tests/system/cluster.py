@@ -102,8 +102,13 @@ def read_summary(folder):
 
 
 def free_ports(count=4):
-    """The first of `count`, below the range of outgoing connections and of local clusters."""
-    for first in range(5000 + os.getpid() % 1000 * 4, 10000, 4):
+    """The first of `count`, below the range of outgoing connections and of local clusters.
+
+    They are not bound until later, so each of pytest's processes has a hundred of its own.
+    """
+    process = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
+    own = 5000 + (os.getppid() + process) % 50 * 100
+    for first in range(own, own + 100 - count, 4):
         with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
             for port in range(first, first + count):
                 stack.enter_context(socket.create_server(("127.0.0.1", port)))
