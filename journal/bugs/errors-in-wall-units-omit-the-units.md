@@ -3,7 +3,7 @@
 **Found by.** A model that listed the manual's limits.
 
 **How it showed.** At an imposed flow rate, the centre's mean velocity is known far better than u_tau, so the error of U+
-there was too small. Beside the wall it was twice too large.
+there was too small: 0.23% for 0.50% in the tutorial's run. Beside the wall it was twice too large.
 
 **Cause.** The error in outer units was divided by the wall unit, as if that were exact.
 
