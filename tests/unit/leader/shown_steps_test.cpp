@@ -79,6 +79,31 @@ TEST(ShownSteps, AnotherBuildSavesNothingUntilEveryRowHasAgreed) {
   EXPECT_EQ(run.status()["saved_step"], saved);
 }
 
+TEST(ShownSteps, ATrialThatLeftOutSavesIsRepeatedWithThemWhateverInterruptsIt) {
+  Case settings = small_case(4, kEndless, 5);
+  settings.output.snapshot_times = {30, 35};
+  for (const bool is_crash : {false, true})
+    for (double delay = 0; delay < 45; delay += 1.75) {
+      SCOPED_TRACE(fmt::format("after {} s", delay));
+      Running run(0, settings);
+      World& world = run.world;
+      world.run_until([&] { return world.seen[run.job].saved_step == 25; }, 5);
+      for (auto& [name, machine] : world.machines.all) machine.protect_seconds = 1e9;
+      world.run_for(15);
+      const Index shown = run.status()["step"];
+      for (auto& [name, machine] : world.machines.all) {
+        machine.info.build = "b";
+        machine.protect_seconds = 0.3;
+        world.machines.start(machine);
+      }
+      world.run_for(delay);
+      is_crash ? world.machines.start(world.machine(1)) : world.replace_leader(1);
+      world.run_until([&] { return world.seen[run.job].saved_step > shown; }, 120);
+      EXPECT_EQ(run.status()["snapshots"], Json({30, 35}));
+      EXPECT_THAT(run.status()["history"].dump(), testing::Not(HasSubstr("differently")));
+    }
+}
+
 TEST(ShownSteps, TheOldBuildCuresAnUpgradeThatCameTooSoon) {
   Unsaved run;
   run.upgrade("b");

@@ -226,11 +226,8 @@ void watch_attempt(Cluster& cluster, Job& job) {
     blame(cluster, *deaf, "it did not follow its orders");
     return fail_attempt(cluster, job, fmt::format("{} does not hear the leader", deaf->name()));
   }
-  // A required save waits for the one before, which a trial cannot commit until it is over.
-  const Step reached = computed(job.next, job.log.end());
-  if (is_on_trial(job) && reached < job.log.end() && !run.saves.empty() &&
-      cluster.now - run.advanced_at > patience(job))
-    return depart_from_log(cluster, job, reached + 1);
+  watch_trial(cluster, job);
+  if (!job.run) return;
   const double limit = patience(job) * (run.saves.empty() ? 1 : 2 * kPatienceWithDisks);
   if (cluster.now - run.advanced_at > limit) end_stalled(cluster, job);
 }

@@ -108,6 +108,26 @@ bool is_on_trial(const Job& job) {
          job.progress().saved() == attempt->from;
 }
 
+bool is_in_doubt(const Job& job) { return is_on_trial(job) && !job.next.attempt->has_passed_trial; }
+
+void watch_trial(Cluster& cluster, Job& job) {
+  const Step reached = computed(job.next, job.log.end());
+  if (!is_in_doubt(job) || reached >= job.log.end()) return;
+  std::map<Step, PendingSave>& saves = job.run->saves;
+  const auto required = std::ranges::find_if(saves, [](const auto& entry) {
+    return entry.second.notice && entry.second.notice->required();
+  });
+  if (required == saves.end() || required->first >= job.log.end()) return;
+  if (required->second.notice->last) {
+    // It has found its statistics converged, where the flow that was shown went on.
+    if (reached >= required->first) depart_from_log(cluster, job, reached + 1);
+    return;
+  }
+  job.progress().abandoned = required->first;
+  saves.erase(saves.begin(), std::next(required));
+  cluster.touch(job.id);
+}
+
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
                                          std::vector<Worker*> candidates, const Room& room) {
   if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;

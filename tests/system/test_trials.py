@@ -1,0 +1,35 @@
+"""Another build computes shown steps again, and must make several saves on the way."""
+
+import cluster as driver
+from test_lost_saves import destroy
+
+
+def test_a_trial_gets_past_its_snapshots_and_keeps_them(
+    start_cluster, case, other_build, monkeypatch, tmp_path
+):
+    cluster = start_cluster(workers=5)
+    output = {"snapshot_times": [0.1, 0.3, 0.4, 0.5], "probes": [[1.0, 0.0, 1.0]]}
+    job = cluster.submit(case(time={"steps": 20, "dt": 0.01}, resources={"workers": 1},
+                              output=output))
+    cluster.wait_for(job, lambda status: status["state"] == "finished"
+                     and (status["protection"] or {}).get("workers") == 3)
+    last, *others = cluster.nodes(role="worker")
+    for node in others:
+        cluster.kill(node)
+    driver.wait_until(lambda: len(cluster.nodes(state="down")) == len(others))
+    cluster.command("extend", job, "--steps", 60)
+    weak = cluster.wait_for(job, lambda status: status["saved_step"] == 60)
+    first = cluster.export(job, tmp_path / "first")
+
+    destroy(cluster, [last])
+    monkeypatch.setattr(driver, "BINARY", other_build)
+    cluster.up()
+
+    def is_over(status):
+        assert status["departed_step"] is None, status["reason"]
+        return status["state"] == "finished" and status["attempt"] > weak["attempt"]
+
+    assert cluster.wait_for(job, is_over)["snapshots"] == weak["snapshots"] != []
+    again = cluster.export(job, tmp_path / "again")
+    for name in "diagnostics.csv", "probes.csv":
+        assert (again / name).read_bytes() == (first / name).read_bytes(), name
