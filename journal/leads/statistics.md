@@ -23,4 +23,4 @@ are in `tests/system/test_foreign_starts.py`.
 | An open channel's job can start a closed one, but its `final.h5` is refused | True, and the message names the cause. No wrong number follows |
 | A closed channel's own lopsided field may be refused as half of a channel | Not seen in some 250 random cases that were started from their own `final.h5`. One with a canopy is exempt |
 | A sound field far from its case's expected speed is refused | True: an early state of a start from rest, a very viscous flow under a wind, or a foreign field whose rotation drives a fast flow along z. Its values are those of a field in other units, and the message gives the remedy, `initial.scale = 1` |
-| Coarse CaNS fields with rotation lose a small false frame | True of a few in some 100 random cases, by up to 0.035 in u, each with its warning. One very viscous case was mirrored wrongly, also with a warning; that was not traced. The profile cannot tell so small a frame from its own error |
+| A sound CaNS field is shifted or mirrored on the evidence of its profile | True, and open. Of 197 random tiny cases, eight lost a false frame, of up to 0.05 in u. Four were mirrored: three were young or noisy flows that really veered against the rotation, and one had its Ekman layer within one cell. Each had its warning. The files cannot settle it; a key that states the hand would |
