@@ -35,6 +35,7 @@ TEST(Backlog, ALeaderThatIsOnlyBehindIsNotTakenForCutOff) {
   const Greeting follower{.workers = 2000};
   EXPECT_TRUE(follower.hears_workers_that_miss({.workers = 500}));
   EXPECT_FALSE(follower.hears_workers_that_miss({.workers = 500, .backlog = 5}));
+  EXPECT_TRUE(follower.hears_workers_that_miss({.workers = 0, .backlog = 5})) << "it hangs";
 }
 
 }  // namespace

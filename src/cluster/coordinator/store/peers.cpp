@@ -32,8 +32,8 @@ bool Greeting::is_much_faster_than(const Greeting& other) const {
 // Workers that hear nothing from the leader try every coordinator. A leader that hears no more of
 // them than this one is cut off from them, unless it is only behind, as any other would be.
 bool Greeting::hears_workers_that_miss(const Greeting& leader) const {
-  return workers > 0 && workers >= leader.workers && !leader.loading &&
-         leader.backlog <= leader::kOverrunSeconds;
+  const bool is_only_behind = leader.backlog > leader::kOverrunSeconds && leader.workers > 0;
+  return workers > 0 && workers >= leader.workers && !leader.loading && !is_only_behind;
 }
 
 std::string Greeting::trouble() const {
