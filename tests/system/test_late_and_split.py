@@ -129,6 +129,9 @@ def test_packs_from_before_and_after_an_amend_are_two(start_cluster, case, tmp_p
         unpacked = cluster.command("unpack", tmp_path / name).stdout.strip()
         assert ("= 77" in cluster.status(unpacked)["case"]) == (name == "after")
         cluster.command("amend", job, "--set", "checkpoint.every_steps=77")
+    cluster.command("unpack", tmp_path / "before", "--part", "1/2")
+    refused = cluster.command("unpack", tmp_path / "after", "--part", "2/2", status=2)
+    assert "case was changed" in refused.stderr
     for file in (tmp_path / "after").glob("part-2-*"):
         file.replace(tmp_path / "before" / file.name)
     assert "case was changed" in cluster.command("unpack", tmp_path / "before", status=2).stderr

@@ -330,6 +330,44 @@ def test_a_lost_flow_leaves_a_folder_though_the_cluster_has_nothing_to_compare(c
     assert (kept / "earlier" / "snapshots" / "step_000000015.h5").exists()
 
 
+def test_parts_after_a_restore_may_come_in_any_order(case, tmp_path):
+    path = case(time={"steps": 10, "dt": 0.01}, output={"snapshot_times": [0.0, 0.145]})
+    out, kept = tmp_path / "out", tmp_path / "kept"
+    shutil.copytree(run(path, out, 10) / "cluster", tmp_path / "backup")
+    for workers, parts in (1, ["1/2", "2/2"]), (4, ["2/2", "1/2"]):
+        put_back(tmp_path / "backup", out)
+        run(path, out, 20, "--workers", workers)
+        for part in parts:
+            millrace("export", out, "--out", kept, "--part", part)
+        millrace("check", kept / "snapshots" / "step_000000015.h5")
+
+
+def test_an_archive_that_waits_through_a_restore_takes_snapshots_again(
+        start_cluster, case, tmp_path):
+    cluster, out = start_cluster(workers=4), tmp_path / "out"
+    job = cluster.submit(case(time={"steps": 10, "dt": 0.01}, resources={"workers": 1},
+                              output={"snapshot_times": [0.0, 0.145]}))
+    cluster.wait_for(job)
+    cluster.down()
+    shutil.copytree(cluster.folder / "nodes", tmp_path / "backup")
+    cluster.up().command("extend", job, "--steps", 10**9)
+    words = "archive", job, "--out", out, "--keep", "--cluster", cluster.folder
+    with background(*words, stdout=subprocess.PIPE) as archive:
+        assert any("snapshot of step 15 " in line for line in archive.stdout)
+        archive.send_signal(signal.SIGSTOP)
+        cluster.down()
+        shutil.rmtree(cluster.folder / "nodes")
+        shutil.copytree(tmp_path / "backup", cluster.folder / "nodes")
+        cluster.up().command("amend", job, "--set", "resources.workers=4", "--set", "time.steps=20")
+        cluster.wait_for(job, lambda status: status["saved_step"] == 20)
+        archive.send_signal(signal.SIGCONT)
+        assert archive.wait(120) == 0
+    [archived] = out.glob("*/snapshots/step_000000015.h5")
+    true = cluster.export(job, tmp_path / "true") / "snapshots" / archived.name
+    with h5py.File(archived) as kept, h5py.File(true) as own:
+        assert np.array_equal(kept["u"], own["u"])
+
+
 def test_an_export_that_cannot_add_to_a_plane_changes_nothing(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(time={"steps": 6}, output=OUTPUT))

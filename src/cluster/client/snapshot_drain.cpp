@@ -1,6 +1,7 @@
 #include "cluster/client/snapshot_drain.hpp"
 
 #include "cluster/client/held_job.hpp"
+#include "files/export/history_note.hpp"
 #include "files/export/xdmf.hpp"
 
 namespace millrace::inline client {
@@ -11,6 +12,9 @@ SnapshotDrain::SnapshotDrain(const Client& client, FolderUser user, Path folder,
 
 void SnapshotDrain::catch_up(const Json& status, const std::function<void(Step)>& written) {
   const std::vector<Step> listed = status.at("snapshots");
+  // After a restore, a step may have another snapshot, or have its snapshot again.
+  if (!has_only_gone_on(status, std::exchange(note_, note_of(status)))) written_.clear();
+  std::erase_if(written_, [&](Step step) { return std::ranges::count(listed, step) == 0; });
   std::exception_ptr failure;
   if (!std::ranges::all_of(listed, [&](Step step) { return written_.contains(step); }))
     failure = write_fresh(written);

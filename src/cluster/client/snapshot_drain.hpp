@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/json.hpp"
 #include "cluster/client/client.hpp"
 #include "files/export/export.hpp"
 
@@ -24,6 +25,7 @@ class SnapshotDrain {
   Path folder_;
   ExportOptions options_;
   std::set<Step> written_;
+  Json note_;                  // of the job's history at the last look
   bool is_series_due_ = true;  // an earlier command may have been killed before it wrote that
 };
 

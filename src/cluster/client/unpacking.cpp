@@ -38,11 +38,8 @@ class Unpacking {
                           {"bytes", bytes_in(dataset.manifest)},
                           {"is_snapshot", dataset.is_snapshot}});
     }
-    job_ = {{"pack", pack_.id() + pack_.edition},
-            {"records", pack_.records},
-            {"step", pack_.step},
-            {"parts", pack_.part.count},
-            {"datasets", std::move(datasets)},
+    job_ = {{"pack", pack_.id()}, {"edition", pack_.edition},  {"records", pack_.records},
+            {"step", pack_.step}, {"parts", pack_.part.count}, {"datasets", std::move(datasets)},
             {"workers", workers}};
   }
 

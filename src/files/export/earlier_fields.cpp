@@ -55,10 +55,15 @@ void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
     const auto set_aside = [&](const Path& path) {
       move_field(path, folder / "earlier" / "snapshots");
     };
-    if (const auto parting = parting_from_note(job, snapshots))
-      while (!unjudged.empty() && unjudged.rbegin()->first >= static_cast<double>(parting->value))
-        set_aside(unjudged.extract(std::prev(unjudged.end())).mapped());
     const std::vector<DatasetId> listed = job.snapshots();
+    // Another part of this export may just have written one that is listed.
+    if (const auto parting = parting_from_note(job, snapshots))
+      std::erase_if(unjudged, [&](const auto& entry) {
+        const Step step(static_cast<Index>(entry.first));
+        if (step < *parting || std::ranges::count(listed, step, &DatasetId::step) > 0) return false;
+        set_aside(entry.second);
+        return true;
+      });
     const auto is_lost = [&](const Path& path, const Row& row) {
       const auto own = std::ranges::find(listed, row.step, &DatasetId::step);
       return attribute_of(path, "time") != row.time ||

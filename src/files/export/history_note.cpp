@@ -44,26 +44,33 @@ std::optional<Step> parting_from_note(const JobResults& job, const Path& folder)
   return std::nullopt;
 }
 
-bool follows_note(const JobResults& job, const Path& folder) {
-  const Json note = read_note(folder);
+Json note_of(const Json& status) {
+  const Json& history = status.at("history");
+  if (history.empty()) return {};
+  return {{"format", kNoteFormat},
+          {"attempt_date", history.back().at("date")},
+          {"lineages", status.value("lineages", Json::array())},
+          {"saved_step", status.at("saved_step")}};
+}
+
+bool has_only_gone_on(const Json& status, const Json& note) {
   if (note.is_null()) return false;
   const Json step = note.value("saved_step", Json());
   bool is_found = false;
-  for (const Json& attempt : job.status().at("history")) {
+  for (const Json& attempt : status.at("history")) {
     if (is_found && attempt.at("from_step") < step) return false;
     is_found = is_found || attempt.at("date") == note.value("attempt_date", Json());
   }
-  return is_found && job.status().at("saved_step") >= step;
+  return is_found && status.at("saved_step") >= step;
+}
+
+bool follows_note(const JobResults& job, const Path& folder) {
+  return has_only_gone_on(job.status(), read_note(folder));
 }
 
 void write_note(const JobResults& job, const Path& folder) {
-  const Json& history = job.status().at("history");
-  if (history.empty()) return;
-  const Json note{{"format", kNoteFormat},
-                  {"attempt_date", history.back().at("date")},
-                  {"lineages", job.status().value("lineages", Json::array())},
-                  {"saved_step", job.status().at("saved_step")}};
-  write_file_durably(note_in(folder), bytes_of(note.dump() + "\n"));
+  if (const Json note = note_of(job.status()); !note.is_null())
+    write_file_durably(note_in(folder), bytes_of(note.dump() + "\n"));
 }
 
 void remove_note(const Path& folder) { std::filesystem::remove(note_in(folder)); }

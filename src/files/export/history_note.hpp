@@ -6,7 +6,12 @@
 
 namespace millrace::inline files {
 
-// True if the job has only gone on since the note, and was not put back to an earlier save.
+// Null before the job's first attempt.
+Json note_of(const Json& status);
+// False if the job has been put back to an earlier save since the note.
+bool has_only_gone_on(const Json& status, const Json& note);
+
+// The same for the folder's note.
 bool follows_note(const JobResults& job, const Path& folder);
 // The first saved step that the job has since computed in another layout or build, and so with
 // other bits than the folder has.

@@ -13,6 +13,7 @@ namespace millrace::leader {
 namespace {
 
 constexpr std::string_view kRequestPrefix = "unpack ";
+constexpr const char* kEdition = "edition";
 
 std::vector<std::string> weigh_room(Cluster& cluster, const JobRecord& record) {
   if (record.progress.state == JobState::finished) return {};
@@ -43,12 +44,21 @@ double bytes_to_unpack(const Cluster& cluster, const Request& request, const Job
   return bytes;
 }
 
+// An earlier release's packs and commands give no edition, which then agrees with any.
 const Job* job_made_by(const Cluster& cluster, const std::string& user,
-                       const std::string& request_id) {
-  for (const auto& [id, job] : cluster.jobs)
-    if (job.spec().request_id == request_id && job.spec().user == user && !job.deleted &&
-        job.progress().state != JobState::cancelled)
-      return &job;
+                       const std::string& request_id, const std::string& edition) {
+  for (const auto& [id, job] : cluster.jobs) {
+    if (job.spec().request_id != request_id || job.spec().user != user || job.deleted ||
+        job.progress().state == JobState::cancelled)
+      continue;
+    const std::string* const first = find(job.spec().request_terms, std::string(kEdition));
+    if (first == nullptr || first->empty() || edition.empty() || *first == edition) return &job;
+    if (is_being_unpacked(job))
+      fail<BadInput>(
+          "job {} is being unpacked from the same save, but the case was changed between that pack "
+          "and this one; give it the parts of its own, or delete it",
+          id);
+  }
   return nullptr;
 }
 
@@ -56,7 +66,8 @@ Json begin(Cluster& cluster, const Request& request) {
   const JobRecord record = record_in_pack(cluster, request);
   const std::string request_id =
       fmt::format("{}{:.64}", kRequestPrefix, request.body.at("pack").get<std::string>());
-  const Job* const earlier = job_made_by(cluster, request.user, request_id);
+  const std::string edition = fmt::format("{:.64}", request.body.value(kEdition, ""));
+  const Job* const earlier = job_made_by(cluster, request.user, request_id, edition);
   if (earlier != nullptr && !is_being_unpacked(*earlier)) {
     const std::string warning =
         fmt::format("this pack has already made job {}, which is left as it is", earlier->id);
@@ -69,6 +80,7 @@ Json begin(Cluster& cluster, const Request& request) {
 
   JobSpec spec = *record.spec;
   spec.request_id = request_id;
+  spec.request_terms[kEdition] = edition;
   spec.wanted = spec.fewest = spec.left_over = 0;
   const JobId id = std::to_string(cluster.ledger.next_job++);
   Job& job = cluster.jobs[id];
@@ -144,6 +156,7 @@ bool finish(Cluster& cluster, Job& job, const Request& request) {
     spec.start = datasets[0].first->next.manifest.id;
   }
   spec.request_id = job.spec().request_id;
+  spec.request_terms = job.spec().request_terms;
   record.spec = std::make_shared<const JobSpec>(std::move(spec));
   job.next = std::move(record);
   if (is_complete(job)) halt(cluster, job, JobState::finished, reason_for_finish(job));
