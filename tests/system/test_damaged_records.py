@@ -52,6 +52,33 @@ def test_a_follower_with_a_damaged_head_never_leads_and_mends_itself(start_clust
         cluster.wait_for(job, lambda status: status["saved_step"] > shown)
 
 
+def test_one_that_must_fetch_its_records_again_is_never_shown_as_up(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    cluster.watch(cluster.submit(case()))
+    with Nodes(cluster) as nodes:
+        settle(cluster)
+        heads = re.finditer(rb'(coordinator-\d)","sequence":(\d+)',
+                            database(nodes, nodes.coordinators[0]).read_bytes())
+        leader = max(heads, key=lambda found: int(found[2]))[1].decode()
+        victim, late = set(nodes.coordinators) - {leader}
+        flip(database(nodes, victim), b"\x0a\x0crecord/job/1", 9)
+        nodes.start(leader, victim, *nodes.workers)
+        log = cluster.folder / "logs" / f"{victim}.log"
+
+        def is_named_or_mended():  # it mends them at once if it happens to lead
+            for status, body in nodes.answers("/v1/nodes"):
+                for node in body if status == 200 else []:
+                    if node["name"] == victim and node["state"] == "up":
+                        assert not node["note"] and "it is mended" in log.read_text()
+                        return True
+                    if node["name"] == victim and "damaged" in node["note"]:
+                        return True
+
+        wait_until(is_named_or_mended)
+        nodes.start(late)
+        nodes.wait_for_all()
+
+
 @pytest.mark.parametrize("coordinators", [1, 3])
 def test_a_damaged_key_and_a_damaged_row_change_no_job(start_cluster, case, tmp_path, coordinators):
     cluster = start_cluster(workers=2, coordinators=coordinators)

@@ -68,6 +68,28 @@ def test_a_sole_survivor_goes_on_though_a_lost_one_had_begun_to_rejoin(start_clu
         assert cluster.watch(job) == rows
 
 
+def test_a_sole_survivor_calls_the_empty_disk_and_not_an_old_one(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        old, emptied, survivor = nodes.coordinators
+        wait_until(lambda: age(nodes, old) > 1)
+        nodes.signal(signal.SIGSTOP, old)
+        shutil.copytree(nodes.data(old), tmp_path / "old")
+        copied = age(nodes, old)
+        nodes.signal(signal.SIGCONT, old)
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        record = nodes.data(survivor) / "disk.json"
+        wait_until(lambda: json.loads(record.read_text())["witnessed"].get(old, 0) > copied + 5)
+        nodes.kill(*nodes.coordinators)
+        nodes.put_back(old, tmp_path / "old")
+        shutil.rmtree(nodes.data(emptied))
+        (nodes.data(survivor) / "sole-survivor").touch()
+        nodes.start(*nodes.coordinators)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
 def test_a_disk_that_returns_after_its_loss_was_accepted_joins_afresh(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:

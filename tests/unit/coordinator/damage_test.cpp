@@ -391,6 +391,8 @@ TEST(NewerDisks, AreThoseThatHaveSeenAllThatWasVouchedForOrAMajority) {
   EXPECT_EQ(newer_disks({{"a", older}, {"b", emptied}, {"s", survivor}}, 2), Names{});
   EXPECT_EQ(newer_disks({{"a", older}, {"b", older}, {"s", survivor}}, 2), (Names{"a", "b"}));
   EXPECT_EQ(newer_disks({{"a", newer}, {"b", older}}, 2), Names{});
+  const DiskRecord witness{.age = 200, .witnessed = {{"a", 201}}};
+  EXPECT_EQ(newer_disks({{"a", older}, {"b", witness}, {"s", survivor}}, 2), Names{});
 }
 
 }  // namespace

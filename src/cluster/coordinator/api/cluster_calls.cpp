@@ -45,13 +45,24 @@ void change_user_once(const Call& call, const std::string& change, bool revokes,
   if (revokes) await_end_of_old_rights(call.leadership);
 }
 
+// An operator may take another down on this word, so one that may be about to give up its vote and
+// fetch the records again is not yet up, unless none has better ones. Earlier releases do not check
+// theirs.
+bool is_up(const Call& call, const Greeting& greeting) {
+  if (!greeting.ready) return false;
+  if (call.site.alone() || greeting.store_format < kStoreFormat) return true;
+  if (!greeting.is_damaged()) return greeting.has_sound_entries.has_value();
+  return call.peers.own().is_damaged() &&
+         call.peers.count([](const Greeting& other) { return !other.is_damaged(); }) == 0;
+}
+
 Json describe(const Call& call, const CoordinatorSettings& coordinator,
               const std::optional<Greeting>& greeting) {
   return {{"name", coordinator.name},
           {"role", "coordinator"},
-          {"state", !greeting         ? "down"
-                    : greeting->ready ? "up"
-                                      : "joining"},
+          {"state", !greeting                ? "down"
+                    : is_up(call, *greeting) ? "up"
+                                             : "joining"},
           {"rack", coordinator.rack.empty() ? coordinator.name : coordinator.rack},
           {"job", nullptr},
           {"pid", greeting ? Json(greeting->pid) : Json()},

@@ -72,9 +72,14 @@ void make_stamp(const Site& site) {
 std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
                                      Index majority) {
   if (std::ranges::none_of(disks, [](const auto& disk) { return disk.second.doubted; })) return {};
+  DiskAges known;  // to disks that are not doubted, which shows an old copy among those
+  for (const auto& [name, disk] : disks)
+    for (const auto& [other, age] : disk.witnessed)
+      if (!disk.doubted) known[other] = std::max(known[other], age);
   std::vector<std::string> names;
   for (const auto& [name, disk] : disks)
-    if (!disk.doubted && !disk.joining && disk.age > 0) names.push_back(name);
+    if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
+      names.push_back(name);
   if (std::ssize(names) >= majority) return names;
   for (const std::string& name : names) {
     DiskAges seen = disks.at(name).witnessed;

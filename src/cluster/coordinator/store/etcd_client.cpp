@@ -161,7 +161,7 @@ void EtcdClient::require_serving() {
   call("kv/range", {{"key", to_base64("any")}, {"serializable", true}}, kProbePatience);
 }
 
-void EtcdClient::require_quorum() { get_latest("any", kMemberPatience); }
+void EtcdClient::require_quorum(double slowness) { get_latest("any", kMemberPatience * slowness); }
 
 std::vector<EtcdMemberInfo> EtcdClient::members() {
   const Json answer = call("cluster/member/list", Json::object(), kMemberPatience);

@@ -65,7 +65,7 @@ class EtcdClient {
 
   // A member serves once it has applied its own arrival in the cluster. A learner has no quorum.
   void require_serving();
-  void require_quorum();
+  void require_quorum(double slowness = 1);
 
   // As this member last heard.
   std::vector<EtcdMemberInfo> members();

@@ -55,7 +55,8 @@ Path refilling_file(const Site& site) { return site.data_folder / "refilling"; }
 // have been removed, or have had no vote yet.
 std::optional<std::vector<std::string>> voters_for(const Site& site,
                                                    const CoordinatorSettings& survivor,
-                                                   const std::vector<EtcdMemberInfo>& listed) {
+                                                   const std::vector<EtcdMemberInfo>& listed,
+                                                   const std::map<std::string, Greeting>& others) {
   std::vector<std::string> voters;
   for (const auto& coordinator : site.settings.coordinators)
     for (const EtcdMemberInfo& member : listed)
@@ -64,6 +65,11 @@ std::optional<std::vector<std::string>> voters_for(const Site& site,
         voters.push_back(coordinator.name);
   const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
   if (voters.size() < needed) return std::nullopt;
+  // Only an empty disk answers the call, and is doubted from then on.
+  std::ranges::stable_partition(voters, [&](const std::string& name) {
+    const auto other = others.find(name);
+    return other == others.end() || !has_taken_part(*other) || other->second.disk.doubted;
+  });
   voters.resize(needed);
   return voters;
 }
@@ -451,7 +457,7 @@ bool EtcdMember::join_survivor() {
   if (survivor == others.end() || survivor->second.ready) return false;
   const CoordinatorSettings settings = site_.find(survivor->first).value();
   const auto listed = members_known_to(settings.etcd_peer, site_.cluster);
-  const auto voters = voters_for(site_, settings, listed);
+  const auto voters = voters_for(site_, settings, listed, others);
   if (!voters || std::ranges::count(*voters, site_.own.name) == 0) return false;
   set_obstacle("this coordinator is catching up from the sole survivor");
   peers_.take_lost_place();
@@ -466,7 +472,7 @@ void EtcdMember::drop_others_if_none_can_vote() {
   if (std::ssize(others) + 1 < site_.majority() || std::ranges::any_of(others, has_taken_part))
     return;
   if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
-      voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster)))
+      voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster), others))
     return;
   set_obstacle("the lost coordinators have moved, so the sole survivor begins a quorum by itself");
   process_.reset();
@@ -487,6 +493,7 @@ void EtcdMember::remove_absent_members() {
 }
 
 void EtcdMember::catch_up() {
+  peers_.try_disk();  // which tells how long a quorum may take
   if (peers_.own().disk.joining) {
     etcd_.require_serving();
     const std::lock_guard lock(reconciling_);
@@ -498,7 +505,7 @@ void EtcdMember::catch_up() {
     if (const auto entry = entry_for(site_.own, etcd); entry && entry->learner)
       etcd.promote(entry->id);
   }
-  etcd_.require_quorum();
+  etcd_.require_quorum(peers_.slowness());
   // A survivor that has moved too would be taken for a predecessor by those that join it.
   if (const auto members = etcd_.members(); members.size() == 1)
     etcd_.rewrite({members.front().id, url_of(site_.own.etcd_peer)});

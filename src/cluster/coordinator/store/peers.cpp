@@ -235,6 +235,14 @@ void Peers::follow_verdict() {
   if (record != self.disk) store(std::move(record));
 }
 
+void Peers::try_disk() {
+  try {
+    store(own().disk);
+  } catch (const std::system_error&) {
+    // A full disk is named by its lack of room.
+  }
+}
+
 void Peers::forget_disk() { store({.owner = own().disk.owner}); }
 
 // Durable before anybody is told, or a power cut would look like an old disk.

@@ -103,7 +103,7 @@ class Peers {
   // Stores what the workers have told the leader about the records.
   void follow_verdict();
   // Writes it as it is, so that a disk that is slow or hangs shows without ageing.
-  void try_disk() { store(own().disk); }
+  void try_disk();
   // Makes it the record of an empty disk.
   void forget_disk();
 
