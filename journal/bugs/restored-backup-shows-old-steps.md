@@ -14,10 +14,14 @@ itself.
 A snapshot of the whole volume keeps that time. Its disk and the callers' are bit for bit those of an ordinary start at
 which the other workers are dead, so a rule can only choose which of those starts need an administrator. Now 10 s are
 enough only if a caller has the process that the records name, since that one would have met any later leader. Otherwise
-more than half of the workers must call. Two majorities share a worker, so a snapshot of a stopped cluster is always
-exposed. Records that have every worker as down wait in the same way for the last to go.
+more than half of the workers must call. Two majorities share a worker, so that exposes a snapshot of a stopped cluster.
+Records that have every worker as down wait in the same way for the last to go.
 
-**What stays open.** Most of the workers fail as the snapshot is made, the cluster goes on with the rest, and after the
+That rule at first stopped a cluster of two racks of which one did not return from a power cut, as the check for repairs
+beside a rack that is off showed. A rack's loss must be survived, so if only one whole labelled rack is missing, 10 s are
+enough again. `JobsGoOnByThemselvesThoughOneOfTwoRacksNeverReturns` holds that.
+
+**What stays open.** Most of the workers, or all but one rack, fail as the snapshot is made, the cluster goes on with the rest, and after the
 restore only the first come back. Or the one caller has been frozen or cut off ever since. Only waiting for every worker
 closes that. It was turned down: every power cut that one machine does not survive would then stop all jobs until an
 administrator came, against the promise that a run resumes after any failure.
@@ -28,4 +32,5 @@ For snapshots, `test_a_snapshot_is_not_shown_on_the_word_of_a_worker_that_was_of
 `HalfTheWorkersDoNotVouchIfTheyHaveBeenOff`. `test_a_snapshot_is_not_shown_though_most_workers_were_off_since` is expected to fail.
 
 **Cost.** After a restore, a move of the folder to another disk, or `chown -R`, one missing worker means an
-`accept-loss`. So does a power cut of everything from which half of the workers or more never return.
+`accept-loss`. So does a power cut of everything from which half of the workers or more never return,
+unless they are one rack.

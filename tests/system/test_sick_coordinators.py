@@ -68,6 +68,20 @@ def test_a_full_disk_is_named_and_costs_a_coordinator_nothing(start_cluster, sic
         assert mark.exists()
 
 
+def test_records_that_were_set_aside_make_room_once_others_are_vouched_for(start_cluster, sicken):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        name = nodes.coordinators[0]
+        nodes.kill(name)
+        aside = nodes.data(name) / "set-aside"
+        for number in "000001", "000002":
+            (aside / number / "etcd").mkdir(parents=True)
+        troubles = sicken(nodes, name)
+        wait_until(lambda: os.listdir(aside) == ["000002"], timeout=60)
+        (troubles / "full").touch()
+        wait_until(lambda: not os.listdir(aside), timeout=60)
+
+
 @pytest.mark.parametrize("coordinators", [1, 3])
 def test_a_disk_that_hangs_is_named(start_cluster, sicken, case, coordinators):
     cluster = start_cluster(workers=1, coordinators=coordinators)
@@ -178,6 +192,16 @@ def test_a_host_name_with_a_final_dot_is_refused(tmp_path):
     done = millrace("cluster", "init", "--dir", tmp_path / "cluster", "--coordinators",
                     "head1.example.test.", status=2)
     assert "final dot" in done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write for another user")
+def test_certificates_that_root_renews_stay_the_services(tmp_path):
+    millrace("cluster", "init", "--dir", tmp_path, "--coordinators", "127.0.0.1")
+    for path in tmp_path.iterdir():
+        os.chown(path, 1234, 5678)
+    millrace("cluster", "renew", "--dir", tmp_path)
+    assert {(path.stat().st_uid, path.stat().st_gid)
+            for path in tmp_path.iterdir()} == {(1234, 5678)}
 
 
 def test_a_running_coordinator_takes_no_notice_of_a_renewal(start_cluster, case, tmp_path):

@@ -5,6 +5,8 @@
 #include <openssl/pem.h>
 #include <openssl/sha.h>
 #include <openssl/x509v3.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <memory>
 #include <set>
@@ -160,6 +162,14 @@ void renew_cluster(const ClusterFolder& folder, const ClusterSettings& settings)
   write_file_durably(identity_file(folder), bytes_of(cluster_identity(folder) + "\n"), kOwnerOnly);
   write_certificates(folder, settings);
   folder.write_settings(settings);
+  // The coordinator may run as another user, who must still be able to read them.
+  struct stat kept {};
+  if (::geteuid() != 0 || ::stat(folder.administrator_file().c_str(), &kept) != 0) return;
+  for (const Path& file :
+       {identity_file(folder), folder.authority_file(), folder.certificate_file(),
+        folder.private_key_file(), folder.settings_file()})
+    if (::lchown(file.c_str(), kept.st_uid, kept.st_gid) != 0)
+      fail_errno("cannot give {} back to its owner", file.string());
 }
 
 ClusterFolder with_certificates_in(const Path& into, const ClusterFolder& folder) {

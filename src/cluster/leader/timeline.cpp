@@ -78,6 +78,7 @@ void Timeline::count_witness(const WorkerInfo& info) {
   if (!known || known.mapped().info.disk_id != info.disk_id) return;
   if (!known.mapped().down) {
     ++testified_;
+    testified_racks_.insert(known.mapped().info.rack);
     if (known.mapped().info.boot_id == info.boot_id) has_running_witness_ = true;
   }
   // One that these records have as down may have been so ever since, and would know of no later.
@@ -116,11 +117,25 @@ bool Timeline::is_listening() const {
          (!is_behind() && cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_);
 }
 
+// Jobs must outlive the loss of a rack, however large. A worker with no label is a rack by itself.
+bool Timeline::lacks_only_a_rack() const {
+  std::optional<std::string_view> missing;
+  for (const auto& [name, record] : witnesses_) {
+    if (record.down) continue;
+    const std::string& rack = record.info.rack;
+    if (rack == name || testified_racks_.contains(rack) || missing.value_or(rack) != rack)
+      return false;
+    missing = rack;
+  }
+  return testified_ > 0;
+}
+
 // Of the workers that were up when a copy was made, any one may be the only one to know better. A
 // snapshot of a volume is not known for a copy. But a worker that has run ever since would have met
 // any later leader, and so would one of a majority, on whose word that leader had to begin.
 bool Timeline::needs_more_witnesses() const {
-  return (is_copy_ || (!has_running_witness_ && 2 * testified_ <= expected_)) &&
+  return (is_copy_ ||
+          (!has_running_witness_ && 2 * testified_ <= expected_ && !lacks_only_a_rack())) &&
          std::ranges::any_of(witnesses_, [](const auto& entry) { return !entry.second.down; });
 }
 

@@ -56,6 +56,7 @@ class Timeline {
   bool has_passed(const Mark& mark) const;
   void list_witnesses();
   void count_witness(const WorkerInfo& info);
+  bool lacks_only_a_rack() const;
   bool needs_more_witnesses() const;
   void skip_job_ids();
 
@@ -74,6 +75,7 @@ class Timeline {
   bool has_witness_ = false;
   bool has_running_witness_ = false;  // whose process is the one that the records name
   Index testified_ = 0;               // of those expected
+  std::set<std::string> testified_racks_;
   std::set<NodeName> ahead_;
   Index latest_era_ = 0;  // among those
   Index latest_job_ = 0;

@@ -148,6 +148,19 @@ TEST_F(Timeline, HalfTheWorkersDoNotVouchIfTheyHaveBeenOff) {
   }
 }
 
+TEST(PowerCut, JobsGoOnByThemselvesThoughOneOfTwoRacksNeverReturns) {
+  World world(8, 1, 2);
+  const JobId job = world.submit(small_case(2, 1'000'000));
+  world.run_until([&] { return world.seen[job].saved_step >= 30; }, 60);
+  for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
+  world.records = Records::maybe_old;
+  world.replace_leader(1);
+  const Index shown = world.seen[job].step;
+  for (auto& [name, machine] : world.machines.all)
+    if (machine.info.rack == "rack1") world.machines.start(machine);
+  world.run_until([&] { return world.seen[job].saved_step > shown; }, 120);
+}
+
 TEST_F(Timeline, GoingOnWithoutTheWorkersGivesUpNothingOfTheirs) {
   cut_power();
   const auto before = disks();

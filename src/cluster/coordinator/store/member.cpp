@@ -66,7 +66,7 @@ std::optional<std::vector<std::string>> voters_for(const Site& site,
   const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
   if (voters.size() < needed) return std::nullopt;
   // Only an empty disk answers the call, and is doubted from then on.
-  std::ranges::stable_partition(voters, [&](const std::string& name) {
+  std::stable_partition(voters.begin(), voters.end(), [&](const std::string& name) {
     const auto other = others.find(name);
     return other == others.end() || !has_taken_part(*other) || other->second.disk.doubted;
   });
@@ -186,6 +186,9 @@ Seconds EtcdMember::supervise() {
   if (is_sole && !voting_ && !site_.alone()) drop_others_if_none_can_vote();
   if (!voting_) site_.alone() ? finish_refilling() : catch_up();
   peers_.follow_verdict();
+  if (const Greeting own = peers_.own(); own.ready && !own.unvouched && !own.disk.doubted &&
+                                         (site_.alone() || own.has_sound_entries == true))
+    thin_set_aside(site_);
   if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
     peers_.grow_older();
     aged_ = monotonic_seconds();
