@@ -1,5 +1,6 @@
 // Saves that are less well protected than the one before them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/protection_audit.hpp"
 #include "leader/running_job.hpp"
@@ -443,6 +444,19 @@ TEST_F(WeakSaves, AFallbackGivesWayToSavesThatLackRoomButStaysOnTheWorkersThatAr
   lose_own_disk();
   start_others();
   await_a_new_save(200);
+}
+
+TEST_F(WeakSaves, KnownIssueTheSafeOneGoesAfterAMillionSteps) {
+  start(small_case(1, 20));
+  world_.run_until(job_, "finished", 10);
+  stop_others();
+  world_.machines.seconds_per_cell /= 2000;
+  ASSERT_EQ(world_.ask("amend", job_, {{"settings", small_case(1, 1'000'100, 100'000)}}).status,
+            200);
+  world_.run_until(job_, "finished", 1000);
+  world_.run_for(5);
+  const DatasetId safe{job_, Attempt(1), Step(20)};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world_.store.manifest(safe)), "safe");
 }
 
 TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {
