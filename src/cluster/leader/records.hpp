@@ -151,7 +151,8 @@ struct AttemptRecord {
   bool has_passed_trial = false;   // an earlier attempt like it gave all those rows, from its save
   // The settings before [output] was amended, until every step that they showed has been saved.
   std::optional<Case> shown_with;
-  std::vector<Leg> legs;      // since its earliest fallback; later steps may not be in one yet
+  std::vector<Leg> legs;  // since its earliest fallback; later steps may not be in one yet
+  Attempt last_trial;     // whose work was kept, so that the same steps may since have other bits
   std::optional<Step> until;  // where it saves and stops, if it repeats a leg
   Index takeovers = 0;        // planned so far; the number of the latest
   std::optional<PlannedTakeover> takeover;

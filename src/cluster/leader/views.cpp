@@ -144,7 +144,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
 
 // The least over all that the job keeps, since older datasets can be rebuilt later than its save.
 std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
-  if (job.durable->progress.lost) return Protection{-1, false};
+  if (awaits_lost_save(job.durable->progress)) return Protection{-1, false};
   const std::optional<DatasetId>& latest = beginning(*job.durable);
   if (!latest) return std::nullopt;
   std::vector<DatasetId> ids = counted_output(cluster, job, DatasetKind::save);

@@ -252,9 +252,9 @@ TEST_P(DiskSchedules, GiveUpNoProtectionAndRebuildItWhileFaultsLast) {
   play<DiskSchedule>(GetParam(), 10, [](DiskSchedule& schedule) { schedule.run(); });
 }
 
-// In these, a drained worker's old copies were the only ones on any machine that was up.
+// In these, a worker was shown as drained, and its copies were then missed.
 TEST(DiskSchedule, ADrainedWorkerIsNotNeededAgain) {
-  for (const Index seed : {598, 200540})
+  for (const Index seed : {598, 200540, 201092, 202531, 202877})
     play_one<DiskSchedule>(seed, [](DiskSchedule& schedule) { schedule.run(); });
 }
 

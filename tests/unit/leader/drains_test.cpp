@@ -50,7 +50,7 @@ TEST(Drains, NoneCostsAFinishedJobAWorkerOrItsRack) {
   }
 }
 
-TEST(Drains, ALostSaveHoldsUpOnlyAWorkerThatHasSomeOfItAndThatSaysSo) {
+TEST(Drains, OneThatALostSaveHoldsUpNamesTheJob) {
   World world(6, 1);
   world.run_until(world.submit(small_case(1, 10)), "finished", 30);
   for (Index number = 0; number < 5; ++number) {
@@ -58,11 +58,12 @@ TEST(Drains, ALostSaveHoldsUpOnlyAWorkerThatHasSomeOfItAndThatSaysSo) {
     world.machines.start(world.machine(number));
   }
   world.run_for(10);
-  for (const char* name : {"w0004", "w0005"}) world.ask("drain", name);
+  world.ask("drain", "w0005");
   world.run_for(60);
-  EXPECT_EQ(state_of(world, 4), "drained");
   EXPECT_EQ(state_of(world, 5), "draining");
   EXPECT_THAT(world.leader().workers()[5].value("note", ""), HasSubstr("job 1"));
+  world.ask("delete", "1");
+  world.run_until([&] { return state_of(world, 5) == "drained"; }, 10);
 }
 
 TEST(Drains, AWorkerThatARepairIsAboutToWriteToNeverGoesBackToDraining) {

@@ -345,6 +345,70 @@ TEST_P(WeakSavesEitherWay, AJobThatHadConvergedEndsWhereItDid) {
   EXPECT_EQ(status()["step"], 400);
 }
 
+TEST_F(WeakSaves, AJobThatHadConvergedCanBeExtendedWhileItIsComputedAgain) {
+  Case settings = with_output(kEndless);
+  settings.time.until_converged = 0.01;
+  world_.machines.converges_at = Step(400);
+  finish_alone(settings);
+  begin_replay();
+  world_.ask("extend", job_, {{"steps", 500}});
+  expect_whole();
+  EXPECT_EQ(status()["step"], 500);
+}
+
+TEST_F(WeakSaves, AReplayWaitsForBusyWorkersRatherThanGiveOtherBits) {
+  world_.machines.spread = 1e-12;
+  finish_alone(with_output(200));
+  const auto before = results();
+  lose_copies(DatasetKind::records, Step(100));
+  give_others_a_new_build();
+  const JobId rival = world_.submit(small_case(1, 1000));
+  world_.run_for(5);
+  start_others();
+  world_.run_until(rival, "finished", 400);
+  world_.run_for(300);
+  expect_whole();
+  EXPECT_EQ(results(), before);
+}
+
+TEST_F(WeakSaves, AStartThatMayReturnIsNotReplacedByOneWithOtherBits) {
+  world_.machines.spread = 1e-12;
+  finish_alone(small_case(1, 105));
+  Case settings = small_case(1, kEndless, 1000);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId child = world_.submit(settings);
+  world_.run_for(10);
+  const DatasetId start = start_of(world_.store, child)->id;
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  await_replay();
+  world_.run_until(job_, "finished", 100);
+  world_.run_for(100);
+  EXPECT_EQ(start_of(world_.store, child)->id, start);
+  world_.machines.start(world_.machine(0));
+  world_.run_until([&, shown = world_.seen[child].step] { return world_.seen[child].step > shown; },
+                   60);
+}
+
+TEST_F(WeakSaves, AJobThatIsCancelledJustAfterABreakCanBeExported) {
+  start(with_output(kEndless));
+  stop_others();
+  await_weak_save(40);
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_until([&] { return !status()["breaks"].empty(); }, 60);
+  world_.ask("cancel", job_);
+  world_.run_for(10);
+  EXPECT_EQ(exported().at("save").at("step"), 20);
+  EXPECT_EQ(protection(), 3);
+}
+
 TEST_P(WeakSavesEitherWay, ASnapshotThatWasMadeAgainIsNotGivenUpForTheLostOne) {
   finish_alone(with_output(600));
   lose_copies(DatasetKind::save, Step(70));

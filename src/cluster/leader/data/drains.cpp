@@ -9,26 +9,13 @@
 namespace millrace::leader {
 namespace {
 
-// A manifest goes on naming them for as long as nothing can replace them.
-bool has_lost_its_copies(const Worker& worker, const Dataset& dataset) {
-  const auto is_sound = [&](const ShardRecord& shard) {
-    return has_copy(shard.placement, worker.name()) &&
-           !dataset.next.bad.contains({shard.rank, worker.name()});
-  };
-  return is_unreadable(dataset) && worker.checked_at != kLongAgo &&
-         !std::ranges::binary_search(worker.inventory, dataset.id()) &&
-         std::ranges::none_of(dataset.next.manifest.shards, is_sound);
-}
-
 bool names(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
   const auto is_sent = [&](const auto& entry) {
     const auto& [runner, id] = entry.second;
     return has_copy(cluster.workers.at(runner).repairs.at(id).task.record.placement, node);
   };
   if (holds_only_lost_slabs(cluster, dataset, node) && dataset.repairs.empty()) return false;
-  if (std::ranges::any_of(dataset.repairs, is_sent)) return true;
-  if (has_lost_its_copies(cluster.workers.at(node), dataset)) return false;
-  return dataset.nodes.contains(node) ||
+  return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
          std::ranges::any_of(dataset.next.manifest.shards, [&](const ShardRecord& shard) {
            return has_copy(shard.placement, node);
          });
@@ -68,7 +55,8 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
     const std::string_view what = id.kind == DatasetKind::upload ? "upload" : "job";
     if (is_unreadable(dataset) && names(cluster, dataset, worker.name()))
       return fmt::format(
-          "it has a part of the data of {} {}, which cannot be moved while it cannot be made whole",
+          "data of {0} {1} that it was given cannot be made whole, and so not moved; bring back "
+          "the machines that have the rest, or delete that {0}",
           what, id.job);
     if (dataset.repairs.empty() && !(elsewhere >= *dataset.protection))
       return fmt::format(

@@ -12,7 +12,7 @@ bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const
 // Whether it has a rank or a copy that counts, or is being sent one.
 bool is_in_use(const Cluster& cluster, const Worker& worker);
 
-// A sentence, if it is being drained and the other workers cannot protect its data as well.
+// A sentence, if it is being drained and its data is lost, or others cannot protect it as well.
 std::optional<std::string> why_still_draining(const Cluster& cluster, const Worker& worker);
 
 }  // namespace millrace::leader

@@ -143,7 +143,8 @@ bool is_held(const Cluster& cluster, const Dataset& dataset) {
   return std::ranges::any_of(dataset.holds, [&](auto& hold) { return hold.second >= cluster.now; });
 }
 
-// A job that started from a save which is lost takes the one that has been made in its place.
+// A job that started from a save which is lost takes the one that has been made in its place. One
+// with other bits will do only once its own cannot return.
 void renew_start(Cluster& cluster, Job& job) {
   const Dataset* const start = dataset_of(cluster, job, {});
   if (start == nullptr || !is_unreadable(*start) || (job.run && !job.progress().save)) return;
@@ -151,6 +152,9 @@ void renew_start(Cluster& cluster, Job& job) {
   if (parent == nullptr || parent == &job || parent->deleted || !parent->durable) return;
   const Dataset* const remade = replacement_for(cluster, *parent, *start);
   if (remade == nullptr || !remade->durable) return;
+  const bool has_same_bits =
+      parent->next.attempt && parent->next.attempt->last_trial <= start->id().attempt;
+  if (!has_same_bits && is_readable_on(cluster, job, {}, listed_nodes(cluster))) return;
   JobSpec spec = job.spec();
   spec.start = remade->id();
   job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
@@ -178,7 +182,7 @@ bool would_weaken(const Cluster& cluster, const Job& job) {
 
 void advance_save(Cluster& cluster, Job& job, SavePoint save) {
   Progress& progress = job.progress();
-  if (is_on_trial(job)) forget_authors_after(job, progress.saved());
+  if (is_on_trial(job)) keep_trial(job);
   if (progress.lost && progress.lost->row.step == save.row.step)
     save.met_error = progress.lost->met_error;
   if (progress.lost && !has_lost_steps(progress)) drop_what_was_given_up(cluster, job);
@@ -216,6 +220,7 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
   for (SavePoint& point : progress.fallbacks)
     note_protection(cluster, job, point.save, point.protection);
   renew_start(cluster, job);
+  if (progress.lost && !awaits_lost_save(progress)) drop_what_was_given_up(cluster, job);
   drop_needless_fallbacks(cluster, job);
   if (progress.detours.empty() || !drop_spare_output(cluster, job) || !progress.fallbacks.empty() ||
       progress.lost)
@@ -228,7 +233,8 @@ bool has_fallback(const Cluster& cluster, const DatasetId& id) {
   const Job* const job = find(cluster.jobs, id.job);
   return job != nullptr &&
          std::ranges::any_of(job->progress().save_points(), [&](const SavePoint& point) {
-           return point.row.step < id.step &&
+           return (point.row.step < id.step ||
+                   (point.row.step == id.step && id.kind == DatasetKind::save)) &&
                   is_readable_on(cluster, *job, point, up_nodes(cluster));
          });
 }

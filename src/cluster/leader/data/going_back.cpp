@@ -139,6 +139,10 @@ bool has_lost_steps(const Progress& progress) {
   return progress.lost && progress.lost->row.step > progress.resumes_after();
 }
 
+bool awaits_lost_save(const Progress& progress) {
+  return progress.lost && (has_lost_steps(progress) || !progress.is_final());
+}
+
 void note_catching_up(Job& job) {
   Progress& progress = job.progress();
   if (progress.lost && progress.lost->row.step <= progress.saved()) progress.lost.reset();
@@ -163,14 +167,14 @@ std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job, bool i
 
 void require_latest_save(const Job& job) {
   const Progress& progress = job.durable->progress;
-  if (progress.lost)
+  if (awaits_lost_save(progress))
     throw Rejection(progress.is_final() && !progress.active ? 500 : 503,
                     fmt::format("job {}: {}", job.id, *fallback_warning(job)));
 }
 
 std::optional<std::string> fallback_warning(const Job& job) {
   const Progress& progress = job.durable->progress;
-  if (progress.lost)
+  if (awaits_lost_save(progress))
     return fmt::format(
         "what was saved up to step {} cannot be made whole, and {}", progress.lost->row.step,
         progress.active || is_pausing(progress) ? "is being computed again"

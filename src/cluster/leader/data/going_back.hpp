@@ -14,6 +14,9 @@ void choose_save(Cluster& cluster, Job& job);
 // Whether it has gone back, and has yet to compute steps that were shown as saved.
 bool has_lost_steps(const Progress& progress);
 
+// Or has given them up, and can still make a later save.
+bool awaits_lost_save(const Progress& progress);
+
 // After each change of the job's last save.
 void note_catching_up(Job& job);
 

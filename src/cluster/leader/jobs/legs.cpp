@@ -21,26 +21,22 @@ std::vector<Leg> closed_legs(const Job& job) {
   return legs;
 }
 
-void set_legs(Job& job, std::vector<Leg> legs) {
-  AttemptRecord attempt = *job.next.attempt;
-  attempt.legs = std::move(legs);
-  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
-}
-
 }  // namespace
 
 void close_leg(Job& job) {
-  std::vector<Leg> legs = closed_legs(job);
-  std::erase_if(legs,
+  AttemptRecord attempt = *job.next.attempt;
+  attempt.legs = closed_legs(job);
+  std::erase_if(attempt.legs,
                 [&](const Leg& leg) { return leg.until <= job.progress().earliest_row().step; });
-  set_legs(job, std::move(legs));
+  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
 }
 
-void forget_authors_after(Job& job, Step step) {
-  std::vector<Leg> legs = job.next.attempt->legs;
-  for (Leg& leg : legs)
-    if (leg.until > step) leg.after = leg.until;
-  set_legs(job, std::move(legs));
+void keep_trial(Job& job) {
+  AttemptRecord attempt = *job.next.attempt;
+  attempt.last_trial = job.progress().attempt;
+  for (Leg& leg : attempt.legs)
+    if (leg.until > attempt.from) leg.after = leg.until;
+  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
 }
 
 const Leg* leg_ahead(const Job& job) {

@@ -9,8 +9,8 @@ namespace millrace::leader {
 // Makes a leg of the steps that have been shown since the last one. The job has had an attempt.
 void close_leg(Job& job);
 
-// For steps that are computed by another author than the one that showed them.
-void forget_authors_after(Job& job, Step step);
+// As a trial's first save commits: its steps no longer have the author that showed them.
+void keep_trial(Job& job);
 
 // The leg of the job's next step, if that is in one.
 const Leg* leg_ahead(const Job& job);

@@ -192,7 +192,7 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {
   if (job.progress().ended && !job.progress().active) return;
-  job.progress().is_called_off = job.progress().lost.has_value();
+  job.progress().is_called_off = has_lost_steps(job.progress());
   halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
 }
 
@@ -326,7 +326,8 @@ void extend(Cluster& cluster, Job& job, const Request& request) {
     fail<BadInput>("steps must be a positive number, from 1 to {}", kMostSteps);
   JobSpec spec = job.spec();
   // Having converged, it would otherwise never go on.
-  if (job.progress().met_error) {
+  const Progress& progress = job.progress();
+  if (progress.lost ? progress.lost->met_error : progress.met_error) {
     spec.settings.time.until_converged.reset();
     spec.case_text = without_key(spec.case_text, "case", "time", "until_converged");
   }

@@ -3,7 +3,9 @@
 #include <cmath>
 #include "case/scales.hpp"
 
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/legs.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 
 namespace millrace::leader {
@@ -42,17 +44,25 @@ bool has_crew_of(const Author& author, Cluster& cluster, Job& job) {
       .has_value();
 }
 
-// Whether only their own authors could record what the steps to repeat did.
-bool allows_no_trial(const Job& job) {
-  return leg_ahead(job) != nullptr && !can_be_tried(job, job.progress().saved());
+// A trial gives other bits. Steps that were saved are worth waiting for, while their own machines
+// are only busy or their save may return. And one attempt cannot record what several did.
+bool allows_no_trial(Cluster& cluster, Job& job) {
+  if (leg_ahead(job) == nullptr) return false;
+  const Progress& progress = job.progress();
+  const auto may_return = [&](const SavePoint& point) {
+    return point.row.step > progress.saved() &&
+           is_readable_on(cluster, job, point, listed_nodes(cluster));
+  };
+  return !can_be_tried(job, progress.saved()) || has_crew_of(author_of(job), cluster, job) ||
+         (!progress.may_break && std::ranges::any_of(progress.fallbacks, may_return));
 }
 
 Author author_of(const Crew& crew) { return {crew.layout, crew.workers.front()->arithmetic()}; }
 
 // Whether it has just failed to give the rows that were shown, or must not try.
-bool is_refuted(const Job& job, const Crew& crew) {
+bool is_refuted(Cluster& cluster, Job& job, const Crew& crew) {
   const AttemptRecord& last = *job.next.attempt;
-  return allows_no_trial(job) ||
+  return allows_no_trial(cluster, job) ||
          (job.progress().departed && author_of(crew) == Author{last.layout, last.arithmetic});
 }
 
@@ -136,17 +146,17 @@ std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted
     crew->only_catches_up = true;
     return crew;
   }
-  if (is_refuted(job, wanted)) return std::nullopt;
+  if (is_refuted(cluster, job, wanted)) return std::nullopt;
   return wanted;
 }
 
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
   const Progress& progress = job.progress();
-  if (!progress.departed && !allows_no_trial(job)) return std::nullopt;
+  if (!progress.departed && !allows_no_trial(cluster, job)) return std::nullopt;
   const std::vector<Worker*> healthy = healthy_workers(cluster);
   const auto best = choose_crew(cluster, job, healthy, job.spec().fewest, true);
   if (has_crew_of(author_of(job), cluster, job) ||
-      (best ? !is_refuted(job, *best) : !progress.departed))
+      (best ? !is_refuted(cluster, job, *best) : !progress.departed))
     return std::nullopt;
   return what_shown_steps_need(job, healthy, "up");
 }
