@@ -115,7 +115,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
         "value; raise the Reynolds number or enlarge the box");
   if (job.run)
     if (const auto delay = save_delay(cluster, job)) warnings.push_back(*delay);
-  if (const auto weak = fallback_warning(job)) warnings.push_back(*weak);
+  if (const auto weak = fallback_warning(cluster, job)) warnings.push_back(*weak);
   if (record.progress.live &&
       record.attempt->machines() < record.spec->wanted - record.spec->left_over)
     warnings.push_back(fmt::format("it has {} of the {} workers that it wants",

@@ -265,6 +265,7 @@ TEST_F(WeakSaves, AReplayThatIsHeldUpLeavesTheLastSaveWithinReachForAWhile) {
   world_.run_for(10);
   world_.ask("pause", job_, {{"at_once", true}});
   world_.run_for(5);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("probes before step 300"));
   for (Index minute = 0; minute < 9; ++minute, world_.run_for(60))
     ASSERT_EQ(exported().at("save").at("step"), 400);
   expect_whole();
@@ -508,6 +509,22 @@ TEST_F(WeakSaves, AFallbackGivesWayToSavesThatLackRoomButStaysOnTheWorkersThatAr
   lose_own_disk();
   start_others();
   await_a_new_save(200);
+}
+
+TEST_F(WeakSaves, KnownIssueLostOutputStopsAJobWhoseDisksHaveRoomForOnlyTwoSaves) {
+  finish_alone(with_output(60));
+  lose_copies(DatasetKind::records, Step(50));
+  start_others();
+  world_.run_for(20);
+  world_.watchers.emplace_back([&](bool /*is_shown*/) {
+    const bool has_two = !progress_of(world_.store, job_)->fallbacks.empty();
+    for (auto& [name, machine] : world_.machines.all) machine.full_until = has_two ? kForEver : 0;
+  });
+  world_.ask("extend", job_, {{"steps", 100}});
+  world_.run_for(1500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status()["state"], "finished"), "finished");
+  world_.ask("forget", job_, {{"records_to", 50}});
+  world_.run_until([&] { return saved() == 100; }, 700);
 }
 
 TEST_F(WeakSaves, KnownIssueTheSafeOneGoesAfterAMillionSteps) {

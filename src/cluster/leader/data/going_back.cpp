@@ -85,6 +85,13 @@ double seconds_to_wait(const Cluster& cluster, const Job& job, const SavePoint& 
   return std::max(least, kShareAwaited * job.seconds_per_step * steps);
 }
 
+std::string how_to_forget(const DatasetId& id) {
+  const bool is_field = id.kind == DatasetKind::save;
+  return fmt::format("send {{\"{}\": {}}} to /v1/jobs/{}/forget{}",
+                     is_field ? "step" : "records_to", id.step, id.job,
+                     is_field ? "" : ", which gives up all earlier ones too");
+}
+
 void go_to(Cluster& cluster, Job& job, SavePoint point) {
   Progress& progress = job.progress();
   const bool goes_back = point.row.step < progress.saved();
@@ -165,14 +172,14 @@ std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job, bool i
   return end;
 }
 
-void require_latest_save(const Job& job) {
+void require_latest_save(const Cluster& cluster, const Job& job) {
   const Progress& progress = job.durable->progress;
   if (awaits_lost_save(progress))
     throw Rejection(progress.is_final() && !progress.active ? 500 : 503,
-                    fmt::format("job {}: {}", job.id, *fallback_warning(job)));
+                    fmt::format("job {}: {}", job.id, *fallback_warning(cluster, job)));
 }
 
-std::optional<std::string> fallback_warning(const Job& job) {
+std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& job) {
   const Progress& progress = job.durable->progress;
   if (awaits_lost_save(progress))
     return fmt::format(
@@ -185,11 +192,22 @@ std::optional<std::string> fallback_warning(const Job& job) {
         "it has kept {}, from which `millrace resume` computes again whatever is lost, but takes "
         "the job no further",
         name_of(progress.fallbacks.front()));
-  if (!progress.fallbacks.empty() && job.unreadable_since && !job.run && !progress.is_final())
+  if (progress.fallbacks.empty()) return std::nullopt;
+  if (is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster))) {
+    for (const Dataset* output : output_with(cluster, job, progress.last_save()))
+      if (output->next.kept && is_unreadable(*output) &&
+          output->id().step > progress.earliest_row().step)
+        return fmt::format(
+            "its {} step {} cannot be made whole, so {} is kept meanwhile to compute that again, "
+            "which takes free workers and room for a third save. To give it up instead, {}",
+            output->id().kind == DatasetKind::save ? "snapshot of" : "planes and probes before",
+            output->id().step, name_of(progress.fallbacks.front()), how_to_forget(output->id()));
+  } else if (job.unreadable_since && !job.run && !progress.is_final()) {
     return fmt::format(
         "it has kept {}; if the machines that it lacks will not return, `millrace resume {} "
         "--new-realisation` goes on from that, and marks a break if the steps cannot be repeated",
         name_of(progress.fallbacks.front()), job.id);
+  }
   const auto kept = std::ranges::find_if(
       progress.fallbacks, [](const SavePoint& point) { return point.save.has_value(); });
   if (kept == progress.fallbacks.end()) return std::nullopt;

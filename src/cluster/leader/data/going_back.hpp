@@ -25,9 +25,9 @@ std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job, bool i
 
 // Throws Rejection while the job's latest save is being computed again, so that nobody is given an
 // older one.
-void require_latest_save(const Job& job);
+void require_latest_save(const Cluster& cluster, const Job& job);
 
 // A sentence for a job that has a fallback, or has gone back to one.
-std::optional<std::string> fallback_warning(const Job& job);
+std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& job);
 
 }  // namespace millrace::leader

@@ -59,7 +59,7 @@ class Holding {
                                     : fmt::format("{}-{}", cluster_.term, ++cluster_.serial);
     if (part_ && part_->has_ended(ending))
       throw BadInput("this request has made a hold already, which has been released since");
-    require_latest_save(job_);
+    require_latest_save(cluster_, job_);
     require_nothing_lost(cluster_, job_);
     const Json records = is_set("pack") ? records_to_pack(job_) : Json();
     const Contents contents = contents_for_a_new_hold();

@@ -33,7 +33,7 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
     if (point.save && initial.step == point.row.step && point.row.step < progress.saved() &&
         progress.last_save().goes_with(*point.save))
       return *point.save;
-  if (!initial.step || *initial.step > progress.saved()) require_latest_save(*parent);
+  if (!initial.step || *initial.step > progress.saved()) require_latest_save(cluster, *parent);
   const std::optional<DatasetId>& latest = progress.save;
   if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
   if (shared && !initial.step && Step(*shared) < latest->step)
