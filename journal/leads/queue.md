@@ -10,7 +10,7 @@
 | A trial that needs two required saves is reported as having come out differently | [Fixed](../bugs/trial-is-falsely-refuted-at-its-second-save.md) |
 | A job grows past the head if a machine stays down over ten minutes | [Fixed](../bugs/job-grows-past-the-head-while-a-machine-is-down.md) |
 | A job goes back to a save from before an amendment of `[output]` that it had acted on | No bug now. Each leg of the way is repeated with the output that it first had (`jobs/legs.cpp`), and a trial is not made across such a change. `StepsComeBackWithEachOutputAndLayoutThatTheyHad` shows it |
-| A successor is lost silently after its takeover is ordered, with a save in flight | No bug. The ranks stop only once that save has settled, and a successor stores no shard until it is a member. So the takeover is called off, or the job goes back to its last save. `ASuccessorThatVanishesDuringASaveCostsNoSaveAndNoBits` tries each half second in the simulation; it was not tried on real processes |
+| A successor is lost silently after its takeover is ordered, with a save in flight | No bug. The ranks stop only once that save has settled, and a successor stores no shard until it is a member. So the takeover is called off, or the job goes back to its last save. `ASuccessorThatVanishesDuringASaveCostsNoSaveAndNoBits` tries each half second in the simulation. In four runs on real processes, with the successor frozen, the takeover was called off and the bits were those of an undisturbed job |
 | `delete` costs datasets times jobs under the lock, 0.7 s at 5,000 jobs | Not changed. It is a cost, and stays far below any time limit at that size |
 | A worker sends its whole inventory at each save with planes or probes | True, and not changed. It is about 40 bytes a dataset, and is sent every 30 s anyway, far more often than a long job saves. It is how the leader finds files that have gone. What it costs now [slows the leader](../bugs/heartbeats-overrun-a-small-leader.md) and loses nothing. Open: a search carries it too, so with thousands of workers and of datasets each, a leader that has fallen behind may stay so. The simulated workers have no inventory, so that was not tried |
 | The simulation rejects any attempt below `min_workers`, but a job that is resized with unsaved steps catches up on its old layout | The check was left as it is. Only a system test covers that path |

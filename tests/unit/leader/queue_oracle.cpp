@@ -57,6 +57,7 @@ void QueueOracle::refresh() {
     job.asked = stored_progress(world_, id).asked_again.value_or(job.status.at("submitted"));
     job.attempt = job.number("attempt");
     job.nodes = job.status.at("nodes");
+    job.machines = {job.nodes.begin(), job.nodes.end()};
     job.is_live = !job.nodes.empty();
   }
 }
@@ -74,7 +75,9 @@ void QueueOracle::watch() {
       job.is_queued = true;
     }
     if (job.attempt != attempt) on_start(id, job, before);
-    if (job.status.at("state") == "queued") job.is_queued = true;
+    const Json& state = job.status.at("state");
+    if (state == "queued" || state == "finished" || (state == "paused" && !job.waits()))
+      job.is_queued = true;
   }
   check_shares();
 }
@@ -239,13 +242,13 @@ void QueueOracle::check_head(const JobId& id, const Known& head) const {
   for (const JobId& other_id : live_jobs()) {
     const Known& other = jobs_.at(other_id);
     if (still_waits(other.passed, id)) {
-      workers.insert(workers.end(), other.nodes.begin(), other.nodes.end());
+      workers.insert(workers.end(), other.machines.begin(), other.machines.end());
       continue;
     }
     beside.insert(other_id);
     if (!still_waits(other.outgrew, id)) continue;
-    const Index own = std::min(other.grew_from.at(id), std::ssize(other.nodes));
-    workers.insert(workers.end(), other.nodes.begin() + own, other.nodes.end());
+    const Index own = std::min(other.grew_from.at(id), std::ssize(other.machines));
+    workers.insert(workers.end(), std::next(other.machines.begin(), own), other.machines.end());
   }
   require(!could_start(head, workers, beside), "job {} waits for workers that were taken past it",
           id);
@@ -289,7 +292,7 @@ void QueueOracle::check_turns() {
     require(workers >= job.number("min_workers") && workers <= wanted, "job {} runs on {} workers",
             id, workers);
     std::vector<NodeName> pool = idle;
-    pool.insert(pool.end(), job.nodes.begin(), job.nodes.end());
+    pool.insert(pool.end(), job.machines.begin(), job.machines.end());
     std::set<JobId> others = live_jobs();
     others.erase(id);
     const bool is_endless = job.status.at("seconds_left").is_null() ||

@@ -36,7 +36,8 @@ class QueueOracle {
     // turns that it had had.
     std::map<JobId, Index> passed, maybe_passed, outgrew;
     std::map<JobId, Index> grew_from;  // the workers that it had then
-    std::vector<NodeName> nodes;
+    std::vector<NodeName> nodes;       // by rank
+    std::set<NodeName> machines;
 
     bool waits() const;
     bool is_displaced() const;

@@ -25,7 +25,12 @@ class TurnsSchedule {
     }
   }
   Index yields() const { return oracle_.yields; }
-  std::string story() const { return fmt::format("{}", fmt::join(world_.notes, "\n")); }
+  std::string story() {
+    for (const Json& job : world_.leader().queue())
+      tell("job {} is {} in place {}: {}", job["job"].dump(), job["state"].dump(),
+           job["place"].dump(), job["reason"].dump());
+    return fmt::format("{}", fmt::join(world_.notes, "\n"));
+  }
 
  private:
   static Case case_of(Index size, Index workers, Index fewest, Index steps) {
@@ -156,6 +161,11 @@ TEST_P(QueueSchedules, KeepTheRulesOfTheQueue) {
     yields += schedule.yields();
   });
   EXPECT_GE(yields, count / 10);
+}
+
+// In this one, a job starts on a shared host just as the attempt of one that is ahead of it ends.
+TEST(QueueSchedule, AJobKeepsItsPlaceWhileTheEndOfItsAttemptIsStored) {
+  EXPECT_NO_THROW(TurnsSchedule(1193).run());
 }
 
 INSTANTIATE_TEST_SUITE_P(Users, QueueSchedules, testing::Range<Index>(0, kShards));

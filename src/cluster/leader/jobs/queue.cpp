@@ -125,9 +125,11 @@ std::string reason_to_wait(Round& round, Job& job, const Workers& open, Index le
 
 void serve_queue(Round& round) {
   std::vector<Job*>& queue = round.waiting;
-  // A job keeps its place while it catches up, so those that start meanwhile go past it.
+  // A job keeps its place while it catches up, and while the end of its attempt is being stored. So
+  // those that start meanwhile go past it.
   for (auto& [id, job] : round.cluster.jobs) {
-    if (job.waiting() || !round.catching_up.contains(&job)) continue;
+    const bool has_just_stopped = job.progress().active && job.next.attempt && !job.run;
+    if (job.waiting() || !(has_just_stopped || round.catching_up.contains(&job))) continue;
     queue.push_back(&job);
     round.unready.insert(&job);
   }
