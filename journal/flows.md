@@ -136,6 +136,13 @@ only one Reynolds number was run.
 
 **The stratified Nusselt number is not the step's.** With half the step on 64 x 96 x 56 cells it is 7.87 +- 0.02 over 2,600 time units, against 7.90 +- 0.03. That miss stays open.
 
+**It is not the definitions', and it arises at the centre.** The reference's notebook sets gravity to Ri_tau over the walls' difference in density, and its profile has a bulk
+velocity of 18.824. That gives the shipped buoyancy of 0.0677. Its wall gradients give 7.32 and 7.31, on the whole height and the whole difference, as millrace's number is
+defined. Its density and conductivity vary by 1% and 0.5%, oddly about the centre, which cancels to first order. Its cells there are 4.4 wall units high, and the shipped ones 8.2.
+So I ran its 300 cells in y, and got 7.63 +- 0.04. Of the 4.1% that is then missing from the resistance to heat, 3.7% is within 0.2 of the centre. Conduction carries 31% of the flux
+at the centre in the reference, 27% in that run, and 26% on 64 x 96 x 56 cells. An error in the scalar's terms, or in the wall's, would show in the other layers too. What
+carries the rest across the centre is internal waves and their breaking, which depend on the box and on dx and dz. The reference's files give neither, and I could not tell them apart.
+
 ## Figures that left the manual
 
 - `heated180` over 48 turnovers at a3991cb had a peak rms temperature of 2.286 and a peak flux of 0.681. A second seed of Patel's case on the finer grid, over 13 turnovers, had all five figures within 2.3%.

@@ -92,12 +92,15 @@ The mean step over the second half of 800 steps from a synthetic start, as a sha
 | `retau1000`, `retau5200` | 0.88, 0.87 |
 | `canopy180` | 0.72 |
 
+Summing the bends makes each step dearer. On one core of a busy machine, `retau180` took 90, 99 and 99 ms without them and 96, 117 and 114 with them, and in mixed precision
+54, 48 and 52 against 60, 64 and 57.
+
 The small boxes of `retau1000` and `retau5200` had too little friction, and so a long step, which the limit on the mean flow cut. At their true friction I expect 1.00 and about 0.97.
 
 ## Validation
 
-`retau180` ran again with this rule, in 19,213 steps, and converged. It meets every limit: Re_tau -1.0%, the mean velocity +1.4% at worst, the peaks of rms u, v and w
-+1.6%, -1.5% and -1.5%, and that of uv -0.9%. The run at Re_tau 590 was not repeated; `retau550`'s step is as it was.
+`retau180` ran again with this rule, in 19,213 steps, and once more with the sums of squares, in 19,370. Both converged and meet every limit. The run at Re_tau 590 was not
+repeated; the sums of squares leave the step of `retau550`, `retau1000` and `couette93` as it was, to the last bit.
 
 ## Going on from 78634f5
 
