@@ -46,4 +46,4 @@ Eight seeds beyond those of CI failed. CI now plays them all.
 | A job that has passed a trial still keeps the save that it had left, of other bits | By reading, and not tried. If it ever went on from that save, the next row would differ and it would pause |
 | A job that is deleted takes with it the only way to a child's weak start | True, and its user's order. The manual says so |
 | A replay makes again the snapshots and records that have been archived | True. `archive` takes them again, and no result changes |
-| A finished job that goes back waits for its turn on a busy cluster, and so does its `export` | True by reading, and left so. `pause` brings its last save back within reach if that is whole |
+| A finished job that goes back waits for its turn on a busy cluster, and so does its `export` | [A bug](../bugs/queued-replay-locks-the-intact-save.md), if its last save is whole. On a cluster that never has workers free, lost output is not made again, and its fallback stays |

@@ -198,7 +198,8 @@ struct Job {
   double seconds_per_step = 0;
   std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
   std::optional<double> unreadable_since;  // its last save or output, while it has a fallback
-  bool was_held_up = false;                // when it last went from one of its saves to another
+  double went_at = kLongAgo;               // from one of its saves to another
+  bool was_held_up = false;                // then
   std::set<NodeName> damaged_on;
   KeptBytes kept;
   std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name

@@ -372,6 +372,17 @@ TEST_F(WeakSaves, AReplayWaitsForBusyWorkersRatherThanGiveOtherBits) {
   EXPECT_EQ(results(), before);
 }
 
+TEST_F(WeakSaves, AReplayThatGetsNoWorkersLeavesTheLastSaveWithinReach) {
+  finish_alone(with_output(200));
+  lose_copies(DatasetKind::records, Step(100));
+  start_others();
+  world_.run_for(2);
+  for (Index number = 0; number < 6; ++number) world_.submit(small_case(1, kEndless));
+  world_.ask("extend", job_, {{"steps", 300}});
+  world_.run_for(100);
+  EXPECT_EQ(exported().at("save").at("step"), 200);
+}
+
 TEST_F(WeakSaves, AStartThatMayReturnIsNotReplacedByOneWithOtherBits) {
   world_.machines.spread = 1e-12;
   finish_alone(small_case(1, 105));

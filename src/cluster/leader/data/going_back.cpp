@@ -16,6 +16,7 @@ constexpr double kShareAwaited = 0.5;
 // 10 s after a loss.
 constexpr double kLeastWaitForSaveSeconds = 15;
 constexpr double kLeastWaitForOutputSeconds = 30;
+constexpr double kLongestWaitToStartSeconds = 20;
 // After a replay that was held up. Its results can be archived meanwhile, which makes room.
 constexpr double kRestSeconds = 600;
 
@@ -29,7 +30,9 @@ std::pair<Index, Step> merit_of(const Cluster& cluster, const Job& job, const Sa
 // It has gone back, but its user or a lack of room or machines has stopped it.
 bool is_held_up(const Cluster& cluster, const Job& job) {
   const Progress& progress = job.progress();
-  return progress.lost && !job.run && (progress.state == JobState::paused || job.kept.complaint) &&
+  const double waited = cluster.now - std::max(job.went_at, job.stopped_at);
+  return progress.lost && !job.run &&
+         (progress.state == JobState::paused || waited > kLongestWaitToStartSeconds) &&
          is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster));
 }
 
@@ -101,6 +104,7 @@ void go_to(Cluster& cluster, Job& job, SavePoint point) {
                                             progress.saved(), name_of(point))
                                       : fmt::format("{} is whole again", name_of(point));
   job.was_held_up = is_held_up(cluster, job);
+  job.went_at = cluster.now;
   if (job.run) end_attempt(cluster, job, cause);
   if (!progress.lost) progress.lost = {.row = progress.saved_row, .met_error = progress.met_error};
   close_leg(job);
