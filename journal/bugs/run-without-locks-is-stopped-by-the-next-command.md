@@ -8,8 +8,7 @@ an `export` of its folder.
 
 **Cause.** The users of a run's cluster knew of each other only by `flock`, which grants everything where it is not supported.
 
-**Fix.** There each user leaves a mark, of the kind that guards a folder of results. Two that leave at the same moment may
-each take the other for the last, and leave the nodes running; the next command there stops or uses them.
+**Fix.** There each user leaves a mark, of the kind that guards a folder of results.
 
 **Test.** `test_an_export_into_a_run_leaves_it_its_rows` and `test_a_run_that_meets_an_export_of_it_changes_nothing` in
 `tests/system/test_shared_folders.py`, without locks.

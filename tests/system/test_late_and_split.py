@@ -49,6 +49,24 @@ def test_a_refused_removal_of_a_user_stays_refused(start_cluster, tmp_path):
     assert cluster.json("user", "list") == ["ada"]
 
 
+def test_a_removal_that_was_in_doubt_and_overtaken_succeeds(start_cluster, tmp_path):
+    cluster, tries = start_cluster(1), []
+    cluster.command("user", "add", "ada")
+
+    def hook(path, forward):
+        if path.endswith("/remove"):
+            tries.append(forward)
+            if len(tries) == 1:
+                # As if a leader had removed her, and had been lost before it noted the key.
+                cluster.command("user", "remove", "ada")
+                return 503, b'{"error": "no quorum", "in_doubt": true}'
+        return forward()
+
+    with relayed(cluster, tmp_path / "user", hook) as user:
+        user.command("user", "remove", "ada")
+    assert cluster.json("user", "list") == []
+
+
 def test_an_order_that_was_given_up_undoes_no_later_one(start_cluster, case, tmp_path):
     cluster, delayed = start_cluster(2), {}
     job = cluster.submit(case(time=ENDLESS, resources={"workers": 1}))

@@ -165,7 +165,13 @@ def test_a_lost_worker_stays_in_the_history_and_old_plots_say_so(start_cluster, 
     browser.wait_for(f"It waits for `millrace resume {job}`", "#job-facts")
     for shard in cluster.folder.glob("nodes/*/storage/save-*"):
         shutil.rmtree(shard)
-    browser.wait_for("cannot be brought up to date", "#plots-age")
+
+    def says_so():
+        # The page may have drawn the paused job already, and would then not ask again.
+        browser.driver.execute_script("plotted.saved_step = 0")
+        return "cannot be brought up to date" in browser.text("#plots-age")
+
+    wait_until(says_so)
 
 
 def test_the_page_says_what_is_down_and_why_and_what_to_start(start_cluster, open_browser):

@@ -303,11 +303,15 @@ def test_an_archived_snapshot_of_a_lost_flow_with_a_fixed_step_is_set_aside(
     folder, given_up, untouched = lost.parents[1], lost.read_bytes(), first.read_bytes()
     put_back(tmp_path / "backup", out)
     run(path, out, 30, "--workers", 4)
-    ask(out, command, 1, "--out", folder if command == "export" else archive)
+    ask(out, command, 1, "--out", into := folder if command == "export" else archive)
     with h5py.File(lost) as kept, h5py.File(out / "snapshots" / lost.name) as true:
         assert np.array_equal(kept["u"], true["u"])
     assert [each.read_bytes() for each in folder.glob("earlier/snapshots/*.h5")] == [given_up]
     assert first.read_bytes() == untouched
+    put_back(tmp_path / "backup", out)
+    ask(run(path, out, 30, "--workers", 2), command, 1, "--out", into)
+    assert (folder / "earlier" / "snapshots" / lost.name).read_bytes() == given_up
+    assert (folder / "earlier" / "snapshots.2" / lost.name).exists()
 
 
 def test_a_lost_flow_leaves_a_folder_though_the_cluster_has_nothing_to_compare(case, tmp_path):

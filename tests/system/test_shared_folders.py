@@ -9,7 +9,8 @@ import subprocess
 import h5py
 import pytest
 
-from cluster import BINARY, Cluster, background, millrace, read_rows, read_summary, wait_until
+from cluster import BINARY, Cluster, background, living_processes, millrace, read_rows
+from cluster import read_summary, wait_until
 
 DISTANT = {"steps": 300_000}
 PLANES = [{"normal": "y", "position": 0.0, "every_steps": 1}]
@@ -144,6 +145,18 @@ def test_a_run_that_meets_an_export_of_it_changes_nothing(case, tmp_path, env, f
         assert thawed(export) == 0
     assert read_summary(out)["steps"] == len(read_rows(out)) == 2
     millrace("check", out / "final.h5")
+
+
+def test_exports_of_a_run_that_start_together_share_its_cluster(case, tmp_path, env):
+    out = tmp_path / "out"
+    millrace("run", case(time={"steps": 2}), "--out", out, "--threads", 1, env=env)
+    for turn in range(4):
+        with contextlib.ExitStack() as stack:
+            exports = [stack.enter_context(background(
+                "export", out, "--out", tmp_path / f"{turn}.{number}", env=env))
+                for number in range(4)]
+            assert [export.wait(120) for export in exports] == [0] * 4
+        assert not [line for _, line in living_processes() if str(out) in line]
 
 
 def test_a_run_is_refused_the_folder_of_an_archive(start_cluster, case, tmp_path, env):

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include "base/clock.hpp"
 #include "base/file_lock.hpp"
 #include "base/json.hpp"
 #include "cli/client_command.hpp"
@@ -19,16 +20,14 @@ namespace fs = std::filesystem;
 constexpr const char* kUsersFile = "run.lock";
 constexpr std::string_view kUserMark = ".used-by-";
 
-File entered(const LocalCluster& cluster) {
+File folder_of(const LocalCluster& cluster) {
   const Path& folder = cluster.folder().path;
   if (cluster.shape() && !fs::exists(folder / kUsersFile) &&
       !fs::exists(RunCluster::record_in(folder)))
     fail<BadInput>("{} is a cluster that no run has made; name another --out, or submit to it",
                    folder.string());
   cluster.create_folder();
-  File door(folder, O_RDONLY | O_DIRECTORY);
-  wait_for_lock(door, Lock::exclusive);
-  return door;
+  return {folder, O_RDONLY | O_DIRECTORY};
 }
 
 void set_size(const File& file, Index size) {
@@ -53,10 +52,12 @@ std::string job_of_run(const Path& out) {
 
 RunCluster::RunCluster(LocalCluster& cluster, Use use)
     : cluster_(cluster),
-      door_(entered(cluster)),
+      door_(folder_of(cluster)),
       users_(cluster.folder().path / kUsersFile, O_RDWR | O_CREAT),
       mark_name_(std::string(kUserMark) + to_hex(random_bytes(4))) {
-  if (!has_locks(place())) mark_ = PathLock::try_take(place() / mark_name_, "a run's cluster");
+  has_locks_ = has_locks(place());
+  shut_door();
+  if (!has_locks_) mark_ = PathLock::try_take(place() / mark_name_, "a run's cluster");
   is_first_ = is_alone();
   if (is_first_)
     set_size(users_, 0);
@@ -72,17 +73,29 @@ RunCluster::RunCluster(LocalCluster& cluster, Use use)
 
 RunCluster::~RunCluster() {
   try {
-    wait_for_lock(door_, Lock::exclusive);
+    shut_door();
     if (has_started_) set_size(users_, 1);
     if (is_alone() && users_.size() > 0) LocalCluster(place()).stop();
+    mark_.reset();  // before the door opens
   } catch (const std::exception& error) {
     remark(fmt::format("Warning: {}", error.what()));
   }
 }
 
-// Each makes its mark before it looks for the others', so two cannot miss each other.
+void RunCluster::shut_door() {
+  wait_for_lock(door_, Lock::exclusive);
+  while (!has_locks_ && !door_mark_ && !is_removed())
+    if (door_mark_ = PathLock::try_take(place() / ".door", "a run's cluster"); !door_mark_)
+      std::this_thread::sleep_for(Seconds(0.05));
+}
+
+void RunCluster::open_door() {
+  door_mark_.reset();
+  unlock(door_);
+}
+
 bool RunCluster::is_alone() const {
-  if (!mark_) return try_lock(users_, Lock::exclusive);
+  if (has_locks_) return try_lock(users_, Lock::exclusive);
   std::vector<Path> others;
   std::error_code removed;
   for (const Path& path : fs::directory_iterator(place(), removed))
@@ -94,12 +107,12 @@ bool RunCluster::is_alone() const {
 void RunCluster::start(const std::string& job) {
   has_started_ = true;
   cluster_.start(job);
-  unlock(door_);
+  open_door();
 }
 
 void RunCluster::start_if_down(const std::string& job) {
   // Another user's nodes cannot be seen from a container, or from another machine.
-  is_first_ && !cluster_.is_running() ? start(job) : unlock(door_);
+  is_first_ && !cluster_.is_running() ? start(job) : open_door();
 }
 
 bool RunCluster::is_removed() const { return !fs::exists(place() / kUsersFile); }

@@ -221,14 +221,18 @@ Json Client::post(const std::string& path, const Json& body) {
 Json Client::post(const std::string& path) { return post(path, Json::object()); }
 
 Json Client::order_with(const std::string& path, const std::function<Json()>& body) {
-  for (;;) {
+  for (bool has_repeated = false;;) {
     Json turn = get("/v1/user").value("turn", Json());
     Json request = body();
     request["turn"] = std::move(turn);
     try {
       return post(path, request);
     } catch (const Superseded&) {
-      // Nothing was changed, and no try of that request ever can.
+      // No try of that request can change anything from now on.
+      has_repeated = has_repeated || may_have_repeated_;
+    } catch (const NotFound&) {
+      may_have_repeated_ = may_have_repeated_ || has_repeated;
+      throw;
     }
   }
 }

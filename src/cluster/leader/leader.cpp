@@ -344,6 +344,9 @@ bool Leader::honours_rights_before(Index era) const {
   const Cluster& cluster = state_->cluster;
   return std::ranges::any_of(cluster.workers, [&](const auto& entry) {
     const Worker& worker = entry.second;
+    if (worker.record.down &&
+        cluster.steady_date() - worker.record.down_since > kRightsLeaseSeconds)
+      return false;
     const bool may_be_behind = !worker.heard || (worker.rights && worker.rights->era < era);
     return may_be_behind && cluster.now - worker.heard_at <= kRightsLeaseSeconds;
   });

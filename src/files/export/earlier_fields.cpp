@@ -53,7 +53,11 @@ void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
       if (path.filename().string().starts_with("step_") && path.extension() == ".h5")
         if (const auto step = attribute_of(path, "step")) unjudged[*step] = path;
     const auto set_aside = [&](const Path& path) {
-      move_field(path, folder / "earlier" / "snapshots");
+      // An earlier restore may have set one of that name aside.
+      Path into = folder / "earlier" / "snapshots";
+      for (Index number = 2; fs::exists(into / path.filename()); ++number)
+        into.replace_extension(std::to_string(number));
+      move_field(path, into);
     };
     const std::vector<DatasetId> listed = job.snapshots();
     // Another part of this export may just have written one that is listed.
