@@ -16,7 +16,8 @@ Index PackedParts::bytes(const Box& box, bool is_float) {
 }
 
 SplitView PackedParts::view(bool has_profile) const {
-  const double* by_height = has_profile ? profile.data() - box_of(fluctuation).y.begin : nullptr;
+  const double* by_height =
+      has_profile && !profile.empty() ? profile.data() - box_of(fluctuation).y.begin : nullptr;
   return std::visit([&](const auto& cells) { return SplitView(cells, by_height); }, fluctuation);
 }
 

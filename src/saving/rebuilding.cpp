@@ -135,7 +135,7 @@ class Planner {
   // fragments.
   std::vector<NodeName> possible_owners() const {
     std::vector<NodeName> owners;
-    std::map<std::string_view, Index> holders_in_rack, owners_in_rack;
+    std::map<std::string, Index> holders_in_rack, owners_in_rack;
     for (const NodeName& node : nodes_of(sound_)) {
       if (copy_on(sound_, node) == CopyKind{}) owners.push_back(node);
       if (node != sound_.owner) ++holders_in_rack[rack_of(means_.sites, node)];
