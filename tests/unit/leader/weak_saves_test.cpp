@@ -4,6 +4,7 @@
 
 #include "leader/protection_audit.hpp"
 #include "leader/running_job.hpp"
+#include "planning/planner.hpp"
 
 namespace millrace::model {
 namespace {
@@ -359,13 +360,19 @@ TEST_F(WeakSaves, AJobThatHadConvergedCanBeExtendedWhileItIsComputedAgain) {
 
 TEST_F(WeakSaves, AReplayWaitsForBusyWorkersRatherThanGiveOtherBits) {
   world_.machines.spread = 1e-12;
-  finish_alone(with_output(200));
+  const Case settings = with_output(200, 2);
+  // Each machine has the memory for only one pencil.
+  const Index need = estimate(settings, *choose_layout(settings, 2, {}), {}).memory_bytes;
+  for (auto& [name, machine] : world_.machines.all) machine.info.memory_bytes = need * 3 / 2;
+  start(settings);
+  stop_others(2);
+  world_.run_until(job_, "finished", 100);
   const auto before = results();
   lose_copies(DatasetKind::records, Step(100));
-  give_others_a_new_build();
-  const JobId rival = world_.submit(small_case(1, 1000));
-  world_.run_for(5);
-  start_others();
+  start_others(2);
+  world_.run_for(2);
+  JobId rival;
+  for (Index number = 0; number < 5; ++number) rival = world_.submit(small_case(1, 1000));
   world_.run_until(rival, "finished", 400);
   world_.run_for(300);
   expect_whole();
