@@ -18,3 +18,4 @@
 | The scans' counts were short and old | Run again, and all 65 and 176 cases are sound |
 | The fingerprint covers only some radices | No bug. Every radix is made of the same additions and products, which the fingerprint does cover, and it is no test of memory |
 | Three steps took 150 s with 16,384 cells in y on two pencils | No wrong answer: it took 34 s here and finished. The modes of the pressure are a matrix of a gigabyte on each pencil, and nearly all the time was the system's, not arithmetic |
+| A driven scalar that 9815563 saved counts as blown up at its first step in later builds | Not changed. That build was no release, and its format 5 held a scalar's first spread where today's holds its present bound. The save is unharmed, and a new job can start from its field. Saves of every release have neither, and go on |
