@@ -66,6 +66,7 @@ struct TestLeader {
         store(node.site, node.etcd, node.files, term),
         loaded(store.load()) {
     node.peers.set(&Greeting::leading, true);
+    if (node.site.alone()) node.peers.set(&Greeting::unvouched, false);
   }
 
   static Head claim(TestNode& node) {

@@ -85,9 +85,10 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
       checker_("checking the records", [this] { return check_entries(); }),
       supervisor_("looking after etcd", [this] { return supervise(); }),
       janitor_("tidying files", [this] {
-        // Until a term has begun it again, the spare log may name files that etcd does not.
+        // Until a term has begun it again, the spare log may name files that etcd does not. Until
+        // workers have vouched, so may a newer etcd that is yet to be put back.
         if (const Greeting own = peers_.own();
-            !own.ready || (site_.alone() && (!own.leading || own.loading)))
+            !own.ready || (site_.alone() && (!own.leading || own.loading || own.unvouched)))
           return Seconds(0.2);
         std::unique_lock lock(reconciling_);
         const double began = monotonic_seconds();

@@ -1,0 +1,13 @@
+# A lone coordinator with refuted records deleted newer files
+
+**Found by.** A model that tested the spare log from outside.
+
+**How it showed.** With only `etcd/` an old copy, a second start emptied `files/`, though it said that nothing is deleted.
+
+**Cause.** Files that no record names were tidied away before workers had vouched for the records.
+
+**Fix.** A lone coordinator tidies only once they have. Three coordinators were not examined for the same mistake.
+
+**Test.** `test_refuted_records_delete_no_file` in `tests/system/test_shortened_etcd.py`.
+
+**Cost.** None.
