@@ -10,11 +10,13 @@ out from the converted field, although a scale replaces the conversion.
 
 **Fix.** An undisturbed laminar parent counts with its laminar bulk velocity. The advice is for the stored field.
 
-**Still open.** A parent that only became laminar does not show that in its case, from which a job's conversion is made
-before any value is read. The solvers would have to take the factor from the field's own flow rate. That was not tried.
+A parent that only became laminar, or is laminar under rotation or a stable scalar, does not show that in its case. So the
+solvers look at the saved plane means, and scale a job's field down if it would exceed the flow rate by over a quarter.
+
+**Still open.** A smaller excess is taken off evenly. A file is not scaled so, and is refused only from 1.95 times.
 
 **Test.** `test_a_laminar_flow_under_a_gradient_is_scaled_to_a_flow_rate` and
 `test_the_advised_scale_is_that_of_the_stored_field` in `tests/system/test_foreign_starts.py`.
-`test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards` is expected to fail.
+`test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards` shows the solvers' part.
 
 **Cost.** None.

@@ -145,6 +145,23 @@ def test_turnovers_follow_the_walls_within_the_span(tmp_path, keys):
     assert turnovers[1] == pytest.approx(turnovers[0]) and turnovers[0] > 0
 
 
+@pytest.mark.parametrize("end, window", [(12.0, 1.0), (12.2, 1.0), (12.0, 4.0)])
+def test_a_cooling_lid_has_the_turnovers_of_a_source_of_its_rate(tmp_path, end, window):
+    turnovers = []
+    for name, heat in (("source", "top_value = 0.0, source = 0.01"),
+                       ("ramp", "top_value = [[0.0, 0.0], [100.0, -1.0]]")):
+        (tmp_path / name).mkdir()
+        out = run(tmp_path / name, f"""
+            grid = {{ size = [4.0, 2.0, 4.0], cells = [4, 12, 4], stretch = 0 }}
+            flow.viscosity = 0.01
+            scalars = [{{ name = "heat", initial = 0.0, buoyancy = 1.0, {heat} }}]
+            initial.kind = "rest"
+            time = {{ end_time = {end}, dt = 0.04 }}
+            statistics = {{ start_time = 4.0, window = {window} }}""")
+        turnovers.append(read_summary(out)["statistics"]["turnovers"])
+    assert turnovers[1] == pytest.approx(turnovers[0]) and turnovers[0] > 0
+
+
 def test_a_span_that_does_not_fold_leaves_no_earlier_folded_table(tmp_path):
     for end, folds in (10, True), (20, False):
         out = run(tmp_path, f"""

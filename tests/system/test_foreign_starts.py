@@ -283,19 +283,19 @@ def test_a_laminar_flow_under_a_gradient_is_scaled_to_a_flow_rate(start, tmp_pat
     assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a branch is scaled by its parent's case, and not by its flow")
 def test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards(
         start_cluster, case, tmp_path):
     laminar = {"grid": GRID, "flow": {"re_tau": 100}, "time": {"steps": 2}}
     final_field(tmp_path / "laminar", **laminar, initial={"kind": "laminar"})
-    cluster = start_cluster(workers=1)
+    cluster = start_cluster(workers=2)
     parent = cluster.submit(case(**laminar, initial={"kind": "file", "path": "laminar/final.h5"}))
     cluster.wait_for(parent)
     child = cluster.submit(case(grid=GRID, flow={"re_bulk": 1000}, time=ONE_STEP,
                                 initial={"kind": "job", "job": parent}))
     cluster.wait_for(child)
-    assert read(cluster.export(child, tmp_path / "child"))["u"].min() > 0
+    after = read(cluster.export(child, tmp_path / "child"))
+    assert after["u"].min() > 0
+    assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
 
 
 def test_the_advised_scale_is_that_of_the_stored_field(start, tmp_path):
@@ -433,6 +433,9 @@ def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirro
     image = {"u": before["u"][:, ::-1], "v": before["v"][:, ::-1],
              "w": -np.roll(before["w"][:, ::-1], 1, 1)}
     write_cans(tmp_path / "start", before | (image if mirrored else {}))
+    if mirrored:
+        assert "Add a file z_axis.txt" in start(2, **tables)
+        (tmp_path / "start" / "z_axis.txt").write_text("-y\r\n")
     after = start(**tables)
     assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
 
@@ -453,6 +456,74 @@ def test_a_cans_field_of_the_cases_hand_is_left_as_it_is(
     write_cans(tmp_path / "start", before)
     after = start(**tables)
     assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
+
+
+def rotating(viscosity, rotation, cells, stretch, **walls):
+    return {"grid": {"size": [4.0, 1.0 if "top" in walls else 2.0, 2.0], "cells": cells,
+                     "stretch": stretch}, "walls": walls,
+            "flow": {"viscosity": viscosity, "pressure_gradient": 3e-3,
+                     "rotation": [0, rotation, 0]}}
+
+
+def test_a_young_cans_field_is_not_mirrored_on_a_guess(start, tmp_path):
+    tables = rotating(3e-4, 0.3, [8, 32, 8], 1.2, top="free-slip")
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "turbulent"},
+                         time={"steps": 400})
+    write_cans(tmp_path / "start", before)
+    assert "Add a file z_axis.txt" in start(2, **tables)
+    (tmp_path / "start" / "z_axis.txt").write_text("y or -y")
+    assert "must hold just y or -y" in start(2, **tables)
+    (tmp_path / "start" / "z_axis.txt").write_text("y")
+    after = start(**tables)
+    assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
+
+
+@pytest.mark.parametrize("kind, walls", [
+    ("laminar", {"oscillation": {"amplitude": 0.644, "period": 1.3}}),
+    ("turbulent", {"top_velocity": [0.347, 0.49]})])
+def test_a_thin_layer_at_a_wall_is_no_frame(start, tmp_path, kind, walls):
+    tables = rotating(1e-3, -0.3, [16, 25, 12], 1.2, **walls)
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": kind}, time={"steps": 20})
+    write_cans(tmp_path / "start", before)
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
+
+
+def test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show(start, in_a_frame, tmp_path):
+    tables, before = in_a_frame(180, 2.2, 0.2)
+    (tmp_path / "input.nml").write_text(CANS_INPUT.format(cells="16, 16, 48", wall=-0.2))
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the hand is not seen if the Stokes layer covers the Ekman layer")
+def test_a_cans_mirror_image_under_a_deep_stokes_layer_is_noticed(case, tmp_path):
+    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]},
+              "walls": {"top": "free-slip", "oscillation": {"amplitude": 0.8, "period": 300.0}},
+              "flow": {"viscosity": 1e-3, "geostrophic_wind": [1, 0], "rotation": [0, 0.3, 0]}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "laminar"},
+                         time={"steps": 2})
+    write_cans(tmp_path / "start", before | {"w": -before["w"]})
+    millrace("run", case(**tables, time=ONE_STEP, initial={"kind": "file", "path": "start"}),
+             "--out", tmp_path / "out", status=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a sharp region of exact zeros is taken for an unwritten part")
+def test_a_mixed_region_of_zeros_is_taken(turbulent, start, tmp_path):
+    y, x = turbulent["y"][:, None, None], np.linspace(-1, 1, 16)
+    theta = np.where(x**2 + y**2 < 0.5, 0, y) * np.ones((24, 16, 16))
+    write_field(tmp_path / "start", arrays(turbulent) | {"theta": theta})
+    start(grid=GRID, scalars=[HEAT | {"bottom_value": -1.0}])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the statistics' start, which may not change, follows the end")
+def test_a_short_branch_is_extended_past_its_files_start_time(turbulent, case, tmp_path):
+    write_field(tmp_path / "start", arrays(turbulent))
+    path = case(**HEATED, time={"end_time": 1.0}, statistics={"start_time": 0.5})
+    for end in 0.2, 0.8:
+        millrace("run", path, "--out", tmp_path / "out", "--set=initial.kind=file",
+                 f"--set=initial.path={tmp_path / 'start'}", f"--set=time.end_time={end}")
 
 
 def test_a_cans_folder_of_other_cells_than_the_cases_is_refused(start, tmp_path):

@@ -178,7 +178,8 @@ def test_the_worked_page_runs_on_a_small_grid(tmp_path, night, left_out):
 
 @pytest.mark.parametrize("keys", [
     [], ["initial.kind=rest"],
-    ["initial.kind=job", "initial.job=1", "statistics.start_time=30"]])
+    ["initial.kind=job", "initial.job=1", "statistics.start_time=30"],
+    ["initial.kind=job", "initial.job=1", "statistics={start_time=30.0}"]])
 def test_statistics_that_are_meant_for_the_job_must_still_begin_before_its_end(case, keys):
     path = case(time={"end_time": 40.0}, statistics={"start_time": 30.0})
     sets = [f"--set={key}" for key in ["time.end_time=20", *keys]]

@@ -73,6 +73,22 @@ struct ScalarStore {
   double rounding;
 };
 
+// The speed of the convection that is driven in a window, whatever its length. A rise that all the
+// given walls share acts as a sink of its rate.
+double convection_in(Case settings, double first, double last) {
+  constexpr double kInstant = 1e-6;
+  first = std::min(first, last - kInstant * (1 + last));
+  for (ScalarSettings& scalar : settings.scalars) {
+    std::vector<double> rates;
+    for (const std::optional<Polyline>& wall : scalar.values)
+      if (wall) rates.push_back((wall->at(last) - wall->at(first)) / (last - first));
+    if (rates.empty()) continue;
+    scalar.source -= std::clamp(0.0, std::ranges::min(rates), std::ranges::max(rates));
+  }
+  const double middle = (first + last) / 2;
+  return driven_convection(std::move(settings), middle, middle);
+}
+
 class Judge {
  public:
   Judge(const Case& settings, const Windows& windows, const OwnSums& own, const SumOverHeights& sum)
@@ -211,12 +227,13 @@ class Judge {
   double speed_of_plumes() const {
     Series speeds{weights_};
     for (const Index place : places_)
-      speeds.values.push_back(driven_convection(settings_, windows_.all[place].first_time,
-                                                windows_.all[place].last_time));
+      speeds.values.push_back(
+          convection_in(settings_, windows_.all[place].first_time, windows_.all[place].last_time));
     const double last = speeds.values.back();
-    if (last == 0) return convection_until(settings_, found_.total.last_time);
+    const bool is_driven = speeds.mean(kept_) > 0;
     for (double& speed : speeds.values) speed -= last;  // so that a steady drive keeps its bits
-    return last + speeds.mean(kept_);
+    return is_driven ? last + speeds.mean(kept_)
+                     : convection_until(settings_, found_.total.last_time);
   }
 
   void average_from(Index first) {

@@ -97,7 +97,8 @@ bool has_stale_statistics(const Case& settings, const Assignments& assignments) 
   };
   const std::optional<double> end = settings.time.end_time;
   return sets("initial.kind") && settings.initial.is_stored() && sets("time.end_time") && end &&
-         !sets("statistics.start_time") && settings.statistics.start_time > with_rounding(*end);
+         !sets("statistics") && !sets("statistics.start_time") &&
+         settings.statistics.start_time > with_rounding(*end);
 }
 
 CaseInput apply(const Path& path, std::string text, std::optional<Index> workers,

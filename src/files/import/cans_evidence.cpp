@@ -11,7 +11,7 @@
 namespace millrace::inline files {
 namespace {
 
-// All are shares of the mean speed at mid-height past the wall.
+// All are shares of the flow's speed.
 constexpr double kSlowestFrame = 0.02, kSureFrame = 0.1, kFastestFrame = 3;
 constexpr double kSmallDoubt = 0.015, kExact = 1e-4;
 
@@ -20,7 +20,7 @@ constexpr double kHighestFirstCentre = 4;
 constexpr double kLeastVeer = 0.05;  // as a sine
 // As shares of the speed at mid-height past a wall.
 constexpr double kFaintSwing = 0.02, kClearlyNearer = 0.05;
-constexpr double kLeastFrameOverMiss = 3;
+constexpr double kLeastFrameOverDoubt = 3;
 
 // The share of dv/dy's square that du/dx and dw/dz cannot balance, whatever dx and dz are.
 double imbalance(const FlatPlane& plane, Index nx) {
@@ -78,10 +78,10 @@ Fit fit_of(const Grid& grid, const MeanOfPlane& mean, double frame, double hand,
 // wall's velocity by far more than polynomials differ, but never goes much past it.
 struct Continued {
   double wall, across, doubt;  // across is the speed at mid-height past that, signed as its u
-  double w;                    // continued likewise
 };
 
-Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool upper) {
+Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool upper,
+                            const Case& settings) {
   const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
   const auto through = [&](Index cells, std::size_t axis = 0) {
     const Index count = std::min(cells, grid.ny());
@@ -95,52 +95,62 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
   const InPlane change = less(mean(plane(grid.ny() / 2)), {wall, mean(plane(0))[1]});
   const double across = std::copysign(norm(change), change[0]);
   const bool is_parabola = grid.ny() > 3 && std::abs(through(4) - wall) < kExact * std::abs(across);
-  return {wall, across, is_parabola ? 0 : std::abs(through(2) - wall), through(3, 1)};
+  double doubt = is_parabola ? 0 : std::abs(through(2) - wall);
+  if (settings.flow.rotation[1] == 0) return {wall, across, doubt};
+  // A layer that the cells do not resolve overshoots, and rotation turns its w into u. No frame
+  // moves along z, so the miss in w shows by how much.
+  const WallSettings& walls = settings.walls;
+  const double w = std::abs(through(3, 1));
+  const double along_z = std::abs((upper ? walls.top_velocity : walls.bottom_velocity)[1]) /
+                         settings.initial.scale.value_or(1);
+  doubt = std::max(doubt, std::abs(through(2, 1) - through(3, 1)));
+  if (!walls.oscillation) doubt = std::max(doubt, std::min(w, std::abs(w - along_z)));
+  return {wall, across, doubt};
 }
 
 }  // namespace
 
-// Walls that slide past each other may have done so at another speed, so their mean counts.
+// A frame moves both walls alike. Those that slide past each other may have done so at another
+// speed, so their mean counts.
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
                const Case& settings) {
-  const Continued lower = continued_to_wall(grid, mean, false);
+  const Continued lower = continued_to_wall(grid, mean, false, settings);
   const Continued upper =
-      sliding_velocity(settings)[0] != 0 ? continued_to_wall(grid, mean, true) : lower;
+      settings.walls.open ? lower : continued_to_wall(grid, mean, true, settings);
   const double across =
       std::abs(upper.across) > std::abs(lower.across) ? upper.across : lower.across;
-  const double wanted = mean_wall_velocity(settings)[0] / settings.initial.scale.value_or(1);
-  const double offset = (lower.wall + upper.wall) / 2 - wanted, share = offset / across;
-  // An Ekman layer that the cells do not resolve overshoots. No frame moves along z, so the miss in
-  // w shows by how much.
-  const double along_z =
-      std::abs(settings.walls.bottom_velocity[1]) / settings.initial.scale.value_or(1);
-  const double miss = settings.flow.rotation[1] == 0 || settings.walls.oscillation
-                          ? 0
-                          : std::min(std::abs(lower.w), std::abs(std::abs(lower.w) - along_z));
-  const double doubt = std::max({lower.doubt, upper.doubt, miss}) / std::abs(across);
-  const bool is_coarse = doubt >= kSmallDoubt;
-  if (is_coarse && stated) return {*stated - wanted};
+  const double scale = settings.initial.scale.value_or(1);
+  const double wanted = mean_wall_velocity(settings)[0] / scale;
+  const double shown = (lower.wall + upper.wall) / 2, documented = stated.value_or(wanted);
+  const double offset = shown - documented, share = offset / across;
+  const double discord =
+      sliding_velocity(settings)[0] == 0 ? std::abs(upper.wall - lower.wall) / 2 : 0;
+  const double doubt = std::max({lower.doubt, upper.doubt, discord});
+  const bool is_coarse = doubt >= kSmallDoubt * std::abs(across);
+  if (is_coarse && stated) return {documented - wanted};
   // An imposed flow rate makes up for any error.
   const FlowSettings& flow = settings.flow;
   const bool is_unsure =
       is_coarse && !flow.bulk_velocity &&
       grid.dy(0) / 2 * flow.expected_friction_velocity > kHighestFirstCentre * flow.viscosity;
-  if (!(std::abs(share) > std::clamp(5 * doubt, kSlowestFrame, kSureFrame)) ||
-      std::abs(offset) < kLeastFrameOverMiss * miss || std::abs(share) > kFastestFrame ||
+  // Plumes and the walls' oscillation may be far faster than the mean flow at mid-height.
+  const double speed = std::max(std::abs(across), usual_speed(settings) / scale);
+  if (!(std::abs(offset) > std::clamp(5 * doubt, kSlowestFrame * speed, kSureFrame * speed)) ||
+      std::abs(offset) < kLeastFrameOverDoubt * doubt || std::abs(share) > kFastestFrame ||
       (is_coarse && share > 0))
-    return {.is_assumed = is_unsure};
+    return {documented - wanted, is_unsure};
   if (is_unsure)
     fail(
         "the mean of u is {:.3g} in its lowest cells, so it is in a moving frame, and those cells "
         "are too coarse to show that frame's speed; add its run's input.nml, with all six values "
         "of bcvel(0:1,1:3,1)",
         mean(0)[0]);
-  return {offset};
+  return {shown - wanted};
 }
 
 // Over walls that move along z, the wrong hand may veer either way, but is further from them.
-bool is_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame,
-                     const Case& settings) {
+bool may_be_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame,
+                         const Case& settings) {
   if (settings.flow.rotation[1] == 0) return false;
   const Fit own = fit_of(grid, mean, frame, 1, settings),
             image = fit_of(grid, mean, frame, -1, settings);

@@ -11,9 +11,9 @@ namespace millrace::inline files {
 // Of the stored u and w over the plane j.
 using MeanOfPlane = std::function<InPlane(Index j)>;
 
-// The walls' velocity along x in the files, less that in the case. It is 0 unless the mean profile
-// shows a moving frame. Cells that are too coarse for that go by the walls' `stated`
-// velocity. Without one, this throws the cause if they show a frame, but not its speed.
+// The walls' velocity along x in the files, less that in the case. It is the `stated` one, or else
+// the case's, unless the mean profile shows another beyond doubt. Without a stated one, this throws
+// the cause if coarse cells show a frame, but not its speed.
 struct Frame {
   double velocity = 0;
   bool is_assumed = false;  // a slow one would not show, and no flow rate would make up for it
@@ -22,7 +22,9 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
                const Case& settings);
 
 // Whether the mean flow turns with height as the case's rotation about y does only in a mirror.
-bool is_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame, const Case& settings);
+// That is no proof: a young flow, or one on coarse cells, may veer either way.
+bool may_be_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame,
+                         const Case& settings);
 
 // The first values of one plane, in the files' order. Each velocity is on its cell's upper face.
 struct FlatPlane {

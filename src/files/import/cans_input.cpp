@@ -3,6 +3,8 @@
 #include <regex>
 #include <sstream>
 
+#include "base/error.hpp"
+
 namespace millrace::inline files {
 namespace {
 
@@ -39,6 +41,19 @@ std::optional<double> stated_wall_velocity(const Path& folder, const Grid& grid)
                           [](double a, Index b) { return a == static_cast<double>(b); }))
     return std::nullopt;
   return grid.y_faces.back() == 0 ? u[4] : (u[4] + u[5]) / 2;
+}
+
+std::optional<bool> stated_mirror(const Path& folder) {
+  const Path path = folder / "z_axis.txt";
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  const bool is_text = std::filesystem::is_regular_file(path) &&
+                       std::filesystem::file_size(path) <= kLargestInputBytes;
+  std::istringstream text(is_text ? read_file(path) : "");
+  std::string axis, more;
+  text >> axis >> more;
+  if ((axis != "y" && axis != "+y" && axis != "-y") || !more.empty())
+    fail("z_axis.txt must hold just y or -y, in plain ASCII");
+  return axis == "-y";
 }
 
 }  // namespace millrace::inline files

@@ -13,4 +13,7 @@ namespace millrace::inline files {
 // CaNS's examples.
 std::optional<double> stated_wall_velocity(const Path& folder, const Grid& grid);
 
+// Whether the z_axis.txt in `folder` takes z as CaNS's -y. Nothing if there is no such file.
+std::optional<bool> stated_mirror(const Path& folder);
+
 }  // namespace millrace::inline files

@@ -122,14 +122,20 @@ class CansRestart : public StoredVelocity {
   }
 
   // Brings the field into the case's frame, and to its hand. Says what that took.
-  std::vector<std::string> adapt_to(const Case& settings, std::optional<double> stated_wall) {
+  std::vector<std::string> adapt_to(const Case& settings, const Path& folder) {
     std::vector<std::optional<InPlane>> means(grid_.ny());
     const MeanOfPlane mean = [&](Index j) {
       if (!means[j]) means[j] = {mean_of("u", j), mean_of("w", j)};
       return *means[j];
     };
-    const Frame frame = frame_of(grid_, mean, stated_wall, settings);
-    is_mirrored_ = is_mirror_image(grid_, mean, frame.velocity, settings);
+    const Frame frame = frame_of(grid_, mean, stated_wall_velocity(folder, grid_), settings);
+    const std::optional<bool> mirror = stated_mirror(folder);
+    if (!mirror && may_be_mirror_image(grid_, mean, frame.velocity, settings))
+      fail(
+          "it veers against the case's rotation, as a mirror image does, but a young flow may too. "
+          "Add a file z_axis.txt that holds -y to take z as CaNS's -y, or y to take the field as "
+          "it is");
+    is_mirrored_ = mirror.value_or(false);
     wall_velocity_ = frame.velocity;
     std::vector<std::string> changes;
     if (frame.velocity != 0)
@@ -140,9 +146,6 @@ class CansRestart : public StoredVelocity {
           "The start's cells are too coarse to show the speed of its walls, which is taken to be "
           "the case's; if it "
           "was not, add its run's input.nml");
-    if (is_mirrored_)
-      changes.emplace_back(
-          "The start veers against the case's rotation, so its z is taken as CaNS's -y");
     return changes;
   }
 
@@ -247,7 +250,7 @@ FoundField open_cans_restart(const Path& folder, const Case& settings) {
   return {.grid = restart->grid(),
           .arrays = restart,
           .scalars = restart->scalars(),
-          .changes = restart->adapt_to(settings, stated_wall_velocity(folder, restart->grid()))};
+          .changes = restart->adapt_to(settings, folder)};
 }
 
 }  // namespace millrace::inline files

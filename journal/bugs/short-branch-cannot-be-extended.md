@@ -1,0 +1,12 @@
+# A short branch cannot be extended past its file's start time by the same command
+
+**Found by.** A model that tested [an earlier fix](cooling-night-step-3-is-refused.md) from outside.
+
+**How it showed.** A second `run` with a later end is refused, since `statistics.start_time` differs. Nothing is lost.
+
+**Cause.** That time is moved to 0 only while the end lies before it, and may not change afterwards.
+
+**Fix.** None was tried; `--set statistics.start_time=0` goes on. A start time that is given as a whole table is now kept.
+
+**Test.** `test_a_short_branch_is_extended_past_its_files_start_time` in `tests/system/test_foreign_starts.py` is expected
+to fail.
