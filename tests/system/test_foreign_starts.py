@@ -458,17 +458,11 @@ def test_a_cans_field_of_the_cases_hand_is_left_as_it_is(
     assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
 
 
-def rotating(viscosity, rotation, cells, stretch, **walls):
-    return {"grid": {"size": [4.0, 1.0 if "top" in walls else 2.0, 2.0], "cells": cells,
-                     "stretch": stretch}, "walls": walls,
-            "flow": {"viscosity": viscosity, "pressure_gradient": 3e-3,
-                     "rotation": [0, rotation, 0]}}
-
-
 def test_a_young_cans_field_is_not_mirrored_on_a_guess(start, tmp_path):
-    tables = rotating(3e-4, 0.3, [8, 32, 8], 1.2, top="free-slip")
-    before = final_field(tmp_path / "parent", **tables, initial={"kind": "turbulent"},
-                         time={"steps": 400})
+    tables = {"grid": {**GRID, "cells": [8, 25, 8], "stretch": 0},
+              "flow": {"viscosity": 3e-4, "rotation": [0, -0.3, 0], "geostrophic_wind": [0.367, 0]}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 20})
     write_cans(tmp_path / "start", before)
     assert "Add a file z_axis.txt" in start(2, **tables)
     (tmp_path / "start" / "z_axis.txt").write_text("y or -y")
@@ -482,7 +476,8 @@ def test_a_young_cans_field_is_not_mirrored_on_a_guess(start, tmp_path):
     ("laminar", {"oscillation": {"amplitude": 0.644, "period": 1.3}}),
     ("turbulent", {"top_velocity": [0.347, 0.49]})])
 def test_a_thin_layer_at_a_wall_is_no_frame(start, tmp_path, kind, walls):
-    tables = rotating(1e-3, -0.3, [16, 25, 12], 1.2, **walls)
+    tables = {"grid": {**GRID, "cells": [16, 25, 12], "stretch": 1.2}, "walls": walls,
+              "flow": {"viscosity": 1e-3, "pressure_gradient": 3e-3, "rotation": [0, -0.3, 0]}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": kind}, time={"steps": 20})
     write_cans(tmp_path / "start", before)
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
