@@ -11,7 +11,8 @@ The leader took that standstill for a disagreement.
 
 **Fix.** The leader abandons a trial's required saves, so that it runs on. Their output is then missing, so that attempt
 ends as soon as its last row has agreed. The next one with the same layout and build is known to give those rows, and
-commits its saves as it goes. A trial that ends early, because its statistics converge, is refuted at once.
+commits its saves as it goes. A trial that ended early, because its statistics converged, was refuted at once,
+which was [wrong too](trial-after-until-converged-is-falsely-refuted.md).
 
 I first meant only to correct the reason. But the job would still have had to give up steps that it could repeat.
 

@@ -60,8 +60,9 @@ void Observers::observe(const Flow& flow) {
   const Index windows = state_->sampler.windows().count();
   state_->sampler.observe(flow);
   // Judged as each window opens, and not at saves, so that the last step is always the same.
-  if (state_->settings.time.until_converged && state_->sampler.windows().count() != windows)
-    state_->ends_job = state_->convergence().converged;
+  state_->ends_job = state_->settings.time.until_converged &&
+                     state_->sampler.windows().count() != windows &&
+                     state_->convergence().converged;
   if (std::exchange(state_->records_given, false)) state_->recorder.clear();
   state_->recorder.observe(flow);
 }

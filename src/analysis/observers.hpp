@@ -37,7 +37,8 @@ class Observers {
   // True, on every rank alike, once the records fill their buffer: this step must be saved.
   bool needs_save() const;
 
-  // True, on every rank alike, once the averages meet the case's `until_converged`.
+  // True, on every rank alike, at each step where the averages are found to meet the case's
+  // `until_converged`.
   bool end_job() const;
 
   // Finishes the sums in flight, which changes no later bit. Valid until the next `observe`, which

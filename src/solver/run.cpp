@@ -270,9 +270,11 @@ void Run::read_beginning(const Manifest& manifest, const std::function<void(Arra
   status().damage = reader.damage();
 }
 
+// Steps that were shown may have had no `until_converged`, or a stricter one.
 bool Run::at_end() const {
   const Flow flow = simulation_.flow();
-  return settings_.time.reached(flow.step, flow.time) || observers_.end_job();
+  return settings_.time.reached(flow.step, flow.time) ||
+         (observers_.end_job() && flow.step >= launch_.assignment.shown);
 }
 
 bool Run::pass_snapshot_times() {

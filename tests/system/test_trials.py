@@ -33,3 +33,30 @@ def test_a_trial_gets_past_its_snapshots_and_keeps_them(
     again = cluster.export(job, tmp_path / "again")
     for name in "diagnostics.csv", "probes.csv":
         assert (again / name).read_bytes() == (first / name).read_bytes(), name
+
+
+def test_a_trial_goes_past_the_step_where_a_later_until_converged_is_met(
+    start_cluster, case, other_build, monkeypatch
+):
+    cluster = start_cluster(workers=4)
+    job = cluster.submit(case(
+        grid={"size": [6.0, 2.0, 3.0], "cells": [8, 16, 8]}, flow={"re_bulk": 100},
+        initial={"kind": "laminar"}, time={"steps": 10**7}, resources={"workers": 1},
+        checkpoint={"every_seconds": 1800}))
+    cluster.wait_for(job, lambda status: status["step"] > 2000)
+    for node in cluster.nodes(role="worker"):
+        cluster.kill(node)
+    driver.wait_until(lambda: len(cluster.nodes(state="down")) == 4)
+    shown = cluster.status(job)
+    assert shown["saved_step"] == 0
+    cluster.command("amend", job, "--set", "time.until_converged=0.01")
+    monkeypatch.setattr(driver, "BINARY", other_build)
+    cluster.up()
+
+    def is_over(status):
+        assert status["departed_step"] is None, status["reason"]
+        return status["state"] == "finished"
+
+    last = cluster.wait_for(job, is_over)
+    assert shown["step"] <= last["saved_step"] < shown["step"] + 2000
+    assert last["breaks"] == []
