@@ -24,7 +24,9 @@ the save and all its records together.
   each partly lost, cannot be exported although every step is on some disk. Neither set is deleted.
 - **Never giving a fallback up for room.** A job that was admitted with room for two saves would then never save again.
   So it is deleted from the workers that are up, and [stays on the others](bugs/fallback-is-deleted-for-room.md).
-- **Keeping a fallback beyond a million steps.** The leader holds every row since in memory, to check a replay.
+- **Replaying more than a million steps.** The leader holds every row since in memory, to check a replay. So the
+  fallback [stays, and its rows go](bugs/fallback-goes-after-a-million-steps.md).
+- **Keeping the way to lost output at any price.** It [stopped jobs on small disks](bugs/lost-probes-stop-a-job-on-small-disks.md).
 - **Making lost output again on trial.** A trial that passes would change the bits of a last save that is whole.
 
 ## Cost

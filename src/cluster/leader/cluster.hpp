@@ -64,7 +64,8 @@ struct Worker {
   std::map<NodeName, double> unanswered;  // runners that heard nothing of its copies; until when
   double silent_until = kLongAgo;         // so many have not that the fault is its own
   std::optional<DatasetId> last_damaged;
-  double swept_at = kLongAgo;  // when damage last put all its copies in doubt
+  std::set<DatasetId> excused;  // it lacked them under the records whose loss has been accepted
+  double swept_at = kLongAgo;   // when damage last put all its copies in doubt
 
   const WorkerInfo& info() const { return record.info; }
   const NodeName& name() const { return record.info.name; }
@@ -198,6 +199,7 @@ struct Job {
   double seconds_per_step = 0;
   std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
   std::optional<double> unreadable_since;  // its last save or output, while it has a fallback
+  std::optional<double> cramped_since;     // it has had a fallback, and no room for a further save
   double went_at = kLongAgo;               // from one of its saves to another
   bool was_held_up = false;                // then
   std::set<NodeName> damaged_on;

@@ -173,8 +173,10 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   Cluster& cluster = state_->cluster;
   const WorkerInfo& info = heartbeat.info;
   if (state_->timeline.hear(heartbeat) == Timeline::Standing::abandoned) {
-    if (auto orders = state_->timeline.recall(heartbeat))
+    if (auto orders = state_->timeline.recall(heartbeat)) {
+      excuse_missing(cluster, info.name, *heartbeat.inventory);
       state_->recalls.emplace_back(info.name, std::move(*orders));
+    }
     return;
   }
   if (state_->timeline.is_behind()) return;

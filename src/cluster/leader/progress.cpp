@@ -33,8 +33,10 @@ void SavePoint::leave_out_attempts_to(Attempt last) {
 }
 
 const Row& Progress::earliest_row() const {
-  return !fallbacks.empty() && fallbacks.front().row.step < saved() ? fallbacks.front().row
-                                                                    : saved_row;
+  const Row& row = !fallbacks.empty() && fallbacks.front().row.step < saved()
+                       ? fallbacks.front().row
+                       : saved_row;
+  return horizon && horizon->step > row.step ? *horizon : row;
 }
 
 std::vector<SavePoint> Progress::save_points() const {
@@ -58,6 +60,10 @@ std::optional<Break> Progress::gap() const { return break_after(*this, saved());
 Step Progress::goes_on_after(Step step) const {
   const std::optional<Break> next = break_after(*this, step);
   return next ? next->step : step;
+}
+
+bool Progress::remembers_after(Step step) const {
+  return !horizon || goes_on_after(step) >= horizon->step;
 }
 
 bool Progress::has_given_up(Step step) const {

@@ -39,7 +39,7 @@ MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, don
               repeated)
 MILLRACE_JSON(Detour, attempt, step, last)
 MILLRACE_JSON(SavePoint, save, row, met_error, protection, detours)
-MILLRACE_JSON(Progress, is_called_off, saved_protection, detours, orders, fallbacks, lost,
+MILLRACE_JSON(Progress, horizon, is_called_off, saved_protection, detours, orders, fallbacks, lost,
               unannounced, transfers, state, reason, cause, active, blown_up, attempt, live, stop,
               verified, abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step,
               started, ended, departed, may_break, breaks, met_error, overtaken, asked_again,

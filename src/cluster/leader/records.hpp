@@ -268,6 +268,8 @@ struct Progress {
   // The row and `met_error` of a later one that was shown as saved, and is being computed again.
   std::optional<SavePoint> lost;
   bool is_called_off = false;  // it was cancelled in that, and goes back only once it is resumed
+  // The rows and legs up to this one have been let go, though a fallback may be earlier.
+  std::optional<Row> horizon;
   double saved_date = 0;
   double save_seconds = 0;
   double seconds_per_step = 0;  // at that save
@@ -295,6 +297,8 @@ struct Progress {
   // The first row of an attempt from a save of that step follows this one.
   Step goes_on_after(Step step) const;
   Step resumes_after() const { return goes_on_after(saved()); }
+  // Whether the steps that follow a save of that step could be checked, if they were repeated.
+  bool remembers_after(Step step) const;
   bool has_given_up(Step step) const;
   // Its state never changes again. It is active only while it computes a lost save again.
   bool is_final() const {

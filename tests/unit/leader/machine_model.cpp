@@ -395,7 +395,7 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   Heartbeat beat{.info = machine.info, .term = machine.term, .leaving = machine.leaving};
   if (machine.full_until <= now_ || machine.hides_fullness)
     beat.free_disk_bytes = machine.info.disk_bytes - machine.foreign_bytes;
-  beat.stored_disk_bytes = 0;
+  beat.stored_disk_bytes = machine.stored_bytes;
   beat.is_unwritable = machine.has_refused = machine.has_refused && machine.full_until > now_;
   if (machine.hung_until <= now_) machine.disk_tried_at.reset();
   beat.is_hung = now_ - machine.disk_tried_at.value_or(now_) > kHungSeconds;
@@ -503,7 +503,8 @@ bool Machines::is_ready(Team& team, double seconds) {
 bool Machines::is_at_end(const Team& team) const {
   const TimeSettings& time = team.assignment->settings.time;
   return time.reached(team.field.step, team.field.time) ||
-         (time.until_converged && team.field.step == converges_at);
+         (time.until_converged && team.field.step == converges_at &&
+          team.field.step >= team.assignment->shown);
 }
 
 void Machines::save(Team& team, bool last) {

@@ -78,6 +78,7 @@ struct Machine {
   bool hides_fullness = false;          // it still reports free space, as under a quota
   bool has_refused = false;             // a copy, since it filled
   Index foreign_bytes = 0;              // of other programs' files
+  Index stored_bytes = 0;               // the part of those that it reports as copies
   bool crashes_solvers = false;
   bool flips_a_bit = false;
   double absent_at = -1e9;  // when the leader last could not have counted on its disk

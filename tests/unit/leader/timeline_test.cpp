@@ -175,6 +175,17 @@ TEST_F(Timeline, GoingOnWithoutTheWorkersGivesUpNothingOfTheirs) {
   EXPECT_TRUE(disks() == before);
 }
 
+TEST_F(Timeline, SavesThatTheLostRecordsHadReplacedAreNotDamage) {
+  world.replace_leader(1);
+  world.seen.clear();
+  world.store = backup;
+  world.run_for(30);
+  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  world.run_for(60);
+  for (const Json& worker : world.leader().workers()) EXPECT_EQ(worker["damaged"], 0);
+  EXPECT_EQ(world.status(job)["protection"]["workers"], -1);
+}
+
 TEST_F(Timeline, OnlyTheAdministratorsWordGivesUpWhatIsNewer) {
   world.ask("cancel", job);
   const JobId forgotten = world.submit(small_case(2, 1'000'000));

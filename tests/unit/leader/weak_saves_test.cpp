@@ -1,10 +1,10 @@
 // Saves that are less well protected than the one before them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/protection_audit.hpp"
 #include "leader/running_job.hpp"
 #include "planning/planner.hpp"
+#include "saving/copy_file.hpp"
 
 namespace millrace::model {
 namespace {
@@ -19,6 +19,11 @@ Case with_output(Index steps, Index workers = 1) {
   settings.output.probes = {{1, 0, 1}};
   settings.output.snapshot_times = {70};
   return settings;
+}
+
+// Beside the reserve, which copies never take.
+void leave_room(Machine& machine, Index bytes) {
+  machine.foreign_bytes = room_for_copies(machine.info.disk_bytes, machine.info.disk_bytes) - bytes;
 }
 
 // A job on the first of six workers, which has a save that survives any three.
@@ -529,23 +534,40 @@ TEST_F(WeakSaves, AFallbackGivesWayToSavesThatLackRoomButStaysOnTheWorkersThatAr
   await_a_new_save(200);
 }
 
-TEST_F(WeakSaves, KnownIssueLostOutputStopsAJobWhoseDisksHaveRoomForOnlyTwoSaves) {
+TEST_P(WeakSavesEitherWay, LostOutputIsWorthTenMinutesOfWaitingForRoomForAThirdSave) {
+  const bool gets_room = GetParam();
   finish_alone(with_output(60));
   lose_copies(DatasetKind::records, Step(50));
   start_others();
   world_.run_for(20);
-  world_.watchers.emplace_back([&](bool /*is_shown*/) {
+  const double cramped_until = gets_room ? world_.now + 500 : kForEver;
+  world_.watchers.emplace_back([&, cramped_until](bool /*is_shown*/) {
     const bool has_two = !progress_of(world_.store, job_)->fallbacks.empty();
-    for (auto& [name, machine] : world_.machines.all) machine.full_until = has_two ? kForEver : 0;
+    for (auto& [name, machine] : world_.machines.all)
+      leave_room(machine, has_two && world_.now < cramped_until ? 0 : machine.info.disk_bytes / 2);
   });
+  world_.run_for(3);
   world_.ask("extend", job_, {{"steps", 100}});
-  world_.run_for(1500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status()["state"], "finished"), "finished");
-  world_.ask("forget", job_, {{"records_to", 50}});
-  world_.run_until([&] { return saved() == 100; }, 700);
+  world_.run_until(job_, "finished", 800);
+  if (gets_room) return expect_whole();
+  EXPECT_EQ(saved(), 100);
+  EXPECT_EQ(protection(), -1) << "the probes are still lost, and that is shown";
 }
 
-TEST_F(WeakSaves, KnownIssueTheSafeOneGoesAfterAMillionSteps) {
+TEST_F(WeakSaves, AFinishedJobKeepsTheWayToLostOutputHoweverLongItLacksRoom) {
+  finish_alone(with_output(100));
+  lose_copies(DatasetKind::records, Step(50));
+  start_others();
+  world_.run_for(20);
+  for (auto& [name, machine] : world_.machines.all) leave_room(machine, 0);
+  world_.run_for(2000);
+  for (auto& [name, machine] : world_.machines.all) machine.foreign_bytes = 0;
+  world_.run_for(400);
+  expect_whole();
+}
+
+TEST_P(WeakSavesEitherWay, TheSafeOneOutlastsAMillionStepsAndOnlyAUserMakesTheJobGoBackSoFar) {
+  const bool returns = GetParam();
   start(small_case(1, 20));
   world_.run_until(job_, "finished", 10);
   stop_others();
@@ -554,8 +576,91 @@ TEST_F(WeakSaves, KnownIssueTheSafeOneGoesAfterAMillionSteps) {
             200);
   world_.run_until(job_, "finished", 1000);
   world_.run_for(5);
-  const DatasetId safe{job_, Attempt(1), Step(20)};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world_.store.manifest(safe)), "safe");
+  ASSERT_TRUE(world_.store.manifest({job_, Attempt(1), Step(20)}));
+  EXPECT_TRUE(world_.store.state.unsaved_rows[job_].empty());
+  world_.crash(world_.machine(0));
+  world_.replace_leader(1);
+  start_others();
+  world_.run_for(300);
+  EXPECT_EQ(status()["attempt"], 2);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
+  EXPECT_EQ(world_.ask("remove", "w0000").status, 400);
+  world_.ask("extend", job_, {{"steps", 1'100'000}});
+  if (returns)
+    world_.machines.start(world_.machine(0));
+  else
+    world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_for(20);
+  world_.replace_leader(1);
+  world_.run_for(100);
+  EXPECT_EQ(status()["state"], "finished");
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(status()["breaks"].size(), returns ? 0 : 1);
+  EXPECT_TRUE(progress_of(world_.store, job_)->fallbacks.empty());
+}
+
+TEST_F(WeakSaves, AJobThatIsAmendedWithoutEndHasABoundedRecordAndKeepsTheSafeOne) {
+  Case settings = with_output(kEndless);
+  start(settings);
+  stop_others();
+  await_weak_save(40);
+  for (Index number = 0; number < 215; ++number) {
+    settings.output.probes = {{1 + static_cast<double>(number % 2), 0, 1}};
+    ASSERT_EQ(world_.ask("amend", job_, {{"settings", settings}}).status, 200);
+    world_.run_for(2);
+  }
+  const Bytes& record = world_.store.state.files.at(std::string(leader::kAttemptPrefix) + job_);
+  EXPECT_LT(leader::unpack<leader::AttemptRecord>(record).legs.size(), 205);
+  lose_own_disk();
+  start_others();
+  world_.run_for(30);
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  await_a_new_save(60);
+  ASSERT_EQ(status()["breaks"].size(), 1);
+  EXPECT_EQ(status()["breaks"][0]["saved_step"], 20);
+}
+
+TEST_F(WeakSaves, ACancelledJobWhoseTrialIsRefutedCanGiveItsLostStepsUp) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.ask("cancel", job_);
+  const Index step = status()["step"];
+  lose_own_disk();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  world_.run_for(200);
+  ASSERT_EQ(world_.ask("hold", job_).status, 503);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
+  const Json attempt = status()["attempt"];
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_for(100);
+  EXPECT_EQ(exported().at("save").at("step"), 20);
+  EXPECT_EQ(status()["state"], "cancelled");
+  EXPECT_EQ(status()["attempt"], attempt);
+  EXPECT_EQ(status()["step"], step);
+}
+
+TEST(Room, WhatAWorkerHoldsOfAJobsLastSaveCountsThoughItHadNoRank) {
+  World world(4, 1);
+  Case settings = small_case(4, 20);
+  settings.resources.min_workers = 2;
+  const Index save = estimate(settings, *choose_layout(settings, 4, {}), {}).save_disk_bytes;
+  world.crash(world.machine(3));
+  world.run_for(20);
+  const JobId job = world.submit(settings);
+  world.run_until(job, "finished", 60);
+  world.machines.start(world.machine(3));
+  world.run_until([&] { return world.status(job)["protection"]["workers"] == 3; }, 100);
+  for (auto& [name, machine] : world.machines.all) {
+    leave_room(machine, 2 * save - 1);
+    machine.stored_bytes = save;
+  }
+  world.run_for(5);
+  ASSERT_EQ(world.ask("extend", job, {{"steps", 40}}).status, 200);
+  world.run_until(job, "finished", 60);
 }
 
 TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {

@@ -73,6 +73,7 @@ bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
 }
 
 void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const std::string& what) {
+  if (worker.excused.contains(id)) return;
   ++worker.record.damaged;
   worker.note = fmt::format("damage in {}: {}", id.text(), what);
   cluster.touch(Singleton::roster);
@@ -344,6 +345,14 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
         lose_copies(cluster, dataset, worker.name()))
       count_damage(cluster, worker, id, "its files have disappeared");
   }
+}
+
+void excuse_missing(Cluster& cluster, const NodeName& node, std::span<const DatasetId> inventory) {
+  Worker* const worker = find(cluster.workers, node);
+  if (worker == nullptr) return;
+  const std::set<DatasetId> held(inventory.begin(), inventory.end());
+  for (const auto& [id, dataset] : cluster.datasets)
+    if (dataset.nodes.contains(node) && !held.contains(id)) worker->excused.insert(id);
 }
 
 void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk) {

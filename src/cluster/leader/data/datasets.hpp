@@ -68,6 +68,9 @@ bool has_copy(const Placement& placement, const NodeName& node);
 void mark_copies_bad(DatasetRecord& record, const NodeName& node);
 void take_damage(Cluster& cluster, std::span<const Damage> damage);
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory);
+// For a worker that last obeyed records which have been given up. What it lacks it was most likely
+// told to delete, so that is repaired if it can be, but does not count as damage.
+void excuse_missing(Cluster& cluster, const NodeName& node, std::span<const DatasetId> inventory);
 // Even a disk that has kept its id may have gone back in time, so its copies are checked at once.
 void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 

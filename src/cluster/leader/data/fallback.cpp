@@ -2,17 +2,19 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/going_back.hpp"
+#include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/legs.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/staffing.hpp"
 
 namespace millrace::leader {
 namespace {
 
-// The leader holds every row since the earliest fallback in memory.
-constexpr Index kMostStepsBehind = 1'000'000;
+// For so long a job lacks room to save, rather than give up the way to lost output.
+constexpr double kLongestCrampedSeconds = 600;
 
 // Sets what is sure of the data that would stay against all that the other might still give.
 class Scales {
@@ -38,13 +40,13 @@ class Scales {
            protection_on(dataset->next, up_) >= wanted;
   }
 
-  bool can_replace(const SavePoint& later, const SavePoint& fallback,
-                   const Protection& wanted) const {
+  bool can_replace(const SavePoint& later, const SavePoint& fallback, const Protection& wanted,
+                   bool despite_losses = false) const {
     const auto needs_no_fallback = [&](const Dataset* output) {
       const DatasetId& id = output->id();
       return (id.kind == DatasetKind::save ? id.step <= fallback.row.step
                                            : fallback.goes_with(id)) ||
-             gives(output, wanted);
+             gives(output, wanted) || (despite_losses && is_lost_and_only_its_own(*output));
     };
     return later.row.step >= fallback.row.step &&
            gives(dataset_of(cluster_, job_, later), wanted) &&
@@ -53,7 +55,6 @@ class Scales {
 
   bool is_needless(const SavePoint& fallback) const {
     const Progress& progress = job_.progress();
-    if (progress.saved() - fallback.row.step > kMostStepsBehind) return true;
     const SavePoint last = progress.last_save();
     const bool leads_on = !fallback.save || last.goes_with(*fallback.save);
     // One that the job has left may have records of its own, which are safer than it is.
@@ -67,6 +68,11 @@ class Scales {
   }
 
  private:
+  bool is_lost_and_only_its_own(const Dataset& output) const {
+    return is_unreadable(output) &&
+           std::ranges::count(starts_of_others(cluster_, job_), &output) == 0;
+  }
+
   // By a job whose start it has been made to replace.
   bool is_awaited(const SavePoint& point) const {
     return std::ranges::any_of(starts_of_others(cluster_, job_), [&](const Dataset* start) {
@@ -161,6 +167,33 @@ void renew_start(Cluster& cluster, Job& job) {
   cluster.touch(job.id);
 }
 
+// Copies have filled a disk of its last attempt, and too few others have room to take its place.
+bool is_cramped(Cluster& cluster, const Job& job) {
+  if (!job.progress().active || job.progress().fallbacks.empty() || !job.next.attempt) return false;
+  const AttemptRecord& attempt = *job.next.attempt;
+  const Index bytes =
+      job.run ? job.run->estimate.save_disk_bytes
+              : estimate(job.spec().settings, attempt.layout, cluster.machine).save_disk_bytes;
+  const auto is_filled = [&](const Member& member) {
+    const Worker* const worker = find(cluster.workers, member.name);
+    return worker != nullptr && worker->up() && is_filled_by_copies(*worker, bytes);
+  };
+  const auto has_room = [&](const Worker* worker) { return usable_bytes(*worker) >= bytes; };
+  return std::ranges::any_of(attempt.members, is_filled) &&
+         std::ranges::count_if(healthy_workers(cluster), has_room) < attempt.machines();
+}
+
+bool has_long_been_cramped(const Cluster& cluster, const Job& job) {
+  return job.cramped_since && cluster.now - *job.cramped_since > kLongestCrampedSeconds;
+}
+
+// A job that cannot even start has no save that could fail.
+void watch_room(Cluster& cluster, Job& job) {
+  if (!is_cramped(cluster, job)) return job.cramped_since.reset();
+  job.cramped_since = job.cramped_since.value_or(cluster.now);
+  if (!job.run && has_long_been_cramped(cluster, job)) make_room_for_saves(cluster, job);
+}
+
 // Nothing is made in the place of the output of steps that a user has given up.
 void drop_what_was_given_up(Cluster& cluster, const Job& job) {
   for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
@@ -201,7 +234,8 @@ void make_room_for_saves(Cluster& cluster, Job& job) {
     Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
     const Protection here = protection_of(cluster, job, fallback, up_nodes(cluster));
     if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset) ||
-        !scales.can_replace(job.progress().last_save(), fallback, strongest(here, Protection{})))
+        !scales.can_replace(job.progress().last_save(), fallback, strongest(here, Protection{}),
+                            !job.progress().lost && has_long_been_cramped(cluster, job)))
       return false;
     const bool stays = is_readable_on(cluster, job, fallback, down);
     if (!stays || (!is_held(cluster, *dataset) && set_aside(cluster, *dataset)))
@@ -222,6 +256,8 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
   renew_start(cluster, job);
   if (progress.lost && !awaits_lost_save(progress)) drop_what_was_given_up(cluster, job);
   drop_needless_fallbacks(cluster, job);
+  move_horizon(cluster, job);
+  watch_room(cluster, job);
   if (progress.detours.empty() || !drop_spare_output(cluster, job) || !progress.fallbacks.empty() ||
       progress.lost)
     return;
@@ -233,7 +269,7 @@ bool has_fallback(const Cluster& cluster, const DatasetId& id) {
   const Job* const job = find(cluster.jobs, id.job);
   return job != nullptr &&
          std::ranges::any_of(job->progress().save_points(), [&](const SavePoint& point) {
-           return (point.row.step < id.step ||
+           return ((point.row.step < id.step && job->progress().remembers_after(point.row.step)) ||
                    (point.row.step == id.step && id.kind == DatasetKind::save)) &&
                   is_readable_on(cluster, *job, point, up_nodes(cluster));
          });

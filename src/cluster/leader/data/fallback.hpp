@@ -15,6 +15,7 @@ void advance_save(Cluster& cluster, Job& job, SavePoint save);
 
 // For a job whose save has found no room. It was admitted with room for two, and a fallback that
 // only workers which are down make the safer must not stop all its saves. It is left to those.
+// Nor, for long, must one that is only the way to lost output, which there is no room to compute.
 void make_room_for_saves(Cluster& cluster, Job& job);
 
 // Lets go of what has become needless. To be called every second or so.

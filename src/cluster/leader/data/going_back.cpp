@@ -185,6 +185,11 @@ void require_latest_save(const Cluster& cluster, const Job& job) {
 
 std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& job) {
   const Progress& progress = job.durable->progress;
+  if (awaits_lost_save(progress) && progress.is_final() && progress.departed)
+    return fmt::format(
+        "what was saved up to step {} cannot be made whole, and step {} came out differently; "
+        "`millrace resume {} --new-realisation` gives those steps up, and leaves it {}",
+        progress.lost->row.step, *progress.departed, job.id, name_of(progress.last_save()));
   if (awaits_lost_save(progress))
     return fmt::format(
         "what was saved up to step {} cannot be made whole, and {}", progress.lost->row.step,
@@ -203,7 +208,8 @@ std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& j
           output->id().step > progress.earliest_row().step)
         return fmt::format(
             "its {} step {} cannot be made whole, so {} is kept meanwhile to compute that again, "
-            "which takes free workers and room for a third save. To give it up instead, {}",
+            "which takes free workers and room for a third save. A job that cannot go on for lack "
+            "of that room lets it go after 10 minutes. To give it up at once, {}",
             output->id().kind == DatasetKind::save ? "snapshot of" : "planes and probes before",
             output->id().step, name_of(progress.fallbacks.front()), how_to_forget(output->id()));
   } else if (job.unreadable_since && !job.run && !progress.is_final()) {

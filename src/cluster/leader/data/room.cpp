@@ -55,14 +55,14 @@ MemoryHeld memory_held(const Cluster& cluster, const Job* except) {
   return held;
 }
 
-Room::Room(const Job& job, std::shared_ptr<const MemoryHeld> held)
-    : job_(job), held_(std::move(held)) {
+Room::Room(const Cluster& cluster, const Job& job, std::shared_ptr<const MemoryHeld> held)
+    : cluster_(cluster), job_(job), held_(std::move(held)) {
   if (job.next.attempt)
     for (const Member& member : job.members()) members_.insert(member.name);
 }
 
 Room::Room(const Cluster& cluster, const Job& job, bool as_if_alone)
-    : Room(job,
+    : Room(cluster, job,
            std::make_shared<MemoryHeld>(as_if_alone ? MemoryHeld() : memory_held(cluster, &job))) {
   as_if_alone_ = as_if_alone;
   if (!as_if_alone) return;
@@ -85,6 +85,7 @@ bool Room::take_disk(const Worker& worker, const Estimate& need) {
   const Index bytes = disk_needed(worker, need);
   if (taken + bytes > disk_offered(worker) || (!as_if_alone_ && is_full(worker))) return false;
   taken += bytes;
+  hosts_[worker.host()].given.insert(worker.name());
   return true;
 }
 
@@ -99,7 +100,29 @@ Index Room::disk_needed(const Worker& worker, const Estimate& need) const {
   const bool is_member = !as_if_alone_ && members_.contains(worker.name());
   if (is_member && job_.run) return 0;  // a save in flight may have taken it
   if (!job_.progress().save || !job_.durable) return need.disk_bytes;
-  return (is_member ? 1 : 2) * need.save_disk_bytes;
+  if (is_member) return need.save_disk_bytes;
+  const Host* const host = find(hosts_, worker.host());
+  const bool is_counted = as_if_alone_ || (host != nullptr && host->given.contains(worker.name()));
+  const Index held = is_counted ? 0 : bytes_of_last_save_on(worker);
+  return 2 * need.save_disk_bytes - std::min(held, need.save_disk_bytes);
+}
+
+Index Room::bytes_of_last_save_on(const Worker& worker) const {
+  if (!*last_save_) {
+    BytesByNode& bytes = last_save_->emplace();
+    const Dataset* const save = find(cluster_.datasets, *job_.progress().save);
+    if (save == nullptr) return 0;
+    const std::vector<Placement> placements = sound_placements(save->next);
+    for (std::size_t place = 0; place < placements.size(); ++place) {
+      const auto& [owner, data_fragments, holders] = placements[place];
+      const Index whole = save->next.manifest.shards[place].bytes;
+      bytes[owner] += whole;
+      for (const NodeName& holder : holders)
+        bytes[holder] += whole / std::max<Index>(data_fragments, 1);
+    }
+  }
+  const Index* const bytes = find(**last_save_, worker.name());
+  return bytes != nullptr ? *bytes : 0;
 }
 
 std::string Room::describe(std::span<Worker* const> workers, Index count,

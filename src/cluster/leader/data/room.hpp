@@ -32,7 +32,7 @@ class Room {
   // With `as_if_alone`, other jobs' memory and stored data do not count. Other programs' files do.
   Room(const Cluster& cluster, const Job& job, bool as_if_alone = false);
   // Beside what is `held`. It costs nothing for each worker, so every job can have one each second.
-  Room(const Job& job, std::shared_ptr<const MemoryHeld> held);
+  Room(const Cluster& cluster, const Job& job, std::shared_ptr<const MemoryHeld> held);
 
   // Whether `worker` has room for a further rank that has this `need`. If so, the rank takes it.
   bool take(const Worker& worker, const Estimate& need);
@@ -45,17 +45,25 @@ class Room {
   struct Host {
     Index memory = 0;  // taken
     Index disk = 0;
-    Index stored = 0;  // by its workers
+    Index stored = 0;                  // by its workers
+    std::set<std::string_view> given;  // its workers that have taken a rank
   };
 
   Index disk_offered(const Worker& worker) const;
   Index disk_needed(const Worker& worker, const Estimate& need) const;
+  Index bytes_of_last_save_on(const Worker& worker) const;
 
+  using BytesByNode = std::map<NodeName, Index>;
+
+  const Cluster& cluster_;
   const Job& job_;
   bool as_if_alone_ = false;
   std::shared_ptr<const MemoryHeld> held_;
   std::set<std::string_view> members_;  // of its latest attempt
   std::map<std::string_view, Host> hosts_;
+  // Counted when it is first needed, for all copies.
+  std::shared_ptr<std::optional<BytesByNode>> last_save_ =
+      std::make_shared<std::optional<BytesByNode>>();
 };
 
 }  // namespace millrace::leader

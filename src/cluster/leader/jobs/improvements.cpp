@@ -50,7 +50,8 @@ void grow(Round& round, Job& job, const Workers& idle) {
   if (spares.empty()) return;
   // It must have room as it will be once it has stopped, or it would fall back and try for ever.
   const Job stopped{.id = job.id, .next = job.next, .durable = job.durable};
-  const Room room(stopped, std::make_shared<const MemoryHeld>(memory_held(round.cluster, &job)));
+  const Room room(round.cluster, stopped,
+                  std::make_shared<const MemoryHeld>(memory_held(round.cluster, &job)));
   if (reserve_crew(round, job, spares, slow, worth_having, room))
     stop_at_save(round.cluster, job, Stop::restart, "more workers are free");
 }
@@ -90,7 +91,7 @@ void improve_running_jobs(Round& round) {
   const auto held = std::make_shared<const MemoryHeld>(memory_held(round.cluster));
   for (Job* job : round.running) {
     if (!job->run || is_due_to_stop(job->next) || job->next.attempt->takeover) continue;
-    improve(round, *job, round.open_to(*job, idle), Room(*job, held));
+    improve(round, *job, round.open_to(*job, idle), Room(round.cluster, *job, held));
     if (job->next.attempt->takeover)
       std::erase_if(idle, [](const Worker* worker) { return !worker->idle; });
   }

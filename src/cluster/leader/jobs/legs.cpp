@@ -5,6 +5,10 @@
 namespace millrace::leader {
 namespace {
 
+// The leader holds every row and leg since a job's earliest row in memory.
+constexpr Index kMostStepsRemembered = 1'000'000;
+constexpr Index kMostLegsRemembered = 200;
+
 std::vector<Leg> closed_legs(const Job& job) {
   const AttemptRecord& attempt = *job.next.attempt;
   std::vector<Leg> legs = attempt.legs;
@@ -31,6 +35,23 @@ void close_leg(Job& job) {
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
 }
 
+void move_horizon(Cluster& cluster, Job& job) {
+  Progress& progress = job.progress();
+  if (progress.fallbacks.empty() || !job.next.attempt) return;
+  const auto is_near = [&](const Row& row) {
+    const auto follows = [&](const Leg& leg) {
+      return row.step < leg.until && leg.until <= progress.saved();
+    };
+    return progress.saved() - row.step <= kMostStepsRemembered &&
+           std::ranges::count_if(job.next.attempt->legs, follows) <= kMostLegsRemembered;
+  };
+  if (is_near(progress.earliest_row())) return;
+  const auto near = std::ranges::find_if(progress.fallbacks, is_near, &SavePoint::row);
+  const bool is_earlier = near != progress.fallbacks.end() && near->row.step < progress.saved();
+  progress.horizon = is_earlier ? near->row : progress.saved_row;
+  cluster.touch(job.id);
+}
+
 void keep_trial(Job& job) {
   AttemptRecord attempt = *job.next.attempt;
   attempt.last_trial = job.progress().attempt;
@@ -47,6 +68,7 @@ const Leg* leg_ahead(const Job& job) {
 }
 
 std::optional<std::vector<Author>> authors_after(const Job& job, Step save) {
+  if (!job.progress().remembers_after(save)) return std::nullopt;
   std::vector<Author> authors;
   for (const Leg& leg : closed_legs(job)) {
     save = job.progress().goes_on_after(save);
@@ -65,7 +87,8 @@ bool can_be_tried(const Job& job, Step save) {
     return leg.until <= progress.goes_on_after(save) ||
            leg.settings.output == legs.back().settings.output;
   };
-  return (progress.breaks.empty() || progress.breaks.back().saved_step <= save) &&
+  return progress.remembers_after(save) &&
+         (progress.breaks.empty() || progress.breaks.back().saved_step <= save) &&
          std::ranges::all_of(legs, records_the_same);
 }
 

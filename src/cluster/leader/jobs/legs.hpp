@@ -9,6 +9,10 @@ namespace millrace::leader {
 // Makes a leg of the steps that have been shown since the last one. The job has had an attempt.
 void close_leg(Job& job);
 
+// Lets go of the rows and legs since a fallback that is too far behind. Going back to it is then a
+// break.
+void move_horizon(Cluster& cluster, Job& job);
+
 // As a trial's first save commits: its steps no longer have the author that showed them.
 void keep_trial(Job& job);
 

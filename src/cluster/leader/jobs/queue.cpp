@@ -69,7 +69,7 @@ std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers wo
   for (const Job* other : stopped)
     for (const Worker* member : other->run->members)
       held[member->host()] -= other->run->estimate.memory_bytes;
-  const Room room(job, std::make_shared<const MemoryHeld>(std::move(held)));
+  const Room room(cluster, job, std::make_shared<const MemoryHeld>(std::move(held)));
   auto crew = choose_crew(cluster, job, workers, least, room);
   if (crew && stopped.empty() && is_displaced(job))
     crew = without_others_workers(round, job, std::move(*crew));

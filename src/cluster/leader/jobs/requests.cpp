@@ -175,9 +175,12 @@ void pause(Cluster& cluster, Job& job, const Request& request) {
 }
 
 void resume(Cluster& cluster, Job& job, const Request& request) {
+  const bool may_break = field<bool>(request.body, "new_realisation").value_or(false);
   if (job.progress().is_final() && has_lost_steps(job.progress())) {
     job.progress().is_called_off = false;
-    return enqueue(cluster, job, "it computes its lost save again");
+    enqueue(cluster, job, "it computes its lost save again");
+    if (may_break) allow_new_realisation(cluster, job);
+    return;
   }
   if (std::exchange(job.progress().is_called_off, false)) return cluster.touch(job.id);
   require_resumable(job);
@@ -186,8 +189,7 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
   job.retry_at = kLongAgo;
   if (!job.progress().active && job.progress().state != JobState::finished)
     enqueue(cluster, job, "it was resumed");
-  if (field<bool>(request.body, "new_realisation").value_or(false))
-    allow_new_realisation(cluster, job);
+  if (may_break) allow_new_realisation(cluster, job);
 }
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {

@@ -3,6 +3,7 @@
 #include <cmath>
 #include "case/scales.hpp"
 
+#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/legs.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -87,6 +88,7 @@ void make_break(Cluster& cluster, Job& job) {
   progress.departed.reset();
   progress.may_break = false;
   drop_later_saves(progress);
+  note_catching_up(job);
   progress.cause = fmt::format("it goes on as a new realisation after step {}", last.step);
   cluster.touch(job.id);
   cluster.reschedule = true;
@@ -129,7 +131,7 @@ void watch_trial(Cluster& cluster, Job& job) {
   });
   if (required == saves.end() || required->first >= job.log.end()) return;
   if (required->second.notice->last) {
-    // It has found its statistics converged, where the flow that was shown went on.
+    // A solver of an earlier release has found its statistics converged, and will go no further.
     if (reached >= required->first) depart_from_log(cluster, job, reached + 1);
     return;
   }
@@ -293,7 +295,9 @@ void allow_new_realisation(Cluster& cluster, Job& job) {
   if (!has_unsaved_steps(job) || (job.run && job.log.end() > job.next.attempt->replay_to)) return;
   job.progress().may_break = true;
   cluster.touch(job.id);
-  if (!job.progress().departed && (job.run || !why_stranded(cluster, job))) return;
+  if (!job.progress().departed && job.progress().remembers_after(job.progress().saved()) &&
+      (job.run || !why_stranded(cluster, job)))
+    return;
   make_break(cluster, job);
   show(cluster, job, JobState::recovering, std::string(job.progress().cause));
 }
