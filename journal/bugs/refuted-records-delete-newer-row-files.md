@@ -1,4 +1,4 @@
-# A lone coordinator with refuted records deleted newer files
+# Coordinators with refuted records deleted newer files
 
 **Found by.** A model that tested the spare log from outside.
 
@@ -6,7 +6,8 @@
 
 **Cause.** Files that no record names were tidied away before workers had vouched for the records.
 
-**Fix.** A lone coordinator tidies only once they have. Three coordinators were not examined for the same mistake.
+**Fix.** A coordinator deletes files only once they have. The first fix covered only a lone one; three did the same, and so
+did one that was joining. They still fetch the files that they lack meanwhile.
 
 **Test.** `test_refuted_records_delete_no_file` in `tests/system/test_shortened_etcd.py`.
 

@@ -21,7 +21,16 @@ That rule at first stopped a cluster of two racks of which one did not return fr
 beside a rack that is off showed. A rack's loss must be survived, so if only one whole labelled rack is missing, 10 s are
 enough again. `JobsGoOnByThemselvesThoughOneOfTwoRacksNeverReturns` holds that.
 
-**What stays open.** Most of the workers, or all but one rack, fail as the snapshot is made, the cluster goes on with the rest, and after the
+It still stopped four, five or six workers of which three did not return, though that loss and a coordinator's must be
+survived too. Such a start is bit for bit a restore of snapshots beside workers that were off, so no rule is safe for both.
+With three coordinators, an old disk is known to the others by its age, and the manual never has them restored. Old records
+then take two disks that are both behind, and workers that all are. So where two or three have their own records, one worker
+and 10 s are enough again, as in 0.2.0. A lone coordinator is restored from backups in ordinary use, and one disk is all it
+takes. It and a sole survivor keep the strict rule, name the workers and say what to run. `tests/system/test_power_cuts.py`
+holds both. `run` and `cluster up` always start every worker that the folder has had.
+
+**What stays open.** Snapshots of two or three coordinators are shown if every worker that calls has been off since. For a
+lone one: most of the workers, or all but one rack, fail as the snapshot is made, the cluster goes on with the rest, and after the
 restore only the first come back. Or the one caller has been frozen or cut off ever since. Only waiting for every worker
 closes that. It was turned down: every power cut that one machine does not survive would then stop all jobs until an
 administrator came, against the promise that a run resumes after any failure.
@@ -32,5 +41,5 @@ For snapshots, `test_a_snapshot_is_not_shown_on_the_word_of_a_worker_that_was_of
 `HalfTheWorkersDoNotVouchIfTheyHaveBeenOff`. `test_a_snapshot_is_not_shown_though_most_workers_were_off_since` is expected to fail.
 
 **Cost.** After a restore, a move of the folder to another disk, or `chown -R`, one missing worker means an
-`accept-loss`. So does a power cut of everything from which half of the workers or more never return,
+`accept-loss`. With a lone coordinator, so does a power cut of everything from which half of the workers or more never return,
 unless they are one rack.

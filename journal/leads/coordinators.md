@@ -25,4 +25,4 @@
 | A save is marked with the release of its first shard's owner, not of its solver | They are the same: a new shard's owner is the worker of that rank, a worker starts solvers from its own running image, and an attempt's workers and spares all have one build. But the owner was asked too late, which is [fixed](../bugs/save-is-marked-with-a-later-start-of-its-worker.md) |
 | The message for a full disk speaks of catching up | It hid that `nodes` shows `joining` from the moment etcd stops, and a lone coordinator has nobody to catch up with. Reworded. It keeps the released words "etcd stopped", for which operators may search |
 | Most tests in `damage_test.cpp` had never been seen to fail | 21 fixes were undone one at a time, and every test of the file failed for at least one. Only the check for a lost head went unnoticed, since the digest shows that damage too. It now has a test of its own |
-| etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | Reproduced, and [open](../bugs/shortened-etcd-log-overwrites-the-spare-log.md) |
+| etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | Reproduced, and [fixed](../bugs/shortened-etcd-log-overwrites-the-spare-log.md) |

@@ -179,7 +179,18 @@ def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, ca
     assert (tmp_path / "after" / "final.h5").read_bytes() == field
 
 
-def test_a_backup_exports_a_job_that_has_been_archived_since(start_cluster, case, tmp_path):
+NOT_ENOUGH_DELETERS = pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="one leader must hear from enough of the workers that deleted it")
+
+
+@pytest.mark.parametrize("one_worker", [
+    "is up",
+    pytest.param("lost its disk", marks=NOT_ENOUGH_DELETERS),
+    pytest.param("calls a later leader", marks=NOT_ENOUGH_DELETERS)])
+def test_a_backup_exports_a_job_that_has_been_archived_since(
+    start_cluster, case, tmp_path, one_worker
+):
     cluster = start_cluster(workers=2)
     job = cluster.submit(case(output={"snapshot_times": [0.2]}), "--workers", 1)
     cluster.watch(job)
@@ -193,9 +204,22 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(start_cluster, case
             "nodes/*/storage/save-*")} == {"-40"})
         nodes.kill(lone)
         nodes.put_back(lone, tmp_path / "backup")
+        first, last = nodes.workers
+        if one_worker != "is up":
+            nodes.kill(last)
+        if one_worker == "lost its disk":
+            shutil.rmtree(nodes.data(last))
+            nodes.start(last)
         nodes.start(lone)
         nodes.wait_for_refusal("older than those seen")
         cluster.command("cluster", "accept-loss")
+        if one_worker == "calls a later leader":
+            note = nodes.data(first) / "testimony.json"
+            wait_until(lambda: '"era":1' in note.read_text().replace(" ", ""))
+            nodes.kill(lone)
+            nodes.start(lone, last)
+        wait_until(lambda: not cluster.nodes(role="worker", state="down"))
+        assert not holds_for(3, lambda: cluster.status(job)["snapshots"])
         cluster.command("export", job, "--out", tmp_path / "after", timeout=15)
         assert (tmp_path / "after" / "final.h5").exists()
         assert "workers have deleted its snapshot" in cluster.command("logs", job).stdout

@@ -221,3 +221,16 @@ def test_a_running_coordinator_takes_no_notice_of_a_renewal(start_cluster, case,
     assert len(ada.watch(ada.submit(case()))) == 40
     for name in "coordinator.pem", "coordinator.key", "cluster.id":
         assert stat.S_IMODE((renewed / name).stat().st_mode) == 0o600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="admission looks only at the workers' disks")
+def test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows(
+    start_cluster, sicken, case
+):
+    cluster = start_cluster(workers=1)
+    with Nodes(cluster) as nodes:
+        sicken(nodes, *nodes.coordinators, "full")
+        wait_until(lambda: "disk is full" in cluster.command("nodes").stdout)
+        job = cluster.command("submit", case(time={"steps": 10**8}), status=None).stdout.strip()
+        assert not job or holds_for(5, lambda: cluster.status(job)["state"] != "running")

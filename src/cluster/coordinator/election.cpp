@@ -97,7 +97,16 @@ leader::Records Election::standing_of_records() const {
     return leader::Records::current;
   const Index copies = peers_.count(&Greeting::is_copy) + Index{own.is_copy};
   const bool are_others_enough = std::ssize(peers_.answering()) + 1 - copies >= site_.majority();
-  return copies == 0 || are_others_enough ? leader::Records::maybe_old : leader::Records::copied;
+  if (copies > 0 && !are_others_enough) return leader::Records::copied;
+  const auto is_own_history = [](const Greeting& each) {
+    return each.disk.age > 0 && !each.is_copy && !each.disk.joining && !each.disk.doubted &&
+           !each.sole_survivor;
+  };
+  const Index agreeing = peers_.count(is_own_history) + Index{is_own_history(own)};
+  return agreeing > 1 && agreeing >= site_.majority() &&
+                 peers_.count(&Greeting::sole_survivor) == 0 && !own.sole_survivor
+             ? leader::Records::agreed
+             : leader::Records::maybe_old;
 }
 
 void Election::step_down() {
@@ -116,7 +125,7 @@ void Election::on_damaged_head() {
   if (!peers_.own().has_damaged_head) spdlog::error("{}", HeadDamaged().what());
   peers_.set(&Greeting::has_damaged_head, true);
   try {
-    if (site_.alone()) replace_head(etcd_, read_spare_log(site_).value_or(SparedEntries{}).term);
+    if (site_.alone()) replace_head(etcd_, read_spare_log(site_).value_or(SparedEntries{}).head);
   } catch (const Unavailable& error) {
     spdlog::warn("{}", error.what());
   }
@@ -197,7 +206,8 @@ std::optional<CoordinatorSettings> Election::other_leader() const {
 std::string Election::excuse() const {
   if (const auto leader = other_leader())
     return fmt::format("{} does not lead; {} does", site_.own.name, leader->name);
-  const std::string advice = whom_to_start(site_, peers_);
+  const std::string trouble = site_.alone() ? peers_.own().trouble() : "";
+  const std::string advice = trouble.empty() ? whom_to_start(site_, peers_) : "; " + trouble;
   if (const std::string obstacle = member_.obstacle(); !obstacle.empty()) return obstacle + advice;
   if (peers_.own().has_damaged_head) return HeadDamaged().what() + advice;
   if (peers_.own().ready) {
@@ -206,9 +216,7 @@ std::string Election::excuse() const {
     return fmt::format("the coordinators are choosing a leader; {} last failed to lead: {}{}",
                        site_.own.name, failure_, advice);
   }
-  if (!site_.alone()) return std::string(kNoQuorum) + advice;
-  const std::string trouble = peers_.own().trouble();
-  return "this coordinator's etcd does not answer yet" + (trouble.empty() ? "" : "; " + trouble);
+  return std::string(site_.alone() ? kNoAnswerYet : kNoQuorum) + advice;
 }
 
 }  // namespace millrace::coordinator

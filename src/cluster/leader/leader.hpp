@@ -82,8 +82,9 @@ struct Namesake {
 // What is known of the stored state before any worker has called.
 enum class Records {
   current,    // a coordinator has been running since workers last vouched for them
-  maybe_old,  // every coordinator has started since, perhaps from a backup
-  copied,     // the same, and their folders are known to be copies
+  agreed,     // all have started since, but they are old only if several disks are
+  maybe_old,  // the same, and they rest on one disk, which may be a snapshot
+  copied,     // all have started since, and their folders are known to be copies
 };
 
 // Times are seconds on a monotonic clock. Nothing leaves it, as an order, a reply or a view,

@@ -30,6 +30,7 @@ void Timeline::load(const StoredState& stored, Records records) {
   durable_ = written_;
   era_ = latest_era_ = written_.era;
   is_copy_ = records == Records::copied;
+  is_agreed_ = records == Records::agreed;
   is_damaged_ = !stored.is_complete;
   for (const std::string& key :
        {kMarkKey, kPastKey, std::string(kLedgerKey), std::string(kRosterKey)})
@@ -132,10 +133,12 @@ bool Timeline::lacks_only_a_rack() const {
 
 // Of the workers that were up when a copy was made, any one may be the only one to know better. A
 // snapshot of a volume is not known for a copy. But a worker that has run ever since would have met
-// any later leader, and so would one of a majority, on whose word that leader had to begin.
+// any later leader, and so would one of a majority, on whose word that leader had to begin. Where
+// several coordinators agree, any one will do, for jobs must outlive three workers of four.
 bool Timeline::needs_more_witnesses() const {
-  return (is_copy_ ||
-          (!has_running_witness_ && 2 * testified_ <= expected_ && !lacks_only_a_rack())) &&
+  const bool are_enough = has_running_witness_ || 2 * testified_ > expected_ ||
+                          lacks_only_a_rack() || (is_agreed_ && testified_ > 0);
+  return (is_copy_ || !are_enough) &&
          std::ranges::any_of(witnesses_, [](const auto& entry) { return !entry.second.down; });
 }
 

@@ -62,6 +62,7 @@ class Timeline {
 
   Cluster& cluster_;
   bool is_copy_ = false;
+  bool is_agreed_ = false;
   bool is_damaged_ = false;
   Index era_ = 0;
   Mark written_;

@@ -182,10 +182,10 @@ TEST(SpareLog, NoFlippedBitIsBelievedAndATornEndIsPassedOver) {
   const Site site{.data_folder = folder.path()};
   const Path file = folder.path() / "spare-log";
   SpareLog log(site);
-  log.begin(7, {{"a", "1"}});
-  log.add({{{"b", "2"}}});
+  log.begin({.term = 7}, {{"a", "1"}});
+  log.add({}, {{{"b", "2"}}});
   const std::size_t acknowledged = fs::file_size(file);
-  log.add({{{"a", std::nullopt}}});
+  log.add({}, {{{"a", std::nullopt}}});
   const std::string sound = read_file(file);
   const auto read_as = [&](const std::string& contents) {
     std::ofstream(file) << contents;
@@ -208,14 +208,14 @@ TEST(SpareLog, IsRemovedRatherThanLeftStaleWhenItCannotGrow) {
   const TemporaryFolder folder;
   const Site site{.data_folder = folder.path()};
   SpareLog log(site);
-  log.begin(7, {{"a", "1"}});
+  log.begin({.term = 7}, {{"a", "1"}});
   constexpr rlim_t kLargestFile = 64 << 20;  // more than this test's own output
   rlimit before{};
   ::getrlimit(RLIMIT_FSIZE, &before);
   const rlimit limit{kLargestFile, before.rlim_max};
   const auto handler = std::signal(SIGXFSZ, SIG_IGN);
   ::setrlimit(RLIMIT_FSIZE, &limit);
-  EXPECT_NO_THROW(log.add({{{"b", std::string(kLargestFile, 'b')}}}));
+  EXPECT_NO_THROW(log.add({}, {{{"b", std::string(kLargestFile, 'b')}}}));
   ::setrlimit(RLIMIT_FSIZE, &before);
   std::signal(SIGXFSZ, handler);
   EXPECT_FALSE(read_spare_log(site));
@@ -242,7 +242,7 @@ TEST(Damage, WhatIsDamagedInBothCopiesIsNamedAndKept) {
                 testing::ThrowsMessage<FileLost>(HasSubstr("steps 9001 to 9003 of job 1")));
     next.store.commit({.logs = {{"2", rows_between(term + 1, term + 1)}}});
   }
-  FileStore(store.cluster[0].site).reconcile(store.cluster[0].etcd);
+  FileStore(store.cluster[0].site).reconcile(store.cluster[0].etcd, true);
   EXPECT_EQ(std::distance(fs::directory_iterator(store.cluster.data_folder(0) / "files"), {}), 2);
 }
 

@@ -39,7 +39,7 @@ struct TestNode {
       is_ready = member.obstacle().empty() && (read_head(etcd, Seconds(1)), true);
     } catch (const HeadDamaged&) {
       is_damaged = true;
-      if (site.alone()) replace_head(etcd, read_spare_log(site).value_or(SparedEntries{}).term);
+      if (site.alone()) replace_head(etcd, read_spare_log(site).value_or(SparedEntries{}).head);
     } catch (const Unavailable&) {
     }
     peers.set(&Greeting::ready, is_ready);

@@ -12,6 +12,7 @@ constexpr std::size_t kMostKeys = 1000;
 constexpr std::size_t kMostBytes = 1 << 20;
 constexpr Seconds kHeadPatience(3);
 constexpr Seconds kRefillPatience(40);
+constexpr Seconds kStallPatience(8);
 
 // It is written once every entry has a seal, and says so even if the head's digest is lost.
 const std::string kSealedKey = "sealed";
@@ -128,7 +129,7 @@ LoadedEntries Entries::load() {
         "some records are damaged, or have yet to be compared, and it needs the copies of all the "
         "other coordinators");
   term_.confirm();
-  if (spare_log_ && found.is_complete) spare_log_->begin(term_.number(), all_of(found));
+  if (spare_log_ && found.is_complete) spare_log_->begin(term_.next_head(), all_of(found));
 
   for (const Values* entries : {&found.sound, &found.lost})
     for (const auto& [key, stored] : *entries) {
@@ -156,7 +157,7 @@ void Entries::renew_spare_log() {
   copies.push_back(take_under(kSpares, copies[0]));
   const Recovered found = recover(copies, digest_);
   if (!found.is_complete) fail<Unavailable>("some records have been damaged during this term");
-  spare_log_->begin(term_.number(), all_of(found));
+  spare_log_->begin(term_.next_head(), all_of(found));
 }
 
 // The digest goes in last, so a term that ends half way leaves the rest to the next.
@@ -186,17 +187,42 @@ void Entries::commit(const Changes& changes) {
     digest_ += shares_[key] = share_of_digest(key, stored);
     sent.values[key] = std::move(stored);
   }
-  if (spare_log_) spare_log_->add(sent);
+  if (spare_log_) spare_log_->add(term_.next_head(), sent);
   term_.commit(with_spares(site_, sent), digest_);
 }
 
 void refill(const Site& site, EtcdClient& etcd, const SparedEntries& spared) {
   if (read_head(etcd, kHeadPatience)) fail("the etcd that is to be filled again is not empty");
-  Term term(etcd, replace_head(etcd, spared.term), kRefillPatience, false);
+  Term term(etcd, replace_head(etcd, spared.head), kRefillPatience, false);
   std::map<std::string, std::optional<std::string>> entries(spared.entries.begin(),
                                                             spared.entries.end());
   write_all(site, term, entries);
   term.commit({}, digest_of(spared.entries));
+}
+
+// etcd takes zeros in its log for the end of it. If its database is older than that end, it has
+// lost changes. If newer, it takes each new change for one that it has applied, and never answers.
+bool bring_up_to_spare_log(const Site& site, EtcdClient& etcd) {
+  const std::optional<SparedEntries> spared = read_spare_log(site);
+  if (!spared) return true;
+  const Head head = read_head(etcd, kHeadPatience).value_or(Head{});
+  const std::uint64_t digest = digest_of(spared->entries);
+  const Index lacked = spared->head.sequence - head.sequence;
+  if (lacked <= 0 && head.digest != digest) return true;  // the spare log is the older
+
+  const double began = monotonic_seconds();
+  try {
+    etcd.get_latest(kHeadKey, kStallPatience);
+  } catch (const Unavailable&) {
+    if (monotonic_seconds() - began < kStallPatience.count() / 2) throw;
+    etcd.require_serving();
+    return false;
+  }
+  if (lacked <= 0) return true;
+  // Any crash can fall between the two writes of one change.
+  if (lacked > 1 || !spared->last || spared->head.term != head.term) return false;
+  Term(etcd, head, kStallPatience, false).commit(with_spares(site, *spared->last), digest);
+  return true;
 }
 
 bool has_sound_entries(EtcdClient& etcd, const std::function<void()>& go_on) {

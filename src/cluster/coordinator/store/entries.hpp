@@ -47,6 +47,10 @@ class Entries {
 // Puts a lone coordinator's entries into an etcd that has never been written.
 void refill(const Site& site, EtcdClient& etcd, const SparedEntries& spared);
 
+// For a lone coordinator's etcd that has just started. Returns false if it lacks too much, or takes
+// no change, so that only `refill` helps. Throws Unavailable.
+bool bring_up_to_spare_log(const Site& site, EtcdClient& etcd);
+
 // Whether this member's entries show no damage. It may be called during any term, or between them.
 // `go_on` is called for each entry, and may wait.
 bool has_sound_entries(

@@ -196,7 +196,7 @@ std::string FileStore::read(const std::string& name) {
   fail<Unavailable>("file {} is on no coordinator that answers", name);
 }
 
-void FileStore::reconcile(EtcdClient& etcd) {
+void FileStore::reconcile(EtcdClient& etcd, bool tidies) {
   // The head comes first: a file of a transaction up to it that is not referred to later never
   // will be.
   const Head head = read_head(etcd, kCopyPatience).value_or(Head{});
@@ -207,7 +207,7 @@ void FileStore::reconcile(EtcdClient& etcd) {
     std::set<std::string> missing = wanted;
     for (const auto& entry : std::filesystem::directory_iterator(folder)) {
       const std::string name = entry.path().filename();
-      if (missing.erase(name) > 0 || !are_sound) continue;
+      if (missing.erase(name) > 0 || !are_sound || !tidies) continue;
       const auto made_for = transaction_of(name);
       if (made_for && (made_for->term < head.term || made_for->sequence <= head.sequence))
         std::filesystem::remove(entry.path());

@@ -36,9 +36,9 @@ class FileStore {
   // Mends this coordinator's copy from another's if need be. Throws Unavailable or FileLost.
   std::string read(const std::string& name);
 
-  // Fetches the files that are missing here, checks one of the others, and deletes those that can
-  // never be referred to again. For one thread at a time. Throws Unavailable.
-  void reconcile(EtcdClient& etcd);
+  // Fetches the files that are missing here, checks one of the others, and if `tidies`, deletes
+  // those that can never be referred to again. For one thread at a time. Throws Unavailable.
+  void reconcile(EtcdClient& etcd, bool tidies);
 
   // Answers another coordinator's request under /peer/files/.
   HttpResponse answer(const IncomingRequest& request);

@@ -54,9 +54,10 @@ std::optional<Head> read_head(EtcdClient& etcd, Seconds patience) {
 }
 
 // Neither the terms nor the transactions of one database can outnumber its revisions.
-Head replace_head(EtcdClient& etcd, Index term) {
+Head replace_head(EtcdClient& etcd, const Head& known) {
   const LookedUp found = etcd.look_up(kHeadKey, kCheckPatience);
-  Head fresh{.term = std::max(term, found.store_revision), .sequence = found.store_revision};
+  Head fresh{.term = std::max(known.term, found.store_revision),
+             .sequence = std::max(known.sequence, found.store_revision)};
   etcd.swap(kHeadKey, found.value, text_of_head(fresh), {}, kClaimPatience);
   return fresh;
 }

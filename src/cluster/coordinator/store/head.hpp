@@ -15,6 +15,8 @@ namespace millrace::coordinator {
 inline constexpr std::string_view kNoQuorum =
     "there is no quorum: a majority of the coordinators must be up and reach each other";
 
+inline constexpr std::string_view kNoAnswerYet = "this coordinator's etcd does not answer yet";
+
 // Of every key in etcd. A leader reads earlier formats, and its claim raises the store to this one.
 inline constexpr Index kStoreFormat = 3;
 
@@ -41,9 +43,9 @@ Head head_in(const std::string& text);
 // Perhaps a moment old. Nothing in a new cluster. Throws as `head_in` does.
 std::optional<Head> read_head(EtcdClient& etcd, Seconds patience);
 
-// For a lone coordinator whose head is damaged or gone, and that is known to have had `term`. The
-// new one has no digest.
-Head replace_head(EtcdClient& etcd, Index term);
+// For a lone coordinator whose head is damaged or gone, and that is known to have got as far as
+// `known`. The new one has no digest.
+Head replace_head(EtcdClient& etcd, const Head& known);
 
 // Begins the next term, unless the head is no longer `seen`.
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,

@@ -40,8 +40,21 @@ bool has_taken_part(const std::pair<const std::string, Greeting>& other) {
   return other.second.disk.age > 0;
 }
 
+// Until then, newer records that are yet to be put back may name files that these do not.
+bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
+
 bool has_etcd_data(const Site& site) {
   return std::filesystem::exists(etcd_folder(site) / "member" / "wal");
+}
+
+bool are_etcd_ports_free(const Site& site) {
+  try {
+    for (const Address& address : {site.own.etcd_client, site.own.etcd_peer})
+      listen_on(listening_address(address));
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
 }
 
 // An administrator makes this file when the other coordinators' disks are gone for good.
@@ -85,14 +98,13 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
       checker_("checking the records", [this] { return check_entries(); }),
       supervisor_("looking after etcd", [this] { return supervise(); }),
       janitor_("tidying files", [this] {
-        // Until a term has begun it again, the spare log may name files that etcd does not. Until
-        // workers have vouched, so may a newer etcd that is yet to be put back.
+        // Until a term has begun it again, the spare log may name files that etcd does not.
         if (const Greeting own = peers_.own();
-            !own.ready || (site_.alone() && (!own.leading || own.loading || own.unvouched)))
+            !own.ready || (site_.alone() && (!own.leading || own.loading)))
           return Seconds(0.2);
         std::unique_lock lock(reconciling_);
         const double began = monotonic_seconds();
-        files_.reconcile(etcd_);
+        files_.reconcile(etcd_, is_vouched_for(peers_.own()));
         lock.unlock();
         if (unmended_) mend_stored_members();
         // With very many files, it still takes only a small share of the time.
@@ -131,7 +143,7 @@ void EtcdMember::require_viable() const {
        lack_of_room(site_).value_or(fmt::format("{} says why", etcd_log(site_).string())));
 }
 
-// Neither being killed nor a full disk says anything against its data.
+// Neither being killed, nor a full disk, nor a port that is taken says anything against its data.
 Seconds EtcdMember::note_exit(int status) {
   process_.reset();
   if (const auto lack = has_etcd_data(site_) ? lack_of_room(site_) : std::nullopt) {
@@ -148,6 +160,7 @@ Seconds EtcdMember::note_exit(int status) {
                            etcd_log(site_).string()));
   const bool early = monotonic_seconds() - started_ < kEarlyExitSeconds && status != 128 + SIGKILL;
   early_exits_ = early ? early_exits_ + 1 : 0;
+  suspect_exits_ = early && are_etcd_ports_free(site_) ? suspect_exits_ + 1 : 0;
   return Seconds(std::min(0.1 * static_cast<double>(early_exits_), 5.0));
 }
 
@@ -185,10 +198,10 @@ Seconds EtcdMember::supervise() {
   }
   process_->trim_log();
   if (is_sole && !voting_ && !site_.alone()) drop_others_if_none_can_vote();
-  if (!voting_) site_.alone() ? finish_refilling() : catch_up();
+  if (!voting_ && !site_.alone()) catch_up();
   peers_.follow_verdict();
-  if (const Greeting own = peers_.own(); own.ready && !own.unvouched && !own.disk.doubted &&
-                                         (site_.alone() || own.has_sound_entries == true))
+  if (const Greeting own = peers_.own();
+      own.ready && is_vouched_for(own) && (site_.alone() || own.has_sound_entries == true))
     thin_set_aside(site_);
   if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
     peers_.grow_older();
@@ -199,13 +212,17 @@ Seconds EtcdMember::supervise() {
     aged_ = now;
     peers_.try_disk();
   }
-  return Seconds(0.1);
+  if (!voting_ && site_.alone())
+    std::filesystem::exists(refilling_file(site_)) ? finish_refilling() : check_against_spare_log();
+  return Seconds(voting_ || !site_.alone() ? 0.1 : 0.02);
 }
 
 // If etcd stops for another reason than its data, this is of no use, and loses nothing.
 void EtcdMember::start_alone() {
   bool refills = std::filesystem::exists(refilling_file(site_));
-  const bool is_broken = early_exits_ >= kExitsBeforeJoining && !has_refilled_;
+  const bool is_broken =
+      std::exchange(rejoins_, false) ||
+      (std::min<Index>(suspect_exits_, early_exits_) >= kExitsBeforeJoining && !has_refilled_);
   if (!refills && (is_broken || !has_etcd_data(site_)) && read_spare_log(site_)) {
     set_aside(site_);
     write_file_durably(refilling_file(site_), {});
@@ -213,10 +230,28 @@ void EtcdMember::start_alone() {
   }
   set_obstacle(refills ? "this coordinator's etcd cannot open its database, which is damaged or "
                          "gone; a new one is being filled from the spare log"
-                       : "");
+                       : std::string(kNoAnswerYet));
   if (refills) std::filesystem::remove_all(etcd_folder(site_));
   process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found);
-  voting_ = !refills;
+  voting_ = false;
+}
+
+// Before any claim, for each term begins the spare log again from what etcd has.
+void EtcdMember::check_against_spare_log() {
+  try {
+    etcd_.require_serving();
+    rejoins_ = !bring_up_to_spare_log(site_, etcd_);
+  } catch (const HeadDamaged&) {
+    rejoins_ = read_spare_log(site_).has_value();
+  } catch (const Unavailable&) {
+    return;
+  }
+  if (rejoins_) {
+    spdlog::error("this coordinator's etcd has lost changes, or takes none");
+    return process_.reset();
+  }
+  voting_ = true;
+  set_obstacle("");
 }
 
 void EtcdMember::finish_refilling() {
@@ -426,9 +461,7 @@ void EtcdMember::join() {
   if (!peers_.own().disk.joining) set_aside(site_);
   peers_.begin_joining();
   std::filesystem::remove_all(etcd_folder(site_));
-  if (peers_.count([](const Greeting& other) {
-        return other.ready && !other.unvouched && !other.disk.doubted;
-      }) > 0)
+  if (peers_.count([](const Greeting& other) { return other.ready && is_vouched_for(other); }) > 0)
     thin_set_aside(site_);
   ++joins_;
   peers_.set(&Greeting::has_sound_entries, std::nullopt);
@@ -501,7 +534,7 @@ void EtcdMember::catch_up() {
   if (peers_.own().disk.joining) {
     etcd_.require_serving();
     const std::lock_guard lock(reconciling_);
-    files_.reconcile(helper());
+    files_.reconcile(helper(), is_vouched_for(peers_.own()));
     peers_.grow_older();
   }
   if (has_helper()) {

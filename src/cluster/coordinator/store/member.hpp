@@ -28,6 +28,7 @@ class EtcdMember {
   Seconds note_exit(int status);
   void start();
   void start_alone();
+  void check_against_spare_log();
   void finish_refilling();
   // Whether its start must wait until some disks have given way to others.
   bool awaits_newer_disks();
@@ -61,11 +62,12 @@ class EtcdMember {
   double aged_ = 0;
   bool voting_ = false;
   bool held_back_ = false;
-  bool rejoins_ = false;  // at its next start
+  bool rejoins_ = false;  // at its next start, or if it is alone, is filled again
   bool has_refilled_ = false;
   bool has_dropped_others_ = false;
   std::atomic<bool> unmended_ = false;  // since etcd last started
   std::atomic<Index> early_exits_ = 0;  // in a row
+  Index suspect_exits_ = 0;             // the last of those, if its data may be why
   std::atomic<Index> joins_ = 0;
   std::atomic<Index> failed_checks_ = 0;  // in a row
   std::atomic<bool> is_stopping_ = false;

@@ -43,13 +43,16 @@ std::optional<std::vector<Json>> frames_in(std::string_view rest) {
   return frames;
 }
 
-void replay(const Json& frame, Values& entries) {
-  for (const std::string prefix : frame.at("removed_prefixes")) take_under(prefix, entries);
-  for (const auto& [key, value] : frame.at("values").items()) {
-    if (value.is_null())
-      entries.erase(key);
+void replay(const Json& frame, SparedEntries& spared) {
+  Changes& changes = spared.last.emplace();
+  frame.at("removed_prefixes").get_to(changes.removed_prefixes);
+  frame.at("values").get_to(changes.values);
+  for (const std::string& prefix : changes.removed_prefixes) take_under(prefix, spared.entries);
+  for (const auto& [key, value] : changes.values) {
+    if (value)
+      spared.entries[key] = *value;
     else
-      entries[key] = value.get<std::string>();
+      spared.entries.erase(key);
   }
 }
 
@@ -71,8 +74,10 @@ std::optional<SparedEntries> read_spare_log(const Site& site) {
     spdlog::warn("{} is damaged", path.string());
     return std::nullopt;
   }
-  SparedEntries spared{frames->front().at("term"), frames->front().at("entries")};
-  for (const Json& frame : std::span(*frames).subspan(1)) replay(frame, spared.entries);
+  SparedEntries spared{.head = {.term = frames->front().at("term")},
+                       .entries = frames->front().at("entries")};
+  read_member(frames->back(), "sequence", spared.head.sequence);
+  for (const Json& frame : std::span(*frames).subspan(1)) replay(frame, spared);
   return spared;
 }
 
@@ -82,9 +87,10 @@ bool SpareLog::is_due() const {
   return file_ ? size_ > 2 * first_size_ + kLeastGrowthBytes : monotonic_seconds() >= retry_at_;
 }
 
-void SpareLog::begin(Index term, const Values& entries) {
+void SpareLog::begin(const Head& next, const Values& entries) {
   const std::string stored =
-      std::string(kHeader) + frame_of({{"term", term}, {"entries", entries}});
+      std::string(kHeader) +
+      frame_of({{"term", next.term}, {"sequence", next.sequence - 1}, {"entries", entries}});
   try {
     write_file_durably(path_, bytes_of(stored));
     file_.emplace(path_, O_WRONLY);
@@ -96,13 +102,14 @@ void SpareLog::begin(Index term, const Values& entries) {
 }
 
 // A full disk must not stop the changes that would make room.
-void SpareLog::add(const Changes& changes) {
+void SpareLog::add(const Head& next, const Changes& changes) {
   if (!file_) {
     if (std::filesystem::exists(path_)) remove();
     return;
   }
-  const std::string frame =
-      frame_of({{"removed_prefixes", changes.removed_prefixes}, {"values", changes.values}});
+  const std::string frame = frame_of({{"sequence", next.sequence},
+                                      {"removed_prefixes", changes.removed_prefixes},
+                                      {"values", changes.values}});
   try {
     file_->write_at(size_, bytes_of(frame));
     file_->sync();

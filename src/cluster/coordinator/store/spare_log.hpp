@@ -1,4 +1,5 @@
-// A lone coordinator's entries, once more and outside etcd, for when etcd cannot open its database.
+// A lone coordinator's entries, once more and outside etcd, for when etcd loses some or all of
+// them.
 //
 // The file begins with all the entries, and each change is added before etcd is given it. So it
 // lacks nothing that was acknowledged. If it cannot be written it is removed, and never left stale.
@@ -10,8 +11,9 @@
 namespace millrace::coordinator {
 
 struct SparedEntries {
-  Index term = 0;
-  Values entries;  // with their seals
+  Head head;                    // as its last change leaves it, but only the term and the sequence
+  Values entries;               // with their seals
+  std::optional<Changes> last;  // unless it has just been begun
 };
 
 // Nothing if it is missing or damaged.
@@ -24,9 +26,10 @@ class SpareLog {
 
   // Whether it should be begun again: it is long, or was removed a while ago.
   bool is_due() const;
-  // These throw only if the file can be neither written nor removed.
-  void begin(Index term, const Values& entries);
-  void add(const Changes& changes);
+  // `next` is the head of the next transaction. These throw only if the file can be neither written
+  // nor removed.
+  void begin(const Head& next, const Values& entries);
+  void add(const Head& next, const Changes& changes);
   void remove();
 
  private:

@@ -1,0 +1,15 @@
+# Restored records keep an archived snapshot unless one leader hears enough of its workers (open)
+
+**Found by.** A model that tested restores from outside; the lost disk by the model that wrote the rule.
+
+**How it shows.** After a backup, `archive`, a restore and `accept-loss`, `export` waits for the snapshot and fails, if one of
+its workers has lost its disk, or first calls a later leader. `forget` gives it up. Nothing is lost.
+
+**Cause.** A snapshot is dropped once the workers that deleted it leave too little to read. Only the leader's memory has that
+list, and a lost disk is not on it.
+
+**Fix.** None. Counting every missing copy would report a snapshot that went with its disks as archived, which
+`IsNotWhatWentWithADisk` forbids. The list should be stored with the records; that was not tried.
+
+**Test.** Two cases of `test_a_backup_exports_a_job_that_has_been_archived_since` in `tests/system/test_restores.py` are
+expected to fail.

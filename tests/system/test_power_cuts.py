@@ -1,0 +1,27 @@
+"""A power cut of everything, from which some machines never return."""
+
+import pytest
+
+from cluster import wait_until
+from nodes import Nodes
+
+
+@pytest.mark.parametrize("workers, coordinators", [(4, 3), (6, 3), (5, 1)])
+def test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes(
+    start_cluster, case, workers, coordinators
+):
+    """A lone coordinator cannot tell that from a snapshot of its volume, and has to ask."""
+    cluster = start_cluster(workers=workers, coordinators=coordinators)
+    endless = case(time={"steps": 10**8}, checkpoint={"every_steps": 200})
+    job = cluster.submit(endless, "--workers", 1)
+    (busy,) = cluster.wait_for(job, lambda status: status["saved_step"] > 0)["nodes"]
+    with Nodes(cluster) as nodes:
+        step = cluster.status(job)["step"]
+        nodes.kill(*nodes.coordinators, *nodes.workers)
+        nodes.start(*nodes.coordinators[:2], *sorted(set(nodes.workers) - {busy})[2:])
+        if coordinators == 1:
+            nodes.wait_for_refusal("`millrace cluster accept-loss` goes on without them")
+            cluster.command("cluster", "accept-loss")
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        step = max(step, cluster.status(job)["step"])
+        cluster.wait_for(job, lambda status: status["saved_step"] > step)
