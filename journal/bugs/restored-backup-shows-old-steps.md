@@ -29,7 +29,8 @@ and 10 s are enough again, as in 0.2.0. A lone coordinator is restored from back
 takes. It and a sole survivor keep the strict rule, name the workers and say what to run. `tests/system/test_power_cuts.py`
 holds both. `run` and `cluster up` always start every worker that the folder has had.
 
-**What stays open.** Snapshots of two or three coordinators are shown if every worker that calls has been off since. For a
+**What stays open.** Snapshots of two or three coordinators are shown if every worker that calls has been off since
+(`test_three_snapshots_are_not_shown_to_a_worker_that_was_off` is expected to fail). For a
 lone one: most of the workers, or all but one rack, fail as the snapshot is made, the cluster goes on with the rest, and after the
 restore only the first come back. Or the one caller has been frozen or cut off ever since. Only waiting for every worker
 closes that. It was turned down: every power cut that one machine does not survive would then stop all jobs until an

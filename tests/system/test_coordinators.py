@@ -120,8 +120,12 @@ def test_killing_everything_at_once_loses_nothing_that_was_shown(running):
 
 def etcd_of(node):
     tasks = Path(f"/proc/{node['pid']}/task")
-    (etcd,) = [pid for file in tasks.glob("*/children") for pid in file.read_text().split()]
-    return int(etcd)
+
+    def only_child():  # for a moment there is another, which asks for etcd's version
+        children = [pid for file in tasks.glob("*/children") for pid in file.read_text().split()]
+        return len(children) == 1 and int(children[0])
+
+    return wait_until(only_child)
 
 
 def test_an_etcd_member_that_dies_is_started_again(start_cluster, case):

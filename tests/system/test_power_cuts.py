@@ -25,3 +25,13 @@ def test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes(
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
         step = max(step, cluster.status(job)["step"])
         cluster.wait_for(job, lambda status: status["saved_step"] > step)
+
+
+def test_a_local_cluster_comes_up_though_it_is_asked_for_fewer_workers(start_cluster, case):
+    cluster = start_cluster(workers=4)
+    job = cluster.submit(case())
+    rows = cluster.watch(job)
+    with Nodes(cluster) as nodes:
+        nodes.kill(*nodes.coordinators, *nodes.workers)
+    cluster.up(workers=1)
+    assert cluster.watch(job) == rows

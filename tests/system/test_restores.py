@@ -288,6 +288,28 @@ def test_a_snapshot_is_not_shown_though_most_workers_were_off_since(start_cluste
     restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=True, off=2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="it cannot be told from a power cut that the others did not survive")
+def test_three_snapshots_are_not_shown_to_a_worker_that_was_off(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=2, coordinators=3)
+    with Nodes(cluster) as nodes:
+        names, (off, busy) = nodes.coordinators, nodes.workers
+        cluster.watch(cluster.submit(case()))
+        nodes.kill(*names, off)
+        for name in names:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*names)
+        cluster.watch(cluster.submit(case(), "--workers", 1))
+        nodes.kill(*names, busy)
+        for name in names:  # all but the stamp, as a snapshot of the whole volume does
+            for part in "etcd", "files":
+                shutil.rmtree(nodes.data(name) / part)
+            for part in "etcd", "files", "disk.json":
+                (tmp_path / name / part).rename(nodes.data(name) / part)
+        nodes.start(*names, off)
+        assert holds_for(10, lambda: all(status == 503 for status, _ in nodes.answers()))
+
+
 def test_records_that_lack_only_changes_of_users_are_known_to_be_old(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     with Nodes(cluster) as nodes:

@@ -120,6 +120,25 @@ def test_slow_disks_lead_if_the_fast_one_cannot_and_otherwise_it_does(start_clus
         wait_until(lambda: Api(cluster, fast).get("/v1/health")[1]["leader"])
 
 
+def test_a_disk_that_hangs_as_its_folder_is_stamped_is_named(start_cluster, sicken):
+    cluster = start_cluster(workers=1)
+    with Nodes(cluster) as nodes:
+        (lone,) = nodes.coordinators
+        nodes.kill(lone)
+        stamp = nodes.data(lone) / "stamp"
+        stamp.unlink(missing_ok=True)
+        nodes.signal(signal.SIGSTOP, *nodes.workers)
+        troubles = sicken(nodes, lone)
+        nodes.wait_for_refusal("waits to hear from")
+        record = nodes.data(lone) / "disk.json"
+        written = record.stat().st_mtime_ns
+        wait_until(lambda: record.stat().st_mtime_ns != written)  # the next is due in 2 s
+        (troubles / "hangs").touch()
+        nodes.signal(signal.SIGCONT, *nodes.workers)
+        wait_until(lambda: "its disk hangs" in str(nodes.answers("/v1/nodes")), timeout=30)
+        (troubles / "hangs").unlink()
+
+
 def test_a_leader_waits_longer_for_a_quorum_whose_disks_are_slow(start_cluster, sicken):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:

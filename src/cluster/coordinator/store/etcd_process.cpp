@@ -15,7 +15,8 @@ namespace {
 
 constexpr std::uintmax_t kLargestLog = 4 << 20;
 
-Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start) {
+Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start,
+               double slowness) {
   // etcd would make these folders without syncing their parents.
   create_folders(etcd_folder(site) / "member");
   std::vector<std::string> member_urls;
@@ -40,7 +41,7 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
       {"pre-vote", "true"},
       // A lone member has nobody to wait for, and starts sooner with a short timeout.
       {"heartbeat-interval", site.alone() ? "20" : "100"},
-      {"election-timeout", site.alone() ? "100" : "1000"},
+      {"election-timeout", site.alone() ? "100" : fmt::format("{:.0f}", 1000 * slowness)},
       // Only a member that is down is ever removed, and only learners are added. The check would
       // refuse both for five seconds after any connection is made.
       {"strict-reconfig-check", "false"},
@@ -145,8 +146,8 @@ Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }
 Path etcd_log(const Site& site) { return site.data_folder / "etcd.log"; }
 
 EtcdProcess::EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members,
-                         EtcdStart start)
-    : log_(etcd_log(site)), child_(prepare(site, members, start)) {}
+                         EtcdStart start, double slowness)
+    : log_(etcd_log(site)), child_(prepare(site, members, start, slowness)) {}
 
 void EtcdProcess::trim_log() const {
   std::error_code failed;

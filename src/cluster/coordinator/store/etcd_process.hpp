@@ -40,8 +40,9 @@ enum class EtcdStart {
 // It is killed if the thread that started it ends.
 class EtcdProcess {
  public:
-  // `members` matter only if it has no data.
-  EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start);
+  // `members` matter only if it has no data. An election may take `slowness` times the usual.
+  EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start,
+              double slowness = 1);
 
   // Nothing while it runs.
   std::optional<int> exit_status() { return child_.status(); }

@@ -19,6 +19,9 @@ constexpr double kTryingDiskSeconds = 2;
 // In this time a member has read its log, and knows the other members.
 constexpr double kSettlingSeconds = 3;
 constexpr double kHeldBackSeconds = 1;
+// With no quorum, before etcd is started again with a longer or a shorter limit for its elections.
+constexpr double kSlowingSeconds = 20;
+constexpr double kQuickeningSeconds = 2;
 constexpr double kCheckingSeconds = 20;
 constexpr Index kChecksWhileLeading = 5;
 constexpr int kEntriesBetweenLooks = 500;
@@ -189,6 +192,7 @@ Seconds EtcdMember::supervise() {
     process_.reset();
     rejoins_ = true;
   }
+  if (process_ && !site_.alone()) fit_elections_to_disks();
   const double now = monotonic_seconds();
   if (!process_) {
     started_ = now;
@@ -215,6 +219,23 @@ Seconds EtcdMember::supervise() {
   if (!voting_ && site_.alone())
     std::filesystem::exists(refilling_file(site_)) ? finish_refilling() : check_against_spare_log();
   return Seconds(voting_ || !site_.alone() ? 0.1 : 0.02);
+}
+
+// A vote takes two writes, one after the other. If they outlast etcd's limit for an election, each
+// candidate gives up before it has won. That limit is fixed as etcd starts.
+void EtcdMember::fit_elections_to_disks() {
+  const double now = monotonic_seconds(), slowness = peers_.slowness();
+  const Greeting own = peers_.own();
+  if (own.ready || has_helper() || !own.trouble().empty() ||
+      std::ssize(peers_.answering()) + 1 < site_.majority())
+    stuck_since_ = now;
+  const double stuck = now - std::max(stuck_since_, started_);
+  const bool is_too_short = slowness >= 2 * slowness_ && stuck >= kSlowingSeconds;
+  const bool is_too_long = 2 * slowness <= slowness_ && stuck >= kQuickeningSeconds;
+  if (!is_too_short && !is_too_long) return;
+  spdlog::warn("etcd starts again, and allows an election {:.0f} s, as the disks need", slowness);
+  slowness_ = slowness;
+  process_.reset();
 }
 
 // If etcd stops for another reason than its data, this is of no use, and loses nothing.
@@ -274,7 +295,7 @@ void EtcdMember::finish_refilling() {
 void EtcdMember::start() {
   if (site_.alone()) return start_alone();
   const auto resume_or_found = [&] {
-    process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found);
+    process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found, slowness_);
     voting_ = false;
     set_obstacle(std::string(kNoQuorum));
   };

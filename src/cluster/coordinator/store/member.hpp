@@ -35,6 +35,7 @@ class EtcdMember {
   void give_way();
   Seconds check_entries();
   bool should_rejoin() const;
+  void fit_elections_to_disks();
   // Why the installed etcd must not run beside the others'.
   std::optional<std::string> reason_to_hold_back();
   void join();
@@ -60,6 +61,8 @@ class EtcdMember {
   std::optional<EtcdProcess> process_;
   double started_ = 0;
   double aged_ = 0;
+  double slowness_ = 1;     // for which etcd is started
+  double stuck_since_ = 0;  // with no quorum, though enough coordinators answer
   bool voting_ = false;
   bool held_back_ = false;
   bool rejoins_ = false;  // at its next start, or if it is alone, is filled again

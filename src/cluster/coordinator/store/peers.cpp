@@ -229,6 +229,7 @@ void Peers::follow_verdict() {
   for (const auto& [name, other] : answering())
     if (other.ready && other.refuted) record.doubted = *other.refuted;
   if (!self.unvouched && !record.doubted && (self.is_copy || record.stamp == 0)) {
+    begin_writing();  // the `store` below ends it
     make_stamp(site_);
     record.stamp = folder_stamp(site_);
   }
@@ -245,12 +246,15 @@ void Peers::try_disk() {
 
 void Peers::forget_disk() { store({.owner = own().disk.owner}); }
 
+double Peers::begin_writing() {
+  const std::lock_guard lock(mutex_);
+  return writing_since_.emplace(monotonic_seconds());
+}
+
 // Durable before anybody is told, or a power cut would look like an old disk.
 void Peers::store(DiskRecord record) {
-  const double began = monotonic_seconds();
-  std::unique_lock lock(mutex_);
-  writing_since_ = began;
-  lock.unlock();
+  const double began = begin_writing();
+  std::unique_lock lock(mutex_, std::defer_lock);
   try {
     write_disk_record(site_, record);
   } catch (const std::exception&) {

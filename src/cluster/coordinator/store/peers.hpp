@@ -115,6 +115,8 @@ class Peers {
 
   Seconds greet(const std::string& name, HttpsClient& client);
   bool needs_workers() const;
+  // Gives the time, from which a disk that hangs is timed.
+  double begin_writing();
   void store(DiskRecord record);
 
   const Site& site_;

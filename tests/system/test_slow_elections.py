@@ -1,0 +1,34 @@
+"""Disks so slow that a vote takes longer than etcd usually allows an election."""
+
+import os
+import shutil
+
+import pytest
+
+from cluster import wait_until
+from nodes import Nodes
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="nothing else slows etcd's own writes")
+def test_coordinators_that_all_start_on_slow_disks_find_a_leader(start_cluster, library, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    (tmp_path / "slow").write_text("999999")
+    (tmp_path / "etcd").write_text(f"""#!/bin/sh
+[ $1 = --version ] && exec {shutil.which("etcd")} "$@"
+exec strace -D -f -qq --seccomp-bpf -o /dev/null -e signal=none -e trace=fdatasync \\
+  -e inject=fdatasync:delay_exit=2000000 {shutil.which("etcd")} "$@"
+""")
+    (tmp_path / "etcd").chmod(0o755)
+    slow = {"LD_PRELOAD": library("sick_machine"), "TROUBLES": str(tmp_path),
+            "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    with Nodes(cluster) as nodes:
+        nodes.wait_for_all()
+        nodes.kill(*nodes.coordinators)
+        logs = [cluster.folder / "logs" / f"{name}.log" for name in nodes.coordinators]
+
+        def terms():
+            return sum(log.read_text().count("leading in term") for log in logs)
+
+        before = terms()
+        nodes.start(*nodes.coordinators, env={**os.environ, **slow})
+        wait_until(lambda: terms() > before, timeout=180)
