@@ -50,9 +50,14 @@ void Observers::restore(ByteView scalars, ArraySource& arrays) {
   state_->sampler.restore(std::move(summary.windows), arrays);
 }
 
+double Observers::output_until(const Flow& flow) const {
+  return state_->was_rounded ? with_rounding(flow.time) : flow.time;
+}
+
 void Observers::begin(const Flow& flow) {
   state_->records_given = false;
-  state_->recorder.begin(flow, std::exchange(state_->was_rounded, true));
+  state_->recorder.begin(flow, output_until(flow));
+  state_->was_rounded = true;
 }
 
 void Observers::observe(const Flow& flow) {

@@ -27,6 +27,9 @@ class Observers {
   // From a state saved on any layout.
   void restore(ByteView scalars, ArraySource& arrays);
 
+  // The time up to which the restored flow has had its output. Call it before `begin`.
+  double output_until(const Flow& flow) const;
+
   // Call before the first step.
   void begin(const Flow& flow);
   // Call after every step.

@@ -159,7 +159,8 @@ void Run::begin(double launched_at) {
       WholeLines fields(arrays, *save, settings_.grid, team_);
       simulation_.restore(save->header.scalars.at("simulation"), fields);
       observers_.restore(save->header.scalars.at("observers"), arrays);
-      if (simulation_.flow().step > Step(0)) passed_time_ = simulation_.flow().time;
+      if (simulation_.flow().step > Step(0))
+        passed_time_ = observers_.output_until(simulation_.flow());
     });
   } else if (const std::optional<Manifest>& start = assignment.start) {
     read_beginning(*start, [&](ArraySource& arrays) {
@@ -194,7 +195,7 @@ void Run::succeed(PeerLinks& links) {
   observers_.take_over(note.observers, note.records, arrays);
   simulation_.restore(note.simulation, arrays);
   links.dismiss(counterpart);
-  passed_time_ = simulation_.flow().time;
+  passed_time_ = with_rounding(simulation_.flow().time);
   observers_.begin(simulation_.flow());
   start_stepping();
   make_schedule(false);
@@ -278,9 +279,9 @@ bool Run::at_end() const {
 }
 
 bool Run::pass_snapshot_times() {
-  const double now = simulation_.flow().time;
+  const double now = with_rounding(simulation_.flow().time);
   const double before = std::exchange(passed_time_, now);
-  return count_snapshot_times(settings_.output, before, now) > 0;
+  return count_snapshot_times_exactly(settings_.output, before, now) > 0;
 }
 
 // A save that could not commit yet would hold up any required one behind it.

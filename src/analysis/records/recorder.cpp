@@ -199,7 +199,7 @@ void Recorder::add_instant(Step step, double time, Index plane, double pressure_
   pressure_parts_.append(std::array{pressure_part});
 }
 
-void Recorder::begin(const Flow& flow, bool was_rounded) {
+void Recorder::begin(const Flow& flow, double recorded_until) {
   for (Index number = 0; number < std::ssize(index_.planes); ++number) {
     const PlaneSettings& plane = index_.planes[number];
     if (!plane.aligned || flow.step > Step(0) || plane.start_time > 0) continue;
@@ -207,7 +207,7 @@ void Recorder::begin(const Flow& flow, bool was_rounded) {
     record(tracks_[number], flow.time, values_);
     add_instant(flow.step, flow.time, number, pressure_part(flow));
   }
-  recorded_until_ = was_rounded ? with_rounding(flow.time) : flow.time;
+  recorded_until_ = recorded_until;
   read_ahead(flow);
 }
 

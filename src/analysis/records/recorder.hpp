@@ -18,8 +18,7 @@ class Recorder {
   Recorder(const Case& settings, Team& team);
 
   // With the flow before the first step. An aligned plane records the job's start field.
-  // `was_rounded` is as in ObservedSummary.
-  void begin(const Flow& flow, bool was_rounded);
+  void begin(const Flow& flow, double recorded_until);
   void observe(const Flow& flow);
 
   // These two are the same on every rank.

@@ -9,7 +9,7 @@ namespace millrace::inline analysis {
 struct ObservedSummary {
   Windows windows;
   double mean_pressure = 0;  // over the volume, of the saved p
-  // Whether planes were recorded up to with_rounding() of the save's time, and not just that time.
+  // Whether output was made up to with_rounding() of the save's time, and not just that time.
   bool was_rounded = true;
 
   Bytes encoded() const;

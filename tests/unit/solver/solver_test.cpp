@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "solver/save_schedule.hpp"
 #include "solver/stand_in_worker.hpp"
@@ -127,6 +128,25 @@ TEST_F(Solver, RegularSnapshotsJoinTheListedOnesAndSurviveRounding) {
   settings().output = {.snapshot_times = {0.045}, .snapshot_interval = 0.06, .snapshot_start = 0};
   settings().checkpoint.every_steps = 1000;
   EXPECT_THAT(saved_steps(*run()), ElementsAre(1, 5, 6, 12, 18, 20));
+}
+
+TEST_F(Solver, TakesTheSnapshotThatAnEarlierReleaseFellJustShortOf) {
+  settings().time = {.steps = Step(10), .dt = 0.01};
+  const auto first = run();
+  ASSERT_LT(first->rows.back().time, 0.1);
+  assignment_.save = first->manifest_of(first->notices.back());
+  settings().time.steps = Step(20);
+  settings().output.snapshot_times = {0.1};
+  EXPECT_THAT(saved_steps(*run()), ElementsAre(20));
+
+  Bytes& observers = assignment_.save->header.scalars.at("observers");
+  Json stored = parse_cbor(observers);
+  stored.erase("was_rounded");
+  observers = encode(stored);
+  EXPECT_THAT(saved_steps(*run()), ElementsAre(11, 20));
+  // That release did take a regular one there.
+  settings().output = {.snapshot_interval = 0.1};
+  EXPECT_THAT(saved_steps(*run()), ElementsAre(20));
 }
 
 TEST_F(Solver, SavesByTheClockAndStopsWhenTold) {
