@@ -511,8 +511,6 @@ def test_a_mixed_region_of_zeros_is_taken(turbulent, start, tmp_path):
     start(grid=GRID, scalars=[HEAT | {"bottom_value": -1.0}])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the statistics' start, which may not change, follows the end")
 def test_a_short_branch_is_extended_past_its_files_start_time(turbulent, case, tmp_path):
     write_field(tmp_path / "start", arrays(turbulent))
     path = case(**HEATED, time={"end_time": 1.0}, statistics={"start_time": 0.5})

@@ -15,6 +15,9 @@ struct CaseInput {
   std::string text;
   std::optional<Index> workers;  // from --workers; already applied to `settings`
   Case settings;
+  // The command gave it a stored start and an end. The file's statistics wait for the transient of
+  // the file's own start, so a time beyond that end cannot be meant for this job.
+  bool has_another_start = false;
 
   // A relative initial.path is taken from the case file's folder or, if it is not there, from the
   // working folder.

@@ -89,16 +89,12 @@ void require_all_kept(const CaseInput& input, const Assignments& assignments) {
   }
 }
 
-// A case's statistics wait for the transient of its own start. If the command gives it a stored
-// start instead, and an end before they would begin, that time cannot be meant for this job.
-bool has_stale_statistics(const Case& settings, const Assignments& assignments) {
+bool gives_start_and_end(const Case& settings, const Assignments& assignments) {
   const auto sets = [&](std::string_view key) {
     return std::ranges::count(assignments, key, &Assignment::key) > 0;
   };
-  const std::optional<double> end = settings.time.end_time;
-  return sets("initial.kind") && settings.initial.is_stored() && sets("time.end_time") && end &&
-         !sets("statistics") && !sets("statistics.start_time") &&
-         settings.statistics.start_time > with_rounding(*end);
+  return sets("initial.kind") && settings.initial.is_stored() && sets("time.end_time") &&
+         settings.time.end_time && !sets("statistics") && !sets("statistics.start_time");
 }
 
 CaseInput apply(const Path& path, std::string text, std::optional<Index> workers,
@@ -108,13 +104,15 @@ CaseInput apply(const Path& path, std::string text, std::optional<Index> workers
     for (const auto& [key, value] : assignments) text = with_key(text, path.string(), key, value);
     CaseInput input = case_of_text(path, text, workers);
     require_all_kept(input, assignments);
-    if (!has_stale_statistics(input.settings, assignments)) return input;
+    input.has_another_start = gives_start_and_end(input.settings, assignments);
+    if (!input.has_another_start ||
+        !(input.settings.statistics.start_time > with_rounding(*input.settings.time.end_time)))
+      return input;
     remark(
         fmt::format("Warning: the case's statistics would begin at time {:g}, after the new end. "
                     "Since the start is new too, statistics.start_time is set to 0",
                     *input.settings.statistics.start_time));
-    return case_of_text(path, with_key(text, path.string(), "statistics.start_time", "0.0"),
-                        workers);
+    return with_statistics_at_once(input);
   } catch (const BadInput& error) {
     fail<BadInput>("with {:.300}: {}", text_of(assignments), error.what());
   }
@@ -138,6 +136,12 @@ Option set_option(Repeated& target) {
 
 Option sweep_option(Repeated& target) {
   return {"--sweep", &target, "Submit a job for each value: KEY=A,B,C. Several sweeps multiply"};
+}
+
+CaseInput with_statistics_at_once(const CaseInput& input) {
+  return case_of_text(input.path,
+                      with_key(input.text, input.path.string(), "statistics.start_time", "0.0"),
+                      input.workers);
 }
 
 CaseInput case_with(const Path& path, const std::string& text, std::optional<Index> workers,

@@ -16,6 +16,8 @@ Option sweep_option(Repeated& target);
 CaseInput case_with(const Path& path, const std::string& text, std::optional<Index> workers,
                     const Repeated& sets);
 
+CaseInput with_statistics_at_once(const CaseInput& input);
+
 // One case for each combination of the values in the KEY=A,B,C of `sweeps`, with the last key
 // varying fastest. Each one's name ends in its values. Throws BadInput if any is wrong.
 std::vector<CaseInput> sweep_cases(const Path& path, std::optional<Index> workers,

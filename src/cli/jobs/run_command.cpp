@@ -83,8 +83,12 @@ class Run {
   void load_record() {
     if (const auto earlier = RunRecord::read(record_file_)) {
       record_ = *earlier;
-      require_continuation(parse_begun_case(record_.case_text, record_file_.string()),
-                           input_.settings);
+      const Case begun = parse_begun_case(record_.case_text, record_file_.string());
+      // An earlier end may have moved them there.
+      if (input_.has_another_start && begun.statistics.start_time == 0.0 &&
+          input_.settings.statistics.start_time > 0.0)
+        input_ = with_statistics_at_once(input_);
+      require_continuation(begun, input_.settings);
       // Keeping the count keeps the layout, and so the bits.
       if (!input_.settings.resources.workers &&
           record_.workers >= input_.settings.resources.min_workers.value_or(1)) {
