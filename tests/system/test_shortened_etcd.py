@@ -1,5 +1,6 @@
 """A lone coordinator whose etcd opens, but has lost changes."""
 
+import contextlib
 import shutil
 import signal
 import socket
@@ -112,7 +113,12 @@ def test_a_port_that_is_taken_is_not_taken_for_damage(start_cluster):
         (lone,) = nodes.coordinators
         port = int(cluster.nodes(name=lone)[0]["address"].rpartition(":")[2]) + 2
         nodes.kill(lone)
-        with socket.create_server(("127.0.0.1", port)):
+
+        def take():  # a process that has been killed keeps it for a moment
+            with contextlib.suppress(OSError):
+                return socket.create_server(("127.0.0.1", port))
+
+        with wait_until(take):
             nodes.start(lone)
             log = nodes.data(lone) / "etcd.log"
             wait_until(lambda: log.read_text().count("address already in use") >= 4)
