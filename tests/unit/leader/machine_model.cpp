@@ -518,7 +518,7 @@ void Machines::save(Team& team, bool last) {
     notice.records = notice.header;
     notice.records->scalars["records"] = encode(Json(Recorded{after, probes[0][0]}));
   }
-  notice.snapshot = is_snapshot(assignment, step);
+  notice.snapshot = is_snapshot(assignment, step + snapshot_lead);
   team.ranks[0]->report.notices.push_back(notice);
   for (Solver* const solver : team.ranks) write_shard(*solver, notice);
 }
@@ -562,7 +562,8 @@ void Machines::step(Team& team) {
   const bool last = is_at_end(team) || first.duty.directive.save_and_stop;
   const Index every = assignment.settings.checkpoint.every_steps.value_or(1'000'000);
   const std::optional<Takeover>& takeover = first.duty.directive.takeover;
-  const bool required = last || (saves_each_snapshot && is_snapshot(assignment, row.step));
+  const bool required =
+      last || (saves_each_snapshot && is_snapshot(assignment, row.step + snapshot_lead));
   if (!required && takeover && takeover->number > team.takeovers && first.report.notices.empty())
     begin_handover(team, *takeover);
   if (!team.handover &&

@@ -643,6 +643,73 @@ TEST_F(WeakSaves, ACancelledJobWhoseTrialIsRefutedCanGiveItsLostStepsUp) {
   EXPECT_EQ(status()["step"], step);
 }
 
+TEST_P(WeakSavesEitherWay, TheTrialOfAJobThatHasEndedStopsAtItsLostSave) {
+  const bool blows_up = GetParam();
+  world_.machines.spread = 1e-12;
+  world_.machines.saves_each_snapshot = true;
+  Case settings = with_output(kEndless);
+  settings.output.snapshot_times = {43, 57, 70};
+  start(settings);
+  stop_others();
+  if (blows_up) world_.machines.blow_up_at = Step(108);
+  world_.run_until([&] { return world_.seen[job_].step >= 106; }, 60);
+  if (!blows_up) world_.ask("cancel", job_);
+  world_.run_for(5);
+  const Json before = status();
+  ASSERT_GT(before["step"], before["saved_step"]);
+  lose_own_disk();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  world_.run_for(200);
+  EXPECT_EQ(exported().at("save").at("step"), before["saved_step"]);
+  EXPECT_EQ(protection(), 3);
+  for (const char* key : {"state", "step", "snapshots"}) EXPECT_EQ(status()[key], before[key]);
+}
+
+TEST_P(WeakSavesEitherWay, ALostSnapshotGoesOnlyIfATrialHasTakenItAStepSooner) {
+  const bool is_sooner = GetParam();
+  world_.machines.spread = 1e-12;
+  world_.machines.saves_each_snapshot = true;
+  finish_alone(with_output(100));
+  lose_own_disk();
+  give_others_a_new_build();
+  world_.machines.snapshot_lead = is_sooner ? 1 : 2;
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  world_.run_for(200);
+  EXPECT_EQ(status()["snapshots"], is_sooner ? Json({69}) : Json({68, 70}));
+  EXPECT_EQ(protection(), is_sooner ? 3 : -1);
+}
+
+TEST_P(WeakSavesEitherWay, APausedJobOutwaitsABusyClusterAndItsReasonStaysTrue) {
+  const bool loses_save = GetParam();
+  start(with_output(kEndless));
+  stop_others();
+  await_weak_save(40);
+  world_.ask("pause", job_);
+  world_.run_until(job_, "paused", 10);
+  const auto before = results();
+  lose_copies(DatasetKind::records, Step(70));
+  if (loses_save) world_.crash(world_.machine(0));
+  start_others();
+  world_.run_for(3);
+  std::vector<JobId> rivals;
+  for (Index number = 0; number < 6; ++number)
+    rivals.push_back(world_.submit(small_case(1, kEndless)));
+  world_.run_for(100);
+  if (!loses_save) {
+    EXPECT_EQ(status()["reason"], "paused on request");
+  }
+  for (const JobId& rival : rivals) world_.ask("cancel", rival);
+  world_.run_for(700);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(results(), before);
+}
+
 TEST(Room, WhatAWorkerHoldsOfAJobsLastSaveCountsThoughItHadNoRank) {
   World world(4, 1);
   Case settings = small_case(4, 20);

@@ -113,6 +113,22 @@ bool has_a_use_for(const Progress& progress, const DatasetId& records) {
                              [&](const SavePoint& point) { return point.goes_with(records); });
 }
 
+// Another build, on trial, may have found the snapshot's time reached a step sooner.
+const Dataset* stand_in_for(const Job& job, const Dataset& snapshot,
+                            const std::map<Step, const Dataset*>& counted) {
+  const DatasetId& id = snapshot.id();
+  const Dataset* const own = counted.at(id.step);
+  const Dataset* const* const before = find(counted, id.step - 1);
+  if (own != &snapshot || before == nullptr || !is_unreadable(snapshot) || !job.next.attempt)
+    return own;
+  const Attempt trial = job.next.attempt->last_trial;
+  const Progress& progress = job.durable->progress;
+  const bool was_passed_over = id.attempt < trial && trial <= (*before)->id().attempt &&
+                               progress.last_save().goes_with((*before)->id()) &&
+                               id.step <= progress.saved();
+  return was_passed_over ? *before : own;
+}
+
 // Returns whether the job has each of its snapshots and records only once, durably so.
 bool drop_spare_output(Cluster& cluster, const Job& job) {
   const Progress& progress = job.progress();
@@ -127,7 +143,7 @@ bool drop_spare_output(Cluster& cluster, const Job& job) {
     counted[id.step] = &cluster.datasets.at(id);
   const std::vector<DatasetId> snapshots = kept_datasets(cluster, job.id, DatasetKind::save);
   for (const DatasetId& id : snapshots)
-    if (const Dataset* const twin = counted.at(id.step);
+    if (const Dataset* const twin = stand_in_for(job, cluster.datasets.at(id), counted);
         twin->id() != id && twin->next.kept &&
         scales.gives(twin, scales.at_most(&cluster.datasets.at(id))))
       stop_keeping(cluster, id);

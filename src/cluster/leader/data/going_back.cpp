@@ -115,6 +115,9 @@ void go_to(Cluster& cluster, Job& job, SavePoint point) {
   job.unreadable_since.reset();
   tell(cluster, job, "save", cause);
   if (is_complete(job)) return halt(cluster, job, JobState::finished, reason_for_finish(job));
+  // Its reason may name steps as unsaved that no longer are.
+  if (!goes_back && progress.state == JobState::paused && !progress.active)
+    pause_at_once(cluster, job);
   if (!goes_back) return;
   progress.cause = cause;
   if (progress.ended) progress.active = true;
@@ -163,8 +166,11 @@ void note_catching_up(Job& job) {
 std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job, bool is_trial) {
   const Leg* const leg = leg_ahead(job);
   if (leg == nullptr) return std::nullopt;
-  if (is_trial) return job.log.end();
   const Progress& progress = job.progress();
+  // A job that has ended for good has no use for the steps that it never saved.
+  if (is_trial)
+    return progress.is_final() && has_lost_steps(progress) ? progress.lost->row.step
+                                                           : job.log.end();
   Step end = leg->until;
   const auto stop_at = [&](Step step) {
     if (step > progress.resumes_after()) end = std::min(end, step);

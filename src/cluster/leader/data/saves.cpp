@@ -62,7 +62,7 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
 bool is_ready(const Job& job, Step step, const PendingSave& save) {
   const std::size_t ranks = job.members().size();
   // Until every row has agreed, the old save is the only one known to lead to them.
-  const Step needed = is_in_doubt(job) ? std::max(step, job.log.end()) : step;
+  const Step needed = is_in_doubt(job) ? std::max(step, end_of_trial(job)) : step;
   return save.notice && save.shards.size() == ranks &&
          (!save.notice->records || save.records.size() == ranks) &&
          needed <= computed(job.next, job.log.end());

@@ -97,7 +97,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   if (is_on_trial(job)) attempt.lineages.pop_back();
   attempt.has_passed_trial =
       is_on_trial(job) && author == Author{attempt.layout, attempt.arithmetic} &&
-      (attempt.has_passed_trial || progress.verified >= attempt.replay_to) && !progress.departed;
+      (attempt.has_passed_trial || progress.verified >= end_of_trial(job)) && !progress.departed;
   const bool follows_break =
       progress.gap() && progress.gap()->step >= attempt.lineages.back().first_step;
   // The last attempt may have repeated a leg of an earlier lineage.
@@ -310,7 +310,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
       if (is_finite(row)) job.log.restore(row);
       if (!agrees_with_log(job, row)) return depart_from_log(cluster, job, row.step);
       job.progress().verified = row.step;
-      if (row.step == job.log.end() && is_in_doubt(job) && job.progress().abandoned > Step())
+      if (row.step == end_of_trial(job) && is_in_doubt(job) && job.progress().abandoned > Step())
         return end_attempt(cluster, job, "its trial has passed, and is repeated with its saves");
     } else if (job.spec().revision != job.next.attempt->revision &&
                job.spec().settings.time.reached(reached, job.log.last().time)) {

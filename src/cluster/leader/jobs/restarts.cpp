@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/shares.hpp"
@@ -100,8 +101,10 @@ bool restart(Round& round, Job& job) {
 }
 
 void catch_up_to_pause(Round& round, Job& job) {
+  // Steps that were shown as saved are worth waiting for workers.
   if (!has_unsaved_steps(job) ||
-      (can_begin(round, job) ? !restart(round, job) : !is_restarting(job)))
+      (can_begin(round, job) ? !restart(round, job) && !has_lost_steps(job.progress())
+                             : !is_restarting(job)))
     pause_at_once(round.cluster, job);
 }
 

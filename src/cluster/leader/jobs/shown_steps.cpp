@@ -122,14 +122,16 @@ bool is_on_trial(const Job& job) {
 
 bool is_in_doubt(const Job& job) { return is_on_trial(job) && !job.next.attempt->has_passed_trial; }
 
+Step end_of_trial(const Job& job) { return job.next.attempt->until.value_or(job.log.end()); }
+
 void watch_trial(Cluster& cluster, Job& job) {
   const Step reached = computed(job.next, job.log.end());
-  if (!is_in_doubt(job) || reached >= job.log.end()) return;
+  if (!is_in_doubt(job) || reached >= end_of_trial(job)) return;
   std::map<Step, PendingSave>& saves = job.run->saves;
   const auto required = std::ranges::find_if(saves, [](const auto& entry) {
     return entry.second.notice && entry.second.notice->required();
   });
-  if (required == saves.end() || required->first >= job.log.end()) return;
+  if (required == saves.end() || required->first >= end_of_trial(job)) return;
   if (required->second.notice->last) {
     // A solver of an earlier release has found its statistics converged, and will go no further.
     if (reached >= required->first) depart_from_log(cluster, job, reached + 1);
