@@ -153,8 +153,9 @@ struct AttemptRecord {
   std::optional<Case> shown_with;
   std::vector<Leg> legs;  // since its earliest fallback; later steps may not be in one yet
   Attempt last_trial;     // whose work was kept, so that the same steps may since have other bits
-  std::optional<Step> until;  // where it saves and stops, if it repeats a leg
-  Index takeovers = 0;        // planned so far; the number of the latest
+  bool has_other_start = false;  // with other bits than the one that its first steps followed
+  std::optional<Step> until;     // where it saves and stops, if it repeats a leg
+  Index takeovers = 0;           // planned so far; the number of the latest
   std::optional<PlannedTakeover> takeover;
   std::vector<TakeoverSummary> past_takeovers;  // of every attempt
 

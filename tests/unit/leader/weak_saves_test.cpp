@@ -710,6 +710,50 @@ TEST_P(WeakSavesEitherWay, APausedJobOutwaitsABusyClusterAndItsReasonStaysTrue) 
   EXPECT_EQ(results(), before);
 }
 
+TEST_P(WeakSavesEitherWay, ABranchFollowsAParentThatCameBackOnTrial) {
+  const bool is_removed = GetParam();
+  world_.machines.spread = 1e-12;
+  finish_alone(small_case(1, 105));
+  // The branch's own build stays, so only its start keeps it from the same bits.
+  Machine& own = world_.machine(0);
+  own.info.build = "b";
+  world_.machines.start(own);
+  Case settings = small_case(1, 40);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId parent = std::exchange(job_, world_.submit(settings));
+  world_.run_until(job_, "finished", 60);
+  lose_own_disk();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  if (is_removed) {
+    ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  } else {
+    for (const JobId& job : {parent, job_}) world_.ask("resume", job, {{"new_realisation", true}});
+  }
+  world_.run_for(200);
+  EXPECT_EQ(status()["state"], "finished");
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(status()["breaks"], Json::array());
+  EXPECT_EQ(status()["lineage"], 2) << "it was a trial";
+}
+
+TEST_F(WeakSaves, AReplayFromTheStartNeedsRoomOnlyForItsSaves) {
+  stop_others();
+  Case settings = small_case(1, 10'000);
+  settings.output.snapshot_interval = 10;
+  const Index save = estimate(settings, *choose_layout(settings, 1, {}), {}).save_disk_bytes;
+  job_ = world_.submit(settings);
+  await_weak_save(40);
+  world_.ask("cancel", job_);
+  lose_own_disk();
+  for (auto& [name, machine] : world_.machines.all) leave_room(machine, 3 * save);
+  start_others();
+  world_.run_for(200);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(world_.ask("hold", job_).status, 200);
+}
+
 TEST(Room, WhatAWorkerHoldsOfAJobsLastSaveCountsThoughItHadNoRank) {
   World world(4, 1);
   Case settings = small_case(4, 20);

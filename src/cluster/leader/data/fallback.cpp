@@ -166,7 +166,7 @@ bool is_held(const Cluster& cluster, const Dataset& dataset) {
 }
 
 // A job that started from a save which is lost takes the one that has been made in its place. One
-// with other bits will do only once its own cannot return.
+// with other bits will do only once its own cannot return, or on its user's word.
 void renew_start(Cluster& cluster, Job& job) {
   const Dataset* const start = dataset_of(cluster, job, {});
   if (start == nullptr || !is_unreadable(*start) || (job.run && !job.progress().save)) return;
@@ -176,7 +176,14 @@ void renew_start(Cluster& cluster, Job& job) {
   if (remade == nullptr || !remade->durable) return;
   const bool has_same_bits =
       parent->next.attempt && parent->next.attempt->last_trial <= start->id().attempt;
-  if (!has_same_bits && is_readable_on(cluster, job, {}, listed_nodes(cluster))) return;
+  const bool is_ordered = job.progress().may_break && job.unreadable_since;
+  if (!has_same_bits && !is_ordered && is_readable_on(cluster, job, {}, listed_nodes(cluster)))
+    return;
+  if (!has_same_bits && job.next.attempt && job.log.end() > Step(0)) {
+    AttemptRecord attempt = *job.next.attempt;
+    attempt.has_other_start = true;
+    job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
+  }
   JobSpec spec = job.spec();
   spec.start = remade->id();
   job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
@@ -208,6 +215,15 @@ void watch_room(Cluster& cluster, Job& job) {
   if (!is_cramped(cluster, job)) return job.cramped_since.reset();
   job.cramped_since = job.cramped_since.value_or(cluster.now);
   if (!job.run && has_long_been_cramped(cluster, job)) make_room_for_saves(cluster, job);
+}
+
+// Whether a job's start is another's save, which that has made again or can.
+bool can_renew_start(const Cluster& cluster, const Job& job) {
+  const Dataset* const start = dataset_of(cluster, job, {});
+  const Job* const parent = start != nullptr ? find(cluster.jobs, start->id().job) : nullptr;
+  return parent != nullptr && parent != &job && !parent->deleted &&
+         (replacement_for(cluster, *parent, *start) != nullptr ||
+          has_fallback(cluster, start->id()));
 }
 
 // Nothing is made in the place of the output of steps that a user has given up.
@@ -287,7 +303,8 @@ bool has_fallback(const Cluster& cluster, const DatasetId& id) {
          std::ranges::any_of(job->progress().save_points(), [&](const SavePoint& point) {
            return ((point.row.step < id.step && job->progress().remembers_after(point.row.step)) ||
                    (point.row.step == id.step && id.kind == DatasetKind::save)) &&
-                  is_readable_on(cluster, *job, point, up_nodes(cluster));
+                  (is_readable_on(cluster, *job, point, up_nodes(cluster)) ||
+                   (!point.save && can_renew_start(cluster, *job)));
          });
 }
 

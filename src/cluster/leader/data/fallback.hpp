@@ -21,7 +21,8 @@ void make_room_for_saves(Cluster& cluster, Job& job);
 // Lets go of what has become needless. To be called every second or so.
 void tend_fallbacks(Cluster& cluster, Job& job);
 
-// Whether the dataset's job has an earlier save that the workers which are up can read.
+// Whether the dataset's job has an earlier save that the workers which are up can read, or its
+// parent can make again.
 bool has_fallback(const Cluster& cluster, const DatasetId& id);
 
 }  // namespace millrace::leader

@@ -99,11 +99,13 @@ Index Room::disk_offered(const Worker& worker) const {
 Index Room::disk_needed(const Worker& worker, const Estimate& need) const {
   const bool is_member = !as_if_alone_ && members_.contains(worker.name());
   if (is_member && job_.run) return 0;  // a save in flight may have taken it
-  if (!job_.progress().save || !job_.durable) return need.disk_bytes;
+  const Progress& progress = job_.progress();
+  if ((!progress.save && !progress.lost) || !job_.durable) return need.disk_bytes;
   if (is_member) return need.save_disk_bytes;
   const Host* const host = find(hosts_, worker.host());
-  const bool is_counted = as_if_alone_ || (host != nullptr && host->given.contains(worker.name()));
-  const Index held = is_counted ? 0 : bytes_of_last_save_on(worker);
+  const bool lacks_credit =
+      as_if_alone_ || !progress.save || (host != nullptr && host->given.contains(worker.name()));
+  const Index held = lacks_credit ? 0 : bytes_of_last_save_on(worker);
   return 2 * need.save_disk_bytes - std::min(held, need.save_disk_bytes);
 }
 

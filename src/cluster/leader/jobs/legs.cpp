@@ -69,6 +69,7 @@ const Leg* leg_ahead(const Job& job) {
 
 std::optional<std::vector<Author>> authors_after(const Job& job, Step save) {
   if (!job.progress().remembers_after(save)) return std::nullopt;
+  if (job.next.attempt->has_other_start && save == Step(0)) return std::nullopt;
   std::vector<Author> authors;
   for (const Leg& leg : closed_legs(job)) {
     save = job.progress().goes_on_after(save);

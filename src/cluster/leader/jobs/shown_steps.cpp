@@ -108,6 +108,8 @@ bool has_unsaved_steps(const Job& job) {
 
 Author author_of(const Job& job) {
   const AttemptRecord& attempt = *job.next.attempt;
+  if (attempt.has_other_start && job.progress().saved() == Step(0))
+    return {attempt.layout, kSeveral};
   if (const Leg* const leg = leg_ahead(job))
     return leg->after <= job.progress().resumes_after() ? leg->author
                                                         : Author{leg->author.layout, kSeveral};
