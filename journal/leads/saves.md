@@ -22,7 +22,7 @@ The disk oracle excuses three things.
 | A worker is shown as drained while others are away | Losses add up | Its disk is emptied all the same, and the workers that answer must give what is owed, less one for each that is away. At first that disk was never emptied. A drained worker that is itself away counts too, since a hung disk is drained to be rid of it |
 | What is owed does not rise for 5 s after a loss | One disk would count against two saves | |
 
-The output oracle excuses two: the 20 s after a disk is destroyed, in which the leader may not know of it, and safety
+The output oracle excuses two: one loss for each disk destroyed in the last 20 s, of which the leader may not know (any, for a rack), and safety
 that a dataset has only from stray copies, beyond the most that its manifest ever named (seed 920). Counting those would
 keep a further fallback for every repair while a rack is off.
 

@@ -60,11 +60,17 @@ DiskOracle::DiskOracle(World& world, JobId job) : world_(world), job_(std::move(
 }
 
 void DiskOracle::note_lost_disk() {
+  losses_.push_back(world_.now);
   lost_at_ = world_.now;
   if (owed_) owed_ = {std::max<Index>(owed_->workers - 1, -1), false};
 }
 
+Index DiskOracle::disks_lost_within(double seconds) const {
+  return std::ranges::count_if(losses_, [&](double time) { return world_.now - time < seconds; });
+}
+
 void DiskOracle::note_lost_rack() {
+  losses_.insert(losses_.end(), 4, world_.now);
   lost_at_ = world_.now;
   if (owed_) owed_ = {owed_->rack ? 0 : -1, false};
 }

@@ -20,7 +20,8 @@ class DiskOracle {
   // Call these as the test destroys one disk, or all those of a rack.
   void note_lost_disk();
   void note_lost_rack();
-  double lost_at() const { return lost_at_; }
+  // In the last so many seconds. A rack counts as more than any save survives.
+  Index disks_lost_within(double seconds) const;
   // As the job is deleted.
   void owe_nothing() { is_over_ = true; }
   // No more is owed than the machines that stay could give.
@@ -41,6 +42,7 @@ class DiskOracle {
   JobId job_;
   std::optional<Protection> owed_;
   double lost_at_ = 0;
+  std::vector<double> losses_;  // when each disk was destroyed
   bool is_over_ = false;
   std::vector<std::size_t> counts_;
 };

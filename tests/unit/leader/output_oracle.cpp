@@ -76,11 +76,12 @@ void OutputOracle::watch() {
     if (is_output) ways.output.push_back(manifest.id);
   }
   const Ways before = std::exchange(ways_, ways);
-  if (before == ways || world_.now - disks_.lost_at() < kNoticeSeconds) return;
+  if (before == ways) return;
+  const Index unnoticed = disks_.disks_lost_within(kNoticeSeconds);
   const Step saved = progress->shown_saved_row().step;
   const std::map<Item, Index> left = safety_by(ways, saved, false);
   for (const auto& [item, losses] : safety_by(before, saved, true))
-    require(left.at(item) >= losses,
+    require(left.at(item) + unnoticed >= losses,
             "at {} s, job {} let go of its safest way to {}, which survived {} losses and not {}",
             world_.now, job_, DatasetId{job_, Attempt(), item.second, item.first}.text(), losses,
             left.at(item));

@@ -91,7 +91,12 @@ void Store::declare_dead(const DatasetId& id) {
 }
 
 bool Store::has_given_up(const DatasetId& id, const NodeName& node) const {
-  if (manifest(id) == nullptr) return false;
+  const auto stored = state.records.find(std::string(leader::kProgressPrefix) + id.job);
+  if (manifest(id) == nullptr || kept.contains(id) || stored == state.records.end()) return false;
+  const auto progress = leader::unpack<leader::Progress>(stored->second);
+  if (progress.save == id ||
+      std::ranges::count(progress.fallbacks, std::optional(id), &leader::SavePoint::save) == 0)
+    return false;
   const auto record =
       leader::unpack<leader::DatasetRecord>(state.files.at(leader::dataset_key(id)));
   return !record.bad.empty() && std::ranges::all_of(record.manifest.shards, [&](const auto& shard) {

@@ -43,7 +43,8 @@ struct Store {
 
   void apply(const Batch& batch);
   void declare_dead(const DatasetId& id);
-  // Whether the dataset is committed, and that node has only copies that are recorded as bad.
+  // Whether it is a fallback and no snapshot, and that node has only copies that are recorded as
+  // bad.
   bool has_given_up(const DatasetId& id, const NodeName& node) const;
   const Manifest* manifest(const DatasetId& id) const;
   Index bytes() const;

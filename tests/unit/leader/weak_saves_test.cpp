@@ -841,6 +841,47 @@ TEST_P(WeakSavesEitherWay, StepsOfABuildThatHasGoneAreComputedAgainOnTrial) {
   EXPECT_EQ(status()["breaks"].size(), has_drifted ? 1 : 0);
 }
 
+TEST_P(WeakSavesEitherWay, StepsOfSeveralLayoutsWhoseBuildHasGoneAreComputedAgainOnTrial) {
+  const bool has_drifted = GetParam();
+  world_.machines.spread = has_drifted ? 0.1 : 1e-12;
+  Case settings = small_case(2, kEndless);
+  settings.resources.min_workers = 1;
+  start(settings);
+  fill_others(kForEver);
+  world_.ask("resize", job_, {{"workers", 1}});
+  world_.run_until([&] { return status()["lineage"] == 2; }, 200);
+  world_.run_for(10);
+  lose_own_disk();
+  stop_others();
+  give_others_a_new_build();
+  fill_others(0);
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  const Index shown = world_.seen[job_].step;
+  world_.run_for(200);
+  if (has_drifted) {
+    EXPECT_THAT(status().value("reason", ""), HasSubstr("--new-realisation"));
+    world_.ask("resume", job_, {{"new_realisation", true}});
+  }
+  world_.run_until([&] { return saved() > shown + 20; }, 30);
+  EXPECT_EQ(status()["breaks"].size(), has_drifted ? 1 : 0);
+}
+
+TEST_F(WeakSaves, TheRecordOfAJobThatHasGoneBackHasAFormatThatEarlierReleasesRefuse) {
+  const auto format = [&] {
+    const std::string key = std::string(leader::kProgressPrefix) + job_;
+    return parse_cbor(world_.store.state.records.at(key)).at("format").get<Index>();
+  };
+  finish_alone(with_output(400));
+  EXPECT_EQ(format(), 1);
+  begin_replay();
+  EXPECT_EQ(format(), 3);
+  world_.machines.start(world_.machine(0));
+  expect_whole();
+  EXPECT_EQ(format(), 1);
+}
+
 TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {
   start();
   stop_others();

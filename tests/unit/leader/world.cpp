@@ -189,7 +189,13 @@ void World::check_assignment(const Assignment& assignment) {
   const Index saved = seen[job].saved_step;
   // A job that rightly went back may go on from the saves that it has made on the way.
   const bool goes_on = assignment.save && replays_[{job, assignment.save->id.attempt}] == saved;
-  require(from >= saved || from < lost_saves_[job] || goes_on,
+  constexpr double kNoticeSeconds = 30;  // for a leader to learn that a start is back
+  const bool remakes_a_start =
+      replays_.contains(assignment.id) || std::ranges::any_of(lost_starts_, [&](const auto& lost) {
+        return lost.first.job == job && from < lost.first.step.value &&
+               now - lost.second < kNoticeSeconds;
+      });
+  require(from >= saved || from < lost_saves_[job] || goes_on || remakes_a_start,
           "job {} resumes from step {}, but step {} was saved", job, from, saved);
   if (from < saved) replays_.insert_or_assign(assignment.id, saved);
   require(!assignment.save || store.manifest(assignment.save->id) != nullptr,
@@ -216,8 +222,8 @@ void World::look_for_lost_saves() {
     const auto starts_there = [&, &save = manifest](const auto& job) {
       return start_of(store, job.first) == &save;
     };
-    if (step == last->second.saved_step || std::ranges::any_of(seen, starts_there) ||
-        store.kept.contains(manifest.id))
+    if (std::ranges::any_of(seen, starts_there)) lost_starts_[manifest.id] = now;
+    if (step == last->second.saved_step || store.kept.contains(manifest.id))
       lost_saves_[last->first] = std::max(lost_saves_[last->first], step);
   }
 }

@@ -115,7 +115,8 @@ class World {
   // The latest step of a job whose last save, or output, could not be read. Only for that may it
   // use an older save.
   std::map<JobId, Index> lost_saves_;
-  std::map<AttemptId, Index> replays_;  // the saved step that each was to compute again
+  std::map<DatasetId, double> lost_starts_;  // of other jobs; when each was last unreadable
+  std::map<AttemptId, Index> replays_;       // the saved step that each was to compute again
   double looked_at_ = 0;
   Index requests_sent_ = 0;
   Index polled_batches_ = -1;
