@@ -76,6 +76,14 @@ def test_an_export_that_meets_another_changes_nothing(
     assert len(read_rows(out)) == read_summary(out)["steps"] == 2
 
 
+def test_a_mark_that_a_killed_command_left_half_made_is_removed(start_cluster, case, tmp_path):
+    cluster, out = start_cluster(workers=1), tmp_path / "out"
+    cluster.wait_for(job := cluster.submit(case(time={"steps": 2})))
+    out.mkdir()
+    (out / ".millrace-job.0123abcd.partial").touch()
+    assert not list(cluster.export(job, out).glob(".*.partial"))
+
+
 def test_an_export_of_an_empty_span_changes_nothing(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(statistics={"start_time": 0.0, "every_steps": 2}))

@@ -16,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Index kMarkFormat = 1;
+constexpr const char* kJobMark = ".millrace-job";
 
 // Null if it is absent or damaged.
 Json read_object(const Path& path) {
@@ -39,6 +40,14 @@ bool is_summary_of(const Json& summary, const Json& status) {
   return std::any_of(now.begin(), now.end(), [&](const Json& attempt) {
     return attempt.at("date") == then.back().value("date", Json());
   });
+}
+
+// Of a command that was killed as it wrote the mark.
+void remove_partial_marks(const Path& folder) {
+  std::error_code ignored;
+  for (const Path& path : fs::directory_iterator(folder, ignored))
+    if (is_partial_path(path) && path.filename().string().starts_with(kJobMark))
+      fs::remove(path, ignored);
 }
 
 [[noreturn]] void refuse(const Path& folder, const Json& found, const Json& status) {
@@ -83,13 +92,19 @@ void claim_output_folder(const Path& folder, const Json& status, const FolderUse
   // In this order, since a sibling part marks the folder before it writes any results.
   const bool is_used = holds_results(folder);
   const Json found = read_object(path);
-  if (found == own) return;
+  if (found == own) return remove_partial_marks(folder);
   if (is_used && !found.is_null()) refuse(folder, found, status);
   if (is_used && unmarked == Unmarked::refuse)
     if (const Json summary = read_object(folder / "summary.json"); !is_summary_of(summary, status))
       refuse(folder, summary, status);
   if (is_used_for_another_job(folder, user.job)) refuse(folder, found, status);
-  write_file_durably(path, bytes_of(own.dump() + "\n"));
+  try {
+    write_file_durably(path, bytes_of(own.dump() + "\n"));
+  } catch (const std::system_error&) {
+    // A sibling part may have made the mark, and cleared this one's away.
+    if (read_object(path) != own) throw;
+  }
+  remove_partial_marks(folder);
 }
 
 FolderUser folder_user(FolderUser::Command command, std::string job, std::function<void()> check) {

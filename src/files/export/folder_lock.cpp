@@ -79,9 +79,7 @@ FolderLock::FolderLock(const Path& results, FolderUser user, const std::optional
   if (!was_interrupted || (part && part->number > 1)) return;
   for (const Path& folder : {results, results / "planes"})
     for (const Path& file : entries_of(folder))
-      if (is_partial_path(file) && !is_of_a_sibling(file, part) &&
-          !file.filename().string().starts_with(kJobMark))
-        fs::remove(file);
+      if (is_partial_path(file) && !is_of_a_sibling(file, part)) fs::remove(file);
 }
 
 // Each takes its own lock before it looks for the others', so two cannot miss each other.

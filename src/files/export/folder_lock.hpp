@@ -10,9 +10,6 @@
 
 namespace millrace::inline files {
 
-// Names the job whose results a folder has. Any part of an export may be writing it, under no lock.
-inline constexpr const char* kJobMark = ".millrace-job";
-
 struct FolderUser {
   enum class Command { transfer, run, archive };  // the first is an export or a pack
 

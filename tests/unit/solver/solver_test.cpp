@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
@@ -46,6 +47,14 @@ std::vector<Index> saved_steps(const StandInWorkers& workers) {
   std::vector<Index> steps;
   for (const SaveNotice& notice : workers.notices) steps.push_back(notice.step.value);
   return steps;
+}
+
+Manifest as_of_an_earlier_release(Manifest save) {
+  Bytes& observers = save.header.scalars.at("observers");
+  Json stored = parse_cbor(observers);
+  stored.erase("was_rounded");
+  observers = encode(stored);
+  return save;
 }
 
 TEST_F(Solver, ReportsEachStepOnceAndSavesTheLast) {
@@ -139,14 +148,22 @@ TEST_F(Solver, TakesTheSnapshotThatAnEarlierReleaseFellJustShortOf) {
   settings().output.snapshot_times = {0.1};
   EXPECT_THAT(saved_steps(*run()), ElementsAre(20));
 
-  Bytes& observers = assignment_.save->header.scalars.at("observers");
-  Json stored = parse_cbor(observers);
-  stored.erase("was_rounded");
-  observers = encode(stored);
+  assignment_.save = as_of_an_earlier_release(*assignment_.save);
   EXPECT_THAT(saved_steps(*run()), ElementsAre(11, 20));
   // That release did take a regular one there.
   settings().output = {.snapshot_interval = 0.1};
   EXPECT_THAT(saved_steps(*run()), ElementsAre(20));
+}
+
+// Expected to fail. The end allows for rounding, and that release's listed snapshots did not.
+TEST_F(Solver, KnownIssueASnapshotAtTheEndIsSkippedIfAnEarlierReleaseFellJustShortOfIt) {
+  settings().time = {.steps = Step(10), .dt = 0.01};
+  const auto first = run();
+  assignment_.save = as_of_an_earlier_release(first->manifest_of(first->notices.back()));
+  settings().time = {.end_time = 0.1, .dt = 0.01};
+  settings().output.snapshot_times = {0.1};
+  const bool has_snapshot = run()->notices.back().snapshot;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_snapshot), "has_snapshot");
 }
 
 TEST_F(Solver, SavesByTheClockAndStopsWhenTold) {
