@@ -1,5 +1,6 @@
 // Saves that are less well protected than the one before them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/protection_audit.hpp"
 #include "leader/running_job.hpp"
@@ -880,6 +881,32 @@ TEST_F(WeakSaves, TheRecordOfAJobThatHasGoneBackHasAFormatThatEarlierReleasesRef
   world_.machines.start(world_.machine(0));
   expect_whole();
   EXPECT_EQ(format(), 1);
+}
+
+TEST_F(WeakSaves, KnownIssueATrialThatFailsAmongUnsavedStepsCostsTheSavedOnesThatAgreed) {
+  world_.machines.spread = 1e-12;
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.run_until([&] { return world_.seen[job_].step == saved() + 8; }, 10);
+  const Step lost(saved());
+  lose_own_disk();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  world_.run_until(
+      [&] {
+        const leader::Progress progress = *progress_of(world_.store, job_);
+        return progress.attempt > Attempt(1) && progress.verified > lost;
+      },
+      100);
+  world_.machines.spread = 0.1;
+  world_.run_until(job_, "paused", 30);
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  await_a_new_save(60);
+  const Step kept = status()["breaks"].at(0).at("saved_step");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept.value, lost.value), "lost");
 }
 
 TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {
