@@ -29,8 +29,14 @@ Conversion within_flow_rate(Conversion conversion, const FieldInfo& field, const
   }
   const double excess = (bulk + conversion.through[0]) / wanted;
   const double share = (wanted - conversion.through[0]) / bulk;
+  // No scaling helps a flow that runs the other way, so the parabola makes up the difference.
+  if (bulk * wanted < 0 && excess < 1 / kMostExcess) conversion.through[0] = wanted - bulk;
   if (!(excess > kMostExcess && share > 0 && share < 1)) return conversion;
+  const bool has_two_walls = field.grid.y_faces.back() > 0;
   for (const int n : {0, 1}) {
+    if (has_two_walls)
+      conversion.sliding[n] =
+          share * conversion.sliding[n] + (1 - share) * sliding_velocity(settings)[n];
     conversion.uniform[n] += (1 - share) * conversion.factor * conversion.walls_before[n];
     for (double& entry : conversion.mean_matrix[n]) entry *= share;
   }

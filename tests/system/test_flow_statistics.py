@@ -162,6 +162,22 @@ def test_a_cooling_lid_has_the_turnovers_of_a_source_of_its_rate(tmp_path, end, 
     assert turnovers[1] == pytest.approx(turnovers[0]) and turnovers[0] > 0
 
 
+def test_turnovers_under_a_cycling_wall_do_not_go_with_the_window(tmp_path):
+    turnovers = []
+    for window in 0.5, 4.0, 8.0:
+        (tmp_path / str(window)).mkdir()
+        wall = [[2.0 * n, float(n % 2)] for n in range(11)]
+        out = run(tmp_path / str(window), f"""
+            grid = {{ size = [4.0, 2.0, 4.0], cells = [4, 12, 4], stretch = 0 }}
+            flow.viscosity = 0.01
+            scalars = [{{ name = "heat", initial = 0.0, buoyancy = 1.0, bottom_value = {wall} }}]
+            initial.kind = "rest"
+            time = {{ end_time = 20.0, dt = 0.02 }}
+            statistics = {{ start_time = 4.0, window = {window} }}""")
+        turnovers.append(read_summary(out)["statistics"]["turnovers"])
+    assert turnovers == pytest.approx([turnovers[0]] * 3, rel=0.1) and turnovers[0] > 0
+
+
 def test_a_span_that_does_not_fold_leaves_no_earlier_folded_table(tmp_path):
     for end, folds in (10, True), (20, False):
         out = run(tmp_path, f"""

@@ -298,6 +298,25 @@ def test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards(
     assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
 
 
+@pytest.mark.parametrize("before, after, bulk", [(8, 0, 1), (8, 0.5, 1), (20, 0, -2)])
+def test_a_branch_of_a_laminar_flow_between_sliding_walls_meets_its_own(
+        start_cluster, case, tmp_path, before, after, bulk):
+    laminar = {"grid": GRID, "flow": {"re_tau": 70}, "walls": sliding(before)["walls"],
+               "time": {"steps": 2}}
+    final_field(tmp_path / "laminar", **laminar, initial={"kind": "laminar"})
+    cluster = start_cluster(workers=1)
+    parent = cluster.submit(case(**laminar, initial={
+        "kind": "file", "path": "laminar/final.h5", "scale": 1.0}))
+    cluster.wait_for(parent)
+    child = cluster.submit(case(
+        grid=GRID, flow={"viscosity": 1e-3, "bulk_velocity": bulk}, walls=sliding(after)["walls"],
+        time=ONE_STEP, initial={"kind": "job", "job": parent}))
+    cluster.wait_for(child)
+    field = read(cluster.export(child, tmp_path / "child"))
+    y = field["y"]
+    assert np.abs(field["u"][:, 0, 0] - 1.5 * bulk * (1 - y**2) - after * y).max() < 0.03
+
+
 def test_the_advised_scale_is_that_of_the_stored_field(start, tmp_path):
     final_field(tmp_path / "parent", grid=GRID, flow={"re_tau": 100}, initial={"kind": "rest"},
                 time={"dt": 0.01, "steps": 50})
@@ -481,6 +500,39 @@ def test_a_thin_layer_at_a_wall_is_no_frame(start, tmp_path, kind, walls):
     before = final_field(tmp_path / "parent", **tables, initial={"kind": kind}, time={"steps": 20})
     write_cans(tmp_path / "start", before)
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
+
+
+def test_a_cans_frame_over_a_canopy_is_taken_out(start, tmp_path):
+    tables = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [16, 64, 16], "stretch": 2.2},
+              "flow": {"re_tau": 180}, "walls": {"top": "free-slip"},
+              "canopy": {"height": 0.25, "drag": 2.0}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"end_time": 6.0})
+    write_cans(tmp_path / "start", before, frame=5.0)
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 0.1
+
+
+def coarse_ekman_layer_in_a_frame(tmp_path, frame):
+    tables = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [12, 64, 12], "stretch": 0},
+              "flow": {"viscosity": 3e-4, "geostrophic_wind": [1, 0], "rotation": [0, -0.3, 0]},
+              "walls": {"top": "free-slip"}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 600})
+    write_cans(tmp_path / "start", before, frame=frame)
+    return tables, before
+
+
+@pytest.mark.parametrize("frame", [0.048, 0.216])
+def test_a_doubtful_cans_frame_does_not_pass_in_silence(start, tmp_path, frame):
+    tables, _ = coarse_ekman_layer_in_a_frame(tmp_path, frame)
+    assert "add its run's input.nml" in start(**tables)["said"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="without input.nml, this frame cannot be told from the cells' error")
+def test_a_cans_frame_under_a_coarse_ekman_layer_is_taken_out(start, tmp_path):
+    tables, before = coarse_ekman_layer_in_a_frame(tmp_path, 0.216)
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 0.02
 
 
 def test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show(start, in_a_frame, tmp_path):

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "analysis/statistics/own_heights.hpp"
 #include "analysis/statistics/series.hpp"
@@ -73,9 +74,9 @@ struct ScalarStore {
   double rounding;
 };
 
-// The speed of the convection that is driven in a window, whatever its length. A rise that all the
+// The speed of the convection that walls drive while they change steadily. A rise that all the
 // given walls share acts as a sink of its rate.
-double convection_in(Case settings, double first, double last) {
+double convection_of_ramp(Case settings, double first, double last) {
   constexpr double kInstant = 1e-6;
   first = std::min(first, last - kInstant * (1 + last));
   for (ScalarSettings& scalar : settings.scalars) {
@@ -87,6 +88,25 @@ double convection_in(Case settings, double first, double last) {
   }
   const double middle = (first + last) / 2;
   return driven_convection(std::move(settings), middle, middle);
+}
+
+// Its mean over a window, in which the walls may turn any number of times.
+double convection_in(const Case& settings, double first, double last) {
+  std::set<double> ends;
+  for (const ScalarSettings& scalar : settings.scalars)
+    for (const std::size_t side : {0, 1}) {
+      const Polyline wall = scalar.values.at(side).value_or(scalar.fluxes.at(side));
+      for (const auto [time, value] : wall.points())
+        if (wall.varies() && time > first && time < last) ends.insert(time);
+    }
+  if (ends.empty()) return convection_of_ramp(settings, first, last);
+  ends.insert(last);
+  double sum = 0, from = first;
+  for (const double to : ends) {
+    sum += (to - from) * convection_of_ramp(settings, from, to);
+    from = to;
+  }
+  return sum / (last - first);
 }
 
 class Judge {

@@ -108,6 +108,13 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
   return {wall, across, doubt};
 }
 
+// The greatest mean speed past the first plane's.
+double range_of(const Grid& grid, const MeanOfPlane& mean) {
+  double range = 0;
+  for (Index j = 1; j < grid.ny(); ++j) range = std::max(range, norm(less(mean(j), mean(0))));
+  return range;
+}
+
 }  // namespace
 
 // A frame moves both walls alike. Those that slide past each other may have done so at another
@@ -135,10 +142,17 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
       grid.dy(0) / 2 * flow.expected_friction_velocity > kHighestFirstCentre * flow.viscosity;
   // Plumes and the walls' oscillation may be far faster than the mean flow at mid-height.
   const double speed = std::max(std::abs(across), usual_speed(settings) / scale);
-  if (!(std::abs(offset) > std::clamp(5 * doubt, kSlowestFrame * speed, kSureFrame * speed)) ||
-      std::abs(offset) < kLeastFrameOverDoubt * doubt || std::abs(share) > kFastestFrame ||
-      (is_coarse && share > 0))
-    return {documented - wanted, is_unsure};
+  const bool matters = !stated && !flow.bulk_velocity;
+  // A nearly uniform flow does not lead to its walls at all. Others may be slow at cell ny / 2,
+  // which can lie in a canopy.
+  const bool is_shown =
+      std::abs(offset) > std::clamp(5 * doubt, kSlowestFrame * speed, kSureFrame * speed) &&
+      std::abs(offset) >= kLeastFrameOverDoubt * doubt && !(is_coarse && share > 0) &&
+      (std::abs(share) <= kFastestFrame ||
+       std::abs(offset) <= kFastestFrame * range_of(grid, mean));
+  if (!is_shown)
+    return {documented - wanted,
+            is_unsure || (matters && std::max(std::abs(offset), doubt) > kSlowestFrame * speed)};
   if (is_unsure)
     fail(
         "the mean of u is {:.3g} in its lowest cells, so it is in a moving frame, and those cells "

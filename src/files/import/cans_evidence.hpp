@@ -16,7 +16,7 @@ using MeanOfPlane = std::function<InPlane(Index j)>;
 // the cause if coarse cells show a frame, but not its speed.
 struct Frame {
   double velocity = 0;
-  bool is_assumed = false;  // a slow one would not show, and no flow rate would make up for it
+  bool is_assumed = false;  // another may be hidden, and no flow rate would make up for it
 };
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
                const Case& settings);
