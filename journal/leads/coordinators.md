@@ -26,3 +26,5 @@
 | The message for a full disk speaks of catching up | It hid that `nodes` shows `joining` from the moment etcd stops, and a lone coordinator has nobody to catch up with. Reworded. It keeps the released words "etcd stopped", for which operators may search |
 | Most tests in `damage_test.cpp` had never been seen to fail | 21 fixes were undone one at a time, and every test of the file failed for at least one. Only the check for a lost head went unnoticed, since the digest shows that damage too. It now has a test of its own |
 | etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | Reproduced, and [fixed](../bugs/shortened-etcd-log-overwrites-the-spare-log.md) |
+| A follower keeps the disk's age from a line's first heartbeat, however old | By reading. Not looked into |
+| A lone coordinator appends to its spare log before it checks that its term lasts, so two frames may share a number | By reading. Not looked into |

@@ -41,8 +41,20 @@ def write_case(path, name="test", **tables):
     return Path(path)
 
 
+PORT_CLAIMS = contextlib.ExitStack()
+
+
+def claim_ports(first):
+    """Keeps other tests' clusters off a stopped coordinator's ports, as `cluster up` does."""
+    with contextlib.suppress(OSError):
+        PORT_CLAIMS.enter_context(socket.socket(socket.AF_UNIX)).bind(
+            f"\0millrace-ports-{first}".ljust(108, "\0"))
+
+
 def millrace(*arguments, status=0, timeout=300, **options):
     """Runs a command to its end, and checks its exit status unless that is None."""
+    if arguments[:1] == ("cluster",) and arguments[1:2] != ("down",):
+        PORT_CLAIMS.close()
     done = subprocess.run(
         [BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options
     )

@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 from api import Api
-from cluster import background, living_processes, wait_until
+from cluster import background, claim_ports, living_processes, wait_until
 
 
 class Nodes(contextlib.ExitStack):
@@ -17,6 +17,8 @@ class Nodes(contextlib.ExitStack):
         super().__init__()
         self.cluster = cluster
         self.coordinators = [node["name"] for node in cluster.nodes(role="coordinator")]
+        for node in cluster.nodes(role="coordinator"):
+            claim_ports(node["address"].rpartition(":")[2])
         self.workers = [node["name"] for node in cluster.nodes(role="worker")]
 
     def data(self, name):

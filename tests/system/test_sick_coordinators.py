@@ -223,6 +223,19 @@ def test_certificates_that_root_renews_stay_the_services(tmp_path):
             for path in tmp_path.iterdir()} == {(1234, 5678)}
 
 
+@pytest.mark.parametrize("has_worker", [True, False])
+def test_one_of_two_starts_its_etcd_again_without_a_witness(start_cluster, has_worker):
+    cluster = start_cluster(workers=1, coordinators=3)
+    down, follower = (node["name"] for node in cluster.nodes(role="coordinator", leader=False))
+    with Nodes(cluster) as nodes:
+        nodes.kill(down, *([] if has_worker else nodes.workers))
+        signal_etcd(nodes, signal.SIGSTOP, follower)
+        wait_until(lambda: all(status != 200 for status, _ in nodes.answers()))
+        wait_until(lambda: not any(body["ready"] for _, body in nodes.answers("/v1/health")))
+        signal_etcd(nodes, signal.SIGKILL, follower)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()), timeout=60)
+
+
 def test_a_running_coordinator_takes_no_notice_of_a_renewal(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     cluster.command("user", "add", "ada", "--out", tmp_path / "ada")

@@ -38,6 +38,7 @@ struct WorkerLinks::Line {
   bool replaced = false;  // by a newer link from the same worker
   std::set<std::tuple<AttemptId, std::optional<Rank>, Index>> assigned;  // and Duty::joined
   Index counted_in = -1;
+  bool has_testified = false;
 };
 
 WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& election,
@@ -74,9 +75,12 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   }
   if (line->term && *line->term != term_of(leadership)) return line->link->close();
   if (!leadership) {
-    if (!std::exchange(line->term, 0)) {
-      const auto first = decode<Heartbeat>(frame);
-      peers_.hear_worker(first.info.name, first.testimony.value_or(Testimony{}).ages);
+    line->term = 0;
+    if (!line->has_testified) {  // a new worker has nothing to tell at first
+      const auto search = decode<Heartbeat>(frame);
+      const DiskAges ages = search.testimony.value_or(Testimony{}).ages;
+      peers_.hear_worker(search.info.name, ages);
+      line->has_testified = !ages.empty();
     }
     return line->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
   }

@@ -169,6 +169,7 @@ Seconds EtcdMember::note_exit(int status) {
 
 Seconds EtcdMember::supervise() {
   peers_.set(&Greeting::lack_of_room, lack_of_room(site_).value_or(""));
+  has_been_in_a_quorum_ = has_been_in_a_quorum_ || peers_.own().ready;
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);
   if (peers_.own().disk.doubted && peers_.count(&Greeting::prevails) > 0) give_way();
@@ -310,7 +311,7 @@ void EtcdMember::start() {
 
   if (awaits_newer_disks()) return;
 
-  if (has_data && !peers_.has_witnesses())
+  if (has_data && !has_been_in_a_quorum_ && !peers_.has_witnesses())
     return set_obstacle(
         "there is no quorum yet: start the workers or the remaining coordinators, so that it can "
         "be told whether this coordinator's disk is up to date");

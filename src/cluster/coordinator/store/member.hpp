@@ -65,7 +65,8 @@ class EtcdMember {
   double stuck_since_ = 0;  // with no quorum, though enough coordinators answer
   bool voting_ = false;
   bool held_back_ = false;
-  bool rejoins_ = false;  // at its next start, or if it is alone, is filled again
+  bool has_been_in_a_quorum_ = false;  // since this process began, so its disk is no old copy
+  bool rejoins_ = false;               // at its next start, or if it is alone, is filled again
   bool has_refilled_ = false;
   bool has_dropped_others_ = false;
   std::atomic<bool> unmended_ = false;  // since etcd last started
