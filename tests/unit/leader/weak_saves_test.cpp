@@ -739,6 +739,27 @@ TEST_P(WeakSavesEitherWay, ABranchFollowsAParentThatCameBackOnTrial) {
   EXPECT_EQ(status()["lineage"], 2) << "it was a trial";
 }
 
+// Expected to fail. A trial makes no save on its way, so none at the step of the branch's start.
+TEST_F(WeakSaves, KnownIssueABranchStaysLostIfItsParentWentOnAndCameBackOnTrial) {
+  world_.machines.spread = 1e-12;
+  finish_alone(small_case(1, 105));
+  Case settings = small_case(1, 40);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId parent = std::exchange(job_, world_.submit(settings));
+  world_.run_until(job_, "finished", 60);
+  world_.ask("extend", parent, {{"steps", 130}});
+  world_.run_for(100);
+  lose_own_disk();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  world_.run_for(400);
+  ASSERT_EQ(world_.status(parent)["protection"]["workers"], 3);
+  const bool is_whole = status()["protection"]["workers"] == 3;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
+}
+
 TEST_F(WeakSaves, AReplayFromTheStartNeedsRoomOnlyForItsSaves) {
   stop_others();
   Case settings = small_case(1, 10'000);
