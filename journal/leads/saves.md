@@ -47,3 +47,6 @@ Eight seeds beyond those of CI failed. CI now plays them all.
 | A job that is deleted takes with it the only way to a child's weak start | True, and its user's order. The manual says so |
 | A replay makes again the snapshots and records that have been archived | True. `archive` takes them again, and no result changes |
 | A finished job that goes back waits for its turn on a busy cluster, and so does its `export` | [A bug](../bugs/queued-replay-locks-the-intact-save.md), if its last save is whole. On a cluster that never has workers free, lost output is not made again, and its fallback stays |
+
+Not looked into: `has_other_start` is never cleared, so a branch's later replays from its start are always trials. On disks
+of 30 MB a save still failed 230 s after its fallback was set aside, and `lacks_room` does not look at full holders.

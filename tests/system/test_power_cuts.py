@@ -16,6 +16,9 @@ def test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes(
     job = cluster.submit(endless, "--workers", 1)
     (busy,) = cluster.wait_for(job, lambda status: status["saved_step"] > 0)["nodes"]
     with Nodes(cluster) as nodes:
+        # A worker that has joined only this instant has an empty disk, and vouches for nothing.
+        notes = [nodes.data(name) / "testimony.json" for name in nodes.workers]
+        wait_until(lambda: all(note.exists() and note.stat().st_size for note in notes))
         step = cluster.status(job)["step"]
         nodes.kill(*nodes.coordinators, *nodes.workers)
         nodes.start(*nodes.coordinators[:2], *sorted(set(nodes.workers) - {busy})[2:])

@@ -567,6 +567,23 @@ TEST_F(WeakSaves, AFinishedJobKeepsTheWayToLostOutputHoweverLongItLacksRoom) {
   expect_whole();
 }
 
+// Expected to fail. `resume` takes a cancelled job only once it has gone back.
+TEST_F(WeakSaves, KnownIssueACancelledJobCannotBeToldToGoBackAMillionSteps) {
+  start(small_case(1, 20));
+  world_.run_until(job_, "finished", 10);
+  stop_others();
+  world_.machines.seconds_per_cell /= 2000;
+  world_.ask("amend", job_, {{"settings", small_case(1, 5'000'000, 100'000)}});
+  world_.run_until([&] { return saved() > 1'000'020; }, 1000);
+  world_.ask("cancel", job_);
+  world_.run_for(5);
+  lose_own_disk();
+  start_others();
+  world_.run_for(300);
+  const int answer = world_.ask("resume", job_, {{"new_realisation", true}}).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, 200), "answer");
+}
+
 TEST_P(WeakSavesEitherWay, TheSafeOneOutlastsAMillionStepsAndOnlyAUserMakesTheJobGoBackSoFar) {
   const bool returns = GetParam();
   start(small_case(1, 20));
