@@ -1,5 +1,8 @@
 """A power cut of everything, from which some machines never return."""
 
+import shutil
+import socket
+
 import pytest
 
 from cluster import wait_until
@@ -38,3 +41,14 @@ def test_a_local_cluster_comes_up_though_it_is_asked_for_fewer_workers(start_clu
         nodes.kill(*nodes.coordinators, *nodes.workers)
     cluster.up(workers=1)
     assert cluster.watch(job) == rows
+
+
+def test_a_worker_returns_with_an_empty_disk_though_its_old_port_answers(start_cluster, case):
+    cluster = start_cluster(workers=2)
+    job = cluster.submit(case())
+    rows = cluster.watch(job)
+    host, port = cluster.nodes(name="worker-1")[0]["address"].split(":")
+    cluster.down()
+    shutil.rmtree(cluster.folder / "nodes" / "worker-1")
+    with socket.create_server((host, int(port))):
+        assert cluster.up().watch(job) == rows
