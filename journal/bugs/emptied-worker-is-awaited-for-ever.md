@@ -1,4 +1,4 @@
-# A lone coordinator awaited a worker that had returned with an empty disk
+# A lone coordinator awaited a worker that had returned with an empty disk (open)
 
 **Found by.** The full suite, in which the test of a stored study failed once.
 
@@ -8,8 +8,9 @@
 old port, as a machine that drops packets would, so no probe found that. And the leader's clock stands still while it awaits
 witnesses, so the namesake never fell silent. It mattered once most workers had to call.
 
-**Fix.** The newcomer's heartbeat reaches the count of witnesses, though it is not yet let in.
+**Fix.** I let the newcomer's heartbeat reach the count of witnesses, and undid that: it widened
+[a worse bug](empty-namesake-ends-the-wait-for-a-live-witness.md). `accept-loss` ends the wait. The stored study's test now
+keeps other tests off its workers' old ports.
 
-**Test.** `test_a_worker_returns_with_an_empty_disk_though_its_old_port_answers` in `tests/system/test_power_cuts.py`.
-
-**Cost.** None.
+**Test.** `test_a_worker_returns_with_an_empty_disk_though_its_old_port_answers` in `tests/system/test_power_cuts.py` is
+expected to fail.

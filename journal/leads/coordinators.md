@@ -28,4 +28,4 @@
 | etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | Reproduced, and [fixed](../bugs/shortened-etcd-log-overwrites-the-spare-log.md) |
 | A follower keeps the disk's age from a line's first heartbeat, however old | By reading. Not looked into |
 | A lone coordinator appends to its spare log before it checks that its term lasts, so two frames may share a number | By reading. Not looked into |
-| A power cut half a second after a new cluster began left two coordinators waiting for a witness | Seen once, in `test_power_cuts.py`. The only worker that returned had not yet written its first note, so its disk was empty. The third coordinator ends that wait. The test now waits for the notes before it cuts the power |
+| If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | Seen once. `count_witness` returns before it updates `has_witness_` |

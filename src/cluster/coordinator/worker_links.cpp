@@ -89,12 +89,9 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   if (!line->term) {
     const WorkerInfo& info = heartbeat.info;
     if (const auto holder =
-            leadership->view([&](const Leader& leader) { return leader.namesake(info); })) {
-      // A leader that awaits witnesses finds nobody silent, and must learn that this disk has gone.
-      if (!holder->silent_seconds) leadership->on_heartbeat(heartbeat);
+            leadership->view([&](const Leader& leader) { return leader.namesake(info); }))
       return line->link->send(
           encode(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
-    }
     line->term = leadership->term();
     line->worker = heartbeat.info.name;
     line->storage = heartbeat.info.storage;
