@@ -148,6 +148,20 @@ def living_processes():
                 yield os.getpgid(int(folder.name)), line
 
 
+def children_of(pid):
+    """Threads come and go while they are listed, and so may the process."""
+    children = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                children += map(int, (thread / "children").read_text().split())
+    return children
+
+
+def family_of(pid):
+    return [pid, *(member for child in children_of(pid) for member in family_of(child))]
+
+
 class Cluster:
     """A local cluster's folder, whether `cluster up` or `run` made it."""
 

@@ -38,7 +38,7 @@ class Nodes(contextlib.ExitStack):
         wanted, found = {self.data(name).resolve() for name in names}, set()
         for group, words in living_processes():
             data = words.partition("\0--data\0")[2].partition("\0")[0]
-            if data and Path(f"/proc/{group}/cwd", data).resolve() in wanted:
+            if data and Path(words.rpartition("\0")[2], data).resolve() in wanted:
                 found.add(group)
         return found
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from api import Api
-from cluster import background, living_processes, wait_until
+from cluster import background, children_of, living_processes, wait_until
 
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
 
@@ -119,11 +119,9 @@ def test_killing_everything_at_once_loses_nothing_that_was_shown(running):
 
 
 def etcd_of(node):
-    tasks = Path(f"/proc/{node['pid']}/task")
-
     def only_child():  # for a moment there is another, which asks for etcd's version
-        children = [pid for file in tasks.glob("*/children") for pid in file.read_text().split()]
-        return len(children) == 1 and int(children[0])
+        children = children_of(node["pid"])
+        return len(children) == 1 and children[0]
 
     return wait_until(only_child)
 

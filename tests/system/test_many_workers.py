@@ -16,7 +16,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 
-from cluster import read_rows
+from cluster import family_of, read_rows
 
 WORKERS = int(os.environ.get("MILLRACE_WORKERS", 16))
 SIDE = math.isqrt(WORKERS)
@@ -33,12 +33,7 @@ def timing(what):
 
 def footprint(worker):
     """The connections and the resident megabytes of a worker, and then of its solver."""
-    tasks = Path(f"/proc/{worker['pid']}/task")
-    children = []
-    for task in tasks.iterdir():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread has ended
-            children += (task / "children").read_text().split()
-    for pid in [worker["pid"], *children]:
+    for pid in family_of(worker["pid"]):
         sockets = 0
         for link in Path(f"/proc/{pid}/fd").iterdir():
             with contextlib.suppress(OSError):

@@ -9,7 +9,7 @@ from pathlib import Path
 import h5py
 import pytest
 
-from cluster import Cluster, background, millrace, read_rows, read_summary, wait_until
+from cluster import Cluster, background, family_of, millrace, read_rows, read_summary, wait_until
 
 OUTPUT = {"snapshot_times": [0.0]}
 
@@ -52,12 +52,6 @@ def test_a_folder_holds_the_results_of_one_job(start_cluster, case, tmp_path):
     assert "cannot be resumed" in millrace("run", path, "--out", out, status=2).stderr
     millrace("run", path, "--out", tmp_path / "run")
     cluster.command("export", first, "--out", tmp_path / "run", status=2)
-
-
-def family_of(pid):
-    files = Path(f"/proc/{pid}/task").glob("*/children")
-    children = [int(child) for file in files for child in file.read_text().split()]
-    return [pid, *(member for child in children for member in family_of(child))]
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP])

@@ -5,12 +5,11 @@ import os
 import shutil
 import signal
 import stat
-from pathlib import Path
 
 import pytest
 
 from api import Api
-from cluster import Cluster, background, holds_for, millrace, wait_until
+from cluster import Cluster, background, children_of, holds_for, millrace, wait_until
 from nodes import Nodes
 
 
@@ -42,9 +41,8 @@ exec {shutil.which("etcd")} "$@"
 
 def signal_etcd(nodes, number, *names):
     for group in nodes.groups(*names):
-        for children in Path(f"/proc/{group}/task").glob("*/children"):
-            for child in children.read_text().split():
-                os.kill(int(child), number)
+        for child in children_of(group):
+            os.kill(child, number)
 
 
 def logs_of(cluster):

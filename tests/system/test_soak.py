@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from api import Api
+from cluster import family_of
 
 SAVES = int(os.environ.get("MILLRACE_SOAK_SAVES", 400))
 SAMPLES = 20
@@ -32,16 +33,9 @@ LIMITS = {
 }
 
 
-def family(pid):
-    yield pid
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
-        for child in children.read_text().split():
-            yield from family(child)
-
-
 def measure(node, rows):
     """Gives (name, value) for each figure of each of the node's processes and of its disk."""
-    for pid in family(node["pid"]):
+    for pid in family_of(node["pid"]):
         lines = Path(f"/proc/{pid}/status").read_text().splitlines()
         status = dict(line.split(":", 1) for line in lines)
         kind = "etcd" if status["Name"].strip() == "etcd" else node["role"]

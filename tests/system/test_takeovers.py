@@ -1,6 +1,5 @@
 """Spares take over ranks, and survivors of a crash go on, in the processes that they had."""
 
-import contextlib
 import os
 import re
 import signal
@@ -9,7 +8,7 @@ from pathlib import Path
 import h5py
 import pytest
 
-from cluster import read_rows, wait_until
+from cluster import children_of, read_rows, wait_until
 
 TABLES = {
     "grid": {"size": [6.283, 2.0, 3.142], "cells": [32, 32, 32], "stretch": 1.2},
@@ -21,12 +20,8 @@ TABLES = {
 
 def solvers_of(cluster):
     """The process id of each worker's solver, by the worker's name."""
-    solvers = {}
-    for node in cluster.nodes(role="worker"):
-        with contextlib.suppress(OSError):
-            children = Path(f"/proc/{node['pid']}/task/{node['pid']}/children").read_text()
-            solvers.update({node["name"]: int(pid) for pid in children.split()})
-    return solvers
+    workers = cluster.nodes(role="worker")
+    return {node["name"]: pid for node in workers for pid in children_of(node["pid"])}
 
 
 def contents(path):
