@@ -4,6 +4,7 @@
 #include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/transfers.hpp"
+#include "cluster/leader/jobs/job_orders.hpp"
 #include "cluster/leader/jobs/once.hpp"
 #include "cluster/leader/jobs/packed_job.hpp"
 #include "cluster/leader/losses.hpp"

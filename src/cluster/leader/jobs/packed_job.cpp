@@ -2,6 +2,7 @@
 
 #include "case/case_file.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/jobs/submissions.hpp"
 #include "grid/start_grid.hpp"
 
 namespace millrace::leader {

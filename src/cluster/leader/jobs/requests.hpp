@@ -14,12 +14,6 @@ using Answer = std::function<Reply()>;
 // A request that is refused changes nothing, but may be remembered.
 Answer handle(Cluster& cluster, const Request& request);
 
-// Throws Refused unless the user may have another job waiting or running, `behind` that many more.
-void require_place_in_queue(const Cluster& cluster, const std::string& user, Index behind = 0);
-
-// Sets the counts that follow from JobSpec::wanted.
-void count_workers(const Cluster& cluster, JobSpec& spec);
-
 // A member of a request's body, unless it is absent or null.
 template <class T>
 std::optional<T> field(const Json& body, const char* name) {
@@ -37,6 +31,9 @@ inline Index count_field(const Json& body, const char* name, Index most) {
   return count;
 }
 
+// The same, for text that is stored, and shown to other users.
+std::optional<std::string> label(const Json& body, const char* name);
+
 // A refusal with its HTTP status. BadInput stands for 400, and Refused for 409.
 struct Rejection : std::runtime_error {
   Rejection(int code, const std::string& why) : std::runtime_error(why), status(code) {}
@@ -45,8 +42,5 @@ struct Rejection : std::runtime_error {
 
 // For the exception that is being handled. One that is no refusal is thrown on.
 Rejection current_rejection();
-
-// Changes with any change to the job's case.
-std::string edition_of(const JobSpec& spec);
 
 }  // namespace millrace::leader

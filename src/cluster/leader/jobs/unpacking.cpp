@@ -7,6 +7,7 @@
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/packed_job.hpp"
+#include "cluster/leader/jobs/submissions.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 
 namespace millrace::leader {
