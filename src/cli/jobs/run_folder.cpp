@@ -4,9 +4,6 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#include "base/clock.hpp"
-#include "base/file_lock.hpp"
-#include "base/json.hpp"
 #include "cli/client_command.hpp"
 #include "cli/interrupts.hpp"
 #include "cli/jobs/run_record.hpp"
@@ -18,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kUsersFile = "run.lock";
-constexpr std::string_view kUserMark = ".used-by-";
 
 File folder_of(const LocalCluster& cluster) {
   const Path& folder = cluster.folder().path;
@@ -52,19 +48,17 @@ std::string job_of_run(const Path& out) {
 
 RunCluster::RunCluster(LocalCluster& cluster, Use use)
     : cluster_(cluster),
-      door_(folder_of(cluster)),
+      folder_(folder_of(cluster)),
       users_(cluster.folder().path / kUsersFile, O_RDWR | O_CREAT),
-      mark_name_(std::string(kUserMark) + to_hex(random_bytes(4))) {
-  has_locks_ = has_locks(place());
-  shut_door();
-  if (!has_locks_) mark_ = PathLock::try_take(place() / mark_name_, "a run's cluster");
-  is_first_ = is_alone();
+      doorway_(Doorway::of(folder_, users_)) {
+  doorway_->shut();
+  is_first_ = doorway_->is_alone();
   if (is_first_)
     set_size(users_, 0);
   else if (use == Use::run)
     fail<BadInput>("another run or an export is using {}; wait for it, or name another --out",
                    cluster.folder().path.parent_path().string());
-  try_lock(users_, Lock::shared);
+  doorway_->enter();
   count_interrupts();
   // Solvers and etcd that lose their parents then come to this process, which reaps them.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -73,53 +67,28 @@ RunCluster::RunCluster(LocalCluster& cluster, Use use)
 
 RunCluster::~RunCluster() {
   try {
-    shut_door();
+    doorway_->shut();
     if (has_started_) set_size(users_, 1);
-    if (is_alone() && users_.size() > 0) LocalCluster(place()).stop();
-    mark_.reset();  // before the door opens
+    if (doorway_->is_alone() && users_.size() > 0) LocalCluster(place()).stop();
   } catch (const std::exception& error) {
     remark(fmt::format("Warning: {}", error.what()));
   }
 }
 
-void RunCluster::shut_door() {
-  wait_for_lock(door_, Lock::exclusive);
-  while (!has_locks_ && !door_mark_ && !is_removed())
-    if (door_mark_ = PathLock::try_take(place() / ".door", "a run's cluster"); !door_mark_)
-      std::this_thread::sleep_for(Seconds(0.05));
-}
-
-void RunCluster::open_door() {
-  door_mark_.reset();
-  unlock(door_);
-}
-
-bool RunCluster::is_alone() const {
-  if (has_locks_) return try_lock(users_, Lock::exclusive);
-  std::vector<Path> others;
-  std::error_code removed;
-  for (const Path& path : fs::directory_iterator(place(), removed))
-    if (path.stem().string().starts_with(kUserMark) && path.filename() != mark_name_)
-      others.push_back(path);
-  return PathLock::holders_of(others).empty();
-}
-
 void RunCluster::start(const std::string& job) {
   has_started_ = true;
   cluster_.start(job);
-  open_door();
+  doorway_->open();
 }
 
 void RunCluster::start_if_down(const std::string& job) {
   // Another user's nodes cannot be seen from a container, or from another machine.
-  is_first_ && !cluster_.is_running() ? start(job) : open_door();
+  is_first_ && !cluster_.is_running() ? start(job) : doorway_->open();
 }
 
 bool RunCluster::is_removed() const { return !fs::exists(place() / kUsersFile); }
 
-Path RunCluster::place() const {
-  return target_of(fmt::format("/proc/self/fd/{}", door_.descriptor()));
-}
+Path RunCluster::place() const { return place_of(folder_); }
 
 void reach_job(const std::string& job, const Path& cluster,
                const std::function<void(Client&, const std::string&)>& use) {

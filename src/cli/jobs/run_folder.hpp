@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/path_lock.hpp"
+#include "cli/jobs/doorway.hpp"
 #include "cluster/client/client.hpp"
 #include "cluster/local/local_cluster.hpp"
 
@@ -35,18 +35,10 @@ class RunCluster {
   bool is_removed() const;
 
  private:
-  void shut_door();
-  void open_door();
-  bool is_alone() const;
-
   LocalCluster& cluster_;
-  File door_;   // locked while a command arrives or leaves
-  File users_;  // each has a shared lock, and it is not empty if the last must stop the cluster
-  std::string mark_name_;
-  // On a file system without locks, these two stand for them.
-  bool has_locks_ = true;
-  std::unique_ptr<PathLock> door_mark_;
-  std::unique_ptr<PathLock> mark_;
+  File folder_;
+  File users_;  // not empty if the last must stop the cluster
+  std::unique_ptr<Doorway> doorway_;
   bool is_first_ = false;
   bool has_started_ = false;
 };
