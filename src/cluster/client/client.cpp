@@ -131,7 +131,6 @@ std::string Client::send(const HttpRequest& request) {
   std::vector<bool> tried(count);
   bool heard = false;
   bool timed_out = false;
-  may_have_repeated_ = false;
   std::string postponement;
   // A try that is given up may still arrive, even after later requests.
   const httplib::Headers headers{{"Idempotency-Key", to_hex(random_bytes(16))}};
@@ -154,7 +153,8 @@ std::string Client::send(const HttpRequest& request) {
     const Json refusal = answer ? object_in(answer->body) : Json::object();
     if (refusal.value("behind", false)) throw Behind(refusal.value("error", ""));
     if (refusal.value("postponed", false)) postponement = refusal.value("error", "");
-    may_have_repeated_ = may_have_repeated_ || connected || refusal.value("in_doubt", false);
+    if (request.method != "GET" && (connected || refusal.value("in_doubt", false)))
+      may_have_repeated_ = true;
     failures[current_] = fmt::format("{}: {}", connection.address().text(),
                                      refusal.value("error", describe(answer.error())));
     tried[current_] = true;
@@ -221,7 +221,8 @@ Json Client::post(const std::string& path, const Json& body) {
 Json Client::post(const std::string& path) { return post(path, Json::object()); }
 
 Json Client::order_with(const std::string& path, const std::function<Json()>& body) {
-  for (bool has_repeated = false;;) {
+  may_have_repeated_ = false;
+  while (true) {
     Json turn = get("/v1/user").value("turn", Json());
     Json request = body();
     request["turn"] = std::move(turn);
@@ -229,10 +230,6 @@ Json Client::order_with(const std::string& path, const std::function<Json()>& bo
       return post(path, request);
     } catch (const Superseded&) {
       // No try of that request can change anything from now on.
-      has_repeated = has_repeated || may_have_repeated_;
-    } catch (const NotFound&) {
-      may_have_repeated_ = may_have_repeated_ || has_repeated;
-      throw;
     }
   }
 }

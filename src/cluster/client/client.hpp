@@ -84,7 +84,7 @@ class Client {
   Json order_with(const std::string& path, const std::function<Json()>& body);
   Json order(const std::string& path, const Json& body);
   Json order(const std::string& path);
-  // Whether an earlier try of the latest request may have taken effect.
+  // Whether a change may have taken effect unanswered, since the latest order began.
   bool may_have_repeated() const { return may_have_repeated_; }
 
   // Whether that coordinator, by its place in the settings, has caught up and knows a leader.

@@ -37,7 +37,7 @@ class HeldJob : public JobResults {
   ProbeSets archived_probes() const override;
   StoredDataset open(const DatasetId& id) override;
 
-  // Of the case. Null if the leader is of an earlier release.
+  // Of the case. Empty if the leader is of an earlier release.
   std::string edition() const { return held_.value("edition", ""); }
 
   // These are for a pack. A job begins at its save, or else at its start field.

@@ -35,6 +35,52 @@ void move_field(const Path& field, const Path& into) {
   }
 }
 
+using Snapshots = std::map<Step, Path>;
+
+Snapshots snapshots_in(const Path& snapshots) {
+  Snapshots found;
+  for (const Path& path : fs::directory_iterator(snapshots))
+    if (path.filename().string().starts_with("step_") && path.extension() == ".h5")
+      if (const auto step = attribute_of(path, "step"))
+        found[Step(static_cast<Index>(*step))] = path;
+  return found;
+}
+
+// An earlier restore may have set one of that name aside.
+void set_snapshot_aside(const Path& snapshot, const Path& folder) {
+  Path into = folder / "earlier" / "snapshots";
+  for (Index number = 2; fs::exists(into / snapshot.filename()); ++number)
+    into.replace_extension(std::to_string(number));
+  move_field(snapshot, into);
+}
+
+// Those from the parting on are lost. But another part of this export may just have written one
+// that the job lists.
+void judge_by_parting(JobResults& job, const Path& folder, Step parting, Snapshots& unjudged) {
+  const std::vector<DatasetId> listed = job.snapshots();
+  std::erase_if(unjudged, [&](const auto& entry) {
+    const auto& [step, path] = entry;
+    if (step < parting || std::ranges::count(listed, step, &DatasetId::step) > 0) return false;
+    set_snapshot_aside(path, folder);
+    return true;
+  });
+}
+
+// A flow that has gone another way reaches a step at another time. With a fixed step it does not,
+// but then it takes a snapshot at the same step, which can be compared.
+void judge_by_rows(JobResults& job, const Path& folder, Snapshots& unjudged) {
+  const std::vector<DatasetId> listed = job.snapshots();
+  job.for_each_row([&](const Row& row) {
+    const auto found = unjudged.extract(row.step);
+    if (!found) return;
+    const Path& path = found.mapped();
+    const auto own = std::ranges::find(listed, row.step, &DatasetId::step);
+    if (attribute_of(path, "time") != row.time ||
+        (own != listed.end() && is_another_whole_field(job, *own, path)))
+      set_snapshot_aside(path, folder);
+  });
+}
+
 }  // namespace
 
 void set_final_field_aside(const Path& folder, std::optional<Step> step) {
@@ -43,41 +89,13 @@ void set_final_field_aside(const Path& folder, std::optional<Step> step) {
   if (fs::exists(field)) move_field(field, folder / "earlier");
 }
 
-// A flow that has gone another way reaches a step at another time. With a fixed step it does not,
-// but then it takes a snapshot at the same step, which can be compared.
 void set_lost_snapshots_aside(JobResults& job, const Path& folder) {
   const Path snapshots = folder / "snapshots";
   if (!follows_note(job, snapshots)) {
-    std::map<double, Path> unjudged;  // by step
-    for (const Path& path : fs::directory_iterator(snapshots))
-      if (path.filename().string().starts_with("step_") && path.extension() == ".h5")
-        if (const auto step = attribute_of(path, "step")) unjudged[*step] = path;
-    const auto set_aside = [&](const Path& path) {
-      // An earlier restore may have set one of that name aside.
-      Path into = folder / "earlier" / "snapshots";
-      for (Index number = 2; fs::exists(into / path.filename()); ++number)
-        into.replace_extension(std::to_string(number));
-      move_field(path, into);
-    };
-    const std::vector<DatasetId> listed = job.snapshots();
-    // Another part of this export may just have written one that is listed.
+    Snapshots unjudged = snapshots_in(snapshots);
     if (const auto parting = parting_from_note(job, snapshots))
-      std::erase_if(unjudged, [&](const auto& entry) {
-        const Step step(static_cast<Index>(entry.first));
-        if (step < *parting || std::ranges::count(listed, step, &DatasetId::step) > 0) return false;
-        set_aside(entry.second);
-        return true;
-      });
-    const auto is_lost = [&](const Path& path, const Row& row) {
-      const auto own = std::ranges::find(listed, row.step, &DatasetId::step);
-      return attribute_of(path, "time") != row.time ||
-             (own != listed.end() && is_another_whole_field(job, *own, path));
-    };
-    if (!unjudged.empty())
-      job.for_each_row([&](const Row& row) {
-        const auto found = unjudged.extract(static_cast<double>(row.step.value));
-        if (found && is_lost(found.mapped(), row)) set_aside(found.mapped());
-      });
+      judge_by_parting(job, folder, *parting, unjudged);
+    if (!unjudged.empty()) judge_by_rows(job, folder, unjudged);
     if (!unjudged.empty()) return;
   }
   write_note(job, snapshots);
