@@ -10,6 +10,7 @@
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cluster/coordinator/coordinator.hpp"
+#include "cluster/coordinator/credentials.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "cluster/worker/worker.hpp"
 #include "stepping/fingerprint.hpp"
@@ -51,17 +52,24 @@ std::optional<std::string> address_towards(const Address& peer) {
   return ::inet_ntop(AF_INET, &own.sin_addr, text.data(), text.size());
 }
 
-// A coordinator's own machine often knows its name as a loopback address, which is no use to the
-// others, so any other route is preferred.
+// A machine often knows its own name as a loopback address, while the others reach it by that name.
+bool is_own_name(const std::string& host) {
+  return !coordinator::is_numeric_host(host) && host != "localhost" &&
+         ntohl(resolve({host, 0}).sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+// A loopback address is no use to other machines, so any other route is preferred, and then a name.
 std::string own_address(const ClusterSettings& settings) {
-  std::optional<std::string> best;
-  for (const CoordinatorSettings& coordinator : settings.coordinators)
-    if (const auto address = address_towards(coordinator.nodes);
-        address && (!best || best->starts_with("127.")))
-      best = address;
-  if (!best)
+  std::optional<std::string> at_home;
+  for (const CoordinatorSettings& coordinator : settings.coordinators) {
+    const auto address = address_towards(coordinator.nodes);
+    if (!address) continue;
+    if (!address->starts_with("127.")) return *address;
+    if (!at_home) at_home = is_own_name(coordinator.nodes.host) ? coordinator.nodes.host : *address;
+  }
+  if (!at_home)
     throw BadInput("there is no route to any coordinator; check the network, or give --host");
-  return *best;
+  return *at_home;
 }
 
 void worker(const NodeOptions& options) {
@@ -72,6 +80,7 @@ void worker(const NodeOptions& options) {
   const bool names_machine =
       !options.host.empty() && resolve({options.host, 0}).sin_addr.s_addr != INADDR_ANY;
   const std::string known_as = names_machine ? options.host : own_address(cluster.settings());
+  const std::string& host = options.host.empty() ? known_as : options.host;
   return_freed_blocks();
   std::string fingerprint;
   run_in_small_pages([&] { fingerprint = arithmetic_fingerprint(); });
@@ -79,7 +88,7 @@ void worker(const NodeOptions& options) {
               .name = options.name.empty() ? host_name() : options.name,
               .rack = options.rack,
               .data = options.data,
-              .host = options.host.empty() ? known_as : options.host,
+              .host = is_own_name(host) ? "0.0.0.0" : host,
               .known_as = known_as,
               .port = static_cast<std::uint16_t>(options.port),
               .threads = static_cast<int>(options.threads),
