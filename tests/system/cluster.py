@@ -51,18 +51,6 @@ def claim_ports(first):
             f"\0millrace-ports-{first}".ljust(108, "\0"))
 
 
-@contextlib.contextmanager
-def kept_from_other_tests(addresses):
-    """Those ports of stopped workers go on refusing connections."""
-    with contextlib.ExitStack() as stack:
-        for host, _, port in (address.partition(":") for address in addresses):
-            held = stack.enter_context(socket.socket())
-            held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            with contextlib.suppress(OSError):
-                held.bind((host, int(port)))
-        yield
-
-
 def millrace(*arguments, status=0, timeout=300, **options):
     """Runs a command to its end, and checks its exit status unless that is None."""
     if arguments[:1] == ("cluster",) and arguments[1:2] != ("down",):

@@ -2,7 +2,6 @@
 
 import shutil
 import socket
-import subprocess
 
 import pytest
 
@@ -20,9 +19,6 @@ def test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes(
     job = cluster.submit(endless, "--workers", 1)
     (busy,) = cluster.wait_for(job, lambda status: status["saved_step"] > 0)["nodes"]
     with Nodes(cluster) as nodes:
-        # The known issue below is a power cut before these are written.
-        notes = [nodes.data(name) / "testimony.json" for name in nodes.workers]
-        wait_until(lambda: all(note.exists() and note.stat().st_size for note in notes))
         step = cluster.status(job)["step"]
         nodes.kill(*nodes.coordinators, *nodes.workers)
         nodes.start(*nodes.coordinators[:2], *sorted(set(nodes.workers) - {busy})[2:])
@@ -30,6 +26,8 @@ def test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes(
             nodes.wait_for_refusal("`millrace cluster accept-loss` goes on without them")
             cluster.command("cluster", "accept-loss")
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        logs = [log.read_text() for log in cluster.folder.glob("logs/coordinator-*.log")]
+        assert "cannot hear the leader" not in "".join(logs), "each new leader would wait anew"
         step = max(step, cluster.status(job)["step"])
         cluster.wait_for(job, lambda status: status["saved_step"] > step)
 
@@ -44,19 +42,15 @@ def test_a_local_cluster_comes_up_though_it_is_asked_for_fewer_workers(start_clu
     assert cluster.watch(job) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a worker's note is a witness")
-def test_a_power_cut_before_the_workers_first_notes_is_outlived(start_cluster, case):
+def test_a_power_cut_as_a_new_clusters_first_job_ends_is_outlived(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=3)
-    cluster.wait_for(cluster.submit(case()))
     with Nodes(cluster) as nodes:
-        nodes.kill(*nodes.coordinators, *nodes.workers)
-        (nodes.data("worker-1") / "testimony.json").unlink(missing_ok=True)
+        cluster.wait_for(cluster.submit(case()))
+        nodes.kill(*nodes.workers, *nodes.coordinators)
         nodes.start(*nodes.coordinators[:2], "worker-1")
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()), timeout=25)
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
-                   reason="its namesake never falls silent while the leader awaits witnesses")
 def test_a_worker_returns_with_an_empty_disk_though_its_old_port_answers(start_cluster, case):
     cluster = start_cluster(workers=2)
     job = cluster.submit(case())

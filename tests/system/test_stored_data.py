@@ -10,7 +10,6 @@ import h5py
 import numpy as np
 import pytest
 
-from cluster import kept_from_other_tests
 from cluster import Cluster, millrace, read_rows, read_summary
 from store_a_release import STORED, STUDIES
 
@@ -201,12 +200,10 @@ def test_a_stored_study_is_read_from_its_fragments_and_its_unpacking_goes_on(stu
         # It kept no record of a dataset until all its shards had come.
         cluster.command("unpack", study / "pack", "--part", "2/2")
     assert_same_results(cluster.export("2", study / "unpacked"), study / "run", 6)
-    addresses = [node["address"] for node in cluster.nodes(role="worker")]
     cluster.down()
     for worker in "worker-1", "worker-2", "worker-3":
         shutil.rmtree(cluster.folder / "nodes" / worker)
-    with kept_from_other_tests(addresses):
-        cluster.up()
+    cluster.up()
     assert_same_results(cluster.export(RUN, study / "exported"), study / "run", 6)
 
 

@@ -176,6 +176,7 @@ void Election::poll(const Leadership::SendOrders& send_orders) {
     if (!leadership_) return;
     if (head.value_or(Head{}).term != leadership_->term()) return step_down();
     peers_.set(&Greeting::loading, !serving);
+    peers_.set(&Greeting::listening, serving && serving->view(std::mem_fn(&Leader::is_listening)));
     peers_.set(&Greeting::refuted, refuted);
   } catch (const HeadDamaged&) {
     on_damaged_head();

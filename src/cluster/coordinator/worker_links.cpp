@@ -88,8 +88,12 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   auto heartbeat = decode<Heartbeat>(frame);
   if (!line->term) {
     const WorkerInfo& info = heartbeat.info;
-    if (const auto holder =
-            leadership->view([&](const Leader& leader) { return leader.namesake(info); }))
+    const auto namesake = [&] {
+      return leadership->view([&](const Leader& leader) { return leader.namesake(info); });
+    };
+    // It may be the one that knows of newer records, so it is heard before it is turned away.
+    if (namesake()) leadership->on_heartbeat(heartbeat);
+    if (const auto holder = namesake())
       return line->link->send(
           encode(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
     line->term = leadership->term();

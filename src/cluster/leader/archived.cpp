@@ -8,7 +8,7 @@ namespace millrace::leader {
 
 void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
   const NodeName& name = heartbeat.info.name;
-  if (!heartbeat.inventory || !heard_.insert(name).second) return;
+  if (!heartbeat.inventory || !heard_.emplace(name, heartbeat.info.disk_id).second) return;
   const std::set<DatasetId> held(heartbeat.inventory->begin(), heartbeat.inventory->end());
   const Worker* const known = find(cluster.workers, name);
   const bool has_its_disk = known != nullptr && known->info().disk_id == heartbeat.info.disk_id;

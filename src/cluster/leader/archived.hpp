@@ -19,7 +19,7 @@ class ArchivedSince {
  private:
   bool was_deleted(const Dataset& dataset) const;
 
-  std::set<NodeName> heard_;
+  std::set<std::pair<NodeName, std::string>> heard_;  // with their disks
   std::map<DatasetId, std::set<NodeName>> deleted_by_;
   std::set<DatasetId> moved_;  // to a worker that the records do not name
   bool has_news_ = false;

@@ -172,7 +172,9 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
   const WorkerInfo& info = heartbeat.info;
-  if (state_->timeline.hear(heartbeat) == Timeline::Standing::abandoned) {
+  const Timeline::Standing standing = state_->timeline.hear(heartbeat);
+  if (namesake_of(cluster, info) != nullptr) return;
+  if (standing == Timeline::Standing::abandoned) {
     if (auto orders = state_->timeline.recall(heartbeat)) {
       excuse_missing(cluster, info.name, *heartbeat.inventory);
       state_->recalls.emplace_back(info.name, std::move(*orders));
@@ -180,7 +182,7 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
     return;
   }
   if (state_->timeline.is_behind()) return;
-  if (heartbeat.term > cluster.term || info.name.empty() || namesake_of(cluster, info)) return;
+  if (heartbeat.term > cluster.term || info.name.empty()) return;
 
   if (Worker* const known = find(cluster.workers, info.name)) {
     const WorkerInfo& before = known->info();
@@ -314,8 +316,10 @@ bool Leader::is_listening() const { return state_->timeline.is_listening(); }
 
 std::optional<std::string> Leader::missing_witnesses() const {
   const Timeline& timeline = state_->timeline;
-  return timeline.lacks_witnesses() ? std::optional(timeline.call_for_witnesses()) : std::nullopt;
+  return timeline.lacks_witnesses() ? std::optional(timeline.roll_call().appeal()) : std::nullopt;
 }
+
+bool Leader::waits_in_vain() const { return state_->timeline.roll_call().is_in_vain(); }
 
 std::optional<std::string> Leader::complaint() const {
   return state_->timeline.is_behind() ? std::optional(state_->timeline.complaint()) : std::nullopt;
@@ -366,8 +370,9 @@ std::optional<Namesake> Leader::namesake(const WorkerInfo& info) const {
   const Cluster& cluster = state_->cluster;
   const Worker* const holder = namesake_of(cluster, info);
   if (holder == nullptr) return std::nullopt;
+  const bool is_timed = holder->heard && !state_->timeline.stands_still();
   return Namesake{holder->info().storage,
-                  holder->heard ? std::optional(cluster.now - holder->heard_at) : std::nullopt};
+                  is_timed ? std::optional(cluster.now - holder->heard_at) : std::nullopt};
 }
 
 Directory Leader::unheard() const {

@@ -76,7 +76,8 @@ struct Announcement {
 // A worker whose name another one has asked for.
 struct Namesake {
   Address storage;
-  std::optional<double> silent_seconds;  // nothing if this leader has yet to hear from it
+  // Nothing if this leader has yet to hear from it, or its clock stands still.
+  std::optional<double> silent_seconds;
 };
 
 // What is known of the stored state before any worker has called.
@@ -123,6 +124,8 @@ class Leader {
   bool is_listening() const;
   // While it listens on for records that may be old, a sentence that names the workers it awaits.
   std::optional<std::string> missing_witnesses() const;
+  // Whether all of those have called with other disks, so that it waits for an administrator.
+  bool waits_in_vain() const;
   // If any has seen later records, or these are damaged beyond repair, a sentence that says so. It
   // then takes only the request "accept-loss". In none of these states may its views be shown.
   std::optional<std::string> complaint() const;
@@ -141,7 +144,7 @@ class Leader {
   bool honours_rights_before(Index era) const;
   Index era() const;  // of the rights that clients are given now
   std::optional<Announcement> next_announcement() const;
-  // While there is one, heartbeats with `info` are ignored.
+  // While there is one, a heartbeat with `info` counts only as testimony.
   std::optional<Namesake> namesake(const WorkerInfo& info) const;
   // Workers that were up under the last leader, and have yet to find this one. Worth a probe.
   Directory unheard() const;

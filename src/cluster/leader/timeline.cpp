@@ -10,10 +10,6 @@ namespace {
 // Workers that have no leader call every coordinator twice a second. In a large cluster they call
 // every two seconds, which is still most of them in this time.
 constexpr double kListeningSeconds = 1.25;
-// The first witness may have failed just after a backup was made. The rest get this long.
-constexpr double kWitnessesSeconds = 10;
-// Workers that went down within this time of each other were stopped together.
-constexpr double kStoppingSeconds = 60;
 constexpr std::size_t kMostTermsRemembered = 1000;
 constexpr Index kJobsInAnEra = 100'000;
 
@@ -29,8 +25,6 @@ void Timeline::load(const StoredState& stored, Records records) {
   past_.push_back(written_);
   durable_ = written_;
   era_ = latest_era_ = written_.era;
-  is_copy_ = records == Records::copied;
-  is_agreed_ = records == Records::agreed;
   is_damaged_ = !stored.is_complete;
   for (const std::string& key :
        {kMarkKey, kPastKey, std::string(kLedgerKey), std::string(kRosterKey)})
@@ -38,22 +32,10 @@ void Timeline::load(const StoredState& stored, Records records) {
   if (is_damaged_) cluster_.notes.push_back(complaint());
   expected_ = std::ranges::count_if(cluster_.workers,
                                     [](const auto& entry) { return !entry.second.record.down; });
-  if (records != Records::current) list_witnesses();
-}
-
-void Timeline::list_witnesses() {
-  double last_down = 0;
-  for (const auto& [name, worker] : cluster_.workers) {
-    if (worker.info().disk_id.empty()) continue;
-    witnesses_[name] = worker.record;
-    last_down = std::max(last_down, worker.record.down_since);
-  }
-  // If the workers were stopped before the coordinators, the last to go count as having been up.
-  if (expected_ == 0)
-    for (auto& [name, record] : witnesses_) {
-      record.down = record.down_since < last_down - kStoppingSeconds;
-      if (!record.down) ++expected_;
-    }
+  if (records == Records::current) return;
+  roll_call_ = RollCall(cluster_, records);
+  // A backup may have been made just now. Each witness must get a mark that shows it to be old.
+  cluster_.touch(Singleton::ledger);
   // Even records that name no worker may have been copied before the first one joined.
   expected_ = std::max<Index>(expected_, 1);
 }
@@ -73,23 +55,9 @@ bool Timeline::has_passed(const Mark& mark) const {
          mark.commit < past_.front().commit;
 }
 
-// A new worker remembers nothing, and one that has lost its disk never will.
-void Timeline::count_witness(const WorkerInfo& info) {
-  const auto known = witnesses_.extract(info.name);
-  if (!known || known.mapped().info.disk_id != info.disk_id) return;
-  if (!known.mapped().down) {
-    ++testified_;
-    testified_racks_.insert(known.mapped().info.rack);
-    if (known.mapped().info.boot_id == info.boot_id) has_running_witness_ = true;
-  }
-  // One that these records have as down may have been so ever since, and would know of no later.
-  const auto was_up = [](const auto& entry) { return !entry.second.down; };
-  has_witness_ = testified_ > 0 || std::ranges::none_of(witnesses_, was_up);
-}
-
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
-  count_witness(heartbeat.info);
+  roll_call_.hear(heartbeat.info);
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < era_) {
@@ -118,46 +86,6 @@ bool Timeline::is_listening() const {
          (!is_behind() && cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_);
 }
 
-// Jobs must outlive the loss of a rack, however large. A worker with no label is a rack by itself.
-bool Timeline::lacks_only_a_rack() const {
-  std::optional<std::string_view> missing;
-  for (const auto& [name, record] : witnesses_) {
-    if (record.down) continue;
-    const std::string& rack = record.info.rack;
-    if (rack == name || testified_racks_.contains(rack) || missing.value_or(rack) != rack)
-      return false;
-    missing = rack;
-  }
-  return testified_ > 0;
-}
-
-// Of the workers that were up when a copy was made, any one may be the only one to know better. A
-// snapshot of a volume is not known for a copy. But a worker that has run ever since would have met
-// any later leader, and so would one of a majority, on whose word that leader had to begin. Where
-// several coordinators agree, any one will do, for jobs must outlive three workers of four.
-bool Timeline::needs_more_witnesses() const {
-  const bool are_enough = has_running_witness_ || 2 * testified_ > expected_ ||
-                          lacks_only_a_rack() || (is_agreed_ && testified_ > 0);
-  return (is_copy_ || !are_enough) &&
-         std::ranges::any_of(witnesses_, [](const auto& entry) { return !entry.second.down; });
-}
-
-bool Timeline::lacks_witnesses() const {
-  if (is_behind() || witnesses_.empty()) return false;
-  return needs_more_witnesses() || (2 * testified_ < expected_ && cluster_.now < kWitnessesSeconds);
-}
-
-std::string Timeline::call_for_witnesses() const {
-  std::set<NodeName> names;
-  for (const auto& [name, record] : witnesses_)
-    if (!record.down || !needs_more_witnesses()) names.insert(name);
-  return fmt::format(
-      "the coordinators have started again{}, and only the workers can tell whether their records "
-      "are the newest. It waits to hear from {}. If they are gone for good, `millrace cluster "
-      "accept-loss` goes on without them",
-      is_copy_ ? " from a copy of their data" : "", list_of(names));
-}
-
 std::string Timeline::complaint() const {
   if (is_damaged_)
     return "every copy of some of the coordinators' records is damaged, so nothing is shown, "
@@ -183,8 +111,8 @@ void Timeline::skip_job_ids() {
 bool Timeline::accept_loss() {
   // Nothing newer is known of, so nothing is given up: a witness that calls later is still heeded.
   const bool was_waiting = lacks_witnesses();
-  witnesses_.clear();
-  if (was_waiting && is_copy_) skip_job_ids();
+  if (was_waiting && roll_call_.is_of_a_copy()) skip_job_ids();
+  roll_call_ = {};
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   era_ = ++latest_era_;

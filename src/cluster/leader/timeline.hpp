@@ -5,6 +5,7 @@
 #include "cluster/leader/archived.hpp"
 #include "cluster/leader/cluster.hpp"
 #include "cluster/leader/leader.hpp"
+#include "cluster/leader/roll_call.hpp"
 
 namespace millrace::leader {
 
@@ -32,13 +33,10 @@ class Timeline {
   // must not answer, order or commit.
   bool is_listening() const;
   // Records that may be a backup keep it listening for as long as it takes to hear their workers.
-  bool lacks_witnesses() const;
-  // A sentence for people, if it does.
-  std::string call_for_witnesses() const;
+  bool lacks_witnesses() const { return !is_behind() && roll_call_.is_open(cluster_.now); }
+  const RollCall& roll_call() const { return roll_call_; }
   // No time passes for a leader that can do nothing but wait for people or machines.
-  bool stands_still() const {
-    return is_behind() || needs_more_witnesses() || (lacks_witnesses() && !has_witness_);
-  }
+  bool stands_still() const { return is_behind() || roll_call_.needs_more(); }
   bool is_refuted() const { return !ahead_.empty(); }
   // Of the workers, or of what the records were before they were damaged.
   bool is_behind() const { return is_refuted() || is_damaged_; }
@@ -54,15 +52,9 @@ class Timeline {
 
  private:
   bool has_passed(const Mark& mark) const;
-  void list_witnesses();
-  void count_witness(const WorkerInfo& info);
-  bool lacks_only_a_rack() const;
-  bool needs_more_witnesses() const;
   void skip_job_ids();
 
   Cluster& cluster_;
-  bool is_copy_ = false;
-  bool is_agreed_ = false;
   bool is_damaged_ = false;
   Index era_ = 0;
   Mark written_;
@@ -71,12 +63,7 @@ class Timeline {
 
   Index expected_ = 0;  // workers that were up under the last leader
   std::set<NodeName> heard_;
-  // The workers of records that may be a backup, as those have them, until they have called.
-  std::map<NodeName, WorkerRecord> witnesses_;
-  bool has_witness_ = false;
-  bool has_running_witness_ = false;  // whose process is the one that the records name
-  Index testified_ = 0;               // of those expected
-  std::set<std::string> testified_racks_;
+  RollCall roll_call_;
   std::set<NodeName> ahead_;
   Index latest_era_ = 0;  // among those
   Index latest_job_ = 0;

@@ -30,15 +30,22 @@ Witness::Witness(Path file, const ClusterKey& key)
     : file_(std::move(file)),
       cluster_(checksum(bytes_of(key.secret))),
       latest_(read_testimony(file_, cluster_)),
-      stored_(latest_.mark),
+      stored_(latest_),
       writer_(std::bind_front(&Witness::keep_writing, this)) {}
 
 void Witness::note(const Mark& mark, const DiskAges& ages) {
   const std::lock_guard lock(mutex_);
   if (mark < latest_.mark) return;
-  if (mark.author != stored_.author || (latest_.mark == stored_ && mark != stored_))
-    changed_.notify_one();
+  const bool was_stored = latest_.mark == stored_.mark;
   latest_ = {mark, ages};
+  if (is_urgent() || (was_stored && mark != stored_.mark)) changed_.notify_one();
+}
+
+// A backup is made between two terms, so a new term's first mark is what shows it to be old. And
+// with no ages a worker is no witness at all, though a new cluster's first orders have no mark.
+bool Witness::is_urgent() const {
+  return latest_.mark.author != stored_.mark.author ||
+         (stored_.ages.empty() && !latest_.ages.empty());
 }
 
 void Witness::when_durable(std::function<void()> act) {
@@ -48,14 +55,12 @@ void Witness::when_durable(std::function<void()> act) {
 }
 
 void Witness::keep_writing(const std::stop_token& stop) {
-  // A backup is made between two terms, so a new term's first mark is what shows it to be old.
-  const auto is_awaited = [&] {
-    return !waiting_.empty() || latest_.mark.author != stored_.author;
-  };
+  const auto is_awaited = [&] { return !waiting_.empty() || is_urgent(); };
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return is_awaited() || latest_.mark != stored_; })) {
+  while (changed_.wait(lock, stop, [&] { return is_awaited() || latest_.mark != stored_.mark; })) {
     const Testimony testimony = latest_;
-    const bool is_new = std::exchange(stored_, testimony.mark) != testimony.mark;
+    const bool is_new = is_urgent() || testimony.mark != stored_.mark;
+    stored_ = testimony;
     const auto acts = std::exchange(waiting_, {});
     lock.unlock();
     if (is_new) write(testimony);

@@ -20,13 +20,14 @@ class Witness {
   Witness(Path file, const ClusterKey& key);
 
   const Testimony& testimony() const { return latest_; }
-  // The disk has it within a few seconds, or at once if it is a new term's first.
+  // The disk has it within a few seconds, or at once if it is the first, or a new term's first.
   void note(const Mark& mark, const DiskAges& ages);
   // Calls `act`, from another thread, once the disk has all that was noted. So a worker that has
   // deleted a save remembers why, even after a power cut.
   void when_durable(std::function<void()> act);
 
  private:
+  bool is_urgent() const;
   void keep_writing(const std::stop_token& stop);
   void write(const Testimony& testimony) const;
 
@@ -35,7 +36,7 @@ class Witness {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Testimony latest_;
-  Mark stored_;
+  Testimony stored_;
   std::vector<std::function<void()>> waiting_;
   std::jthread writer_;
 };

@@ -38,5 +38,11 @@ TEST(Backlog, ALeaderThatIsOnlyBehindIsNotTakenForCutOff) {
   EXPECT_TRUE(follower.hears_workers_that_miss({.workers = 0, .backlog = 5})) << "it hangs";
 }
 
+TEST(Backlog, ALeaderThatListensIsTakenForCutOffOnlyIfItHearsFewer) {
+  const Greeting follower{.workers = 2};
+  EXPECT_FALSE(follower.hears_workers_that_miss({.workers = 2, .listening = true}));
+  EXPECT_TRUE(follower.hears_workers_that_miss({.workers = 1, .listening = true}));
+}
+
 }  // namespace
 }  // namespace millrace::coordinator

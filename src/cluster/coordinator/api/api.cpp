@@ -77,6 +77,11 @@ std::pair<Route, std::vector<std::string>> route_of(const IncomingRequest& reque
   throw HttpError(404, fmt::format("the API has no {} {}", request.method, request.path));
 }
 
+// Only an administrator can help, so clients need not try again.
+HttpResponse behind(const std::string& why) {
+  return json_response({{"error", why}, {"behind", true}, {"in_doubt", false}}, 503);
+}
+
 }  // namespace
 
 Api::Api(const Site& site, const Election& election, const Peers& peers, FileStore& files)
@@ -151,6 +156,7 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
         reason && request.path != kAcceptLossPath) {
       user_of(request, *leadership);  // the reason names machines
       if (request.path == "/metrics") return follower_metrics(false);
+      if (leadership->view(std::mem_fn(&Leader::waits_in_vain))) return behind(*reason);
       return unavailable(*reason, false);
     }
     if (const auto complaint = leadership->complaint();
@@ -158,7 +164,7 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
       leadership->confirm();          // a deposed leader is behind too
       user_of(request, *leadership);  // the complaint names machines
       if (request.path == "/metrics") return follower_metrics(false);
-      return json_response({{"error", *complaint}, {"behind", true}, {"in_doubt", false}}, 503);
+      return behind(*complaint);
     }
     HttpResponse response = answer_user(request, *leadership);
     // Whatever it says, even "no such job", is shown only if no later term had begun.

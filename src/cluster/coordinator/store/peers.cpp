@@ -22,7 +22,7 @@ constexpr double kUsualWriteSeconds = 0.4;
 
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
-              has_damaged_head, has_sound_entries, lack_of_room, backlog)
+              has_damaged_head, has_sound_entries, lack_of_room, backlog, listening)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -30,10 +30,12 @@ bool Greeting::is_much_faster_than(const Greeting& other) const {
 }
 
 // Workers that hear nothing from the leader try every coordinator. A leader that hears no more of
-// them than this one is cut off from them, unless it is only behind, as any other would be.
+// them than this one is cut off from them, unless it is only behind, as any other would be. One
+// that is listening gives no orders yet, so the workers that it does hear try the others too.
 bool Greeting::hears_workers_that_miss(const Greeting& leader) const {
   const bool is_only_behind = leader.backlog > leader::kOverrunSeconds && leader.workers > 0;
-  return workers > 0 && workers >= leader.workers && !leader.loading && !is_only_behind;
+  const bool hears_enough = leader.listening ? workers > leader.workers : workers >= leader.workers;
+  return workers > 0 && hears_enough && !leader.loading && !is_only_behind;
 }
 
 std::string Greeting::trouble() const {

@@ -32,6 +32,7 @@ struct Greeting {
   bool unvouched = false;
   bool is_copy = false;           // its folder is a copy of the one that they last vouched for
   bool loading = false;           // it leads, but has yet to read the records
+  bool listening = false;         // it leads, but gives no orders until it has heard more workers
   std::optional<bool> refuted;    // by the workers, if it leads and has listened to them
   bool prevails = false;          // its disk is one of newer_disks, and waits for the doubted
   Index sequence = 0;             // of its head, as it last read that

@@ -1,0 +1,111 @@
+#include "cluster/leader/roll_call.hpp"
+
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// The first witness may have failed just after a backup was made. The rest get this long.
+constexpr double kPatienceSeconds = 10;
+// Workers that went down within this time of each other were stopped together.
+constexpr double kStoppingSeconds = 60;
+
+}  // namespace
+
+RollCall::RollCall(const Cluster& cluster, Records records) : records_(records) {
+  if (records == Records::current) return;
+  bool were_all_down = true;
+  double last_down = 0;
+  for (const auto& [name, worker] : cluster.workers) {
+    were_all_down = were_all_down && worker.record.down;
+    last_down = std::max(last_down, worker.record.down_since);
+  }
+  for (const auto& [name, worker] : cluster.workers) {
+    // If the workers were stopped before the coordinators, the last to go count as having been up.
+    const bool was_up = were_all_down ? worker.record.down_since >= last_down - kStoppingSeconds
+                                      : !worker.record.down;
+    if (worker.info().disk_id.empty()) continue;
+    absent_[name] = {worker.info(), was_up};
+    if (was_up) ++expected_;
+  }
+}
+
+void RollCall::hear(const WorkerInfo& info) {
+  if (absent_.empty() || !callers_.emplace(info.name, info.disk_id).second) return;
+  const auto is_its_disk = [&](const auto& entry) {
+    return entry.second.info.disk_id == info.disk_id;
+  };
+  // Machines that were made from one image may share an id, so its own name comes first.
+  auto witness = absent_.find(info.name);
+  if (witness == absent_.end() || !is_its_disk(*witness)) {
+    if (witness != absent_.end()) witness->second.is_supplanted = true;
+    witness = std::ranges::find_if(absent_, is_its_disk);
+  }
+  if (witness != absent_.end()) {
+    const Witness known = absent_.extract(witness).mapped();
+    if (!known.is_expected) return;
+    ++present_;
+    present_racks_.insert(known.info.rack);
+    if (known.info.boot_id == info.boot_id) has_running_witness_ = true;
+  } else if (const Witness* const former = find(absent_, info.name);
+             former != nullptr && !is_of_a_copy() && former->info.data_dir == info.data_dir &&
+             former->info.storage.host == info.storage.host) {
+    absent_.erase(info.name);
+  }
+}
+
+// Jobs must outlive the loss of a rack, however large. A worker with no label is a rack by itself.
+bool RollCall::lacks_only_a_rack() const {
+  std::optional<std::string_view> missing;
+  for (const auto& [name, witness] : absent_) {
+    if (!witness.is_expected) continue;
+    const std::string& rack = witness.info.rack;
+    if (rack == name || present_racks_.contains(rack) || missing.value_or(rack) != rack)
+      return false;
+    missing = rack;
+  }
+  return true;
+}
+
+// A snapshot of a volume is not known for a copy. But a worker that has run ever since would have
+// met any later leader, and so would one of a majority, on whose word that leader had to begin.
+// Where several coordinators agree, any one will do, for jobs must outlive three workers of four.
+bool RollCall::are_enough() const {
+  return present_ > 0 && (has_running_witness_ || 2 * present_ > expected_ ||
+                          records_ == Records::agreed || lacks_only_a_rack());
+}
+
+bool RollCall::needs_more() const {
+  return (is_of_a_copy() || !are_enough()) &&
+         std::ranges::any_of(absent_, [](const auto& entry) { return entry.second.is_expected; });
+}
+
+bool RollCall::is_in_vain() const {
+  return needs_more() && std::ranges::all_of(absent_, [](const auto& entry) {
+           return !entry.second.is_expected || entry.second.is_supplanted;
+         });
+}
+
+bool RollCall::is_open(double now) const {
+  return needs_more() || (!absent_.empty() && 2 * present_ < expected_ && now < kPatienceSeconds);
+}
+
+std::string RollCall::appeal() const {
+  const bool names_all = !needs_more();
+  std::set<NodeName> names, supplanted;
+  for (const auto& [name, witness] : absent_) {
+    if (!witness.is_expected && !names_all) continue;
+    names.insert(name);
+    if (witness.is_supplanted) supplanted.insert(name);
+  }
+  return fmt::format(
+      "the coordinators have started again{}, and only the workers can tell whether their records "
+      "are the newest. It waits to hear from {}. {}If they are gone for good, `millrace cluster "
+      "accept-loss` goes on without them",
+      is_of_a_copy() ? " from a copy of their data" : "", list_of(names),
+      supplanted.empty() ? ""
+                         : fmt::format("What calls as {} has another disk, and cannot tell. ",
+                                       list_of(supplanted)));
+}
+
+}  // namespace millrace::leader

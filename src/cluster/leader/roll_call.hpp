@@ -1,0 +1,56 @@
+// Which workers must have called before records that may be a backup are taken for the newest.
+//
+// What can know better is a disk, for the note is kept there. So a *witness* is a disk that the
+// records name, under whatever name and address it calls, and nothing else stands in for it. Those
+// that the records have as up are *expected*. The leader waits for all of those:
+//
+// - If the records are a known copy, without exception.
+// - Otherwise this may be an ordinary start, which must outlive some workers. A disk whose own
+//   folder now holds another is given up, and so are the rest once `are_enough` have called.
+//
+// If fewer than half have called by then, the other witnesses get a few seconds more.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/leader.hpp"
+
+namespace millrace::leader {
+
+class RollCall {
+ public:
+  RollCall() = default;  // awaits nobody
+  RollCall(const Cluster& cluster, Records records);
+
+  // Of every heartbeat, whether or not its worker may join.
+  void hear(const WorkerInfo& info);
+
+  bool is_of_a_copy() const { return records_ == Records::copied; }
+  // No length of time would end it.
+  bool needs_more() const;
+  // Moreover, other disks have called in the names of all that it needs.
+  bool is_in_vain() const;
+  // `now` is by a clock that stands still while it needs more.
+  bool is_open(double now) const;
+  // A sentence for people, while it is open.
+  std::string appeal() const;
+
+ private:
+  struct Witness {
+    WorkerInfo info;
+    bool is_expected = false;
+    bool is_supplanted = false;
+  };
+
+  bool are_enough() const;
+  bool lacks_only_a_rack() const;
+
+  Records records_ = Records::current;
+  std::map<NodeName, Witness> absent_;
+  std::set<std::pair<NodeName, std::string>> callers_;  // and their disks
+  Index expected_ = 0;
+  Index present_ = 0;  // of those
+  std::set<std::string> present_racks_;
+  bool has_running_witness_ = false;  // whose process is the one that the records name
+};
+
+}  // namespace millrace::leader

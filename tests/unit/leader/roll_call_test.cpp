@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+// An idle cluster.
+struct RollCall : testing::Test {
+  RollCall() { world.run_for(10); }
+  // Only the first worker hears of what comes after the backup.
+  void go_on_after_a_backup() {
+    for (Index i = 1; i < 4; ++i) world.machines.stop(world.machine(i));
+    backup = world.store;
+    world.run_until(world.submit(small_case(1, 10)), "finished", 120);
+    world.run_for(5);
+    world.seen.clear();
+  }
+  void cut_power(Records records) {
+    for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
+    world.records = records;
+    world.replace_leader(1);
+  }
+  void start(std::initializer_list<Index> numbers) {
+    for (const Index number : numbers) world.machines.start(world.machine(number));
+  }
+  // Of another machine, with an empty disk.
+  Heartbeat namesake_of(Index number) {
+    WorkerInfo info = world.machine(number).info;
+    info.boot_id = info.disk_id = info.storage.host = "another";
+    return {.info = info, .inventory = {{}}, .testimony = Testimony{}};
+  }
+  void expect_the_wait_to_end() {
+    world.run_until([&] { return world.has_leader() && !world.leader().is_listening(); }, 14);
+    EXPECT_FALSE(world.leader().complaint());
+  }
+
+  World world{4, 1};
+  Store backup;
+};
+
+TEST_F(RollCall, ACopyWaitsForADiskWhoseFolderIsEmpty) {
+  go_on_after_a_backup();
+  cut_power(Records::copied);
+  world.store = backup;
+  world.machines.wipe(world.machine(0));  // or it was not mounted
+  start({0, 1, 2, 3});
+  world.run_for(100);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("w0000 has another disk"));
+}
+
+TEST_F(RollCall, NamesakesElsewhereStandInForNobody) {
+  go_on_after_a_backup();
+  cut_power(Records::maybe_old);
+  world.store = backup;
+  world.run_for(2);
+  for (Index i = 0; i < 4; ++i) world.leader().on_heartbeat(world.now, namesake_of(i));
+  world.run_for(100);
+  EXPECT_TRUE(world.leader().missing_witnesses());
+  start({0});
+  world.run_until([&] { return world.leader().complaint().has_value(); }, 3);
+}
+
+TEST_F(RollCall, AWitnessCountsThoughANamesakeHasCalledFirst) {
+  cut_power(Records::maybe_old);
+  world.run_for(2);
+  world.leader().on_heartbeat(world.now, namesake_of(0));
+  start({0, 1, 2});
+  expect_the_wait_to_end();
+}
+
+TEST_F(RollCall, AWitnessCountsUnderAnotherName) {
+  cut_power(Records::copied);
+  start({1, 2, 3});
+  world.run_for(2);
+  Heartbeat renamed = namesake_of(0);
+  renamed.info.name = "renamed";
+  renamed.info.disk_id = world.machine(0).info.disk_id;
+  world.leader().on_heartbeat(world.now, renamed);
+  expect_the_wait_to_end();
+}
+
+TEST_F(RollCall, ADeadWorkerIsNotAwaitedBecauseTheOthersFoldersWereEmptied) {
+  world.crash(world.machine(3));
+  world.run_for(30);
+  cut_power(Records::maybe_old);
+  for (Index i = 0; i < 3; ++i) world.machines.wipe(world.machine(i));
+  start({0, 1, 2});
+  expect_the_wait_to_end();
+}
+
+// Or a backup that was made just before could be refuted only by workers that it does not await.
+TEST_F(RollCall, EveryWitnessLearnsOfAStartThoughNothingElseHasChanged) {
+  const Mark before = world.machine(0).mark;
+  world.records = Records::maybe_old;
+  world.replace_leader(1);
+  world.run_for(5);
+  EXPECT_NE(world.machine(0).mark.author, before.author);
+}
+
+TEST_F(RollCall, ANamesakeThatMissedAnAcceptedLossHasNobodyElseRecalled) {
+  go_on_after_a_backup();
+  cut_power(Records::maybe_old);
+  world.store = backup;
+  start({0, 1, 2, 3});
+  world.run_for(5);
+  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  world.run_for(30);
+  world.leader().take_output(world.now);
+  world.leader().on_heartbeat(world.now, namesake_of(0));
+  EXPECT_TRUE(world.leader().take_output(world.now).orders.empty());
+}
+
+}  // namespace
+}  // namespace millrace::model
