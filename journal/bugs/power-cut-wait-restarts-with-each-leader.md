@@ -1,11 +1,15 @@
-# After a power cut, the wait for workers starts again with each leader (open)
+# After a power cut, the wait for workers started again with each leader
 
 **Found by.** A model that tested the fixes to the coordinators from outside.
 
 **How it showed.** With three coordinators and one of four workers back, commands were answered after 30 s, not 10. 0.2.0 does the same.
 
-**Cause.** Followers replace the waiting leader every 6 s, and each new one waits anew.
+**Cause.** A leader that listens gives no orders, so its workers go on calling the followers too. Those took it for cut off
+after 6 s, and each new leader waited anew.
 
-**Fix.** None was tried.
+**Fix.** Its greeting says that it listens, and it is then replaced only by one that hears more workers than it does.
 
-**Test.** None. It is a delay, and the tests do not measure time.
+**Test.** `test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes` asks that nobody took over, and
+`Backlog.ALeaderThatListensIsTakenForCutOffOnlyIfItHearsFewer`.
+
+**Cost.** None.

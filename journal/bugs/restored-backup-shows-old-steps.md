@@ -7,7 +7,7 @@
 **Cause.** Half of the workers, or any one and 10 s, ended the wait.
 
 **Fix.** A folder holds an empty file whose time of change is recorded. No program can copy that time, so a restore by
-`cp`, `tar` or `rsync` into a new folder is known, and waits for every worker that was up. Hiding each job until its own
+`cp`, `tar` or `rsync` is known, [also in place](restore-in-place-is-not-known-for-a-copy.md), and waits for every worker that was up. Hiding each job until its own
 workers have called was turned down: after a power cut that also takes one of them for good, the job must go on by
 itself.
 
@@ -35,6 +35,7 @@ lone one: most of the workers, or all but one rack, fail as the snapshot is made
 restore only the first come back. Or the one caller has been frozen or cut off ever since. Only waiting for every worker
 closes that. It was turned down: every power cut that one machine does not survive would then stop all jobs until an
 administrator came, against the promise that a run resumes after any failure.
+[No rule can keep both](../leads/limits-coordinators.md#snapshots-of-volumes).
 
 **Test.** `test_a_backup_is_not_shown_on_the_word_of_a_worker_that_was_off_since` in `tests/system/test_restores.py`,
 and `ACopyIsNotShownUntilEveryWorkerThatWasUpHasCalled` in `tests/unit/leader/losses_test.cpp`.

@@ -2,7 +2,7 @@
 
 | Lead | Outcome |
 | --- | --- |
-| A backup made within 5 s of a power cut of all workers may show old records | Not for the manual's backup: the coordinator starts a new term after it, whose first mark goes to the workers' disks at once. It remains for a snapshot of a running coordinator, whose last 5 s no worker may remember. Not reproduced |
+| A backup made within 5 s of a power cut of all workers may show old records | Not for the manual's backup: the coordinator starts a new term after it, whose first mark goes to the workers' disks at once, [now even if it is idle](../bugs/idle-start-leaves-no-mark.md). It remains for a snapshot of a running coordinator, whose last 5 s no worker may remember. Not reproduced |
 | A sole survivor that lacks a row file stops every job | The same cause as [the lost file of rows](../bugs/lost-row-file-stops-every-job.md), and fixed with it. Not run with a survivor |
 | Token digests and files' names have no checksum | Fixed: every entry has one. `damage_test.cpp` flips both kinds |
 | A lone coordinator has one copy of each file | Fixed: it has two |
@@ -28,4 +28,4 @@
 | etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | Reproduced, and [fixed](../bugs/shortened-etcd-log-overwrites-the-spare-log.md) |
 | A follower keeps the disk's age from a line's first heartbeat, however old | By reading. Not looked into |
 | A lone coordinator appends to its spare log before it checks that its term lasts, so two frames may share a number | By reading. Not looked into |
-| If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | Seen once. `count_witness` returns before it updates `has_witness_` |
+| If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | [Fixed](../bugs/emptied-worker-is-awaited-for-ever.md) |

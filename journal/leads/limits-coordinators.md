@@ -5,7 +5,7 @@
 | Two lost disks need an operator, and lose the last changes | No fix is possible. A change that only those two had is gone. Waiting for all three instead would stop the cluster whenever one is down. Nor can the survivor tell two lost disks from two that are out of reach and still leading. It keeps all that it holds, now [wherever the others have moved](../bugs/sole-survivor-fails-if-both-lost-machines-have-new-addresses.md) |
 | `accept-loss` deletes newer saves and forgets later jobs, and a lone backup does not keep a running job | It happens only on the administrator's word, once the newer records are gone. A save's index and its rows were only in those, so the workers' files cannot be shown to be a whole save. Writing them beside the saves too would be a second store of records; not tried. A lone coordinator now needs its backup [only if it loses more than etcd's files](../bugs/one-framing-bit-ends-a-lone-coordinator.md). Ids are [no longer used again](../bugs/forgotten-job-id-is-used-again.md) |
 | The coordinators' disks are not checked for room | Not changed. A full one is named, loses nothing, and goes on by itself once there is room; with two full, nothing is saved until then. The rows that a job will need are known only if it has a count of steps, and users give a huge one to mean "until I stop it", so a check at submission would refuse ordinary jobs and miss the rest. A quota in etcd would refuse `delete` too. `test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows` is expected to fail |
-| Old records can show after a restore | [Narrowed, and open](../bugs/restored-backup-shows-old-steps.md) for a snapshot of a whole volume if most workers have been off since, or one has been cut off; with three coordinators, for snapshots of two or all of them if every worker that calls has been off since. No rule can close that and still resume by itself after a power cut that one worker does not survive |
+| Old records can show after a restore | Fixed for every copy of files. For a snapshot of a whole volume it is [narrowed](../bugs/restored-backup-shows-old-steps.md), and the rest [cannot be fixed](#snapshots-of-volumes) |
 | Without a quorum nothing is saved or shown, and stepping waits after 100,000 rows | No fix is possible for the first: the minority cannot know that the others have not gone on. The second bounds a worker's memory, and loses no step |
 | After all coordinators were down, commands wait for workers | No fix is possible: only they can tell a backup from the newest records. The refusal names them, and the way out |
 | A change of leader can lose the newest events of `logs` | Not changed. They retell what `status` and the rows hold durably, and the old leader's own log has them. Storing each at once would add a commit to every decision |
@@ -14,3 +14,36 @@
 | Two that start without the third wait for workers, and a new cluster needs all three | No fix is possible. One of the two may be an old copy, or both may be empty beside a third that holds the cluster |
 | In an upgrade a job may wait with workers idle | Not a hang: two builds in one job would give other bits, its `reason` says so, and it ends with the upgrade |
 | From 0.1.0, jobs must be paused and the order kept; etcd must reach 3.5.26 before 3.6 | Those are the ways of programs that are already released |
+
+## Snapshots of volumes
+
+Two promises meet here. A run resumes by itself after a power cut, though some machines do not return. And the step never goes
+back. Take a cluster in any state S, and divide its workers into those that will call, C, and the others, D.
+
+1. The power fails at S. The coordinators and C return, and D never does. The first promise asks that the records of S be shown.
+2. The power fails at S, and the coordinators' volumes are snapshotted. They return with D, and by the first promise go on, so
+   that users see later steps. The power fails again, and the volumes are rolled back. They return with C, which has been off
+   since S. The second promise asks that the records of S not be shown.
+
+At the last start every running node has the same bits on its disk in both histories, times of change and inodes included,
+and gets the same messages. The clocks agree too, for the first outage may be as long as the second history. So no rule can
+act differently in the two. It would take a counter outside the volumes, such as a TPM's or a service's, and millrace can
+assume neither.
+
+A rule can only choose which sets may go on without an administrator, and it is safe only if any two such sets share a worker.
+
+| Records | Sets that go on | Why |
+| --- | --- | --- |
+| A known copy | All the workers | The first history is ruled out, so this costs no ordinary start anything |
+| One coordinator | More than half, or all but a rack | Two majorities meet. 0.2.0 took any one worker, so this is safer and less available. A lone coordinator is the one that is restored in ordinary use |
+| Three coordinators | Any one worker | A save must outlive three workers of four, and two single workers do not meet |
+
+Majorities still leave a gap, because a running cluster must outlive most of its workers too. In the second history let C
+fail just as the snapshot is made, while D runs on. The cluster goes on with D alone, and C later vouches.
+That is `test_a_snapshot_is_not_shown_though_most_workers_were_off_since`.
+Only waiting for every worker closes it, and then each power cut that one machine does not survive stops all jobs until an
+administrator comes. That fault is common, and the other takes a rollback and two outages of disjoint sets of machines.
+
+The same pair of histories covers the two other ways in. A worker that has been cut off since S cannot tell that from
+coordinators that were down. And a folder that is empty because its disk is not mounted cannot be told from one whose disk was
+replaced. In each case a worker that knows better stops the leader as soon as it calls, and deletes nothing.

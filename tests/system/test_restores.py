@@ -288,6 +288,41 @@ def test_a_snapshot_is_not_shown_though_most_workers_were_off_since(start_cluste
     restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=True, off=2)
 
 
+def stamp(nodes, name):
+    return json.loads((nodes.data(name) / "disk.json").read_text())["stamp"]
+
+
+def test_folders_that_are_restored_in_place_are_known_for_copies(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=2, coordinators=3)
+    with Nodes(cluster) as nodes:
+        names, (off, busy) = nodes.coordinators, nodes.workers
+        cluster.watch(cluster.submit(case()))
+        wait_until(lambda: all(age(nodes, name) > 1 and stamp(nodes, name) for name in names))
+        nodes.kill(*names, off)
+        for name in names:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        before = {stamp(nodes, name) for name in names}
+        nodes.start(*names)
+        cluster.watch(cluster.submit(case(), "--workers", 1))
+        wait_until(lambda: all(stamp(nodes, name) not in before
+                               and len(list(nodes.data(name).glob("stamp*"))) == 1
+                               for name in names), timeout=30)
+        nodes.kill(*names, busy)
+        for name in names:  # as by `rsync -a`, which leaves alone what looks the same
+            for part in "etcd", "files":
+                shutil.rmtree(nodes.data(name) / part)
+            for part in (tmp_path / name).iterdir():
+                there = nodes.data(name) / part.name
+                if not there.exists() or there.stat().st_mtime_ns != part.stat().st_mtime_ns:
+                    if there.is_dir():
+                        shutil.rmtree(there)
+                    part.rename(there)
+        nodes.start(*names, off)
+        nodes.wait_for_refusal("from a copy of their data")
+        nodes.start(busy)
+        nodes.wait_for_refusal("older than those seen")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="it cannot be told from a power cut that the others did not survive")
 def test_three_snapshots_are_not_shown_to_a_worker_that_was_off(start_cluster, case, tmp_path):
@@ -295,19 +330,20 @@ def test_three_snapshots_are_not_shown_to_a_worker_that_was_off(start_cluster, c
     with Nodes(cluster) as nodes:
         names, (off, busy) = nodes.coordinators, nodes.workers
         cluster.watch(cluster.submit(case()))
+        wait_until(lambda: all(age(nodes, name) > 1 and stamp(nodes, name) for name in names))
         nodes.kill(*names, off)
-        for name in names:
-            shutil.copytree(nodes.data(name), tmp_path / name)
+        for name in names:  # the folder itself is the snapshot, and the cluster goes on in a copy
+            nodes.data(name).rename(tmp_path / name)
+            nodes.put_back(name, tmp_path / name)
         nodes.start(*names)
+        cluster.command("cluster", "accept-loss")
         cluster.watch(cluster.submit(case(), "--workers", 1))
         nodes.kill(*names, busy)
-        for name in names:  # all but the stamp, as a snapshot of the whole volume does
-            for part in "etcd", "files":
-                shutil.rmtree(nodes.data(name) / part)
-            for part in "etcd", "files", "disk.json":
-                (tmp_path / name / part).rename(nodes.data(name) / part)
+        for name in names:
+            shutil.rmtree(nodes.data(name))
+            (tmp_path / name).rename(nodes.data(name))
         nodes.start(*names, off)
-        assert holds_for(10, lambda: all(status == 503 for status, _ in nodes.answers()))
+        assert holds_for(30, lambda: all(status == 503 for status, _ in nodes.answers()))
 
 
 def test_records_that_lack_only_changes_of_users_are_known_to_be_old(start_cluster, tmp_path):

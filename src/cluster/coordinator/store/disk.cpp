@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <set>
 
 #include "base/json.hpp"
@@ -20,12 +21,22 @@ constexpr Index kAgeLag = 3;
 constexpr std::uintmax_t kEtcdLogBytes = 66'000'000;
 
 Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
-Path stamp_file(const Site& site) { return site.data_folder / "stamp"; }
 Path aside_folder(const Site& site) { return site.data_folder / "set-aside"; }
 
 std::string checksum_of(Json record) {
   record.erase("checksum");
   return fmt::format("{:016x}", checksum(bytes_of(record.dump())));
+}
+
+// They take turns, so that a crash between a new stamp and its record does not look like a copy.
+std::array<Path, 2> stamp_files(const Site& site) {
+  return {site.data_folder / "stamp", site.data_folder / "stamp-2"};
+}
+
+Index stamp_of(const Path& file) {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) != 0) return 0;
+  return status.st_ctim.tv_sec * Index{1'000'000'000} + status.st_ctim.tv_nsec;
 }
 
 // The oldest first.
@@ -59,14 +70,21 @@ void write_disk_record(const Site& site, const DiskRecord& record) {
   write_file_durably(record_file(site), bytes_of(stored.dump() + "\n"));
 }
 
-Index folder_stamp(const Site& site) {
-  struct stat status {};
-  if (::stat(stamp_file(site).c_str(), &status) != 0) return 0;
-  return status.st_ctim.tv_sec * Index{1'000'000'000} + status.st_ctim.tv_nsec;
+bool has_stamp(const Site& site, Index stamp) {
+  return std::ranges::count(stamp_files(site), stamp, stamp_of) > 0;
 }
 
-void make_stamp(const Site& site) {
-  if (!fs::exists(stamp_file(site))) write_file_durably(stamp_file(site), {});
+Index add_stamp(const Site& site, Index beside) {
+  const auto [first, second] = stamp_files(site);
+  const Path& file = beside != 0 && stamp_of(first) == beside ? second : first;
+  write_file_durably(file, {});
+  return stamp_of(file);
+}
+
+void remove_stamps_but(const Site& site, Index kept) {
+  for (const Path& file : stamp_files(site))
+    if (stamp_of(file) != kept) fs::remove(file);
+  sync_folder(site.data_folder);
 }
 
 std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,

@@ -31,11 +31,11 @@ MILLRACE_HAS_JSON(DiskRecord);
 std::optional<DiskRecord> read_disk_record(const Site& site);
 void write_disk_record(const Site& site, const DiskRecord& record);
 
-// The time at which the kernel last changed a file that nothing changes. No program can copy that,
-// so it tells the folder from a copy of its files, though not from a snapshot of its whole volume.
-// It is 0 until `make_stamp`.
-Index folder_stamp(const Site& site);
-void make_stamp(const Site& site);
+// A *stamp* is the time at which the kernel made an empty file. No program can copy that, so it
+// tells the folder from a copy of its files, though not from a snapshot of its whole volume.
+bool has_stamp(const Site& site, Index stamp);
+Index add_stamp(const Site& site, Index beside);
+void remove_stamps_but(const Site& site, Index kept);
 
 // Doubted disks go on ageing, so ages alone would take the newer folders for old ones when they are
 // put back. Of `disks`, by name, these are the ones that the doubted must give way to: a majority,

@@ -66,7 +66,7 @@ Peers::Peers(const Site& site)
   if (own_.disk.owner != owner)
     fail<BadInput>("{} belongs to {}, and this is {}; give it a folder of its own",
                    site.data_folder.string(), own_.disk.owner, owner);
-  own_.is_copy = own_.disk.stamp != 0 && own_.disk.stamp != folder_stamp(site);
+  own_.is_copy = own_.disk.stamp != 0 && !has_stamp(site, own_.disk.stamp);
 
   for (const auto& other : site.others()) {
     HttpsClient& client = clients_.emplace_back(other.api, site.cluster, peer_token(site.cluster));
@@ -230,12 +230,14 @@ void Peers::follow_verdict() {
   record.doubted = self.refuted.value_or(record.doubted);
   for (const auto& [name, other] : answering())
     if (other.ready && other.refuted) record.doubted = *other.refuted;
-  if (!self.unvouched && !record.doubted && (self.is_copy || record.stamp == 0)) {
-    begin_writing();  // the `store` below ends it
-    make_stamp(site_);
-    record.stamp = folder_stamp(site_);
-  }
-  if (record != self.disk) store(std::move(record));
+  if (record != self.disk) store(record);
+  if (self.unvouched || record.doubted) return;
+  // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.
+  if (std::exchange(has_stamped_, true) && !self.is_copy && record.stamp != 0) return;
+  begin_writing();  // the `store` below ends it
+  record.stamp = add_stamp(site_, record.stamp);
+  store(record);
+  remove_stamps_but(site_, record.stamp);
 }
 
 void Peers::try_disk() {

@@ -125,6 +125,7 @@ class Peers {
   Greeting own_;
   std::array<double, 3> write_seconds_{};
   std::optional<double> writing_since_;
+  bool has_stamped_ = false;
   std::map<std::string, Answer> heard_;
   Witnesses witnesses_;
   std::list<HttpsClient> clients_;
