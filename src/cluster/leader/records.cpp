@@ -24,8 +24,8 @@ MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(End, end_time, steps, until_converged)
 MILLRACE_JSON(Leg, after, until, author, settings)
-MILLRACE_JSON(AttemptRecord, has_other_start, has_passed_trial, last_trial, legs, until, shown_with,
-              end, began, layout, members, arithmetic, revision, from, replay_to, passed, lineages,
+MILLRACE_JSON(AttemptRecord, has_other_start, agreed, last_trial, legs, until, shown_with, end,
+              began, layout, members, arithmetic, revision, from, replay_to, passed, lineages,
               history, takeovers, takeover, past_takeovers, shown_by)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},

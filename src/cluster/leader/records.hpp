@@ -148,7 +148,7 @@ struct AttemptRecord {
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
-  bool has_passed_trial = false;   // an earlier attempt like it gave all those rows, from its save
+  Step agreed;                     // earlier attempts like it gave those up to here, from its save
   // The settings before [output] was amended, until every step that they showed has been saved.
   std::optional<Case> shown_with;
   std::vector<Leg> legs;  // since its earliest fallback; later steps may not be in one yet

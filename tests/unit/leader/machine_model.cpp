@@ -554,7 +554,8 @@ void Machines::step(Team& team) {
   Solver& first = *team.ranks[0];
   for (const Solver* const solver : team.ranks)
     if (std::exchange(solver->machine->flips_a_bit, false)) team.field.bits ^= 1;
-  Row row = team.field.advance(team.layout, spread);
+  Row row = team.field.advance(team.layout,
+                               drifts_after && team.field.step >= drifts_after ? 0.1 : spread);
   if (row.step == blow_up_at) row.cfl = std::nan("");
   first.report.rows.push_back(row);
   first.machine->has_news = true;

@@ -113,6 +113,7 @@ class Machines {
   bool saves_each_snapshot = false;  // and not only those that fall on some other save
   Index snapshot_lead = 0;           // in steps, as a build that rounds its times has
   double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
+  std::optional<Step> drifts_after;  // from where the spread is beyond any tolerance
 
   Machine& add(const std::string& rack = "");
   void stop(Machine& machine);

@@ -56,14 +56,15 @@ void ProtectionAudit::check(const JobId& job) {
   // Another save of the same step may still be stored, for a hold or as another job's start.
   // The store can be a batch ahead of what the leader shows.
   const std::optional<leader::Progress> progress = progress_of(store, job);
-  if (progress && progress->saved() == saved) last_saves_[job] = progress->last_save();
+  if (progress && progress->shown_saved_row().step == saved)
+    last_saves_[job] = progress->last_save();
   const leader::SavePoint& last = last_saves_[job];
   std::vector<DatasetId> kept;
   std::map<Step, DatasetId> snapshots;  // the safest of each step
   for (const auto& [key, manifest] : store.manifests) {
     const DatasetId& id = manifest.id;
     if (id.job != job || id.step > saved) continue;
-    if (id.step == saved && id == last.save) kept.push_back(id);
+    if (id == last.save) kept.push_back(id);
     if (!store.kept.contains(id)) continue;
     if (id.kind == DatasetKind::records) {
       if (!leader::is_on_a_detour(id, last.detours)) kept.push_back(id);

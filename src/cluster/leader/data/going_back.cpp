@@ -95,6 +95,20 @@ std::string how_to_forget(const DatasetId& id) {
                      is_field ? "" : ", which gives up all earlier ones too");
 }
 
+// A job that has ended for good has no use for the steps that it never saved.
+Step goal_of_trials(const Job& job) {
+  const Progress& progress = job.progress();
+  return progress.is_final() && has_lost_steps(progress) ? progress.lost->row.step : job.log.end();
+}
+
+// The first step ahead at which another job needs a new save, or else `end`.
+Step first_lost_start(const Cluster& cluster, const Job& job, Step end) {
+  for (const Dataset* start : starts_of_others(cluster, job))
+    if (is_unreadable(*start) && start->id().step > job.progress().resumes_after())
+      end = std::min(end, start->id().step);
+  return end;
+}
+
 void go_to(Cluster& cluster, Job& job, SavePoint point) {
   Progress& progress = job.progress();
   const bool goes_back = point.row.step < progress.saved();
@@ -163,23 +177,42 @@ void note_catching_up(Job& job) {
   if (progress.is_final() && !has_lost_steps(progress)) progress.active = false;
 }
 
-std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job, bool is_trial) {
+std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job) {
   const Leg* const leg = leg_ahead(job);
   if (leg == nullptr) return std::nullopt;
   const Progress& progress = job.progress();
-  // A job that has ended for good has no use for the steps that it never saved.
-  if (is_trial)
-    return progress.is_final() && has_lost_steps(progress) ? progress.lost->row.step
-                                                           : job.log.end();
   Step end = leg->until;
-  const auto stop_at = [&](Step step) {
-    if (step > progress.resumes_after()) end = std::min(end, step);
-  };
-  if (progress.lost) stop_at(progress.lost->row.step);
-  for (const Break& gap : progress.breaks) stop_at(gap.saved_step);
-  for (const Dataset* start : starts_of_others(cluster, job))
-    if (is_unreadable(*start)) stop_at(start->id().step);
-  return end;
+  if (has_lost_steps(progress)) end = std::min(end, progress.lost->row.step);
+  for (const Break& gap : progress.breaks)
+    if (gap.saved_step > progress.resumes_after()) end = std::min(end, gap.saved_step);
+  return first_lost_start(cluster, job, end);
+}
+
+std::optional<Step> end_of_next_trial(const Cluster& cluster, const Job& job, Step agreed) {
+  if (leg_ahead(job) == nullptr) return std::nullopt;
+  const std::optional<Step> kept = last_step_to_keep(cluster, job, agreed);
+  return kept ? first_lost_start(cluster, job, *kept) : goal_of_trials(job);
+}
+
+std::optional<Step> last_step_to_keep(const Cluster& cluster, const Job& job, Step agreed) {
+  const Progress& progress = job.progress();
+  if (agreed <= progress.resumes_after()) return std::nullopt;
+  if (agreed >= goal_of_trials(job)) return goal_of_trials(job);
+  if (!progress.may_break || !has_lost_steps(progress)) return std::nullopt;
+  if (agreed >= progress.lost->row.step) return progress.lost->row.step;
+  std::vector<const Dataset*> output = starts_of_others(cluster, job);
+  for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
+    std::ranges::copy(all_output(cluster, job, kind), std::back_inserter(output));
+  Step last_lost, last_records;
+  for (const Dataset* each : output) {
+    const DatasetId& id = each->id();
+    if (is_unreadable(*each) && id.step <= agreed) last_lost = std::max(last_lost, id.step);
+    if (!is_unreadable(*each) && id.kind == DatasetKind::records)
+      last_records = std::max(last_records, id.step);
+  }
+  // Records that are left of the steps beyond would not join on to those of a new save.
+  if (last_lost <= progress.resumes_after() || last_lost < last_records) return std::nullopt;
+  return last_lost;
 }
 
 void require_latest_save(const Cluster& cluster, const Job& job) {
@@ -194,8 +227,8 @@ std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& j
   if (awaits_lost_save(progress) && progress.is_final() && progress.departed)
     return fmt::format(
         "what was saved up to step {} cannot be made whole, and step {} came out differently; "
-        "`millrace resume {} --new-realisation` gives those steps up, and leaves it {}",
-        progress.lost->row.step, *progress.departed, job.id, name_of(progress.last_save()));
+        "`millrace resume {} --new-realisation` gives up the saves that cannot be made again",
+        progress.lost->row.step, *progress.departed, job.id);
   if (awaits_lost_save(progress))
     return fmt::format(
         "what was saved up to step {} cannot be made whole, and {}", progress.lost->row.step,

@@ -21,7 +21,14 @@ bool awaits_lost_save(const Progress& progress);
 void note_catching_up(Job& job);
 
 // Where its next attempt must save and stop, if that begins in a leg.
-std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job, bool is_trial);
+std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job);
+// The same for a trial, if earlier ones like it have given the rows up to `agreed`.
+std::optional<Step> end_of_next_trial(const Cluster& cluster, const Job& job, Step agreed);
+
+// How much may be kept of a trial that has given the rows up to `agreed`. A save with other bits
+// ends the chance to repeat the later steps exactly. So it is all or nothing, until a user gives
+// those up. Then it is as far as the last step of which something was saved and is lost.
+std::optional<Step> last_step_to_keep(const Cluster& cluster, const Job& job, Step agreed);
 
 // Throws Rejection while the job's latest save is being computed again, so that nobody is given an
 // older one.

@@ -71,6 +71,13 @@ void release_members(Cluster& cluster, const Job& job, const JobRecord& ended) {
   }
 }
 
+// For a trial that has reached its end.
+bool has_skipped_saves(const Cluster& cluster, const Job& job) {
+  const Step end = end_of_trial(job);
+  return job.progress().abandoned > Step() ||
+         end_of_next_trial(cluster, job, end).value_or(end) < end;
+}
+
 }  // namespace
 
 void show(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
@@ -95,9 +102,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   const Author author{crew.layout, arithmetic};
   const Author before = job.next.attempt ? author_of(job) : Author{};
   if (is_on_trial(job)) attempt.lineages.pop_back();
-  attempt.has_passed_trial =
-      is_on_trial(job) && author == Author{attempt.layout, attempt.arithmetic} &&
-      (attempt.has_passed_trial || progress.verified >= end_of_trial(job)) && !progress.departed;
+  attempt.agreed =
+      author == Author{attempt.layout, attempt.arithmetic} ? agreed_on_trial(job) : Step();
   const bool follows_break =
       progress.gap() && progress.gap()->step >= attempt.lineages.back().first_step;
   // The last attempt may have repeated a leg of an earlier lineage.
@@ -113,7 +119,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   attempt.shown_by =
       author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;
   if (!has_unsaved_steps(job)) attempt.shown_with.reset();
-  attempt.until = end_of_replay(cluster, job, attempt.shown_by.has_value());
+  attempt.until = attempt.shown_by ? end_of_next_trial(cluster, job, attempt.agreed)
+                                   : end_of_replay(cluster, job);
   const bool only_catches_up = crew.only_catches_up || attempt.until || attempt.shown_with;
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};
@@ -310,7 +317,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
       if (is_finite(row)) job.log.restore(row);
       if (!agrees_with_log(job, row)) return depart_from_log(cluster, job, row.step);
       job.progress().verified = row.step;
-      if (row.step == end_of_trial(job) && is_in_doubt(job) && job.progress().abandoned > Step())
+      if (row.step == end_of_trial(job) && is_in_doubt(job) && has_skipped_saves(cluster, job))
         return end_attempt(cluster, job, "its trial has passed, and is repeated with its saves");
     } else if (job.spec().revision != job.next.attempt->revision &&
                job.spec().settings.time.reached(reached, job.log.last().time)) {

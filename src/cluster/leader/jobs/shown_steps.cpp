@@ -60,11 +60,16 @@ bool allows_no_trial(Cluster& cluster, Job& job) {
 
 Author author_of(const Crew& crew) { return {crew.layout, crew.workers.front()->arithmetic()}; }
 
+// Its last attempt departed from the log, and is not to be repeated for the steps that did agree.
+bool is_at_dead_end(const Cluster& cluster, const Job& job) {
+  return job.progress().departed && !last_step_to_keep(cluster, job, agreed_on_trial(job));
+}
+
 // Whether it has just failed to give the rows that were shown, or must not try.
 bool is_refuted(Cluster& cluster, Job& job, const Crew& crew) {
   const AttemptRecord& last = *job.next.attempt;
   return allows_no_trial(cluster, job) ||
-         (job.progress().departed && author_of(crew) == Author{last.layout, last.arithmetic});
+         (is_at_dead_end(cluster, job) && author_of(crew) == Author{last.layout, last.arithmetic});
 }
 
 // The saves of the steps that are given up lead nowhere, but their records stay if they join on.
@@ -122,7 +127,16 @@ bool is_on_trial(const Job& job) {
          job.progress().saved() == attempt->from;
 }
 
-bool is_in_doubt(const Job& job) { return is_on_trial(job) && !job.next.attempt->has_passed_trial; }
+bool is_in_doubt(const Job& job) {
+  return is_on_trial(job) && job.next.attempt->agreed < end_of_trial(job);
+}
+
+Step agreed_on_trial(const Job& job) {
+  if (!is_on_trial(job)) return {};
+  const Progress& progress = job.progress();
+  return progress.departed ? progress.verified
+                           : std::max(progress.verified, job.next.attempt->agreed);
+}
 
 Step end_of_trial(const Job& job) { return job.next.attempt->until.value_or(job.log.end()); }
 
@@ -157,12 +171,12 @@ std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted
 }
 
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
-  const Progress& progress = job.progress();
-  if (!progress.departed && !allows_no_trial(cluster, job)) return std::nullopt;
+  const bool is_dead_end = is_at_dead_end(cluster, job);
+  if (!is_dead_end && !allows_no_trial(cluster, job)) return std::nullopt;
   const std::vector<Worker*> healthy = healthy_workers(cluster);
   const auto best = choose_crew(cluster, job, healthy, job.spec().fewest, true);
   if (has_crew_of(author_of(job), cluster, job) ||
-      (best ? !is_refuted(cluster, job, *best) : !progress.departed))
+      (best ? !is_refuted(cluster, job, *best) : !is_dead_end))
     return std::nullopt;
   return what_shown_steps_need(job, healthy, "up");
 }
@@ -267,7 +281,7 @@ void depart_from_log(Cluster& cluster, Job& job, Step step) {
                      "steps since",
                      step, progress.saved()));
   }
-  if (progress.may_break) make_break(cluster, job);
+  if (progress.may_break && is_at_dead_end(cluster, job)) make_break(cluster, job);
 }
 
 bool is_pausing(const Progress& progress) {
@@ -299,7 +313,8 @@ void allow_new_realisation(Cluster& cluster, Job& job) {
   if (!has_unsaved_steps(job) || (job.run && job.log.end() > job.next.attempt->replay_to)) return;
   job.progress().may_break = true;
   cluster.touch(job.id);
-  if (!job.progress().departed && job.progress().remembers_after(job.progress().saved()) &&
+  cluster.reschedule = true;
+  if (!is_at_dead_end(cluster, job) && job.progress().remembers_after(job.progress().saved()) &&
       (job.run || !why_stranded(cluster, job)))
     return;
   make_break(cluster, job);

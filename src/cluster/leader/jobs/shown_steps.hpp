@@ -27,6 +27,8 @@ Author author_of(const Job& job);
 bool is_on_trial(const Job& job);
 // Whether it is on trial, and no attempt like it has yet given all the rows. It commits no save.
 bool is_in_doubt(const Job& job);
+// The last row that the trial, or an earlier one like it, has given. 0 unless it is on trial.
+Step agreed_on_trial(const Job& job);
 // The last row that the trial must give.
 Step end_of_trial(const Job& job);
 // Lets a trial go past the saves that it would wait for. It is then repeated once it has passed.

@@ -1,0 +1,154 @@
+// Jobs that start from a weak save of another.
+#include "leader/weak_saves.hpp"
+
+namespace millrace::model {
+namespace {
+
+TEST_F(WeakSaves, ANewJobCanStartFromTheFallbackOfACancelledOne) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.ask("cancel", job_);
+  lose_own_disk();
+  start_others();
+  Case settings = small_case(1, 20);
+  settings.initial.kind = StartKind::job;
+  settings.initial.job = job_;
+  settings.initial.step = world_.store.manifests.begin()->second.id.step;
+  for (const auto& [key, manifest] : world_.store.manifests)
+    settings.initial.step = std::min(*settings.initial.step, manifest.id.step);
+  world_.run_until(world_.submit(settings), "finished", 30);
+}
+
+TEST_P(WeakSavesEitherWay, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
+  finish_alone(small_case(1, 105));
+  Case settings = small_case(1, 20);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId parent = std::exchange(job_, world_.submit(settings));
+  world_.run_until(job_, "finished", 30);
+  if (GetParam()) world_.ask("extend", parent, {{"steps", 200}});
+  world_.run_for(40);
+  lose_own_disk();
+  start_others();
+  await_replay();
+  world_.run_until(job_, "finished", 30);
+  EXPECT_EQ(protection(), 3);
+}
+
+TEST_F(WeakSaves, AJobThatWaitsForOneThatIsComputedAgainStartsOnceThatHasFinished) {
+  finish_alone(with_output(400));
+  begin_replay();
+  Case settings = small_case(1, 20);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  Json body = world_.submission(settings, "ada").body;
+  body["after"] = job_;
+  world_.run_until(world_.ask("submit", "", body).body.at("job"), "finished", 200);
+}
+
+TEST_F(WeakSaves, AStartThatMayReturnIsNotReplacedByOneWithOtherBits) {
+  world_.machines.spread = 1e-12;
+  finish_alone(small_case(1, 105));
+  Case settings = small_case(1, kEndless, 1000);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId child = world_.submit(settings);
+  world_.run_for(10);
+  const DatasetId start = start_of(world_.store, child)->id;
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  await_replay();
+  world_.run_until(job_, "finished", 100);
+  world_.run_for(100);
+  EXPECT_EQ(start_of(world_.store, child)->id, start);
+  world_.machines.start(world_.machine(0));
+  world_.run_until([&, shown = world_.seen[child].step] { return world_.seen[child].step > shown; },
+                   60);
+}
+
+TEST_P(WeakSavesEitherWay, ABranchFollowsAParentThatCameBackOnTrial) {
+  const bool is_removed = GetParam();
+  world_.machines.spread = 1e-12;
+  finish_alone(small_case(1, 105));
+  // The branch's own build stays, so only its start keeps it from the same bits.
+  Machine& own = world_.machine(0);
+  own.info.build = "b";
+  world_.machines.start(own);
+  Case settings = small_case(1, 40);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId parent = std::exchange(job_, world_.submit(settings));
+  world_.run_until(job_, "finished", 60);
+  lose_own_disk();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  if (is_removed) {
+    ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  } else {
+    for (const JobId& job : {parent, job_}) world_.ask("resume", job, {{"new_realisation", true}});
+  }
+  world_.run_for(200);
+  EXPECT_EQ(status()["state"], "finished");
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(status()["breaks"], Json::array());
+  EXPECT_EQ(status()["lineage"], 2) << "it was a trial";
+}
+
+// The parent's lost saves are of steps 105, where the branch starts, and 130.
+class BranchOfAnExtendedParent : public WeakSaves {
+ protected:
+  void lose_both() {
+    world_.machines.spread = 1e-12;
+    finish_alone(small_case(1, 105));
+    Case settings = small_case(1, 40);
+    settings.initial = {.kind = StartKind::job, .job = job_};
+    parent_ = std::exchange(job_, world_.submit(settings));
+    world_.run_until(job_, "finished", 60);
+    world_.ask("extend", parent_, {{"steps", 130}});
+    world_.run_for(100);
+    lose_own_build();
+    world_.run_for(400);
+  }
+  void expect_branch_whole() {
+    EXPECT_EQ(status()["state"], "finished");
+    EXPECT_EQ(protection(), 3);
+    EXPECT_EQ(status()["breaks"], Json::array());
+    EXPECT_EQ(exported().at("save").at("step"), 40);
+  }
+
+  JobId parent_;
+};
+
+TEST_F(BranchOfAnExtendedParent, ComesBackWithItOnTrial) {
+  lose_both();
+  EXPECT_EQ(world_.status(parent_)["state"], "finished");
+  EXPECT_EQ(world_.status(parent_)["protection"]["workers"], 3);
+  expect_branch_whole();
+}
+
+TEST_F(BranchOfAnExtendedParent, ComesBackOnlyOnceTheParentsLaterStepsAreGivenUpIfThoseDiffer) {
+  world_.machines.drifts_after = Step(115);
+  lose_both();
+  EXPECT_EQ(progress_of(world_.store, parent_)->saved(), Step(20)) << "the old build may return";
+  give_steps_up(parent_);
+  world_.run_for(400);
+  EXPECT_EQ(world_.status(parent_)["breaks"].at(0).at("saved_step"), 105);
+  expect_branch_whole();
+}
+
+TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  lose_own_disk();
+  start_others();
+  world_.run_until([&] { return status()["attempt"] > 1; }, 40);
+  Case child = small_case(1, 10);
+  child.initial.kind = StartKind::job;
+  child.initial.job = job_;
+  EXPECT_EQ(world_.ask("submit", "", world_.submission(child, "ada").body).status, 503);
+}
+
+}  // namespace
+}  // namespace millrace::model

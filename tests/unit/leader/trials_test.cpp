@@ -1,0 +1,182 @@
+// Lost saves whose layout or build has gone too.
+#include "leader/weak_saves.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_P(WeakSavesEitherWay, WithoutItsBuildOnlyAUserCanMakeAJobGoBackOverAChangeOfOutput) {
+  const bool returns = GetParam();
+  Case settings = with_output(200);
+  start(settings);
+  stop_others();
+  world_.run_for(15);
+  settings.output.probes = {{2, 0, 1}};
+  ASSERT_EQ(world_.ask("amend", job_, {{"settings", settings}}).status, 200);
+  world_.run_until(job_, "finished", 100);
+  const Json records = exported()["records"];
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(200);
+  EXPECT_EQ(status()["attempt"], 2);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
+  if (returns)
+    world_.machines.start(world_.machine(0));
+  else
+    world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_for(100);
+  EXPECT_EQ(status()["state"], "finished");
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(status()["breaks"].size(), returns ? 0 : 1);
+  EXPECT_EQ(exported()["records"] == records, returns);
+}
+
+TEST_F(WeakSaves, AJobThatIsCancelledJustAfterABreakCanBeExported) {
+  start(with_output(kEndless));
+  stop_others();
+  await_weak_save(40);
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_until([&] { return !status()["breaks"].empty(); }, 60);
+  world_.ask("cancel", job_);
+  world_.run_for(10);
+  EXPECT_EQ(exported().at("save").at("step"), 20);
+  EXPECT_EQ(protection(), 3);
+}
+
+TEST_F(WeakSaves, ACancelledJobWhoseTrialIsRefutedCanGiveItsLostStepsUp) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.ask("cancel", job_);
+  const Index step = status()["step"];
+  lose_own_build();
+  world_.run_for(200);
+  ASSERT_EQ(world_.ask("hold", job_).status, 503);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
+  const Json attempt = status()["attempt"];
+  world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_for(100);
+  EXPECT_EQ(exported().at("save").at("step"), 20);
+  EXPECT_EQ(status()["state"], "cancelled");
+  EXPECT_EQ(status()["attempt"], attempt);
+  EXPECT_EQ(status()["step"], step);
+}
+
+TEST_P(WeakSavesEitherWay, TheTrialOfAJobThatHasEndedStopsAtItsLostSave) {
+  const bool blows_up = GetParam();
+  world_.machines.spread = 1e-12;
+  world_.machines.saves_each_snapshot = true;
+  Case settings = with_output(kEndless);
+  settings.output.snapshot_times = {43, 57, 70};
+  start(settings);
+  stop_others();
+  if (blows_up) world_.machines.blow_up_at = Step(108);
+  world_.run_until([&] { return world_.seen[job_].step >= 106; }, 60);
+  if (!blows_up) world_.ask("cancel", job_);
+  world_.run_for(5);
+  const Json before = status();
+  ASSERT_GT(before["step"], before["saved_step"]);
+  lose_own_build();
+  world_.run_for(200);
+  EXPECT_EQ(exported().at("save").at("step"), before["saved_step"]);
+  EXPECT_EQ(protection(), 3);
+  for (const char* key : {"state", "step", "snapshots"}) EXPECT_EQ(status()[key], before[key]);
+}
+
+TEST_P(WeakSavesEitherWay, ALostSnapshotGoesOnlyIfATrialHasTakenItAStepSooner) {
+  const bool is_sooner = GetParam();
+  world_.machines.spread = 1e-12;
+  world_.machines.saves_each_snapshot = true;
+  finish_alone(with_output(100));
+  lose_own_disk();
+  give_others_a_new_build();
+  world_.machines.snapshot_lead = is_sooner ? 1 : 2;
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  world_.run_for(200);
+  EXPECT_EQ(status()["snapshots"], is_sooner ? Json({69}) : Json({68, 70}));
+  EXPECT_EQ(protection(), is_sooner ? 3 : -1);
+}
+
+TEST_P(WeakSavesEitherWay, StepsOfABuildThatHasGoneAreComputedAgainOnTrial) {
+  const bool has_drifted = GetParam();
+  world_.machines.spread = has_drifted ? 0.1 : 1e-12;
+  start();
+  stop_others();
+  await_weak_save(40);
+  lose_own_build();
+  expect_to_go_on_after_trial(has_drifted);
+}
+
+TEST_P(WeakSavesEitherWay, StepsOfSeveralLayoutsWhoseBuildHasGoneAreComputedAgainOnTrial) {
+  const bool has_drifted = GetParam();
+  world_.machines.spread = has_drifted ? 0.1 : 1e-12;
+  Case settings = small_case(2, kEndless);
+  settings.resources.min_workers = 1;
+  start(settings);
+  fill_others(kForEver);
+  world_.ask("resize", job_, {{"workers", 1}});
+  world_.run_until([&] { return status()["lineage"] == 2; }, 200);
+  world_.run_for(10);
+  lose_own_disk();
+  stop_others();
+  give_others_a_new_build();
+  fill_others(0);
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  expect_to_go_on_after_trial(has_drifted);
+}
+
+TEST_P(WeakSavesEitherWay, ATrialThatFailsAmongUnsavedStepsKeepsTheSavedOnesThatAgreed) {
+  const bool is_ordered_first = GetParam();
+  world_.machines.spread = 1e-12;
+  start(with_output(kEndless));
+  stop_others();
+  await_weak_save(40);
+  const Index lost = saved();
+  world_.machines.drifts_after = Step(lost + 4);
+  world_.run_until([&] { return world_.seen[job_].step == lost + 8; }, 10);
+  lose_own_build();
+  if (!is_ordered_first) world_.run_for(200);
+  give_steps_up(job_);
+  await_a_new_save(200);
+  ASSERT_EQ(status()["breaks"].size(), 1);
+  EXPECT_EQ(status()["breaks"][0]["saved_step"], lost);
+  EXPECT_EQ(status()["snapshots"], Json({70}));
+  EXPECT_EQ(protection(), 3);
+}
+
+TEST_P(WeakSavesEitherWay, ATrialThatFailsAmongSavedStepsKeepsAsMuchOutputAsItCan) {
+  const bool are_records_left = GetParam();
+  world_.machines.spread = 1e-12;
+  world_.machines.drifts_after = Step(85);
+  finish_alone(with_output(100));
+  const Json records = exported()["records"];
+  for (Step step(30); step <= Step(100); step = step + 10) {
+    lose_copies(DatasetKind::save, step);
+    if (!are_records_left) lose_copies(DatasetKind::records, step);
+  }
+  for (auto& [name, machine] : world_.machines.all) machine.info.build = "b";
+  start_others(0);
+  world_.run_for(200);
+  give_steps_up(job_);
+  world_.run_for(200);
+  EXPECT_EQ(status()["state"], "finished");
+  EXPECT_EQ(status()["breaks"].at(0).at("saved_step"), are_records_left ? 20 : 80);
+  EXPECT_EQ(protection(), 3);
+  const Json kept = exported()["records"];
+  if (are_records_left) {
+    EXPECT_THAT(kept, testing::IsSupersetOf(records));
+  }
+}
+
+}  // namespace
+}  // namespace millrace::model

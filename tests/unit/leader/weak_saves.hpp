@@ -1,0 +1,142 @@
+// The fixture for saves that are less well protected than the one before them, and for their loss.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "leader/protection_audit.hpp"
+#include "leader/running_job.hpp"
+#include "planning/planner.hpp"
+#include "saving/copy_file.hpp"
+
+namespace millrace::model {
+
+inline constexpr double kForEver = 1e9;
+
+inline Case with_output(Index steps, Index workers = 1) {
+  Case settings = small_case(workers, steps);
+  settings.resources.min_workers = 1;
+  settings.output.probes = {{1, 0, 1}};
+  settings.output.snapshot_times = {70};
+  return settings;
+}
+
+// Beside the reserve, which copies never take.
+inline void leave_room(Machine& machine, Index bytes) {
+  machine.foreign_bytes = room_for_copies(machine.info.disk_bytes, machine.info.disk_bytes) - bytes;
+}
+
+// A job on the first of six workers, which has a save that survives any three.
+class WeakSaves : public testing::Test {
+ protected:
+  WeakSaves() { world_.machines.spread = 0.1; }
+
+  void start(const Case& settings = small_case(1, kEndless)) {
+    job_ = world_.submit(settings);
+    world_.run_until([&] { return saved() >= 20; }, 30);
+    ASSERT_EQ(protection(), 3);
+  }
+  Json status() { return world_.status(job_); }
+  Index saved() { return world_.seen[job_].saved_step; }
+  Index protection() { return status()["protection"]["workers"]; }
+  Json exported() { return world_.ask("hold", job_).body; }
+  void fill_others(double seconds) {
+    for (Index number = 1; number < 6; ++number)
+      world_.machine(number).full_until = world_.now + seconds;
+  }
+  void stop_others(Index first = 1) {
+    for (Index number = first; number < 6; ++number) world_.crash(world_.machine(number));
+  }
+  void start_others(Index first = 1) {
+    for (Index number = first; number < 6; ++number) world_.machines.start(world_.machine(number));
+  }
+  void await_weak_save(double limit) {
+    const Index later = world_.seen[job_].step + 60;
+    world_.run_until([&] { return saved() > later; }, limit);
+    ASSERT_EQ(protection(), 0);
+  }
+  void lose_own_disk() {
+    world_.crash(world_.machine(0));
+    world_.machines.wipe(world_.machine(0));
+  }
+  void lose_copies(DatasetKind kind, Step step) {
+    for (auto& [name, machine] : world_.machines.all)
+      std::erase_if(machine.disk, [&](const CopyId& copy) {
+        return copy.dataset.kind == kind && copy.dataset.step == step;
+      });
+  }
+  void await_a_new_save(double limit) {
+    const Index later = world_.seen[job_].step + 20;
+    world_.run_until([&] { return saved() > later; }, limit);
+  }
+  void await_replay() {
+    const Json attempt = status()["attempt"];
+    world_.run_until([&] { return status()["attempt"] != attempt; }, 150);
+  }
+  void finish_alone(const Case& settings) {
+    start(settings);
+    stop_others();
+    world_.run_until(job_, "finished", 250);
+  }
+  // The job's worker is off, and the others have made a quarter of its steps again.
+  void begin_replay() {
+    world_.crash(world_.machine(0));
+    start_others();
+    await_replay();
+    world_.run_for(25);
+  }
+  // Gives the job time to come to rest with all that `with_output` asks for, once each.
+  void expect_whole(std::string_view state = "finished") {
+    world_.run_for(400);
+    ASSERT_EQ(status()["state"], state);
+    ASSERT_EQ(protection(), 3);
+    EXPECT_EQ(status()["snapshots"], Json({70}));
+    EXPECT_EQ(status()["breaks"], Json::array());
+    const Json held = exported();
+    EXPECT_TRUE(progress_of(world_.store, job_)->fallbacks.empty());
+    EXPECT_EQ(world_.store.kept.size(), held.at("records").size() + 1);
+    Step reached;
+    for (const DatasetId id : held.at("records"))
+      EXPECT_EQ(recorded_in(*world_.store.manifest(id)).first, std::exchange(reached, id.step));
+    EXPECT_EQ(reached.value, saved());
+  }
+  // The field that an export has, and where the probe was at each step.
+  std::pair<Bytes, std::vector<std::pair<Index, double>>> results() {
+    const Json held = exported();
+    std::vector<std::pair<Index, double>> probes;
+    for (const DatasetId id : held.at("records"))
+      for (auto [step, probe] = recorded_in(*world_.store.manifest(id)); step < id.step;)
+        probes.emplace_back((++step).value, probe);
+    return {world_.store.manifest(held.at("save"))->header.scalars.at("field"), probes};
+  }
+  void give_others_a_new_build() {
+    for (Index number = 1; number < 6; ++number) world_.machine(number).info.build = "b";
+  }
+  // The job's worker is lost for good, and no other has its build.
+  void lose_own_build() {
+    lose_own_disk();
+    give_others_a_new_build();
+    start_others();
+    world_.run_for(15);
+    ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  }
+  void give_steps_up(const JobId& job) {
+    ASSERT_EQ(world_.ask("resume", job, {{"new_realisation", true}}).status, 200);
+  }
+  void expect_to_go_on_after_trial(bool has_drifted) {
+    const Index shown = world_.seen[job_].step;
+    world_.run_for(200);
+    if (has_drifted) {
+      EXPECT_THAT(status().value("reason", ""), testing::HasSubstr("--new-realisation"));
+      world_.ask("resume", job_, {{"new_realisation", true}});
+    }
+    world_.run_until([&] { return saved() > shown + 20; }, 30);
+    EXPECT_EQ(status()["breaks"].size(), has_drifted ? 1 : 0);
+  }
+
+  World world_{6, 1};
+  JobId job_;
+};
+
+class WeakSavesEitherWay : public WeakSaves, public testing::WithParamInterface<bool> {};
+
+}  // namespace millrace::model
