@@ -16,6 +16,11 @@ namespace {
 // For so long a job lacks room to save, rather than give up the way to lost output.
 constexpr double kLongestCrampedSeconds = 600;
 
+Protection best_without(const Cluster& cluster, const Worker* absent) {
+  return best_protection(nodes_where(
+      cluster, [&](const Worker& worker) { return !worker.record.drained && &worker != absent; }));
+}
+
 // Sets what is sure of the data that would stay against all that the other might still give.
 class Scales {
  public:
@@ -24,8 +29,7 @@ class Scales {
         job_(job),
         up_(up_nodes(cluster)),
         listed_(listed_nodes(cluster)),
-        best_(best_protection(
-            nodes_where(cluster, [](const Worker& worker) { return !worker.record.drained; }))) {}
+        best_(best_without(cluster, nullptr)) {}
 
   // A repair leaves the copies of absent workers out of the manifest, and finds them again if they
   // are needed. So a dataset may be as safe as it ever was.
@@ -295,6 +299,17 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
     return;
   progress.detours.clear();
   cluster.touch(job.id);
+}
+
+bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker) {
+  const Protection best = best_without(cluster, nullptr), rest = best_without(cluster, &worker);
+  if (rest >= best) return false;
+  for (const auto& [id, job] : cluster.jobs)
+    for (const SavePoint& point : job.progress().save_points())
+      if (dataset_of(cluster, job, point) != nullptr &&
+          !(rest >= weakest(point.protection.value_or(best), best)))
+        return true;
+  return false;
 }
 
 bool has_fallback(const Cluster& cluster, const DatasetId& id) {

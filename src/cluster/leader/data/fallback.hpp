@@ -21,6 +21,10 @@ void make_room_for_saves(Cluster& cluster, Job& job);
 // Lets go of what has become needless. To be called every second or so.
 void tend_fallbacks(Cluster& cluster, Job& job);
 
+// Whether some save has been safer than the other listed workers could make the next. It could give
+// way to a weaker one if this worker left the list.
+bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker);
+
 // Whether the dataset's job has an earlier save that the workers which are up can read, or its
 // parent can make again.
 bool has_fallback(const Cluster& cluster, const DatasetId& id);

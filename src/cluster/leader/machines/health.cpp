@@ -148,15 +148,14 @@ void forget_worker(Cluster& cluster, const NodeName& name) {
 }
 
 void forget_dead_workers(Cluster& cluster) {
-  std::vector<NodeName> dead;
-  for (auto& [name, worker] : cluster.workers) {
-    WorkerRecord& record = worker.record;
-    if (!record.down || record.drained) continue;
-    if (cluster.steady_date() - record.down_since > kForgetAfterSeconds &&
-        !reason_to_keep(cluster, worker))
-      dead.push_back(name);
+  for (auto entry = cluster.workers.begin(); entry != cluster.workers.end();) {
+    const Worker& worker = (entry++)->second;
+    const WorkerRecord& record = worker.record;
+    if (record.down && !record.drained &&
+        cluster.steady_date() - record.down_since > kForgetAfterSeconds &&
+        !reason_to_keep(cluster, worker) && !keeps_up_what_is_asked(cluster, worker))
+      forget_worker(cluster, NodeName(worker.name()));
   }
-  for (const NodeName& name : dead) forget_worker(cluster, name);
 }
 
 bool is_responsive(const Cluster& cluster, const Worker& worker) {

@@ -27,7 +27,8 @@ std::vector<Worker*> find_silent_workers(Cluster& cluster);
 std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& worker);
 // If it does return, it is a new worker.
 void forget_worker(Cluster& cluster, const NodeName& name);
-// Forgets those that have been down for a week, unless they were drained for repair.
+// Forgets those that have been down for a week, unless they were drained for repair, or their going
+// could cost a save. The whole cluster may have been off for that week.
 void forget_dead_workers(Cluster& cluster);
 
 // Up, and its heartbeat is not overdue.
