@@ -87,6 +87,27 @@ class FaultyWire {
   std::jthread thread_;
 };
 
+// Rank 0 reaches rank 1 over a faulty wire, whose next byte begins the next message.
+struct DivertedPair {
+  DivertedPair() {
+    const MeshTimes no_keep_alives{.tick = Seconds(1000)};
+    ports.divert(1, wire.address());
+    sender = ports.mesh(0, 1, no_keep_alives);
+    receiver = ports.mesh(1, 1, no_keep_alives);
+    tag = sender->new_tag();
+    const Tag first = sender->new_tag();
+    receiver->on_arrival(first, [this](Rank, Message) { is_connected.set_value(); });
+    sender->send(Rank(1), first, sender->copy_of(std::array{1.0}));
+    is_connected.get_future().wait();
+  }
+
+  Ports ports{2};
+  FaultyWire wire{ports.address(1)};
+  std::promise<void> is_connected;
+  std::unique_ptr<Mesh> sender, receiver;
+  Tag tag;
+};
+
 void run_over_tcp(const Layout& layout, const std::function<void(Team&)>& body) {
   const Ports ports(layout.ranks());
   std::vector<std::jthread> ranks;
@@ -226,26 +247,14 @@ TEST(TcpMesh, AClosedLinkBreaksItAndNamesThePeer) {
 }
 
 TEST(TcpMesh, AFlippedBitAnywhereBreaksItAndIsNeverDelivered) {
-  const MeshTimes no_keep_alives{.tick = Seconds(1000)};
   constexpr Index kHeaderBits = 8 * sizeof(SealedHeader);
   constexpr Index kBytes = 100'000;
   for (Index trial = 0; trial < kHeaderBits + 20; ++trial) {
     const Index bit = trial < kHeaderBits ? trial : kHeaderBits + trial * 7919 * 13 % (8 * kBytes);
-    Ports ports(2);
-    FaultyWire wire(ports.address(1));
-    ports.divert(1, wire.address());
-    const auto sender = ports.mesh(0, 1, no_keep_alives);
-    const auto receiver = ports.mesh(1, 1, no_keep_alives);
-    const Tag tag = sender->new_tag();
-    std::promise<void> whole;
-    const Tag first = sender->new_tag();
-    receiver->on_arrival(first, [&](Rank, Message) { whole.set_value(); });
-    sender->send(Rank(1), first, sender->copy_of(std::array{1.0}));
-    whole.get_future().wait();
-
-    wire.flip(bit);
-    sender->send(Rank(1), tag, sender->copy_of(std::vector(kBytes / 8, 1.0)));
-    const MeshBroken broken = failure_of_waiting(*receiver, Rank(0));
+    DivertedPair pair;
+    pair.wire.flip(bit);
+    pair.sender->send(Rank(1), pair.tag, pair.sender->copy_of(std::vector(kBytes / 8, 1.0)));
+    const MeshBroken broken = failure_of_waiting(*pair.receiver, Rank(0));
     ASSERT_THAT(broken.what(), testing::HasSubstr("damaged")) << bit;
     ASSERT_EQ(broken.suspect, Rank(0));
   }
@@ -253,26 +262,17 @@ TEST(TcpMesh, AFlippedBitAnywhereBreaksItAndIsNeverDelivered) {
 
 // Expected to fail. A seal needs no key, so whoever alters a message on its way can mend its seal.
 TEST(TcpMesh, KnownIssueAMessageThatIsAlteredAndSealedAgainIsDelivered) {
-  const MeshTimes no_keep_alives{.tick = Seconds(1000)};
-  Ports ports(2);
-  FaultyWire wire(ports.address(1));
-  ports.divert(1, wire.address());
-  const auto sender = ports.mesh(0, 1, no_keep_alives);
-  const auto receiver = ports.mesh(1, 1, no_keep_alives);
-  const Tag tag = sender->new_tag();
+  DivertedPair pair;
   const std::array sent{1.0}, altered{2.0};
-  sender->send(Rank(1), tag, sender->copy_of(sent));
-  receiver->receive(Rank(0), tag);
-
   const auto on_the_wire = [&](std::span<const double> values) {
-    const SealedHeader header(tag.value, bytes_of(values));
+    const SealedHeader header(pair.tag.value, bytes_of(values));
     return std::string(text_of(bytes_of(std::span(&header, 1)))).append(text_of(bytes_of(values)));
   };
   const std::string one = on_the_wire(sent), other = on_the_wire(altered);
   for (Index bit = 0; bit < 8 * std::ssize(one); ++bit)
-    if (((one[bit / 8] ^ other[bit / 8]) >> bit % 8 & 1) != 0) wire.flip(bit);
-  sender->send(Rank(1), tag, sender->copy_of(sent));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(receiver->receive(Rank(0), tag), MeshBroken),
+    if (((one[bit / 8] ^ other[bit / 8]) >> bit % 8 & 1) != 0) pair.wire.flip(bit);
+  pair.sender->send(Rank(1), pair.tag, pair.sender->copy_of(sent));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(pair.receiver->receive(Rank(0), pair.tag), MeshBroken),
                           "throws nothing");
 }
 
