@@ -118,6 +118,7 @@ def run_trial(cluster: Any, workers: subprocess.Popen[bytes], options: argparse.
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=4000)
+    parser.add_argument("--datasets", type=int, default=0, help="on each worker")
     parser.add_argument("--share", type=float, default=0.2, help="of a core")
     parser.add_argument("--seconds", type=float, default=90)
     parser.add_argument("--kill-leader", action="store_true", help="then goes on as long again")
@@ -127,7 +128,8 @@ def main() -> int:
         cluster = Cluster(options.folder or Path(scratch) / "cluster")
         cluster.up(workers=1, coordinators=3)
         stack.callback(cluster.down)
-        words = [ROOT / "build" / "simulated_workers", cluster.folder, str(options.workers)]
+        words = [ROOT / "build" / "simulated_workers", cluster.folder, str(options.workers),
+                 str(options.datasets)]
         workers = stack.enter_context(subprocess.Popen(words))
         stack.callback(workers.kill)
         has_held = run_trial(cluster, workers, options)

@@ -16,7 +16,7 @@ class SimulatedWorker {
   static constexpr Index kStepsBetweenSaves = 40;
 
   SimulatedWorker(Index index, const Address& storage, const ClusterSettings& cluster,
-                  Network& network, Inbox& inbox, Witness& witness)
+                  Network& network, Inbox& inbox, Witness& witness, Index datasets)
       : line_(cluster, network, inbox, witness, std::bind_front(&SimulatedWorker::obey, this)) {
     const std::string name = fmt::format("simulated-{}", index);
     // Workers on one host share its memory and disk, so they are vast.
@@ -33,6 +33,11 @@ class SimulatedWorker {
                        .disk_bytes = Index{1} << 48,
                        .assignment_version = kAssignmentVersion};
     heartbeat_.free_disk_bytes = heartbeat_.info.disk_bytes;
+    // They are of no job, so the leader reads them but has none deleted.
+    for (Step step; step.value < datasets; ++step) {
+      if (!heartbeat_.inventory) heartbeat_.inventory.emplace();
+      heartbeat_.inventory->push_back({"0", Attempt(1), step});
+    }
   }
 
   // `steps` is how far each attempt has come from its save.
@@ -128,7 +133,7 @@ class SimulatedWorkers {
  public:
   static inline std::atomic<bool> is_crash_due = false;  // of each job's first rank
 
-  SimulatedWorkers(const ClusterFolder& folder, Index count)
+  SimulatedWorkers(const ClusterFolder& folder, Index count, Index datasets = 0)
       : witness_(folder.settings_file().parent_path() / "simulated-testimony.json", folder.key()),
         network_(folder.key()) {
     rlimit descriptors{};
@@ -143,7 +148,7 @@ class SimulatedWorkers {
     });
     const ClusterSettings cluster = folder.settings();
     for (Index index = 0; index < count; ++index)
-      workers_.emplace_back(index, storage, cluster, network_, inbox_, witness_);
+      workers_.emplace_back(index, storage, cluster, network_, inbox_, witness_, datasets);
   }
 
   // They start one after another, as machines do.

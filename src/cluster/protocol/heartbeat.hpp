@@ -85,7 +85,7 @@ struct Heartbeat {
   std::optional<double>
       pace;  // at the same by the clock, if it has just been asked to measure that
   std::vector<RepairReport> repairs;  // finished, and still in the last Orders
-  // On a new link, when it has changed, and every half minute.
+  // In a search, when it has changed, and now and then; see LeaderLine.
   std::optional<std::vector<DatasetId>> inventory;
   std::optional<Testimony> testimony;      // with the ages only while it has no leader
   std::optional<Index> stored_disk_bytes;  // in its datasets

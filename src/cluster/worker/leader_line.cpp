@@ -11,6 +11,10 @@ constexpr double kSearchAfterPeriods = 1.5;
 constexpr double kReconnectAfterSeconds = 12;  // TCP's own retries have become slow by then
 constexpr Seconds kConnectTimeout{8};          // thousands of handshakes may be waiting
 constexpr double kLongestStandbyDelaySeconds = 30;
+// An unchanged inventory is repeated after this long, or after so many periods for each dataset in
+// it, since the period follows the number of workers.
+constexpr double kInventorySeconds = 30;
+constexpr double kPeriodsForEachDataset = 0.04;
 constexpr double kLeastGapSeconds = 0.002;
 constexpr double kSearchGapSeconds = 0.05;  // grows with each try, up to half a heartbeat
 
@@ -52,7 +56,7 @@ void LeaderLine::send(Heartbeat heartbeat) {
 
   heartbeat.testimony = witness_.testimony();
   if (leader_ != nullptr) heartbeat.testimony->ages.clear();
-  const Bytes frame = encode(heartbeat);
+  std::optional<Bytes> whole;
   for (Coordinator& coordinator : coordinators_) {
     if (leader_ != nullptr && leader_ != &coordinator) {
       if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
@@ -63,8 +67,28 @@ void LeaderLine::send(Heartbeat heartbeat) {
     if (coordinator.unanswered_since && now < coordinator.repeat_at) continue;
     coordinator.repeat_at = now + std::max(period_, silence(coordinator));
     if (!coordinator.unanswered_since) coordinator.unanswered_since = now;
-    coordinator.link->send(frame);
+    if (has_inventory(coordinator, heartbeat)) {
+      auto inventory = std::exchange(heartbeat.inventory, std::nullopt);
+      coordinator.link->send(encode(heartbeat));
+      heartbeat.inventory = std::move(inventory);
+      continue;
+    }
+    if (!whole) whole = encode(heartbeat);
+    coordinator.link->send(*whole);
+    coordinator.inventory = heartbeat.inventory;
+    const auto datasets =
+        static_cast<double>(heartbeat.inventory ? heartbeat.inventory->size() : 0);
+    coordinator.inventory_due =
+        now + std::max(kInventorySeconds, kPeriodsForEachDataset * datasets * period_);
   }
+}
+
+// Whoever hears a search may be a new leader, or one that has begun a new era, and knows nothing of
+// earlier heartbeats. But one that is only behind would fall further behind for every inventory.
+bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const {
+  return coordinator.era && (leader_ != nullptr || backlog_ > kHeartbeatSeconds) &&
+         monotonic_seconds() < coordinator.inventory_due &&
+         coordinator.inventory == heartbeat.inventory;
 }
 
 void LeaderLine::connect(Coordinator& coordinator) {
@@ -98,6 +122,7 @@ void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.standby_at =
       monotonic_seconds() + kLongestStandbyDelaySeconds * random_bytes(1)[0] / 255;
   coordinator.unanswered_since.reset();
+  coordinator.era.reset();
   if (leader_ == &coordinator) leader_ = nullptr;
 }
 
@@ -112,6 +137,8 @@ void LeaderLine::on_reply(Coordinator& coordinator, const CoordinatorReply& repl
     return;
   }
   const bool fresh = leader_ != &coordinator || reply.orders->term != term_;
+  if (std::exchange(coordinator.era, reply.orders->mark.era) != reply.orders->mark.era)
+    coordinator.inventory_due = 0;
   leader_ = &coordinator;
   term_ = reply.orders->term;
   period_ = reply.orders->heartbeat_seconds;

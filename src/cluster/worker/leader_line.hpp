@@ -36,7 +36,7 @@ class LeaderLine {
 
   // Seconds until the next heartbeat should go.
   double delay(bool has_news) const;
-  // Adds the testimony.
+  // Adds the testimony, and leaves out an inventory that the leader has.
   void send(Heartbeat heartbeat);
 
  private:
@@ -46,9 +46,13 @@ class LeaderLine {
     std::optional<double> unanswered_since;
     double repeat_at = 0;  // while it has not answered
     double answered_at = 0;
-    double standby_at = 0;  // when to open a link to it again, if another leads
+    double standby_at = 0;     // when to open a link to it again, if another leads
+    std::optional<Index> era;  // of the orders that have come over this link
+    std::optional<std::vector<DatasetId>> inventory;  // as last sent
+    double inventory_due = 0;
   };
 
+  bool has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const;
   void connect(Coordinator& coordinator);
   void disconnect(Coordinator& coordinator);
   void on_reply(Coordinator& coordinator, const CoordinatorReply& reply);

@@ -19,7 +19,6 @@
 namespace millrace::inline worker {
 namespace {
 
-constexpr double kInventorySeconds = 30;
 constexpr double kLongestWaitSeconds = 0.25;  // bounds the delay in seeing a signal
 // For its job to save, once it has been told to end. systemd waits for 90 s.
 constexpr double kLongestLeavingSeconds = 80;
@@ -113,10 +112,7 @@ class Worker {
   }
 
   void obey(const Orders& orders, bool fresh) {
-    if (fresh) {
-      has_news_ = true;
-      inventory_due_ = 0;
-    }
+    if (fresh) has_news_ = true;
     ranks_.obey(orders);
     stays_for_saves_ = orders.stays_for_saves;
     ordered_at_ = monotonic_seconds();
@@ -173,13 +169,7 @@ class Worker {
       if (result) beat.repairs.push_back({key.second, *result});
     }
     beat.listings = keeper_.listings();
-
-    std::vector<DatasetId> inventory = keeper_.inventory();
-    // Whoever hears a search may be a new leader, which knows nothing of earlier heartbeats.
-    if (!line_.has_leader() || inventory != inventory_ || monotonic_seconds() > inventory_due_) {
-      beat.inventory = inventory_ = std::move(inventory);
-      inventory_due_ = monotonic_seconds() + kInventorySeconds;
-    }
+    beat.inventory = keeper_.inventory();
     return beat;
   }
 
@@ -203,8 +193,6 @@ class Worker {
   double ordered_at_ = 0;
   Index era_ = 0;
   Repairs repairs_;
-  std::vector<DatasetId> inventory_;  // as last sent
-  double inventory_due_ = 0;
   bool has_news_ = false;
 };
 

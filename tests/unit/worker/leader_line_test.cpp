@@ -16,12 +16,13 @@ class LeaderLineTest : public testing::Test {
     return eventually(
         [this] {
           inbox.run(Seconds(0.01));
-          if (line.delay(false) <= 0) line.send({});
+          if (line.delay(false) <= 0) line.send({.inventory = inventory});
         },
         condition);
   }
 
   std::array<StandInCoordinator, 2> coordinators;
+  std::vector<DatasetId> inventory;
   std::vector<Index> terms;  // of all orders obeyed
   Inbox inbox;
   Network network{kKey};
@@ -74,6 +75,51 @@ TEST_F(LeaderLineTest, KeepsItsLinkToALeaderThatIsSaidToBeOverrun) {
   EXPECT_EQ(coordinators[0].opened_links, 1);
   coordinators[1].answer(CoordinatorReply{});
   EXPECT_TRUE(beat_until([&] { return coordinators[0].opened_links == 2; }));
+}
+
+TEST_F(LeaderLineTest, AnOverrunLeaderIsNotSentAnInventoryThatItHas) {
+  StandInCoordinator& leader = coordinators[0];
+  const CoordinatorReply orders{.orders = Orders{.term = 1, .heartbeat_seconds = 0.1},
+                                .backlog = 9};
+  const auto beat = [&](int times) {
+    const int before = leader.heartbeats;
+    ASSERT_TRUE(beat_until([&] { return leader.heartbeats >= before + times; }));
+  };
+  coordinators[1].answer(CoordinatorReply{.backlog = 9});
+  leader.answer(orders);
+  ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));
+  beat(3);
+  const int sent = leader.inventories;
+  leader.answer(std::nullopt);
+  ASSERT_TRUE(beat_until([&] { return !line.has_leader(); }));
+  beat(2);
+  leader.answer(orders);
+  beat(3);
+  EXPECT_EQ(leader.inventories, sent);
+
+  // A change is not lost in a heartbeat that is held back.
+  leader.answer(std::nullopt);
+  beat(3);
+  inventory.push_back({"1"});
+  beat(2);
+  EXPECT_EQ(leader.inventories, sent + 1);
+}
+
+TEST_F(LeaderLineTest, ALeaderThatMayHaveIgnoredAnInventoryIsSentItAgain) {
+  StandInCoordinator& leader = coordinators[0];
+  CoordinatorReply reply{.orders = Orders{.term = 1, .heartbeat_seconds = 0.1}};
+  leader.answer(reply);
+  ASSERT_TRUE(beat_until([&] { return leader.heartbeats > leader.inventories; }));
+  const int before = leader.inventories, beats = leader.heartbeats;
+  ++reply.orders->mark.era;
+  leader.answer(reply);
+  ASSERT_TRUE(beat_until([&] { return leader.heartbeats > beats + 3; }));
+  EXPECT_GT(leader.inventories, before);
+
+  leader.answer(std::nullopt);
+  ASSERT_TRUE(beat_until([&] { return !line.has_leader(); }));
+  const int searched = leader.inventories;
+  EXPECT_TRUE(beat_until([&] { return leader.inventories >= searched + 4; }));
 }
 
 TEST_F(LeaderLineTest, BeatsAsSeldomAsTheLeaderAsks) {

@@ -32,8 +32,9 @@ class StandInCoordinator {
     network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
       ++opened_links;
       link->start({.on_frame =
-                       [this, link](const Bytes& /*heartbeat*/) {
+                       [this, link](const Bytes& frame) {
                          const std::lock_guard lock(mutex_);
+                         if (decode<Heartbeat>(frame).inventory) ++inventories;
                          if (reply_) link->send(encode(*reply_));
                          ++heartbeats;
                        },
@@ -51,6 +52,7 @@ class StandInCoordinator {
   std::atomic<int> opened_links = 0;
   std::atomic<int> closed_links = 0;
   std::atomic<int> heartbeats = 0;
+  std::atomic<int> inventories = 0;
 
  private:
   std::mutex mutex_;
