@@ -1,20 +1,29 @@
-# Slow machines are sometimes misjudged (open)
+# Slow machines were sometimes misjudged (open for links)
 
 **Found by.** Earlier runs of the slow-machine tests.
 
-**How it showed.** With all links equally full, a sound machine was named as slow. One at a third of its speed was once
-not found in 35 s.
+**How it showed.** A machine at a third of its speed was once not found in 35 s. With all links equally full, a sound machine
+was named as slow.
 
-**Cause.** Where every link is full, only the busiest has a queue, which looks like a slow link. The cause of the second
-is not known. The guess is that other work on the host made the ranks that waited seem busy throughout.
+**Cause.** A one-core machine counts its waits as busy while its core is, since the core may be moving its messages. If other
+programs fill every core, all ranks therefore have the same busy time. Three real workers showed it, each on a core that it
+shared with one endless loop, but one with seven: that one's speed stayed at 1.0 for 40 s.
 
-**Fix.** None. The first cannot be mended from what the leader is told: until the machine has been left, its timings are those
-of a slow link. For the second, the leader could fall back on each rank's time outside its waits when all seem busy. But a
-one-core machine does much of its network's work during those waits, which is why they are counted. A healthy job could
-then be shrunk, and so get other bits, and that could not be ruled out without separate machines.
+Where every link is full, only the busiest has a queue, which looks like a slow link.
 
-**Test.** Expected to fail, in `tests/unit/leader/stragglers_test.cpp`: `KnownIssueTheBusiestOfEquallyFullLinksIsNamed`,
-and `KnownIssueASlowMachineIsMissedWhileTheOthersSeemBusy`. Both give the leader simulated timings. The second shows
-that the guess would explain the miss, not that it was the cause.
+**Fix.** If most ranks are never idle, and wait for longer than they work, the leader compares their work alone. The same trial
+then named the worker within 20 s. The fear had been that a healthy job would be shrunk, because the rank that never waits does
+its network's work in its working time. But on [separate machines](../slow-machines.md) that work is less than the rest, and a
+typical rank idles for half the step, so neither condition holds. With the same load on each core, and with four to eight workers
+on one core, every speed stayed between 0.99 and 1.08.
 
-**Cost.** None so far.
+For links no fix is possible short of trying another machine, which is what the leader does. The ranks wait for each other, so all
+links carry a step's bytes in each step. A link that is limited to just that rate has a queue, and one with a little to spare has none,
+however little. So a cluster whose links are all at that limit, and one in which only the busiest rank's is, give the same
+reports until that rank has moved. Sparing the busiest rank would hide its link when that is really slow.
+
+**Test.** `ASlowMachineIsFoundWhileTheOthersSeemBusy` in `tests/unit/leader/stragglers_test.cpp`.
+`KnownIssueTheBusiestOfEquallyFullLinksIsNamed` is expected to fail.
+
+**Cost.** None. Under such a load a machine at over half the others' speed is still not found, and a slowdown reads too high: 6
+for a true 4, since the kernel favours ranks that have waited.

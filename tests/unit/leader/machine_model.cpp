@@ -606,7 +606,9 @@ void Machines::advance(double now, double seconds) {
     for (Solver* const solver : team->ranks) {
       SolverStatus& status = solver->report.status;
       status.seconds_per_step = step_seconds;
-      if (solver->machine->shares_its_cores) status.busy_seconds_per_step = step_seconds;
+      if (!solver->machine->shares_its_cores) continue;
+      const double working = std::exchange(status.busy_seconds_per_step, step_seconds);
+      status.phases.all = {{"step", working, step_seconds - working}};
     }
     for (team->owed_seconds += seconds;
          !team->done && !team->handover && team->owed_seconds >= step_seconds &&

@@ -99,14 +99,15 @@ TEST(Stragglers, KnownIssueTheBusiestOfEquallyFullLinksIsNamed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(named, 0), "named");
 }
 
-// Expected to fail. Where other programs fill every core, all ranks have the same busy time.
-TEST(Stragglers, KnownIssueASlowMachineIsMissedWhileTheOthersSeemBusy) {
+// Where other programs fill every core, all ranks have the same busy time.
+TEST(Stragglers, ASlowMachineIsFoundWhileTheOthersSeemBusy) {
   Timed run(8, 1);
   for (auto& [name, machine] : run.world.machines.all) machine.shares_its_cores = true;
   run.world.machine(3).speed = 1.0 / 3;
   run.world.run_for(35);
-  const bool is_named = run.world.leader().workers()[3]["slow"] == "processor";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_named), "is_named");
+  EXPECT_EQ(run.world.leader().workers()[3]["slow"], "processor");
+  EXPECT_GT(run.speed(), 0.99);
+  run.expect_no_more_changes();
 }
 
 TEST(Stragglers, ASlowDiskIsNamedAtTheNextSave) {

@@ -16,6 +16,7 @@ constexpr double kIdleMemorySeconds = 600;  // a half-life; also how long a slow
 // A machine can be named from the first, and stays so down to the second.
 constexpr double kFaultySlowness = 1.9;
 constexpr double kSoundSlowness = 1.4;
+constexpr double kNeverIdle = 0.95;  // busy for that share of a step
 constexpr double kWorthProbing = 1.15;
 constexpr double kSlowDiskSlowness = 1.2;  // times the slowest of the others
 // Time that a link holds up counts once it has been this share of the step for longer than a save
@@ -36,16 +37,35 @@ void set_slowness(const Cluster& cluster, Worker& worker, double slowness) {
   worker.record.measured = cluster.steady_date();
 }
 
+// A one-core machine counts its waits as busy while its core is, since that may be moving its
+// messages. But if most are never idle, and wait for longer than they work, then other programs
+// fill those waits, and only the work tells the machines apart.
+std::vector<double> busy_seconds(const LiveAttempt& run) {
+  std::vector<double> busy, work;
+  Index crowded = 0;
+  for (const SolverStatus& status : run.statuses) {
+    double working = 0, waiting = 0;
+    for (const PhaseTime& phase : status.phases.all) {
+      working += phase.working;
+      waiting += phase.waiting;
+    }
+    busy.push_back(status.busy_seconds_per_step);
+    work.push_back(working > 0 ? std::min(working, busy.back()) : busy.back());
+    if (waiting > working && busy.back() > kNeverIdle * (working + waiting)) ++crowded;
+  }
+  return 2 * crowded > std::ssize(busy) ? work : busy;
+}
+
 // Each rank's busy seconds, had it a machine to itself and a block of the mean size.
 std::vector<double> costs_of(const Job& job) {
   const Layout& layout = job.next.attempt->layout;
   const Grid& grid = job.spec().settings.grid;
+  const std::vector<double> busy = busy_seconds(*job.run);
   std::vector<double> costs;
   for (Rank rank; rank.value < layout.ranks(); ++rank) {
     const Index cells =
         layout.block(rank, grid).size() * std::ssize(job.run->members[rank.value]->claim->ranks);
-    costs.push_back(job.run->statuses[rank.value].busy_seconds_per_step *
-                    static_cast<double>(grid.points()) /
+    costs.push_back(busy[rank.value] * static_cast<double>(grid.points()) /
                     static_cast<double>(cells * layout.ranks()));
   }
   return costs;
