@@ -119,8 +119,9 @@ struct TimeSettings {
   // Ends the job early, once the friction velocity's relative standard error is this small.
   std::optional<double> until_converged;
 
-  bool reached(Step step, double time) const {
-    return (steps && step >= *steps) || (end_time && with_rounding(time) >= *end_time);
+  bool reached(Step step, double time) const { return reached_exactly(step, with_rounding(time)); }
+  bool reached_exactly(Step step, double time) const {
+    return (steps && step >= *steps) || (end_time && time >= *end_time);
   }
   bool operator==(const TimeSettings&) const = default;
 };

@@ -80,8 +80,8 @@ void Run::step_on(PeerLinks& links) try {
     if (simulation_.flow().step == first_step_ + 1) finish_first_step();
     report_progress();
 
-    last = at_end() || signal == Signal::stop;
     const bool snapshot = pass_snapshot_times();
+    last = at_end() || signal == Signal::stop;
     const bool required = last || snapshot || observers_.needs_save();
     std::optional<SaveNotice> notice;
     if (required || signal == Signal::save || at_periodic_save())
@@ -273,9 +273,9 @@ void Run::read_beginning(const Manifest& manifest, const std::function<void(Arra
 
 // Steps that were shown may have had no `until_converged`, or a stricter one.
 bool Run::at_end() const {
-  const Flow flow = simulation_.flow();
-  return settings_.time.reached(flow.step, flow.time) ||
-         (observers_.end_job() && flow.step >= launch_.assignment.shown);
+  const Step step = simulation_.flow().step;
+  return settings_.time.reached_exactly(step, passed_time_) ||
+         (observers_.end_job() && step >= launch_.assignment.shown);
 }
 
 bool Run::pass_snapshot_times() {

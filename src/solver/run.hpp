@@ -63,7 +63,7 @@ class Run {
   Observers observers_;
   Reduction verdict_;
   Step first_step_;
-  double passed_time_ = -1;    // the snapshots up to here have been taken
+  double passed_time_ = -1;    // the output up to here has been made
   double paused_at_ = 0;       // the start of the time that `status().pause` accounts for
   double takeover_after_ = 0;  // one that a successor was missing from is tried again then
   Takeover ordered_;           // as rank 0 last agreed to it

@@ -155,15 +155,15 @@ TEST_F(Solver, TakesTheSnapshotThatAnEarlierReleaseFellJustShortOf) {
   EXPECT_THAT(saved_steps(*run()), ElementsAre(20));
 }
 
-// Expected to fail. The end allows for rounding, and that release's listed snapshots did not.
-TEST_F(Solver, KnownIssueASnapshotAtTheEndIsSkippedIfAnEarlierReleaseFellJustShortOfIt) {
+TEST_F(Solver, GoesOnToAnEndThatAnEarlierReleaseFellJustShortOf) {
   settings().time = {.steps = Step(10), .dt = 0.01};
   const auto first = run();
   assignment_.save = as_of_an_earlier_release(first->manifest_of(first->notices.back()));
   settings().time = {.end_time = 0.1, .dt = 0.01};
   settings().output.snapshot_times = {0.1};
-  const bool has_snapshot = run()->notices.back().snapshot;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_snapshot), "has_snapshot");
+  const auto second = run();
+  ASSERT_THAT(saved_steps(*second), ElementsAre(11));
+  EXPECT_TRUE(second->notices[0].snapshot && second->notices[0].finished);
 }
 
 TEST_F(Solver, SavesByTheClockAndStopsWhenTold) {
