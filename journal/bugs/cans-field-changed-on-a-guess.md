@@ -10,7 +10,7 @@ cells, really may veer against the rotation.
 
 **Fix.** A frame is measured against the case's speed too, and must be three times the doubt. That takes in both walls,
 and under rotation how well w is resolved. The run's `input.nml` holds on fine cells too, unless the profile clearly
-contradicts it. Only a file `z_axis.txt` mirrors a field. Without it, a field that veers the wrong way is refused.
+contradicts it. Only a file `z_axis.txt` mirrors a field. Without it, [a field with a hand is refused](cans-mirror-image-over-moving-walls.md).
 
 **Test.** `test_a_thin_layer_at_a_wall_is_no_frame`, `test_a_young_cans_field_is_not_mirrored_on_a_guess` and
 `test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show` in `tests/system/test_foreign_starts.py`.

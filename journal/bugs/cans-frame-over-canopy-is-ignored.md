@@ -8,11 +8,12 @@ and no warning. Under rotation, frames of 2% to 22% stayed in, also with no warn
 **Cause.** A frame was dropped as too fast if it was three times the speed at the middle cell, which in a stretched open
 channel lies in the canopy. A frame under three times the continuation's possible miss was dropped without a word.
 
-**Fix.** Too fast is judged against the whole profile. Without `input.nml` or a flow rate, there is a warning
-wherever a frame of over 2% may be hidden. Such a frame still stays in. Two refusals were tried and dropped: from twice
-the possible miss, it let the 22% through; from once, it refused 4 of 158 sound rotating fields.
+**Fix.** Too fast is judged against the whole profile. At first a frame that might be hidden only got a warning, since a
+refusal met 4 of 158 sound rotating fields. But those cannot be told from the wrong ones, and two lines of `input.nml`
+settle it. So without that file or a flow rate, a folder is refused if it veers and may hide a frame of over 2%, or leads
+past its wall by an unsure amount.
 
-**Test.** `test_a_cans_frame_over_a_canopy_is_taken_out` and `test_a_doubtful_cans_frame_does_not_pass_in_silence` in
-`tests/system/test_foreign_starts.py`. `test_a_cans_frame_under_a_coarse_ekman_layer_is_taken_out` is expected to fail.
+**Test.** `test_a_cans_frame_over_a_canopy_is_taken_out`, `test_a_cans_frame_under_a_coarse_ekman_layer_must_be_stated` and
+`test_a_coarse_cans_profile_that_leads_past_its_wall_is_refused` in `tests/system/test_foreign_starts.py`.
 
-**Cost.** More coarse fields that have no frame get the warning. A fast frame may take one more reading of u and w.
+**Cost.** A coarse Ekman layer needs `input.nml` even if it has no frame. A fast frame may take one more reading of u and w.

@@ -1,4 +1,4 @@
-# A slow frame of a CaNS run does not show on coarse cells
+# A slow frame of a CaNS run does not show on coarse cells (open)
 
 **Found by.** The model that fixed [false frames](cans-coarse-field-loses-a-false-frame.md).
 
@@ -12,7 +12,9 @@ bytes, and no rule on those bytes is right for both.
 also serves the fast frames that were refused.
 
 **Still open.** Without that file, the field is taken to be in the case's frame, with a warning that names the file.
-Refusing it would refuse every coarse field between walls at rest, which is the ordinary input.
+Refusing it would refuse every coarse field between walls at rest, which is the ordinary input, and is
+[the first bug](cans-coarse-field-loses-a-false-frame.md) again. The pressure is no help, for it is the same in every frame.
+A profile that leads past its wall is not such input, and is now refused whenever its frame's speed is unsure.
 
 **Test.** `test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells` in `tests/system/test_foreign_starts.py`. One
 case of `test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it` is expected to fail.

@@ -1,11 +1,14 @@
-# A mixed region of exact zeros is refused as a start
+# A mixed region of exact zeros was refused as a start
 
 **Found by.** A model that tested the check for unwritten parts from outside.
 
-**How it showed.** theta = y, with 0 in a circle at mid-height, is refused as partly unwritten. Earlier builds took it.
+**How it showed.** theta = y, with 0 in a circle at mid-height, was refused as partly unwritten. Earlier builds took it.
 
 **Cause.** Its rim has the cliffs that an unwritten block of the same field would have.
 
-**Fix.** None was tried. The message gives the remedy, 1e-30 in place of 0.
+**Fix.** A writer leaves out boxes, whose sides lie apart. Zeros whose rim is a staircase are no hole in a scalar.
 
-**Test.** `test_a_mixed_region_of_zeros_is_taken` in `tests/system/test_foreign_starts.py` is expected to fail.
+**Test.** `test_a_mixed_region_of_zeros_is_taken`, and "two blocks" among the faults, in `tests/system/test_foreign_starts.py`.
+
+**Cost.** A region that is meant to be a box of zeros has the very bytes of an unwritten one, and still needs 1e-30 there.
+A hole beside a round region of true zeros passes, unless it crosses half a section.

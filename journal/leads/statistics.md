@@ -7,7 +7,7 @@ are in `tests/system/test_foreign_starts.py`.
 | --- | --- |
 | A scalar on its own descending y axis is read upside down | Reproduced. Any variable whose own coordinates fall, or are not the velocity's, is refused. `test_a_scalar_on_an_axis_of_its_own_that_falls_is_refused` |
 | u and w on the upper faces, a repeated end point and guard cells are accepted | Reproduced. The values show each, and it is refused by name. `test_a_field_with_a_fault_in_its_values_is_refused`. A field that is its own mirror image at the ends shows no repeated point, and one with no divergence terms shows no staggering |
-| CaNS's axes are mapped as a mirror image | True. It matters only to a flow with a hand, and the files do not say which hand their author meant. With rotation about y a folder that veers the wrong way must state its hand. `test_a_cans_ekman_layer_turns_with_the_cases_rotation`. Under rotation about x alone the mapping stays as documented. [So it does over moving walls](../bugs/cans-mirror-image-over-moving-walls.md) |
+| CaNS's axes are mapped as a mirror image | True. It matters only to a flow with a hand, and the files do not say which hand their author meant. Such a folder [must state its hand](../bugs/cans-mirror-image-over-moving-walls.md). `test_a_cans_ekman_layer_turns_with_the_cases_rotation` |
 | A CaNS folder with nx and nz exchanged is accepted | Reproduced. Without `geometry.out`, other counts of cells are tried on one plane. `test_a_cans_folder_of_other_cells_than_the_cases_is_refused` |
 | `--set flow.viscosity` removes a `re_bulk` case's drive | Reproduced. The drive is kept. `test_setting_the_viscosity_keeps_the_drive` in `test_runs_side_by_side.py` |
 | A sealed scalar with a sloped `initial` is folded, and `from_wall` falls | Both are fixed. `AScalarThatNothingFeedsFoldsOnlyAsItsStartDoes` and `AScalarGrowsFromASealedWallToo` in `invariance_test.cpp` |

@@ -1,5 +1,7 @@
 """A start field whose form leaves room for a wrong guess is read rightly, or refused."""
 
+import re
+
 import h5py
 import numpy as np
 import pytest
@@ -106,6 +108,8 @@ FAULTS = {
     "no inner plane": (with_theta(np.s_[7], 0), "theta breaks off"),
     "no last x": (with_theta(np.s_[..., -1], 0), "theta breaks off"),
     "no last z": (with_theta(np.s_[:, -1], 0), "theta breaks off"),
+    "two blocks": (lambda f: with_theta(np.s_[16:, 4:8, 4:8], 0)(
+        with_theta(np.s_[12:, 8:12, 8:12], 0)(f)), "theta breaks off"),
     "pencil of zeros": (with_theta(np.s_[:, 8:10, 8:10], 0, offset=300), "theta is 0 in 96 of"),
     "lone mark": (with_theta(np.s_[5, 5, 5], -9999), "theta is -9999 in 1 of"),
     "block of marks": (with_theta(np.s_[5, :4], 1e20), "theta is 1e+20 in 64 of"),
@@ -326,8 +330,10 @@ def test_the_advised_scale_is_that_of_the_stored_field(start, tmp_path):
     assert float(said.split("initial.scale = ")[1]) == pytest.approx(1 / bulk, rel=1e-3)
 
 
-def write_cans(folder, field, size=None, frame=0.0):
+def write_cans(folder, field, size=None, frame=0.0, z_axis=None):
     folder.mkdir()
+    if z_axis:
+        (folder / "z_axis.txt").write_text(z_axis)
     upper = np.roll(field["u"], -1, 2) - frame, np.roll(field["w"], -1, 1), field["v"][1:]
     for name, values in zip("uvw", upper):
         np.r_[values.ravel(), 1.0, 7].tofile(folder / f"fld_{name}.bin")
@@ -345,6 +351,11 @@ bcvel(0:1,1:3,1) = 0.,0.,  0.,0.,  {wall}d0,{wall}
 bcvel(0:1,1:3,2) = 0.,0.,  0.,0.,  0.,0.
 /
 """
+
+
+def state_frame(folder, field, wall=0.0):
+    ny, nz, nx = field["u"].shape
+    (folder / "input.nml").write_text(CANS_INPUT.format(cells=f"{nx}, {nz}, {ny}", wall=wall))
 
 
 @pytest.fixture
@@ -411,7 +422,8 @@ def test_a_wind_along_z_shows_no_frame_along_x(start, tmp_path):
                          time={"steps": 2})
     y = before["y"][:, None, None]
     before["u"] += 0.01 * np.log(y + 1) + 0.03 - before["u"].mean(axis=(1, 2), keepdims=True)
-    write_cans(tmp_path / "start", before)
+    write_cans(tmp_path / "start", before, z_axis="y")
+    state_frame(tmp_path, before)
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
@@ -452,9 +464,9 @@ def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirro
     image = {"u": before["u"][:, ::-1], "v": before["v"][:, ::-1],
              "w": -np.roll(before["w"][:, ::-1], 1, 1)}
     write_cans(tmp_path / "start", before | (image if mirrored else {}))
-    if mirrored:
-        assert "Add a file z_axis.txt" in start(2, **tables)
-        (tmp_path / "start" / "z_axis.txt").write_text("-y\r\n")
+    state_frame(tmp_path, before)
+    assert "Add a file z_axis.txt" in start(2, **tables)
+    (tmp_path / "start" / "z_axis.txt").write_text("-y\r\n" if mirrored else "y")
     after = start(**tables)
     assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
 
@@ -472,7 +484,8 @@ def test_a_cans_field_of_the_cases_hand_is_left_as_it_is(
                                 "stretch": 1.2 * (kind == "synthetic")}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": kind},
                          time={"steps": steps})
-    write_cans(tmp_path / "start", before)
+    write_cans(tmp_path / "start", before, z_axis="y")
+    state_frame(tmp_path, before)
     after = start(**tables)
     assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
 
@@ -483,6 +496,7 @@ def test_a_young_cans_field_is_not_mirrored_on_a_guess(start, tmp_path):
     before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
                          time={"steps": 20})
     write_cans(tmp_path / "start", before)
+    state_frame(tmp_path, before)
     assert "Add a file z_axis.txt" in start(2, **tables)
     (tmp_path / "start" / "z_axis.txt").write_text("y or -y")
     assert "must hold just y or -y" in start(2, **tables)
@@ -498,7 +512,8 @@ def test_a_thin_layer_at_a_wall_is_no_frame(start, tmp_path, kind, walls):
     tables = {"grid": {**GRID, "cells": [16, 25, 12], "stretch": 1.2}, "walls": walls,
               "flow": {"viscosity": 1e-3, "pressure_gradient": 3e-3, "rotation": [0, -0.3, 0]}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": kind}, time={"steps": 20})
-    write_cans(tmp_path / "start", before)
+    write_cans(tmp_path / "start", before, z_axis="y")
+    state_frame(tmp_path, before, walls.get("top_velocity", [0])[0] / 2)
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
@@ -512,27 +527,24 @@ def test_a_cans_frame_over_a_canopy_is_taken_out(start, tmp_path):
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 0.1
 
 
-def coarse_ekman_layer_in_a_frame(tmp_path, frame):
+@pytest.mark.parametrize("frame", [0, 0.048, 0.216, 0.9])
+def test_a_cans_frame_under_a_coarse_ekman_layer_must_be_stated(start, tmp_path, frame):
     tables = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [12, 64, 12], "stretch": 0},
               "flow": {"viscosity": 3e-4, "geostrophic_wind": [1, 0], "rotation": [0, -0.3, 0]},
               "walls": {"top": "free-slip"}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
                          time={"steps": 600})
-    write_cans(tmp_path / "start", before, frame=frame)
-    return tables, before
+    write_cans(tmp_path / "start", before, frame=frame, z_axis="y")
+    lines = re.findall('"(.*?)"', start(2, **tables))
+    (tmp_path / "start" / "input.nml").write_text("\n".join(lines).replace("A, B", f"{-frame}, 0"))
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
-@pytest.mark.parametrize("frame", [0.048, 0.216])
-def test_a_doubtful_cans_frame_does_not_pass_in_silence(start, tmp_path, frame):
-    tables, _ = coarse_ekman_layer_in_a_frame(tmp_path, frame)
-    assert "add its run's input.nml" in start(**tables)["said"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="without input.nml, this frame cannot be told from the cells' error")
-def test_a_cans_frame_under_a_coarse_ekman_layer_is_taken_out(start, tmp_path):
-    tables, before = coarse_ekman_layer_in_a_frame(tmp_path, 0.216)
-    assert np.abs(start(**tables)["u"] - before["u"]).max() < 0.02
+@pytest.mark.parametrize("re_tau, frame", [(180, 0.8), (395, 5)])
+def test_a_coarse_cans_profile_that_leads_past_its_wall_is_refused(
+        start, in_a_frame, re_tau, frame):
+    tables, _ = in_a_frame(re_tau, 0, frame)
+    assert "Add its run's input.nml" in start(2, **tables)
 
 
 def test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show(start, in_a_frame, tmp_path):
@@ -541,26 +553,35 @@ def test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show(start, in_a_fram
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the hand is not seen if the Stokes layer covers the Ekman layer")
-def test_a_cans_mirror_image_under_a_deep_stokes_layer_is_noticed(case, tmp_path):
+def test_a_cans_mirror_image_under_a_deep_stokes_layer_is_noticed(start, tmp_path):
     tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]},
               "walls": {"top": "free-slip", "oscillation": {"amplitude": 0.8, "period": 300.0}},
               "flow": {"viscosity": 1e-3, "geostrophic_wind": [1, 0], "rotation": [0, 0.3, 0]}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": "laminar"},
                          time={"steps": 2})
     write_cans(tmp_path / "start", before | {"w": -before["w"]})
-    millrace("run", case(**tables, time=ONE_STEP, initial={"kind": "file", "path": "start"}),
-             "--out", tmp_path / "out", status=2)
+    state_frame(tmp_path, before)
+    assert "Add a file z_axis.txt" in start(2, **tables)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a sharp region of exact zeros is taken for an unwritten part")
-def test_a_mixed_region_of_zeros_is_taken(turbulent, start, tmp_path):
+@pytest.mark.parametrize("rotation, cross_flow, status", [
+    ([0, 0.1, 0], 0, 0), ([0.1, 0, 0], 0, 0), ([0.1, 0, 0], 0.05, 2), ([0, 0, 0.1], 0.05, 0)])
+def test_a_cans_field_needs_a_hand_only_if_its_image_differs(
+        turbulent, start, tmp_path, rotation, cross_flow, status):
+    w = turbulent["w"] - turbulent["w"].mean(axis=(1, 2), keepdims=True)
+    w += cross_flow * np.sin(np.pi * turbulent["y"])[:, None, None]
+    write_cans(tmp_path / "start", turbulent | {"w": w})
+    said = start(status, grid=GRID, flow={"re_bulk": 2800, "rotation": rotation})
+    assert status == 0 or "Add a file z_axis.txt" in said
+
+
+@pytest.mark.parametrize("radius, width", [(0.7, 1), (0.4, 1), (0.7, 0.5)])
+def test_a_mixed_region_of_zeros_is_taken(turbulent, start, tmp_path, radius, width):
     y, x = turbulent["y"][:, None, None], np.linspace(-1, 1, 16)
-    theta = np.where(x**2 + y**2 < 0.5, 0, y) * np.ones((24, 16, 16))
+    theta = np.where(np.hypot(x / width, y) < radius, 0, y) * np.ones((24, 16, 16))
     write_field(tmp_path / "start", arrays(turbulent) | {"theta": theta})
-    start(grid=GRID, scalars=[HEAT | {"bottom_value": -1.0}])
+    after = start(grid=GRID, scalars=[HEAT | {"bottom_value": -1.0}])
+    assert np.abs(after["theta"] - theta).max() < 1e-6
 
 
 def test_a_short_branch_is_extended_past_its_files_start_time(turbulent, case, tmp_path):

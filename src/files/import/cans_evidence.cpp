@@ -1,8 +1,8 @@
 #include "files/import/cans_evidence.hpp"
 
 #include <Eigen/Dense>
+#include <algorithm>
 #include <cmath>
-#include <numbers>
 
 #include "analysis/cubic.hpp"
 #include "base/error.hpp"
@@ -13,13 +13,10 @@ namespace {
 
 // All are shares of the flow's speed.
 constexpr double kSlowestFrame = 0.02, kSureFrame = 0.1, kFastestFrame = 3;
-constexpr double kSmallDoubt = 0.015, kExact = 1e-4;
+constexpr double kSmallDoubt = 0.015, kExact = 1e-4, kFaintestCrossFlow = 0.01;
 
 // In wall units. A parabola leads to the wall from a first centre this low.
 constexpr double kHighestFirstCentre = 4;
-constexpr double kLeastVeer = 0.05;  // as a sine
-// As shares of the speed at mid-height past a wall.
-constexpr double kFaintSwing = 0.02, kClearlyNearer = 0.05;
 constexpr double kLeastFrameOverDoubt = 3;
 
 // The share of dv/dy's square that du/dx and dw/dz cannot balance, whatever dx and dz are.
@@ -33,45 +30,6 @@ double imbalance(const FlatPlane& plane, Index nx) {
   }
   const Eigen::Vector2d along = products.topRightCorner<2, 1>();
   return 1 - along.dot(products.topLeftCorner<2, 2>().ldlt().solve(along)) / products(2, 2);
-}
-
-// How well the mean flow fits the case, with its w times `hand`. Walls that slide past each other
-// add a veer to each wall's layer, but the two cancel.
-struct Fit {
-  double veer;    // the sine of its turn with height, which is positive if it is the rotation's
-  double misfit;  // of w to the walls', over the speed past them
-};
-
-Fit fit_of(const Grid& grid, const MeanOfPlane& mean, double frame, double hand,
-           const Case& settings) {
-  const WallSettings& walls = settings.walls;
-  const double scale = settings.initial.scale.value_or(1);
-  const Oscillation wave = walls.oscillation.value_or(Oscillation{});
-  const double swing = wave.wavenumber == 0 ? std::abs(wave.amplitude) : 0;
-  const double stokes_depth = std::sqrt(settings.flow.viscosity * wave.period / std::numbers::pi);
-  const Index last = walls.open ? grid.ny() - 1 : grid.ny() / 2;
-  double veer = 0, size = 0, misfit = 0, speed = 0;
-  for (const bool upper : {false, true}) {
-    if (upper && walls.open) break;
-    const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
-    const auto past_wall = [&](Index n) {
-      const auto [u, w] = mean(plane(n));
-      return less({scale * (u - frame), scale * hand * w},
-                  upper ? walls.top_velocity : walls.bottom_velocity);
-    };
-    const InPlane outer = past_wall(last);
-    Index first = 0;  // beyond the Stokes layer
-    while (first < last && swing * std::exp((std::abs(grid.y(plane(first))) - 1) / stokes_depth) >
-                               kFaintSwing * norm(outer))
-      ++first;
-    const InPlane inner = past_wall(first);
-    // With positive rotation, the flow beside a wall lags towards -z of a flow along x.
-    veer += outer[1] * inner[0] - outer[0] * inner[1];
-    size += norm(inner) * norm(outer);
-    misfit += std::abs(inner[1]);
-    speed += norm(outer);
-  }
-  return {std::copysign(1, settings.flow.rotation[1]) * veer / size, misfit / speed};
 }
 
 // Where the mean of u leads at a wall. From coarse cells a turbulent profile stops short of the
@@ -115,6 +73,13 @@ double range_of(const Grid& grid, const MeanOfPlane& mean) {
   return range;
 }
 
+bool flows_along_z(const Grid& grid, const MeanOfPlane& mean) {
+  const double faint = kFaintestCrossFlow * range_of(grid, mean);
+  for (Index j = 0; j < grid.ny(); ++j)
+    if (std::abs(mean(j)[1]) > faint) return true;
+  return false;
+}
+
 }  // namespace
 
 // A frame moves both walls alike. Those that slide past each other may have done so at another
@@ -135,43 +100,39 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
   const double doubt = std::max({lower.doubt, upper.doubt, discord});
   const bool is_coarse = doubt >= kSmallDoubt * std::abs(across);
   if (is_coarse && stated) return {documented - wanted};
-  // An imposed flow rate makes up for any error.
-  const FlowSettings& flow = settings.flow;
-  const bool is_unsure =
-      is_coarse && !flow.bulk_velocity &&
-      grid.dy(0) / 2 * flow.expected_friction_velocity > kHighestFirstCentre * flow.viscosity;
   // Plumes and the walls' oscillation may be far faster than the mean flow at mid-height.
   const double speed = std::max(std::abs(across), usual_speed(settings) / scale);
-  const bool matters = !stated && !flow.bulk_velocity;
   // A nearly uniform flow does not lead to its walls at all. Others may be slow at cell ny / 2,
   // which can lie in a canopy.
-  const bool is_shown =
-      std::abs(offset) > std::clamp(5 * doubt, kSlowestFrame * speed, kSureFrame * speed) &&
-      std::abs(offset) >= kLeastFrameOverDoubt * doubt && !(is_coarse && share > 0) &&
-      (std::abs(share) <= kFastestFrame ||
-       std::abs(offset) <= kFastestFrame * range_of(grid, mean));
-  if (!is_shown)
-    return {documented - wanted,
-            is_unsure || (matters && std::max(std::abs(offset), doubt) > kSlowestFrame * speed)};
-  if (is_unsure)
+  const bool misses_the_wall = std::abs(offset) > kSlowestFrame * speed &&
+                               (std::abs(share) <= kFastestFrame ||
+                                std::abs(offset) <= kFastestFrame * range_of(grid, mean));
+  const bool is_shown = misses_the_wall && !(is_coarse && share > 0) &&
+                        std::abs(offset) > std::min(5 * doubt, kSureFrame * speed) &&
+                        std::abs(offset) >= kLeastFrameOverDoubt * doubt;
+  // An imposed flow rate makes up for any error.
+  const FlowSettings& flow = settings.flow;
+  if (stated || flow.bulk_velocity) return {(is_shown ? shown : documented) - wanted};
+  const bool is_unresolved = is_coarse && grid.dy(0) / 2 * flow.expected_friction_velocity >
+                                              kHighestFirstCentre * flow.viscosity;
+  // At rest, a profile that its cells do not resolve stops short of the wall, unless it veers.
+  const bool veers = flow.rotation[1] != 0 && flows_along_z(grid, mean);
+  const bool is_doubtful = is_unresolved || doubt > kSlowestFrame * speed;
+  if (is_shown && !(veers ? is_doubtful : is_unresolved)) return {shown - wanted};
+  if ((veers && is_doubtful) || (misses_the_wall && (share < 0 || veers)))
     fail(
-        "the mean of u is {:.3g} in its lowest cells, so it is in a moving frame, and those cells "
-        "are too coarse to show that frame's speed; add its run's input.nml, with all six values "
-        "of bcvel(0:1,1:3,1)",
-        mean(0)[0]);
-  return {shown - wanted};
+        "the mean of u is {:.3g} in its lowest cells, so it may be in a moving frame, and those "
+        "cells are too coarse to show that frame's speed. Add its run's input.nml, or one with the "
+        "lines \"ng = {}, {}, {}\" and \"bcvel(0:1,1:3,1) = 0, 0, 0, 0, A, B\", where A and B are "
+        "u on its lower and upper wall",
+        mean(0)[0], grid.nx, grid.nz, grid.ny());
+  return {0, is_doubtful || std::abs(offset) > kSlowestFrame * speed};
 }
 
-// Over walls that move along z, the wrong hand may veer either way, but is further from them.
-bool may_be_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame,
-                         const Case& settings) {
-  if (settings.flow.rotation[1] == 0) return false;
-  const Fit own = fit_of(grid, mean, frame, 1, settings),
-            image = fit_of(grid, mean, frame, -1, settings);
-  const auto is_nearer = [](const Fit& a, const Fit& b) {
-    return 2 * a.misfit + kClearlyNearer < b.misfit;
-  };
-  return image.veer > kLeastVeer && (own.veer < 0 ? !is_nearer(own, image) : is_nearer(image, own));
+// A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.
+bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
+  const auto& rotation = settings.flow.rotation;
+  return (rotation[0] != 0 || rotation[1] != 0) && flows_along_z(grid, mean);
 }
 
 std::optional<Index> other_cells_along_x(const Grid& grid, const FlatPlane& plane) {

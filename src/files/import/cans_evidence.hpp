@@ -13,7 +13,7 @@ using MeanOfPlane = std::function<InPlane(Index j)>;
 
 // The walls' velocity along x in the files, less that in the case. It is the `stated` one, or else
 // the case's, unless the mean profile shows another beyond doubt. Without a stated one, this throws
-// the cause if coarse cells show a frame, but not its speed.
+// the cause if coarse cells show a frame but not its speed, or if a veering flow may hide one.
 struct Frame {
   double velocity = 0;
   bool is_assumed = false;  // another may be hidden, and no flow rate would make up for it
@@ -21,10 +21,8 @@ struct Frame {
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
                const Case& settings);
 
-// Whether the mean flow turns with height as the case's rotation about y does only in a mirror.
-// That is no proof: a young flow, or one on coarse cells, may veer either way.
-bool may_be_mirror_image(const Grid& grid, const MeanOfPlane& mean, double frame,
-                         const Case& settings);
+// Whether the field and its mirror image are different starts for the case.
+bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings);
 
 // The first values of one plane, in the files' order. Each velocity is on its cell's upper face.
 struct FlatPlane {

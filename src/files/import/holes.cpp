@@ -49,7 +49,7 @@ struct Cliffs {
 // The cliffs at each place along one axis.
 class CliffsAlong {
  public:
-  explicit CliffsAlong(Index cells) : places_(cells) {}
+  explicit CliffsAlong(Index cells) : places_(cells), begins_at_(cells) {}
 
   void look_at(Index place, const Shores& shores, bool is_in_a_row) {
     Cliffs found;
@@ -57,6 +57,7 @@ class CliffsAlong {
     found.look_at(shores[1], shores[0]);
     places_[place] = places_[place] + found;
     if (is_in_a_row) of_rows_ = of_rows_ + found;
+    if (shores[0].edge != 0 && shores[1].edge == 0 && shores[1].inner == 0) begins_at_[place] = 1;
   }
 
   bool are_of_eddies(double least_size) const {
@@ -71,6 +72,11 @@ class CliffsAlong {
     return all.count >= kFewestCliffsOfHole && all.height > kSheer * all.slope;
   }
 
+  // What a writer leaves out is made of boxes, whose sides lie apart. A curved rim is a staircase.
+  bool lie_on_a_curve() const {
+    return std::ranges::adjacent_find(begins_at_, std::logical_and()) != begins_at_.end();
+  }
+
   // A writer that stopped within a plane leaves them at two places.
   bool cut_across(Index points) const {
     const Index section = points / std::ssize(places_);
@@ -83,6 +89,7 @@ class CliffsAlong {
 
  private:
   std::vector<Cliffs> places_;
+  std::vector<char> begins_at_;  // whether a row of zeros does
   Cliffs of_rows_;
 };
 
@@ -129,6 +136,7 @@ Zeros zeros_of(ArraySource& arrays, std::string_view name, const Box& cells, con
   }
   return {.are_a_hole = kLeastFieldsOverHole * zeros < cells.size() &&
                         std::ranges::any_of(axes, &CliffsAlong::bound_a_hole),
+          .are_round = std::ranges::any_of(axes, &CliffsAlong::lie_on_a_curve),
           .cut_across = std::ranges::any_of(
               axes, [&](const CliffsAlong& axis) { return axis.cut_across(cells.size()); }),
           .lie_among_eddies = std::ranges::any_of(

@@ -130,11 +130,11 @@ class CansRestart : public StoredVelocity {
     };
     const Frame frame = frame_of(grid_, mean, stated_wall_velocity(folder, grid_), settings);
     const std::optional<bool> mirror = stated_mirror(folder);
-    if (!mirror && may_be_mirror_image(grid_, mean, frame.velocity, settings))
+    if (!mirror && has_a_hand(grid_, mean, settings))
       fail(
-          "it veers against the case's rotation, as a mirror image does, but a young flow may too. "
-          "Add a file z_axis.txt that holds -y to take z as CaNS's -y, or y to take the field as "
-          "it is");
+          "it has a mean flow along CaNS's y, and under the case's rotation it matters which way "
+          "that axis points. Add a file z_axis.txt that holds y to take z as CaNS's y, or -y to "
+          "take it as CaNS's -y, which keeps the sense of a rotation about the walls' normal");
     is_mirrored_ = mirror.value_or(false);
     wall_velocity_ = frame.velocity;
     std::vector<std::string> changes;
@@ -144,8 +144,7 @@ class CansRestart : public StoredVelocity {
     if (frame.is_assumed)
       changes.emplace_back(
           "The start's cells are too coarse to show the speed of its walls, which is taken to be "
-          "the case's; if it "
-          "was not, add its run's input.nml");
+          "the case's; if it was not, add its run's input.nml");
     return changes;
   }
 
