@@ -13,5 +13,4 @@ record.
 
 **Test.** `tests/system/test_rounded_times.py`, and `Records.AnEvenTimeThatAnEarlierReleaseStoppedJustShortOfIsNotLost`.
 
-**Cost.** A job with a fixed `dt` may end one step sooner than in 78634f5. A snapshot is missed if such a release saved
-the job at the very step that falls just short of it.
+**Cost.** A job with a fixed `dt` may end one step sooner than in 78634f5.

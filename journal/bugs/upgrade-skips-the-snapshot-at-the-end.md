@@ -1,4 +1,4 @@
-# An upgrade can skip the snapshot at a job's end (open)
+# An upgrade could skip the snapshot at a job's end
 
 **Found by.** A model that tested [an earlier fix](upgrade-skips-a-snapshot.md) from outside.
 
@@ -6,9 +6,12 @@
 for SIGTERM. A new leader, or a new solver, took that for the end. The job finished without its snapshot at that time, and in
 the second case stood still for a minute first. Its final field is that very field, and an `extend` takes the snapshot.
 
-**Cause.** The end is judged with an allowance for rounding, also at a save whose output was made with none.
+**Cause.** The end was judged with an allowance for rounding, also at a save whose output was made with none.
 
-**Fix.** None was tried. `is_complete` and `Run::at_end` should both allow none at a save that lacks `was_rounded`, which the
-job's record does not yet say.
+**Fix.** The solver judges the end by the time up to which its output has been made. The leader reads the same mark in the
+save's header. So such a job takes one more step, as it would have in 0.2.0, and makes its planes as well as its snapshot.
 
-**Test.** `Solver.KnownIssueASnapshotAtTheEndIsSkippedIfAnEarlierReleaseFellJustShortOfIt` is expected to fail.
+**Test.** `Solver.GoesOnToAnEndThatAnEarlierReleaseFellJustShortOf` and
+`RoundedEnd.ASaveJustShortOfTheEndFinishesAJobOnlyIfItsSolverSaidSo`.
+
+**Cost.** None.

@@ -47,6 +47,10 @@ ObservedSummary ObservedSummary::decoded(ByteView bytes) {
   return record;
 }
 
+bool ObservedSummary::says_rounded(ByteView bytes) {
+  return parse_cbor(bytes).value("was_rounded", false);
+}
+
 Bytes RecordsIndex::encoded() const { return with_format(*this); }
 RecordsIndex RecordsIndex::decoded(ByteView bytes) {
   Json record = of_known_format(bytes, "planes and probes");

@@ -15,6 +15,8 @@ struct ObservedSummary {
   Bytes encoded() const;
   // Refuses a newer format.
   static ObservedSummary decoded(ByteView bytes);
+  // Its `was_rounded`, in any format.
+  static bool says_rounded(ByteView bytes);
 };
 
 }  // namespace millrace::inline analysis

@@ -502,7 +502,8 @@ bool Machines::is_ready(Team& team, double seconds) {
 
 bool Machines::is_at_end(const Team& team) const {
   const TimeSettings& time = team.assignment->settings.time;
-  return time.reached(team.field.step, team.field.time) ||
+  return time.reached_exactly(team.field.step,
+                              rounds_times ? with_rounding(team.field.time) : team.field.time) ||
          (time.until_converged && team.field.step == converges_at &&
           team.field.step >= team.assignment->shown);
 }
@@ -514,6 +515,7 @@ void Machines::save(Team& team, bool last) {
   SaveNotice notice{.step = step, .last = last, .finished = is_at_end(team)};
   notice.header = {{assignment.settings.grid, step, team.field.time},
                    {{"field", {field.begin(), field.end()}}}};
+  if (!rounds_times) notice.header.scalars["observers"] = encode(Json::object());
   if (const auto& probes = assignment.settings.output.probes; !probes.empty()) {
     notice.records = notice.header;
     notice.records->scalars["records"] = encode(Json(Recorded{after, probes[0][0]}));

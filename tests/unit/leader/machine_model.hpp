@@ -111,6 +111,7 @@ class Machines {
   std::optional<Step> blow_up_at;
   std::optional<Step> converges_at;  // for a case that asks for that
   bool saves_each_snapshot = false;  // and not only those that fall on some other save
+  bool rounds_times = true;          // as 0.2.0 did not
   Index snapshot_lead = 0;           // in steps, as a build that rounds its times has
   double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
   std::optional<Step> drifts_after;  // from where the spread is beyond any tolerance

@@ -128,7 +128,8 @@ void go_to(Cluster& cluster, Job& job, SavePoint point) {
   note_catching_up(job);
   job.unreadable_since.reset();
   tell(cluster, job, "save", cause);
-  if (is_complete(job)) return halt(cluster, job, JobState::finished, reason_for_finish(job));
+  if (is_complete(cluster, job))
+    return halt(cluster, job, JobState::finished, reason_for_finish(job));
   // Its reason may name steps as unsaved that no longer are.
   if (!goes_back && progress.state == JobState::paused && !progress.active)
     pause_at_once(cluster, job);

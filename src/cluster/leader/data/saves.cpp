@@ -122,7 +122,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.save_seconds = cluster.now - save.since;
   run.committed = {run.committed[1], cluster.steady_date()};
   cluster.touch(job.id);
-  if (save.notice->last || is_complete(job))
+  if (save.notice->last || is_complete(cluster, job))
     end_attempt(cluster, job, progress.stop == Stop::none ? "it reached its end" : progress.cause);
 }
 

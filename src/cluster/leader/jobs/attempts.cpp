@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "analysis/statistics/summary.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/save_places.hpp"
@@ -76,6 +77,20 @@ bool has_skipped_saves(const Cluster& cluster, const Job& job) {
   const Step end = end_of_trial(job);
   return job.progress().abandoned > Step() ||
          end_of_next_trial(cluster, job, end).value_or(end) < end;
+}
+
+// An earlier release did not allow for rounding. If its save falls just short of the end, the
+// output that is due there has yet to be made.
+bool has_saved_its_end(const Cluster& cluster, const Job& job) {
+  const Row& row = job.progress().saved_row;
+  const TimeSettings& end = job.spec().settings.time;
+  if (end.reached_exactly(row.step, row.time)) return true;
+  if (!end.reached(row.step, row.time)) return false;
+  const Dataset* const save = find(cluster.datasets, *job.progress().save);
+  const Bytes* const observed =
+      save != nullptr ? find(save->next.manifest.header.scalars, std::string("observers"))
+                      : nullptr;
+  return observed == nullptr || ObservedSummary::says_rounded(*observed);
 }
 
 }  // namespace
@@ -234,7 +249,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   cluster.touch(job.id);
   cluster.reschedule = true;
 
-  if (is_complete(job)) {
+  if (is_complete(cluster, job)) {
     progress.active = false;
     show(cluster, job, JobState::finished, reason_for_finish(job));
   } else if (!progress.active) {
@@ -270,11 +285,11 @@ void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason)
   show(cluster, job, state, reason);
 }
 
-bool is_complete(const Job& job) {
+bool is_complete(const Cluster& cluster, const Job& job) {
   const Progress& progress = job.progress();
   const TimeSettings& end = job.spec().settings.time;
   return progress.save && progress.saved() == job.log.end() &&
-         (end.reached(progress.saved(), progress.saved_row.time) ||
+         (has_saved_its_end(cluster, job) ||
           (progress.met_error && end.until_converged >= progress.met_error));
 }
 

@@ -47,7 +47,7 @@ void fail_attempt(Cluster& cluster, Job& job, const std::string& cause);
 void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason);
 
 // Whether the last save is the end of the job.
-bool is_complete(const Job& job);
+bool is_complete(const Cluster& cluster, const Job& job);
 // For a solver that has finished at `row`: the `until_converged` that it met, unless it simply
 // reached the end that it was given. The job's settings may have changed since.
 std::optional<double> error_met_at(const Job& job, const Row& row);

@@ -169,7 +169,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
     const Index ranks = std::ssize(job.members());
     if (solver_must_know || ranks > job.spec().wanted || ranks < job.spec().fewest)
       stop_at_save(cluster, job, Stop::restart, "its settings were changed");
-  } else if (is_complete(job)) {
+  } else if (is_complete(cluster, job)) {
     halt(cluster, job, JobState::finished, reason_for_finish(job));
   } else if (job.progress().state == JobState::finished) {
     enqueue(cluster, job, "it was extended");

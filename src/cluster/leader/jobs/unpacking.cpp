@@ -160,7 +160,7 @@ bool finish(Cluster& cluster, Job& job, const Request& request) {
   spec.request_terms = job.spec().request_terms;
   record.spec = std::make_shared<const JobSpec>(std::move(spec));
   job.next = std::move(record);
-  if (is_complete(job)) halt(cluster, job, JobState::finished, reason_for_finish(job));
+  if (is_complete(cluster, job)) halt(cluster, job, JobState::finished, reason_for_finish(job));
   cluster.touch(job.id);
   for (const auto& [dataset, kept] : datasets) {
     if (std::exchange(dataset->next.kept, kept) != kept) cluster.touch(dataset->next.manifest.id);
