@@ -22,26 +22,6 @@ constexpr double kHeldBackSeconds = 1;
 // With no quorum, before etcd is started again with a longer or a shorter limit for its elections.
 constexpr double kSlowingSeconds = 20;
 constexpr double kQuickeningSeconds = 2;
-constexpr double kCheckingSeconds = 20;
-constexpr Index kChecksWhileLeading = 5;
-constexpr int kEntriesBetweenLooks = 500;
-
-std::map<std::string, EtcdClient> clients_of_others(const Site& site) {
-  std::map<std::string, EtcdClient> clients;
-  for (const auto& other : site.others())
-    clients.try_emplace(other.name, other.etcd_client, site.cluster);
-  return clients;
-}
-
-std::optional<EtcdMemberInfo> entry_for(const CoordinatorSettings& coordinator, EtcdClient& etcd) {
-  for (const auto& member : etcd.members())
-    if (member.peer_url == url_of(coordinator.etcd_peer)) return member;
-  return std::nullopt;
-}
-
-bool has_taken_part(const std::pair<const std::string, Greeting>& other) {
-  return other.second.disk.age > 0;
-}
 
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
@@ -66,30 +46,6 @@ Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"
 // While it exists, a lone coordinator's etcd holds only a part of its spare log.
 Path refilling_file(const Site& site) { return site.data_folder / "refilling"; }
 
-// The coordinators whose votes would just elect the survivor. It sends its database only to an
-// address that it has stored, so there are none if too many have moved. One of the lost may also
-// have been removed, or have had no vote yet.
-std::optional<std::vector<std::string>> voters_for(const Site& site,
-                                                   const CoordinatorSettings& survivor,
-                                                   const std::vector<EtcdMemberInfo>& listed,
-                                                   const std::map<std::string, Greeting>& others) {
-  std::vector<std::string> voters;
-  for (const auto& coordinator : site.settings.coordinators)
-    for (const EtcdMemberInfo& member : listed)
-      if (!member.learner && member.peer_url == url_of(coordinator.etcd_peer) &&
-          coordinator.name != survivor.name)
-        voters.push_back(coordinator.name);
-  const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
-  if (voters.size() < needed) return std::nullopt;
-  // Only an empty disk answers the call, and is doubted from then on.
-  std::stable_partition(voters.begin(), voters.end(), [&](const std::string& name) {
-    const auto other = others.find(name);
-    return other == others.end() || !has_taken_part(*other) || other->second.disk.doubted;
-  });
-  voters.resize(needed);
-  return voters;
-}
-
 }  // namespace
 
 EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileStore& files)
@@ -97,8 +53,8 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
       etcd_(etcd),
       peers_(peers),
       files_(files),
-      others_(clients_of_others(site)),
-      checker_("checking the records", [this] { return check_entries(); }),
+      membership_(site, etcd, peers),
+      damage_watch_(site, etcd, peers),
       supervisor_("looking after etcd", [this] { return supervise(); }),
       janitor_("tidying files", [this] {
         // Until a term has begun it again, the spare log may name files that etcd does not.
@@ -109,7 +65,10 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
         const double began = monotonic_seconds();
         files_.reconcile(etcd_, is_vouched_for(peers_.own()));
         lock.unlock();
-        if (unmended_) mend_stored_members();
+        if (unmended_) {
+          membership_.mend_stored_members();
+          unmended_ = false;
+        }
         // With very many files, it still takes only a small share of the time.
         return Seconds(std::clamp(20 * (monotonic_seconds() - began), 2.0, 10.0));
       }) {}
@@ -118,8 +77,7 @@ EtcdMember::~EtcdMember() { stop(); }
 
 void EtcdMember::stop() {
   janitor_.stop();
-  is_stopping_ = true;
-  checker_.stop();
+  damage_watch_.stop();
   supervisor_.join();
   process_.reset();
 }
@@ -177,16 +135,16 @@ Seconds EtcdMember::supervise() {
   if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
     peers_.set(&Greeting::unvouched, true);
     peers_.set_doubted();
-    remove_absent_members();
+    membership_.remove_absent_members();
     std::filesystem::remove(survivor_file(site_));
   }
   // A survivor may lack the last commits, however long it has been running.
   const bool is_sole = std::filesystem::exists(survivor_file(site_));
   peers_.set(&Greeting::sole_survivor, is_sole);
   if (is_sole) peers_.set(&Greeting::unvouched, true);
-  if (process_ && should_rejoin()) {
+  if (process_ && damage_watch_.should_rejoin()) {
     try {
-      hand_over_etcd();
+      membership_.hand_over_etcd();
     } catch (const Unavailable&) {
       // The others then elect a leader themselves.
     }
@@ -212,7 +170,7 @@ Seconds EtcdMember::supervise() {
   if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
     peers_.grow_older();
     aged_ = monotonic_seconds();
-    hand_over_etcd();
+    membership_.hand_over_etcd();
   }
   if (site_.alone() && now - aged_ >= kTryingDiskSeconds) {
     aged_ = now;
@@ -228,7 +186,7 @@ Seconds EtcdMember::supervise() {
 void EtcdMember::fit_elections_to_disks() {
   const double now = monotonic_seconds(), slowness = peers_.slowness();
   const Greeting own = peers_.own();
-  if (own.ready || has_helper() || !own.trouble().empty() ||
+  if (own.ready || membership_.has_helper() || !own.trouble().empty() ||
       std::ssize(peers_.answering()) + 1 < site_.majority())
     stuck_since_ = now;
   const double stuck = now - std::max(stuck_since_, started_);
@@ -317,7 +275,7 @@ void EtcdMember::start() {
         "there is no quorum yet: start the workers or the remaining coordinators, so that it can "
         "be told whether this coordinator's disk is up to date");
 
-  if (const auto reason = reason_to_hold_back()) {
+  if (const auto reason = membership_.reason_to_hold_back()) {
     held_back_ = true;
     return set_obstacle(*reason);
   }
@@ -326,7 +284,8 @@ void EtcdMember::start() {
 
   if (has_data && !disk.joining && disk.age >= peers_.age_witnessed()) {
     // etcd stops by itself if its data is damaged, or if it has been removed from the cluster.
-    return has_helper() && early_exits_ >= kExitsBeforeJoining ? join() : resume_or_found();
+    return membership_.has_helper() && early_exits_ >= kExitsBeforeJoining ? join()
+                                                                           : resume_or_found();
   }
 
   if (!has_data && join_survivor()) return;
@@ -378,117 +337,21 @@ void EtcdMember::give_way() {
   peers_.forget_disk();
 }
 
-// A lone coordinator's entries are checked and mended as each term begins.
-Seconds EtcdMember::check_entries() {
-  if (site_.alone()) return Seconds(3600);
-  if (!peers_.own().ready) return Seconds(0.2);
-  const double began = monotonic_seconds();
-  const Index joins = joins_;
-  // In a large store this is long work, which must not hold up a new leader.
-  const bool is_sound = has_sound_entries(etcd_, [this, count = 0]() mutable {
-    const auto is_loading = [](const Greeting& each) { return each.leading && each.loading; };
-    if (++count % kEntriesBetweenLooks != 0) return;
-    while (!is_stopping_ && (is_loading(peers_.own()) || peers_.count(is_loading) > 0))
-      std::this_thread::sleep_for(Seconds(0.1));
-  });
-  if (joins != joins_) return Seconds(0);
-  if (!is_sound && !peers_.own().is_damaged())
-    spdlog::error("some of this coordinator's records are damaged");
-  failed_checks_ = is_sound ? 0 : failed_checks_ + 1;
-  peers_.set(&Greeting::has_sound_entries, is_sound);
-  const double rest = std::max(kCheckingSeconds, 100 * (monotonic_seconds() - began));
-  return Seconds(is_sound ? rest : rest / 10);
-}
-
-// Until the others can do without its vote, it is of more use as it is. They go one at a time.
-bool EtcdMember::should_rejoin() const {
-  const Greeting own = peers_.own();
-  if (!own.is_damaged() || !own.has_quorum()) return false;
-  // A leader mends what was damaged before its term, with no break in its service.
-  if (own.leading && failed_checks_ < kChecksWhileLeading) return false;
-  for (const auto& [name, other] : peers_.answering())
-    if (other.is_damaged() && other.has_quorum() && name < site_.own.name &&
-        (other.has_damaged_head || !own.has_damaged_head))
-      return false;
-  const auto can_help = [&](const Greeting& other) {
-    return other.ready && (own.has_damaged_head || other.has_sound_entries == true);
-  };
-  const auto goes_first = [&](const Greeting& other) {
-    return other.has_damaged_head && !own.has_damaged_head;
-  };
-  return peers_.count(&Greeting::has_quorum) >= site_.majority() && peers_.count(can_help) > 0 &&
-         peers_.count(goes_first) == 0;
-}
-
-std::optional<std::string> EtcdMember::reason_to_hold_back() {
-  if (!has_helper()) return std::nullopt;
-  const EtcdVersion own = require_safe_etcd(find_etcd());
-  if (!reason_not_to_mix(own, EtcdVersion{})) return std::nullopt;  // not even with the oldest
-  for (const auto& [name, greeting] : peers_.answering())
-    if (greeting.ready)
-      if (const auto reason =
-              reason_not_to_mix(own, version_in(others_.at(name).version(), "", name)))
-        return fmt::format("this coordinator's etcd is not started beside that of {}: {}", name,
-                           *reason);
-  return std::nullopt;
-}
-
-// etcd 3.5.1 to 3.5.19 leave promoted members as learners in the database, which 3.6 believes.
-// Later versions store a member again only as it starts, so those that are upgraded last miss that.
-void EtcdMember::mend_stored_members() {
-  const EtcdVersion own = require_safe_etcd(find_etcd());
-  if (own >= EtcdVersion{3, 5, 20} && own < EtcdVersion{3, 6, 0})
-    for (const EtcdMemberInfo& member : etcd_.members())
-      if (!member.learner) etcd_.rewrite(member);
-  unmended_ = false;
-}
-
-// Every commit and every read waits for the disk of etcd's leader, but only for the faster of its
-// two followers. It is also the leader's database that a new member is given.
-void EtcdMember::hand_over_etcd() {
-  const bool is_damaged = peers_.own().is_damaged();
-  auto better = peers_.faster_peer();
-  for (const auto& [name, other] : peers_.answering())
-    if (is_damaged && other.ready && other.has_sound_entries == true) better = name;
-  if (!better || !etcd_.leads()) return;
-  spdlog::warn("this coordinator's disk is {}, so etcd's leadership goes to {}",
-               is_damaged ? "damaged" : "slow", *better);
-  if (const auto entry = entry_for(site_.find(*better).value(), etcd_)) etcd_.hand_over(entry->id);
-}
-
-bool EtcdMember::has_helper() const {
-  return std::ranges::any_of(peers_.answering(),
-                             [](const auto& other) { return other.second.ready; });
-}
-
-EtcdClient& EtcdMember::helper() {
-  for (const auto& [name, greeting] : peers_.answering())
-    if (greeting.ready) return others_.at(name);
-  fail<Unavailable>("the other coordinators have no quorum");
-}
-
 // As a new member, and at first as a learner, which has no vote. The old data is set aside only
 // after the others have shown that they have a quorum without it.
 void EtcdMember::join() {
   set_obstacle(
       "this coordinator's disk is empty or out of date; it is catching up, for which the others "
       "need a quorum");
-  EtcdClient& etcd = helper();
+  EtcdClient& etcd = membership_.helper();
   etcd.require_quorum();  // brings that member's list up to date
-  // Its predecessor goes, which had another address if `cluster replace` has moved it.
-  for (const auto& member : etcd.members())
-    if (std::ranges::none_of(site_.others(), [&](const CoordinatorSettings& other) {
-          return url_of(other.etcd_peer) == member.peer_url;
-        }))
-      etcd.remove_member(member.id);
+  membership_.remove_predecessor(etcd);
   if (!peers_.own().disk.joining) set_aside(site_);
   peers_.begin_joining();
   std::filesystem::remove_all(etcd_folder(site_));
   if (peers_.count([](const Greeting& other) { return other.ready && is_vouched_for(other); }) > 0)
     thin_set_aside(site_);
-  ++joins_;
-  peers_.set(&Greeting::has_sound_entries, std::nullopt);
-  checker_.wake();
+  damage_watch_.begin_again();
   etcd.add_learner(url_of(site_.own.etcd_peer));
   start_beside(etcd.members());
 }
@@ -543,28 +406,15 @@ void EtcdMember::drop_others_if_none_can_vote() {
   has_dropped_others_ = true;
 }
 
-// A disk that was taken for lost may yet come back, with a log that contradicts the survivor's.
-void EtcdMember::remove_absent_members() {
-  std::set<std::string> present{url_of(site_.own.etcd_peer)};
-  for (const auto& [name, greeting] : peers_.answering())
-    present.insert(url_of(site_.find(name).value().etcd_peer));
-  for (const EtcdMemberInfo& member : etcd_.members())
-    if (!present.contains(member.peer_url)) etcd_.remove_member(member.id);
-}
-
 void EtcdMember::catch_up() {
   peers_.try_disk();  // which tells how long a quorum may take
   if (peers_.own().disk.joining) {
     etcd_.require_serving();
     const std::lock_guard lock(reconciling_);
-    files_.reconcile(helper(), is_vouched_for(peers_.own()));
+    files_.reconcile(membership_.helper(), is_vouched_for(peers_.own()));
     peers_.grow_older();
   }
-  if (has_helper()) {
-    EtcdClient& etcd = helper();
-    if (const auto entry = entry_for(site_.own, etcd); entry && entry->learner)
-      etcd.promote(entry->id);
-  }
+  membership_.ask_for_vote();
   etcd_.require_quorum(peers_.slowness());
   // A survivor that has moved too would be taken for a predecessor by those that join it.
   if (const auto members = etcd_.members(); members.size() == 1)

@@ -3,9 +3,10 @@
 // afresh, or if it is alone, is filled again from its spare log.
 #pragma once
 
+#include "cluster/coordinator/store/damage_watch.hpp"
 #include "cluster/coordinator/store/etcd_process.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
-#include "cluster/coordinator/store/peers.hpp"
+#include "cluster/coordinator/store/membership.hpp"
 
 namespace millrace::coordinator {
 
@@ -33,30 +34,20 @@ class EtcdMember {
   // Whether its start must wait until some disks have given way to others.
   bool awaits_newer_disks();
   void give_way();
-  Seconds check_entries();
-  bool should_rejoin() const;
   void fit_elections_to_disks();
-  // Why the installed etcd must not run beside the others'.
-  std::optional<std::string> reason_to_hold_back();
   void join();
   // Returns false unless a sole survivor needs this one's vote.
   bool join_survivor();
   void start_beside(const std::vector<EtcdMemberInfo>& listed);
   void drop_others_if_none_can_vote();
-  void remove_absent_members();
   void catch_up();
-  void mend_stored_members();
-  // The etcd member of another coordinator that has a quorum.
-  EtcdClient& helper();
-  bool has_helper() const;
-  void hand_over_etcd();
   void set_obstacle(std::string text);
 
   const Site& site_;
   EtcdClient& etcd_;
   Peers& peers_;
   FileStore& files_;
-  std::map<std::string, EtcdClient> others_;
+  Membership membership_;
 
   std::optional<EtcdProcess> process_;
   double started_ = 0;
@@ -72,14 +63,11 @@ class EtcdMember {
   std::atomic<bool> unmended_ = false;  // since etcd last started
   std::atomic<Index> early_exits_ = 0;  // in a row
   Index suspect_exits_ = 0;             // the last of those, if its data may be why
-  std::atomic<Index> joins_ = 0;
-  std::atomic<Index> failed_checks_ = 0;  // in a row
-  std::atomic<bool> is_stopping_ = false;
   mutable std::mutex mutex_;
   std::string obstacle_ = "this coordinator is starting";
 
   std::mutex reconciling_;
-  Background checker_;
+  DamageWatch damage_watch_;
   Background supervisor_;
   Background janitor_;
 };
