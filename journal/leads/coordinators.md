@@ -26,6 +26,7 @@
 | The message for a full disk speaks of catching up | It hid that `nodes` shows `joining` from the moment etcd stops, and a lone coordinator has nobody to catch up with. Reworded. It keeps the released words "etcd stopped", for which operators may search |
 | Most tests in `damage_test.cpp` had never been seen to fail | 21 fixes were undone one at a time, and every test of the file failed for at least one. Only the check for a lost head went unnoticed, since the digest shows that damage too. It now has a test of its own |
 | etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | Reproduced, and [fixed](../bugs/shortened-etcd-log-overwrites-the-spare-log.md) |
-| A follower keeps the disk's age from a line's first heartbeat, however old | By reading. Not looked into |
-| A lone coordinator appends to its spare log before it checks that its term lasts, so two frames may share a number | By reading. Not looked into |
+| A follower keeps the disk's age from a line's first heartbeat, however old | No bug. The age only has to expose a disk that was swapped before this process began, and that heartbeat came later. Any greater age is one that this process gave |
+| A lone coordinator appends to its spare log before it checks that its term lasts, so two frames may share a number | Reproduced, and [fixed](../bugs/ended-term-writes-to-the-spare-log.md) |
+| A worker whose note is missing or damaged, on the disk that the records name, counts as a witness | Left. A worker of 0.1.0 has no note either, and must count. It takes a restore, and damage to that one sector on every worker that knows better |
 | If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | [Fixed](../bugs/emptied-worker-is-awaited-for-ever.md) |

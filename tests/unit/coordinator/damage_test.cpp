@@ -176,6 +176,16 @@ TEST(SpareLog, HoldsEveryChangeAndStaysShort) {
   EXPECT_LT(fs::file_size(store.cluster.data_folder(0) / "spare-log"), 5'000'000U);
 }
 
+// It would have the number of the change at which the term ended, or be in the next term's place.
+TEST(SpareLog, TakesNothingFromATermThatHasEnded) {
+  Filled store(1);
+  TestLeader leader(store.cluster[0]);
+  leader.store.set_user("before", "1");
+  leader.term.end();
+  EXPECT_THROW(leader.store.set_user("after", "2"), Unavailable);
+  EXPECT_FALSE(read_spare_log(store.cluster[0].site).value().entries.contains("user/after"));
+}
+
 // Only the last change can have been under way at a crash.
 TEST(SpareLog, NoFlippedBitIsBelievedAndATornEndIsPassedOver) {
   const TemporaryFolder folder;

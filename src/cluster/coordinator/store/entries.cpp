@@ -157,6 +157,7 @@ void Entries::renew_spare_log() {
   copies.push_back(take_under(kSpares, copies[0]));
   const Recovered found = recover(copies, digest_);
   if (!found.is_complete) fail<Unavailable>("some records have been damaged during this term");
+  term_.require_lasting();
   spare_log_->begin(term_.next_head(), all_of(found));
 }
 
@@ -187,6 +188,7 @@ void Entries::commit(const Changes& changes) {
     digest_ += shares_[key] = share_of_digest(key, stored);
     sent.values[key] = std::move(stored);
   }
+  term_.require_lasting();
   if (spare_log_) spare_log_->add(term_.next_head(), sent);
   term_.commit(with_spares(site_, sent), digest_);
 }

@@ -79,10 +79,10 @@ class Term {
   // Returns once a quorum has shown that the term still lasted at some moment after this call
   // began, or throws Unavailable. No clock is trusted. Threads that call together share one read.
   void confirm();
-
- private:
+  // The same by what this process knows, with no read.
   void require_lasting() const;
 
+ private:
   EtcdClient& etcd_;
   Seconds patience_;
   bool has_rivals_;  // there are other coordinators
