@@ -28,5 +28,5 @@
 | etcd could cut its log short after damage, and a lone coordinator then start from older records than its spare log has | Reproduced, and [fixed](../bugs/shortened-etcd-log-overwrites-the-spare-log.md) |
 | A follower keeps the disk's age from a line's first heartbeat, however old | No bug. The age only has to expose a disk that was swapped before this process began, and that heartbeat came later. Any greater age is one that this process gave |
 | A lone coordinator appends to its spare log before it checks that its term lasts, so two frames may share a number | Reproduced, and [fixed](../bugs/ended-term-writes-to-the-spare-log.md) |
-| A worker whose note is missing or damaged, on the disk that the records name, counts as a witness | Left. A worker of 0.1.0 has no note either, and must count. It takes a restore, and damage to that one sector on every worker that knows better |
+| A worker whose note is missing or damaged, on the disk that the records name, counts as a witness | Reproduced, and [fixed](../bugs/worker-without-its-note-vouches.md) |
 | If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | [Fixed](../bugs/emptied-worker-is-awaited-for-ever.md) |

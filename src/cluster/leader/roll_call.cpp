@@ -9,6 +9,14 @@ namespace {
 constexpr double kPatienceSeconds = 10;
 // Workers that went down within this time of each other were stopped together.
 constexpr double kStoppingSeconds = 60;
+// Earlier workers kept no note, or could leave without having written their first.
+constexpr Index kFirstVersionWithANote = 4;
+
+bool has_lost_its_note(const WorkerInfo& known, const Heartbeat& heartbeat) {
+  const std::optional<Testimony>& note = heartbeat.testimony;
+  return known.assignment_version >= kFirstVersionWithANote && note && note->mark == Mark{} &&
+         note->ages.empty();
+}
 
 }  // namespace
 
@@ -30,28 +38,34 @@ RollCall::RollCall(const Cluster& cluster, Records records) : records_(records) 
   }
 }
 
-void RollCall::hear(const WorkerInfo& info) {
+void RollCall::hear(const Heartbeat& heartbeat) {
+  const WorkerInfo& info = heartbeat.info;
   if (absent_.empty() || !callers_.emplace(info.name, info.disk_id).second) return;
-  const auto is_its_disk = [&](const auto& entry) {
-    return entry.second.info.disk_id == info.disk_id;
+  const auto supplant = [&](auto entry, bool is_for_good) {
+    entry->second.is_supplanted = true;
+    if (is_for_good && !is_of_a_copy()) absent_.erase(entry);
   };
   // Machines that were made from one image may share an id, so its own name comes first.
-  auto witness = absent_.find(info.name);
-  if (witness == absent_.end() || !is_its_disk(*witness)) {
-    if (witness != absent_.end()) witness->second.is_supplanted = true;
-    witness = std::ranges::find_if(absent_, is_its_disk);
+  auto entry = absent_.find(info.name);
+  if (entry != absent_.end() && entry->second.info.disk_id != info.disk_id) {
+    const WorkerInfo& former = entry->second.info;
+    supplant(std::exchange(entry, absent_.end()),
+             former.data_dir == info.data_dir && former.storage.host == info.storage.host);
   }
-  if (witness != absent_.end()) {
-    const Witness known = absent_.extract(witness).mapped();
-    if (!known.is_expected) return;
-    ++present_;
-    present_racks_.insert(known.info.rack);
-    if (known.info.boot_id == info.boot_id) has_running_witness_ = true;
-  } else if (const Witness* const former = find(absent_, info.name);
-             former != nullptr && !is_of_a_copy() && former->info.data_dir == info.data_dir &&
-             former->info.storage.host == info.storage.host) {
-    absent_.erase(info.name);
-  }
+  if (entry == absent_.end())
+    entry = std::ranges::find_if(
+        absent_, [&](const auto& each) { return each.second.info.disk_id == info.disk_id; });
+  if (entry == absent_.end()) return;
+  if (has_lost_its_note(entry->second.info, heartbeat)) return supplant(entry, true);
+  count(absent_.extract(entry).mapped(), info);
+}
+
+void RollCall::count(const Witness& witness, const WorkerInfo& caller) {
+  // One that these records have as down may have been so ever since, and would know of no later.
+  if (!witness.is_expected) return;
+  ++present_;
+  present_racks_.insert(witness.info.rack);
+  if (witness.info.boot_id == caller.boot_id) has_running_witness_ = true;
 }
 
 // Jobs must outlive the loss of a rack, however large. A worker with no label is a rack by itself.
@@ -103,9 +117,10 @@ std::string RollCall::appeal() const {
       "are the newest. It waits to hear from {}. {}If they are gone for good, `millrace cluster "
       "accept-loss` goes on without them",
       is_of_a_copy() ? " from a copy of their data" : "", list_of(names),
-      supplanted.empty() ? ""
-                         : fmt::format("What calls as {} has another disk, and cannot tell. ",
-                                       list_of(supplanted)));
+      supplanted.empty()
+          ? ""
+          : fmt::format("What calls as {} has another disk or has lost its note, and cannot tell. ",
+                        list_of(supplanted)));
 }
 
 }  // namespace millrace::leader

@@ -5,8 +5,9 @@
 // that the records have as up are *expected*. The leader waits for all of those:
 //
 // - If the records are a known copy, without exception.
-// - Otherwise this may be an ordinary start, which must outlive some workers. A disk whose own
-//   folder now holds another is given up, and so are the rest once `are_enough` have called.
+// - Otherwise this may be an ordinary start, which must outlive some workers. A disk is given up if
+//   it has lost its note, or its own folder now holds another, and the rest once `are_enough` have
+//   called.
 //
 // If fewer than half have called by then, the other witnesses get a few seconds more.
 #pragma once
@@ -22,12 +23,12 @@ class RollCall {
   RollCall(const Cluster& cluster, Records records);
 
   // Of every heartbeat, whether or not its worker may join.
-  void hear(const WorkerInfo& info);
+  void hear(const Heartbeat& heartbeat);
 
   bool is_of_a_copy() const { return records_ == Records::copied; }
   // No length of time would end it.
   bool needs_more() const;
-  // Moreover, other disks have called in the names of all that it needs.
+  // Moreover, each that it needs has been answered for by a worker that cannot tell.
   bool is_in_vain() const;
   // `now` is by a clock that stands still while it needs more.
   bool is_open(double now) const;
@@ -38,9 +39,10 @@ class RollCall {
   struct Witness {
     WorkerInfo info;
     bool is_expected = false;
-    bool is_supplanted = false;
+    bool is_supplanted = false;  // by another disk in its name, or by itself without its note
   };
 
+  void count(const Witness& witness, const WorkerInfo& caller);
   bool are_enough() const;
   bool lacks_only_a_rack() const;
 

@@ -57,7 +57,7 @@ bool Timeline::has_passed(const Mark& mark) const {
 
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
-  roll_call_.hear(heartbeat.info);
+  roll_call_.hear(heartbeat);
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < era_) {

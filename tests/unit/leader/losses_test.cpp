@@ -144,10 +144,7 @@ TEST_F(Restore, ACopyIsNotShownUntilEveryWorkerThatWasUpHasCalled) {
   world.run_for(30);
   world.machines.stop(world.machine(3));
   restore(Records::copied);
-  for (Index i = 0; i < 3; ++i) {
-    world.machine(i).mark = {};
-    world.machines.start(world.machine(i));
-  }
+  for (Index i = 0; i < 3; ++i) world.machines.start(world.machine(i));
   world.run_for(600);
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0003."));
   world.machines.start(world.machine(3));

@@ -51,6 +51,23 @@ TEST_F(RollCall, ACopyWaitsForADiskWhoseFolderIsEmpty) {
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("w0000 has another disk"));
 }
 
+TEST_F(RollCall, ADiskThatHasLostItsNoteVouchesForNoCopy) {
+  go_on_after_a_backup();
+  cut_power(Records::copied);
+  world.store = backup;
+  world.machine(0).mark = {};
+  start({0, 1, 2, 3});
+  world.run_for(100);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
+}
+
+TEST_F(RollCall, AnOrdinaryStartOutlivesTheLossOfEveryNote) {
+  cut_power(Records::maybe_old);
+  for (auto& [name, machine] : world.machines.all) machine.mark = {};
+  start({0, 1, 2, 3});
+  expect_the_wait_to_end();
+}
+
 TEST_F(RollCall, NamesakesElsewhereStandInForNobody) {
   go_on_after_a_backup();
   cut_power(Records::maybe_old);
@@ -78,6 +95,7 @@ TEST_F(RollCall, AWitnessCountsUnderAnotherName) {
   Heartbeat renamed = namesake_of(0);
   renamed.info.name = "renamed";
   renamed.info.disk_id = world.machine(0).info.disk_id;
+  renamed.testimony->mark = world.machine(0).mark;
   world.leader().on_heartbeat(world.now, renamed);
   expect_the_wait_to_end();
 }
