@@ -51,10 +51,15 @@ def claim_ports(first):
             f"\0millrace-ports-{first}".ljust(108, "\0"))
 
 
+def give_back_ports(arguments):
+    """To a command that starts a local cluster, and claims them itself."""
+    if arguments[:1] == ("run",) or arguments[:2] == ("cluster", "up"):
+        PORT_CLAIMS.close()
+
+
 def millrace(*arguments, status=0, timeout=300, **options):
     """Runs a command to its end, and checks its exit status unless that is None."""
-    if arguments[:1] == ("cluster",) and arguments[1:2] != ("down",):
-        PORT_CLAIMS.close()
+    give_back_ports(arguments)
     done = subprocess.run(
         [BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options
     )
@@ -81,6 +86,7 @@ def heed_ctrl_c():
 @contextlib.contextmanager
 def background(*arguments, **options):
     """Gives a running command's Popen, and kills it afterwards if it has not ended."""
+    give_back_ports(arguments)
     command = [BINARY, *map(str, arguments)]
     with subprocess.Popen(command, text=True, preexec_fn=heed_ctrl_c, **options) as process:
         try:
@@ -222,6 +228,8 @@ class Cluster:
     @staticmethod
     def kill(node, number=signal.SIGKILL):
         """Signals the whole of a node, given as `nodes` lists it."""
+        if node.get("role") == "coordinator":
+            claim_ports(node["address"].rpartition(":")[2])
         os.killpg(node["pid"], number)
         if number == signal.SIGKILL:
             wait_until(lambda: all(group != node["pid"] for group, _ in living_processes()))
