@@ -5,10 +5,10 @@
 
 #include <cmath>
 #include <limits>
-#include <set>
 
+#include "analysis/statistics/course.hpp"
 #include "analysis/statistics/own_heights.hpp"
-#include "analysis/statistics/series.hpp"
+#include "analysis/statistics/plumes.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
@@ -45,11 +45,6 @@ constexpr double kQuiet = 1e-6;
 // No sheared flow stays turbulent below this Reynolds number. Couette flow's limit is the lowest.
 constexpr double kSurelyLaminarReynolds = 300;
 
-// A scalar's mean wanders slowly even in a steady flow. It is measured against this many times its
-// profile's rms, so that a change too small to show in a Nusselt number does not count.
-constexpr double kLevelOverSpread = 100;
-constexpr double kRoundingOfScalar = 1e-10;
-
 constexpr const char* kTurbulence = "the turbulent energy";
 
 // Whether a laminar flow is the answer to the case, and not a run that went wrong.
@@ -58,55 +53,6 @@ bool asks_for_laminar_flow(const Case& settings) {
       std::abs(stirring_speed(settings)) < kSurelyLaminarReynolds * settings.flow.viscosity;
   return is_sheared(settings) &&
          (settings.initial.kind == StartKind::laminar || (slow && convective_speed(settings) == 0));
-}
-
-// Something that must be steady.
-struct Watched {
-  std::string name;
-  Series series;
-  std::optional<double> scale;  // of changes that matter; by default its own mean
-};
-
-// How much of a scalar the fluid holds, and the rate at which it passes through.
-struct ScalarStore {
-  Watched mean;
-  Series throughput;
-  double rounding;
-};
-
-// The speed of the convection that walls drive while they change steadily. A rise that all the
-// given walls share acts as a sink of its rate.
-double convection_of_ramp(Case settings, double first, double last) {
-  constexpr double kInstant = 1e-6;
-  first = std::min(first, last - kInstant * (1 + last));
-  for (ScalarSettings& scalar : settings.scalars) {
-    std::vector<double> rates;
-    for (const std::optional<Polyline>& wall : scalar.values)
-      if (wall) rates.push_back((wall->at(last) - wall->at(first)) / (last - first));
-    if (rates.empty()) continue;
-    scalar.source -= std::clamp(0.0, std::ranges::min(rates), std::ranges::max(rates));
-  }
-  const double middle = (first + last) / 2;
-  return driven_convection(std::move(settings), middle, middle);
-}
-
-// Its mean over a window, in which the walls may turn any number of times.
-double convection_in(const Case& settings, double first, double last) {
-  std::set<double> ends;
-  for (const ScalarSettings& scalar : settings.scalars)
-    for (const std::size_t side : {0, 1}) {
-      const Polyline wall = scalar.values.at(side).value_or(scalar.fluxes.at(side));
-      for (const auto [time, value] : wall.points())
-        if (wall.varies() && time > first && time < last) ends.insert(time);
-    }
-  if (ends.empty()) return convection_of_ramp(settings, first, last);
-  ends.insert(last);
-  double sum = 0, from = first;
-  for (const double to : ends) {
-    sum += (to - from) * convection_of_ramp(settings, from, to);
-    from = to;
-  }
-  return sum / (last - first);
 }
 
 class Judge {
@@ -124,7 +70,11 @@ class Judge {
       weights_.push_back(window.weight);
     }
     if (places_.empty()) return {.verdict = "Not converged: there are no samples yet."};
-    find_series();
+    std::vector<WindowTotals> totals;
+    totals.reserve(places_.size());
+    for (const Index place : places_) totals.push_back(own_.totals(place, windows_.all[place]));
+    sum_(values_of(std::span(totals)));
+    course_ = Course(settings_, weights_, std::move(totals));
 
     average_from(0);
     const bool may_cut = !span.from && !settings_.statistics.start_time;
@@ -136,110 +86,35 @@ class Judge {
   }
 
  private:
-  // What the walls pass on for each unit of difference between them and the fluid.
-  double buoyancy_transfer(const WindowTotals& totals) const {
-    double flux = 0, difference = 0;
-    for (std::size_t n = 0; n < settings_.scalars.size(); ++n)
-      for (const std::size_t side : {0, 1}) {
-        const WindowTotals::Scalar& total = totals.scalars.at(n);
-        const double buoyancy = settings_.scalars[n].buoyancy;
-        flux += std::abs(buoyancy * total.wall_flux.at(side));
-        difference += std::abs(buoyancy *
-                               (total.wall_value.at(side) - total.sum / height_of(settings_.grid)));
-      }
-    return difference > 0 ? flux / difference : 0;
-  }
-
-  Series series_of(const auto& value) const {
-    Series series{weights_};
-    for (const WindowTotals& totals : totals_) series.values.push_back(std::invoke(value, totals));
-    return series;
-  }
-
-  void find_series() {
-    for (const Index place : places_) totals_.push_back(own_.totals(place, windows_.all[place]));
-    sum_(values_of(std::span(totals_)));
-
-    const double height = height_of(settings_.grid);
-    turbulent_energy_ = series_of(&WindowTotals::turbulent_energy);
-    vv_ = series_of([&](const WindowTotals& totals) { return totals.vv / height; });
-    transfer_ = series_of([&](const WindowTotals& totals) { return buoyancy_transfer(totals); });
-
-    // Without shear the mean flow is only noise. With it, buoyancy can settle long after friction.
-    if (sheared_) {
-      const auto add_bulk = [&](const char* name, std::size_t axis) {
-        free_bulks_.push_back(
-            {name,
-             series_of([&](const WindowTotals& totals) { return totals.flow.at(axis) / height; }),
-             std::max(norm(through_flow(settings_)), std::abs(stirring_speed(settings_)))});
-      };
-      if (!settings_.flow.bulk_velocity) add_bulk("the bulk velocity", 0);
-      if (has_skewed_stress(settings_)) add_bulk("the bulk velocity along z", 1);
-      steady_ = free_bulks_;
-      steady_.push_back({"the mean flow's energy", series_of(&WindowTotals::mean_energy)});
-    }
-    steady_.push_back({"the walls' transfer of buoyancy", transfer_});
-    for (std::size_t n = 0; n < settings_.scalars.size(); ++n) watch_scalar(n);
-  }
-
-  // Its spread is about the volume's mean, which rises for ever in a sealed channel with a source.
-  // A wall that holds a value ties that mean to it, and the mean is then the last thing to settle.
-  void watch_scalar(std::size_t n) {
-    const ScalarSettings& scalar = settings_.scalars[n];
-    const double height = height_of(settings_.grid);
-    const Series spread = series_of([&](const WindowTotals& totals) {
-      const WindowTotals::Scalar& total = totals.scalars.at(n);
-      return total.squares - total.sum * total.sum / height;
-    });
-    steady_.push_back({fmt::format("the spread of {}'s profile", scalar.name), spread});
-    const bool below = scalar.values[0].has_value(), above = scalar.values[1].has_value();
-    if (!below && !above) return;
-    const Series level = series_of([&](const WindowTotals& totals) {
-      const WindowTotals::Scalar& total = totals.scalars.at(n);
-      return total.sum / height -
-             (total.wall_value[below ? 0 : 1] + total.wall_value[above ? 1 : 0]) / 2;
-    });
-    const Series throughput = series_of([&](const WindowTotals& totals) {
-      const auto [bottom, top] = totals.scalars.at(n).wall_flux;
-      return (std::abs(bottom) + std::abs(top) + std::abs(scalar.source) * height) / 2;
-    });
-    const double rms = std::sqrt(std::max(spread.values.back(), 0.0) / height);
-    const double rounding =
-        kRoundingOfScalar * std::max(std::abs(origin_of(scalar)), scalar_spread(settings_, scalar));
-    const Watched mean{fmt::format("the mean of {}", scalar.name), level,
-                       std::max(kLevelOverSpread * rms, rounding / kSteady)};
-    steady_.push_back(mean);
-    stores_.push_back({mean, throughput, rounding});
-  }
-
   // Each wall's stress along its mean direction. The mean of that is the size of the mean stress,
   // where a mean of sizes would grow with every swing.
   Series stress_along_mean() const {
     std::array<InPlane, 2> along{};
     for (const std::size_t side : {0, 1}) {
       const auto mean = [&](std::size_t axis) {
-        return series_of(
-                   [&](const WindowTotals& totals) { return totals.stress.at(side).at(axis); })
+        return course_
+            .series_of([&](const WindowTotals& totals) { return totals.stress.at(side).at(axis); })
             .mean(kept_);
       };
       const InPlane stress{mean(0), has_skewed_stress(settings_) ? mean(1) : 0};
       if (const double size = norm(stress); size > 0)
         along.at(side) = {stress[0] / size, stress[1] / size};
     }
-    return series_of([&](const WindowTotals& totals) {
+    return course_.series_of([&](const WindowTotals& totals) {
       return (dot(totals.stress[0], along[0]) + dot(totals.stress[1], along[1])) / friction_walls_;
     });
   }
 
   // All but the turbulence.
   std::vector<Watched> all_watched() const {
-    std::vector<Watched> all = steady_;
-    if (sheared_) all.insert(all.begin() + std::ssize(free_bulks_), {"the wall stress", stress_});
+    std::vector<Watched> all = course_.steady;
+    if (sheared_)
+      all.insert(all.begin() + std::ssize(course_.free_bulks), {"the wall stress", stress_});
     return all;
   }
 
   // The number whose error is judged is this series' mean, or with shear its root.
-  const Series& judged_series() const { return sheared_ ? stress_ : transfer_; }
+  const Series& judged_series() const { return sheared_ ? stress_ : course_.transfer; }
   double judged(double mean) const { return sheared_ ? std::sqrt(mean) : mean; }
   bool has_something_to_judge() const { return judged_series().mean(kept_) > 0; }
 
@@ -277,7 +152,7 @@ class Judge {
 
   void leave_out_transient() {
     std::vector<Watched> all = all_watched();
-    all.push_back({kTurbulence, turbulent_energy_, turnover_speed_ * turnover_speed_});
+    all.push_back({kTurbulence, course_.turbulent_energy, turnover_speed_ * turnover_speed_});
     const Index half = kept_.size() / 2;
     Index end = 0, clear_end = 0;
     for (const Watched& watched : all) {
@@ -312,12 +187,12 @@ class Judge {
       // The part of the driving force that the friction does not yet balance, and the part of a
       // scalar's flux that stays in the fluid.
       InPlane gain{};
-      for (std::size_t n = 0; n < free_bulks_.size(); ++n)
-        gain.at(n) = gain_rate(free_bulks_[n].series);
+      for (std::size_t n = 0; n < course_.free_bulks.size(); ++n)
+        gain.at(n) = gain_rate(course_.free_bulks[n].series);
       if (const std::size_t most = std::abs(gain[1]) > std::abs(gain[0]) ? 1 : 0;
           norm(gain) > wanted * stress_.mean(kept_) * friction_walls_)
-        note(free_bulks_[most].name, gain.at(most));
-      for (const auto& [mean, throughput, rounding] : stores_)
+        note(course_.free_bulks[most].name, gain.at(most));
+      for (const auto& [mean, throughput, rounding] : course_.stores)
         if (const double rate = gain_rate(mean.series);
             std::abs(rate) > wanted * throughput.mean(kept_) &&
             std::abs(mean.series.change(kept_)) > rounding)
@@ -325,7 +200,7 @@ class Judge {
       std::vector<Watched> all = all_watched();
       // Growth or decay at a steady rate is a straight line only in the logarithm.
       if (!is_laminar()) {
-        all.push_back({kTurbulence, vv_, 1});
+        all.push_back({kTurbulence, course_.vv, 1});
         for (double& value : all.back().series.values)
           value = portable::log(std::max(value, std::numeric_limits<double>::min()));
       }
@@ -340,13 +215,13 @@ class Judge {
 
   // v has no mean over a plane, so whatever the mean flow does, its energy is that of eddies.
   bool is_quiet(double vv) const { return vv < kQuiet * turnover_speed_ * turnover_speed_; }
-  bool is_laminar() const { return is_quiet(vv_.values.back()); }
+  bool is_laminar() const { return is_quiet(course_.vv.values.back()); }
 
   std::string why_laminar() const {
     const StartKind start = settings_.initial.kind;
     const bool disturbed =
         sheared_ && (start == StartKind::turbulent || start == StartKind::synthetic);
-    if (disturbed || !is_quiet(std::ranges::max(vv_.values)))
+    if (disturbed || !is_quiet(std::ranges::max(course_.vv.values)))
       return sheared_ ? "the turbulence has died away, and the flow is laminar"
                       : "the convection has died away";
     return sheared_ ? "the flow is laminar, and turbulence has not begun; start it as "
@@ -469,12 +344,9 @@ class Judge {
   std::vector<Index> places_;
   std::vector<double> weights_;
   Range kept_;  // among those
-  std::vector<WindowTotals> totals_;
-  Series stress_, transfer_, turbulent_energy_, vv_;
-  std::vector<Watched> steady_;      // all but the turbulence and the stress
-  std::vector<Watched> free_bulks_;  // those of them that are bulk velocities
-  std::vector<Watched> settling_;    // those whose transient reaches into the run's second half
-  std::vector<ScalarStore> stores_;
+  Course course_;
+  Series stress_;
+  std::vector<Watched> settling_;  // those whose transient reaches into the run's second half
 
   double turnover_speed_ = 0;
   Convergence found_;
