@@ -13,7 +13,7 @@ out from the converted field, although a scale replaces the conversion.
 A parent that only became laminar, or is laminar under rotation or a stable scalar, does not show that in its case. So the
 solvers look at the saved plane means, and scale a job's field down if it would exceed the flow rate by over a quarter.
 
-**Still open.** A smaller excess is taken off evenly. A file is not scaled so, and is refused only from 1.95 times.
+A smaller excess, or a file's, is taken off evenly, which [is no bug](../leads/statistics.md).
 
 **Test.** `test_a_laminar_flow_under_a_gradient_is_scaled_to_a_flow_rate` and
 `test_the_advised_scale_is_that_of_the_stored_field` in `tests/system/test_foreign_starts.py`.

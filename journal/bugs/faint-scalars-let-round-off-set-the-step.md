@@ -22,5 +22,5 @@ speed now has a floor. A floor under the bend of 1e-7 to 1e-6 of the variance ga
 
 **Cost.** None in accuracy that I could measure: the worst gradient is 0.8% out at Pr 7, and 0.2% at Pr 50. What is left
 of the noise moves dt by up to 5e-4, at a high Prandtl number on planes of a few hundred cells. In double, two layouts can
-cross a threshold of the six bits apart. For a scalar whose mean is thousands of times its fluctuations I estimate once
+[cross a threshold of the six bits apart](double-layouts-part-at-a-threshold.md). For a scalar whose mean is thousands of times its fluctuations I estimate once
 in 100,000 changes of layout, and for others once in 1e10.

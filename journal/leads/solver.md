@@ -4,12 +4,12 @@
 | --- | --- |
 | Gradients 2.3% out at dx+ 6.5, and worse below | Fixed: the mean flow crosses at most 0.85 of a cell. The long ensemble was not run again. Its figure was scaled by the cube of the step, as it always was, and short pairs at dx+ 7.2, 6.5, 4.4 and 2.9 gave -0.28, -0.21, -0.07 and -0.03% in the core |
 | A small vortex in a large box is barely seen (4.5%) | [Fixed](../bugs/mixed-dipole-has-wrong-gradients.md): the worst gradient of that dipole at one instant is 2.0% out. The limit is still a mean over the box |
-| The test of an inviscid flow allowed 1/32 of the first step, and the manual says sixteenfold | The manual is right, and the test measured from the wrong step. The other limits fall as the eddies grow, and the step is a sixteenth of what they allow then. The test now holds it to that, and `ErrorsShortenItAtMostSixteenfold` holds the rule exactly |
+| The test of an inviscid flow allowed 1/32 of the first step, and the manual says sixteenfold | The manual is right, and the test measured from the wrong step. The other limits fall as the eddies grow, and the step is a sixteenth of what they allow then. It reaches 1/24.1 of the first, where 78634f5, which had no limit on the eddies' turn, kept 1/20. The test holds it to a sixteenth of what is allowed and to 1/25 of the first, and `ErrorsShortenItAtMostSixteenfold` holds the rule exactly |
 | Above `stretch` 4 the default start breeds noise | No longer seen. On three grids the residual stays under 0.8% after the first step. The dip in dt that remains is the rolls' breakdown: it is there at `stretch` 2, and at a fifth of the step, whose dissipation is within 1.5% |
 | `plan` does not warn of an unresolved scalar | Fixed, with `AsksForSmallerCellsAtAHighPrandtlNumber` |
 | The wall skewness of v has the wrong sign | The grid: [halving dz](../validation.md#the-low-pressure-and-the-skewness-of-v) turns it, and CaNS has the same sign on the same grid. Nothing new was run |
 | `oscillating200`'s friction is 3.2% low | The grid: cells 2/3 the size leave 1.2%, and the walls at rest miss as much. Nothing new was run |
-| `stratified395`'s Nusselt number is 5.3% high | Half is the grid. The rest is located but not explained: [it arises at the centre](../flows.md), and is not the step's or a definition's. The finest cells in a large box would tell, and would take some days of one core |
+| `stratified395`'s Nusselt number is 5.3% high | Half is the grid. The rest is located but not explained: [it arises at the centre](../flows.md), and is not the step's or a definition's. Nor is the reference unsettled: its two walls' fluxes agree within 0.2%, and its total stress is straight within 0.6%. The finest cells in a large box would tell, and would take some days of one core |
 | 1.1e-4 between mixed layouts with no jump in dt | Reproduced: the flow magnifies a float's rounding. [Fixed](../bugs/mixed-layouts-choose-different-steps.md) |
 | A jump in dt would fail the repeat of shown steps | Fixed: they are repeated at the sizes that were shown |
 | A divergence of 1e-8 in double at `stretch = 6` | Reproduced, at 7e-8, in cells 1.2e-6 high. No bug: times that height it is an error of 1e-14 in v, which is the rounding of the pressure. `check` passes the field |
@@ -19,3 +19,4 @@
 | The fingerprint covers only some radices | No bug. Every radix is made of the same additions and products, which the fingerprint does cover, and it is no test of memory |
 | Three steps took 150 s with 16,384 cells in y on two pencils | No wrong answer: it took 34 s here and finished. The modes of the pressure are a matrix of a gigabyte on each pencil, and nearly all the time was the system's, not arithmetic |
 | A driven scalar that 9815563 saved counts as blown up at its first step in later builds | Not changed. That build was no release, and its format 5 held a scalar's first spread where today's holds its present bound. The save is unharmed, and a new job can start from its field. Saves of every release have neither, and go on |
+| The test of a mixed scalar's conservation went from 3e-9 to 1e-8 | The test was at fault, for it held one random walk to about two of its standard deviations. With a fixed `dt`, this build and 78634f5 have the same error for each of 48 seeds, and three pass 3e-9. The root mean square of six walks is now held to 3e-9, and each step to 1.5e-9 |

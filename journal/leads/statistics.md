@@ -24,3 +24,5 @@ are in `tests/system/test_foreign_starts.py`.
 | A closed channel's own lopsided field may be refused as half of a channel | Not seen in some 250 random cases that were started from their own `final.h5`. One with a canopy is exempt |
 | A sound field far from its case's expected speed is refused | True: an early state of a start from rest, a very viscous flow under a wind, or a foreign field whose rotation drives a fast flow along z. Its values are those of a field in other units, and the message gives the remedy, `initial.scale = 1` |
 | A sound CaNS field is shifted or mirrored on the evidence of its profile | [Fixed](../bugs/cans-field-changed-on-a-guess.md) |
+| A start that exceeds its flow rate begins with backflow at the walls | Reproduced, and no bug. Only a blow of the pressure can change a flow rate at once, and it slows every height alike. The flow that follows is the exact solution, backflow included: `test_a_start_past_its_flow_rate_slows_as_the_exact_solution_does` in `test_changed_drives.py`. By that solution the wall's stress has its sign again after (excess / u_tau)^2 / pi viscous time units, which is 5 for a quarter at Re_tau 180. Another shape would change the bytes of starts that were uploaded, and would no longer take out a CaNS frame |
+| Convection that lingers after a wall's ramp counts no turnovers | True, and no bug. The manual defines a turnover by the drive, and a drive that goes on is counted. What only lingers is dying away, so no length of it should converge: `test_convection_that_lingers_after_its_drive_has_not_converged` in `test_changed_drives.py`. Under a wall that cycles with pauses the count is low, which only makes batches longer |

@@ -184,7 +184,7 @@ TEST_P(EachMethod, AFlowWithoutViscosityKeepsAStep) {
     const double eddies = decode_history(outcome.scalars).history.eddies;
     const double allowed = std::min(first, StepSize(settings).choose({.eddies = eddies}, 0));
     outcome = simulate(settings, {.scheme = GetParam(), .saved = &outcome});
-    EXPECT_GT(outcome.rows.back().dt, allowed / 16) << step;
+    EXPECT_GT(outcome.rows.back().dt, std::max(allowed / 16, first / 25)) << step;
   }
 }
 

@@ -1,5 +1,6 @@
 // Round-off, above all a float's, must not choose the step or the flow.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -94,6 +95,37 @@ TEST_P(EachMethod, LayoutsAgreeWhereAFaintScalarSetsTheStep) {
     initial = 300
     source = 0.435)"),
             tolerance);
+}
+
+// Expected to fail. In double the scalar's limit is rounded to six bits. This looks for the rare
+// case in which the two layouts lie on either side of such a threshold.
+TEST(OneSolve, KnownIssueLayoutsPartAtAThresholdOfTheScalarsLimit) {
+  Case settings = case_of("size = [11.3, 2, 1.73]\ncells = [16, 16, 24]\nstretch = 1.7", R"(
+    [flow]
+    viscosity = 2.16e-4
+    geostrophic_wind = [1, 0]
+    rotation = [0, 0.451, 0]
+    [[scalars]]
+    name = "t"
+    prandtl = 7
+    bottom_flux = -0.001
+    top_flux = 0.001
+    initial = 300
+    source = 0.435)");
+  const auto run = [&](double cfl, Index pencils) {
+    settings.time.cfl = cfl;
+    return simulate(settings, {Scheme::rk3_one_solve, 22, 1, pencils});
+  };
+  double low = kDefaultCfl, high = 1.05 * kDefaultCfl, gap = 0;
+  const double step = run(low, 1).rows.back().dt;
+  ASSERT_NE(run(high, 1).rows.back().dt, step);
+  for (int halving = 0; halving < 60 && gap < 1e-10; ++halving) {
+    const double cfl = (low + high) / 2;
+    const Outcome whole = run(cfl, 1);
+    (whole.rows.back().dt == step ? low : high) = cfl;
+    gap = distance(whole.arrays, run(cfl, 2).arrays);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, 1e-10), "gap");
 }
 
 TEST(OneSolve, TheFlowHasNoJumpAsItsNoiseGrows) {

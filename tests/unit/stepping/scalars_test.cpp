@@ -62,7 +62,7 @@ TEST_P(EachMethod, TheConductingProfileIsSteady) {
 }
 
 TEST_P(EachMethod, AScalarIsConservedToRoundOff) {
-  const Case settings = case_of("size = [4, 2, 2]\ncells = [20, 160, 18]\nstretch = 2", R"(
+  Case settings = case_of("size = [4, 2, 2]\ncells = [20, 160, 18]\nstretch = 2", R"(
     [flow]
     re_bulk = 2000
     [[scalars]]
@@ -88,6 +88,17 @@ TEST_P(EachMethod, AScalarIsConservedToRoundOff) {
   for (Index n = 0; const double value : outcome.arrays.values().at("scalar_heat"))
     mean += value * settings.grid.dy(n++ / (20 * 18)) / (2 * 20 * 18);
   EXPECT_NEAR(mean, last["heat_mean"], GetParam().either(1e-14, 3e-9));
+  if (GetParam().precision != Precision::mixed) return;
+
+  // One walk in sixteen passes 3e-9 by chance. A leak would take them all there.
+  constexpr Index kWalks = 6;
+  double squares = 0;
+  for (Index seed = 1; seed <= kWalks; ++seed) {
+    settings.initial.seed = seed;
+    const std::vector<Row> rows = simulate(settings, {GetParam(), 60, 2, 2}).rows;
+    squares += std::pow(made(rows.front(), rows.back()), 2);
+  }
+  EXPECT_LT(std::sqrt(squares / kWalks), 3e-9);
 }
 
 // As when a temperature is in kelvins.
