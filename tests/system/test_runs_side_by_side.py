@@ -84,3 +84,11 @@ def test_setting_the_viscosity_keeps_the_drive(case, tmp_path, reynolds, drive):
     millrace("run", path, "--out", tmp_path / "out", "--set", "flow.viscosity=0.02")
     flow = read_summary(tmp_path / "out")["settings"]["flow"]
     assert (flow["viscosity"], flow[drive]) == (0.02, 1)
+
+
+def test_compare_says_that_convection_has_no_wall_units(case, tmp_path):
+    heat = {"name": "heat", "buoyancy": 1.0, "bottom_value": 1.0, "top_value": 0.0, "noise": 0.01}
+    millrace("run", case(flow={"viscosity": 0.01}, scalars=[heat], initial={"kind": "rest"},
+                         time={"steps": 30}), "--out", tmp_path / "out")
+    done = millrace("compare", tmp_path / "out", "--out", tmp_path / "page.html", status=2)
+    assert "A flow without shear" in done.stderr

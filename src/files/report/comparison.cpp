@@ -40,7 +40,13 @@ std::vector<std::string> labels_of(const std::vector<Json>& summaries) {
 
 WallProfiles profiles_in(const Path& folder, const Json& summary, const std::string& label) {
   const double re_tau = summary.at("statistics").at("re_tau");
-  WallProfiles profiles = read_wall_profiles(folder / "statistics_wall_units.csv");
+  const Path whole = folder / "statistics_wall_units.csv";
+  if (!std::filesystem::exists(whole) && std::filesystem::exists(folder / "statistics.csv"))
+    fail<BadInput>(
+        "{} has no profiles in wall units, which are all that is compared. A flow without shear "
+        "has no such units; its profiles are in statistics.csv",
+        folder.string());
+  WallProfiles profiles = read_wall_profiles(whole);
   // A channel may fold though a scalar in it does not.
   if (const Path folded = folder / "statistics_folded.csv"; std::filesystem::exists(folded))
     for (const auto& [name, values] : read_wall_profiles(folded).columns)

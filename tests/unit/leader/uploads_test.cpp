@@ -48,6 +48,16 @@ struct Uploads : testing::Test {
   std::string upload;
 };
 
+TEST_F(Uploads, AScalarIsNotDroppedForItsCapitals) {
+  request["scalars"] = {"scalar_Heat"};
+  open();
+  send({0, 1, 2, 3});
+  settings.scalars = {{.name = "heat"}};
+  EXPECT_EQ(submit().status, 400);
+  settings.scalars = {{.name = "Heat"}, {.name = "dye"}};
+  EXPECT_EQ(submit().status, 200);
+}
+
 TEST_F(Uploads, GoOnUnderANewLeaderAndStartNoJobUntilTheyAreWhole) {
   open();
   send({1, 3, 0});

@@ -164,6 +164,17 @@ const Worker& choose_owner(const Cluster& cluster, Rank slab) {
   return *best;
 }
 
+// The solvers look for each scalar under the case's own name, as clients upload it.
+void require_same_capitals(const Manifest& start, const Case& settings) {
+  std::vector<std::string> arrays;
+  for (const Piece& piece : start.shards.front().pieces) arrays.push_back(piece.array);
+  Case as_stored = settings;
+  for (ScalarSettings& scalar : as_stored.scalars) scalar.name = scalar.array_name();
+  for (const ScalarSettings& scalar : as_stored.scalars)
+    if (const auto name = stored_name_of(scalar, as_stored, arrays); name && *name != scalar.name)
+      fail<BadInput>("the upload has {}, and the case needs it as {}", *name, scalar.name);
+}
+
 }  // namespace
 
 Json begin_upload(Cluster& cluster, const Request& request) {
@@ -312,6 +323,7 @@ DatasetId committed_upload(Cluster& cluster, const JobId& upload, const std::str
   Grid grid = dataset->durable->manifest.header.field.grid;
   settle_uploaded_grid(grid, settings.walls.open);
   require_fillable(grid, settings.grid);
+  require_same_capitals(dataset->durable->manifest, settings);
   return dataset->durable->manifest.id;
 }
 
