@@ -167,8 +167,8 @@ std::vector<EtcdMemberInfo> EtcdClient::members() {
   const Json answer = call("cluster/member/list", Json::object(), kMemberPatience);
   std::vector<EtcdMemberInfo> found;
   for (const Json& member : answer.at("members"))
-    found.push_back(
-        {member.at("ID"), member.at("peerURLs").at(0), member.value("isLearner", false)});
+    found.push_back({member.at("ID"), member.at("peerURLs").at(0), member.value("isLearner", false),
+                     member.value("name", "")});
   return found;
 }
 

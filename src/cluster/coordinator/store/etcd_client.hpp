@@ -33,6 +33,7 @@ struct EtcdMemberInfo {
   std::string id;
   std::string peer_url;
   bool learner = false;
+  std::string name;  // its coordinator's, once it has started
 };
 
 // Thread-safe. Every call throws Unavailable if it gets no answer, and a change may then have been

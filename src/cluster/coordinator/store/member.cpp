@@ -416,9 +416,7 @@ void EtcdMember::catch_up() {
   }
   membership_.ask_for_vote();
   etcd_.require_quorum(peers_.slowness());
-  // A survivor that has moved too would be taken for a predecessor by those that join it.
-  if (const auto members = etcd_.members(); members.size() == 1)
-    etcd_.rewrite({members.front().id, url_of(site_.own.etcd_peer)});
+  membership_.store_own_address(etcd_);
   voting_ = true;
   unmended_ = true;
   set_obstacle("");

@@ -32,6 +32,8 @@ std::optional<std::vector<std::string>> voters_for(const Site& site,
                                                    const CoordinatorSettings& survivor,
                                                    const std::vector<EtcdMemberInfo>& listed,
                                                    const std::map<std::string, Greeting>& others) {
+  if (std::ranges::count(listed, url_of(survivor.etcd_peer), &EtcdMemberInfo::peer_url) == 0)
+    return std::nullopt;
   std::vector<std::string> voters;
   for (const auto& coordinator : site.settings.coordinators)
     for (const EtcdMemberInfo& member : listed)
@@ -107,18 +109,38 @@ void Membership::remove_absent_members() {
     if (!present.contains(member.peer_url)) etcd_.remove_member(member.id);
 }
 
-// It had another address if `cluster replace` has moved it.
+// It had another address if `cluster replace` has moved it. But so may another have that has moved
+// with its records, and the quorum may rest on that one.
 void Membership::remove_predecessor(EtcdClient& etcd) const {
-  for (const auto& member : etcd.members())
-    if (std::ranges::none_of(site_.others(), [&](const CoordinatorSettings& other) {
-          return url_of(other.etcd_peer) == member.peer_url;
-        }))
-      etcd.remove_member(member.id);
+  const auto answering = peers_.answering();
+  const auto is_anothers = [&](const EtcdMemberInfo& member) {
+    const auto named = answering.find(member.name);
+    return (named != answering.end() && has_taken_part(*named) && !member.learner) ||
+           std::ranges::any_of(site_.others(), [&](const CoordinatorSettings& other) {
+             return url_of(other.etcd_peer) == member.peer_url;
+           });
+  };
+  for (const EtcdMemberInfo& member : etcd.members())
+    if (!is_anothers(member)) etcd.remove_member(member.id);
+}
+
+// A member that has moved can still call the others, and so seems well. But they cannot send it
+// their database, and two such cannot reach each other.
+void Membership::store_own_address(EtcdClient& etcd) const {
+  const std::string url = url_of(site_.own.etcd_peer);
+  const std::vector<EtcdMemberInfo> members = etcd.members();
+  const auto own = std::ranges::find(members, site_.own.name, &EtcdMemberInfo::name);
+  if (own == members.end() || own->learner ||
+      std::ranges::count(members, url, &EtcdMemberInfo::peer_url) > 0)
+    return;
+  spdlog::info("this coordinator's etcd has moved from {} to {}", own->peer_url, url);
+  etcd.rewrite({own->id, url});
 }
 
 void Membership::ask_for_vote() {
   if (!has_helper()) return;
   EtcdClient& etcd = helper();
+  store_own_address(etcd);
   if (const auto entry = entry_for(site_.own, etcd); entry && entry->learner)
     etcd.promote(entry->id);
 }

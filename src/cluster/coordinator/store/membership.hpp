@@ -9,8 +9,8 @@ namespace millrace::coordinator {
 bool has_taken_part(const std::pair<const std::string, Greeting>& other);
 
 // The coordinators whose votes would just elect the survivor. It sends its database only to an
-// address that it has stored, so there are none if too many have moved. One of the lost may also
-// have been removed, or have had no vote yet.
+// address that it has stored, so there are none if it or too many others have moved. One of the
+// lost may also have been removed, or have had no vote yet.
 std::optional<std::vector<std::string>> voters_for(const Site& site,
                                                    const CoordinatorSettings& survivor,
                                                    const std::vector<EtcdMemberInfo>& listed,
@@ -26,9 +26,10 @@ class Membership {
   // Why the installed etcd must not run beside the others'.
   std::optional<std::string> reason_to_hold_back();
 
-  // Through a helper's `etcd`.
+  // Through any `etcd` that has a quorum.
   void remove_predecessor(EtcdClient& etcd) const;
-  // If this member is still a learner.
+  void store_own_address(EtcdClient& etcd) const;
+  // Has a helper, if there is one, list this member as a voter at its present address.
   void ask_for_vote();
   void remove_absent_members();
   void mend_stored_members();

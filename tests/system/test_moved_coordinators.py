@@ -1,0 +1,60 @@
+"""Coordinators that have records from before `cluster replace` gave them another address."""
+
+import json
+import shutil
+
+from cluster import millrace, wait_until
+from nodes import Nodes
+
+
+def settings_of(cluster, name):
+    listed = json.loads((cluster.folder / "cluster.json").read_text())["coordinators"]
+    return next(each for each in listed if each["name"] == name)
+
+
+def move(cluster, name):
+    address = settings_of(cluster, name)["api"].replace("127.0.0.1", "127.0.0.2")
+    millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
+
+
+def stop_once_all_have_aged(nodes):
+    wait_until(lambda: all(json.loads((nodes.data(name) / "disk.json").read_text())["age"] > 1
+                           for name in nodes.coordinators))
+    nodes.cluster.down()
+
+
+def test_two_that_have_moved_with_their_records_outlive_the_thirds_disk(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    job = cluster.submit(case())
+    rows = cluster.watch(job)
+    with Nodes(cluster) as nodes:
+        *moved, third = nodes.coordinators
+        stop_once_all_have_aged(nodes)
+        for name in moved:
+            move(cluster, name)
+        nodes.start(*nodes.coordinators, *nodes.workers)
+        nodes.wait_for_all()
+        nodes.kill(third)
+        shutil.rmtree(nodes.data(third))
+        assert cluster.watch(job) == rows
+        nodes.start(third)
+        nodes.wait_for_all()
+        nodes.kill(moved[0])
+        assert cluster.watch(job) == rows
+
+
+def test_a_sole_survivor_goes_on_though_only_it_has_moved(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    job = cluster.submit(case())
+    rows = cluster.watch(job)
+    with Nodes(cluster) as nodes:
+        survivor, *lost = nodes.coordinators
+        stop_once_all_have_aged(nodes)
+        for name in lost:
+            shutil.rmtree(nodes.data(name))
+        move(cluster, survivor)
+        (nodes.data(survivor) / "sole-survivor").touch()
+        nodes.start(*nodes.coordinators, *nodes.workers)
+        nodes.wait_for_all()
+        nodes.kill(survivor)
+        assert cluster.watch(job) == rows
