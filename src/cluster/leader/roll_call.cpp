@@ -9,13 +9,16 @@ namespace {
 constexpr double kPatienceSeconds = 10;
 // Workers that went down within this time of each other were stopped together.
 constexpr double kStoppingSeconds = 60;
-// Earlier workers kept no note, or could leave without having written their first.
-constexpr Index kFirstVersionWithANote = 4;
 
+bool is_of_an_earlier_release(const WorkerInfo& known) {
+  constexpr Index kFirstStrictVersion = 4;
+  return known.assignment_version < kFirstStrictVersion;
+}
+
+// Earlier workers kept no note, or could leave without having written their first.
 bool has_lost_its_note(const WorkerInfo& known, const Heartbeat& heartbeat) {
   const std::optional<Testimony>& note = heartbeat.testimony;
-  return known.assignment_version >= kFirstVersionWithANote && note && note->mark == Mark{} &&
-         note->ages.empty();
+  return !is_of_an_earlier_release(known) && note && note->mark == Mark{} && note->ages.empty();
 }
 
 }  // namespace
@@ -90,8 +93,13 @@ bool RollCall::are_enough() const {
 }
 
 bool RollCall::needs_more() const {
-  return (is_of_a_copy() || !are_enough()) &&
-         std::ranges::any_of(absent_, [](const auto& entry) { return entry.second.is_expected; });
+  const bool has_enough = are_enough();
+  if (has_enough && !is_of_a_copy()) return false;
+  return std::ranges::any_of(absent_, [&](const auto& entry) {
+    const Witness& witness = entry.second;
+    return witness.is_expected &&
+           !(has_enough && witness.is_supplanted && is_of_an_earlier_release(witness.info));
+  });
 }
 
 bool RollCall::is_in_vain() const {

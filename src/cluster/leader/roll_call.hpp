@@ -4,7 +4,8 @@
 // records name, under whatever name and address it calls, and nothing else stands in for it. Those
 // that the records have as up are *expected*. The leader waits for all of those:
 //
-// - If the records are a known copy, without exception.
+// - If the records are a known copy. What an earlier release stored must still open with a worker's
+//   folder missing, so for its workers a namesake will do, once `are_enough` have called.
 // - Otherwise this may be an ordinary start, which must outlive some workers. A disk is given up if
 //   it has lost its note, or its own folder now holds another, and the rest once `are_enough` have
 //   called.

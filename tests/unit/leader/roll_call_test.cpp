@@ -68,6 +68,29 @@ TEST_F(RollCall, AnOrdinaryStartOutlivesTheLossOfEveryNote) {
   expect_the_wait_to_end();
 }
 
+// What an earlier release stored has always opened elsewhere, though a worker's folder is missing.
+TEST_F(RollCall, AnEarlierReleasesCopyAwaitsEveryNameAndMostDisks) {
+  for (auto& [name, machine] : world.machines.all) {
+    machine.info.assignment_version = 2;
+    world.machines.start(machine);
+  }
+  world.run_for(10);
+  cut_power(Records::copied);
+  start({0, 1});
+  world.run_for(2);
+  world.leader().on_heartbeat(world.now, namesake_of(2));
+  world.leader().on_heartbeat(world.now, namesake_of(3));
+  world.run_for(100);
+  EXPECT_TRUE(world.leader().missing_witnesses());
+
+  world.replace_leader(1);
+  start({2});
+  world.run_for(100);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0003."));
+  world.leader().on_heartbeat(world.now, namesake_of(3));
+  expect_the_wait_to_end();
+}
+
 TEST_F(RollCall, NamesakesElsewhereStandInForNobody) {
   go_on_after_a_backup();
   cut_power(Records::maybe_old);

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/store/disk.hpp"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -39,6 +40,15 @@ Index stamp_of(const Path& file) {
   return status.st_ctim.tv_sec * Index{1'000'000'000} + status.st_ctim.tv_nsec;
 }
 
+// Only a program that copies a file with its times can bring that about.
+bool was_changed_before_its_birth(const Path& file) {
+  struct statx status {};
+  return ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) == 0 &&
+         (status.stx_mask & STATX_BTIME) != 0 &&
+         std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec) <
+             std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
 // The oldest first.
 std::set<Path> folders_set_aside(const Site& site) {
   std::error_code absent;
@@ -60,7 +70,10 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
   if (stored.at("format") > kDiskFormat)
     fail<BadInput>("{} was written by a newer millrace", file.string());
   stored.emplace("vouched_age", stored.at("age"));
-  return stored.get<DiskRecord>();
+  auto record = stored.get<DiskRecord>();
+  // Earlier releases made no stamp. A copy of their folder is given one that no file has.
+  if (record.stamp == 0 && was_changed_before_its_birth(file)) record.stamp = -1;
+  return record;
 }
 
 void write_disk_record(const Site& site, const DiskRecord& record) {
@@ -70,8 +83,8 @@ void write_disk_record(const Site& site, const DiskRecord& record) {
   write_file_durably(record_file(site), bytes_of(stored.dump() + "\n"));
 }
 
-bool has_stamp(const Site& site, Index stamp) {
-  return std::ranges::count(stamp_files(site), stamp, stamp_of) > 0;
+bool is_a_copy(const Site& site, const DiskRecord& record) {
+  return record.stamp != 0 && std::ranges::count(stamp_files(site), record.stamp, stamp_of) == 0;
 }
 
 Index add_stamp(const Site& site, Index beside) {

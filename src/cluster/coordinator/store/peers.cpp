@@ -66,7 +66,7 @@ Peers::Peers(const Site& site)
   if (own_.disk.owner != owner)
     fail<BadInput>("{} belongs to {}, and this is {}; give it a folder of its own",
                    site.data_folder.string(), own_.disk.owner, owner);
-  own_.is_copy = own_.disk.stamp != 0 && !has_stamp(site, own_.disk.stamp);
+  own_.is_copy = is_a_copy(site, own_.disk);
 
   for (const auto& other : site.others()) {
     HttpsClient& client = clients_.emplace_back(other.api, site.cluster, peer_token(site.cluster));

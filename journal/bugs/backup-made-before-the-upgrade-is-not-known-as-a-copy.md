@@ -1,0 +1,19 @@
+# A backup that 0.2.0 had made was not known for a copy
+
+**Found by.** A model that tested the operator's procedures from outside.
+
+**How it showed.** It was restored after the upgrade, and shown on the word of two workers of three that had been off since.
+
+**Cause.** 0.2.0 made no stamp, so its copy looked like the first start after the upgrade.
+
+**Fix.** Where there is no stamp, a `disk.json` that was last changed before it was born is a copy. `cp -a`, `tar` and
+`rsync -a` all make it so. The finding is stored, since the file is soon written again. Stored folders of earlier releases are
+such copies too, and must open with a worker's folder missing. So there a namesake ends the wait for one, but only beside as many
+witnesses as an ordinary start needs.
+
+A plain `cp -r` of such a folder, or a file system with no times of birth, leaves nothing to tell it by. It is then like
+[a snapshot](../leads/limits-coordinators.md#snapshots-of-volumes).
+
+**Test.** `Disk.ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo`, and `RollCall.AnEarlierReleasesCopyAwaitsEveryNameAndMostDisks`.
+
+**Cost.** The first start of an earlier release's copied folder waits for all the workers that were up.

@@ -1,0 +1,32 @@
+#include "cluster/coordinator/store/disk.hpp"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "coordinator/test_cluster.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) {
+  const TemporaryFolder folder, copy;
+  const Site site{.data_folder = folder.path()}, restored{.data_folder = copy.path()};
+  const Path file = folder.path() / "disk.json";
+  write_disk_record(site, {});
+  if (struct statx status{}; ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &status) != 0 ||
+                             (status.stx_mask & STATX_BTIME) == 0)
+    GTEST_SKIP() << "this file system keeps no times of birth";
+  EXPECT_FALSE(is_a_copy(site, read_disk_record(site).value()));
+
+  // As `cp -a` does, a second later.
+  std::filesystem::copy_file(file, copy.path() / "disk.json");
+  std::filesystem::last_write_time(
+      copy.path() / "disk.json", std::filesystem::last_write_time(file) - std::chrono::seconds(1));
+  EXPECT_TRUE(is_a_copy(restored, read_disk_record(restored).value()));
+  write_disk_record(restored, read_disk_record(restored).value());
+  EXPECT_TRUE(is_a_copy(restored, read_disk_record(restored).value()));
+}
+
+}  // namespace
+}  // namespace millrace::coordinator
