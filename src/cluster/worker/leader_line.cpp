@@ -11,9 +11,8 @@ constexpr double kSearchAfterPeriods = 1.5;
 constexpr double kReconnectAfterSeconds = 12;  // TCP's own retries have become slow by then
 constexpr Seconds kConnectTimeout{8};          // thousands of handshakes may be waiting
 constexpr double kLongestStandbyDelaySeconds = 30;
-// An unchanged inventory is repeated after this long, or after so many periods for each dataset in
-// it, since the period follows the number of workers.
 constexpr double kInventorySeconds = 30;
+// For a leader to read every worker's inventory at its ease. The period follows their number.
 constexpr double kPeriodsForEachDataset = 0.04;
 constexpr double kLeastGapSeconds = 0.002;
 constexpr double kSearchGapSeconds = 0.05;  // grows with each try, up to half a heartbeat
@@ -76,19 +75,18 @@ void LeaderLine::send(Heartbeat heartbeat) {
     if (!whole) whole = encode(heartbeat);
     coordinator.link->send(*whole);
     coordinator.inventory = heartbeat.inventory;
-    const auto datasets =
-        static_cast<double>(heartbeat.inventory ? heartbeat.inventory->size() : 0);
-    coordinator.inventory_due =
-        now + std::max(kInventorySeconds, kPeriodsForEachDataset * datasets * period_);
+    coordinator.inventory_at = now;
   }
 }
 
-// Whoever hears a search may be a new leader, or one that has begun a new era, and knows nothing of
-// earlier heartbeats. But one that is only behind would fall further behind for every inventory.
+// A leader that does not answer may have ignored it. But it may also be behind, and would then fall
+// further behind for every repeat.
 bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const {
-  return coordinator.era && (leader_ != nullptr || backlog_ > kHeartbeatSeconds) &&
-         monotonic_seconds() < coordinator.inventory_due &&
-         coordinator.inventory == heartbeat.inventory;
+  if (!heartbeat.inventory || coordinator.inventory != heartbeat.inventory) return false;
+  const auto datasets = static_cast<double>(heartbeat.inventory->size());
+  return monotonic_seconds() - coordinator.inventory_at <
+         std::max(kPeriodsForEachDataset * datasets * period_,
+                  leader_ != nullptr ? kInventorySeconds : 0);
 }
 
 void LeaderLine::connect(Coordinator& coordinator) {
@@ -122,7 +120,7 @@ void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.standby_at =
       monotonic_seconds() + kLongestStandbyDelaySeconds * random_bytes(1)[0] / 255;
   coordinator.unanswered_since.reset();
-  coordinator.era.reset();
+  coordinator.inventory.reset();
   if (leader_ == &coordinator) leader_ = nullptr;
 }
 
@@ -132,13 +130,13 @@ void LeaderLine::on_reply(Coordinator& coordinator, const CoordinatorReply& repl
   coordinator.answered_at = monotonic_seconds();
   backlog_ = reply.backlog;
   const std::pair obeyed(witness_.testimony().mark.era, term_);
+  // Only a leader keeps an inventory, and only from a worker that is in its era.
+  if (!reply.orders || reply.orders->mark.era != obeyed.first) coordinator.inventory.reset();
   if (!reply.orders || std::pair(reply.orders->mark.era, reply.orders->term) < obeyed) {
     if (leader_ == &coordinator) leader_ = nullptr;
     return;
   }
   const bool fresh = leader_ != &coordinator || reply.orders->term != term_;
-  if (std::exchange(coordinator.era, reply.orders->mark.era) != reply.orders->mark.era)
-    coordinator.inventory_due = 0;
   leader_ = &coordinator;
   term_ = reply.orders->term;
   period_ = reply.orders->heartbeat_seconds;

@@ -46,10 +46,9 @@ class LeaderLine {
     std::optional<double> unanswered_since;
     double repeat_at = 0;  // while it has not answered
     double answered_at = 0;
-    double standby_at = 0;     // when to open a link to it again, if another leads
-    std::optional<Index> era;  // of the orders that have come over this link
-    std::optional<std::vector<DatasetId>> inventory;  // as last sent
-    double inventory_due = 0;
+    double standby_at = 0;  // when to open a link to it again, if another leads
+    std::optional<std::vector<DatasetId>> inventory;  // as last sent, unless that was in vain
+    double inventory_at = 0;
   };
 
   bool has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const;

@@ -77,49 +77,58 @@ TEST_F(LeaderLineTest, KeepsItsLinkToALeaderThatIsSaidToBeOverrun) {
   EXPECT_TRUE(beat_until([&] { return coordinators[0].opened_links == 2; }));
 }
 
-TEST_F(LeaderLineTest, AnOverrunLeaderIsNotSentAnInventoryThatItHas) {
-  StandInCoordinator& leader = coordinators[0];
-  const CoordinatorReply orders{.orders = Orders{.term = 1, .heartbeat_seconds = 0.1},
-                                .backlog = 9};
-  const auto beat = [&](int times) {
+class Inventories : public LeaderLineTest {
+ protected:
+  void beat(int times) {
     const int before = leader.heartbeats;
     ASSERT_TRUE(beat_until([&] { return leader.heartbeats >= before + times; }));
-  };
-  coordinators[1].answer(CoordinatorReply{.backlog = 9});
-  leader.answer(orders);
-  ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));
-  beat(3);
-  const int sent = leader.inventories;
+  }
+  bool sends(int times) {
+    return beat_until([&] { return leader.inventories >= times; });
+  }
+
+  StandInCoordinator& leader = coordinators[0];
+  CoordinatorReply reply{.orders = Orders{.term = 1, .heartbeat_seconds = 0.1}};
+};
+
+TEST_F(Inventories, ALargeOneIsSentOnlyOnceToALeaderThatIsBehind) {
+  inventory.assign(20'000, {"1"});
+  coordinators[1].answer(std::nullopt);
   leader.answer(std::nullopt);
-  ASSERT_TRUE(beat_until([&] { return !line.has_leader(); }));
   beat(2);
-  leader.answer(orders);
-  beat(3);
-  EXPECT_EQ(leader.inventories, sent);
+  for (const auto& answer : {std::optional(reply), {}, std::optional(reply)}) {
+    leader.answer(answer);
+    beat(3);
+  }
+  EXPECT_EQ(leader.inventories, 1);
 
   // A change is not lost in a heartbeat that is held back.
   leader.answer(std::nullopt);
   beat(3);
-  inventory.push_back({"1"});
+  inventory.pop_back();
   beat(2);
-  EXPECT_EQ(leader.inventories, sent + 1);
+  EXPECT_EQ(leader.inventories, 2);
 }
 
-TEST_F(LeaderLineTest, ALeaderThatMayHaveIgnoredAnInventoryIsSentItAgain) {
-  StandInCoordinator& leader = coordinators[0];
-  CoordinatorReply reply{.orders = Orders{.term = 1, .heartbeat_seconds = 0.1}};
+TEST_F(Inventories, ALargeOneIsSentAgainToAFollowerAndInANewEra) {
+  inventory.assign(20'000, {"1"});
+  ASSERT_TRUE(sends(3));
   leader.answer(reply);
-  ASSERT_TRUE(beat_until([&] { return leader.heartbeats > leader.inventories; }));
-  const int before = leader.inventories, beats = leader.heartbeats;
+  ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));
+  beat(3);
+  const int before = leader.inventories;
   ++reply.orders->mark.era;
   leader.answer(reply);
-  ASSERT_TRUE(beat_until([&] { return leader.heartbeats > beats + 3; }));
-  EXPECT_GT(leader.inventories, before);
+  EXPECT_TRUE(sends(before + 1));
+}
 
+TEST_F(Inventories, ASmallOneGoesWithEverySearch) {
+  leader.answer(reply);
+  ASSERT_TRUE(beat_until([&] { return leader.heartbeats > leader.inventories; }));
   leader.answer(std::nullopt);
-  ASSERT_TRUE(beat_until([&] { return !line.has_leader(); }));
-  const int searched = leader.inventories;
-  EXPECT_TRUE(beat_until([&] { return leader.inventories >= searched + 4; }));
+  const int before = leader.inventories;
+  beat(6);
+  EXPECT_GT(leader.inventories, before + 1);
 }
 
 TEST_F(LeaderLineTest, BeatsAsSeldomAsTheLeaderAsks) {
