@@ -23,6 +23,7 @@ The first is the wait for a worker that has restarted to say that it is idle, wh
 second includes reading all the assignments, on the one thread that the simulated workers share. So at 960 the coordinators leave
 the solvers most of the 10 s. At 4,000, with one core each, they may not.
 
-**Test.** None. It takes that many machines, and a test may not measure speed.
+**Test.** None of the whole. It takes that many machines, and a test may not measure speed. In the simulation,
+`TheLeaderWaitsNoLongerToRecoverAJobOfNineHundredAndSixtyWorkers` shows that the leader's own waits are under 3 s at that size.
 
 **Cost.** None.

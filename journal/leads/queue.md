@@ -12,6 +12,8 @@
 | A job goes back to a save from before an amendment of `[output]` that it had acted on | No bug now. Each leg of the way is repeated with the output that it first had (`jobs/legs.cpp`), and a trial is not made across such a change. `StepsComeBackWithEachOutputAndLayoutThatTheyHad` shows it |
 | A successor is lost silently after its takeover is ordered, with a save in flight | No bug. The ranks stop only once that save has settled, and a successor stores no shard until it is a member. So the takeover is called off, or the job goes back to its last save. `ASuccessorThatVanishesDuringASaveCostsNoSaveAndNoBits` tries each half second in the simulation. In four runs on real processes, with the successor frozen, the takeover was called off and the bits were those of an undisturbed job |
 | `delete` costs datasets times jobs under the lock, 0.7 s at 5,000 jobs | Not changed. It is a cost, and stays far below any time limit at that size |
-| A worker sends its whole inventory at each save with planes or probes | True, and not changed. It is about 40 bytes a dataset, and is sent every 30 s anyway, far more often than a long job saves. It is how the leader finds files that have gone. What it costs now [slows the leader](../bugs/heartbeats-overrun-a-small-leader.md) and loses nothing. Open: a search carries it too, so with thousands of workers and of datasets each, a leader that has fallen behind may stay so. The simulated workers have no inventory, so that was not tried |
+| A worker sends its whole inventory at each save with planes or probes | True, and not changed. It is about 40 bytes a dataset, and is how the leader finds files that have gone. It [slows the leader](../bugs/heartbeats-overrun-a-small-leader.md) and loses nothing. That unchanged ones kept a leader behind is [fixed](../bugs/inventories-keep-a-leader-behind.md) |
 | The simulation rejects any attempt below `min_workers`, but a job that is resized with unsaved steps catches up on its old layout | The check was left as it is. Only a system test covers that path |
 | Between the tries of a job whose links keep breaking, queued jobs start on its workers and make way again within seconds | Seen in the schedules, and not changed. They lose no steps, and the workers would be idle otherwise |
+| The queue's schedules might pass on 78634f5 | They do not. Built against it without the cuts, which its model lacks, all ten shards failed, by seed 98 at the latest: jobs waited beside idle workers or for workers that were taken past them, or were stopped for a job that they never went past |
+| The tests of an overrun leader had never been seen to fail | Each of the five failed once its own part of the fix was undone. So did the two tests of changed probes |

@@ -74,6 +74,31 @@ TEST(Scale, AnOverrunLeaderGivesUpNoWorkerForItsOwnDelay) {
   EXPECT_EQ(world.leader().workers()[0]["state"], "down");
 }
 
+// The seconds are simulated, so they are those for which the leader chooses to wait.
+TEST(Scale, TheLeaderWaitsNoLongerToRecoverAJobOfNineHundredAndSixtyWorkers) {
+  World world(1000, 1);
+  std::map<const Machine*, double> beats;
+  world.watchers.emplace_back([&](bool /*is_shown*/) {
+    for (auto& [name, machine] : world.machines.all)
+      if (machine.beat_at != beats[&machine]) beats[&machine] = machine.beat_at += 1.5;
+  });
+  Case settings = small_case(960, 1'000'000);
+  settings.grid = {6, 3, 16 * 32, 16 * 30, tanh_faces(16, 0)};
+  settings.resources.layout = {32, 30};
+  const JobId job = world.submit(settings);
+  world.run_until([&] { return world.seen[job].saved_step > 0; }, 60);
+  for (const bool is_silent : {false, true}) {
+    const Json before = world.status(job);
+    Machine& lost = world.machines.all.at(before["nodes"][500]);
+    is_silent ? world.machines.stop(lost) : world.crash(lost);
+    const auto steps_again = [&] {
+      const Json status = world.status(job);
+      return status["attempt"] != before["attempt"] && status["state"] == "running";
+    };
+    EXPECT_LT(world.run_until(steps_again, 60), is_silent ? 18 : 3);
+  }
+}
+
 TEST(Scale, OrdersGrowOnlyWithARowAndAColumn) {
   const auto largest_orders = [](Index side) {
     World world(side * side, 1);
