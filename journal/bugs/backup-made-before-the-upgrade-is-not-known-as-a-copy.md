@@ -1,6 +1,6 @@
 # A backup that 0.2.0 had made was not known for a copy
 
-**Found by.** A model that tested the operator's procedures from outside.
+**Found by.** Two models, which tested the operator's procedures and the rule for witnesses from outside.
 
 **How it showed.** It was restored after the upgrade, and shown on the word of two workers of three that had been off since.
 

@@ -9,7 +9,7 @@ started with an empty folder. A finished job was unknown, and its id was used ag
 **Cause.** Witnesses were listed by name, and a name came off the list before the disks were compared. A worker that asked
 for a name in use was turned away before its note was read.
 
-**Fix.** The rule is now in one place, `leader/roll_call.hpp`, and goes by disks. A witness counts under any name, and a
+**Fix.** The rule is now in one place, `leader/roll_call.hpp`, and goes by disks. A
 namesake neither counts for it nor keeps it from counting. Every caller's note is read, and nobody is turned away while the
 leader waits or is behind, for a witness that has exited cannot stop the next leader. Only its note is read: a recall, which is
 sent by name, would have gone to the holder.

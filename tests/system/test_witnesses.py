@@ -1,10 +1,12 @@
 """Whose word ends the wait after all coordinators have been down."""
 
+import json
 import shutil
 import signal
 
 import pytest
 
+from api import Api
 from cluster import background, holds_for, millrace, wait_until
 from nodes import Nodes
 
@@ -75,3 +77,30 @@ def test_a_copy_of_a_local_cluster_that_lacks_a_workers_folder_says_what_to_do(s
     assert "worker-1 has another disk" in said and "accept-loss" in said
     cluster.command("cluster", "accept-loss")
     assert cluster.watch(job) == rows
+
+
+def test_one_backup_of_three_is_a_copy_on_the_disks_that_it_fills(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=3)
+    cluster.watch(cluster.submit(case()))
+    with Nodes(cluster) as nodes:
+        (survivor, *lost), (absent, *others) = nodes.coordinators, nodes.workers
+
+        def age():
+            return json.loads((nodes.data(survivor) / "disk.json").read_text())["age"]
+
+        nodes.signal(signal.SIGSTOP, *nodes.workers)  # so that the survivor has all that they know
+        frozen = age()
+        wait_until(lambda: age() > frozen + 2)
+        nodes.kill(*nodes.coordinators, *nodes.workers)
+        shutil.copytree(nodes.data(survivor), tmp_path / "backup")
+        nodes.put_back(survivor, tmp_path / "backup")
+        for name in lost:
+            shutil.rmtree(nodes.data(name))
+        (nodes.data(survivor) / "sole-survivor").touch()
+        nodes.start(*nodes.coordinators, *others)
+        nodes.wait_for_refusal(f"waits to hear from {absent}.")
+        wait_until(lambda: all(Api(cluster, name).get("/v1/health")[1]["ready"] for name in lost))
+        nodes.kill(survivor)
+        nodes.wait_for_refusal(f"waits to hear from {absent}.")
+        nodes.start(absent, survivor)
+        nodes.wait_for_all()

@@ -95,14 +95,13 @@ leader::Records Election::standing_of_records() const {
       (leading ? leading->is_vouched_for()
                : peers_.count([](const Greeting& other) { return !other.unvouched; }) > 0))
     return leader::Records::current;
-  const Index copies = peers_.count(&Greeting::is_copy) + Index{own.is_copy};
-  const bool are_others_enough = std::ssize(peers_.answering()) + 1 - copies >= site_.majority();
-  if (copies > 0 && !are_others_enough) return leader::Records::copied;
   const auto is_own_history = [](const Greeting& each) {
     return each.disk.age > 0 && !each.is_copy && !each.disk.joining && !each.disk.doubted &&
            !each.sole_survivor;
   };
   const Index agreeing = peers_.count(is_own_history) + Index{is_own_history(own)};
+  if (agreeing < site_.majority() && (own.is_copy || peers_.count(&Greeting::is_copy) > 0))
+    return leader::Records::copied;
   return agreeing > 1 && agreeing >= site_.majority() &&
                  peers_.count(&Greeting::sole_survivor) == 0 && !own.sole_survivor
              ? leader::Records::agreed

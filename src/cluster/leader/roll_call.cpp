@@ -43,32 +43,25 @@ RollCall::RollCall(const Cluster& cluster, Records records) : records_(records) 
 
 void RollCall::hear(const Heartbeat& heartbeat) {
   const WorkerInfo& info = heartbeat.info;
-  if (absent_.empty() || !callers_.emplace(info.name, info.disk_id).second) return;
-  const auto supplant = [&](auto entry, bool is_for_good) {
-    entry->second.is_supplanted = true;
-    if (is_for_good && !is_of_a_copy()) absent_.erase(entry);
-  };
-  // Machines that were made from one image may share an id, so its own name comes first.
-  auto entry = absent_.find(info.name);
-  if (entry != absent_.end() && entry->second.info.disk_id != info.disk_id) {
-    const WorkerInfo& former = entry->second.info;
-    supplant(std::exchange(entry, absent_.end()),
-             former.data_dir == info.data_dir && former.storage.host == info.storage.host);
-  }
-  if (entry == absent_.end())
-    entry = std::ranges::find_if(
-        absent_, [&](const auto& each) { return each.second.info.disk_id == info.disk_id; });
+  const auto entry = absent_.find(info.name);
   if (entry == absent_.end()) return;
-  if (has_lost_its_note(entry->second.info, heartbeat)) return supplant(entry, true);
-  count(absent_.extract(entry).mapped(), info);
-}
-
-void RollCall::count(const Witness& witness, const WorkerInfo& caller) {
+  Witness& witness = entry->second;
+  const WorkerInfo& known = witness.info;
+  const bool has_its_disk = known.disk_id == info.disk_id;
+  if (!has_its_disk || has_lost_its_note(known, heartbeat)) {
+    witness.is_supplanted = true;
+    const bool has_its_folder =
+        known.data_dir == info.data_dir && known.storage.host == info.storage.host;
+    if (!is_of_a_copy() && (has_its_disk || has_its_folder)) absent_.erase(entry);
+    return;
+  }
   // One that these records have as down may have been so ever since, and would know of no later.
-  if (!witness.is_expected) return;
-  ++present_;
-  present_racks_.insert(witness.info.rack);
-  if (witness.info.boot_id == caller.boot_id) has_running_witness_ = true;
+  if (witness.is_expected) {
+    ++present_;
+    present_racks_.insert(known.rack);
+    if (known.boot_id == info.boot_id) has_running_witness_ = true;
+  }
+  absent_.erase(entry);
 }
 
 // Jobs must outlive the loss of a rack, however large. A worker with no label is a rack by itself.

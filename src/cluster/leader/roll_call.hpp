@@ -1,8 +1,9 @@
 // Which workers must have called before records that may be a backup are taken for the newest.
 //
 // What can know better is a disk, for the note is kept there. So a *witness* is a disk that the
-// records name, under whatever name and address it calls, and nothing else stands in for it. Those
-// that the records have as up are *expected*. The leader waits for all of those:
+// records name, at whatever address it calls, and nothing else stands in for it. It must keep its
+// worker's name, since machines that were made from one image share the disk's id. Those that the
+// records have as up are *expected*. The leader waits for all of those:
 //
 // - If the records are a known copy. What an earlier release stored must still open with a worker's
 //   folder missing, so for its workers a namesake will do, once `are_enough` have called.
@@ -43,13 +44,11 @@ class RollCall {
     bool is_supplanted = false;  // by another disk in its name, or by itself without its note
   };
 
-  void count(const Witness& witness, const WorkerInfo& caller);
   bool are_enough() const;
   bool lacks_only_a_rack() const;
 
   Records records_ = Records::current;
   std::map<NodeName, Witness> absent_;
-  std::set<std::pair<NodeName, std::string>> callers_;  // and their disks
   Index expected_ = 0;
   Index present_ = 0;  // of those
   std::set<std::string> present_racks_;

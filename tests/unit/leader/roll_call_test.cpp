@@ -111,16 +111,17 @@ TEST_F(RollCall, AWitnessCountsThoughANamesakeHasCalledFirst) {
   expect_the_wait_to_end();
 }
 
-TEST_F(RollCall, AWitnessCountsUnderAnotherName) {
+TEST_F(RollCall, ANewWorkerFromAnImageOfAWitnessIsNone) {
   cut_power(Records::copied);
   start({1, 2, 3});
   world.run_for(2);
-  Heartbeat renamed = namesake_of(0);
-  renamed.info.name = "renamed";
-  renamed.info.disk_id = world.machine(0).info.disk_id;
-  renamed.testimony->mark = world.machine(0).mark;
-  world.leader().on_heartbeat(world.now, renamed);
-  expect_the_wait_to_end();
+  Heartbeat clone = namesake_of(0);
+  clone.info.name = "clone";
+  clone.info.disk_id = world.machine(0).info.disk_id;
+  clone.testimony->mark = world.machine(0).mark;
+  world.leader().on_heartbeat(world.now, clone);
+  world.run_for(100);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
 }
 
 TEST_F(RollCall, ADeadWorkerIsNotAwaitedBecauseTheOthersFoldersWereEmptied) {

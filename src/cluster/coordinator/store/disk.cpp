@@ -71,8 +71,8 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
     fail<BadInput>("{} was written by a newer millrace", file.string());
   stored.emplace("vouched_age", stored.at("age"));
   auto record = stored.get<DiskRecord>();
-  // Earlier releases made no stamp. A copy of their folder is given one that no file has.
-  if (record.stamp == 0 && was_changed_before_its_birth(file)) record.stamp = -1;
+  // Earlier releases made no stamp.
+  if (record.stamp == 0 && was_changed_before_its_birth(file)) record.stamp = kStampOfACopy;
   return record;
 }
 

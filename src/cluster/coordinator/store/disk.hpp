@@ -33,6 +33,7 @@ void write_disk_record(const Site& site, const DiskRecord& record);
 
 // A *stamp* is the time at which the kernel made an empty file. No program can copy that, so it
 // tells the folder from a copy of its files, though not from a snapshot of its whole volume.
+inline constexpr Index kStampOfACopy = -1;  // which no file has
 bool is_a_copy(const Site& site, const DiskRecord& record);
 Index add_stamp(const Site& site, Index beside);
 void remove_stamps_but(const Site& site, Index kept);

@@ -216,6 +216,7 @@ void Peers::begin_joining() {
   record.doubted = count([](const Greeting& other) {
                      return other.ready && (other.disk.doubted || other.sole_survivor);
                    }) > 0;
+  if (record.doubted && count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
   store(std::move(record));
 }
 
@@ -229,6 +230,7 @@ void Peers::take_lost_place() {
   DiskRecord record = own().disk;
   record.doubted = true;
   record.age = age_witnessed() + kLeap;
+  if (count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
   store(std::move(record));
 }
 
@@ -277,7 +279,7 @@ void Peers::store(DiskRecord record) {
   }
   lock.lock();
   writing_since_.reset();
-  if (record.stamp != own_.disk.stamp) own_.is_copy = false;
+  if (record.stamp != own_.disk.stamp) own_.is_copy = record.stamp == kStampOfACopy;
   own_.disk = std::move(record);
   std::shift_left(write_seconds_.begin(), write_seconds_.end(), 1);
   write_seconds_.back() = monotonic_seconds() - began;

@@ -101,6 +101,7 @@ class Peers {
   // These change the DiskRecord, and are for one thread.
   // Raises the age beyond any that is witnessed, ends `joining`, and stores the others' ages.
   void grow_older();
+  // Both this and take_lost_place make the disk a copy if it takes the doubted records of one.
   void begin_joining();
   void set_doubted();
   // For an empty disk that a sole survivor has called. Its age leaps beyond the lost disk's.
