@@ -12,7 +12,11 @@ disks that the restored ones name, and no other worker has it, accepting the los
 must be unreadable without those workers, so nothing is given up that could have been exported. A list of deletions on
 each worker would be proof instead of inference, but would grow with every save.
 
-A snapshot whose last holder has come back with an empty disk is still waited for: that may be a real loss.
+At first one leader had to hear from all those workers. Their names are now stored with the dataset, until they have a sound
+copy again.
+
+**Still open.** A snapshot whose last holder has come back with an empty disk is waited for, until `forget`. The workers say
+the same as after a real loss, in which the others' files vanished, and an export must not leave that out unasked.
 
 **Test.** `test_a_backup_exports_a_job_that_has_been_archived_since` in `tests/system/test_restores.py`, and
 `ArchivedSince` in `tests/unit/leader/archived_test.cpp`.

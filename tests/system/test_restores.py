@@ -181,13 +181,13 @@ def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, ca
 
 NOT_ENOUGH_DELETERS = pytest.mark.xfail(
     strict=True, raises=AssertionError,
-    reason="one leader must hear from enough of the workers that deleted it")
+    reason="it cannot be told from a real loss")
 
 
 @pytest.mark.parametrize("one_worker", [
     "is up",
     pytest.param("lost its disk", marks=NOT_ENOUGH_DELETERS),
-    pytest.param("calls a later leader", marks=NOT_ENOUGH_DELETERS)])
+    "calls a later leader"])
 def test_a_backup_exports_a_job_that_has_been_archived_since(
     start_cluster, case, tmp_path, one_worker
 ):

@@ -42,6 +42,12 @@ def upgrade(other_build, monkeypatch):
     return lambda: monkeypatch.setattr(driver, "BINARY", other_build)
 
 
+@pytest.fixture
+def change_round_off(library, monkeypatch):
+    """change_round_off() makes later commands compute other last digits, in any layout."""
+    return lambda: monkeypatch.setenv("LD_PRELOAD", library("other_round_off"))
+
+
 def finish(cluster, job, folder):
     """Stops the job a little after its last row, and checks that its field is that row's flow."""
     shown = cluster.status(job)["step"]
@@ -117,18 +123,27 @@ def test_a_pause_that_cannot_save_fails_and_can_be_repeated(start_cluster, case)
     assert (status["state"], status["saved_step"]) == ("paused", status["step"])
 
 
-def test_another_build_goes_on_if_it_gives_the_rows_that_were_shown(unsaved, upgrade, tmp_path):
+@pytest.mark.parametrize("shrinks", [False, True])
+def test_another_build_goes_on_if_it_gives_the_rows_that_were_shown(
+    unsaved, upgrade, tmp_path, shrinks
+):
     cluster, job = unsaved
     shown = cluster.status(job)["step"]
-    cluster.down()
+    if shrinks:
+        for node in cluster.nodes(role="worker"):
+            cluster.kill(node)
+        cluster.command("drain", node["name"])
+    else:
+        cluster.down()
     upgrade()
     cluster.up()
+    cluster.wait_for(job, lambda status: status["lineage"] == 2 + shrinks)
     assert_smooth_after(shown, finish(cluster, job, tmp_path / "out"))
-    assert (cluster.status(job)["lineage"], cluster.status(job)["breaks"]) == (2, [])
+    assert (cluster.status(job)["lineage"], cluster.status(job)["breaks"]) == (2 + shrinks, [])
 
 
 def test_steps_that_cannot_be_recomputed_pause_the_job_until_its_user_allows_a_break(
-    unsaved, upgrade, tmp_path
+    unsaved, upgrade, change_round_off, tmp_path
 ):
     cluster, job = unsaved
     old = cluster.status(job)
@@ -136,6 +151,7 @@ def test_steps_that_cannot_be_recomputed_pause_the_job_until_its_user_allows_a_b
         cluster.kill(node)
     cluster.command("drain", node["name"])
     upgrade()
+    change_round_off()
     cluster.up()
     paused = cluster.wait_for(job, lambda status: "--new-realisation" in status["reason"])
     assert paused["state"] == "paused" and old["build"] in paused["reason"]
@@ -166,13 +182,16 @@ def test_steps_that_cannot_be_recomputed_pause_the_job_until_its_user_allows_a_b
     assert archived.read_text() == (out / "breaks.csv").read_text()
 
 
-def test_run_says_what_would_cure_it_and_takes_a_new_realisation(case, upgrade, tmp_path):
+def test_run_says_what_would_cure_it_and_takes_a_new_realisation(
+    case, upgrade, change_round_off, tmp_path
+):
     out = tmp_path / "out"
     with background("run", case(**CASE), "--out", out, "--workers", 2):
         table = out / "diagnostics.csv"
         wait_until(lambda: table.exists() and table.read_text().count("\n") > UNSAVED)
     Cluster(out / "cluster").down()
     upgrade()
+    change_round_off()
     words = ("run", case(**CASE), "--out", out, "--workers", 1)
     assert "old build" in millrace(*words, status=1).stderr
     shown = len(read_rows(out))

@@ -5,6 +5,17 @@
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
+namespace {
+
+// Only what can no longer be read goes, so files that have vanished from a few disks cost nothing.
+bool was_deleted(const DatasetRecord& record) {
+  return std::ranges::any_of(record.manifest.shards, [&](const ShardRecord& shard) {
+    return !is_readable(shard.placement,
+                        [&](const NodeName& node) { return !record.deleters.contains(node); });
+  });
+}
+
+}  // namespace
 
 void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
   const NodeName& name = heartbeat.info.name;
@@ -15,29 +26,31 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
   for (const auto& [id, dataset] : cluster.datasets) {
     if (!dataset.next.kept) continue;
     const bool is_named = has_its_disk && dataset.nodes.contains(name);
-    if (held.contains(id) && !is_named) moved_.insert(id);
+    if (held.contains(id) && !is_named) has_news_ |= moved_.insert(id).second;
     if (!held.contains(id) && is_named) has_news_ |= deleted_by_[id].insert(name).second;
   }
 }
 
-// Only what can no longer be read goes, so files that have vanished from a few disks cost nothing.
-bool ArchivedSince::was_deleted(const Dataset& dataset) const {
-  const Manifest& manifest = dataset.next.manifest;
-  const std::set<NodeName>* const deleters = find(deleted_by_, manifest.id);
-  if (deleters == nullptr || moved_.contains(manifest.id)) return false;
-  return std::ranges::any_of(manifest.shards, [&](const ShardRecord& shard) {
-    return !is_readable(shard.placement,
-                        [&](const NodeName& node) { return !deleters->contains(node); });
-  });
+// A worker testifies only once, and the others may call a later leader.
+void ArchivedSince::store_deleters(Cluster& cluster) {
+  for (auto& [id, dataset] : cluster.datasets) {
+    std::set<NodeName> deleters = dataset.next.deleters;
+    if (const std::set<NodeName>* const heard = find(deleted_by_, id))
+      deleters.insert(heard->begin(), heard->end());
+    if (moved_.contains(id)) deleters.clear();
+    if (std::exchange(dataset.next.deleters, deleters) != deleters) cluster.touch(id);
+  }
+  deleted_by_.clear();
 }
 
 void ArchivedSince::give_up(Cluster& cluster) {
   if (!std::exchange(has_news_, false)) return;
+  store_deleters(cluster);
   for (auto& [job_id, job] : cluster.jobs) {
     for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records}) {
       for (const DatasetId& id : kept_datasets(cluster, job_id, kind)) {
         Dataset& dataset = cluster.datasets.at(id);
-        if (!was_deleted(dataset)) {
+        if (!was_deleted(dataset.next)) {
           if (kind == DatasetKind::records) break;  // or their series would have a gap
           continue;
         }

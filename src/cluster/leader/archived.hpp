@@ -17,11 +17,11 @@ class ArchivedSince {
   void give_up(Cluster& cluster);
 
  private:
-  bool was_deleted(const Dataset& dataset) const;
+  void store_deleters(Cluster& cluster);
 
-  std::set<std::pair<NodeName, std::string>> heard_;  // with their disks
-  std::map<DatasetId, std::set<NodeName>> deleted_by_;
-  std::set<DatasetId> moved_;  // to a worker that the records do not name
+  std::set<std::pair<NodeName, std::string>> heard_;    // with their disks
+  std::map<DatasetId, std::set<NodeName>> deleted_by_;  // until that is in the records
+  std::set<DatasetId> moved_;                           // to a worker that the records do not name
   bool has_news_ = false;
 };
 

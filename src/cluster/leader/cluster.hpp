@@ -99,8 +99,8 @@ struct PendingSave {
   double first_safe_at = std::numeric_limits<double>::infinity();
   double last_safe_at = 0;
   Rank last_safe;
-  std::map<Rank, std::string> errors;
-  std::set<Rank> own_faults;                      // whose last error no holder caused
+  std::map<Rank, std::map<DatasetKind, std::string>> errors;  // none is empty
+  std::set<Rank> own_faults;                                  // whose last error no holder caused
   std::optional<Rank> unwritten;                  // its solver could not write the shard
   std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
   std::set<NodeName> dropped;                     // holders that became unusable meanwhile

@@ -154,7 +154,7 @@ struct AttemptRecord {
   std::vector<Leg> legs;  // since its earliest fallback; later steps may not be in one yet
   Attempt last_trial;     // whose work was kept, so that the same steps may since have other bits
   bool has_other_start = false;  // with other bits than the one that its first steps followed
-  std::optional<Step> until;     // where it saves and stops, if it repeats a leg
+  std::optional<Step> until;     // where it saves and stops, as at the end of a leg
   Index takeovers = 0;           // planned so far; the number of the latest
   std::optional<PlannedTakeover> takeover;
   std::vector<TakeoverSummary> past_takeovers;  // of every attempt
@@ -331,6 +331,7 @@ struct DatasetRecord {
   std::set<ShardCopy> bad;  // missing or damaged, and not yet rebuilt
   // A steady date. `bad` has every copy that a worker lost in a restart before then.
   double checked = 0;
+  std::set<NodeName> deleters;  // that had let it go on the word of records that are lost
   Index release = 0;  // that wrote it, as kAssignmentVersion counts them, if that is known
 };
 

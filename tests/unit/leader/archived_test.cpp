@@ -59,6 +59,17 @@ TEST_F(ArchivedSince, IsGivenUpOnceTheLastWorkerThatCouldHaveItHasCalled) {
   EXPECT_EQ(snapshots(), Json({20}));
 }
 
+TEST_F(ArchivedSince, IsGivenUpThoughTheLastWorkerCallsALaterLeader) {
+  archive_the_first();
+  world.machines.stop(world.machine(0));
+  restore();
+  world.replace_leader(1);
+  world.run_for(10);
+  world.machines.start(world.machine(0));
+  world.run_for(10);
+  EXPECT_EQ(snapshots(), Json({20}));
+}
+
 TEST_F(ArchivedSince, IsNotWhatWentWithADisk) {
   world.replace_leader(1);
   for (Index i = 0; i < 3; ++i) erase_the_first(world.machine(i));

@@ -150,5 +150,23 @@ TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {
   EXPECT_EQ(world_.ask("submit", "", world_.submission(child, "ada").body).status, 503);
 }
 
+TEST_F(WeakSaves, ABranchThatHasNeverSavedCanBeToldToTakeAStartWithOtherBits) {
+  world_.machines.spread = 1e-12;
+  finish_alone(small_case(1, 105));
+  Case settings = small_case(1, 200, 1000);
+  settings.initial = {.kind = StartKind::job, .job = job_};
+  const JobId parent = std::exchange(job_, world_.submit(settings));
+  world_.run_for(10);
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(20);
+  give_steps_up(parent);
+  world_.run_for(200);
+  ASSERT_EQ(status()["state"], "paused");
+  give_steps_up(job_);
+  world_.run_until(job_, "finished", 200);
+}
+
 }  // namespace
 }  // namespace millrace::model

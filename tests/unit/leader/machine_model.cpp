@@ -192,7 +192,8 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
       continue;
     }
     const bool is_rebuilt = task.source && &holder == &owner;
-    if (holder.full_until > now_) {
+    if (holder.full_until > now_ ||
+        (holder.takes_only_records && task.dataset.kind == DatasetKind::save)) {
       holder.has_refused = true;
       fail_on(node, ": the disk is full");
       if (is_rebuilt) return result;
@@ -505,7 +506,8 @@ bool Machines::is_at_end(const Team& team) const {
   return time.reached_exactly(team.field.step,
                               rounds_times ? with_rounding(team.field.time) : team.field.time) ||
          (time.until_converged && team.field.step == converges_at &&
-          team.field.step >= team.assignment->shown);
+          (team.field.step >= team.assignment->shown ||
+           team.ranks[0]->machine->info.assignment_version < kAssignmentVersion));
 }
 
 void Machines::save(Team& team, bool last) {

@@ -76,6 +76,7 @@ struct Machine {
   double hung_until = 0;                // its disk answers no call on a copy
   std::optional<double> disk_tried_at;  // since it hung
   bool hides_fullness = false;          // it still reports free space, as under a quota
+  bool takes_only_records = false;      // since they are small
   bool has_refused = false;             // a copy, since it filled
   Index foreign_bytes = 0;              // of other programs' files
   Index stored_bytes = 0;               // the part of those that it reports as copies

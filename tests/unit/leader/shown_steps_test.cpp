@@ -116,6 +116,7 @@ TEST(ShownSteps, TheOldBuildCuresAnUpgradeThatCameTooSoon) {
 
 TEST(ShownSteps, ANewBuildIsTriedAgainOnceItHasTheMachinesForTheOldLayout) {
   Unsaved run;
+  run.leave_memory_for_one_rank();
   run.upgrade("b");
   run.world.crash(run.world.machine(3));
   run.world.run_until([&] { return run.status()["departed_step"] != nullptr; }, 20);

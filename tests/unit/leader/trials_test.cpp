@@ -178,5 +178,46 @@ TEST_P(WeakSavesEitherWay, ATrialThatFailsAmongSavedStepsKeepsAsMuchOutputAsItCa
   }
 }
 
+TEST_P(WeakSavesEitherWay, ANewBuildIsTriedWithTheShownLayoutFirstAndWithTheWantedOneOnlyOnce) {
+  const bool has_drifted = GetParam();
+  world_.machines.spread = has_drifted ? 0.1 : 1e-12;
+  Case settings = small_case(4, kEndless, 1000);
+  settings.resources.min_workers = 1;
+  stop_others(2);
+  world_.run_for(15);
+  job_ = world_.submit(settings);
+  world_.run_until([&] { return world_.seen[job_].step >= 20; }, 100);
+  const Json shown = status()["layout_id"];
+  stop_others(0);
+  world_.run_for(15);
+  for (auto& [name, machine] : world_.machines.all) machine.info.build = "b";
+  start_others(0);
+  world_.run_for(400);
+  const Json history = status()["history"];
+  ASSERT_EQ(history.size(), 3);
+  EXPECT_EQ(history[1]["layout_id"], shown);
+  EXPECT_EQ(history[2]["workers"], 4);
+  EXPECT_EQ(status()["state"], has_drifted ? "paused" : "running");
+}
+
+TEST_F(WeakSaves, SolversOfAnEarlierReleaseEndNoTrialWhereTheJobWouldHaveConverged) {
+  world_.machines.spread = 1e-12;
+  world_.machines.converges_at = Step(10);
+  Case settings = small_case(1, 100, 1000);
+  job_ = world_.submit(settings);
+  world_.run_until([&] { return world_.seen[job_].step >= 30; }, 100);
+  stop_others(0);
+  world_.run_for(15);
+  settings.time.until_converged = 0.01;
+  ASSERT_EQ(world_.ask("amend", job_, {{"settings", settings}}).status, 200);
+  for (auto& [name, machine] : world_.machines.all) {
+    machine.info.build = "old";
+    machine.info.assignment_version = 2;
+  }
+  start_others(0);
+  world_.run_until(job_, "finished", 200);
+  EXPECT_EQ(saved(), 100);
+}
+
 }  // namespace
 }  // namespace millrace::model

@@ -1,8 +1,6 @@
 // What a job keeps while its saves are weak, and for how long.
 #include "leader/weak_saves.hpp"
 
-#include <gtest/gtest-spi.h>
-
 namespace millrace::model {
 namespace {
 
@@ -164,8 +162,7 @@ TEST_F(WeakSaves, AFinishedJobKeepsTheWayToLostOutputHoweverLongItLacksRoom) {
   expect_whole();
 }
 
-// Expected to fail. `resume` takes a cancelled job only once it has gone back.
-TEST_F(WeakSaves, KnownIssueACancelledJobCannotBeToldToGoBackAMillionSteps) {
+TEST_F(WeakSaves, ACancelledJobCanBeToldToGoBackAMillionSteps) {
   start(small_case(1, 20));
   world_.run_until(job_, "finished", 10);
   stop_others();
@@ -177,8 +174,15 @@ TEST_F(WeakSaves, KnownIssueACancelledJobCannotBeToldToGoBackAMillionSteps) {
   lose_own_disk();
   start_others();
   world_.run_for(300);
-  const int answer = world_.ask("resume", job_, {{"new_realisation", true}}).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, 200), "answer");
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
+  const Json attempt = status()["attempt"];
+  give_steps_up(job_);
+  world_.run_for(30);
+  EXPECT_EQ(status()["state"], "cancelled");
+  EXPECT_EQ(status()["attempt"], attempt);
+  EXPECT_EQ(status()["breaks"].size(), 1);
+  EXPECT_EQ(exported().at("save").at("step"), 20);
+  EXPECT_EQ(protection(), 3);
 }
 
 TEST_P(WeakSavesEitherWay, TheSafeOneOutlastsAMillionStepsAndOnlyAUserMakesTheJobGoBackSoFar) {
@@ -301,6 +305,13 @@ TEST_F(WeakSaves, TheRecordOfAJobThatHasGoneBackHasAFormatThatEarlierReleasesRef
   world_.machines.start(world_.machine(0));
   expect_whole();
   EXPECT_EQ(format(), 1);
+}
+
+TEST_F(WeakSaves, RecordsThatAreSafeDoNotHideThatTheirShardIsRefused) {
+  start(with_output(kEndless));
+  world_.machine(0).takes_only_records = true;
+  world_.run_for(20);
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("cannot store on w0000: the disk is full"));
 }
 
 }  // namespace

@@ -20,6 +20,11 @@ constexpr double kLongestWaitToStartSeconds = 20;
 // After a replay that was held up. Its results can be archived meanwhile, which makes room.
 constexpr double kRestSeconds = 600;
 
+bool lacks_start(const Cluster& cluster, const Job& job) {
+  const Dataset* const start = dataset_of(cluster, job, {});
+  return !job.progress().save && start != nullptr && is_unreadable(*start);
+}
+
 // The less output it lacks the better, and then the later.
 std::pair<Index, Step> merit_of(const Cluster& cluster, const Job& job, const SavePoint& point) {
   return {-std::ranges::count_if(output_with(cluster, job, point),
@@ -145,13 +150,17 @@ void go_to(Cluster& cluster, Job& job, SavePoint point) {
 void choose_save(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
   if (job.deleted || !job.new_datasets.empty()) return;
-  if (progress.fallbacks.empty() || !job.next.attempt) return job.unreadable_since.reset();
+  // Without a save of its own, it can only be told to take a start that has been made again.
+  if ((progress.fallbacks.empty() || !job.next.attempt) && !lacks_start(cluster, job))
+    return job.unreadable_since.reset();
   const bool lacks_save =
       !job.run && !is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster));
   const SavePoint* point = best_sure_fallback(cluster, job);
   if (point == nullptr && !lacks_save) {
     // The order was about this loss, and not about the next.
-    if (!has_unsaved_steps(job) && std::exchange(progress.may_break, false)) cluster.touch(job.id);
+    const bool repeats_steps =
+        progress.is_final() ? has_lost_steps(progress) : has_unsaved_steps(job);
+    if (!repeats_steps && std::exchange(progress.may_break, false)) cluster.touch(job.id);
     return job.unreadable_since.reset();
   }
   job.unreadable_since = job.unreadable_since.value_or(cluster.now);
@@ -252,7 +261,7 @@ std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& j
             "of that room lets it go after 10 minutes. To give it up at once, {}",
             output->id().kind == DatasetKind::save ? "snapshot of" : "planes and probes before",
             output->id().step, name_of(progress.fallbacks.front()), how_to_forget(output->id()));
-  } else if (job.unreadable_since && !job.run && !progress.is_final()) {
+  } else if (job.unreadable_since && !job.run) {
     return fmt::format(
         "it has kept {}; if the machines that it lacks will not return, `millrace resume {} "
         "--new-realisation` goes on from that, and marks a break if the steps cannot be repeated",

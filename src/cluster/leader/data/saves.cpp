@@ -42,14 +42,15 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
   // An earlier placement may protect less, or name a machine that has been lost.
   if (save == nullptr || result.record.placement != job.placements[rank.value]) return;
   if (!result.error.empty()) {
-    save->errors[rank] = result.error;
+    save->errors[rank][id.kind] = result.error;
     Worker& owner = *job.run->members[rank.value];
     note_failed_copies(cluster, owner, result);
     save->own_faults.erase(rank);
     if (result.culprit.empty() || result.culprit == owner.name()) save->own_faults.insert(rank);
     return;
   }
-  save->errors.erase(rank);
+  save->errors[rank].erase(id.kind);
+  if (save->errors[rank].empty()) save->errors.erase(rank);
   if (save->unwritten == rank) save->unwritten.reset();
   auto& shards = id.kind == DatasetKind::records ? save->records : save->shards;
   if (!shards.insert_or_assign(rank, result.record).second) return;
@@ -223,7 +224,7 @@ void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
     return;
   }
   if (PendingSave* const save = pending(cluster, job, report.status.save_error_step)) {
-    save->errors[report.rank] = report.status.save_error;
+    save->errors[report.rank][DatasetKind::save] = report.status.save_error;
     save->unwritten = report.rank;
   }
 }
@@ -246,7 +247,8 @@ void watch_saves(Cluster& cluster, Job& job) {
   const std::optional<Rank> hung = find_hung_rank(cluster, job, save);
   if (!hung && save.errors.empty()) return;
   const Rank rank = hung ? *hung : save.unwritten.value_or(save.errors.begin()->first);
-  const std::string error = hung ? "its disk does not answer" : save.errors.at(rank);
+  const std::string error =
+      hung ? "its disk does not answer" : save.errors.at(rank).begin()->second;
   // A later save would only hang behind it, if the solver could even begin one.
   const bool required = save.notice->required() || hung;
   const bool lacks_room = hung || save.unwritten || is_full(*run.members[rank.value]);
@@ -310,7 +312,8 @@ std::optional<std::string> save_delay(const Cluster& cluster, const Job& job) {
   const auto& [step, save] = *run.saves.begin();
   if (!save.errors.empty()) {
     const auto& [rank, error] = *save.errors.begin();
-    return fmt::format("the save of step {} is held up on {}", step, trouble_of(job, rank, error));
+    return fmt::format("the save of step {} is held up on {}", step,
+                       trouble_of(job, rank, error.begin()->second));
   }
   const double seconds = cluster.now - save.since;
   if (seconds < kLeastDelaySeconds + 2 * run.estimate.seconds_per_save) return std::nullopt;

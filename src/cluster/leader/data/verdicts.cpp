@@ -127,6 +127,7 @@ class Outcome {
       worker->unanswered.clear();
       worker->silent_until = kLongAgo;
     }
+    if (sound_.contains(node)) dataset_.next.deleters.erase(node);
     if (questioned_.contains(node)) return;
     if (is_named(node) && (sound_.contains(node) || is_damaged(node))) {
       if (sound_.contains(node)) dataset_.next.bad.erase({shard_.rank, node});

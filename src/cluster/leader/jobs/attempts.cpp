@@ -10,6 +10,7 @@
 #include "cluster/leader/jobs/legs.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/placing.hpp"
+#include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 
 namespace millrace::leader {
@@ -136,6 +137,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   if (!has_unsaved_steps(job)) attempt.shown_with.reset();
   attempt.until = attempt.shown_by ? end_of_next_trial(cluster, job, attempt.agreed)
                                    : end_of_replay(cluster, job);
+  if (attempt.shown_by && may_end_trial_early(job, *crew.workers.front()))
+    attempt.until = attempt.until.value_or(job.log.end());
   const bool only_catches_up = crew.only_catches_up || attempt.until || attempt.shown_with;
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};

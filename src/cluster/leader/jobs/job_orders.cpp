@@ -59,7 +59,11 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
     if (may_break) allow_new_realisation(cluster, job);
     return;
   }
-  if (std::exchange(job.progress().is_called_off, false)) return cluster.touch(job.id);
+  const bool was_called_off = std::exchange(job.progress().is_called_off, false);
+  if (was_called_off || (may_break && job.progress().is_final() && job.unreadable_since)) {
+    if (may_break) allow_new_realisation(cluster, job);
+    return cluster.touch(job.id);
+  }
   require_resumable(job);
   if (!job.progress().active && job.progress().state != JobState::finished)
     require_place_in_queue(cluster, job.spec().user);

@@ -65,11 +65,23 @@ bool is_at_dead_end(const Cluster& cluster, const Job& job) {
   return job.progress().departed && !last_step_to_keep(cluster, job, agreed_on_trial(job));
 }
 
+bool was_last_used(const Job& job, const Author& author) {
+  return author == Author{job.next.attempt->layout, job.next.attempt->arithmetic};
+}
+
 // Whether it has just failed to give the rows that were shown, or must not try.
 bool is_refuted(Cluster& cluster, Job& job, const Crew& crew) {
-  const AttemptRecord& last = *job.next.attempt;
   return allows_no_trial(cluster, job) ||
-         (is_at_dead_end(cluster, job) && author_of(crew) == Author{last.layout, last.arithmetic});
+         (is_at_dead_end(cluster, job) && was_last_used(job, author_of(crew)));
+}
+
+// Another build often has the same arithmetic, and another layout never does. So the layout of the
+// shown steps comes first, and the one that is wanted comes last, which ends the trials.
+bool is_tried_first(const Cluster& cluster, const Job& job, const Author& nearest,
+                    const Author& wanted) {
+  return nearest != wanted && nearest.layout.upright &&
+         !(is_on_trial(job) && was_last_used(job, wanted)) &&
+         !(is_at_dead_end(cluster, job) && was_last_used(job, nearest));
 }
 
 // The saves of the steps that are given up lead nowhere, but their records stay if they join on.
@@ -161,13 +173,14 @@ void watch_trial(Cluster& cluster, Job& job) {
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
                                          std::vector<Worker*> candidates, const Room& room) {
   if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;
-  if (std::optional<Crew> crew =
-          crew_of(author_of(job), cluster, job, std::move(candidates), room)) {
-    crew->only_catches_up = true;
-    return crew;
-  }
-  if (is_refuted(cluster, job, wanted)) return std::nullopt;
-  return wanted;
+  std::optional<Crew> crew = crew_of(author_of(job), cluster, job, candidates, room);
+  if (!crew && is_refuted(cluster, job, wanted)) return std::nullopt;
+  const Author nearest{author_of(job).layout, author_of(wanted).arithmetic};
+  if (!crew && is_tried_first(cluster, job, nearest, author_of(wanted)))
+    crew = crew_of(nearest, cluster, job, std::move(candidates), room);
+  if (!crew) return wanted;
+  crew->only_catches_up = true;
+  return crew;
 }
 
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
@@ -309,6 +322,7 @@ void allow_new_realisation(Cluster& cluster, Job& job) {
     job.progress().may_break = true;
     cluster.touch(job.id);
   }
+  if (job.progress().is_final() && !has_lost_steps(job.progress())) return;
   // An attempt that has gone beyond the steps that it began by repeating has none in doubt.
   if (!has_unsaved_steps(job) || (job.run && job.log.end() > job.next.attempt->replay_to)) return;
   job.progress().may_break = true;

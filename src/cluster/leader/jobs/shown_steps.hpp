@@ -4,7 +4,8 @@
 //
 // 1. keeps its layout, with several ranks on some machines if need be, until it has caught up and
 //    saved;
-// 2. tries another layout or build, and keeps nothing unless every row agrees with the log;
+// 2. tries another build, or else another layout, and keeps nothing unless every row agrees with
+//    the log;
 // 3. waits for machines that can do the first, or for its user to allow a new realisation.
 #pragma once
 

@@ -40,6 +40,10 @@ bool is_too_old(const Cluster& cluster, const Arithmetic& kind, const Job& job) 
   return false;
 }
 
+bool may_end_trial_early(const Job& job, const Worker& worker) {
+  return job.spec().settings.time.until_converged && release_of(worker.info()) <= kThirdRelease;
+}
+
 std::optional<std::string> wait_for_upgrade(const Cluster& cluster, const Job& job, Index needed) {
   std::optional<Index> least;
   Index able = 0, too_old = 0;
