@@ -12,4 +12,7 @@ after 6 s, and each new leader waited anew.
 **Test.** `test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes` asks that nobody took over, and
 `Backlog.ALeaderThatListensIsTakenForCutOffOnlyIfItHearsFewer`.
 
+With one coordinator still down it takes 20 s, as the manual now says. The other two first wait 10 s for workers that know
+their disks' ages, and only then have a leader. The two waits are separate defences, and were left so.
+
 **Cost.** None.

@@ -13,5 +13,9 @@ turns, or a crash between the new stamp and its record would look like a copy.
 **Test.** `test_folders_that_are_restored_in_place_are_known_for_copies` in `tests/system/test_restores.py`. The test of
 three snapshots now takes the folders themselves as the snapshots, and is still expected to fail.
 
-**Cost.** A few small writes at each start. A copy of a running coordinator that is restored in place before its next start
-is still like a snapshot.
+A model that tested this from outside then restored a copy of a running coordinator, which has the present stamp. But
+`disk.json` is written every second or two, so it is always put back, and then
+[was changed before its birth](backup-made-before-the-upgrade-is-not-known-as-a-copy.md). That sign now counts with a stamp too.
+`Disk.SoIsOneThatIsPutBackBesideItsStamp` holds it. The stamps remain for file systems that keep no times of birth.
+
+**Cost.** A few small writes at each start.

@@ -9,15 +9,15 @@
 namespace millrace::coordinator {
 namespace {
 
-TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) {
+void expect_a_copy_to_be_known(bool is_in_place) {
   const TemporaryFolder folder, copy;
   const Site site{.data_folder = folder.path()}, restored{.data_folder = copy.path()};
   const Path file = folder.path() / "disk.json";
-  write_disk_record(site, {});
+  write_disk_record(site, {.stamp = is_in_place ? add_stamp(restored, 0) : 0});
   if (struct statx status{}; ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &status) != 0 ||
                              (status.stx_mask & STATX_BTIME) == 0)
     GTEST_SKIP() << "this file system keeps no times of birth";
-  EXPECT_FALSE(is_a_copy(site, read_disk_record(site).value()));
+  EXPECT_FALSE(is_a_copy(restored, read_disk_record(site).value()));
 
   // As `cp -a` does, a second later.
   std::filesystem::copy_file(file, copy.path() / "disk.json");
@@ -27,6 +27,10 @@ TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) {
   write_disk_record(restored, read_disk_record(restored).value());
   EXPECT_TRUE(is_a_copy(restored, read_disk_record(restored).value()));
 }
+
+TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) { expect_a_copy_to_be_known(false); }
+
+TEST(Disk, SoIsOneThatIsPutBackBesideItsStamp) { expect_a_copy_to_be_known(true); }
 
 }  // namespace
 }  // namespace millrace::coordinator

@@ -42,11 +42,14 @@ Index stamp_of(const Path& file) {
 
 // Only a program that copies a file with its times can bring that about.
 bool was_changed_before_its_birth(const Path& file) {
+  constexpr double kSkewSeconds = 0.5;  // a file server may take the two from different clocks
+  const auto seconds = [](const statx_timestamp& time) {
+    return static_cast<double>(time.tv_sec) + 1e-9 * time.tv_nsec;
+  };
   struct statx status {};
   return ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) == 0 &&
          (status.stx_mask & STATX_BTIME) != 0 &&
-         std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec) <
-             std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+         seconds(status.stx_mtime) + kSkewSeconds < seconds(status.stx_btime);
 }
 
 // The oldest first.
@@ -71,8 +74,8 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
     fail<BadInput>("{} was written by a newer millrace", file.string());
   stored.emplace("vouched_age", stored.at("age"));
   auto record = stored.get<DiskRecord>();
-  // Earlier releases made no stamp.
-  if (record.stamp == 0 && was_changed_before_its_birth(file)) record.stamp = kStampOfACopy;
+  // Earlier releases made no stamp, and a copy of a running coordinator has the present one.
+  if (was_changed_before_its_birth(file)) record.stamp = kStampOfACopy;
   return record;
 }
 
