@@ -210,6 +210,16 @@ def test_an_open_channels_own_field_is_taken_though_it_is_slow_at_the_lid(start,
     assert start(path="parent/final.h5", **tables)["u"][-1].mean() < 0.3
 
 
+def test_a_flow_that_rotation_has_turned_along_z_is_not_slow_at_the_lid(start, tmp_path):
+    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]}, "walls": {"top": "free-slip"},
+              "flow": {"re_bulk": 1000, "rotation": [0, 0.01, 0]}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "laminar"},
+                         time={"steps": 2})
+    write_field(tmp_path / "start", {name: before[name] for name in "uvw"})
+    assert before["u"][-1].mean() < 0.1
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
+
+
 def test_streaks_that_end_as_they_begin_are_taken(turbulent, start, tmp_path):
     y, z = turbulent["y"][:, None, None], turbulent["z"][:, None]
     u = (1 - y**2) * (1.5 + 0.2 * np.cos(np.pi * z)) + 0 * turbulent["u"]

@@ -1,0 +1,13 @@
+# A flow that rotation had turned was refused as having a wall at its lid
+
+**Found by.** A scan of random cases, started from their own fields in CaNS's format, by the model that was fixing their frames.
+
+**How it showed.** A laminar open channel with a flow rate and rotation about y had u = 0 and w = 6.9 at its lid, and was refused.
+
+**Cause.** Only u was asked whether it is slow there.
+
+**Fix.** The whole mean speed is.
+
+**Test.** `test_a_flow_that_rotation_has_turned_along_z_is_not_slow_at_the_lid` in `tests/system/test_foreign_starts.py`.
+
+**Cost.** None.
