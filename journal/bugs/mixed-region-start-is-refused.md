@@ -6,9 +6,11 @@
 
 **Cause.** Its rim has the cliffs that an unwritten block of the same field would have.
 
-**Fix.** A writer leaves out boxes, whose sides lie apart. Zeros whose rim is a staircase are no hole in a scalar.
+**Fix.** A writer leaves out boxes, whose sides lie apart. Zeros that are three cells thick, and whose rim is a staircase,
+are no hole in a scalar. My first rule lacked the thickness, and let through a run of zero bytes that began within a line.
+In 400 random fields, all 160 balls and cylinders are taken, and runs and blocks are refused as before.
 
-**Test.** `test_a_mixed_region_of_zeros_is_taken`, and "two blocks" among the faults, in `tests/system/test_foreign_starts.py`.
+**Test.** `test_a_mixed_region_of_zeros_is_taken`, and "two blocks" and "last bytes" among the faults, in `tests/system/test_foreign_starts.py`.
 
 **Cost.** A region that is meant to be a box of zeros has the very bytes of an unwritten one, and still needs 1e-30 there.
 A hole beside a round region of true zeros passes, unless it crosses half a section.

@@ -110,6 +110,10 @@ FAULTS = {
     "no last z": (with_theta(np.s_[:, -1], 0), "theta breaks off"),
     "two blocks": (lambda f: with_theta(np.s_[16:, 4:8, 4:8], 0)(
         with_theta(np.s_[12:, 8:12, 8:12], 0)(f)), "theta breaks off"),
+    "run of bytes": (with_theta(np.unravel_index(range(4150, 4250), (24, 16, 16)), 0),
+                     "theta breaks off"),
+    "last bytes": (with_theta(np.unravel_index(range(6055, 6144), (24, 16, 16)), 0),
+                   "theta breaks off"),
     "pencil of zeros": (with_theta(np.s_[:, 8:10, 8:10], 0, offset=300), "theta is 0 in 96 of"),
     "lone mark": (with_theta(np.s_[5, 5, 5], -9999), "theta is -9999 in 1 of"),
     "block of marks": (with_theta(np.s_[5, :4], 1e20), "theta is 1e+20 in 64 of"),

@@ -57,7 +57,11 @@ class CliffsAlong {
     found.look_at(shores[1], shores[0]);
     places_[place] = places_[place] + found;
     if (is_in_a_row) of_rows_ = of_rows_ + found;
-    if (shores[0].edge != 0 && shores[1].edge == 0 && shores[1].inner == 0) begins_at_[place] = 1;
+    if (shores[1].edge != 0) return;
+    if (shores[0].edge == 0)
+      are_thick_ = true;
+    else
+      begins_at_[place] = 1;
   }
 
   bool are_of_eddies(double least_size) const {
@@ -72,10 +76,13 @@ class CliffsAlong {
     return all.count >= kFewestCliffsOfHole && all.height > kSheer * all.slope;
   }
 
-  // What a writer leaves out is made of boxes, whose sides lie apart. A curved rim is a staircase.
-  bool lie_on_a_curve() const {
+  // A curved rim does. The boxes that a writer leaves out have their sides apart.
+  bool form_stairs() const {
     return std::ranges::adjacent_find(begins_at_, std::logical_and()) != begins_at_.end();
   }
+
+  // A run of bytes has stairs too, but is thinner than three cells, unless it cuts across.
+  bool are_thick() const { return are_thick_; }
 
   // A writer that stopped within a plane leaves them at two places.
   bool cut_across(Index points) const {
@@ -90,6 +97,7 @@ class CliffsAlong {
  private:
   std::vector<Cliffs> places_;
   std::vector<char> begins_at_;  // whether a row of zeros does
+  bool are_thick_ = false;
   Cliffs of_rows_;
 };
 
@@ -136,7 +144,8 @@ Zeros zeros_of(ArraySource& arrays, std::string_view name, const Box& cells, con
   }
   return {.are_a_hole = kLeastFieldsOverHole * zeros < cells.size() &&
                         std::ranges::any_of(axes, &CliffsAlong::bound_a_hole),
-          .are_round = std::ranges::any_of(axes, &CliffsAlong::lie_on_a_curve),
+          .are_round = std::ranges::any_of(axes, &CliffsAlong::form_stairs) &&
+                       std::ranges::all_of(axes, &CliffsAlong::are_thick),
           .cut_across = std::ranges::any_of(
               axes, [&](const CliffsAlong& axis) { return axis.cut_across(cells.size()); }),
           .lie_among_eddies = std::ranges::any_of(
