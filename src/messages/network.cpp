@@ -127,6 +127,30 @@ class SocketLink final : public Link,
 
   // The end of the handshake may have brought the first frames with it.
   void read_with_tls() {
+    decrypt();
+    if (ended_) return;
+    arrived_.resize(kTlsPieceBytes);
+    socket_.async_read_some(asio::buffer(arrived_),
+                            [this, self = shared_from_this()](std::error_code error, Index count) {
+                              if (!error) take_all_arrived(count, error);
+                              if (error && !ended_) return end(describe(error));
+                              if (!ended_) read_with_tls();
+                            });
+  }
+
+  // With one piece a turn, thousands of long frames would all be finished last, and a reader that
+  // is far behind would seem neither busy nor in touch with anybody.
+  void take_all_arrived(std::size_t count, std::error_code& error) {
+    std::size_t left = count == arrived_.size() ? socket_.available(error) : 0;
+    for (; !error; left -= count) {
+      tls_->feed(ByteView(arrived_).first(count));
+      if (left == 0) return;
+      decrypt();
+      count = socket_.read_some(asio::buffer(arrived_, left), error);
+    }
+  }
+
+  void decrypt() {
     try {
       for (;;) {
         const auto [unfilled, staging] = reader_.space();
@@ -135,15 +159,8 @@ class SocketLink final : public Link,
         reader_.commit(count);
       }
     } catch (const std::exception& failure) {
-      return end(failure.what());
+      end(failure.what());
     }
-    arrived_.resize(kTlsPieceBytes);
-    socket_.async_read_some(asio::buffer(arrived_),
-                            [this, self = shared_from_this()](std::error_code error, Index count) {
-                              if (error) return end(describe(error));
-                              tls_->feed(ByteView(arrived_).first(count));
-                              read_with_tls();
-                            });
   }
 
   // A short frame and its header make one record.

@@ -84,7 +84,8 @@ void LeaderLine::send(Heartbeat heartbeat) {
 bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const {
   if (!heartbeat.inventory || coordinator.inventory != heartbeat.inventory) return false;
   const auto datasets = static_cast<double>(heartbeat.inventory->size());
-  return monotonic_seconds() - coordinator.inventory_at <
+  const double stretch = std::max(backlog_ / kHeartbeatSeconds, 1.0);
+  return (monotonic_seconds() - coordinator.inventory_at) / stretch <
          std::max(kPeriodsForEachDataset * datasets * period_,
                   leader_ != nullptr ? kInventorySeconds : 0);
 }

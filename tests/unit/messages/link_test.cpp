@@ -68,6 +68,36 @@ TEST_F(EchoServer, FramesSentBeforeConnectingOrClosingArriveWholeAndInOrder) {
   }
 }
 
+TEST(Network, ALongFrameThatHasArrivedIsNotPassedByALaterOne) {
+  std::atomic<int> frames = 0;
+  std::promise<void> may_go_on;
+  std::size_t last_size = 0;
+  Network server(kKey), client(kKey);
+  Descriptor listener = listen_on({"127.0.0.1", 0});
+  const Address address{"127.0.0.1", port_of(listener)};
+  server.accept(std::move(listener), [&](const std::shared_ptr<Link>& link) {
+    link->start({[&, link](const Bytes& frame) {
+                   last_size = frame.size();
+                   ++frames;
+                   if (frame.empty()) may_go_on.get_future().wait();
+                 },
+                 [](const std::string& /*why*/) {}});
+  });
+  std::vector<std::shared_ptr<Link>> links;
+  for (const int size : {1, 1, 0}) {
+    links.push_back(client.connect(address, kPatience, Network::Secrecy::tls));
+    links.back()->send(Bytes(size));
+    while (frames < std::ssize(links)) std::this_thread::yield();
+  }
+  for (const auto& [link, size] : {std::pair(links[0], 20'000), {links[1], 10}}) {
+    link->send(Bytes(size));
+    while (link->backlog() > 0) std::this_thread::yield();
+  }
+  may_go_on.set_value();
+  while (frames < 5) std::this_thread::yield();
+  EXPECT_EQ(last_size, 10);
+}
+
 TEST_F(EchoServer, OverTlsNeitherAnotherKeyNorAClientsRightMakesANode) {
   Network stranger(ClusterKey{"another key"});
   EXPECT_THAT(run_to_close(*stranger.connect(address_, kPatience, Network::Secrecy::tls)).why,
