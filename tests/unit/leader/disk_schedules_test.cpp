@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "leader/disk_oracle.hpp"
+#include "leader/protection_audit.hpp"
 #include "leader/seeds.hpp"
 
 namespace millrace::model {
@@ -237,6 +238,7 @@ class DiskSchedule {
   }
 
   World world_;
+  ProtectionAudit audit_{world_};
   JobId job_;
   std::optional<DiskOracle> oracle_;
   std::map<NodeName, double> starts_;

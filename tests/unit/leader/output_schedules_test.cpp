@@ -190,6 +190,7 @@ class OutputSchedule {
   }
 
   World world_;
+  ProtectionAudit audit_{world_};
   bool is_harsh_;  // it also destroys disks beyond the protection that is owed
   Case settings_;
   JobId job_;

@@ -1,6 +1,22 @@
 #include "leader/protection_audit.hpp"
 
+#include <cmath>
+
 namespace millrace::model {
+namespace {
+
+// The manual's longest time to notice a silent loss, under a new leader.
+constexpr double kNoticeSeconds = 24;
+constexpr double kDeadDiskSeconds = 70;  // a worker tries its disk every 10 s, and waits a minute
+
+Index losses_survived(const Placement& placement, std::span<const Machine* const> holders) {
+  const Index owners = std::ranges::count_if(
+      holders, [&](const Machine* holder) { return holder->info.name == placement.owner; });
+  const Index spare = std::ssize(holders) - owners - std::max<Index>(placement.data_fragments, 1);
+  return owners > 0 ? std::max<Index>(spare + 1, 0) : spare;
+}
+
+}  // namespace
 
 const Manifest* start_of(const Store& store, const JobId& job) {
   const auto spec = store.state.files.find(std::string(leader::kSpecPrefix) + job);
@@ -17,7 +33,7 @@ std::optional<leader::Progress> progress_of(const Store& store, const JobId& job
 
 ProtectionAudit::ProtectionAudit(World& world) : world_(world) {
   world.watchers.emplace_back([this](bool is_shown) {
-    look_at_disks();
+    look_at_disks(is_shown && term_ == world_.term());
     // The leader measures protection at the tick after it has heard.
     if (std::exchange(term_, world_.term()) != world_.term()) had_heard_ = false;
     const bool had_heard = std::exchange(had_heard_, is_shown && has_heard_of_every_restart());
@@ -26,7 +42,7 @@ ProtectionAudit::ProtectionAudit(World& world) : world_(world) {
   });
 }
 
-void ProtectionAudit::look_at_disks() {
+void ProtectionAudit::look_at_disks(bool is_watched) {
   for (const auto& [name, machine] : world_.machines.all) {
     Disk& disk = disks_[name];
     if (std::exchange(disk.pid, machine.info.pid) == machine.info.pid)
@@ -35,6 +51,9 @@ void ProtectionAudit::look_at_disks() {
     else
       had_heard_ = false;
     disk.copies = machine.disk;
+    const bool is_dead = std::isinf(machine.full_until) && machine.disk.empty();
+    if (!is_watched || machine.up) disk.up_at = world_.now;
+    if (!is_watched || !is_dead) disk.alive_at = world_.now;
   }
 }
 
@@ -48,19 +67,26 @@ bool ProtectionAudit::has_heard_of_every_restart() {
 void ProtectionAudit::check(const JobId& job) {
   const std::optional<Json> status = world_.leader().status(job);
   if (!status || status->at("protection").is_null()) return;
-  const Index claimed = status->at("protection").at("workers");
-  if (claimed < 1) return;
+  const Protection claimed{status->at("protection").at("workers"),
+                           status->at("protection").at("rack")};
+  // It shows 0 while all that is left is being checked.
+  double& zero_since = zero_since_[job];
+  if (claimed.workers != 0) zero_since = world_.now;
+  if (claimed.workers < 0 || (claimed.workers == 0 && world_.now - zero_since < kNoticeSeconds))
+    return;
 
   const Step saved = status->at("saved_step");
   const Store& store = world_.store;
   // Another save of the same step may still be stored, for a hold or as another job's start.
   // The store can be a batch ahead of what the leader shows.
   const std::optional<leader::Progress> progress = progress_of(store, job);
-  if (progress && progress->shown_saved_row().step == saved)
+  // A job that has ended for good goes on showing a save that it has given up.
+  if (progress &&
+      (progress->saved() == saved || (progress->is_final() && progress->has_given_up(saved))))
     last_saves_[job] = progress->last_save();
   const leader::SavePoint& last = last_saves_[job];
   std::vector<DatasetId> kept;
-  std::map<Step, DatasetId> snapshots;  // the safest of each step
+  std::map<Step, DatasetId> snapshots;  // of each step, one that bears the claim out if any does
   for (const auto& [key, manifest] : store.manifests) {
     const DatasetId& id = manifest.id;
     if (id.job != job || id.step > saved) continue;
@@ -68,44 +94,46 @@ void ProtectionAudit::check(const JobId& job) {
     if (!store.kept.contains(id)) continue;
     if (id.kind == DatasetKind::records) {
       if (!leader::is_on_a_detour(id, last.detours)) kept.push_back(id);
-    } else if (DatasetId& safest = snapshots.try_emplace(id.step, id).first->second;
-               losses_survived(manifest) > losses_survived(*store.manifest(safest))) {
-      safest = id;
+    } else if (const auto twin = world_.leader().dataset(id);
+               snapshots.try_emplace(id.step, id).second ||
+               (twin && survived_by(*twin->manifest) >= claimed)) {
+      snapshots[id.step] = id;
     }
   }
   for (const auto& [step, id] : snapshots) kept.push_back(id);
-  if (saved == Step(0) && !starts_.contains(job))
+  if (saved == Step(0))
     if (const Manifest* const start = start_of(world_.store, job)) starts_[job] = start->id;
   if (saved == Step(0) && starts_.contains(job)) kept.push_back(starts_.at(job));
 
   for (const DatasetId& id : kept) {
     const std::optional<leader::DatasetAccess> access = world_.leader().dataset(id);
     if (!access) continue;
-    const Index survived = losses_survived(*access->manifest);
-    require(survived >= claimed, "job {} is said to survive {} losses, but {} survives {}", job,
-            claimed, id.text(), survived);
-    ++claims_;
+    const Protection survived = survived_by(*access->manifest);
+    require(survived >= claimed, "job {} is said to survive {} losses{}, but {} survives {}{}", job,
+            claimed.workers, claimed.rack ? " or a rack" : "", id.text(), survived.workers,
+            survived.rack ? " or a rack" : "");
+    claims_ += claimed.workers > 0 ? 1 : 0;
   }
 }
 
-Index ProtectionAudit::losses_survived(const Manifest& manifest) const {
-  Index least = std::numeric_limits<Index>::max();
-  for (const ShardRecord& shard : manifest.shards)
-    least = std::min(least, losses_survived(manifest.id, shard));
+Protection ProtectionAudit::survived_by(const Manifest& manifest) const {
+  Protection least{std::numeric_limits<Index>::max(), true};
+  for (const ShardRecord& shard : manifest.shards) {
+    std::vector<const Machine*> holders;
+    for (const auto& [node, copy] : copies_of(manifest.id, shard))
+      if (const Disk& disk = disks_.at(node);
+          world_.now <= std::min(disk.up_at + kNoticeSeconds, disk.alive_at + kDeadDiskSeconds) &&
+          (disk.copies.contains(copy) || disk.vanished.contains(copy)))
+        holders.push_back(&world_.machines.all.at(node));
+    least.workers = std::min(least.workers, losses_survived(shard.placement, holders));
+    for (const Machine* holder : holders) {
+      std::vector<const Machine*> rest = holders;
+      std::erase_if(rest, [&](auto* other) { return other->info.rack == holder->info.rack; });
+      least.rack = least.rack && losses_survived(shard.placement, rest) >= 0;
+    }
+  }
+  least.rack = least.rack && least.workers >= 0;
   return least;
-}
-
-Index ProtectionAudit::losses_survived(const DatasetId& id, const ShardRecord& shard) const {
-  bool has_own = false;
-  Index fragments = 0;
-  for (const auto& [node, copy] : copies_of(id, shard)) {
-    const Disk& disk = disks_.at(node);
-    if (!disk.copies.contains(copy) && !disk.vanished.contains(copy)) continue;
-    has_own = has_own || node == shard.placement.owner;
-    fragments += node != shard.placement.owner;
-  }
-  const Index spare = fragments - std::max<Index>(shard.placement.data_fragments, 1);
-  return has_own ? std::max<Index>(spare + 1, 0) : spare;
 }
 
 }  // namespace millrace::model

@@ -1,6 +1,7 @@
-// Holds each job's `protection` against what the disks really have, at every tick. Only what the
-// leader cannot know is excused: a restart that it has yet to hear of, and files that vanish from
-// under a running worker.
+// Holds each job's `protection`, in workers and in racks, against what the disks really have, at
+// every tick. Only what the leader cannot know is excused: a restart that it has yet to hear of,
+// files that vanish from under a running worker, and the manual's time to notice a stop or a dead
+// disk.
 #pragma once
 
 #include "cluster/leader/records.hpp"
@@ -25,18 +26,20 @@ class ProtectionAudit {
     Index pid = 0;
     std::set<CopyId> copies;
     std::set<CopyId> vanished;
+    double up_at = 0;     // or else no leader was watching
+    double alive_at = 0;  // likewise
   };
 
-  void look_at_disks();
+  void look_at_disks(bool is_watched);
   bool has_heard_of_every_restart();
   void check(const JobId& job);
-  Index losses_survived(const Manifest& manifest) const;
-  Index losses_survived(const DatasetId& id, const ShardRecord& shard) const;
+  Protection survived_by(const Manifest& manifest) const;
 
   World& world_;
   std::map<NodeName, Disk> disks_;
   std::map<JobId, DatasetId> starts_;
   std::map<JobId, leader::SavePoint> last_saves_;
+  std::map<JobId, double> zero_since_;
   bool had_heard_ = false;
   Index term_ = 0;  // of the leader that had
   Index claims_ = 0;
