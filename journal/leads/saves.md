@@ -26,6 +26,12 @@ The output oracle excuses two: one loss for each disk destroyed in the last 20 s
 that a dataset has only from stray copies, beyond the most that its manifest ever named (seed 920). Counting those would
 keep a further fallback for every repair while a rack is off.
 
+The protection audit holds `status` to the promise in every family of fault schedules but the queue's: workers and rack, for the last save or start,
+each snapshot and all records. It excuses a restart that the leader has yet to hear of, files that vanish unread, a stop for 24 s,
+a dead disk for 70 s, and a claim of 0 for 24 s, which is shown while the only copies are being checked. It passes over
+the moment in which the store is a save ahead of a job that has just caught up. `plant_bugs.py` has four ways to overstate
+protection, and it catches each. Making it that strict showed three mistakes of its own and none of the leader's.
+
 Repair must end while faults last, but that is not judged in schedules with cuts.
 
 Eight seeds beyond those of CI failed. CI now plays them all.
@@ -47,6 +53,7 @@ Eight seeds beyond those of CI failed. CI now plays them all.
 | A job that is deleted takes with it the only way to a child's weak start | True, and its user's order. The manual says so |
 | A replay makes again the snapshots and records that have been archived | True. `archive` takes them again, and no result changes |
 | A finished job that goes back waits for its turn on a busy cluster, and so does its `export` | [A bug](../bugs/queued-replay-locks-the-intact-save.md), if its last save is whole. On a cluster that never has workers free, lost output is not made again, and its fallback stays |
-
-Not looked into: `has_other_start` is never cleared, so a branch's later replays from its start are always trials. On disks
-of 30 MB a save still failed 230 s after its fallback was set aside, and `lacks_room` does not look at full holders.
+| `has_other_start` is never cleared | No bug, by reading. Steps that were kept on trial are repeated on trial in any case. After a break at the start, the trial has the same layout and build, and so the same bits |
+| `lacks_room` does not look at full holders, and on disks of 30 MB a save failed for 230 s | Not reproduced since [the shard's error is kept](../bugs/probes-hide-a-failing-save.md): with a probe, that save took 12 s. A full holder leaves the placement, so it needs no such rule |
+| A branch's start is lost while its parent's last save is whole, and their build has gone | True, by reading, and left so. Only a trial could make the start again, and that would replace a whole save with other bits. It takes more losses than `protection` showed. The parent's fallback stays, and a new branch can start from it |
+| A disk that dies just after a save was written to it counts until its next full list of files, which the model sends every 30 s | True, and within the time that the manual gives a dead disk. It counts as one of the three losses |

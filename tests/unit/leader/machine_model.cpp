@@ -445,6 +445,7 @@ void Machines::tend(Solver& solver) {
     const ProtectResult result = protect(machine, {shard->first, shard_of(solver)});
     std::erase_if(solver.report.shards, [&](auto& old) { return old.dataset == result.dataset; });
     solver.report.shards.push_back(result);
+    std::ranges::sort(solver.report.shards, {}, &ProtectResult::dataset);
     machine.has_news = true;
     shard->second = now_ + 2;
     shard = result.error.empty() ? solver.unprotected.erase(shard) : std::next(shard);

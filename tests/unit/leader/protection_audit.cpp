@@ -69,6 +69,7 @@ void ProtectionAudit::check(const JobId& job) {
   if (!status || status->at("protection").is_null()) return;
   const Protection claimed{status->at("protection").at("workers"),
                            status->at("protection").at("rack")};
+  if (claimed.workers < 0) last_saves_.erase(job);
   // It shows 0 while all that is left is being checked.
   double& zero_since = zero_since_[job];
   if (claimed.workers != 0) zero_since = world_.now;
@@ -84,7 +85,8 @@ void ProtectionAudit::check(const JobId& job) {
   if (progress &&
       (progress->saved() == saved || (progress->is_final() && progress->has_given_up(saved))))
     last_saves_[job] = progress->last_save();
-  const leader::SavePoint& last = last_saves_[job];
+  if (!last_saves_.contains(job)) return;
+  const leader::SavePoint& last = last_saves_.at(job);
   std::vector<DatasetId> kept;
   std::map<Step, DatasetId> snapshots;  // of each step, one that bears the claim out if any does
   for (const auto& [key, manifest] : store.manifests) {

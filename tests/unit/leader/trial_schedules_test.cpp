@@ -88,7 +88,7 @@ class TrialSchedule {
     for (const DatasetId& id : world_.store.kept) saved_.insert(id.step);
     for (const auto& [branch, start] : branches_) saved_.insert(start);
     world_.watchers.emplace_back([this](bool /*is_shown*/) { watch(); });
-    world_.machines.wipe(own);
+    if (world_.pick(3) > 0) world_.machines.wipe(own);
     upgrade();
   }
 
@@ -97,8 +97,9 @@ class TrialSchedule {
     const std::string build = std::to_string(world_.random());
     for (auto& [name, machine] : world_.machines.all) {
       world_.crash(machine);
+      if (name == own_) continue;
       machine.info.build = build;
-      if (name != own_) world_.machines.start(machine);
+      world_.machines.start(machine);
     }
   }
 
@@ -109,7 +110,7 @@ class TrialSchedule {
 
   void disturb() {
     Machine& any = world_.machine(world_.pick(std::ssize(world_.machines.all)));
-    switch (world_.pick(12)) {
+    switch (world_.pick(13)) {
       case 0:
         return upgrade();
       case 1:
@@ -134,6 +135,10 @@ class TrialSchedule {
         if (!any.up) return;
         note("a restart of " + any.info.name);
         return world_.machines.start(any);
+      case 9:
+        note("the old build is back");
+        has_returned_ = true;
+        return world_.machines.start(world_.machines.all.at(own_));
       default:
         note("a removal");
         world_.send({"admin", true, "remove", own_, Json::object()});
@@ -152,7 +157,7 @@ class TrialSchedule {
       return;
     const leader::Progress now = progress();
     require(now.breaks.empty(), "there is a break that nobody has asked for");
-    require(!now.lost || now.saved() <= kSafeSave || !is_refuted(),
+    require(has_returned_ || !now.lost || now.saved() <= kSafeSave || !is_refuted(),
             "step {} was kept of a trial that cannot pass", now.saved());
   }
 
@@ -202,6 +207,7 @@ class TrialSchedule {
   Step shown_;
   Index batches_ = 0;
   bool is_ordered_ = false;
+  bool has_returned_ = false;
   bool has_kept_a_part_ = false;
 };
 
