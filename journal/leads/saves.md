@@ -30,7 +30,7 @@ The protection audit holds `status` to the promise in every family of fault sche
 each snapshot and all records. It excuses a restart that the leader has yet to hear of, files that vanish unread, a stop for 24 s,
 a dead disk for 70 s, and a claim of 0 for 24 s, which is shown while the only copies are being checked. It passes over
 the moment in which the store is a save ahead of a job that has just caught up. `plant_bugs.py` has four ways to overstate
-protection, and it catches each. Making it that strict showed three mistakes of its own and none of the leader's.
+protection, and it catches each. Making it that strict showed several mistakes of its own and none of the leader's.
 
 Repair must end while faults last, but that is not judged in schedules with cuts.
 
