@@ -1,6 +1,8 @@
 // What a job keeps while its saves are weak, and for how long.
 #include "leader/weak_saves.hpp"
 
+#include <gtest/gtest-spi.h>
+
 namespace millrace::model {
 namespace {
 
@@ -312,6 +314,26 @@ TEST_F(WeakSaves, RecordsThatAreSafeDoNotHideThatTheirShardIsRefused) {
   world_.machine(0).takes_only_records = true;
   world_.run_for(20);
   EXPECT_THAT(status()["warnings"].dump(), HasSubstr("cannot store on w0000: the disk is full"));
+}
+
+// Expected to fail. If every disk is full they all stay holders, so no weaker save is tried.
+TEST_F(WeakSaves, KnownIssueALastSaveWaitsForRoomIfOnlyItsOwnShardsFit) {
+  start(small_case(1, 60));
+  for (auto& [name, machine] : world_.machines.all) {
+    leave_room(machine, 0);
+    machine.takes_only_records = name != "w0000";
+  }
+  world_.run_for(200);
+  const Json waiting = status();
+  const bool has_finished = waiting["state"] == "finished";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_finished), "has_finished");
+  EXPECT_EQ(waiting["step"], 60);
+  EXPECT_THAT(waiting["warnings"].dump(), HasSubstr("the disk is full"));
+  for (auto& [name, machine] : world_.machines.all) {
+    machine.foreign_bytes = 0;
+    machine.takes_only_records = false;
+  }
+  world_.run_until(job_, "finished", 60);
 }
 
 }  // namespace
