@@ -70,6 +70,16 @@ def test_down_ends_frozen_nodes_too_and_up_keeps_the_jobs(start_cluster, case):
     assert cluster.up().status(job)["saved_step"] == 40
 
 
+def test_a_copy_of_a_cluster_does_not_answer_for_the_original(start_cluster, case, tmp_path):
+    original = start_cluster(workers=1)
+    job = original.submit(case())
+    original.wait_for(job)
+    original.down()
+    copy = Cluster(shutil.copytree(original.folder, tmp_path / "copy")).up()
+    assert "no coordinator answers" in original.command("delete", job, status=1).stderr
+    assert copy.status(job)["state"] == original.up().status(job)["state"] == "finished"
+
+
 def test_clusters_started_together_keep_apart(start_cluster):
     with ThreadPoolExecutor() as pool:
         clusters = list(pool.map(lambda n: start_cluster(workers=1, folder=f"c{n}"), range(4)))

@@ -63,6 +63,9 @@ def test_an_unpacked_job_goes_on_with_the_bits_of_an_unbroken_run(old, new, case
             moved = unpack(new, pack / str(part), "--part", f"{part}/3")
             if part == 1:
                 assert "being unpacked" in new.command("resume", moved, status=2).stderr
+                shown = new.status(moved)
+                assert (shown["saved_step"], shown["snapshots"]) == (0, [])
+                assert shown["warnings"] == ["its unpacking has not finished"]
     else:
         for part in ["1/1"] if way == "whole" else [f"{k}/5" for k in range(1, 6)]:
             old.command("pack", job, "--out", pack, "--part", part)

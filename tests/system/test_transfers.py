@@ -1,6 +1,7 @@
 """Data that goes straight between a client and the workers, whole or by parts."""
 
 import itertools
+import json
 import shutil
 import subprocess
 import xml.etree.ElementTree as ElementTree
@@ -11,7 +12,8 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import BINARY, background, millrace, read_rows, read_summary
+from api import Api
+from cluster import BINARY, background, millrace, read_rows, read_summary, wait_until
 from relay import relayed
 
 GRID = {"size": [6.0, 2.0, 3.0], "cells": [20, 18, 14], "stretch": 1.3}
@@ -170,6 +172,28 @@ def test_the_parts_of_a_running_job_are_of_one_save(cluster, case, tmp_path):
         steps.append(load(tmp_path / "out" / "final.h5").step)
         assert steps[-2] < steps[-1] == read_summary(tmp_path / "out")["steps"]
         assert len(read_rows(tmp_path / "out")) == steps[-1]
+
+
+@pytest.mark.parametrize("command", ["export", "pack"])
+def test_a_transfer_whose_hold_has_lapsed_begins_again(cluster, job, tmp_path, command):
+    holds, api = [], Api.leader(cluster)
+
+    def has_gone():
+        api.post(f"/v1/jobs/{job}/hold", {"hold": holds[0]["hold"], "release": True})
+        return api.post("/v1/datasets/header", {"dataset": holds[0]["save"]})[0] == 404
+
+    def hook(path, forward):
+        answer = forward()
+        if path.endswith("/hold") and not holds:
+            holds.append(json.loads(answer[1]))
+            cluster.command("extend", job, "--steps", 35)
+            cluster.wait_for(job, lambda status: status["saved_step"] == 35)
+            wait_until(has_gone)
+        return answer
+
+    with relayed(cluster, tmp_path / "relay", hook, direct=True) as user:
+        done = user.command(command, job, "--out", tmp_path / "out")
+    assert "Beginning again" in done.stderr and "step 35" in done.stdout
 
 
 def test_a_change_of_leader_does_not_split_the_parts(cluster, case, tmp_path):

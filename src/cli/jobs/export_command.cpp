@@ -83,8 +83,8 @@ void export_job(const ExportRequest& request, Client& client, const std::string&
   const FolderLock lock(
       request.out, folder_user(FolderUser::Command::transfer, id, [&] { client.check(); }), part);
   try_part(request.out, part.value_or(Part{}), [&](Try turn) {
-    HeldJob job(client, id, part, HeldFor::results, turn);
-    export_held(request, job, lock, part);
+    with_held_job(client, id, part, HeldFor::results, turn,
+                  [&](HeldJob& job) { export_held(request, job, lock, part); });
   });
 }
 

@@ -110,4 +110,22 @@ Json HeldJob::leaders_records() const {
 
 Manifest HeldJob::manifest(const DatasetId& id) { return manifest_of(*transfer_, id); }
 
+void with_held_job(const Client& client, const std::string& job, const std::optional<Part>& part,
+                   HeldFor purpose, Try turn, const std::function<void(HeldJob&)>& use) {
+  constexpr Index kMostTries = 3;
+  for (Index tries = 1;; ++tries, turn.is_repeat = true) {
+    bool was_held = false;
+    try {
+      HeldJob held(client, job, part, purpose, turn);
+      was_held = true;
+      return use(held);
+    } catch (const NotFound& gone) {
+      if (!was_held) throw;
+      if (tries == kMostTries)
+        fail("the cluster let go of data that was being read ({}); run this again", gone.what());
+      client.announce(fmt::format("Beginning again, since {} any more", gone.what()));
+    }
+  }
+}
+
 }  // namespace millrace::inline client

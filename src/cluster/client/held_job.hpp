@@ -58,4 +58,9 @@ class HeldJob : public JobResults {
   std::jthread holder_;
 };
 
+// Calls `use` with such a job. If the hold lapses and its data goes, as when this machine is cut
+// off for a minute, it begins again with the latest save.
+void with_held_job(const Client& client, const std::string& job, const std::optional<Part>& part,
+                   HeldFor purpose, Try turn, const std::function<void(HeldJob&)>& use);
+
 }  // namespace millrace::inline client

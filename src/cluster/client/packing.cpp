@@ -154,13 +154,7 @@ std::vector<PackedRows> write_rows(HeldJob& job, const Path& path) {
   return runs;
 }
 
-}  // namespace
-
-Step pack_job(const Client& client, const std::string& job, const Path& folder, const Part& part,
-              Try turn) {
-  const FolderLock lock(folder, {.job = job}, part);
-  HeldJob held(client, job, part.count > 1 ? std::optional(part) : std::nullopt, HeldFor::pack,
-               turn);
+Step pack_held(HeldJob& held, const Path& folder, const Part& part, const FolderLock& lock) {
   PackIndex index = index_of(held, part);
   const std::optional<PackIndex> replaced = pack_to_replace(index, folder);
   if (!has_sound_data(index, folder)) {
@@ -173,6 +167,17 @@ Step pack_job(const Client& client, const std::string& job, const Path& folder, 
     for (const Path& path : {replaced->data_path(folder), replaced->rows_path(folder)})
       fs::remove(path);
   return index.step;
+}
+
+}  // namespace
+
+Step pack_job(const Client& client, const std::string& job, const Path& folder, const Part& part,
+              Try turn) {
+  const FolderLock lock(folder, {.job = job}, part);
+  Step step;
+  with_held_job(client, job, part.count > 1 ? std::optional(part) : std::nullopt, HeldFor::pack,
+                turn, [&](HeldJob& held) { step = pack_held(held, folder, part, lock); });
+  return step;
 }
 
 }  // namespace millrace::inline client

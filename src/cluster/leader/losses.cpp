@@ -1,10 +1,11 @@
 #include "cluster/leader/losses.hpp"
 
 #include "cluster/leader/jobs/requests.hpp"
+#include "cluster/leader/jobs/unpacking.hpp"
 
 namespace millrace::leader {
 
-bool has_lost_case(const Job& job) { return job.spec().wanted == 0; }
+bool has_lost_case(const Job& job) { return job.spec().wanted == 0 && !lacks_parts(job.spec()); }
 
 Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
   Progress progress{.state = JobState::failed,
@@ -24,6 +25,7 @@ Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
 }
 
 std::optional<std::string> loss_of(const Cluster& cluster, const Job& job) {
+  if (lacks_parts(job.spec())) return "its unpacking has not finished";
   if (has_lost_case(job)) return "every coordinator has lost its case";
   if (job.has_lost_attempt && !job.next.attempt)
     return "every coordinator has lost the record of its attempts; its next attempt makes a new "
@@ -47,7 +49,7 @@ void require_nothing_lost(const Cluster& cluster, const Job& job) {
 }
 
 void require_parent_whole(const Cluster& cluster, const Job& parent, const DatasetId& field) {
-  if (has_lost_case(parent) || cluster.lost_datasets.contains(field))
+  if (lacks_parts(parent.spec()) || has_lost_case(parent) || cluster.lost_datasets.contains(field))
     fail<BadInput>("no job can start from job {}: {}", parent.id, loss_of(cluster, parent).value());
 }
 

@@ -10,6 +10,7 @@
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
+#include "cluster/leader/jobs/unpacking.hpp"
 #include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -30,6 +31,11 @@ double fraction_done(const TimeSettings& end, const Row& row) {
   return std::min(done, 1.0);
 }
 
+// Its rows arrive before the save that they lead to.
+Row saved_row_of(const JobRecord& record) {
+  return lacks_parts(*record.spec) ? Row{} : record.progress.shown_saved_row();
+}
+
 Json summary_view(const Job& job) {
   const auto& [spec, attempt, progress] = *job.durable;
   const Row& row = job.log.at(job.log.durable());
@@ -44,7 +50,7 @@ Json summary_view(const Job& job) {
   view["waits"] = progress.state == JobState::paused && progress.active;
   view["pausing"] = is_pausing(progress);
   view["time"] = row.time;
-  view["saved_time"] = progress.shown_saved_row().time;
+  view["saved_time"] = saved_row_of(*job.durable).time;
   view["end"] = {
       {"steps", end.steps}, {"end_time", end.end_time}, {"until_converged", end.until_converged}};
   view["progress"] = progress.state == JobState::finished ? 1 : fraction_done(end, row);
@@ -221,7 +227,7 @@ Json position_view(const Job& job) {
   const Progress& progress = job.durable->progress;
   return {{"state", progress.state},
           {"step", job.log.durable()},
-          {"saved_step", progress.shown_saved_row().step}};
+          {"saved_step", saved_row_of(*job.durable).step}};
 }
 
 Json status_view(const Cluster& cluster, const Job& job) {
@@ -250,8 +256,9 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["spares"] = job.run ? job.run->spares : std::vector<NodeName>();
   view["step_breakdown"] = breakdown_view(job);
   Json& snapshots = view["snapshots"] = Json::array();
-  for (const DatasetId& id : counted_output(cluster, job, DatasetKind::save))
-    snapshots.push_back(id.step);
+  if (!lacks_parts(*job.durable->spec))
+    for (const DatasetId& id : counted_output(cluster, job, DatasetKind::save))
+      snapshots.push_back(id.step);
   Json& stragglers = view["stragglers"] = Json::array();
   if (job.run)
     for (const Straggler& slow : stragglers_of(job))

@@ -27,6 +27,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Index kShapeFormat = 1;
+constexpr Index kPlaceFormat = 1;
 constexpr double kLongestStartSeconds = 180;
 // A node that has just been killed may keep its folder and ports from its successor this long.
 constexpr double kDyingSeconds = 3;
@@ -65,15 +66,27 @@ std::set<std::string> survivors(const Path& nodes_folder) {
   return names;
 }
 
-// A stopped cluster keeps its ports. If they are taken, as they are when its folder is a copy, a
-// lone coordinator moves; several cannot, because etcd stores its members' addresses.
-void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClaims& claims) {
+// A stopped cluster keeps its ports. A lone coordinator moves if they are taken, or if they were
+// chosen for a folder at another path: a copy has the original's keys, and must not answer for it.
+// Several cannot move, because etcd stores its members' addresses. An earlier release did not note
+// the path, and its cluster stays if `may_have_users`, whose own folders name the ports.
+void settle_ports(const ClusterFolder& folder, const LocalShape& shape, bool may_have_users,
+                  PortClaims& claims) {
+  const Path place_file = folder.path / "place.json";
+  const Json place{{"format", kPlaceFormat},
+                   {"path_sum", checksum(bytes_of(folder.path.string()))}};
+  const bool is_noted =
+      fs::exists(place_file) && read_versioned_json(place_file, kPlaceFormat) == place;
+  const bool may_stay =
+      is_noted || shape.coordinators > 1 || (may_have_users && !fs::exists(place_file));
   const bool is_new = !fs::exists(folder.settings_file());
   ClusterSettings settings = is_new ? ClusterSettings{} : folder.settings();
   settings.coordinators.resize(shape.coordinators);
   for (Index index = 0; index < shape.coordinators; ++index) {
     CoordinatorSettings& coordinator = settings.coordinators[index];
-    if (!is_new && claims.reclaim(coordinator.api.port, kDyingSeconds)) continue;
+    // The claim also keeps the new ports from being the same.
+    if (!is_new && claims.reclaim(coordinator.api.port, may_stay ? kDyingSeconds : 0) && may_stay)
+      continue;
     if (!is_new && shape.coordinators > 1)
       fail("{} needs ports {} to {}, which another program is using; stop that first",
            coordinator.name, coordinator.api.port, coordinator.etcd_peer.port);
@@ -83,6 +96,7 @@ void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClai
     if (!is_new) folder.write_settings(settings);
   }
   if (is_new) coordinator::init_cluster(folder, settings);
+  if (!is_noted) write_versioned_json(place_file, kPlaceFormat, place);
 }
 
 }  // namespace
@@ -139,7 +153,7 @@ void LocalCluster::start(const std::string& job_to_pause) const {
 std::vector<LocalCluster::Starting> LocalCluster::launch_coordinators(
     PortClaims& claims, const std::string& job_to_pause) const {
   const auto running = survivors(nodes_folder());
-  if (running.empty()) settle_ports(folder_, shape().value(), claims);
+  if (running.empty()) settle_ports(folder_, shape().value(), !sheltered_, claims);
 
   std::vector<std::string> options;
   if (!job_to_pause.empty()) options = {"--pause", job_to_pause};

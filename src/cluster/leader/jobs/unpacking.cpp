@@ -212,9 +212,12 @@ Json carry_out(Cluster& cluster, const Request& request) {
 
 }  // namespace
 
+bool lacks_parts(const JobSpec& spec) {
+  return spec.wanted == 0 && spec.request_id.starts_with(kRequestPrefix);
+}
+
 bool is_being_unpacked(const Job& job) {
-  return job.spec().wanted == 0 && job.spec().request_id.starts_with(kRequestPrefix) &&
-         job.progress().state == JobState::paused && !job.deleted;
+  return lacks_parts(job.spec()) && job.progress().state == JobState::paused && !job.deleted;
 }
 
 Json unpack_stage(Cluster& cluster, const Request& request) {

@@ -14,6 +14,8 @@
 
 namespace millrace::leader {
 
+// Whether its unpacking has begun and not finished. It may have been cancelled since.
+bool lacks_parts(const JobSpec& spec);
 bool is_being_unpacked(const Job& job);
 
 // The request's target is the stage. Returns the reply's body.
