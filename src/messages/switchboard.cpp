@@ -108,6 +108,7 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     std::error_code ignored;
     socket_.close(ignored);
     deadline_.cancel();
+    done_ = nullptr;  // it may own the context, in which a late lookup leaves this for good
     std::exchange(list_, nullptr)->erase(entry_);
   }
 

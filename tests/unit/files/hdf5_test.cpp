@@ -1,6 +1,9 @@
 #include "files/hdf5.hpp"
 
 #include <gtest/gtest.h>
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
 
 #include "small_disk.hpp"
 
@@ -23,6 +26,9 @@ TEST(Hdf5, AFileDoesNotChangeOnceItHasItsName) {
 }
 
 TEST(Hdf5, ADiskThatIsFullForAMomentGivesAWholeFileOrNone) {
+#ifdef __SANITIZE_ADDRESS__
+  const __lsan::ScopedDisabler leaks;  // HDF5 1.10 never frees a file that it has failed to close
+#endif
   const TemporaryFolder folder;
   const SmallDisk disk(folder.path());
   if (!disk.is_mounted()) GTEST_SKIP() << "only root can mount a small disk";
