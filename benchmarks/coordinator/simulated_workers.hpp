@@ -33,11 +33,10 @@ class SimulatedWorker {
                        .disk_bytes = Index{1} << 48,
                        .assignment_version = kAssignmentVersion};
     heartbeat_.free_disk_bytes = heartbeat_.info.disk_bytes;
-    // They are of no job, so the leader reads them but has none deleted.
-    for (Step step; step.value < datasets; ++step) {
-      if (!heartbeat_.inventory) heartbeat_.inventory.emplace();
-      heartbeat_.inventory->push_back({"0", Attempt(1), step});
-    }
+    // All that the first job will save, or the leader would find those missing.
+    if (datasets > 0) heartbeat_.inventory.emplace();
+    for (Index save = 1; save <= datasets; ++save)
+      heartbeat_.inventory->push_back({"1", Attempt(1), Step(save * kStepsBetweenSaves)});
   }
 
   // `steps` is how far each attempt has come from its save.
