@@ -6,7 +6,7 @@
 
 **Cause.** Its rim has the cliffs that an unwritten block of the same field would have.
 
-**Fix.** A writer leaves out boxes, whose sides lie apart. Zeros that are three cells thick, and whose rim is a staircase,
+**Fix.** A writer leaves out boxes, whose sides lie apart. Zeros that are three cells thick, and whose rim is a staircase [on both sides](half-written-pencil-of-a-scalar-is-taken.md),
 are no hole in a scalar. My first rule lacked the thickness, and let through a run of zero bytes that began within a line.
 In 400 random fields, all 160 balls and cylinders are taken, and runs and blocks are refused as before.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only u was asked whether it is slow there.
 
-**Fix.** The whole mean speed is.
+**Fix.** Under rotation about y, w is asked too. [At first it was under none](closed-channel-with-a-moving-wall-starts-an-open-one.md).
 
 **Test.** `test_a_flow_that_rotation_has_turned_along_z_is_not_slow_at_the_lid` in `tests/system/test_foreign_starts.py`.
 

@@ -114,6 +114,8 @@ FAULTS = {
                      "theta breaks off"),
     "last bytes": (with_theta(np.unravel_index(range(6055, 6144), (24, 16, 16)), 0),
                    "theta breaks off"),
+    "tail of a pencil": (lambda f: with_theta(np.s_[14, 11:, 8:], 0)(
+        with_theta(np.s_[15:, 8:, 8:], 0)(f)), "theta breaks off"),
     "pencil of zeros": (with_theta(np.s_[:, 8:10, 8:10], 0, offset=300), "theta is 0 in 96 of"),
     "lone mark": (with_theta(np.s_[5, 5, 5], -9999), "theta is -9999 in 1 of"),
     "block of marks": (with_theta(np.s_[5, :4], 1e20), "theta is 1e+20 in 64 of"),
@@ -222,6 +224,16 @@ def test_a_flow_that_rotation_has_turned_along_z_is_not_slow_at_the_lid(start, t
     write_field(tmp_path / "start", {name: before[name] for name in "uvw"})
     assert before["u"][-1].mean() < 0.1
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
+
+
+@pytest.mark.parametrize("rotation", [0, 0.01])
+def test_a_wall_that_moves_along_z_is_no_lid(turbulent, start, tmp_path, rotation):
+    field = {name: turbulent[name].copy() for name in "uvw"}
+    field["w"][[0, -1]] += 0.8
+    write_field(tmp_path / "start", field)
+    walls = {"top": "free-slip", "oscillation": {"amplitude": 0.8, "period": 15.0}}
+    assert "has a wall there" in start(2, grid={**GRID, "size": [4.0, 1.0, 2.0]}, walls=walls,
+                                       flow={"re_bulk": 2500, "rotation": [0, rotation, 0]})
 
 
 def test_streaks_that_end_as_they_begin_are_taken(turbulent, start, tmp_path):

@@ -49,7 +49,7 @@ struct Cliffs {
 // The cliffs at each place along one axis.
 class CliffsAlong {
  public:
-  explicit CliffsAlong(Index cells) : places_(cells), begins_at_(cells) {}
+  explicit CliffsAlong(Index cells) : places_(cells), begins_at_(cells), ends_at_(cells) {}
 
   void look_at(Index place, const Shores& shores, bool is_in_a_row) {
     Cliffs found;
@@ -57,11 +57,9 @@ class CliffsAlong {
     found.look_at(shores[1], shores[0]);
     places_[place] = places_[place] + found;
     if (is_in_a_row) of_rows_ = of_rows_ + found;
-    if (shores[1].edge != 0) return;
-    if (shores[0].edge == 0)
-      are_thick_ = true;
-    else
-      begins_at_[place] = 1;
+    const bool goes_back = shores[0].edge == 0, goes_on = shores[1].edge == 0;
+    if (goes_back && goes_on) are_thick_ = true;
+    if (goes_back != goes_on) (goes_on ? begins_at_ : ends_at_)[place] = 1;
   }
 
   bool are_of_eddies(double least_size) const {
@@ -76,9 +74,13 @@ class CliffsAlong {
     return all.count >= kFewestCliffsOfHole && all.height > kSheer * all.slope;
   }
 
-  // A curved rim does. The boxes that a writer leaves out have their sides apart.
+  // A curved rim does, on both sides. The boxes that a writer leaves out have their sides apart,
+  // and the tail of one has stairs only where it begins.
   bool form_stairs() const {
-    return std::ranges::adjacent_find(begins_at_, std::logical_and()) != begins_at_.end();
+    const auto has_stairs = [](const std::vector<char>& side) {
+      return std::ranges::adjacent_find(side, std::logical_and()) != side.end();
+    };
+    return has_stairs(begins_at_) && has_stairs(ends_at_);
   }
 
   // A run of bytes has stairs too, but is thinner than three cells, unless it cuts across.
@@ -96,7 +98,7 @@ class CliffsAlong {
 
  private:
   std::vector<Cliffs> places_;
-  std::vector<char> begins_at_;  // whether a row of zeros does
+  std::vector<char> begins_at_, ends_at_;  // whether a row of zeros does
   bool are_thick_ = false;
   Cliffs of_rows_;
 };

@@ -12,7 +12,7 @@ namespace millrace::inline files {
 struct Zeros {
   // Values that vary break off into zeros, which are a small part of the field.
   bool are_a_hole = false;
-  // Their rim is curved, or slants.
+  // Their rim is curved, or slants, on both sides.
   bool are_round = false;
   // Values break off at one place along an axis, over half a section of the channel.
   bool cut_across = false;
