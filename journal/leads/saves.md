@@ -44,6 +44,15 @@ Eight seeds beyond those of CI failed. CI now plays them all.
 | 300198, 400200 | An upload's files are left | A bug: [an upload that began anew](../bugs/upload-that-begins-anew-leaves-its-files.md) |
 | 200540 | A drained worker is `draining` again | The check was wrong. The worker had the only copies within reach, and was wiped afterwards. Every drained worker is now emptied, and none may go back. That showed [a bug](../bugs/emptied-worker-is-draining-again.md) |
 
+A later run from seed 1,000,000, five times as long as CI's, failed five times.
+
+| Seeds | What it said | Cause |
+| --- | --- | --- |
+| 1001038 | Protection is overstated | For one second after the leader had heard of an empty disk, and 17 s after the loss. That is within the manual's time |
+| 1003516, 1003852 | A job has not ended after 1,500 s | Not settled. Each was running, and had saved within its last four steps |
+| 1000426 | A job went back without cause | Not settled. Its save was out of reach for 3 s, and the oracle looks every 4 s. Why it waited so little is not known |
+| 1000299 | A save lacks a copy at the end | Not settled. The audit found no false claim, beyond files that had vanished unread |
+
 ## Fallbacks
 
 | Lead | Outcome |

@@ -1,6 +1,8 @@
 // Lost saves and output are computed again, bit for bit.
 #include "leader/weak_saves.hpp"
 
+#include <gtest/gtest-spi.h>
+
 namespace millrace::model {
 namespace {
 
@@ -259,6 +261,27 @@ TEST_F(WeakSaves, OneWhoseMachineReturnsIsTakenUpAgain) {
   world_.run_until([&] { return status()["attempt"] > 1; }, 60);
   world_.machines.start(world_.machine(0));
   await_a_new_save(30);
+}
+
+// Expected to fail. A paused job whose save cannot be read is left alone from then on.
+TEST_F(WeakSaves, KnownIssueTheReplayOfAPausedJobEndsIfAllWorkersRestart) {
+  start();
+  stop_others();
+  world_.run_for(100);
+  world_.ask("pause", job_);
+  world_.run_until(job_, "paused", 10);
+  lose_own_disk();
+  start_others();
+  await_replay();
+  stop_others();
+  world_.run_for(30);
+  start_others();
+  world_.run_for(400);
+  const bool is_whole = protection() == 3;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
+  world_.ask("pause", job_);
+  world_.run_for(400);
+  EXPECT_EQ(protection(), 3);
 }
 
 }  // namespace

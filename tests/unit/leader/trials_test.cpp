@@ -219,5 +219,32 @@ TEST_F(WeakSaves, SolversOfAnEarlierReleaseEndNoTrialWhereTheJobWouldHaveConverg
   EXPECT_EQ(saved(), 100);
 }
 
+TEST_P(WeakSavesEitherWay, ALateOrderKeepsWhatAgreedInTheLayoutOfTheLostSteps) {
+  const bool has_same_arithmetic = GetParam();
+  world_.machines.spread = 1e-12;
+  world_.machines.drifts_after = Step(75);
+  Case settings = small_case(2, 60);
+  settings.resources = {.workers = 1, .min_workers = 1};
+  start(settings);
+  stop_others(2);
+  world_.run_until(job_, "finished", 200);
+  world_.ask("resize", job_, {{"workers", 2}, {"min_workers", 1}});
+  world_.ask("extend", job_, {{"steps", 100}});
+  world_.run_for(200);
+  ASSERT_EQ(status()["lineage"], 2);
+  for (auto& [name, machine] : world_.machines.all) {
+    if (machine.up) world_.machines.wipe(machine);
+    machine.info.build = "b";
+    if (!has_same_arithmetic) machine.info.fingerprint = "other";
+  }
+  start_others(0);
+  world_.run_for(300);
+  ASSERT_EQ(status()["state"], "paused");
+  EXPECT_EQ(status()["layout_id"], status()["lineages"][0]["layout_id"]) << "no other was tried";
+  give_steps_up(job_);
+  world_.run_until(job_, "finished", 400);
+  EXPECT_EQ(status()["breaks"].at(0).at("saved_step"), has_same_arithmetic ? 60 : 20);
+}
+
 }  // namespace
 }  // namespace millrace::model

@@ -209,7 +209,6 @@ std::optional<Step> last_step_to_keep(const Cluster& cluster, const Job& job, St
   if (agreed <= progress.resumes_after()) return std::nullopt;
   if (agreed >= goal_of_trials(job)) return goal_of_trials(job);
   if (!progress.may_break || !has_lost_steps(progress)) return std::nullopt;
-  if (agreed >= progress.lost->row.step) return progress.lost->row.step;
   std::vector<const Dataset*> output = starts_of_others(cluster, job);
   for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
     std::ranges::copy(all_output(cluster, job, kind), std::back_inserter(output));
@@ -221,6 +220,12 @@ std::optional<Step> last_step_to_keep(const Cluster& cluster, const Job& job, St
       last_records = std::max(last_records, id.step);
   }
   // Records that are left of the steps beyond would not join on to those of a new save.
+  if (const Leg* const leg = leg_ahead(job);
+      leg != nullptr && last_records <= leg->until &&
+      leg->until <= std::min(agreed, progress.lost->row.step) &&
+      leg->author.arithmetic.fingerprint == job.next.attempt->arithmetic.fingerprint)
+    return leg->until;  // so that the next leg has its own layout, and perhaps its own bits
+  if (agreed >= progress.lost->row.step) return progress.lost->row.step;
   if (last_lost <= progress.resumes_after() || last_lost < last_records) return std::nullopt;
   return last_lost;
 }

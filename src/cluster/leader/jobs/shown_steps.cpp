@@ -69,10 +69,14 @@ bool was_last_used(const Job& job, const Author& author) {
   return author == Author{job.next.attempt->layout, job.next.attempt->arithmetic};
 }
 
-// Whether it has just failed to give the rows that were shown, or must not try.
+// Whether it has just failed to give the rows that were shown, or must not try. What is kept of
+// lost saves depends on the last trial, so no other layout follows their own, which gets furthest.
 bool is_refuted(Cluster& cluster, Job& job, const Crew& crew) {
+  const Author nearest{author_of(job).layout, author_of(crew).arithmetic};
   return allows_no_trial(cluster, job) ||
-         (is_at_dead_end(cluster, job) && was_last_used(job, author_of(crew)));
+         (is_at_dead_end(cluster, job) &&
+          (was_last_used(job, author_of(crew)) ||
+           (has_lost_steps(job.progress()) && was_last_used(job, nearest))));
 }
 
 // Another build often has the same arithmetic, and another layout never does. So the layout of the
