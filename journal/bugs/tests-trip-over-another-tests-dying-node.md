@@ -16,3 +16,8 @@ listed a node's children by its threads, and three of them had the same race wit
 **Wrong guess.** That a coordinator's `pid` was still null in `nodes`. That test never reads it.
 
 **Test and cost.** No test of its own, since it is a fixture. No cost.
+
+**Another of its kind.** `test_two_that_have_moved_with_their_records_outlive_the_thirds_disk` once killed a second coordinator
+while the first had only just been started with an empty disk. The leader still had the greeting of the process that had been
+killed half a second before, so `Nodes.wait_for_all` had returned at once. It now waits for a greeting from a living process. The
+product is not at fault: a crash cannot be known before the next greeting fails.

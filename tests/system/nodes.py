@@ -75,8 +75,11 @@ class Nodes(contextlib.ExitStack):
         wait_until(says)
 
     def wait_for_all(self):
+        """For a moment the leader may still have the greeting of a process that was killed."""
+
         def are_up(nodes):
-            return all(node["state"] == "up" for node in nodes if node["role"] == "coordinator")
+            return all(node["state"] == "up" and os.path.exists(f"/proc/{node['pid']}/cwd")
+                       for node in nodes if node["role"] == "coordinator")
 
         wait_until(lambda: any(status == 200 and are_up(body)
                                for status, body in self.answers("/v1/nodes")))
