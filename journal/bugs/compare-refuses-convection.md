@@ -1,4 +1,4 @@
-# `compare` refused convection as if a file were lost
+# `compare` does not draw convection (open)
 
 **Found by.** A model that tested the clients from outside.
 
@@ -6,8 +6,8 @@
 
 **Cause.** It draws profiles in wall units, and such a flow has none.
 
-**Fix.** The message and the manual say so. Other units are not drawn.
+**Fix.** The message gives that cause. Drawing other units was not tried.
 
-**Test.** `test_compare_says_that_convection_has_no_wall_units` in `tests/system/test_runs_side_by_side.py`.
+**Test.** `test_compare_of_convection` in `tests/system/test_runs_side_by_side.py`. Its case `drawn` is expected to fail.
 
 **Cost.** None.

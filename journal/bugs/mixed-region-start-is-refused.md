@@ -13,4 +13,5 @@ In 400 random fields, all 160 balls and cylinders are taken, and runs and blocks
 **Test.** `test_a_mixed_region_of_zeros_is_taken`, and "two blocks" and "last bytes" among the faults, in `tests/system/test_foreign_starts.py`.
 
 **Cost.** A region that is meant to be a box of zeros has the very bytes of an unwritten one, and still needs 1e-30 there.
-A hole beside a round region of true zeros passes, unless it crosses half a section.
+A hole beside a round region of true zeros passes, unless it crosses half a section. That is open:
+`test_a_hole_beside_a_round_region_of_zeros_is_refused` is expected to fail.

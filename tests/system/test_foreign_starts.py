@@ -384,6 +384,16 @@ def state_frame(folder, field, wall=0.0):
     (folder / "input.nml").write_text(CANS_INPUT.format(cells=f"{nx}, {nz}, {ny}", wall=wall))
 
 
+def require_no_guessed_frame(case, folder, field, tables):
+    """A folder that does not state its frame is taken as it is, or asked for it."""
+    done = millrace("run", case(**tables, time=ONE_STEP, initial={"kind": "file", "path": "start"}),
+                    "--out", folder / "unstated", status=None)
+    if done.returncode == 0:
+        assert np.abs(read(folder / "unstated")["u"] - field["u"]).max() < 1e-6
+    else:
+        assert done.returncode == 2 and "Add its run's input.nml" in done.stderr
+
+
 @pytest.fixture
 def in_a_frame(tmp_path):
     def write(re_tau, stretch, frame):
@@ -440,7 +450,7 @@ def test_walls_that_slid_at_another_speed_are_no_frame(start, tmp_path, parent, 
     assert np.abs(start(**child)["u"] - before["u"]).max() < 0.01
 
 
-def test_a_wind_along_z_shows_no_frame_along_x(start, tmp_path):
+def test_a_wind_along_z_shows_no_frame_along_x(case, start, tmp_path):
     tables = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [12, 16, 12], "stretch": 0},
               "walls": {"top": "free-slip"},
               "flow": {"viscosity": 3e-4, "geostrophic_wind": [0, 1], "rotation": [0, 3e-3, 0]}}
@@ -449,6 +459,7 @@ def test_a_wind_along_z_shows_no_frame_along_x(start, tmp_path):
     y = before["y"][:, None, None]
     before["u"] += 0.01 * np.log(y + 1) + 0.03 - before["u"].mean(axis=(1, 2), keepdims=True)
     write_cans(tmp_path / "start", before, z_axis="y")
+    require_no_guessed_frame(case, tmp_path, before, tables)
     state_frame(tmp_path, before)
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
@@ -505,12 +516,13 @@ def test_a_cans_ekman_layer_turns_with_the_cases_rotation(start, tmp_path, mirro
         "flow": {"viscosity": 3e-4, "geostrophic_wind": [0.7, -0.68], "rotation": [0, 0.03, 0]},
         "walls": {"top": "free-slip"}})])
 def test_a_cans_field_of_the_cases_hand_is_left_as_it_is(
-        start, tmp_path, kind, steps, cells, tables):
+        case, start, tmp_path, kind, steps, cells, tables):
     tables = tables | {"grid": {"size": [4.0, 1.0, 2.0], "cells": [12, cells, 12],
                                 "stretch": 1.2 * (kind == "synthetic")}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": kind},
                          time={"steps": steps})
     write_cans(tmp_path / "start", before, z_axis="y")
+    require_no_guessed_frame(case, tmp_path, before, tables)
     state_frame(tmp_path, before)
     after = start(**tables)
     assert max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-6
@@ -534,11 +546,12 @@ def test_a_young_cans_field_is_not_mirrored_on_a_guess(start, tmp_path):
 @pytest.mark.parametrize("kind, walls", [
     ("laminar", {"oscillation": {"amplitude": 0.644, "period": 1.3}}),
     ("turbulent", {"top_velocity": [0.347, 0.49]})])
-def test_a_thin_layer_at_a_wall_is_no_frame(start, tmp_path, kind, walls):
+def test_a_thin_layer_at_a_wall_is_no_frame(case, start, tmp_path, kind, walls):
     tables = {"grid": {**GRID, "cells": [16, 25, 12], "stretch": 1.2}, "walls": walls,
               "flow": {"viscosity": 1e-3, "pressure_gradient": 3e-3, "rotation": [0, -0.3, 0]}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": kind}, time={"steps": 20})
     write_cans(tmp_path / "start", before, z_axis="y")
+    require_no_guessed_frame(case, tmp_path, before, tables)
     state_frame(tmp_path, before, walls.get("top_velocity", [0])[0] / 2)
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
@@ -608,6 +621,16 @@ def test_a_mixed_region_of_zeros_is_taken(turbulent, start, tmp_path, radius, wi
     write_field(tmp_path / "start", arrays(turbulent) | {"theta": theta})
     after = start(grid=GRID, scalars=[HEAT | {"bottom_value": -1.0}])
     assert np.abs(after["theta"] - theta).max() < 1e-6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the zeros of a scalar are judged all together")
+def test_a_hole_beside_a_round_region_of_zeros_is_refused(turbulent, start, tmp_path):
+    y, x = turbulent["y"][:, None, None], np.linspace(-1, 1, 16)
+    theta = np.where(np.hypot(x, y) < 0.4, 0, y) * np.ones((24, 16, 16))
+    theta[18:, :4, :4] = 0
+    write_field(tmp_path / "start", arrays(turbulent) | {"theta": theta})
+    assert "theta breaks off" in start(2, grid=GRID, scalars=[HEAT | {"bottom_value": -1.0}])
 
 
 def test_a_short_branch_is_extended_past_its_files_start_time(turbulent, case, tmp_path):

@@ -86,9 +86,12 @@ def test_setting_the_viscosity_keeps_the_drive(case, tmp_path, reynolds, drive):
     assert (flow["viscosity"], flow[drive]) == (0.02, 1)
 
 
-def test_compare_says_that_convection_has_no_wall_units(case, tmp_path):
+@pytest.mark.parametrize("status, words", [(2, "A flow without shear"), pytest.param(
+    0, "", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                   reason="only wall units are drawn"), id="drawn")])
+def test_compare_of_convection(case, tmp_path, status, words):
     heat = {"name": "heat", "buoyancy": 1.0, "bottom_value": 1.0, "top_value": 0.0, "noise": 0.01}
     millrace("run", case(flow={"viscosity": 0.01}, scalars=[heat], initial={"kind": "rest"},
                          time={"steps": 30}), "--out", tmp_path / "out")
-    done = millrace("compare", tmp_path / "out", "--out", tmp_path / "page.html", status=2)
-    assert "A flow without shear" in done.stderr
+    done = millrace("compare", tmp_path / "out", "--out", tmp_path / "page.html", status=status)
+    assert words in done.stderr
