@@ -10,6 +10,6 @@ was lost.
 **Fix.** Nobody is called if the survivor's own address is not the stored one. It then
 [begins a quorum by itself](sole-survivor-fails-if-both-lost-machines-have-new-addresses.md).
 
-**Test.** `test_a_sole_survivor_goes_on_though_only_it_has_moved` in `tests/system/test_moved_coordinators.py`.
+**Test.** `test_a_sole_survivor_goes_on_whoever_has_moved` in `tests/system/test_moved_coordinators.py`.
 
 **Cost.** None.

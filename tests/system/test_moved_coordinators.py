@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import pytest
+
 from cluster import millrace, wait_until
 from nodes import Nodes
 
@@ -43,7 +45,8 @@ def test_two_that_have_moved_with_their_records_outlive_the_thirds_disk(start_cl
         assert cluster.watch(job) == rows
 
 
-def test_a_sole_survivor_goes_on_though_only_it_has_moved(start_cluster, case):
+@pytest.mark.parametrize("how", ["it alone", "to a lost one's address", "the lost are swapped"])
+def test_a_sole_survivor_goes_on_whoever_has_moved(start_cluster, case, how):
     cluster = start_cluster(workers=1, coordinators=3)
     job = cluster.submit(case())
     rows = cluster.watch(job)
@@ -52,7 +55,12 @@ def test_a_sole_survivor_goes_on_though_only_it_has_moved(start_cluster, case):
         stop_once_all_have_aged(nodes)
         for name in lost:
             shutil.rmtree(nodes.data(name))
-        move(cluster, survivor)
+        first, second = (settings_of(cluster, name)["api"] for name in lost)
+        move(cluster, survivor if how == "it alone" else lost[0])
+        for name, address in {"to a lost one's address": [(survivor, first)],
+                              "the lost are swapped": [(lost[1], first), (lost[0], second)],
+                              }.get(how, []):
+            millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
         (nodes.data(survivor) / "sole-survivor").touch()
         nodes.start(*nodes.coordinators, *nodes.workers)
         nodes.wait_for_all()

@@ -1,5 +1,6 @@
 """Whose word ends the wait after all coordinators have been down."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -104,3 +105,17 @@ def test_one_backup_of_three_is_a_copy_on_the_disks_that_it_fills(start_cluster,
         nodes.wait_for_refusal(f"waits to hear from {absent}.")
         nodes.start(absent, survivor)
         nodes.wait_for_all()
+
+
+def test_a_running_coordinator_stamps_its_folder_again_after_chmod(start_cluster):
+    folder = start_cluster(workers=1).folder / "nodes" / "coordinator-1"
+
+    def is_stamped():
+        with contextlib.suppress(FileNotFoundError):
+            stamps = [file.stat().st_ctime_ns for file in folder.glob("stamp*")]
+            return stamps == [json.loads((folder / "disk.json").read_text())["stamp"]]
+
+    wait_until(is_stamped)
+    (stamp,) = folder.glob("stamp*")
+    stamp.chmod(0o600)
+    wait_until(is_stamped, timeout=20)

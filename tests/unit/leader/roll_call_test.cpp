@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/world.hpp"
 
@@ -89,6 +90,19 @@ TEST_F(RollCall, AnEarlierReleasesCopyAwaitsEveryNameAndMostDisks) {
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0003."));
   world.leader().on_heartbeat(world.now, namesake_of(3));
   expect_the_wait_to_end();
+}
+
+TEST_F(RollCall, KnownIssueAnEarlierReleasesCopyTrustsAWorkerWithoutItsNote) {
+  for (auto& [name, machine] : world.machines.all) {
+    machine.info.assignment_version = 2;
+    world.machines.start(machine);
+  }
+  world.run_for(10);
+  cut_power(Records::copied);
+  world.machine(0).mark = {};
+  start({0, 1, 2, 3});
+  world.run_for(30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.leader().missing_witnesses()), "missing_witnesses");
 }
 
 TEST_F(RollCall, NamesakesElsewhereStandInForNobody) {

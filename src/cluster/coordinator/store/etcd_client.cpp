@@ -208,7 +208,8 @@ std::vector<EtcdMemberInfo> members_known_to(const Address& peer, const ClusterF
   if (response.status != 200) fail<Unavailable>("etcd answered members with {}", response.body);
   std::vector<EtcdMemberInfo> found;
   for (const Json& member : Json::parse(response.body))
-    found.push_back({"", member.at("peerURLs").at(0), member.value("isLearner", false)});
+    found.push_back({"", member.at("peerURLs").at(0), member.value("isLearner", false),
+                     member.value("name", "")});
   return found;
 }
 

@@ -32,14 +32,18 @@ std::optional<std::vector<std::string>> voters_for(const Site& site,
                                                    const CoordinatorSettings& survivor,
                                                    const std::vector<EtcdMemberInfo>& listed,
                                                    const std::map<std::string, Greeting>& others) {
-  if (std::ranges::count(listed, url_of(survivor.etcd_peer), &EtcdMemberInfo::peer_url) == 0)
-    return std::nullopt;
+  // By name too, for one coordinator may have been given another's address.
+  const auto is_in_its_place = [&](const CoordinatorSettings& coordinator) {
+    return std::ranges::any_of(listed, [&](const EtcdMemberInfo& member) {
+      return !member.learner && member.name == coordinator.name &&
+             member.peer_url == url_of(coordinator.etcd_peer);
+    });
+  };
+  if (!is_in_its_place(survivor)) return std::nullopt;
   std::vector<std::string> voters;
   for (const auto& coordinator : site.settings.coordinators)
-    for (const EtcdMemberInfo& member : listed)
-      if (!member.learner && member.peer_url == url_of(coordinator.etcd_peer) &&
-          coordinator.name != survivor.name)
-        voters.push_back(coordinator.name);
+    if (coordinator.name != survivor.name && is_in_its_place(coordinator))
+      voters.push_back(coordinator.name);
   const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
   if (voters.size() < needed) return std::nullopt;
   // Only an empty disk answers the call, and is doubted from then on.

@@ -244,7 +244,8 @@ void Peers::follow_verdict() {
   if (record != self.disk) store(record);
   if (self.unvouched || record.doubted) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.
-  if (std::exchange(has_stamped_, true) && !self.is_copy && record.stamp != 0) return;
+  // Also once `chmod` or the like has touched it.
+  if (std::exchange(has_stamped_, true) && record.stamp != 0 && !is_a_copy(site_, record)) return;
   begin_writing();  // the `store` below ends it
   record.stamp = add_stamp(site_, record.stamp);
   store(record);
