@@ -66,3 +66,6 @@ A later run from seed 1,000,000, five times as long as CI's, failed five times.
 | `lacks_room` does not look at full holders, and on disks of 30 MB a save failed for 230 s | [A bug, which is open](../bugs/last-save-waits-if-every-disk-is-full.md). A run with a probe passed, and at first hid it |
 | A branch's start is lost while its parent's last save is whole, and their build has gone | True, by reading, and left so. Only a trial could make the start again, and that would replace a whole save with other bits. It takes more losses than `protection` showed. The parent's fallback stays, and a new branch can start from it |
 | A disk that dies just after a save was written to it counts until its next full list of files, which the model sends every 30 s | True, and within the time that the manual gives a dead disk. It counts as one of the three losses |
+| A paused job whose trial is refuted says only "paused on request". A branch that has never saved is not told of `--new-realisation` either | True, by reading. There was no time. `resume` makes the first give the full reason |
+| Once the wanted layout is refuted, the old one is not tried if it gets room later | True, by reading, until the wanted layout or the build changes. Trying it could make the two alternate, unless refuted trials were recorded |
+| That an archived snapshot has moved to another worker is forgotten at a change of leader | True, by reading, and not tried. If its named holders then call later leaders and all lack it, it is given up though that worker has a copy. They deleted it on the word of the lost records |

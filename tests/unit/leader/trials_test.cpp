@@ -246,5 +246,25 @@ TEST_P(WeakSavesEitherWay, ALateOrderKeepsWhatAgreedInTheLayoutOfTheLostSteps) {
   EXPECT_EQ(status()["breaks"].at(0).at("saved_step"), has_same_arithmetic ? 60 : 20);
 }
 
+TEST_F(WeakSaves, ACancelWithdrawsTheOrderToGiveStepsUp) {
+  start();
+  stop_others();
+  await_weak_save(40);
+  world_.ask("cancel", job_);
+  world_.run_for(5);
+  const Json before = exported().at("save");
+  world_.crash(world_.machine(0));
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(5);
+  give_steps_up(job_);
+  world_.ask("cancel", job_);
+  world_.run_for(200);
+  EXPECT_EQ(status()["breaks"], Json::array());
+  world_.machines.start(world_.machine(0));
+  world_.run_for(60);
+  EXPECT_EQ(exported().at("save"), before);
+}
+
 }  // namespace
 }  // namespace millrace::model

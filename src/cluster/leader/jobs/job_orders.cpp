@@ -74,6 +74,7 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
 }
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {
+  if (std::exchange(job.progress().may_break, false)) cluster.touch(job.id);
   if (job.progress().ended && !job.progress().active) return;
   job.progress().is_called_off = has_lost_steps(job.progress());
   halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
