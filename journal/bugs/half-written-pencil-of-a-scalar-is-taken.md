@@ -6,8 +6,9 @@
 
 **Cause.** The tail of a block is a box with one stair, and one stair made zeros count as round.
 
-**Fix.** A round region has stairs both where it begins and where it ends, along one axis. A tail ends flat.
+**Fix.** Asking for stairs on both sides refused the tail. The same model then showed that a gap in the middle of a pencil
+has those too, so the rule for round zeros was undone. No release had it.
 
-**Test.** "tail of a pencil" among the faults in `tests/system/test_foreign_starts.py`.
+**Test.** "tail of a pencil" and "gap in a pencil" among the faults in `tests/system/test_foreign_starts.py`.
 
-**Cost.** A region of true zeros with a flat side along every axis, such as a wedge in a corner, needs 1e-30 there.
+**Cost.** A round region of true zeros needs 1e-30 there again.

@@ -49,7 +49,7 @@ struct Cliffs {
 // The cliffs at each place along one axis.
 class CliffsAlong {
  public:
-  explicit CliffsAlong(Index cells) : places_(cells), begins_at_(cells), ends_at_(cells) {}
+  explicit CliffsAlong(Index cells) : places_(cells) {}
 
   void look_at(Index place, const Shores& shores, bool is_in_a_row) {
     Cliffs found;
@@ -57,9 +57,6 @@ class CliffsAlong {
     found.look_at(shores[1], shores[0]);
     places_[place] = places_[place] + found;
     if (is_in_a_row) of_rows_ = of_rows_ + found;
-    const bool goes_back = shores[0].edge == 0, goes_on = shores[1].edge == 0;
-    if (goes_back && goes_on) are_thick_ = true;
-    if (goes_back != goes_on) (goes_on ? begins_at_ : ends_at_)[place] = 1;
   }
 
   bool are_of_eddies(double least_size) const {
@@ -74,18 +71,6 @@ class CliffsAlong {
     return all.count >= kFewestCliffsOfHole && all.height > kSheer * all.slope;
   }
 
-  // A curved rim does, on both sides. The boxes that a writer leaves out have their sides apart,
-  // and the tail of one has stairs only where it begins.
-  bool form_stairs() const {
-    const auto has_stairs = [](const std::vector<char>& side) {
-      return std::ranges::adjacent_find(side, std::logical_and()) != side.end();
-    };
-    return has_stairs(begins_at_) && has_stairs(ends_at_);
-  }
-
-  // A run of bytes has stairs too, but is thinner than three cells, unless it cuts across.
-  bool are_thick() const { return are_thick_; }
-
   // A writer that stopped within a plane leaves them at two places.
   bool cut_across(Index points) const {
     const Index section = points / std::ssize(places_);
@@ -98,8 +83,6 @@ class CliffsAlong {
 
  private:
   std::vector<Cliffs> places_;
-  std::vector<char> begins_at_, ends_at_;  // whether a row of zeros does
-  bool are_thick_ = false;
   Cliffs of_rows_;
 };
 
@@ -146,8 +129,6 @@ Zeros zeros_of(ArraySource& arrays, std::string_view name, const Box& cells, con
   }
   return {.are_a_hole = kLeastFieldsOverHole * zeros < cells.size() &&
                         std::ranges::any_of(axes, &CliffsAlong::bound_a_hole),
-          .are_round = std::ranges::any_of(axes, &CliffsAlong::form_stairs) &&
-                       std::ranges::all_of(axes, &CliffsAlong::are_thick),
           .cut_across = std::ranges::any_of(
               axes, [&](const CliffsAlong& axis) { return axis.cut_across(cells.size()); }),
           .lie_among_eddies = std::ranges::any_of(

@@ -12,9 +12,7 @@ namespace millrace::inline files {
 struct Zeros {
   // Values that vary break off into zeros, which are a small part of the field.
   bool are_a_hole = false;
-  // Their rim is curved, or slants, on both sides.
-  bool are_round = false;
-  // Values break off at one place along an axis, over half a section of the channel.
+  // They do so at one place along an axis, over half a section of the channel.
   bool cut_across = false;
   // Zeros in a row lie among eddies: values that are smoother than noise, and not rounded to 0.
   bool lie_among_eddies = false;

@@ -141,7 +141,7 @@ void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSet
   const double spread = std::max(-high.next() - low.next(), span_of_given_values(scalar));
   require_no_mark(low, 1, spread, grid.points(), scalar);
   require_no_mark(high, -1, spread, grid.points(), scalar);
-  if (zeros.are_a_hole && !zeros.are_round) refuse_zeros(scalar.name);
+  if (zeros.are_a_hole) refuse_zeros(scalar.name);
 }
 
 }  // namespace millrace::inline files
