@@ -6,7 +6,8 @@
 
 **Cause.** That fix counted any w at the top as a flow that rotation had turned, even the wall's own.
 
-**Fix.** It counts only under rotation about y, and only beyond the walls' amplitude. The sign of u counts again.
+**Fix.** Counting w only under rotation, and beyond the case's amplitude, still let in the walls of another case, as the same
+model showed. So that fix was undone.
 
 **Test.** `test_a_wall_that_moves_along_z_is_no_lid` in `tests/system/test_foreign_starts.py`.
 

@@ -144,12 +144,7 @@ void require_lid(const Survey& survey, const Case& settings) {
       settings.initial.scale.value_or(1) * std::abs(survey.bulk_velocity) <
           0.2 * std::abs(flow.expected_bulk_velocity))
     return;
-  // Rotation may have turned the flow at the lid towards z, by more than a wall would move there.
-  const double swing = std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude) /
-                       settings.initial.scale.value_or(1);
-  const double turned = flow.rotation[1] == 0 ? 0 : std::abs(survey.mean_w_at_top) - swing;
-  if (survey.mean_u.back() / survey.bulk_velocity < 0.5 &&
-      turned < std::abs(survey.bulk_velocity) / 2)
+  if (survey.mean_u.back() / survey.bulk_velocity < 0.5)
     fail(
         "the mean of u is only {:.3g} in the highest cells, so it has a wall there, and this case "
         "has a free-slip lid. To start from the lower half of a closed channel, give its y_face",

@@ -18,7 +18,6 @@ struct Survey {
   };
 
   std::vector<double> mean_u;  // at each height
-  double mean_w_at_top = 0;
   double bulk_velocity = 0;
   double rms_u = 0;      // about zero
   double rms_speed = 0;  // along the walls
