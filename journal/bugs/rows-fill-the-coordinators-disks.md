@@ -1,21 +1,18 @@
-# Jobs went on until their rows had filled the coordinators' disks
+# Jobs go on until their rows have filled the coordinators' disks (open)
 
 **Found by.** A model that read the manual's limits.
 
-**How it showed.** Jobs were started, and went on, however little room the coordinators had. Once a majority are full there is
-no quorum, so the `delete` that would make room cannot be stored either.
+**How it showed.** Jobs are started, and go on, however little room the coordinators have. Once a majority are full there is
+no quorum until the administrator makes room. Nothing is lost.
 
-**Cause.** Only the workers' disks were reckoned.
+**Cause.** Only the workers' disks are reckoned.
 
-**Fix.** A greeting says when its disk has under 132 MB, which is room for etcd to begin a log file and then still start. While
-so many say so that the rest are no majority, jobs save and wait, as they do for their share of the workers' disks. One that
-must repeat shown steps does that first, since it adds no rows and cannot be exported until then. One full coordinator of three
-stops nothing.
+**Fix.** One was tried, and undone. Jobs saved and waited while a majority of the coordinators had under 132 MB free. A model that tested it
+from outside found two faults. etcd keeps 228 MB for good once it has begun its second log, so a coordinator with the manual's 300 MB held every job, with
+nothing left to delete, and a `run` with 240 MB free never started. And a coordinator that was down counted as having room. A further try
+must allow for the logs that etcd already has, and ask whether those that answer and have room are a majority.
 
-Refusing a job for its rows lost. `steps = 1000000000` is the usual way to say "until I stop it", and with `end_time` the count
-is a guess. Nor would it help against other programs' files.
+**Test.** `test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows` in `tests/system/test_sick_coordinators.py`
+is expected to fail.
 
-**Test.** `test_jobs_wait_while_the_coordinators_have_no_room_for_their_rows` in `tests/system/test_sick_coordinators.py`, and
-the two `Shares` tests that end in `TheCoordinatorsAreNearlyFull`.
-
-**Cost.** Jobs wait 66 MB sooner than etcd would stop. That includes a `run` in a folder with so little room.
+**Cost.** None.

@@ -142,7 +142,6 @@ void Election::claim(const std::optional<Head>& head, leader::Records records,
   peers_.set(&Greeting::leading, true);
   auto begun = std::make_shared<Leadership>(site_, etcd_, files_, *claimed, records, send_orders);
   begun->set_slowness(slowness_);
-  begun->set_full_coordinators(peers_.too_full());
   const std::lock_guard lock(mutex_);
   leadership_ = std::move(begun);
 }
@@ -151,7 +150,6 @@ void Election::poll(const Leadership::SendOrders& send_orders) {
   if (leadership_ && leadership_->is_over()) step_down();
   slowness_ = peers_.slowness();
   if (leadership_) leadership_->set_slowness(slowness_);
-  if (leadership_) leadership_->set_full_coordinators(peers_.too_full());
   std::erase_if(past_, [](const auto& past) { return past.use_count() == 1; });
 
   try {

@@ -49,11 +49,6 @@ std::string Leadership::failure() const {
   return failure_;
 }
 
-void Leadership::set_full_coordinators(std::set<std::string> names) {
-  const std::lock_guard lock(full_mutex_);
-  full_coordinators_ = std::move(names);
-}
-
 void Leadership::end() {
   term_.end();
   const std::lock_guard lock(mutex_);
@@ -95,10 +90,6 @@ Seconds Leadership::decide() {
   if (now - ticked_ >= gap) {
     leader_->set_unix_offset(unix_seconds() - monotonic_seconds());
     leader_->set_backlog(backlog_);
-    {
-      const std::lock_guard full_lock(full_mutex_);
-      leader_->set_full_coordinators(full_coordinators_);
-    }
     leader_->on_tick(now);
     ticked_ = now;
   }

@@ -31,7 +31,6 @@ class Leadership {
   std::string failure() const;
   void set_slowness(double slowness) { term_.set_slowness(slowness); }
   void set_backlog(double seconds) { backlog_ = seconds; }
-  void set_full_coordinators(std::set<std::string> names);
   void end();
   // Ends the term and waits for its threads.
   void stop();
@@ -95,9 +94,6 @@ class Leadership {
   std::string failure_;
   Index last_request_ = 0;
   std::map<Index, std::promise<Reply>> waiting_;
-
-  std::mutex full_mutex_;  // the other may be held for long
-  std::set<std::string> full_coordinators_;
 
   std::mutex batch_mutex_;
   std::optional<Batch> batch_;

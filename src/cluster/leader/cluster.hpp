@@ -314,8 +314,7 @@ struct Cluster {
   Index requests = 0;  // taken in this term
   Index serial = 0;    // for the ids of uploads, holds and repairs
 
-  std::set<NodeName> full_coordinators;  // nearly, and so many that a quorum is at stake
-  std::vector<StorageNode> storage;      // where new copies may go
+  std::vector<StorageNode> storage;  // where new copies may go
   Index storage_changes = 0;
   bool has_new_failed_links = false;  // that `storage_changes` has yet to count
   Index health_changes = 0;

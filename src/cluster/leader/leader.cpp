@@ -266,10 +266,6 @@ void Leader::set_backlog(double seconds) {
   state_->stretch = std::max(seconds / kOverrunSeconds, 1.0);
 }
 
-void Leader::set_full_coordinators(std::set<NodeName> names) {
-  state_->cluster.full_coordinators = std::move(names);
-}
-
 void Leader::on_tick(double now) {
   state_->advance(now);
   if (state_->timeline.is_behind()) return;

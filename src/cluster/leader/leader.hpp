@@ -115,8 +115,6 @@ class Leader {
   // How long a heartbeat now waits to be read. Beyond kOverrunSeconds, all the leader's limits of
   // time stretch in proportion, so that its own delay is nobody's silence.
   void set_backlog(double seconds);
-  // While any are named, jobs save and wait, so that room is left for orders such as `delete`.
-  void set_full_coordinators(std::set<NodeName> names);
   // About ten times a second.
   void on_tick(double now);
   // Call after any run of the above.

@@ -58,37 +58,5 @@ TEST(Shares, ADiskThatAnotherProgramFillsPausesNoJobBesideEmptyOnes) {
   }
 }
 
-TEST(Shares, JobsSaveAndWaitWhileTheCoordinatorsAreNearlyFull) {
-  World world(4, 1);
-  const JobId running = world.submit(small_case(4, 400));
-  const JobId queued = world.submit(small_case(4, 20), "bo");
-  world.run_for(15);
-  world.leader().set_full_coordinators({"c1", "c2"});
-  world.run_for(100);
-  for (const auto& [job, state] : {std::pair(running, "paused"), {queued, "queued"}}) {
-    const Json status = world.status(job);
-    EXPECT_EQ(status["state"], state);
-    EXPECT_THAT(status.value("reason", ""), HasSubstr("the disk of c1 and c2 is nearly full"));
-  }
-  EXPECT_EQ(world.status(running)["saved_step"], world.status(running)["step"]);
-  world.leader().set_full_coordinators({});
-  world.run_until(running, "finished", 200);
-  EXPECT_EQ(world.status(running)["lineage"], 1);
-  EXPECT_NE(world.status(queued)["state"], "finished") << "it has taken the other's workers";
-  world.run_until(queued, "finished", 100);
-}
-
-TEST(Shares, ShownStepsAreSavedThoughTheCoordinatorsAreNearlyFull) {
-  World world(5, 1);
-  const JobId job = world.submit(small_case(4, 400));
-  world.run_until([&] { return world.status(job).value("step", 0) > 5; }, 30);
-  ASSERT_NE(world.status(job)["saved_step"], world.status(job)["step"]);
-  world.crash(world.machine(0));
-  world.leader().set_full_coordinators({"c1"});
-  world.run_for(100);
-  EXPECT_EQ(world.status(job)["state"], "paused");
-  EXPECT_EQ(world.status(job)["saved_step"], world.status(job)["step"]);
-}
-
 }  // namespace
 }  // namespace millrace::model

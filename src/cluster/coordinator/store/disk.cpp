@@ -132,10 +132,6 @@ std::optional<std::string> lack_of_room(const Site& site) {
                      kEtcdLogBytes / 1'000'000);
 }
 
-bool is_nearly_full(const Site& site) {
-  return fs::space(site.data_folder).available < 2 * kEtcdLogBytes;
-}
-
 void set_aside(const Site& site) {
   if (!fs::exists(etcd_folder(site) / "member" / "wal")) return;
   const std::set<Path> earlier = folders_set_aside(site);

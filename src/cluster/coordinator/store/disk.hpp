@@ -46,8 +46,6 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
 
 // Nothing if it has room for etcd to begin another log file.
 std::optional<std::string> lack_of_room(const Site& site);
-// Whether it would lack that once etcd has begun one.
-bool is_nearly_full(const Site& site);
 
 // Moves the etcd data into a new folder under set-aside/, which is a whole data folder.
 void set_aside(const Site& site);

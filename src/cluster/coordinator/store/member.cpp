@@ -127,7 +127,6 @@ Seconds EtcdMember::note_exit(int status) {
 
 Seconds EtcdMember::supervise() {
   peers_.set(&Greeting::lack_of_room, lack_of_room(site_).value_or(""));
-  peers_.set(&Greeting::is_nearly_full, is_nearly_full(site_));
   has_been_in_a_quorum_ = has_been_in_a_quorum_ || peers_.own().ready;
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);

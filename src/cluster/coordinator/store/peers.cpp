@@ -22,7 +22,7 @@ constexpr double kUsualWriteSeconds = 0.4;
 
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
-              has_damaged_head, has_sound_entries, lack_of_room, is_nearly_full, backlog, listening)
+              has_damaged_head, has_sound_entries, lack_of_room, backlog, listening)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -108,15 +108,6 @@ Greeting Peers::own() const {
 Index Peers::count(const std::function<bool(const Greeting&)>& passes) const {
   return std::ranges::count_if(answering(),
                                [&](const auto& other) { return passes(other.second); });
-}
-
-std::set<std::string> Peers::too_full() const {
-  std::set<std::string> names;
-  if (own().is_nearly_full) names.insert(site_.own.name);
-  for (const auto& [name, other] : answering())
-    if (other.is_nearly_full) names.insert(name);
-  if (std::ssize(site_.settings.coordinators) - std::ssize(names) >= site_.majority()) return {};
-  return names;
 }
 
 std::map<std::string, Greeting> Peers::answering() const {

@@ -39,7 +39,6 @@ struct Greeting {
   bool has_damaged_head = false;  // its etcd member votes, but takes no changes
   std::optional<bool> has_sound_entries;  // once it has checked them
   std::string lack_of_room;
-  bool is_nearly_full = false;
   double backlog = 0;  // seconds for which a heartbeat waits to be read
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
@@ -82,9 +81,6 @@ class Peers {
   bool has_asked_all() const;
   // If this coordinator's disk is slow, another that takes part and whose disk is much faster.
   std::optional<std::string> faster_peer() const;
-
-  // Those whose disks are nearly full, unless the rest are a majority.
-  std::set<std::string> too_full() const;
 
   // How many times longer than usual a quorum's disks may take over a change; at least 1.
   double slowness() const;

@@ -5,8 +5,6 @@
 #include "case/snapshot_times.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/room.hpp"
-#include "cluster/leader/jobs/shown_steps.hpp"
-#include "cluster/leader/machines/health.hpp"
 #include "planning/kept_data.hpp"
 #include "saving/copy.hpp"
 
@@ -149,19 +147,9 @@ std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job&
   return std::nullopt;
 }
 
-// Those have their rows already, and cannot be exported until they are saved.
-bool repeats_shown_steps(const Job& job) {
-  return job.run ? job.progress().verified < job.next.attempt->replay_to : has_unsaved_steps(job);
-}
-
 }  // namespace
 
 std::optional<std::string> outgrown_share(Cluster& cluster, Job& job) {
-  if (!cluster.full_coordinators.empty() && !repeats_shown_steps(job))
-    return fmt::format(
-        "the disk of {} is nearly full, and its diagnostics are kept there; it goes on once there "
-        "is room, so make some, or export and delete old jobs",
-        list_of(cluster.full_coordinators));
   KeptBytes& kept = job.kept;
   if (!job.next.attempt) return std::nullopt;  // admission has judged it by its plan
   if (cluster.now < kept.looked_at + kSecondsBetweenLooks) return kept.complaint;

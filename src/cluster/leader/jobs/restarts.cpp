@@ -42,7 +42,7 @@ Crew without_others_workers(Round& round, Job& job, Crew crew) {
 bool can_begin(Round& round, Job& job) {
   if (job.retry_at > round.cluster.now) return false;
   if (const auto why = outgrown_share(round.cluster, job)) {
-    show(round.cluster, job, job.next.attempt ? JobState::paused : JobState::queued, *why);
+    show(round.cluster, job, JobState::paused, *why);
     return false;
   }
   if (const auto why = why_stranded(round.cluster, job)) {
