@@ -7,7 +7,7 @@ the status of bad input, and left new statistics beside an earlier export's fiel
 
 **Cause.** A hold lasts 60 s. The job had saved again, and the held save was gone. `pack` had the same mistake.
 
-**Fix.** Both take a new hold and begin again, up to three times, and then exit 1. A longer hold would have made every killed export
+**Fix.** Unless they are parts, both take a new hold and begin again, up to three times, and then exit 1. A longer hold would have made every killed export
 keep a save on the workers' disks for ten minutes.
 
 **Test.** `test_a_transfer_whose_hold_has_lapsed_begins_again`.

@@ -80,6 +80,14 @@ def test_a_copy_of_a_cluster_does_not_answer_for_the_original(start_cluster, cas
     assert copy.status(job)["state"] == original.up().status(job)["state"] == "finished"
 
 
+def test_a_copy_of_an_earlier_releases_run_takes_new_ports(case, tmp_path):
+    millrace("run", case(), "--out", tmp_path / "run")
+    original = Cluster(tmp_path / "run" / "cluster")
+    (original.folder / "place.json").unlink()
+    Cluster(shutil.copytree(original.folder, tmp_path / "copy")).up()
+    assert "no coordinator answers" in original.command("delete", 1, status=1).stderr
+
+
 def test_clusters_started_together_keep_apart(start_cluster):
     with ThreadPoolExecutor() as pool:
         clusters = list(pool.map(lambda n: start_cluster(workers=1, folder=f"c{n}"), range(4)))

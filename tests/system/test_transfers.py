@@ -196,6 +196,18 @@ def test_a_transfer_whose_hold_has_lapsed_begins_again(cluster, job, tmp_path, c
     assert "Beginning again" in done.stderr and "step 35" in done.stdout
 
 
+@pytest.mark.parametrize("command", ["export", "pack"])
+def test_a_part_whose_hold_has_lapsed_takes_no_later_save(cluster, job, tmp_path, command):
+    gone = [(404, b'{"error": "there is no dataset"}')]
+
+    def hook(path, forward):
+        return gone.pop() if gone and path == "/v1/datasets/header" else forward()
+
+    with relayed(cluster, tmp_path / "relay", hook, direct=True) as user:
+        done = user.command(command, job, "--out", tmp_path / "out", "--part", "1/2", status=1)
+    assert "run this again" in done.stderr
+
+
 def test_a_change_of_leader_does_not_split_the_parts(cluster, case, tmp_path):
     job = cluster.submit(case(time={"steps": 10**8}, checkpoint={"every_steps": 20}))
 

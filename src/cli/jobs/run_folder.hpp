@@ -22,7 +22,7 @@ class RunCluster {
   ~RunCluster();
 
   static Path folder_in(const Path& out) { return out / "cluster"; }
-  static Path record_in(const Path& cluster_folder) { return cluster_folder / "run.json"; }
+  static Path record_in(const Path& cluster_folder) { return cluster_folder / kRunRecordFile; }
 
   // No other command gets in until one of these has returned. The first starts every node, and
   // pauses `job`, unless it is empty, before that can take a step.

@@ -113,7 +113,7 @@ Manifest HeldJob::manifest(const DatasetId& id) { return manifest_of(*transfer_,
 void with_held_job(const Client& client, const std::string& job, const std::optional<Part>& part,
                    HeldFor purpose, Try turn, const std::function<void(HeldJob&)>& use) {
   constexpr Index kMostTries = 3;
-  for (Index tries = 1;; ++tries, turn.is_repeat = true) {
+  for (Index tries = 1;; ++tries) {
     bool was_held = false;
     try {
       HeldJob held(client, job, part, purpose, turn);
@@ -121,7 +121,7 @@ void with_held_job(const Client& client, const std::string& job, const std::opti
       return use(held);
     } catch (const NotFound& gone) {
       if (!was_held) throw;
-      if (tries == kMostTries)
+      if (part || tries == kMostTries)
         fail("the cluster let go of data that was being read ({}); run this again", gone.what());
       client.announce(fmt::format("Beginning again, since {} any more", gone.what()));
     }

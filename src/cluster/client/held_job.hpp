@@ -59,7 +59,8 @@ class HeldJob : public JobResults {
 };
 
 // Calls `use` with such a job. If the hold lapses and its data goes, as when this machine is cut
-// off for a minute, it begins again with the latest save.
+// off for a minute, it begins again with the latest save. A part fails instead, since another may
+// have finished with the earlier one.
 void with_held_job(const Client& client, const std::string& job, const std::optional<Part>& part,
                    HeldFor purpose, Try turn, const std::function<void(HeldJob&)>& use);
 

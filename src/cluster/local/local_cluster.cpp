@@ -69,16 +69,15 @@ std::set<std::string> survivors(const Path& nodes_folder) {
 // A stopped cluster keeps its ports. A lone coordinator moves if they are taken, or if they were
 // chosen for a folder at another path: a copy has the original's keys, and must not answer for it.
 // Several cannot move, because etcd stores its members' addresses. An earlier release did not note
-// the path, and its cluster stays if `may_have_users`, whose own folders name the ports.
-void settle_ports(const ClusterFolder& folder, const LocalShape& shape, bool may_have_users,
-                  PortClaims& claims) {
+// the path, and its cluster stays unless it is a run's, since its users' folders name the ports.
+void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClaims& claims) {
   const Path place_file = folder.path / "place.json";
   const Json place{{"format", kPlaceFormat},
                    {"path_sum", checksum(bytes_of(folder.path.string()))}};
   const bool is_noted =
       fs::exists(place_file) && read_versioned_json(place_file, kPlaceFormat) == place;
-  const bool may_stay =
-      is_noted || shape.coordinators > 1 || (may_have_users && !fs::exists(place_file));
+  const bool may_stay = is_noted || shape.coordinators > 1 ||
+                        (!fs::exists(place_file) && !fs::exists(folder.path / kRunRecordFile));
   const bool is_new = !fs::exists(folder.settings_file());
   ClusterSettings settings = is_new ? ClusterSettings{} : folder.settings();
   settings.coordinators.resize(shape.coordinators);
@@ -153,7 +152,7 @@ void LocalCluster::start(const std::string& job_to_pause) const {
 std::vector<LocalCluster::Starting> LocalCluster::launch_coordinators(
     PortClaims& claims, const std::string& job_to_pause) const {
   const auto running = survivors(nodes_folder());
-  if (running.empty()) settle_ports(folder_, shape().value(), !sheltered_, claims);
+  if (running.empty()) settle_ports(folder_, shape().value(), claims);
 
   std::vector<std::string> options;
   if (!job_to_pause.empty()) options = {"--pause", job_to_pause};

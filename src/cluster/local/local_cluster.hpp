@@ -15,6 +15,8 @@ namespace millrace::inline local {
 
 inline constexpr Index kMostLocalWorkers = 4096;
 inline constexpr Index kMostThreads = 1024;
+// In the folder of a cluster that `run` has made.
+inline constexpr const char* kRunRecordFile = "run.json";
 
 // local.json.
 struct LocalShape {
