@@ -10,4 +10,4 @@
 
 **Test.** `test_a_copy_of_an_earlier_releases_run_takes_new_ports`.
 
-**Cost.** None.
+**Cost.** [The original moves too](upgraded-run-cuts-its-users-off.md), once.

@@ -16,3 +16,8 @@
 | After a rollback, abandoned records stay in a folder if an archive has freed the true ones | Reproduced and fixed: [lost-flow-stays-if-an-archive-took-the-true-records](../bugs/lost-flow-stays-if-an-archive-took-the-true-records.md) |
 | Saves stay in `$TMPDIR` after `scancel`, or once Slurm has dropped a node | Seen under Slurm 22.05, and not changed. They only take room, on disks that a site clears after a job |
 | `inflow` uses a plane that was dropped early, if no other across x goes on | Seen once. No wrong number: it prints the span that it wrote |
+| A `watch` or `archive` that waits on a run whose folder is then renamed stays on the old ports | Seen once, and not changed. It was given the old path, and says that it waits |
+| An empty `place.json` stops `run` with "is damaged" | Seen, and not changed. The file is written whole or not at all, and removing it mends that |
+| `moments/vp` differed from a value made at the faces by up to 0.28 of the rms product on coarse grids, and one flow's `flux_z` by 4% | Not settled. The first may be only a matter of definition |
+| In convection, the error bars of `uu` covered only 15% of 56 seeds | Not settled. The rolls probably choose a direction |
+| A leader that crashes as an unpacking ends could leave the save listed as a snapshot too | By reading only |

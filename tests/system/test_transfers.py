@@ -205,7 +205,25 @@ def test_a_part_whose_hold_has_lapsed_takes_no_later_save(cluster, job, tmp_path
 
     with relayed(cluster, tmp_path / "relay", hook, direct=True) as user:
         done = user.command(command, job, "--out", tmp_path / "out", "--part", "1/2", status=1)
-    assert "run this again" in done.stderr
+    assert "run all the parts again" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the leader forgets a part that never reported its end")
+def test_a_part_is_refused_beside_one_whose_end_went_unheard(cluster, job, tmp_path):
+    holds, api = [], Api.leader(cluster)
+
+    def hook(path, forward):
+        if path.endswith("/hold") and not holds:
+            holds.append(forward())
+        return holds[0] if path.endswith("/hold") else forward()
+
+    with relayed(cluster, tmp_path / "relay", hook, direct=True) as user:
+        user.command("export", job, "--out", tmp_path / "out", "--part", "2/2")
+    cluster.command("extend", job, "--steps", 35)
+    held = {"dataset": json.loads(holds[0][1])["save"]}
+    wait_until(lambda: api.post("/v1/datasets/header", held)[0] == 404)
+    cluster.command("export", job, "--out", tmp_path / "out", "--part", "1/2", status=3)
 
 
 def test_a_change_of_leader_does_not_split_the_parts(cluster, case, tmp_path):

@@ -122,7 +122,8 @@ void with_held_job(const Client& client, const std::string& job, const std::opti
     } catch (const NotFound& gone) {
       if (!was_held) throw;
       if (part || tries == kMostTries)
-        fail("the cluster let go of data that was being read ({}); run this again", gone.what());
+        fail("the cluster let go of data that was being read ({}); run {} again", gone.what(),
+             part ? "all the parts" : "this");
       client.announce(fmt::format("Beginning again, since {} any more", gone.what()));
     }
   }
