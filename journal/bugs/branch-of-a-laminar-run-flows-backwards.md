@@ -16,7 +16,7 @@ solvers look at the saved plane means, and scale a job's field down if it would 
 A smaller excess, or a file's, is taken off evenly, which [is no bug](../leads/statistics.md).
 
 **Test.** `test_a_laminar_flow_under_a_gradient_is_scaled_to_a_flow_rate` and
-`test_the_advised_scale_is_that_of_the_stored_field` in `tests/system/test_foreign_starts.py`.
+`test_the_advised_scale_is_that_of_the_stored_field` in `tests/system/test_scaled_starts.py`.
 `test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards` shows the solvers' part.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ factor had a pole wherever the drive passed through 0.
 **Fix.** The field may be as fast as the strongest drive of its last two turnovers, and is scaled up only beyond that.
 The turnover is that of the present drive, so near a zero it reaches back to the start, whose speed then counts.
 
-**Test.** `test_convection_is_not_scaled_up_by_walls_that_it_lags` in `tests/system/test_foreign_starts.py`. The parents
+**Test.** `test_convection_is_not_scaled_up_by_walls_that_it_lags` in `tests/system/test_scaled_starts.py`. The parents
 of `test_convection_is_scaled_by_what_drives_it_now` now run to time 20, not 0.2, so that their ramp is truly past. Its
 factors are unchanged.
 

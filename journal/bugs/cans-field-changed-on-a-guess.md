@@ -13,7 +13,7 @@ and under rotation how well w is resolved. The run's `input.nml` holds on fine c
 contradicts it. Only a file `z_axis.txt` mirrors a field. Without it, [a field with a hand is refused](cans-mirror-image-over-moving-walls.md).
 
 **Test.** `test_a_thin_layer_at_a_wall_is_no_frame`, `test_a_young_cans_field_is_not_mirrored_on_a_guess` and
-`test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show` in `tests/system/test_foreign_starts.py`.
+`test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show` in `tests/system/test_cans_starts.py`.
 
 **Cost.** A sound field that veers against the rotation needs that file. Without `input.nml`, a frame is still inferred
 from the profile, by thresholds.

@@ -14,6 +14,6 @@ settle it. So without that file or a flow rate, a folder is refused if it veers 
 past its wall by an unsure amount.
 
 **Test.** `test_a_cans_frame_over_a_canopy_is_taken_out`, `test_a_cans_frame_under_a_coarse_ekman_layer_must_be_stated` and
-`test_a_coarse_cans_profile_that_leads_past_its_wall_is_refused` in `tests/system/test_foreign_starts.py`.
+`test_a_coarse_cans_profile_that_leads_past_its_wall_is_refused` in `tests/system/test_cans_starts.py`.
 
 **Cost.** A coarse Ekman layer needs `input.nml` even if it has no frame. A fast frame may take one more reading of u and w.

@@ -12,7 +12,7 @@ wall's velocity, which itself has a hand, so it was not looked at over such wall
 `z_axis.txt`. One without, such as a plain channel's, is as good a start either way.
 
 **Test.** `test_a_cans_ekman_layer_turns_with_the_cases_rotation`, `test_a_cans_field_needs_a_hand_only_if_its_image_differs`
-and `test_a_cans_mirror_image_under_a_deep_stokes_layer_is_noticed` in `tests/system/test_foreign_starts.py`.
+and `test_a_cans_mirror_image_under_a_deep_stokes_layer_is_noticed` in `tests/system/test_cans_starts.py`.
 
 **Cost.** A rotating run's folder needs that file even if it has the case's hand.
 

@@ -13,6 +13,6 @@ against the whole speed. Under rotation it must be three times that by which w m
 coarse cells overshoots.
 
 **Test.** `test_walls_that_slid_at_another_speed_are_no_frame` and `test_a_wind_along_z_shows_no_frame_along_x`
-in `tests/system/test_foreign_starts.py`.
+in `tests/system/test_cans_starts.py`.
 
 **Cost.** None.

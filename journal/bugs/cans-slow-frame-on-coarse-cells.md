@@ -16,7 +16,7 @@ Refusing it would refuse every coarse field between walls at rest, which is the 
 [the first bug](cans-coarse-field-loses-a-false-frame.md) again. The pressure is no help, for it is the same in every frame.
 A profile that leads past its wall is not such input, and is now refused whenever its frame's speed is unsure.
 
-**Test.** `test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells` in `tests/system/test_foreign_starts.py`. One
+**Test.** `test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells` in `tests/system/test_cans_starts.py`. One
 case of `test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it` is expected to fail.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ ended, or an `initial` that the new one left out.
 which its own walls pass through, so that a repeated ramp changes nothing. With no such drive in either, only the
 buoyancy counts.
 
-**Test.** `test_convection_is_scaled_by_what_drives_it_now` in `tests/system/test_foreign_starts.py`.
+**Test.** `test_convection_is_scaled_by_what_drives_it_now` in `tests/system/test_scaled_starts.py`.
 
 **Cost.** None.
 

@@ -11,6 +11,6 @@ for ramps that end brought this back.
 has not been followed up.
 
 **Test.** The last case of `test_convection_is_not_scaled_up_by_walls_that_it_lags` in
-`tests/system/test_foreign_starts.py`.
+`tests/system/test_scaled_starts.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ program's.
 
 **Fix.** Text of fixed length is read too. A millrace file whose `case` is not text is refused.
 
-**Test.** `test_a_case_in_text_of_fixed_length_still_converts_the_field` in `tests/system/test_foreign_starts.py`.
+**Test.** `test_a_case_in_text_of_fixed_length_still_converts_the_field` in `tests/system/test_scaled_starts.py`.
 
 **Cost.** None.

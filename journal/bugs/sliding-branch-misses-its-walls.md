@@ -11,6 +11,6 @@ that ran the other way was left to the flow rate, which shifts it evenly.
 **Fix.** The line is scaled too. A flow that runs the other way gets the difference as a parabola. The parabola along z
 is left as it was: it is 0 at the walls.
 
-**Test.** `test_a_branch_of_a_laminar_flow_between_sliding_walls_meets_its_own` in `tests/system/test_foreign_starts.py`.
+**Test.** `test_a_branch_of_a_laminar_flow_between_sliding_walls_meets_its_own` in `tests/system/test_scaled_starts.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ in silence.
 **Fix.** It must have 0.15 of the gradient's expected flow, and may be as fast as twice its laminar one, much as in a
 plain channel. A first version measured the lower bound against the walls' speed too, and refused sound fields.
 
-**Test.** `test_a_gradient_between_sliding_walls_refuses_other_units` in `tests/system/test_foreign_starts.py`.
+**Test.** `test_a_gradient_between_sliding_walls_refuses_other_units` in `tests/system/test_scaled_starts.py`.
 
 **Cost.** A start that is meant to be so needs `initial.scale = 1`.

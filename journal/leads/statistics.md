@@ -1,7 +1,7 @@
 # Leads about statistics and start fields
 
 Models that tested the system from outside saw each of these once, or only read it. The tests named here without a file
-are in `tests/system/test_foreign_starts.py`.
+are in `test_foreign_starts.py`, `test_scaled_starts.py` and `test_cans_starts.py`, in `tests/system`.
 
 | Lead | Outcome |
 | --- | --- |

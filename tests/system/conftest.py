@@ -8,7 +8,9 @@ import importlib
 import pytest
 
 from builds import with_sick_disks, write_other_build
-from cluster import BINARY, ROOT, Cluster, write_case
+from cluster import BINARY, ROOT, Cluster, millrace, write_case
+from foreign_fields import HEATED, final_field, read
+from test_starts import ONE_STEP
 
 
 @pytest.fixture(autouse=True)
@@ -73,3 +75,22 @@ def sick_disks(tmp_path, monkeypatch):
     """The workers that start from now on can have the faults of sick_disk.c."""
     for name, value in with_sick_disks(tmp_path).items():
         monkeypatch.setenv(name, value)
+
+
+@pytest.fixture(scope="module")
+def turbulent(tmp_path_factory):
+    """The arrays of a small heated channel with eddies."""
+    folder = tmp_path_factory.mktemp("turbulent") / "out"
+    return final_field(folder, **HEATED, initial={"kind": "synthetic"}, time={"end_time": 10.0})
+
+
+@pytest.fixture
+def start(case, tmp_path):
+    """Takes a tiny step from tmp_path/start. Gives the field, or the refusal."""
+
+    def run(status=0, path="start", **tables):
+        file = case(**(tables or HEATED), time=ONE_STEP, initial={"kind": "file", "path": path})
+        done = millrace("run", file, "--out", tmp_path / "out", status=status)
+        return read(tmp_path / "out") | {"said": done.stderr} if status == 0 else done.stderr
+
+    return run

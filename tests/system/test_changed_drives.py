@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from cluster import millrace, read_summary, write_case
-from test_foreign_starts import final_field
+from foreign_fields import final_field
 from test_starts import write_field
 
 

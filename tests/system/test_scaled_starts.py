@@ -1,0 +1,119 @@
+"""A start from another case's flow is brought to the speeds of its own case, or refused."""
+
+import h5py
+import numpy as np
+import pytest
+
+from foreign_fields import GRID, final_field, read, sliding
+from test_starts import ONE_STEP, write_field
+
+
+def test_a_case_in_text_of_fixed_length_still_converts_the_field(start, tmp_path):
+    def couette(speed):
+        return {"grid": GRID, "flow": {"viscosity": 1e-3},
+                "walls": {"bottom_velocity": [-speed, 0], "top_velocity": [speed, 0]}}
+    before = final_field(tmp_path / "parent", **couette(1), time={"steps": 5})
+    with h5py.File(tmp_path / "parent" / "final.h5", "r+") as file:
+        file.attrs["case"] = np.bytes_(file.attrs["case"])
+    assert np.abs(start(path="parent/final.h5", **couette(2))["u"] - 2 * before["u"]).max() < 1e-6
+
+
+RAMP = {"bottom_value": [[0.0, 4.0], [0.1, 1.0]], "top_value": 0.0}
+FLUXES = {"bottom_flux": 1e-3, "top_flux": 1e-3}
+HEAVY_ABOVE = {"initial": [[-1.0, 1.0], [1.0, 0.0]]}
+STEADY = {"bottom_value": 1.0, "top_value": 0.0}
+
+
+def convection(keys):
+    return {"grid": GRID, "flow": {"viscosity": 1e-2},
+            "scalars": [{"name": "b", "buoyancy": 1.0, **keys}]}
+
+
+@pytest.mark.parametrize("parent, child, factor", [
+    (RAMP, STEADY, 1), (RAMP, RAMP, 1), (RAMP, STEADY | {"bottom_value": 9.0}, 3),
+    (FLUXES | {"initial": [[-1.0, 0.0], [1.0, 9.0]]}, FLUXES, 1),
+    (HEAVY_ABOVE, {"buoyancy": 4.0}, 2)])
+def test_convection_is_scaled_by_what_drives_it_now(start, tmp_path, parent, child, factor):
+    before = final_field(tmp_path / "parent", **convection(parent), time={"end_time": 20.0})
+    after = start(path="parent/final.h5", **convection(child))
+    assert after["v"].std() / before["v"].std() == pytest.approx(factor, rel=1e-4)
+
+
+@pytest.mark.parametrize("wall, child, factor", [
+    ([[0, 1], [1, 1], [2, 1e-13]], 1, 1), ([[0, 1], [1, 1], [2, 0.02]], 1, 1),
+    ([[0, 1], [1, 1], [2, 0.02]], 4, 2), ([[0, -1], [2, 1e-6], [4, 1]], 1, 1),
+    ([[0, 1], [500, 1], [600, 4]], 4, 2)])
+def test_convection_is_not_scaled_up_by_walls_that_it_lags(start, tmp_path, wall, child, factor):
+    before = final_field(tmp_path / "parent", **convection(STEADY | {"bottom_value": wall}),
+                         time={"dt": 2**-6, "end_time": 2.0})
+    after = start(path="parent/final.h5", **convection(STEADY | {"bottom_value": child}))
+    assert after["v"].std() / before["v"].std() == pytest.approx(factor, rel=1e-4)
+
+
+def test_a_laminar_flow_under_a_gradient_is_scaled_to_a_flow_rate(start, tmp_path):
+    final_field(tmp_path / "parent", grid=GRID, flow={"re_tau": 100}, initial={"kind": "laminar"},
+                time={"steps": 2})
+    after = start(path="parent/final.h5", grid=GRID, flow={"re_bulk": 1000})
+    assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
+
+
+def test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards(
+        start_cluster, case, tmp_path):
+    laminar = {"grid": GRID, "flow": {"re_tau": 100}, "time": {"steps": 2}}
+    final_field(tmp_path / "laminar", **laminar, initial={"kind": "laminar"})
+    cluster = start_cluster(workers=2)
+    parent = cluster.submit(case(**laminar, initial={"kind": "file", "path": "laminar/final.h5"}))
+    cluster.wait_for(parent)
+    child = cluster.submit(case(grid=GRID, flow={"re_bulk": 1000}, time=ONE_STEP,
+                                initial={"kind": "job", "job": parent}))
+    cluster.wait_for(child)
+    after = read(cluster.export(child, tmp_path / "child"))
+    assert after["u"].min() > 0
+    assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
+
+
+@pytest.mark.parametrize("before, after, bulk", [(8, 0, 1), (8, 0.5, 1), (20, 0, -2)])
+def test_a_branch_of_a_laminar_flow_between_sliding_walls_meets_its_own(
+        start_cluster, case, tmp_path, before, after, bulk):
+    laminar = {"grid": GRID, "flow": {"re_tau": 70}, "walls": sliding(before)["walls"],
+               "time": {"steps": 2}}
+    final_field(tmp_path / "laminar", **laminar, initial={"kind": "laminar"})
+    cluster = start_cluster(workers=1)
+    parent = cluster.submit(case(**laminar, initial={
+        "kind": "file", "path": "laminar/final.h5", "scale": 1.0}))
+    cluster.wait_for(parent)
+    child = cluster.submit(case(
+        grid=GRID, flow={"viscosity": 1e-3, "bulk_velocity": bulk}, walls=sliding(after)["walls"],
+        time=ONE_STEP, initial={"kind": "job", "job": parent}))
+    cluster.wait_for(child)
+    field = read(cluster.export(child, tmp_path / "child"))
+    y = field["y"]
+    assert np.abs(field["u"][:, 0, 0] - 1.5 * bulk * (1 - y**2) - after * y).max() < 0.03
+
+
+def test_the_advised_scale_is_that_of_the_stored_field(start, tmp_path):
+    final_field(tmp_path / "parent", grid=GRID, flow={"re_tau": 100}, initial={"kind": "rest"},
+                time={"dt": 0.01, "steps": 50})
+    with h5py.File(tmp_path / "parent" / "final.h5") as file:
+        bulk = np.diff(file["y_face"]) @ file["u"][:, 0, 0] / 2
+    said = start(2, path="parent/final.h5", grid=GRID, flow={"re_bulk": 1000})
+    assert float(said.split("initial.scale = ")[1]) == pytest.approx(1 / bulk, rel=1e-3)
+
+
+@pytest.mark.parametrize("factor, status", [(1, 0), (1 / 16, 2), (16, 2)])
+def test_a_gradient_between_sliding_walls_refuses_other_units(start, tmp_path, factor, status):
+    tables = sliding(0.1, 0.03)
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "laminar"},
+                         time={"steps": 2})
+    before["u"] -= 0.1 * before["y"][:, None, None]
+    write_field(tmp_path / "start", {name: factor * before[name] for name in "uvw"})
+    said = start(status, **tables)
+    assert status == 0 or "other units" in said
+
+
+@pytest.mark.parametrize("walls", [{}, {"bottom_velocity": [-3, 0], "top_velocity": [3, 0]}])
+def test_a_seed_moves_a_field_by_at_most_a_thousandth_of_the_bulk_velocity(tmp_path, walls):
+    before = final_field(tmp_path / "parent", grid=GRID, walls=walls, time={"steps": 2})
+    after = final_field(tmp_path / "child", grid=GRID, walls=walls, time=ONE_STEP,
+                        initial={"kind": "file", "path": "parent/final.h5", "seed": 2})
+    assert 1e-4 < max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-3
