@@ -5,15 +5,10 @@ namespace millrace::model {
 namespace {
 
 TEST_F(WeakSaves, ANewJobCanStartFromTheFallbackOfACancelledOne) {
-  start();
-  stop_others();
-  await_weak_save(40);
+  save_alone();
   world_.ask("cancel", job_);
-  lose_own_disk();
-  start_others();
-  Case settings = small_case(1, 20);
-  settings.initial.kind = StartKind::job;
-  settings.initial.job = job_;
+  swap_own_disk_for_others();
+  Case settings = branch(small_case(1, 20));
   settings.initial.step = world_.store.manifests.begin()->second.id.step;
   for (const auto& [key, manifest] : world_.store.manifests)
     settings.initial.step = std::min(*settings.initial.step, manifest.id.step);
@@ -22,14 +17,11 @@ TEST_F(WeakSaves, ANewJobCanStartFromTheFallbackOfACancelledOne) {
 
 TEST_P(WeakSavesEitherWay, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
   finish_alone(small_case(1, 105));
-  Case settings = small_case(1, 20);
-  settings.initial = {.kind = StartKind::job, .job = job_};
-  const JobId parent = std::exchange(job_, world_.submit(settings));
+  const JobId parent = turn_to_branch(small_case(1, 20));
   world_.run_until(job_, "finished", 30);
   if (GetParam()) world_.ask("extend", parent, {{"steps", 200}});
   world_.run_for(40);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   await_replay();
   world_.run_until(job_, "finished", 30);
   EXPECT_EQ(protection(), 3);
@@ -38,9 +30,7 @@ TEST_P(WeakSavesEitherWay, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
 TEST_F(WeakSaves, AJobThatWaitsForOneThatIsComputedAgainStartsOnceThatHasFinished) {
   finish_alone(with_output(400));
   begin_replay();
-  Case settings = small_case(1, 20);
-  settings.initial = {.kind = StartKind::job, .job = job_};
-  Json body = world_.submission(settings, "ada").body;
+  Json body = world_.submission(branch(small_case(1, 20)), "ada").body;
   body["after"] = job_;
   world_.run_until(world_.ask("submit", "", body).body.at("job"), "finished", 200);
 }
@@ -48,15 +38,10 @@ TEST_F(WeakSaves, AJobThatWaitsForOneThatIsComputedAgainStartsOnceThatHasFinishe
 TEST_F(WeakSaves, AStartThatMayReturnIsNotReplacedByOneWithOtherBits) {
   world_.machines.spread = 1e-12;
   finish_alone(small_case(1, 105));
-  Case settings = small_case(1, kEndless, 1000);
-  settings.initial = {.kind = StartKind::job, .job = job_};
-  const JobId child = world_.submit(settings);
+  const JobId child = world_.submit(branch(small_case(1, kEndless, 1000)));
   world_.run_for(10);
   const DatasetId start = start_of(world_.store, child)->id;
-  world_.crash(world_.machine(0));
-  give_others_a_new_build();
-  start_others();
-  world_.run_for(20);
+  swap_own_build_for_a_new_one();
   world_.ask("resume", job_, {{"new_realisation", true}});
   await_replay();
   world_.run_until(job_, "finished", 100);
@@ -75,9 +60,7 @@ TEST_P(WeakSavesEitherWay, ABranchFollowsAParentThatCameBackOnTrial) {
   Machine& own = world_.machine(0);
   own.info.build = "b";
   world_.machines.start(own);
-  Case settings = small_case(1, 40);
-  settings.initial = {.kind = StartKind::job, .job = job_};
-  const JobId parent = std::exchange(job_, world_.submit(settings));
+  const JobId parent = turn_to_branch(small_case(1, 40));
   world_.run_until(job_, "finished", 60);
   lose_own_disk();
   give_others_a_new_build();
@@ -101,9 +84,7 @@ class BranchOfAnExtendedParent : public WeakSaves {
   void lose_both() {
     world_.machines.spread = 1e-12;
     finish_alone(small_case(1, 105));
-    Case settings = small_case(1, 40);
-    settings.initial = {.kind = StartKind::job, .job = job_};
-    parent_ = std::exchange(job_, world_.submit(settings));
+    parent_ = turn_to_branch(small_case(1, 40));
     world_.run_until(job_, "finished", 60);
     world_.ask("extend", parent_, {{"steps", 130}});
     world_.run_for(100);
@@ -138,29 +119,19 @@ TEST_F(BranchOfAnExtendedParent, ComesBackOnlyOnceTheParentsLaterStepsAreGivenUp
 }
 
 TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {
-  start();
-  stop_others();
-  await_weak_save(40);
-  lose_own_disk();
-  start_others();
+  save_alone();
+  swap_own_disk_for_others();
   world_.run_until([&] { return status()["attempt"] > 1; }, 40);
-  Case child = small_case(1, 10);
-  child.initial.kind = StartKind::job;
-  child.initial.job = job_;
+  const Case child = branch(small_case(1, 10));
   EXPECT_EQ(world_.ask("submit", "", world_.submission(child, "ada").body).status, 503);
 }
 
 TEST_F(WeakSaves, ABranchThatHasNeverSavedCanBeToldToTakeAStartWithOtherBits) {
   world_.machines.spread = 1e-12;
   finish_alone(small_case(1, 105));
-  Case settings = small_case(1, 200, 1000);
-  settings.initial = {.kind = StartKind::job, .job = job_};
-  const JobId parent = std::exchange(job_, world_.submit(settings));
+  const JobId parent = turn_to_branch(small_case(1, 200, 1000));
   world_.run_for(10);
-  world_.crash(world_.machine(0));
-  give_others_a_new_build();
-  start_others();
-  world_.run_for(20);
+  swap_own_build_for_a_new_one();
   give_steps_up(parent);
   world_.run_for(200);
   ASSERT_EQ(status()["state"], "paused");

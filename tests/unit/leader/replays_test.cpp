@@ -9,9 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 TEST_F(WeakSaves, OneThatIsLostIsComputedAgainFromTheSafeOneAndNoOlderIsShown) {
-  start();
-  stop_others();
-  await_weak_save(40);
+  save_alone();
   lose_own_disk();
   world_.replace_leader(1);
   start_others();
@@ -60,24 +58,20 @@ TEST_F(WeakSaves, StepsComeBackWithEachOutputAndLayoutThatTheyHad) {
   world_.run_until(job_, "finished", 200);
   const auto before = results();
   const Json lineages = status()["lineages"];
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   expect_whole();
   EXPECT_EQ(results(), before);
   EXPECT_EQ(status()["lineages"], lineages);
 }
 
 TEST_F(WeakSaves, ACancelledJobGetsItsResultsBackAndGoesNoFurther) {
-  start(with_output(kEndless));
-  stop_others();
-  await_weak_save(40);
+  save_alone(with_output(kEndless));
   world_.run_for(1);
   world_.ask("cancel", job_);
   const auto before = results();
   const Index step = world_.seen[job_].step;
   world_.watchers.emplace_back([&](bool) { ASSERT_EQ(world_.seen[job_].state, "cancelled"); });
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   expect_whole("cancelled");
   EXPECT_EQ(results(), before);
   EXPECT_EQ(status()["step"], step);
@@ -85,11 +79,7 @@ TEST_F(WeakSaves, ACancelledJobGetsItsResultsBackAndGoesNoFurther) {
 }
 
 TEST_F(WeakSaves, ACancelStopsTheMakingOfLostOutputAndLeavesTheLastSaveWithinReach) {
-  finish_alone(with_output(400));
-  lose_copies(DatasetKind::records, Step(300));
-  start_others();
-  await_replay();
-  world_.run_for(10);
+  begin_replay_for_records();
   world_.ask("cancel", job_);
   const Json attempt = status()["attempt"];
   world_.run_for(300);
@@ -101,11 +91,7 @@ TEST_F(WeakSaves, ACancelStopsTheMakingOfLostOutputAndLeavesTheLastSaveWithinRea
 }
 
 TEST_F(WeakSaves, AReplayThatIsHeldUpLeavesTheLastSaveWithinReachForAWhile) {
-  finish_alone(with_output(400));
-  lose_copies(DatasetKind::records, Step(300));
-  start_others();
-  await_replay();
-  world_.run_for(10);
+  begin_replay_for_records();
   world_.ask("pause", job_, {{"at_once", true}});
   world_.run_for(5);
   EXPECT_THAT(status()["warnings"].dump(), HasSubstr("probes before step 300"));
@@ -127,10 +113,7 @@ TEST_P(WeakSavesEitherWay, OneThatReturnsCountsWithAllItsRecordsThoughSomeWereMa
 }
 
 TEST_P(WeakSavesEitherWay, AJobThatHadConvergedEndsWhereItDid) {
-  Case settings = with_output(kEndless);
-  settings.time.until_converged = 0.01;
-  world_.machines.converges_at = Step(400);
-  finish_alone(settings);
+  converge_alone();
   begin_replay();
   if (GetParam()) world_.machines.start(world_.machine(0));
   expect_whole();
@@ -138,10 +121,7 @@ TEST_P(WeakSavesEitherWay, AJobThatHadConvergedEndsWhereItDid) {
 }
 
 TEST_F(WeakSaves, AJobThatHadConvergedCanBeExtendedWhileItIsComputedAgain) {
-  Case settings = with_output(kEndless);
-  settings.time.until_converged = 0.01;
-  world_.machines.converges_at = Step(400);
-  finish_alone(settings);
+  converge_alone();
   begin_replay();
   world_.ask("extend", job_, {{"steps", 500}});
   expect_whole();
@@ -170,9 +150,7 @@ TEST_F(WeakSaves, AReplayWaitsForBusyWorkersRatherThanGiveOtherBits) {
 }
 
 TEST_F(WeakSaves, AReplayThatGetsNoWorkersLeavesTheLastSaveWithinReach) {
-  finish_alone(with_output(200));
-  lose_copies(DatasetKind::records, Step(100));
-  start_others();
+  finish_and_lose_records(200, Step(100));
   world_.run_for(2);
   for (Index number = 0; number < 6; ++number) world_.submit(small_case(1, kEndless));
   world_.ask("extend", job_, {{"steps", 300}});
@@ -188,19 +166,15 @@ TEST_F(WeakSaves, AJobWithoutItsWorkersTakesASaveThatHasReturnedAndKeepsWhatThey
   world_.run_for(30);
   EXPECT_EQ(status()["state"], "finished");
   EXPECT_EQ(exported().at("save").at("step"), 400);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   expect_whole();
   EXPECT_GT(status()["history"].back()["from_step"], 70);
 }
 
 TEST_P(WeakSavesEitherWay, APausedJobOutwaitsABusyClusterAndItsReasonStaysTrue) {
   const bool loses_save = GetParam();
-  start(with_output(kEndless));
-  stop_others();
-  await_weak_save(40);
-  world_.ask("pause", job_);
-  world_.run_until(job_, "paused", 10);
+  save_alone(with_output(kEndless));
+  pause();
   const auto before = results();
   lose_copies(DatasetKind::records, Step(70));
   if (loses_save) world_.crash(world_.machine(0));
@@ -237,13 +211,9 @@ TEST_F(WeakSaves, AReplayFromTheStartNeedsRoomOnlyForItsSaves) {
 }
 
 TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {
-  start();
-  stop_others();
-  await_weak_save(40);
-  world_.ask("pause", job_);
-  world_.run_until(job_, "paused", 10);
-  lose_own_disk();
-  start_others();
+  save_alone();
+  pause();
+  swap_own_disk_for_others();
   world_.run_until([&] { return status()["attempt"] > 1; }, 30);
   world_.run_until(job_, "paused", 60);
   EXPECT_EQ(status()["saved_step"], status()["step"]);
@@ -268,10 +238,8 @@ TEST_F(WeakSaves, KnownIssueTheReplayOfAPausedJobEndsIfAllWorkersRestart) {
   start();
   stop_others();
   world_.run_for(100);
-  world_.ask("pause", job_);
-  world_.run_until(job_, "paused", 10);
-  lose_own_disk();
-  start_others();
+  pause();
+  swap_own_disk_for_others();
   await_replay();
   stop_others();
   world_.run_for(30);

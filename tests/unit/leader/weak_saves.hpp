@@ -54,9 +54,22 @@ class WeakSaves : public testing::Test {
     world_.run_until([&] { return saved() > later; }, limit);
     ASSERT_EQ(protection(), 0);
   }
+  void save_alone(const Case& settings = small_case(1, kEndless)) {
+    start(settings);
+    stop_others();
+    await_weak_save(40);
+  }
+  void pause() {
+    world_.ask("pause", job_);
+    world_.run_until(job_, "paused", 10);
+  }
   void lose_own_disk() {
     world_.crash(world_.machine(0));
     world_.machines.wipe(world_.machine(0));
+  }
+  void swap_own_disk_for_others() {
+    lose_own_disk();
+    start_others();
   }
   void lose_copies(DatasetKind kind, Step step) {
     for (auto& [name, machine] : world_.machines.all)
@@ -76,6 +89,31 @@ class WeakSaves : public testing::Test {
     start(settings);
     stop_others();
     world_.run_until(job_, "finished", 250);
+  }
+  void converge_alone() {
+    Case settings = with_output(kEndless);
+    settings.time.until_converged = 0.01;
+    world_.machines.converges_at = Step(400);
+    finish_alone(settings);
+  }
+  void finish_and_lose_records(Index steps, Step lost) {
+    finish_alone(with_output(steps));
+    lose_copies(DatasetKind::records, lost);
+    start_others();
+  }
+  // The last save, of step 400, is sound, and the job has gone back for its probes.
+  void begin_replay_for_records() {
+    finish_and_lose_records(400, Step(300));
+    await_replay();
+    world_.run_for(10);
+  }
+  Case branch(Case settings) const {
+    settings.initial = {.kind = StartKind::job, .job = job_};
+    return settings;
+  }
+  // A new branch becomes the fixture's job. Returns its parent.
+  JobId turn_to_branch(const Case& settings) {
+    return std::exchange(job_, world_.submit(branch(settings)));
   }
   // The job's worker is off, and the others have made a quarter of its steps again.
   void begin_replay() {
@@ -110,6 +148,13 @@ class WeakSaves : public testing::Test {
   }
   void give_others_a_new_build() {
     for (Index number = 1; number < 6; ++number) world_.machine(number).info.build = "b";
+  }
+  // The job's worker is off and may return. No other has its build.
+  void swap_own_build_for_a_new_one() {
+    world_.crash(world_.machine(0));
+    give_others_a_new_build();
+    start_others();
+    world_.run_for(20);
   }
   // The job's worker is lost for good, and no other has its build.
   void lose_own_build() {

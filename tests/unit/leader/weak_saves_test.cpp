@@ -35,12 +35,9 @@ TEST_F(WeakSaves, AClusterThatStaysSmallerSavesAgainAndKeepsTheSafeOneUntilItIsA
 }
 
 TEST_F(WeakSaves, AWorkerWhoseSaveHasAFallbackCanBeRemoved) {
-  start();
-  stop_others();
-  await_weak_save(40);
+  save_alone();
   world_.ask("cancel", job_);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   world_.run_for(30);
   EXPECT_EQ(world_.ask("remove", "w0000").status, 200);
 }
@@ -90,9 +87,7 @@ TEST_F(WeakSaves, OutputThatWasMadeAgainAsWeaklyDoesNotCostTheOld) {
 }
 
 TEST_F(WeakSaves, ABreakCostsNoFallbackAndAReplayOverItRecordsEachStepOnce) {
-  start(with_output(kEndless));
-  stop_others();
-  await_weak_save(40);
+  save_alone(with_output(kEndless));
   // It shows steps with a flipped bit, which it cannot compute again.
   world_.run_until([&] { return world_.seen[job_].step == saved() + 3; }, 10);
   world_.machine(0).flips_a_bit = true;
@@ -101,11 +96,9 @@ TEST_F(WeakSaves, ABreakCostsNoFallbackAndAReplayOverItRecordsEachStepOnce) {
   world_.run_until(job_, "paused", 30);
   world_.ask("resume", job_, {{"new_realisation", true}});
   await_weak_save(40);
-  world_.ask("pause", job_);
-  world_.run_until(job_, "paused", 10);
+  pause();
   const auto before = results();
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   world_.run_for(200);
   EXPECT_EQ(protection(), 3);
   EXPECT_EQ(status()["breaks"].size(), 1);
@@ -127,16 +120,13 @@ TEST_F(WeakSaves, AFallbackGivesWayToSavesThatLackRoomButStaysOnTheWorkersThatAr
   for (Index round = 0; round < 5; ++round) await_a_new_save(20);
   EXPECT_FALSE(own.disk.contains({first, Rank(0)}));
   EXPECT_EQ(world_.leader().workers()[0]["damaged"], 0);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   await_a_new_save(200);
 }
 
 TEST_P(WeakSavesEitherWay, LostOutputIsWorthTenMinutesOfWaitingForRoomForAThirdSave) {
   const bool gets_room = GetParam();
-  finish_alone(with_output(60));
-  lose_copies(DatasetKind::records, Step(50));
-  start_others();
+  finish_and_lose_records(60, Step(50));
   world_.run_for(20);
   const double cramped_until = gets_room ? world_.now + 500 : kForEver;
   world_.watchers.emplace_back([&, cramped_until](bool /*is_shown*/) {
@@ -153,9 +143,7 @@ TEST_P(WeakSavesEitherWay, LostOutputIsWorthTenMinutesOfWaitingForRoomForAThirdS
 }
 
 TEST_F(WeakSaves, AFinishedJobKeepsTheWayToLostOutputHoweverLongItLacksRoom) {
-  finish_alone(with_output(100));
-  lose_copies(DatasetKind::records, Step(50));
-  start_others();
+  finish_and_lose_records(100, Step(50));
   world_.run_for(20);
   for (auto& [name, machine] : world_.machines.all) leave_room(machine, 0);
   world_.run_for(2000);
@@ -173,8 +161,7 @@ TEST_F(WeakSaves, ACancelledJobCanBeToldToGoBackAMillionSteps) {
   world_.run_until([&] { return saved() > 1'000'020; }, 1000);
   world_.ask("cancel", job_);
   world_.run_for(5);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   world_.run_for(300);
   EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
   const Json attempt = status()["attempt"];
@@ -222,9 +209,7 @@ TEST_P(WeakSavesEitherWay, TheSafeOneOutlastsAMillionStepsAndOnlyAUserMakesTheJo
 
 TEST_F(WeakSaves, AJobThatIsAmendedWithoutEndHasABoundedRecordAndKeepsTheSafeOne) {
   Case settings = with_output(kEndless);
-  start(settings);
-  stop_others();
-  await_weak_save(40);
+  save_alone(settings);
   for (Index number = 0; number < 215; ++number) {
     settings.output.probes = {{1 + static_cast<double>(number % 2), 0, 1}};
     ASSERT_EQ(world_.ask("amend", job_, {{"settings", settings}}).status, 200);
@@ -232,8 +217,7 @@ TEST_F(WeakSaves, AJobThatIsAmendedWithoutEndHasABoundedRecordAndKeepsTheSafeOne
   }
   const Bytes& record = world_.store.state.files.at(std::string(leader::kAttemptPrefix) + job_);
   EXPECT_LT(leader::unpack<leader::AttemptRecord>(record).legs.size(), 205);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   world_.run_for(30);
   world_.ask("resume", job_, {{"new_realisation", true}});
   await_a_new_save(60);
@@ -280,8 +264,7 @@ TEST_F(WeakSaves, TheSafeOneOutlastsAShutdownOfOverAWeekAfterWhichOneWorkerIsEar
   world_.run_for(5);
   world_.machines.start(world_.machine(0));
   await_weak_save(200);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   await_a_new_save(200);
   EXPECT_EQ(protection(), 3);
 }
@@ -290,8 +273,7 @@ TEST_F(WeakSaves, AFirstSaveDoesNotCostTheStart) {
   stop_others();
   job_ = world_.submit(small_case(1, kEndless));
   await_weak_save(40);
-  lose_own_disk();
-  start_others();
+  swap_own_disk_for_others();
   await_a_new_save(60);
 }
 
