@@ -180,15 +180,23 @@ def test_an_open_channels_own_field_is_taken_though_it_is_slow_at_the_lid(start,
     assert start(path="parent/final.h5", **tables)["u"][-1].mean() < 0.3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only u is asked at the lid")
-def test_a_flow_that_rotation_has_turned_along_z_is_not_slow_at_the_lid(start, tmp_path):
-    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]}, "walls": {"top": "free-slip"},
-              "flow": {"re_bulk": 1000, "rotation": [0, 0.01, 0]}}
-    before = final_field(tmp_path / "parent", **tables, initial={"kind": "laminar"},
-                         time={"steps": 2})
+@pytest.mark.parametrize("ny, stretch, rotation", [
+    (24, 1.6, 0.01), (12, 2.2, 0.003), (24, 1.6, 0.02)])
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_flow_that_rotation_has_turned_along_z_is_told_from_a_wall(
+        start, tmp_path, ny, stretch, rotation, is_closed):
+    grid = {"size": [4.0, 1.0, 2.0], "cells": [16, ny, 16], "stretch": stretch}
+    tables = {"grid": grid, "walls": {"top": "free-slip"},
+              "flow": {"re_bulk": 2500, "rotation": [0, rotation, 0]}}
+    closed = {"grid": grid | {"size": GRID["size"]}, "flow": tables["flow"]}
+    before = final_field(tmp_path / "parent", **(closed if is_closed else tables),
+                         initial={"kind": "laminar"}, time={"steps": 2})
     write_field(tmp_path / "start", {name: before[name] for name in "uvw"})
-    assert before["u"][-1].mean() < 0.1
-    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
+    if is_closed:
+        assert "has a wall there" in start(2, **tables)
+    else:
+        assert before["u"][-1].mean() < 0.5
+        assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
 @pytest.mark.parametrize("rotation, swing", [(0, 0.8), (0.01, 0.8), (0.01, 1e-3)])

@@ -48,6 +48,17 @@ void require_two_walls(const std::vector<double>& mean_u, double rest) {
         mean_u.front(), mean_u.back());
 }
 
+// Towards a lid the mean flow's rise from cell to cell falls to nothing, by half at the last face.
+// Towards a wall, however it moves, it falls only as the cells shrink, as it does at the bottom.
+bool levels_off_at_the_top(const Survey& survey) {
+  const auto rise = [&](std::size_t j) {
+    return std::hypot(survey.mean_u[j] - survey.mean_u[j - 1],
+                      survey.mean_w[j] - survey.mean_w[j - 1]);
+  };
+  const std::size_t top = survey.mean_u.size() - 1;
+  return top >= 4 && rise(top) <= std::min(0.6, 0.8 * rise(1) / rise(2)) * rise(top - 1);
+}
+
 // A component in other units, or with the other sign, still has the shape that would balance the
 // other two. Noise has not. A hand-made wave may come near it by chance, so a field in which the
 // other two have one shape must fit exactly, and one without v is never refused.
@@ -144,11 +155,17 @@ void require_lid(const Survey& survey, const Case& settings) {
       settings.initial.scale.value_or(1) * std::abs(survey.bulk_velocity) <
           0.2 * std::abs(flow.expected_bulk_velocity))
     return;
-  if (survey.mean_u.back() / survey.bulk_velocity < 0.5)
+  const double u = survey.mean_u.back(), w = survey.mean_w.back();
+  bool has_wall = u / survey.bulk_velocity < 0.5;
+  // Rotation about y turns the flow along z, and leaves u to the layer at each wall.
+  if (flow.rotation[1] != 0)
+    has_wall =
+        (has_wall || std::hypot(u, w) < 0.5 * survey.rms_speed) && !levels_off_at_the_top(survey);
+  if (has_wall)
     fail(
         "the mean of u is only {:.3g} in the highest cells, so it has a wall there, and this case "
         "has a free-slip lid. To start from the lower half of a closed channel, give its y_face",
-        survey.mean_u.back());
+        u);
 }
 
 void require_plausible(const Survey& survey, const Case& settings, double factor) {

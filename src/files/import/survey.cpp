@@ -141,6 +141,7 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
       layer.v_above = zeros;
 
     survey.mean_u.push_back(layer.u.mean());
+    survey.mean_w.push_back(layer.w.mean());
     survey.bulk_velocity += survey.mean_u.back() * grid.dy(j);
     survey.rms_u += layer.u.square().mean() * grid.dy(j);
     if (j > 0 && j + 1 < ny)

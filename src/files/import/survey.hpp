@@ -17,7 +17,7 @@ struct Survey {
     double value = 0;
   };
 
-  std::vector<double> mean_u;  // at each height
+  std::vector<double> mean_u, mean_w;  // at each height
   double bulk_velocity = 0;
   double rms_u = 0;      // about zero
   double rms_speed = 0;  // along the walls
