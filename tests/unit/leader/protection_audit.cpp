@@ -37,8 +37,13 @@ ProtectionAudit::ProtectionAudit(World& world) : world_(world) {
     // The leader measures protection at the tick after it has heard.
     if (std::exchange(term_, world_.term()) != world_.term()) had_heard_ = false;
     const bool had_heard = std::exchange(had_heard_, is_shown && has_heard_of_every_restart());
-    if (had_heard && had_heard_)
-      for (const auto& [job, seen] : world_.seen) check(job);
+    if (!is_shown) return;
+    for (const auto& [job, seen] : world_.seen) {
+      const std::optional<Json> status = world_.leader().status(job);
+      if (!status || status->at("protection").is_null()) continue;
+      follow_last_save(job, *status);
+      if (had_heard && had_heard_) check(job, *status);
+    }
   });
 }
 
@@ -64,27 +69,30 @@ bool ProtectionAudit::has_heard_of_every_restart() {
   });
 }
 
-void ProtectionAudit::check(const JobId& job) {
-  const std::optional<Json> status = world_.leader().status(job);
-  if (!status || status->at("protection").is_null()) return;
-  const Protection claimed{status->at("protection").at("workers"),
-                           status->at("protection").at("rack")};
-  if (claimed.workers < 0) last_saves_.erase(job);
+// Another save of the same step may still be stored, for a hold or as another job's start. The
+// store can be a batch ahead of what the leader shows.
+void ProtectionAudit::follow_last_save(const JobId& job, const Json& status) {
+  const Step saved = status.at("saved_step");
+  const std::optional<leader::Progress> progress = progress_of(world_.store, job);
+  // A job that has ended for good goes on showing a save that it has given up.
+  if (status.at("protection").at("workers") < 0)
+    last_saves_.erase(job);
+  else if (progress &&
+           (progress->saved() == saved || (progress->is_final() && progress->has_given_up(saved))))
+    last_saves_[job] = progress->last_save();
+}
+
+void ProtectionAudit::check(const JobId& job, const Json& status) {
+  const Protection claimed{status.at("protection").at("workers"),
+                           status.at("protection").at("rack")};
   // It shows 0 while all that is left is being checked.
   double& zero_since = zero_since_[job];
   if (claimed.workers != 0) zero_since = world_.now;
   if (claimed.workers < 0 || (claimed.workers == 0 && world_.now - zero_since < kNoticeSeconds))
     return;
 
-  const Step saved = status->at("saved_step");
+  const Step saved = status.at("saved_step");
   const Store& store = world_.store;
-  // Another save of the same step may still be stored, for a hold or as another job's start.
-  // The store can be a batch ahead of what the leader shows.
-  const std::optional<leader::Progress> progress = progress_of(store, job);
-  // A job that has ended for good goes on showing a save that it has given up.
-  if (progress &&
-      (progress->saved() == saved || (progress->is_final() && progress->has_given_up(saved))))
-    last_saves_[job] = progress->last_save();
   if (!last_saves_.contains(job)) return;
   const leader::SavePoint& last = last_saves_.at(job);
   std::vector<DatasetId> kept;

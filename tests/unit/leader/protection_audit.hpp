@@ -32,7 +32,8 @@ class ProtectionAudit {
 
   void look_at_disks(bool is_watched);
   bool has_heard_of_every_restart();
-  void check(const JobId& job);
+  void follow_last_save(const JobId& job, const Json& status);
+  void check(const JobId& job, const Json& status);
   Protection survived_by(const Manifest& manifest) const;
 
   World& world_;

@@ -67,9 +67,9 @@ class Schedule {
     world_.run_until([&] { return all_jobs(&Schedule::is_over); }, 600);
     require(world_.leader().queue().size() + deleted_ == jobs_.size(), "a job was submitted twice");
     for (const auto& [job, settings] : jobs_) check_result(job, settings);
-    const double limit = world_.now + 200;
-    world_.run_until([&] { return untidiness().empty() || world_.now > limit; }, 1000);
-    require(untidiness().empty(), "{}", untidiness());
+    await_tidiness(200);
+    hidden_losses_.clear();
+    await_tidiness(seconds_to_check_every_shard());
     return all_jobs(&Schedule::is_finished);
   }
 
@@ -208,6 +208,7 @@ class Schedule {
         if (machine.disk.empty()) return;
         const DatasetId lost = machine.disk.begin()->dataset;
         std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == lost; });
+        if (world_.store.manifest(lost) == nullptr) hidden_losses_.emplace(lost, &machine);
     }
   }
 
@@ -232,11 +233,14 @@ class Schedule {
     }
   }
 
+  bool has_room(const Machine& machine) const {
+    return machine.up && machine.full_until <= world_.now;
+  }
+
   // Whether there are machines with room for it, and the machines that are up hold its save.
   bool could_go_on(const JobId& job) {
-    const auto sound = std::ranges::count_if(world_.machines.all, [&](const auto& entry) {
-      return entry.second.up && entry.second.full_until <= world_.now;
-    });
+    const auto sound = std::ranges::count_if(
+        world_.machines.all, [&](const auto& entry) { return has_room(entry.second); });
     const Json status = world_.status(job);
     const Manifest* const save = latest_save(job);
     return sound >= status["min_workers"] &&
@@ -249,10 +253,36 @@ class Schedule {
     return std::regex_search(status["reason"].dump() + status["warnings"].dump(), kCause);
   }
 
+  // What a slowed machine adds to a step, if the leader has no other to compare it with, or none to
+  // put in its place.
+  double unavoidable_delay(const JobId& job) {
+    double speed = 1, seconds = 0;
+    bool is_alone = false, has_spare = false;
+    for (const auto& [name, machine] : world_.machines.all) {
+      has_spare = has_spare || (has_room(machine) && machine.solvers.empty() && machine.speed == 1);
+      for (const Solver& solver : machine.solvers) {
+        if (solver.report.id.job != job) continue;
+        speed = std::min(speed, machine.speed);
+        seconds = std::max(seconds, solver.report.status.seconds_per_step);
+        is_alone = solver.team->ranks.size() == 1;
+      }
+    }
+    return is_alone || !has_spare ? seconds * (1 - speed) : 0;
+  }
+
   // A job that could go on does. Any other says why not, and can be paused.
   void check_that_jobs_go_on() {
     undo_orders();
-    world_.run_until([&] { return all_jobs(&Schedule::is_finished_or_says_why_not); }, 1500);
+    for (double limit = world_.now + 1500; !all_jobs(&Schedule::is_finished_or_says_why_not);) {
+      require(world_.now < limit, "the jobs do not go on: {}",
+              world_.now >= limit ? world_.leader().queue().dump() : "");
+      const std::map<JobId, World::Seen> before = world_.seen;
+      world_.tick();
+      double delay = 0;
+      for (const auto& [job, seen] : before)
+        if (world_.seen.at(job).step > seen.step) delay = std::max(delay, unavoidable_delay(job));
+      limit += delay;
+    }
     for (const auto& [job, settings] : jobs_)
       if (!is_finished(job)) check_that_it_pauses(job);
   }
@@ -350,6 +380,27 @@ class Schedule {
             "job {} ended with another field", job);
   }
 
+  // A worker lists only datasets. So if it loses part of one while that is being saved, and is then
+  // sent the rest, nothing but the background check can tell.
+  bool hides_a_loss(const DatasetId& id) const {
+    return std::ranges::any_of(hidden_losses_, [&](const auto& loss) {
+      return loss.first == id && std::ranges::count(loss.second->disk, id, &CopyId::dataset) > 0;
+    });
+  }
+
+  // Each machine checks a small shard in 50 s. A new dataset is passed over for half a round.
+  double seconds_to_check_every_shard() const {
+    double shards = 0;
+    for (const auto& [key, manifest] : world_.store.manifests)
+      shards += static_cast<double>(manifest.shards.size());
+    return 1.5 * 50 * shards / static_cast<double>(size());
+  }
+
+  void await_tidiness(double seconds) {
+    for (const double limit = world_.now + seconds; !untidiness().empty(); world_.tick())
+      require(world_.now <= limit, "{}", world_.now > limit ? untidiness() : "");
+  }
+
   // No dead data is left, and whatever is kept has every copy that the cluster allows.
   std::string untidiness() {
     std::vector<StorageNode> nodes;
@@ -360,7 +411,8 @@ class Schedule {
     }
     for (const auto& [key, manifest] : world_.store.manifests) {
       if (!world_.machines.exists(manifest)) continue;
-      if (!world_.machines.is_whole(manifest)) return key + " lacks a copy";
+      if (!world_.machines.is_whole(manifest) && !hides_a_loss(manifest.id))
+        return key + " lacks a copy";
       for (const ShardRecord& shard : manifest.shards)
         if (protection_of({&shard.placement, 1}, nodes).workers < 3) return key + " is weak";
     }
@@ -370,6 +422,7 @@ class Schedule {
   World world_;
   std::map<JobId, Case> jobs_;
   std::map<NodeName, std::set<CopyId>> old_disks_;
+  std::multimap<DatasetId, const Machine*> hidden_losses_;
   std::size_t deleted_ = 0;
   bool favours_takeovers_ = false;
   std::optional<Couriers> couriers_;
@@ -424,9 +477,20 @@ TEST(Schedule, AWeakShardIsReconsidered) {
   EXPECT_NO_THROW(schedule.run());
 }
 
-// A step that is saved twice, a restart at a change of leader, and an upload that begins anew.
+// In these, the steps alone take over 1,500 s, on machines that cannot be left.
+TEST(Schedule, JobsGoOnThoughSlowly) {
+  for (const Index seed : {1003516, 1003852})
+    play_one<Schedule>(seed, [](Schedule& schedule) {
+      schedule.favour_lasting_faults();
+      schedule.run();
+    });
+}
+
+// A step that is saved twice, a restart at a change of leader, an upload that begins anew, a
+// fragment that vanishes before its save commits, and saves that commit while a restart is unheard.
 TEST(Schedule, RareOnesClaimNoMoreProtectionThanTheDisksGive) {
-  for (const Index seed : {100028, 100142, 200091, 400167, 200154, 300198, 400200})
+  for (const Index seed :
+       {100028, 100142, 200091, 400167, 200154, 300198, 400200, 1000299, 1001038})
     play_one<Schedule>(seed, [](Schedule& schedule) {
       schedule.favour_uploads();
       schedule.run();
