@@ -44,14 +44,14 @@ Eight seeds beyond those of CI failed. CI now plays them all.
 | 300198, 400200 | An upload's files are left | A bug: [an upload that began anew](../bugs/upload-that-begins-anew-leaves-its-files.md) |
 | 200540 | A drained worker is `draining` again | The check was wrong. The worker had the only copies within reach, and was wiped afterwards. Every drained worker is now emptied, and none may go back. That showed [a bug](../bugs/emptied-worker-is-draining-again.md) |
 
-A later run from seed 1,000,000, five times as long as CI's, failed five times.
+Later runs, from seed 1,000,000 on, had one failure that was the leader's. CI plays one or two seeds of each cause.
 
 | Seeds | What it said | Cause |
 | --- | --- | --- |
-| 1001038 | Protection is overstated | For one second after the leader had heard of an empty disk, and 17 s after the loss. That is within the manual's time |
-| 1003516, 1003852 | A job has not ended after 1,500 s | Not settled. Each was running, and had saved within its last four steps |
-| 1000426 | A job went back without cause | Not settled. Its save was out of reach for 3 s, and the oracle looks every 4 s. Why it waited so little is not known |
-| 1000299 | A save lacks a copy at the end | Not settled. The audit found no false claim, beyond files that had vanished unread |
+| 1000426 | A job went back without cause | A bug: [its wait for some records was counted as a wait for its save](../bugs/job-goes-back-without-awaiting-its-save.md) |
+| 1001038, 3000037 | Protection is overstated | The audit was wrong. While a restart went unheard it did not follow the job's saves, and then judged an old one that was still stored. It now follows them at every tick. The first guess, that the leader had been a second late, was wrong |
+| 1003516, 1003852, 4000784 | A job has not ended after 1,500 s | The limit was wrong: the steps alone took longer, at up to 19 s each. A job of one pencil has no other machine to compare its own with, and the others had no sound spare. In those two cases, what a slowed machine adds to each new step is now added to the limit. A standstill, or a step that is repeated, gains nothing |
+| 1000299 | A save lacks a copy at the end | The limit was wrong. A fragment vanished between its receipt and its save's commit, and its worker was then sent another of that save, so its list of datasets showed nothing. The background check found it after 555 s. Only such a loss is now given the time of that check, and any other still has 200 s |
 
 ## Fallbacks
 

@@ -199,6 +199,7 @@ struct Job {
   double seconds_per_step = 0;
   std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
   std::optional<double> unreadable_since;  // its last save or output, while it has a fallback
+  std::optional<double> saveless_since;    // its last save, while it does not run
   std::optional<double> cramped_since;     // it has had a fallback, and no room for a further save
   double went_at = kLongAgo;               // from one of its saves to another
   bool was_held_up = false;                // then

@@ -298,6 +298,18 @@ TEST_F(WeakSaves, RecordsThatAreSafeDoNotHideThatTheirShardIsRefused) {
   EXPECT_THAT(status()["warnings"].dump(), HasSubstr("cannot store on w0000: the disk is full"));
 }
 
+TEST_F(WeakSaves, TheMachineOfOneIsAwaitedThoughOutputHasBeenMissedForLonger) {
+  finish_alone(with_output(100));
+  lose_copies(DatasetKind::records, Step(80));
+  world_.run_until([&] { return protection() < 0; }, 60);
+  world_.machine(0).isolated_until = kForEver;
+  start_others();
+  world_.run_for(20);
+  const auto has_gone_back = [&] { return progress_of(world_.store, job_)->lost.has_value(); };
+  world_.crash(world_.machine(0));
+  EXPECT_GE(world_.run_until(has_gone_back, 60), 15);
+}
+
 // Expected to fail. If every disk is full they all stay holders, so no weaker save is tried.
 TEST_F(WeakSaves, KnownIssueALastSaveWaitsForRoomIfOnlyItsOwnShardsFit) {
   start(small_case(1, 60));

@@ -155,6 +155,8 @@ void choose_save(Cluster& cluster, Job& job) {
     return job.unreadable_since.reset();
   const bool lacks_save =
       !job.run && !is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster));
+  job.saveless_since =
+      lacks_save ? std::optional(job.saveless_since.value_or(cluster.now)) : std::nullopt;
   const SavePoint* point = best_sure_fallback(cluster, job);
   if (point == nullptr && !lacks_save) {
     // The order was about this loss, and not about the next.
@@ -168,8 +170,10 @@ void choose_save(Cluster& cluster, Job& job) {
   // One that has failed, and could be resumed, waits for that.
   const bool may_go =
       (job.run || job.has_let_go()) && (progress.state != JobState::failed || progress.is_final());
+  // A wait for output was not one for the machines of a save that has gone since.
+  const double since = std::max(*job.unreadable_since, job.saveless_since.value_or(kLongAgo));
   if (point != nullptr && may_go &&
-      cluster.now - *job.unreadable_since >= seconds_to_wait(cluster, job, *point, lacks_save))
+      cluster.now - since >= seconds_to_wait(cluster, job, *point, lacks_save))
     go_to(cluster, job, *point);
 }
 
