@@ -63,7 +63,7 @@ Later runs, from seed 1,000,000 on, had one failure that was the leader's. CI pl
 | A replay makes again the snapshots and records that have been archived | True. `archive` takes them again, and no result changes |
 | A finished job that goes back waits for its turn on a busy cluster, and so does its `export` | [A bug](../bugs/queued-replay-locks-the-intact-save.md), if its last save is whole. On a cluster that never has workers free, lost output is not made again, and its fallback stays |
 | `has_other_start` is never cleared | No bug, by reading. Steps that were kept on trial are repeated on trial in any case. After a break at the start, the trial has the same layout and build, and so the same bits |
-| `lacks_room` does not look at full holders, and on disks of 30 MB a save failed for 230 s | [A bug, which is open](../bugs/last-save-waits-if-every-disk-is-full.md). A run with a probe passed, and at first hid it |
+| `lacks_room` does not look at full holders, and on disks of 30 MB a save failed for 230 s | [A bug](../bugs/last-save-waits-if-every-disk-is-full.md). A run with a probe passed, and at first hid it |
 | A branch's start is lost while its parent's last save is whole, and their build has gone | True, by reading, and left so. Only a trial could make the start again, and that would replace a whole save with other bits. It takes more losses than `protection` showed. The parent's fallback stays, and a new branch can start from it |
 | A disk that dies just after a save was written to it counts until its next full list of files, which the model sends every 30 s | True, and within the time that the manual gives a dead disk. It counts as one of the three losses |
 | A paused job whose trial is refuted says only "paused on request". A branch that has never saved is not told of `--new-realisation` either | True, by reading. There was no time. `resume` makes the first give the full reason |

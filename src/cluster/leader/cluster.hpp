@@ -104,6 +104,8 @@ struct PendingSave {
   std::optional<Rank> unwritten;                  // its solver could not write the shard
   std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
   std::set<NodeName> dropped;                     // holders that became unusable meanwhile
+  std::optional<double> refused_since;            // its shards fit, but no disk takes a copy
+  bool shuns_full_disks = false;                  // for that has lasted
 
   bool is_safe(Rank rank) const {
     return shards.contains(rank) && (!notice || !notice->records || records.contains(rank));

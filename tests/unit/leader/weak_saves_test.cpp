@@ -1,8 +1,6 @@
 // What a job keeps while its saves are weak, and for how long.
 #include "leader/weak_saves.hpp"
 
-#include <gtest/gtest-spi.h>
-
 namespace millrace::model {
 namespace {
 
@@ -310,24 +308,26 @@ TEST_F(WeakSaves, TheMachineOfOneIsAwaitedThoughOutputHasBeenMissedForLonger) {
   EXPECT_GE(world_.run_until(has_gone_back, 60), 15);
 }
 
-// Expected to fail. If every disk is full they all stay holders, so no weaker save is tried.
-TEST_F(WeakSaves, KnownIssueALastSaveWaitsForRoomIfOnlyItsOwnShardsFit) {
-  start(small_case(1, 60));
+TEST_P(WeakSavesEitherWay, ANeededOneCommitsIfOnlyItsOwnShardsFitAndTheSafeOneIsKept) {
+  const bool pauses = GetParam();
+  start(small_case(1, pauses ? kEndless : 60));
   for (auto& [name, machine] : world_.machines.all) {
     leave_room(machine, 0);
     machine.takes_only_records = name != "w0000";
   }
-  world_.run_for(200);
-  const Json waiting = status();
-  const bool has_finished = waiting["state"] == "finished";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_finished), "has_finished");
-  EXPECT_EQ(waiting["step"], 60);
-  EXPECT_THAT(waiting["warnings"].dump(), HasSubstr("the disk is full"));
+  const DatasetId safe = *progress_of(world_.store, job_)->save;
+  if (pauses) world_.ask("pause", job_);
+  world_.run_until(job_, pauses ? "paused" : "finished", 40);
+  world_.run_for(700);
+  EXPECT_EQ(status()["step"], saved());
+  EXPECT_EQ(protection(), 0);
+  ASSERT_NE(world_.store.manifest(safe), nullptr);
+  EXPECT_TRUE(world_.machines.is_whole(*world_.store.manifest(safe)));
   for (auto& [name, machine] : world_.machines.all) {
     machine.foreign_bytes = 0;
     machine.takes_only_records = false;
   }
-  world_.run_until(job_, "finished", 60);
+  world_.run_until([&] { return protection() == 3; }, 60);
 }
 
 }  // namespace

@@ -37,21 +37,23 @@ bool is_as_safe(const Cluster& cluster, const Placements& these, const Placement
 // Workers that are being drained keep their part in a job's saves while those would be weaker
 // without them. One that has no copy of the last save may already have been shown as drained.
 Nodes holders_for(const Cluster& cluster, const Job& job) {
+  Nodes storage = cluster.storage;
+  if (const auto& saves = job.run->saves; !saves.empty() && saves.begin()->second.shuns_full_disks)
+    storage.clear();
   const std::optional<DatasetId>& id = beginning(job.next);
   const Dataset* const last = id ? find(cluster.datasets, *id) : nullptr;
-  if (last == nullptr) return cluster.storage;
+  if (last == nullptr) return storage;
   Nodes all = nodes_where(cluster, [&](const Worker& worker) {
     return worker.record.drained && !worker.record.down && !is_full(worker) &&
            std::ranges::any_of(last->next.manifest.shards, [&](const ShardRecord& shard) {
              return has_copy(shard.placement, worker.name());
            });
   });
-  if (all.empty()) return cluster.storage;
+  if (all.empty()) return storage;
   // Cluster::storage learns of a drain at the next tick.
-  for (const StorageNode& node : cluster.storage)
+  for (const StorageNode& node : storage)
     if (std::ranges::count(all, node.name, &StorageNode::name) == 0) all.push_back(node);
-  return is_as_safe(cluster, place_on(job, cluster.storage), place_on(job, all)) ? cluster.storage
-                                                                                 : all;
+  return is_as_safe(cluster, place_on(job, storage), place_on(job, all)) ? storage : all;
 }
 
 // A shard in flight starts again when its placement changes, so change only those that must.

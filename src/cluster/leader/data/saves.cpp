@@ -159,6 +159,24 @@ double seconds_to_wait_for_room(const Cluster& cluster, const Job& job, const Pe
   return std::clamp(unsaved, kLeastWaitForRoomSeconds, kRoomSeconds);
 }
 
+// If every disk is full they all stay holders, since room often returns to all at once. A required
+// save whose own shards fit does without them after a last wait, in which room that has just been
+// made can show. Returns whether that is under way.
+bool turns_from_full_disks(const Cluster& cluster, LiveAttempt& run, PendingSave& save) {
+  const auto is_filled = [&](const StorageNode& node) {
+    return is_full(cluster.workers.at(node.name));
+  };
+  if (!save.notice->required() || save.unwritten || save.shuns_full_disks ||
+      !std::ranges::all_of(cluster.storage, is_filled)) {
+    save.refused_since.reset();
+    return false;
+  }
+  save.refused_since = save.refused_since.value_or(cluster.now);
+  save.shuns_full_disks = cluster.now - *save.refused_since >= kLeastWaitForRoomSeconds;
+  if (save.shuns_full_disks) run.placed_as_of = -1;
+  return true;
+}
+
 void abandon_oldest_save(Cluster& cluster, Job& job) {
   job.progress().abandoned = job.run->saves.begin()->first;
   job.run->saves.erase(job.run->saves.begin());
@@ -241,7 +259,7 @@ void commit_ready_save(Cluster& cluster, Job& job) {
 void watch_saves(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
   if (run.saves.empty()) return;
-  const auto& [step, save] = *run.saves.begin();
+  auto& [step, save] = *run.saves.begin();
   const double waited = cluster.now - save.since;
   if (!save.notice) return;
   const std::optional<Rank> hung = find_hung_rank(cluster, job, save);
@@ -260,6 +278,7 @@ void watch_saves(Cluster& cluster, Job& job) {
   job.held_up_since = job.held_up_since.value_or(save.since);
   if (lacks_room && is_filled_by_copies(*run.members[rank.value], run.estimate.save_disk_bytes))
     make_room_for_saves(cluster, job);
+  if (!hung && turns_from_full_disks(cluster, run, save)) return;
   if (required || !run.save_trouble.empty()) name_unwritable(cluster, run, rank, save.since);
   run.save_trouble =
       fmt::format("the save of step {} failed on {}", step, trouble_of(job, rank, error));
