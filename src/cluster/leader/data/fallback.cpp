@@ -29,7 +29,7 @@ class Scales {
         job_(job),
         up_(up_nodes(cluster)),
         listed_(listed_nodes(cluster)),
-        best_(best_without(cluster, nullptr)) {}
+        best_(most_that_is_asked(cluster)) {}
 
   // A repair leaves the copies of absent workers out of the manifest, and finds them again if they
   // are needed. So a dataset may be as safe as it ever was.
@@ -301,8 +301,10 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
   cluster.touch(job.id);
 }
 
-bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker) {
-  const Protection best = best_without(cluster, nullptr), rest = best_without(cluster, &worker);
+Protection most_that_is_asked(const Cluster& cluster) { return best_without(cluster, nullptr); }
+
+bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best) {
+  const Protection rest = best_without(cluster, &worker);
   if (rest >= best) return false;
   for (const auto& [id, job] : cluster.jobs)
     for (const SavePoint& point : job.progress().save_points())

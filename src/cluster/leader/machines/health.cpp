@@ -148,13 +148,18 @@ void forget_worker(Cluster& cluster, const NodeName& name) {
 }
 
 void forget_dead_workers(Cluster& cluster) {
+  std::optional<Protection> best;  // of the present list
   for (auto entry = cluster.workers.begin(); entry != cluster.workers.end();) {
     const Worker& worker = (entry++)->second;
     const WorkerRecord& record = worker.record;
-    if (record.down && !record.drained &&
-        cluster.steady_date() - record.down_since > kForgetAfterSeconds &&
-        !reason_to_keep(cluster, worker) && !keeps_up_what_is_asked(cluster, worker))
-      forget_worker(cluster, NodeName(worker.name()));
+    if (!record.down || record.drained ||
+        cluster.steady_date() - record.down_since <= kForgetAfterSeconds ||
+        reason_to_keep(cluster, worker))
+      continue;
+    if (!best) best = most_that_is_asked(cluster);
+    if (keeps_up_what_is_asked(cluster, worker, *best)) continue;
+    forget_worker(cluster, NodeName(worker.name()));
+    best.reset();
   }
 }
 
