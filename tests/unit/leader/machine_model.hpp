@@ -56,6 +56,10 @@ struct Solver {
   }
 };
 
+void set_phase(Solver& solver, SolverPhase phase, const std::string& reason = "",
+               std::optional<Rank> suspect = {});
+void show_first_failure(Solver& solver);
+
 struct Machine {
   WorkerInfo info;
   std::set<CopyId> disk;

@@ -1,0 +1,184 @@
+// What the modelled disks hold, and how shards and their copies get there.
+#include "leader/machine_model.hpp"
+
+namespace millrace::model {
+namespace {
+
+constexpr double kHolderTimeoutSeconds = 20;
+
+ShardRecord shard_of(const Solver& solver) {
+  const Assignment& assignment = *solver.team->assignment;
+  const Rank rank = solver.report.rank;
+  return {.rank = rank,
+          .pieces = {{"u", assignment.layout.block(rank, assignment.settings.grid)}},
+          .bytes = 1000,
+          .placement = solver.duty.placement};
+}
+
+}  // namespace
+
+void Machines::kill_disk(Machine& machine) {
+  machine.disk.clear();
+  machine.full_until = std::numeric_limits<double>::infinity();
+  machine.hides_fullness = machine.has_refused = machine.inventory_changed = true;
+}
+
+bool Machines::read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
+                    const Directory& directory, std::vector<Damage>& damage) const {
+  Index fragments = 0;
+  for (const auto& [node, copy] : copies_of(id, shard)) {
+    const Machine& holder = all.at(node);
+    if (!directory.contains(node) || !reaches(reader, holder) || holder.hung_until > now_) continue;
+    if (!holder.disk.contains(copy))
+      damage.push_back({{id, shard.rank}, node, "missing"});
+    else if (copy.data_fragments == 0 || ++fragments == copy.data_fragments)
+      return true;
+  }
+  return false;
+}
+
+bool Machines::exists(const Manifest& manifest, bool within_reach) const {
+  return exists_on(manifest, [&](const Machine& machine) { return machine.up || !within_reach; });
+}
+
+bool Machines::exists_on(const Manifest& manifest,
+                         const std::function<bool(const Machine&)>& counts) const {
+  return std::all_of(manifest.shards.begin(), manifest.shards.end(), [&](const auto& shard) {
+    Index fragments = 0;
+    for (const auto& [node, copy] : copies_of(manifest.id, shard))
+      if (all.at(node).disk.contains(copy) && counts(all.at(node)) &&
+          (copy.data_fragments == 0 || ++fragments == copy.data_fragments))
+        return true;
+    return false;
+  });
+}
+
+bool Machines::is_whole(const Manifest& manifest) const {
+  for (const ShardRecord& shard : manifest.shards)
+    for (const auto& [node, copy] : copies_of(manifest.id, shard))
+      if (!all.at(node).disk.contains(copy)) return false;
+  return true;
+}
+
+ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
+  ProtectResult result{.dataset = task.dataset, .record = task.record};
+  const auto fail_on = [&](const NodeName& node, std::string_view why) {
+    result.failed.push_back(node);
+    if (!result.error.empty()) return;
+    result.error = fmt::format("cannot store on {}{}", node, why);
+    result.culprit = node;
+  };
+  if (!owner.info.gives_verdicts &&
+      owner.info.name != task.source.value_or(task.record.placement).owner)
+    return {task.dataset, task.record, "it cannot read that manifest", owner.info.name};
+  if (owner.hung_until > now_) return fail_on(owner.info.name, ": its disk hangs"), result;
+  ShardRecord source = task.record;
+  source.placement = task.source.value_or(Placement{});
+  const auto expected = copies_of(task.dataset, source);
+  for (const auto& [node, copy] : copies_of(task.dataset, task.record)) {
+    Machine& holder = all.at(node);
+    if (!reaches(owner, holder) || holder.hung_until > now_) {
+      fail_on(node, "");
+      continue;
+    }
+    if (holder.disk.contains(copy)) {
+      result.sound.push_back(node);
+      continue;
+    }
+    if (std::ranges::count(expected, std::pair(node, copy)) > 0)
+      result.damage.push_back({{task.dataset, copy.rank}, node, "missing"});
+    if (task.only_checks) {
+      fail_on(node, ": it is missing");
+      continue;
+    }
+    const bool is_rebuilt = task.source && &holder == &owner;
+    if (holder.full_until > now_ ||
+        (holder.takes_only_records && task.dataset.kind == DatasetKind::save)) {
+      holder.has_refused = true;
+      fail_on(node, ": the disk is full");
+      if (is_rebuilt) return result;
+      continue;
+    }
+    if (is_rebuilt && !read(owner, task.dataset, source, task.directory, result.damage)) {
+      result.error = "unreadable";
+      return result;
+    }
+    result.sound.push_back(node);
+    if (holder.disk_seconds > result.seconds) result.slowest = node;
+    result.seconds = std::max(result.seconds, holder.disk_seconds);
+    const auto other = holder.disk.lower_bound({task.dataset});
+    if (other == holder.disk.end() || other->dataset != task.dataset)
+      holder.inventory_changed = true;
+    holder.disk.insert(copy);
+    store_.written[task.dataset].emplace(node, copy);
+  }
+  return result;
+}
+
+void Machines::tend(Machine& machine) {
+  for (auto& [id, repair] : machine.repairs) {
+    if (repair.second) continue;
+    repair.second = protect(machine, repair.first);
+    machine.has_news = true;
+  }
+  for (Solver& solver : machine.solvers) tend(solver);
+}
+
+void Machines::tend(Solver& solver) {
+  Machine& machine = *solver.machine;
+  if (solver.unwritten) write_shard(solver, *solver.unwritten);
+  for (auto shard = solver.unprotected.begin(); shard != solver.unprotected.end();) {
+    if (shard->second > now_ || solver.duty.placement.owner.empty() || machine.hung_until > now_ ||
+        waits_for_silence(solver, shard->first)) {
+      ++shard;
+      continue;
+    }
+    const ProtectResult result = protect(machine, {shard->first, shard_of(solver)});
+    std::erase_if(solver.report.shards, [&](auto& old) { return old.dataset == result.dataset; });
+    solver.report.shards.push_back(result);
+    std::ranges::sort(solver.report.shards, {}, &ProtectResult::dataset);
+    machine.has_news = true;
+    shard->second = now_ + 2;
+    shard = result.error.empty() ? solver.unprotected.erase(shard) : std::next(shard);
+  }
+}
+
+// A holder that is cut off or hung does not refuse, so its owner waits before it says so.
+bool Machines::waits_for_silence(Solver& solver, const DatasetId& id) const {
+  const bool is_silent = std::ranges::any_of(solver.duty.placement.holders, [&](const auto& name) {
+    return is_cut(*solver.machine, all.at(name)) || all.at(name).hung_until > now_;
+  });
+  if (is_silent &&
+      solver.gives_up_at.try_emplace(id, now_ + kHolderTimeoutSeconds).first->second > now_)
+    return true;
+  solver.gives_up_at.erase(id);
+  return false;
+}
+
+bool Machines::can_write(Solver& solver, Step step) const {
+  const bool is_full = solver.machine->full_until > now_;
+  if (is_full) {
+    solver.machine->has_refused = true;
+    solver.failed_saves.insert(step);
+  } else {
+    solver.failed_saves.erase(step);
+    solver.report.status.save_error.clear();
+  }
+  show_first_failure(solver);
+  solver.machine->has_news = true;
+  return !is_full;
+}
+
+void Machines::write_shard(Solver& solver, SaveNotice notice) const {
+  solver.unwritten.reset();
+  if (!can_write(solver, notice.step)) {
+    if (notice.required()) solver.unwritten = std::move(notice);
+    return;
+  }
+  DatasetId id{solver.report.id.job, solver.report.id.attempt, notice.step};
+  solver.unprotected[id] = now_ + solver.machine->protect_seconds;
+  id.kind = DatasetKind::records;
+  if (notice.records) solver.unprotected[id] = now_ + 2 * solver.machine->protect_seconds;
+}
+
+}  // namespace millrace::model
