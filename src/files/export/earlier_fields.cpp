@@ -48,10 +48,11 @@ Snapshots snapshots_in(const Path& snapshots) {
 
 // An earlier restore may have set one of that name aside.
 void set_snapshot_aside(const Path& snapshot, const Path& folder) {
-  Path into = folder / "earlier" / "snapshots";
-  for (Index number = 2; fs::exists(into / snapshot.filename()); ++number)
-    into.replace_extension(std::to_string(number));
-  move_field(snapshot, into);
+  const auto place = [&](Index number) {
+    return folder / "earlier" / (number == 1 ? "snapshots" : fmt::format("snapshots.{}", number)) /
+           snapshot.filename();
+  };
+  move_field(snapshot, first_vacant_path(place).parent_path());
 }
 
 // Those from the parting on are lost. But another part of this export may just have written one
@@ -82,6 +83,12 @@ void judge_by_rows(JobResults& job, const Path& folder, Snapshots& unjudged) {
 }
 
 }  // namespace
+
+Path first_vacant_path(const std::function<Path(Index)>& path_of) {
+  Index number = 1;
+  while (fs::exists(path_of(number))) ++number;
+  return path_of(number);
+}
 
 void set_final_field_aside(const Path& folder, std::optional<Step> step) {
   const Path field = folder / "final.h5";

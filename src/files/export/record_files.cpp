@@ -72,9 +72,7 @@ void copy_into_earlier(const Series& series, const FolderLock& lock) {
   const auto name = [&](Index number) {
     return folder / fmt::format("{}.{}.h5", series.path.stem().string(), number);
   };
-  Index number = 1;
-  while (fs::exists(name(number))) ++number;
-  PendingFile copy(name(number));
+  PendingFile copy(first_vacant_path(name));
   fs::copy_file(series.path, copy.temporary());
   copy.commit();
 }

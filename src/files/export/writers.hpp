@@ -1,6 +1,7 @@
 // The parts of an export.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "analysis/statistics/statistics.hpp"
@@ -31,6 +32,8 @@ void write_field(const JobResults& job, const StoredDataset& save, const Path& p
 bool is_whole_field(const Path& path);
 // Whether it does, and they are known not to be those of that save.
 bool is_another_whole_field(JobResults& job, const DatasetId& save, const Path& path);
+// The first of the paths for 1, 2, ... at which nothing exists.
+Path first_vacant_path(const std::function<Path(Index)>& path_of);
 // Moves a final field into `earlier`, where it cannot pass for the latest, unless it is of `step`.
 void set_final_field_aside(const Path& folder, std::optional<Step> step);
 // Moves into `earlier` the snapshots of a flow that the job has given up, as after a restore.
