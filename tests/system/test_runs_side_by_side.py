@@ -1,5 +1,6 @@
 """`compare` and the Python package give each run and each table its own numbers."""
 
+import h5py
 import numpy as np
 import pytest
 
@@ -86,12 +87,34 @@ def test_setting_the_viscosity_keeps_the_drive(case, tmp_path, reynolds, drive):
     assert (flow["viscosity"], flow[drive]) == (0.02, 1)
 
 
-@pytest.mark.parametrize("status, words", [(2, "A flow without shear"), pytest.param(
-    0, "", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                   reason="only wall units are drawn"), id="drawn")])
-def test_compare_of_convection(case, tmp_path, status, words):
+def convect(case, folder, viscosity):
     heat = {"name": "heat", "buoyancy": 1.0, "bottom_value": 1.0, "top_value": 0.0, "noise": 0.01}
-    millrace("run", case(flow={"viscosity": 0.01}, scalars=[heat], initial={"kind": "rest"},
-                         time={"steps": 30}), "--out", tmp_path / "out")
-    done = millrace("compare", tmp_path / "out", "--out", tmp_path / "page.html", status=status)
-    assert words in done.stderr
+    millrace("run", case(flow={"viscosity": viscosity}, scalars=[heat], initial={"kind": "rest"},
+                         time={"steps": 30}), "--out", folder)
+    return folder
+
+
+def test_compare_of_convection(case, tmp_path):
+    folders = [convect(case, tmp_path / str(viscosity), viscosity) for viscosity in (0.01, 0.02)]
+    figures = compare(tmp_path, *folders)
+    for place, folder in enumerate(folders):
+        with h5py.File(folder / "statistics.h5") as file:
+            for title, path in (("Variance of v", "vv"), ("Profile of heat", "scalars/heat/mean"),
+                                ("Upward flux of heat: total", "scalars/heat/total_flux")):
+                curve = figures[title]["series"][place]
+                assert curve["name"] == f"flow.viscosity = {folder.name}"
+                np.testing.assert_allclose([curve["x"], curve["y"]], [file["y"], file[path]], 1e-5)
+    table = folders[0] / "statistics.csv"
+    table.write_text(table.read_text()[:-100])
+    assert "statistics.csv is damaged" in compare(tmp_path, *folders, status=2)
+
+
+def test_convection_is_compared_with_a_sheared_flow_in_the_units_that_both_have(case, tmp_path):
+    (tmp_path / "table").write_text(MEANS)
+    millrace("run", case(scalars=[HEAT]), "--out", tmp_path / "sheared")
+    figures = compare(tmp_path, tmp_path / "table", convect(case, tmp_path / "still", 0.01),
+                      tmp_path / "sheared")
+    for title, colours in ("Profile of heat", [1, 2]), ("Mean velocity", [0, 2]):
+        assert [curve["colour"] for curve in figures[title]["series"]
+                if "guide" not in curve] == colours
+    assert "Profile of heat" not in compare(tmp_path, tmp_path / "sheared")

@@ -4,11 +4,18 @@
 
 #include "case/differences.hpp"
 #include "files/export/writers.hpp"
+#include "files/report/plain_profiles.hpp"
 #include "files/report/profile_figures.hpp"
 #include "files/report/profile_table.hpp"
 
 namespace millrace::inline files {
 namespace {
+
+constexpr const char* kInWallUnits = "statistics_wall_units.csv";
+
+bool lacks_wall_units(const Path& source) {
+  return std::filesystem::is_directory(source) && !std::filesystem::exists(source / kInWallUnits);
+}
 
 Json summary_in(const Path& folder) {
   const Path path = folder / "summary.json";
@@ -40,13 +47,7 @@ std::vector<std::string> labels_of(const std::vector<Json>& summaries) {
 
 WallProfiles profiles_in(const Path& folder, const Json& summary, const std::string& label) {
   const double re_tau = summary.at("statistics").at("re_tau");
-  const Path whole = folder / "statistics_wall_units.csv";
-  if (!std::filesystem::exists(whole) && std::filesystem::exists(folder / "statistics.csv"))
-    fail<BadInput>(
-        "{} has no profiles in wall units, which are all that is compared. A flow without shear "
-        "has no such units; its profiles are in statistics.csv",
-        folder.string());
-  WallProfiles profiles = read_wall_profiles(whole);
+  WallProfiles profiles = read_wall_profiles(folder / kInWallUnits);
   // A channel may fold though a scalar in it does not.
   if (const Path folded = folder / "statistics_folded.csv"; std::filesystem::exists(folded))
     for (const auto& [name, values] : read_wall_profiles(folded).columns)
@@ -77,20 +78,30 @@ void write_comparison(const std::vector<Path>& sources, const Path& page) {
   for (const Path& source : sources)
     if (std::filesystem::is_directory(source)) summaries.push_back(summary_in(source));
   const std::vector<std::string> labels = labels_of(summaries);
-  std::vector<WallProfiles> profiles;
-  for (std::size_t job = 0; const Path& source : sources) {
+  const bool draws_plain = std::ranges::any_of(sources, lacks_wall_units);
+  std::vector<WallProfiles> profiles(sources.size());
+  std::vector<PlainProfiles> plain(sources.size());
+  for (std::size_t place = 0, job = 0; place < sources.size(); ++place) {
+    const Path& source = sources[place];
     if (!std::filesystem::is_directory(source)) {
-      profiles.push_back(reference_in(source));
+      profiles[place] = reference_in(source);
       continue;
     }
-    profiles.push_back(profiles_in(source, summaries[job], labels[job]));
+    if (!lacks_wall_units(source))
+      profiles[place] = profiles_in(source, summaries[job], labels[job]);
+    if (draws_plain) plain[place] = {labels[job], read_plain_columns(source / "statistics.csv")};
     if (labels[job] != source) summaries[job]["label"] = source.string() + ": " + labels[job];
     ++job;
   }
   Json figures = Json::array();
+  add_plain_figures(plain, figures);
   add_overlaid_figures(profiles, figures);
-  const char* note =
+  std::string note =
       "Lines are jobs, with bands of two standard errors. Circles are reference data.";
+  if (draws_plain)
+    note +=
+        " A flow without shear has no wall units, so the figures against y / h show each job in "
+        "its case's own units.";
   write_report("Comparison", summaries, {{"figures", figures}, {"note", note}}, page);
 }
 

@@ -201,19 +201,44 @@ void require_same_block(std::string_view comment, const Heading& heading, const 
         place);
 }
 
-}  // namespace
-
-WallProfiles read_wall_profiles(const Path& path) {
+std::string text_in(const Path& path) {
   if (!std::filesystem::is_regular_file(path)) fail<BadInput>("{} is not a file", path.string());
   if (std::filesystem::file_size(path) > kLargestTable)
     fail<BadInput>("{} is over {} MB, too large for a table of profiles", path.string(),
                    kLargestTable >> 20);
-  const std::string content = read_file(path);
-  std::string_view text = content;
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
-  if (text.find('\0') != std::string_view::npos)
+  std::string text = read_file(path);
+  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+  if (text.find('\0') != std::string::npos)
     fail<BadInput>("{} is not text in UTF-8; save it as CSV in that encoding", path.string());
+  return text;
+}
 
+}  // namespace
+
+std::map<std::string, std::vector<double>> read_plain_columns(const Path& path) {
+  const auto require = [&](bool sound) {
+    if (!sound) fail<BadInput>("{} is damaged; export the job again", path.string());
+  };
+  const std::string content = text_in(path);
+  std::string_view text = content;
+  const Fields names = fields_of(take_line(text), ",");
+  std::map<std::string, std::vector<double>> columns;
+  while (!text.empty()) {
+    const Fields row = fields_of(take_line(text), ",");
+    require(row.size() == names.size());
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      const std::optional<double> value = number_in(row[column]);
+      require(value.has_value());
+      columns[std::string(names[column])].push_back(*value);
+    }
+  }
+  require(columns.contains("y") && columns.size() == names.size());
+  return columns;
+}
+
+WallProfiles read_wall_profiles(const Path& path) {
+  const std::string content = text_in(path);
+  std::string_view text = content;
   WallProfiles profiles{path.filename().string()};
   std::vector<Heading> headings;
   std::optional<Heading> heading;

@@ -10,4 +10,7 @@ namespace millrace::inline files {
 // those that are drawn are read, so the others may hold anything. Throws BadInput.
 WallProfiles read_wall_profiles(const Path& path);
 
+// Every column of a job's statistics.csv. Throws BadInput.
+std::map<std::string, std::vector<double>> read_plain_columns(const Path& path);
+
 }  // namespace millrace::inline files
