@@ -306,3 +306,21 @@ def test_a_scalars_statistics_planes_and_probes_are_those_of_its_field(tmp_path)
     np.testing.assert_allclose(across_y.heat[0], field.heat.sel(y=across_y.attrs["position"]))
     np.testing.assert_allclose(probes.heat[-1], across_x.heat[0].sel(y=probes.y, z=probes.z))
     assert {"Mean of heat", "Budget of the variance of dust"} <= titles_in(out)
+
+
+def test_a_scalars_fluxes_leave_out_a_mean_flow_that_swings(tmp_path):
+    out = run(tmp_path, """
+        grid = { size = [4.0, 2.0, 2.0], cells = [12, 16, 12], stretch = 1.5 }
+        flow = { re_bulk = 2800, rotation = [0, 0.3, 0] }
+        initial.kind = "synthetic"
+        scalars = [{ name = "heat", bottom_value = 1, top_value = 0, source = 0.1 }]
+        time = { steps = 4, dt = 0.0625 }
+        statistics = { every_steps = 1, start_time = 0 }
+        output.snapshot_times = [0.0625, 0.125, 0.1875, 0.25]""")
+    fields = [xr.load_dataset(path, engine="h5netcdf") for path in out.glob("snapshots/*.h5")]
+    with h5py.File(out / "statistics.h5") as file:
+        for name, velocity, axis in ("flux_x", "u", X), ("flux_z", "w", Z):
+            fluxes = [mean(to_centres(field[velocity].values, axis) * prime(field.heat.values))
+                      for field in fields]
+            np.testing.assert_allclose(file["scalars/heat"][name], np.mean(fluxes, axis=0),
+                                       atol=1e-12)
