@@ -13,6 +13,6 @@ then read against the shorter wait for a save.
 worker that came and went could then put off the making of lost output for ever.
 
 **Test.** `WeakSaves.TheMachineOfOneIsAwaitedThoughOutputHasBeenMissedForLonger`, and the seed in
-`OutputSchedule.AJobDoesNotGoBackAtOnce`.
+`OutputSchedule.RareOnesKeepThePromises`.
 
 **Cost.** A job that has long lacked output, and then loses its save, waits as long as any other.

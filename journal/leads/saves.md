@@ -18,13 +18,13 @@ The disk oracle excuses three things.
 
 | Excuse | Why | How far |
 | --- | --- | --- |
-| A worker that is being drained stays away, hung, dead or cut off for 10 s | That is how a cluster is made smaller | To what the other workers could give. At first any brief hang counted as a lost disk |
+| A worker that is being drained has been away, hung, dead or cut off for 10 s | That is how a cluster is made smaller | To what the other workers could give. At first any brief hang counted as a lost disk |
 | A worker is shown as drained while others are away | Losses add up | Its disk is emptied all the same, and the workers that answer must give what is owed, less one for each that is away. At first that disk was never emptied. A drained worker that is itself away counts too, since a hung disk is drained to be rid of it |
 | What is owed does not rise for 5 s after a loss | One disk would count against two saves | |
 
 The output oracle excuses two: one loss for each disk destroyed in the last 20 s, of which the leader may not know (any, for a rack), and safety
 that a dataset has only from stray copies, beyond the most that its manifest ever named (seed 920). Counting those would
-keep a further fallback for every repair while a rack is off.
+keep a further fallback for every repair while a rack is off. Copies count as named from the batch after the one that names them.
 
 The protection audit holds `status` to the promise in every family of fault schedules but the queue's: workers and rack, for the last save or start,
 each snapshot and all records. It excuses a restart that the leader has yet to hear of, files that vanish unread, a stop for 24 s,
@@ -52,6 +52,8 @@ Later runs, from seed 1,000,000 on, had one failure that was the leader's. CI pl
 | 1001038, 3000037 | Protection is overstated | The audit was wrong. While a restart went unheard it did not follow the job's saves, and then judged an old one that was still stored. It now follows them at every tick. The first guess, that the leader had been a second late, was wrong |
 | 1003516, 1003852, 4000784 | A job has not ended after 1,500 s | The limit was wrong: the steps alone took longer, at up to 19 s each. A job of one pencil has no other machine to compare its own with, and the others had no sound spare. In those two cases, what a slowed machine adds to each new step is now added to the limit. A standstill, or a step that is repeated, gains nothing |
 | 1000299 | A save lacks a copy at the end | The limit was wrong. A fragment vanished between its receipt and its save's commit, and its worker was then sent another of that save, so its list of datasets showed nothing. The background check found it after 555 s. Only such a loss is now given the time of that check, and any other still has 200 s |
+| 7000327, 7000905 | No save survives what was owed | The oracle was wrong. It counted a worker's 10 s of absence from its drain, though it had been down or hung for 50 s. The manual asks nothing of such a worker once it is drained |
+| 6000280 | The safest way was let go | The oracle was wrong. A fallback went when it survived two losses, as its successor did. Its repair was reported just afterwards, and was stored in the same batch |
 
 ## Fallbacks
 

@@ -183,18 +183,20 @@ class DiskSchedule {
       world_.machines.start(world_.machines.all.at(start.first));
       return true;
     });
-    for (const auto& [name, is_shown_drained] : drained_) watch_for_departure(name);
+    for (const auto& [name, machine] : world_.machines.all) watch_for_departure(machine);
     if (is_shown && !drained_.empty()) empty_drained_workers();
   }
 
-  // A worker that is being drained, and then stays away, has made the cluster smaller.
-  void watch_for_departure(const NodeName& name) {
-    const Machine& machine = world_.machines.all.at(name);
+  // A worker that stays away, and is being drained, has made the cluster smaller.
+  void watch_for_departure(const Machine& machine) {
+    const NodeName& name = machine.info.name;
     const auto is_cut = [&](const auto& cut) { return cut.second > world_.now; };
     if (machine.absent_at < world_.now && !std::isinf(machine.full_until) &&
         std::ranges::none_of(machine.cut_until, is_cut))
       away_since_.erase(name);
-    else if (world_.now - away_since_.try_emplace(name, world_.now).first->second >= kBriefSeconds)
+    else if (world_.now - away_since_.try_emplace(name, world_.now).first->second >=
+                 kBriefSeconds &&
+             drained_.contains(name))
       oracle_->note_smaller_cluster(
           [&](const Machine& each) { return !drained_.contains(each.info.name); });
   }
@@ -254,9 +256,10 @@ TEST_P(DiskSchedules, GiveUpNoProtectionAndRebuildItWhileFaultsLast) {
   play<DiskSchedule>(GetParam(), 10, [](DiskSchedule& schedule) { schedule.run(); });
 }
 
-// In these, a worker was shown as drained, and its copies were then missed.
+// In these, a worker was shown as drained and its copies were then missed, or it was drained when
+// it had long been away.
 TEST(DiskSchedule, ADrainedWorkerIsNotNeededAgain) {
-  for (const Index seed : {598, 200540, 201092, 202531, 202877})
+  for (const Index seed : {598, 200540, 201092, 202531, 202877, 7000327, 7000905})
     play_one<DiskSchedule>(seed, [](DiskSchedule& schedule) { schedule.run(); });
 }
 

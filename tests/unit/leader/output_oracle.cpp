@@ -16,13 +16,16 @@ OutputOracle::OutputOracle(World& world, const DiskOracle& disks, JobId job)
   world.watchers.emplace_back([this](bool /*is_shown*/) { watch(); });
 }
 
-void OutputOracle::remember(const Manifest& manifest, bool is_output) {
-  const DatasetId& id = manifest.id;
+void OutputOracle::note_named_copies(const Manifest& manifest) {
   Index least = 3;
   for (const ShardRecord& shard : manifest.shards)
     least = std::min(least, std::ssize(nodes_of(shard.placement)) -
                                 std::max<Index>(shard.placement.data_fragments, 1));
-  named_[id] = std::max(named_[id], least);
+  named_[manifest.id] = std::max(named_[manifest.id], least);
+}
+
+void OutputOracle::remember(const Manifest& manifest, bool is_output) {
+  const DatasetId& id = manifest.id;
   if (!manifests_.try_emplace(id, manifest).second) return;
   const Bytes& field = manifest.header.scalars.at("field");
   require(fields_.try_emplace(id.step, field).first->second == field, "{} has other bits",
@@ -75,11 +78,16 @@ void OutputOracle::watch() {
     remember(manifest, is_output);
     if (is_output) ways.output.push_back(manifest.id);
   }
-  const Ways before = std::exchange(ways_, ways);
-  if (before == ways) return;
+  if (const Ways before = std::exchange(ways_, ways); before != ways)
+    check_what_is_left(before, progress->shown_saved_row().step);
+  // Only now, since a repair in this batch may have ended after a way had been let go.
+  for (const auto& [key, manifest] : store.manifests)
+    if (manifest.id.job == job_) note_named_copies(manifest);
+}
+
+void OutputOracle::check_what_is_left(const Ways& before, Step saved) const {
   const Index unnoticed = disks_.disks_lost_within(kNoticeSeconds);
-  const Step saved = progress->shown_saved_row().step;
-  const std::map<Item, Index> left = safety_by(ways, saved, false);
+  const std::map<Item, Index> left = safety_by(ways_, saved, false);
   for (const auto& [item, losses] : safety_by(before, saved, true))
     require(left.at(item) + unnoticed >= losses,
             "at {} s, job {} let go of its safest way to {}, which survived {} losses and not {}",

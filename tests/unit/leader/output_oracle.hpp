@@ -27,6 +27,8 @@ class OutputOracle {
   };
 
   void watch();
+  void check_what_is_left(const Ways& before, Step saved) const;
+  void note_named_copies(const Manifest& manifest);
   void remember(const Manifest& manifest, bool is_output);
   // The losses that the safest way to each item survives.
   std::map<Item, Index> safety_by(const Ways& ways, Step saved, bool only_as_named) const;

@@ -210,9 +210,10 @@ TEST_P(OutputSchedules, KeepTheSafestWayToAllThatWasShownAndBringItBack) {
   EXPECT_GE(gone_back, count / 20);
 }
 
-// In this one, a save's workers stop as those of some records return.
-TEST(OutputSchedule, AJobDoesNotGoBackAtOnce) {
-  play_one<OutputSchedule>(1000426, [](OutputSchedule& schedule) { schedule.run(); });
+// A save's workers stop as those of some records return, and a fallback goes as its repair ends.
+TEST(OutputSchedule, RareOnesKeepThePromises) {
+  for (const Index seed : {1000426, 6000280})
+    play_one<OutputSchedule>(seed, [](OutputSchedule& schedule) { schedule.run(); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, OutputSchedules, testing::Range<Index>(0, kShards));
