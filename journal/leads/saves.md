@@ -70,4 +70,4 @@ Later runs, from seed 1,000,000 on, had one failure that was the leader's. CI pl
 | A disk that dies just after a save was written to it counts until its next full list of files, which the model sends every 30 s | True, and within the time that the manual gives a dead disk. It counts as one of the three losses |
 | A paused job whose trial is refuted says only "paused on request". A branch that has never saved is not told of `--new-realisation` either | True, by reading. There was no time. `resume` makes the first give the full reason |
 | Once the wanted layout is refuted, the old one is not tried if it gets room later | True, by reading, until the wanted layout or the build changes. Trying it could make the two alternate, unless refuted trials were recorded |
-| That an archived snapshot has moved to another worker is forgotten at a change of leader | True, by reading, and not tried. If its named holders then call later leaders and all lack it, it is given up though that worker has a copy. They deleted it on the word of the lost records |
+| That an archived snapshot has moved to another worker is forgotten at a change of leader | Reproduced, and [fixed](../bugs/moved-snapshot-is-given-up-after-a-change-of-leader.md) |

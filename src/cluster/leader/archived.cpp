@@ -32,20 +32,22 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
 }
 
 // A worker testifies only once, and the others may call a later leader.
-void ArchivedSince::store_deleters(Cluster& cluster) {
+void ArchivedSince::store_deleters(Cluster& cluster, Index era) {
   for (auto& [id, dataset] : cluster.datasets) {
     std::set<NodeName> deleters = dataset.next.deleters;
     if (const std::set<NodeName>* const heard = find(deleted_by_, id))
       deleters.insert(heard->begin(), heard->end());
-    if (moved_.contains(id)) deleters.clear();
+    if (moved_.contains(id) && std::exchange(dataset.next.moved_in_era, era) != era)
+      cluster.touch(id);
+    if (dataset.next.moved_in_era == era) deleters.clear();
     if (std::exchange(dataset.next.deleters, deleters) != deleters) cluster.touch(id);
   }
   deleted_by_.clear();
 }
 
-void ArchivedSince::give_up(Cluster& cluster) {
+void ArchivedSince::give_up(Cluster& cluster, Index era) {
   if (!std::exchange(has_news_, false)) return;
-  store_deleters(cluster);
+  store_deleters(cluster, era);
   for (auto& [job_id, job] : cluster.jobs) {
     for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records}) {
       for (const DatasetId& id : kept_datasets(cluster, job_id, kind)) {

@@ -13,11 +13,11 @@ class ArchivedSince {
  public:
   // Of a worker that has obeyed records that the cluster lacks.
   void hear(const Cluster& cluster, const Heartbeat& heartbeat);
-  // Once the loss of those records has been accepted.
-  void give_up(Cluster& cluster);
+  // Once the loss of those records has been accepted, which began that era.
+  void give_up(Cluster& cluster, Index era);
 
  private:
-  void store_deleters(Cluster& cluster);
+  void store_deleters(Cluster& cluster, Index era);
 
   std::set<std::pair<NodeName, std::string>> heard_;    // with their disks
   std::map<DatasetId, std::set<NodeName>> deleted_by_;  // until that is in the records

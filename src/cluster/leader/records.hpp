@@ -332,7 +332,8 @@ struct DatasetRecord {
   // A steady date. `bad` has every copy that a worker lost in a restart before then.
   double checked = 0;
   std::set<NodeName> deleters;  // that had let it go on the word of records that are lost
-  Index release = 0;  // that wrote it, as kAssignmentVersion counts them, if that is known
+  Index moved_in_era = 0;  // the last whose lost records had left a copy that these do not name
+  Index release = 0;       // that wrote it, as kAssignmentVersion counts them, if that is known
 };
 
 struct WorkerRecord {

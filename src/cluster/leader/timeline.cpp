@@ -62,7 +62,7 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < era_) {
     archived_.hear(cluster_, heartbeat);
-    if (!is_behind()) archived_.give_up(cluster_);
+    if (!is_behind()) archived_.give_up(cluster_, era_);
     return Standing::abandoned;
   }
   if (mark.era == era_ && heartbeat.term <= cluster_.term && has_passed(mark))
@@ -131,7 +131,7 @@ bool Timeline::accept_loss() {
     }
   }
   skip_job_ids();
-  archived_.give_up(cluster_);
+  archived_.give_up(cluster_, era_);
   return true;
 }
 

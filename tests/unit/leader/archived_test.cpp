@@ -92,5 +92,21 @@ TEST_F(ArchivedSince, IsNotWhatHasMovedToAnotherWorker) {
   EXPECT_EQ(snapshots(), Json({10, 20}));
 }
 
+TEST_F(ArchivedSince, IsNotWhatHasMovedThoughItsNamedWorkersCallALaterLeader) {
+  world.machines.add("");
+  world.ask("drain", "w0000");
+  world.run_for(100);
+  world.replace_leader(1);
+  for (Index i = 0; i < 4; ++i) {
+    erase_the_first(world.machine(i));
+    world.machines.stop(world.machine(i));
+  }
+  restore();
+  world.replace_leader(1);
+  for (Index i = 0; i < 4; ++i) world.machines.start(world.machine(i));
+  world.run_for(10);
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
 }  // namespace
 }  // namespace millrace::model
