@@ -8,12 +8,12 @@
 
 **Fix.** Where there is no stamp, a `disk.json` that was last changed before it was born is a copy. `cp -a`, `tar` and
 `rsync -a` all make it so. The finding is stored, since the file is soon written again. Stored folders of earlier releases are
-such copies too, and must open with a worker's folder missing. So there a namesake ends the wait for one, but only beside as many
-witnesses as an ordinary start needs.
+such copies too. At first a namesake could end the wait for one of their workers, which was
+[a bug](last-releases-backup-trusts-a-worker-without-its-note.md).
 
 A plain `cp -r` of such a folder, or a file system with no times of birth, leaves nothing to tell it by. It is then like
 [a snapshot](../leads/limits-coordinators.md#snapshots-of-volumes).
 
-**Test.** `Disk.ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo`, and `RollCall.AnEarlierReleasesCopyAwaitsEveryNameAndMostDisks`.
+**Test.** `Disk.ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo`, and `RollCallOfAnEarlierRelease.ACopyAwaitsEveryDisk`.
 
 **Cost.** The first start of an earlier release's copied folder waits for all the workers that were up.

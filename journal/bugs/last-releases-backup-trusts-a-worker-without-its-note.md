@@ -1,4 +1,4 @@
-# A backup that 0.2.0 made trusts a worker that has no note (open)
+# A backup that 0.2.0 made trusted a worker that had lost its note or its disk
 
 **Found by.** A model that tested the fixes for copies from outside.
 
@@ -8,7 +8,19 @@ empty folder beside a majority that had been off since. The old records were sho
 **Cause.** Two exceptions in `leader/roll_call.cpp` for workers that the records have as of an earlier release. They let what
 those stored open with no administrator, though a worker's folder is missing or it never wrote a note.
 
-**Fix.** None was tried. Without the exceptions those stored folders would need an `accept-loss`. Job ids could at least leap.
-A backup that is made after the upgrade is not affected.
+**Fix.** The first is gone: a copy waits for every disk, whichever release made it. The second cannot simply go. 0.1.0 kept no
+notes, and four of six one-step runs of 0.2.0 ended with a worker that had none, so copies of ordinary folders would need an
+administrator. The worker now says whether it has *lost* its note: the file is there but unreadable, or `testimony.written`,
+which it makes after its first note, is there without it. Such a worker vouches for no copy. If a copy does count a worker with
+no trace of a note, the ids of new jobs leap ahead.
 
-**Test.** `RollCall.KnownIssueAnEarlierReleasesCopyTrustsAWorkerWithoutItsNote` is expected to fail.
+**Still open.** That worker is believed. It may know better if the cluster went on under 0.1.0, or if its note was deleted or
+emptied before 0.3.0 had written one. Its folder is then one that those releases leave in ordinary use, so no rule can refuse the
+first and open the second.
+
+**Test.** `RollCallOfAnEarlierRelease` in `tests/unit/leader/roll_call_test.cpp`, whose `KnownIssue` is expected to fail, and
+`Witness.ANoteThatIsDamagedOrDeletedIsKnownToHaveBeenThere`.
+
+**Cost.** A copy of an earlier release's folder that lacks a worker's needs an `accept-loss`, which loses nothing.
+`test_a_stored_job_exports_what_it_did` opens each sample so, and also as an upgrade in place, which needs none. In a copy of a
+folder of 0.1.0, or of a very short run of 0.2.0, the next job is 100001.

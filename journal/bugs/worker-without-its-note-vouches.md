@@ -9,8 +9,8 @@ word, and went on from the older records with no administrator's.
 made the worker count.
 
 **Fix.** It is treated as a folder that has been emptied: a copy waits for `accept-loss`, and an ordinary start goes on
-without its word. That holds only where the records have the worker as of 0.3.0 or later. Earlier ones kept no note, or might
-not have written it by the end of a short `run`, and what they stored must open.
+without its word. Where the records have the worker as of an earlier release, it takes
+[a sign that there was a note](last-releases-backup-trusts-a-worker-without-its-note.md).
 
 **Test.** `RollCall.ADiskThatHasLostItsNoteVouchesForNoCopy`, and `AnOrdinaryStartOutlivesTheLossOfEveryNote` beside it.
 

@@ -95,10 +95,16 @@ def start_as_ada(stored):
     return Cluster(stored / "ada")
 
 
-@pytest.mark.parametrize("lost_worker", [None, "worker-2"])
+@pytest.mark.parametrize("lost_worker", [None, "in place", "of a copy"])
 def test_a_stored_job_exports_what_it_did(stored, lost_worker):
+    cluster = Cluster(stored / "run" / "cluster")
     if lost_worker:
-        shutil.rmtree(stored / "run" / "cluster" / "nodes" / lost_worker)
+        shutil.rmtree(cluster.folder / "nodes" / "worker-2")
+    if lost_worker == "in place":  # only that file's times show that the folder was unpacked
+        (cluster.folder / "nodes" / "coordinator-1" / "disk.json").touch()
+    if lost_worker == "of a copy":  # which may be a backup that only this worker could refute
+        millrace("cluster", "up", "--dir", cluster.folder, status=None)
+        cluster.command("cluster", "accept-loss")
     old, new = stored / "run", start_as_ada(stored).export(RUN, stored / "exported")
     assert_same_results(new, old, 7)
     viscous = [sum(datasets(folder / "statistics.h5")[f"budgets/k/{term}"]
@@ -188,8 +194,9 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, reque
         (stored / "queued.toml").write_text(
             text.replace("[1, 4]", "[2, 2]").replace("[flow]", "[flow]\nframe_velocity = 0.8"))
     # The stored upload, and a new one of the file that it came from, are the same field.
-    assert ada.submit(stored / "queued.toml") == "5"
-    assert [row["turbulent_energy"] for row in ada.watch("5")] == pytest.approx(
+    again = ada.submit(stored / "queued.toml")
+    assert again == "5" or (is_first_release and again == "100001")  # its workers kept no notes
+    assert [row["turbulent_energy"] for row in ada.watch(again)] == pytest.approx(
         [row["turbulent_energy"] for row in ada.watch(QUEUED)])
 
 

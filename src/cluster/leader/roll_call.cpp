@@ -10,15 +10,16 @@ constexpr double kPatienceSeconds = 10;
 // Workers that went down within this time of each other were stopped together.
 constexpr double kStoppingSeconds = 60;
 
-bool is_of_an_earlier_release(const WorkerInfo& known) {
-  constexpr Index kFirstStrictVersion = 4;
-  return known.assignment_version < kFirstStrictVersion;
+bool has_no_note(const Heartbeat& heartbeat) {
+  const std::optional<Testimony>& note = heartbeat.testimony;
+  return !note || (note->mark == Mark{} && note->ages.empty());
 }
 
 // Earlier workers kept no note, or could leave without having written their first.
 bool has_lost_its_note(const WorkerInfo& known, const Heartbeat& heartbeat) {
-  const std::optional<Testimony>& note = heartbeat.testimony;
-  return !is_of_an_earlier_release(known) && note && note->mark == Mark{} && note->ages.empty();
+  constexpr Index kFirstStrictVersion = 4;
+  return heartbeat.testimony && has_no_note(heartbeat) &&
+         (heartbeat.testimony->is_lost || known.assignment_version >= kFirstStrictVersion);
 }
 
 }  // namespace
@@ -55,6 +56,7 @@ void RollCall::hear(const Heartbeat& heartbeat) {
     if (!is_of_a_copy() && (has_its_disk || has_its_folder)) absent_.erase(entry);
     return;
   }
+  if (is_of_a_copy() && has_no_note(heartbeat)) is_on_trust_ = true;
   // One that these records have as down may have been so ever since, and would know of no later.
   if (witness.is_expected) {
     ++present_;
@@ -86,13 +88,8 @@ bool RollCall::are_enough() const {
 }
 
 bool RollCall::needs_more() const {
-  const bool has_enough = are_enough();
-  if (has_enough && !is_of_a_copy()) return false;
-  return std::ranges::any_of(absent_, [&](const auto& entry) {
-    const Witness& witness = entry.second;
-    return witness.is_expected &&
-           !(has_enough && witness.is_supplanted && is_of_an_earlier_release(witness.info));
-  });
+  return (is_of_a_copy() || !are_enough()) &&
+         std::ranges::any_of(absent_, [](const auto& entry) { return entry.second.is_expected; });
 }
 
 bool RollCall::is_in_vain() const {

@@ -5,8 +5,7 @@
 // worker's name, since machines that were made from one image share the disk's id. Those that the
 // records have as up are *expected*. The leader waits for all of those:
 //
-// - If the records are a known copy. What an earlier release stored must still open with a worker's
-//   folder missing, so for its workers a namesake will do, once `are_enough` have called.
+// - If the records are a known copy.
 // - Otherwise this may be an ordinary start, which must outlive some workers. A disk is given up if
 //   it has lost its note, or its own folder now holds another, and the rest once `are_enough` have
 //   called.
@@ -28,6 +27,8 @@ class RollCall {
   void hear(const Heartbeat& heartbeat);
 
   bool is_of_a_copy() const { return records_ == Records::copied; }
+  // A copy has counted a worker of an earlier release that, by all signs, never had a note.
+  bool is_on_trust() const { return is_on_trust_; }
   // No length of time would end it.
   bool needs_more() const;
   // Moreover, each that it needs has been answered for by a worker that cannot tell.
@@ -52,6 +53,7 @@ class RollCall {
   Index expected_ = 0;
   Index present_ = 0;  // of those
   std::set<std::string> present_racks_;
+  bool is_on_trust_ = false;
   bool has_running_witness_ = false;  // whose process is the one that the records name
 };
 

@@ -57,7 +57,9 @@ bool Timeline::has_passed(const Mark& mark) const {
 
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
+  const bool was_on_trust = roll_call_.is_on_trust();
   roll_call_.hear(heartbeat);
+  if (roll_call_.is_on_trust() && !was_on_trust) skip_job_ids();
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < era_) {

@@ -5,6 +5,6 @@
 namespace millrace::inline protocol {
 
 MILLRACE_JSON(Mark, era, commit, author, next_job)
-MILLRACE_JSON(Testimony, mark, ages)
+MILLRACE_JSON(Testimony, mark, ages, is_lost)
 
 }  // namespace millrace::inline protocol

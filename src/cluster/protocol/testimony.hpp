@@ -27,6 +27,7 @@ using DiskAges = std::map<std::string, Index>;
 struct Testimony {
   Mark mark;  // the latest that any orders rested on
   DiskAges ages;
+  bool is_lost = false;  // the disk has had one, which is damaged or gone
 };
 
 MILLRACE_HAS_JSON(Mark);

@@ -14,11 +14,16 @@ constexpr Seconds kWriteInterval{5};
 // The file is one sector, written in place. That is atomic, and works on a full disk.
 constexpr std::size_t kFileBytes = 512;
 
+// An empty file that outlasts the note.
+Path trace_of(Path file) { return file.replace_extension("written"); }
+
 Testimony read_testimony(const Path& file, std::uint64_t cluster) {
-  if (!std::filesystem::exists(file)) return {};
-  Json stored = Json::parse(read_file(file), nullptr, false);
+  const std::string text = std::filesystem::exists(file) ? read_file(file) : "";
+  // Earlier releases left no trace, and one that was killed in its first write left an empty note.
+  if (text.empty()) return {.is_lost = std::filesystem::exists(trace_of(file))};
+  Json stored = Json::parse(text, nullptr, false);
   if (!stored.is_object() || stored["sum"] != checksum(encode(stored["testimony"]), cluster))
-    return {};
+    return {.is_lost = true};
   if (stored["format"] > kFormat)
     fail<BadInput>("{} was written by a newer millrace", file.string());
   return stored["testimony"];
@@ -78,11 +83,14 @@ void Witness::write(const Testimony& testimony) const {
                          .dump();
   text.resize(round_up(std::ssize(text), kFileBytes), ' ');
   try {
-    const bool is_new = !std::filesystem::exists(file_);
+    const bool is_new =
+        !std::filesystem::exists(file_) || !std::filesystem::exists(trace_of(file_));
     File file(file_, O_WRONLY | O_CREAT);
     file.write_at(0, bytes_of(text));
     file.sync();
-    if (is_new) sync_folder(file_.parent_path());
+    if (!is_new) return;
+    sync_folder(file_.parent_path());
+    write_file_durably(trace_of(file_), {});
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
   }

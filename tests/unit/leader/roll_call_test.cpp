@@ -12,12 +12,14 @@ using testing::HasSubstr;
 struct RollCall : testing::Test {
   RollCall() { world.run_for(10); }
   // Only the first worker hears of what comes after the backup.
-  void go_on_after_a_backup() {
+  JobId go_on_after_a_backup() {
     for (Index i = 1; i < 4; ++i) world.machines.stop(world.machine(i));
     backup = world.store;
-    world.run_until(world.submit(small_case(1, 10)), "finished", 120);
+    JobId job = world.submit(small_case(1, 10));
+    world.run_until(job, "finished", 120);
     world.run_for(5);
     world.seen.clear();
+    return job;
   }
   void cut_power(Records records) {
     for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
@@ -69,39 +71,55 @@ TEST_F(RollCall, AnOrdinaryStartOutlivesTheLossOfEveryNote) {
   expect_the_wait_to_end();
 }
 
-// What an earlier release stored has always opened elsewhere, though a worker's folder is missing.
-TEST_F(RollCall, AnEarlierReleasesCopyAwaitsEveryNameAndMostDisks) {
-  for (auto& [name, machine] : world.machines.all) {
-    machine.info.assignment_version = 2;
-    world.machines.start(machine);
+struct RollCallOfAnEarlierRelease : RollCall {
+  RollCallOfAnEarlierRelease() {
+    for (auto& [name, machine] : world.machines.all) {
+      machine.info.assignment_version = 2;
+      world.machines.start(machine);
+    }
+    world.run_for(10);
   }
-  world.run_for(10);
-  cut_power(Records::copied);
-  start({0, 1});
-  world.run_for(2);
-  world.leader().on_heartbeat(world.now, namesake_of(2));
-  world.leader().on_heartbeat(world.now, namesake_of(3));
-  world.run_for(100);
-  EXPECT_TRUE(world.leader().missing_witnesses());
+  // The first worker's folder is then as that release may have left it, with no trace of a note.
+  JobId restore_beside_a_worker_without_a_note() {
+    JobId forgotten = go_on_after_a_backup();
+    cut_power(Records::copied);
+    world.store = backup;
+    world.machine(0).mark = {};
+    start({0, 1, 2, 3});
+    world.run_for(30);
+    return forgotten;
+  }
+};
 
-  world.replace_leader(1);
-  start({2});
-  world.run_for(100);
-  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0003."));
+TEST_F(RollCallOfAnEarlierRelease, ACopyAwaitsEveryDisk) {
+  cut_power(Records::copied);
+  start({0, 1, 2});
+  world.run_for(2);
   world.leader().on_heartbeat(world.now, namesake_of(3));
+  world.run_for(100);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("w0003 has another disk"));
+  start({3});
   expect_the_wait_to_end();
+  EXPECT_EQ(world.submit(small_case(1, 10)), "1");
 }
 
-TEST_F(RollCall, KnownIssueAnEarlierReleasesCopyTrustsAWorkerWithoutItsNote) {
-  for (auto& [name, machine] : world.machines.all) {
-    machine.info.assignment_version = 2;
-    world.machines.start(machine);
-  }
-  world.run_for(10);
+TEST_F(RollCallOfAnEarlierRelease, ADiskThatHasLostItsNoteVouchesForNoCopy) {
   cut_power(Records::copied);
-  world.machine(0).mark = {};
-  start({0, 1, 2, 3});
-  world.run_for(30);
+  start({1, 2, 3});
+  world.run_for(2);
+  world.leader().on_heartbeat(
+      world.now, {.info = world.machine(0).info, .testimony = Testimony{.is_lost = true}});
+  world.run_for(100);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
+}
+
+TEST_F(RollCallOfAnEarlierRelease, ACopyThatIsTakenOnTrustUsesNoIdAgain) {
+  const JobId forgotten = restore_beside_a_worker_without_a_note();
+  EXPECT_GT(std::stoi(world.submit(small_case(1, 10))), std::stoi(forgotten));
+}
+
+TEST_F(RollCallOfAnEarlierRelease, KnownIssueACopyTrustsAWorkerWithNoTraceOfANote) {
+  restore_beside_a_worker_without_a_note();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.leader().missing_witnesses()), "missing_witnesses");
 }
 
