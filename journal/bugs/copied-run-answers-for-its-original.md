@@ -12,8 +12,7 @@ If the original's coordinator was killed, its `run` appended the copy's rows to 
 an earlier release has no note, and moves once. I first thought of the folder's inode, but then a restore in place would move, and
 a folder that is moved and copied back would share its ports with the copy.
 
-**What remains.** A local cluster of three coordinators cannot move, so its copy is the same cluster, as a restored backup is. Until a
-copy has been started, it is only another folder that leads to the original. Two copies draw the same ports once in 1,500 times.
+That left [copies that keep their ports](copy-that-keeps-its-ports-answers-for-its-original.md).
 
 **Test.** `test_a_copy_of_a_cluster_does_not_answer_for_the_original`.
 

@@ -80,6 +80,19 @@ def test_a_copy_of_a_cluster_does_not_answer_for_the_original(start_cluster, cas
     assert copy.status(job)["state"] == original.up().status(job)["state"] == "finished"
 
 
+def test_nor_does_one_that_keeps_its_ports(start_cluster, case, tmp_path):
+    original = start_cluster(workers=1, coordinators=3)
+    job = original.submit(case())
+    original.wait_for(job)
+    original.down()
+    copy = Cluster(shutil.copytree(original.folder, tmp_path / "copy"))
+    original.up()
+    said = copy.command("delete", job, status=1).stderr
+    assert "no coordinator answers" in said and "another copy" in said
+    assert Cluster(original.folder.rename(tmp_path / "moved")).status(job)["state"] == "finished"
+    (tmp_path / "moved").rename(original.folder)
+
+
 def test_a_copy_of_an_earlier_releases_run_takes_new_ports(case, tmp_path):
     millrace("run", case(), "--out", tmp_path / "run")
     original = Cluster(tmp_path / "run" / "cluster")

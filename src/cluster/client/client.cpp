@@ -8,6 +8,7 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "cluster/protocol/local_identity.hpp"
 #include "cluster/protocol/percent_coding.hpp"
 
 namespace millrace::inline client {
@@ -62,7 +63,7 @@ std::string escaped(const std::string& name) {
 class Client::Connection {
  public:
   Connection(Address address, const ClusterFolder& folder)
-      : address_(std::move(address)), authority_(folder.authority_file()), token_(folder.token()) {}
+      : address_(std::move(address)), folder_(folder), token_(folder.token()) {}
 
   const Address& address() const { return address_; }
 
@@ -73,21 +74,23 @@ class Client::Connection {
   }
 
   httplib::Result send(const HttpRequest& request, double handshake_seconds,
-                       const httplib::Headers& headers = {}) {
+                       httplib::Headers headers = {}) {
     if (!http_) open();
+    if (const std::string identity = local_identity(folder_); !identity.empty())
+      headers.emplace(kFolderHeader, identity);
     http_->set_connection_timeout(Seconds(handshake_seconds));
     http_->set_read_timeout(Seconds(kAnswerSeconds + request.work_seconds));
     http_->set_write_timeout(Seconds(kAnswerSeconds + request.work_seconds));
-    if (request.method == "GET") return http_->Get(request.path);
+    if (request.method == "GET") return http_->Get(request.path, headers);
     if (request.method == "PUT")
-      return http_->Put(request.path, request.body, request.content_type);
+      return http_->Put(request.path, headers, request.body, request.content_type);
     return http_->Post(request.path, headers, request.body, request.content_type);
   }
 
  private:
   void open() {
     http_ = std::make_unique<httplib::SSLClient>(address_.host, address_.port);
-    http_->set_ca_cert_path(authority_);
+    http_->set_ca_cert_path(folder_.authority_file());
     http_->enable_server_certificate_verification(true);
     http_->set_bearer_token_auth(token_);
     http_->set_keep_alive(true);
@@ -96,7 +99,7 @@ class Client::Connection {
   }
 
   Address address_;
-  Path authority_;
+  ClusterFolder folder_;
   std::string token_;
   std::unique_ptr<httplib::SSLClient> http_;
 };
@@ -140,13 +143,14 @@ std::string Client::send(const HttpRequest& request) {
     const double sent = monotonic_seconds();
     auto answer =
         connection.send(request, tries <= count ? kFirstHandshakeSeconds : kAnswerSeconds, headers);
-    ever_heard_ = ever_heard_ || answer;
-    if (answer && answer->status != kUnavailable) {
+    const bool is_own = answer && answer->status != kMisdirected;
+    ever_heard_ = ever_heard_ || is_own;
+    if (is_own && answer->status != kUnavailable) {
       remember_leader();
       if (answer->status / 100 != 2) throw_for(*answer);
       return std::move(answer->body);
     }
-    heard = heard || answer;
+    heard = heard || is_own;
     const bool connected =
         answer.error() == httplib::Error::Read || answer.error() == httplib::Error::Write;
     timed_out = timed_out || (connected && monotonic_seconds() - sent >= kAnswerSeconds);

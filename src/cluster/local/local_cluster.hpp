@@ -9,7 +9,7 @@
 #include "base/process.hpp"
 #include "cluster/local/node_processes.hpp"
 #include "cluster/local/ports.hpp"
-#include "cluster/protocol/cluster_settings.hpp"
+#include "cluster/protocol/local_identity.hpp"
 
 namespace millrace::inline local {
 
@@ -58,8 +58,8 @@ class LocalCluster {
     pid_t pid = 0;
   };
 
-  Path nodes_folder() const { return folder_.path / "nodes"; }
-  Path shape_file() const { return folder_.path / "local.json"; }
+  Path nodes_folder() const { return folder_.path / kNodesFolder; }
+  Path shape_file() const { return folder_.path / kShapeFile; }
   Path log_file(const std::string& node) const { return folder_.path / "logs" / (node + ".log"); }
   File lock() const;
   std::vector<Starting> launch_coordinators(PortClaims& claims,

@@ -5,6 +5,7 @@
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/page/page.hpp"
 #include "cluster/coordinator/second_opinion.hpp"
+#include "cluster/protocol/local_identity.hpp"
 #include "cluster/protocol/percent_coding.hpp"
 
 namespace millrace::coordinator {
@@ -91,7 +92,8 @@ Api::Api(const Site& site, const Election& election, const Peers& peers, FileSto
       files_(files),
       key_(site.cluster.key()),
       administrator_digest_(site.cluster.administrator_digest()),
-      peer_digest_(digest_of(peer_token(site.cluster))) {
+      peer_digest_(digest_of(peer_token(site.cluster))),
+      folder_(local_identity(site.cluster)) {
   for (const auto& other : site.others()) others_.try_emplace(other.name, other.api, site.cluster);
 }
 
@@ -137,6 +139,8 @@ std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t l
 }
 
 HttpResponse Api::answer(const IncomingRequest& request) const {
+  if (!request.folder.empty() && !folder_.empty() && request.folder != folder_)
+    throw HttpError(kMisdirected, "it runs in another copy of this cluster's folder");
   if (request.path == kReachPath) return answer_reach(request, key_);
   if (request.path.starts_with(kPeerPrefix))
     return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);

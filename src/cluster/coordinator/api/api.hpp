@@ -34,6 +34,7 @@ class Api {
   ClusterKey key_;
   std::string administrator_digest_;
   std::string peer_digest_;
+  std::string folder_;  // its local_identity
   mutable std::map<std::string, HttpsClient> others_;
   mutable SharedAnswers shared_;
   // Of field data, at once. Each can take 64 MiB of memory.

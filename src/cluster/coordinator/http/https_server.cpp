@@ -12,6 +12,7 @@
 
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/tls_stream.hpp"
+#include "cluster/protocol/local_identity.hpp"
 #include "cluster/protocol/percent_coding.hpp"
 
 namespace millrace::coordinator {
@@ -73,6 +74,7 @@ IncomingRequest head_of(const http::request_header<>& head) {
   }
   if (const std::string_view given = head[http::field::authorization]; given.starts_with(kScheme))
     request.token = given.substr(kScheme.size());
+  request.folder = std::string_view(head[kFolderHeader]);
   request.key = std::string_view(head["Idempotency-Key"]);
   if (request.key.size() > kLongestKey)
     fail<BadInput>("an Idempotency-Key may have at most {} bytes", kLongestKey);

@@ -16,7 +16,8 @@ struct IncomingRequest {
   std::map<std::string, std::string> query;
   std::string token;  // from "Authorization: Bearer"
   std::string body;
-  std::string key;  // from "Idempotency-Key"
+  std::string key;     // from "Idempotency-Key"
+  std::string folder;  // the client's local_identity
 };
 
 inline constexpr const char* kJsonType = "application/json";
