@@ -10,7 +10,7 @@
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cluster/coordinator/coordinator.hpp"
-#include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/site.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "cluster/worker/worker.hpp"
 #include "stepping/fingerprint.hpp"
@@ -52,12 +52,6 @@ std::optional<std::string> address_towards(const Address& peer) {
   return ::inet_ntop(AF_INET, &own.sin_addr, text.data(), text.size());
 }
 
-// A machine often knows its own name as a loopback address, while the others reach it by that name.
-bool is_own_name(const std::string& host) {
-  return !coordinator::is_numeric_host(host) && host != "localhost" &&
-         ntohl(resolve({host, 0}).sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-}
-
 // A loopback address is no use to other machines, so any other route is preferred, and then a name.
 std::string own_address(const ClusterSettings& settings) {
   std::optional<std::string> at_home;
@@ -65,7 +59,8 @@ std::string own_address(const ClusterSettings& settings) {
     const auto address = address_towards(coordinator.nodes);
     if (!address) continue;
     if (!address->starts_with("127.")) return *address;
-    if (!at_home) at_home = is_own_name(coordinator.nodes.host) ? coordinator.nodes.host : *address;
+    const std::string& host = coordinator.nodes.host;
+    if (!at_home) at_home = coordinator::is_name_of_a_machine(host) ? host : *address;
   }
   if (!at_home)
     throw BadInput("there is no route to any coordinator; check the network, or give --host");
@@ -76,11 +71,13 @@ void worker(const NodeOptions& options) {
   require_range("--port", options.port, 0, UINT16_MAX - 1);
   require_range("--threads", options.threads, 1, kMostThreads);
   const ClusterFolder cluster = cluster_folder(options.cluster);
+  const in_addr_t given =
+      options.host.empty() ? INADDR_ANY : ntohl(resolve({options.host, 0}).sin_addr.s_addr);
   // A worker that called 0.0.0.0 would reach itself.
-  const bool names_machine =
-      !options.host.empty() && resolve({options.host, 0}).sin_addr.s_addr != INADDR_ANY;
-  const std::string known_as = names_machine ? options.host : own_address(cluster.settings());
+  const std::string known_as = given != INADDR_ANY ? options.host : own_address(cluster.settings());
   const std::string& host = options.host.empty() ? known_as : options.host;
+  const bool is_own_name = coordinator::is_name_of_a_machine(host) &&
+                           (options.host.empty() || given >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
   return_freed_blocks();
   std::string fingerprint;
   run_in_small_pages([&] { fingerprint = arithmetic_fingerprint(); });
@@ -88,7 +85,7 @@ void worker(const NodeOptions& options) {
               .name = options.name.empty() ? host_name() : options.name,
               .rack = options.rack,
               .data = options.data,
-              .host = is_own_name(host) ? "0.0.0.0" : host,
+              .host = is_own_name ? "0.0.0.0" : host,
               .known_as = known_as,
               .port = static_cast<std::uint16_t>(options.port),
               .threads = static_cast<int>(options.threads),

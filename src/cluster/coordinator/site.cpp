@@ -16,9 +16,13 @@ std::optional<CoordinatorSettings> Site::find(const std::string& name) const {
   return std::nullopt;
 }
 
+bool is_name_of_a_machine(const std::string& host) {
+  return !is_numeric_host(host) && host != "localhost";
+}
+
 Address listening_address(const Address& advertised) {
-  if (is_numeric_host(advertised.host)) return advertised;
-  return {advertised.host == "localhost" ? "127.0.0.1" : "0.0.0.0", advertised.port};
+  if (is_name_of_a_machine(advertised.host)) return {"0.0.0.0", advertised.port};
+  return {advertised.host == "localhost" ? "127.0.0.1" : advertised.host, advertised.port};
 }
 
 }  // namespace millrace::coordinator

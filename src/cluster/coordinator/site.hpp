@@ -19,8 +19,9 @@ struct Site {
   std::optional<CoordinatorSettings> find(const std::string& name) const;
 };
 
-// What to bind so as to be reached at `advertised`. A machine often resolves its own name to a
-// loopback address, so a name stands for every interface.
+// A machine often knows its own name as a loopback address, while the others reach it by that name.
+bool is_name_of_a_machine(const std::string& host);
+// What to bind so as to be reached at `advertised`. Such a name stands for every interface.
 Address listening_address(const Address& advertised);
 
 }  // namespace millrace::coordinator
