@@ -56,6 +56,10 @@ class Nodes(contextlib.ExitStack):
         shutil.rmtree(self.data(name), ignore_errors=True)
         shutil.copytree(copy, self.data(name))
 
+    def start_from_sole_survivor(self, survivor, *workers):
+        (self.data(survivor) / "sole-survivor").touch()
+        self.start(*self.coordinators, *workers)
+
     def answers(self, path="/v1/jobs", token=None):
         """The status and body from each coordinator that is listening."""
         found = []

@@ -61,8 +61,7 @@ def test_a_sole_survivor_goes_on_whoever_has_moved(start_cluster, case, how):
                               "the lost are swapped": [(lost[1], first), (lost[0], second)],
                               }.get(how, []):
             millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
-        (nodes.data(survivor) / "sole-survivor").touch()
-        nodes.start(*nodes.coordinators, *nodes.workers)
+        nodes.start_from_sole_survivor(survivor, *nodes.workers)
         nodes.wait_for_all()
         nodes.kill(survivor)
         assert cluster.watch(job) == rows

@@ -31,8 +31,7 @@ def test_newer_folders_can_be_put_back_after_a_sole_survivor(
         newest = max(age(nodes, name) for name in lost)
         for name in lost:
             nodes.data(name).rename(tmp_path / name)
-        (nodes.data(survivor) / "sole-survivor").touch()
-        nodes.start(*nodes.coordinators)
+        nodes.start_from_sole_survivor(survivor)
         nodes.wait_for_refusal("Bring back the coordinators' newest data folders")
         wait_until(lambda: all(age(nodes, name) > newest + 2 for name in nodes.coordinators))
 
@@ -62,8 +61,7 @@ def test_a_sole_survivor_goes_on_though_a_lost_one_had_begun_to_rejoin(start_clu
         nodes.kill(second, survivor)
         for name in first, second:
             shutil.rmtree(nodes.data(name))
-        (nodes.data(survivor) / "sole-survivor").touch()
-        nodes.start(*nodes.coordinators)
+        nodes.start_from_sole_survivor(survivor)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
@@ -84,8 +82,7 @@ def test_a_sole_survivor_calls_the_empty_disk_and_not_an_old_one(start_cluster, 
         nodes.kill(*nodes.coordinators)
         nodes.put_back(old, tmp_path / "old")
         shutil.rmtree(nodes.data(emptied))
-        (nodes.data(survivor) / "sole-survivor").touch()
-        nodes.start(*nodes.coordinators)
+        nodes.start_from_sole_survivor(survivor)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
@@ -149,8 +146,7 @@ def test_a_sole_survivor_goes_on_though_both_lost_ones_have_new_addresses(
             shutil.rmtree(nodes.data(name))
         for name, address in moved.items():
             millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
-        (nodes.data(survivor) / "sole-survivor").touch()
-        nodes.start(*nodes.coordinators, *nodes.workers)
+        nodes.start_from_sole_survivor(survivor, *nodes.workers)
         nodes.wait_for_all()
         nodes.kill(survivor)
         assert cluster.watch(job) == rows
@@ -292,13 +288,18 @@ def stamp(nodes, name):
     return json.loads((nodes.data(name) / "disk.json").read_text())["stamp"]
 
 
+def stop_once_stamped(nodes, case, worker):
+    nodes.cluster.watch(nodes.cluster.submit(case()))
+    wait_until(lambda: all(age(nodes, name) > 1 and stamp(nodes, name)
+                           for name in nodes.coordinators))
+    nodes.kill(*nodes.coordinators, worker)
+
+
 def test_folders_that_are_restored_in_place_are_known_for_copies(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=2, coordinators=3)
     with Nodes(cluster) as nodes:
         names, (off, busy) = nodes.coordinators, nodes.workers
-        cluster.watch(cluster.submit(case()))
-        wait_until(lambda: all(age(nodes, name) > 1 and stamp(nodes, name) for name in names))
-        nodes.kill(*names, off)
+        stop_once_stamped(nodes, case, off)
         for name in names:
             shutil.copytree(nodes.data(name), tmp_path / name)
         before = {stamp(nodes, name) for name in names}
@@ -329,9 +330,7 @@ def test_three_snapshots_are_not_shown_to_a_worker_that_was_off(start_cluster, c
     cluster = start_cluster(workers=2, coordinators=3)
     with Nodes(cluster) as nodes:
         names, (off, busy) = nodes.coordinators, nodes.workers
-        cluster.watch(cluster.submit(case()))
-        wait_until(lambda: all(age(nodes, name) > 1 and stamp(nodes, name) for name in names))
-        nodes.kill(*names, off)
+        stop_once_stamped(nodes, case, off)
         for name in names:  # the folder itself is the snapshot, and the cluster goes on in a copy
             nodes.data(name).rename(tmp_path / name)
             nodes.put_back(name, tmp_path / name)
