@@ -6,8 +6,8 @@
 
 **Cause.** The copy had the present stamp, so `rsync` left that alone.
 
-**Fix.** `disk.json` is always put back, and then was changed before its birth. That sign counts beside the stamp. By reading,
-`rsync -rc` leaves neither sign.
+**Fix.** `disk.json` is always put back, and then was changed before its birth. That sign counts beside the stamp. `rsync -rc`
+left neither sign, which was [another bug](copy-over-a-running-coordinator-is-not-known.md).
 
 **Test.** `Disk.SoIsOneThatIsPutBackBesideItsStamp`.
 

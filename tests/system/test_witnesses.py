@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import signal
+import subprocess
 
 import pytest
 
@@ -97,8 +98,7 @@ def test_one_backup_of_three_is_a_copy_on_the_disks_that_it_fills(start_cluster,
         nodes.put_back(survivor, tmp_path / "backup")
         for name in lost:
             shutil.rmtree(nodes.data(name))
-        (nodes.data(survivor) / "sole-survivor").touch()
-        nodes.start(*nodes.coordinators, *others)
+        nodes.start_from_sole_survivor(survivor, *others)
         nodes.wait_for_refusal(f"waits to hear from {absent}.")
         wait_until(lambda: all(Api(cluster, name).get("/v1/health")[1]["ready"] for name in lost))
         nodes.kill(survivor)
@@ -119,3 +119,28 @@ def test_a_running_coordinator_stamps_its_folder_again_after_chmod(start_cluster
     (stamp,) = folder.glob("stamp*")
     stamp.chmod(0o600)
     wait_until(is_stamped, timeout=20)
+
+
+def test_a_copy_that_is_put_over_a_running_coordinator_is_known_at_its_next_start(
+    start_cluster, tmp_path
+):
+    with Nodes(start_cluster(workers=1)) as nodes:
+        (lone,) = nodes.coordinators
+        record = nodes.data(lone) / "disk.json"
+        if subprocess.check_output(["stat", "--format=%W", record], text=True).strip() == "0":
+            pytest.skip("this file system keeps no times of birth")
+
+        def wait_for_a_write():
+            before = record.stat().st_mtime_ns
+            wait_until(lambda: record.stat().st_mtime_ns != before)
+
+        wait_until(lambda: json.loads(record.read_text())["stamp"])
+        shutil.copy(record, tmp_path / "backup")
+        for _ in range(2):  # the first may be that of the stamp, at once
+            wait_for_a_write()
+        shutil.copy(tmp_path / "backup", tmp_path / "new").rename(record)  # as `rsync -rc` does
+        wait_for_a_write()
+        nodes.kill(lone, *nodes.workers)
+        nodes.start(lone)
+        wait_until(lambda: "waits to hear from" in str(nodes.answers()))
+        assert "from a copy of their data" in str(nodes.answers())

@@ -22,6 +22,7 @@ constexpr Index kAgeLag = 3;
 constexpr std::uintmax_t kEtcdLogBytes = 66'000'000;
 
 Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
+Path next_record_file(const Site& site) { return site.data_folder / "disk.json.next"; }
 Path aside_folder(const Site& site) { return site.data_folder / "set-aside"; }
 
 std::string checksum_of(Json record) {
@@ -34,22 +35,57 @@ std::array<Path, 2> stamp_files(const Site& site) {
   return {site.data_folder / "stamp", site.data_folder / "stamp-2"};
 }
 
-Index stamp_of(const Path& file) {
-  struct stat status {};
-  if (::stat(file.c_str(), &status) != 0) return 0;
-  return status.st_ctim.tv_sec * Index{1'000'000'000} + status.st_ctim.tv_nsec;
+// In nanoseconds, and 0 for any that the file system does not keep, or if there is no such file.
+struct FileTimes {
+  Index born = 0;
+  Index written = 0;
+  Index changed = 0;
+};
+
+FileTimes times_of(const Path& file) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_CTIME, &status) != 0)
+    return {};
+  const auto count = [](const statx_timestamp& time) {
+    return time.tv_sec * Index{1'000'000'000} + time.tv_nsec;
+  };
+  return {(status.stx_mask & STATX_BTIME) != 0 ? count(status.stx_btime) : 0,
+          count(status.stx_mtime), count(status.stx_ctime)};
 }
 
-// Only a program that copies a file with its times can bring that about.
-bool was_changed_before_its_birth(const Path& file) {
-  constexpr double kSkewSeconds = 0.5;  // a file server may take the two from different clocks
-  const auto seconds = [](const statx_timestamp& time) {
-    return static_cast<double>(time.tv_sec) + 1e-9 * time.tv_nsec;
-  };
-  struct statx status {};
-  return ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) == 0 &&
-         (status.stx_mask & STATX_BTIME) != 0 &&
-         seconds(status.stx_mtime) + kSkewSeconds < seconds(status.stx_btime);
+Index stamp_of(const Path& file) { return times_of(file).changed; }
+
+// Only copying can bring that about. The contents name the birth of the file that they were written
+// to. An earlier release's do not, and are dated only if the copy has kept the file's times.
+bool is_younger_than_its_contents(const Path& file, Index named_birth) {
+  constexpr Index kSkew = 500'000'000;  // a file server may take its times from different clocks
+  const FileTimes times = times_of(file);
+  return times.written + kSkew < times.born ||
+         (named_birth != 0 && named_birth + kSkew < times.born);
+}
+
+void write_next_record(const Site& site, const DiskRecord& record) {
+  fs::remove(next_record_file(site));
+  File file(next_record_file(site), O_WRONLY | O_CREAT | O_EXCL);
+  Json stored = record;
+  stored["format"] = kDiskFormat;
+  stored["born"] = times_of(file.path()).born;
+  stored["checksum"] = checksum_of(stored);
+  file.write_at(0, bytes_of(stored.dump() + "\n"));
+  file.sync();
+}
+
+void put_next_record_in_place(const Site& site) {
+  fs::rename(next_record_file(site), record_file(site));
+  sync_folder(site.data_folder);
+}
+
+bool has_record_of_a_copy(const Site& site) {
+  try {
+    return read_disk_record(site).value_or(DiskRecord{}).stamp == kStampOfACopy;
+  } catch (const std::system_error&) {
+    return false;  // a new one mends that
+  }
 }
 
 // The oldest first.
@@ -75,15 +111,22 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
   stored.emplace("vouched_age", stored.at("age"));
   auto record = stored.get<DiskRecord>();
   // Earlier releases made no stamp, and a copy of a running coordinator has the present one.
-  if (was_changed_before_its_birth(file)) record.stamp = kStampOfACopy;
+  if (is_younger_than_its_contents(file, stored.value("born", Index{0})))
+    record.stamp = kStampOfACopy;
   return record;
 }
 
 void write_disk_record(const Site& site, const DiskRecord& record) {
-  Json stored = record;
-  stored["format"] = kDiskFormat;
-  stored["checksum"] = checksum_of(stored);
-  write_file_durably(record_file(site), bytes_of(stored.dump() + "\n"));
+  write_next_record(site, record);
+  put_next_record_in_place(site);
+}
+
+bool replace_disk_record(const Site& site, const DiskRecord& last, const DiskRecord& record) {
+  write_next_record(site, record);
+  // Only now, since that may have taken long.
+  if (last.stamp != kStampOfACopy && has_record_of_a_copy(site)) return false;
+  put_next_record_in_place(site);
+  return true;
 }
 
 bool is_a_copy(const Site& site, const DiskRecord& record) {

@@ -30,6 +30,8 @@ MILLRACE_HAS_JSON(DiskRecord);
 // Nothing if it is missing or damaged. Throws BadInput if a newer millrace wrote it.
 std::optional<DiskRecord> read_disk_record(const Site& site);
 void write_disk_record(const Site& site, const DiskRecord& record);
+// The same, unless a copy has been put in place of the last since that was read or written.
+bool replace_disk_record(const Site& site, const DiskRecord& last, const DiskRecord& record);
 
 // A *stamp* is the time at which the kernel made an empty file. No program can copy that, so it
 // tells the folder from a copy of its files, though not from a snapshot of its whole volume.

@@ -233,7 +233,7 @@ void Peers::follow_verdict() {
   for (const auto& [name, other] : answering())
     if (other.ready && other.refuted) record.doubted = *other.refuted;
   if (record != self.disk) store(record);
-  if (self.unvouched || record.doubted) return;
+  if (self.unvouched || record.doubted || is_overwritten_) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.
   // Also once `chmod` or the like has touched it.
   if (std::exchange(has_stamped_, true) && record.stamp != 0 && !is_a_copy(site_, record)) return;
@@ -263,7 +263,15 @@ void Peers::store(DiskRecord record) {
   const double began = begin_writing();
   std::unique_lock lock(mutex_, std::defer_lock);
   try {
-    write_disk_record(site_, record);
+    if (!is_overwritten_ && !replace_disk_record(site_, own().disk, record)) {
+      is_overwritten_ = true;
+      spdlog::error("a copy has been put over {}; stop this coordinator, and restore it again",
+                    site_.data_folder.string());
+    }
+    if (is_overwritten_) {
+      record.stamp = kStampOfACopy;
+      write_disk_record(site_, record);
+    }
   } catch (const std::exception&) {
     lock.lock();
     writing_since_.reset();

@@ -127,6 +127,7 @@ class Peers {
   std::array<double, 3> write_seconds_{};
   std::optional<double> writing_since_;
   bool has_stamped_ = false;
+  bool is_overwritten_ = false;  // its folder, by a copy, while this process was running
   std::map<std::string, Answer> heard_;
   Witnesses witnesses_;
   std::list<HttpsClient> clients_;
