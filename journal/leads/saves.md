@@ -54,6 +54,7 @@ Later runs, from seed 1,000,000 on, had one failure that was the leader's. CI pl
 | 1000299 | A save lacks a copy at the end | The limit was wrong. A fragment vanished between its receipt and its save's commit, and its worker was then sent another of that save, so its list of datasets showed nothing. The background check found it after 555 s. Only such a loss is now given the time of that check, and any other still has 200 s |
 | 7000327, 7000905 | No save survives what was owed | The oracle was wrong. It counted a worker's 10 s of absence from its drain, though it had been down or hung for 50 s. The manual asks nothing of such a worker once it is drained |
 | 6000280 | The safest way was let go | The oracle was wrong. A fallback went when it survived two losses, as its successor did. Its repair was reported just afterwards, and was stored in the same batch |
+| 7000191 | Protection of 0 is overstated | The audit was wrong. If 0 was a job's first claim, it counted the 24 s from the start of the schedule. That claim was 9 s old |
 
 ## Fallbacks
 

@@ -86,7 +86,7 @@ void ProtectionAudit::check(const JobId& job, const Json& status) {
   const Protection claimed{status.at("protection").at("workers"),
                            status.at("protection").at("rack")};
   // It shows 0 while all that is left is being checked.
-  double& zero_since = zero_since_[job];
+  double& zero_since = zero_since_.try_emplace(job, world_.now).first->second;
   if (claimed.workers != 0) zero_since = world_.now;
   if (claimed.workers < 0 || (claimed.workers == 0 && world_.now - zero_since < kNoticeSeconds))
     return;

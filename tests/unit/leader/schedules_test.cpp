@@ -487,10 +487,11 @@ TEST(Schedule, JobsGoOnThoughSlowly) {
 }
 
 // A step that is saved twice, a restart at a change of leader, an upload that begins anew, a
-// fragment that vanishes before its save commits, and saves that commit while a restart is unheard.
+// fragment that vanishes before its save commits, saves that commit while a restart is unheard, and
+// a job whose start is in doubt from the first.
 TEST(Schedule, RareOnesClaimNoMoreProtectionThanTheDisksGive) {
   for (const Index seed :
-       {100028, 100142, 200091, 400167, 200154, 300198, 400200, 1000299, 1001038})
+       {100028, 100142, 200091, 400167, 200154, 300198, 400200, 1000299, 1001038, 7000191})
     play_one<Schedule>(seed, [](Schedule& schedule) {
       schedule.favour_uploads();
       schedule.run();
