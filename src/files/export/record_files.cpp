@@ -25,7 +25,7 @@ struct SeriesOf : Series {
 // Two planes of a case may fall in the same cells, and each has its file. `twins` is how many have
 // come before this one.
 template <class What>
-Series& series_for(std::vector<SeriesOf<What>>& all, const What& what, Index twins = 0) {
+SeriesOf<What>& series_for(std::vector<SeriesOf<What>>& all, const What& what, Index twins = 0) {
   for (SeriesOf<What>& series : all)
     if (series.what == what && twins-- == 0) return series;
   // Even with no record yet, so that files are numbered in the case's order.
@@ -421,6 +421,10 @@ ProbeSets export_records(JobResults& job, const FolderLock& lock) {
     series_for(planes, recorded, std::ranges::count(known, recorded));
     known.push_back(recorded);
   }
+  // A plane that the job does not list was dropped by 0.2.0, which kept no list. Up to the last
+  // such one, the records give the order.
+  std::vector<Index> appearances;
+  Index unlisted_end = 0;
   DatasetSequence sources(job, ids);
   for (Index place = 0; const DatasetId& id : ids) {
     const StoredDataset stored = sources.open(place++);
@@ -432,13 +436,23 @@ ProbeSets export_records(JobResults& job, const FolderLock& lock) {
       return read;
     };
     const auto first = index->planes.begin();
-    for (auto plane = first; plane != index->planes.end(); ++plane)
-      series_for(planes, *plane, std::count(first, plane, *plane))
-          .add({id, index, plane - first}, instants);
+    for (auto plane = first; plane != index->planes.end(); ++plane) {
+      const std::size_t count = planes.size();
+      auto& series = series_for(planes, *plane, std::count(first, plane, *plane));
+      series.add({id, index, plane - first}, instants);
+      appearances.push_back(&series - planes.data());
+      if (planes.size() > count) unlisted_end = std::ssize(appearances);
+    }
     Places places;
     for (const RecordedProbe& probe : index->probes) places.push_back({probe.x, probe.y, probe.z});
     if (!places.empty()) series_for(probes, places).add({id, index}, instants);
   }
+
+  const auto name = [&](SeriesOf<PlaneSettings>& series) {
+    if (series.path.empty())
+      series.path = free_path(planes, std::bind_front(plane_path, folder, series.what.normal));
+  };
+  for (const Index place : std::span(appearances).first(unlisted_end)) name(planes[place]);
 
   const bool is_doubtful = !follows_note(job, folder);
   const auto parting = is_doubtful ? parting_from_note(job, folder) : std::nullopt;
@@ -446,8 +460,7 @@ ProbeSets export_records(JobResults& job, const FolderLock& lock) {
     if (parting) series.depart_at(*parting);
     if (is_doubtful) compare_plane(job, series);
     series.join(job);
-    if (series.path.empty())
-      series.path = free_path(planes, std::bind_front(plane_path, folder, series.what.normal));
+    name(series);
     if (has_records(series, lock) && series.has_changed()) write_plane(job, series, lock);
   }
   // So that a set of probes has one number in every folder too.

@@ -1,0 +1,94 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "analysis/records/records.hpp"
+#include "base/json.hpp"
+#include "files/export/writers.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+using Positions = std::vector<double>;
+
+class Uniform : public ArraySource {
+ public:
+  explicit Uniform(double value) : value_(value) {}
+
+  void read(std::string_view /*name*/, const View& into) override {
+    for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
+      for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
+        std::fill_n(into.line(j, k), into.box.x.size(), value_);
+  }
+
+ private:
+  double value_;
+};
+
+// Step n + 1 has one record of the planes across x at `recorded[n]`.
+class JobWithPlanes : public JobResults {
+ public:
+  JobWithPlanes(std::vector<Positions> recorded, Positions listed)
+      : recorded_(std::move(recorded)), listed_(std::move(listed)) {
+    settings_.grid = {8, 2, 4, 4, tanh_faces(4, 1)};
+  }
+
+  const Case& settings() const override { return settings_; }
+  const Json& status() const override { return status_; }
+  void for_each_row(const std::function<void(const Row&)>& /*visit*/) override {}
+  std::optional<DatasetId> save() const override { return {}; }
+  std::vector<DatasetId> snapshots() const override { return {}; }
+  std::vector<PlaneSettings> all_planes() const override { return planes_at(listed_); }
+
+  std::vector<DatasetId> records() const override {
+    std::vector<DatasetId> ids;
+    for (Index n = 1; n <= std::ssize(recorded_); ++n) ids.push_back({"1", Attempt(1), Step(n)});
+    return ids;
+  }
+
+  StoredDataset open(const DatasetId& id) override {
+    StoredDataset dataset{.arrays = std::make_shared<Uniform>(id.step.value)};
+    const RecordsIndex index{1, 2, 1, planes_at(recorded_.at(id.step.value - 1))};
+    dataset.header.scalars["records"] = index.encoded();
+    return dataset;
+  }
+
+ private:
+  static std::vector<PlaneSettings> planes_at(const Positions& positions) {
+    std::vector<PlaneSettings> planes;
+    for (const double x : positions)
+      planes.push_back({.normal = "x", .position = x, .every_steps = 1});
+    return planes;
+  }
+
+  std::vector<Positions> recorded_;
+  Positions listed_;
+  Case settings_;
+  Json status_{{"history", Json::array()}, {"saved_step", 9}};
+};
+
+Positions exported(JobWithPlanes job) {
+  const TemporaryFolder folder;
+  export_records(job, FolderLock(folder.path(), {}));
+  Positions positions;
+  for (const Path& file : plane_files(folder.path(), "x"))
+    positions.push_back(hdf5::Reader(file).number("position").value());
+  return positions;
+}
+
+TEST(RecordFiles, APlaneThatWasDroppedBeforeTheJobListedItsPlanesKeepsItsNumber) {
+  EXPECT_EQ(exported({{{1}, {2}, {3}}, {2, 3}}), (Positions{1, 2, 3}));
+  EXPECT_EQ(exported({{{1, 2}, {1}, {4, 3}}, {1, 3, 4}}), (Positions{1, 2, 3, 4}));
+}
+
+// Expected to fail. The job's list begins with the order that 0.2.0 had last.
+TEST(RecordFiles, KnownIssuePlanesThatOnlyChangedPlacesBeforeTheListKeepTheirNumbers) {
+  const Positions found = exported({{{1, 2}, {2, 1}, {3}}, {2, 1, 3}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, (Positions{1, 2, 3})), "found");
+}
+
+TEST(RecordFiles, TheJobsListNumbersPlanesWhoseFirstRecordsAreGone) {
+  EXPECT_EQ(exported({{{2, 1}}, {1, 2}}), (Positions{1, 2}));
+}
+
+}  // namespace
+}  // namespace millrace::inline files
