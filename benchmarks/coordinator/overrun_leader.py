@@ -72,13 +72,22 @@ def count_in_logs(cluster: Any, pattern: str) -> int:
     return sum(len(re.findall(pattern, log.read_text())) for log in logs)
 
 
-def time_recovery(apis: list[Any], job: str, workers: subprocess.Popen[bytes]) -> None:
-    """Simulated solvers start at once, so this is the coordinators' part of it."""
+def processor_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def time_recovery(
+    apis: list[Any], job: str, workers: subprocess.Popen[bytes], leader: int
+) -> None:
+    """Simulated solvers start at once, but their one thread must read all the assignments."""
     attempt, began = status_of(apis, job)["attempt"], time.monotonic()
+    used = processor_seconds(leader)
     workers.send_signal(signal.SIGUSR1)
     wait_until(lambda: (now := status_of(apis, job)).get("attempt", 0) > attempt
                and now["state"] == "running")
-    print(f"unhindered, it stepped again {time.monotonic() - began:.1f} s after a crash")
+    print(f"unhindered, it stepped again {time.monotonic() - began:.1f} s after a crash, "
+          f"for which the leader used {processor_seconds(leader) - used:.1f} s of a core")
 
 
 def run_trial(cluster: Any, workers: subprocess.Popen[bytes], options: argparse.Namespace) -> bool:
@@ -111,7 +120,9 @@ def run_trial(cluster: Any, workers: subprocess.Popen[bytes], options: argparse.
     changes = count_in_logs(cluster, "leading in term") - terms
     causes = [attempt["cause"] for attempt in status_of(apis, job)["history"][1:]]
     print(f"{changes} changes of leader unasked; the job started again for these causes: {causes}")
-    time_recovery(apis, job, workers)
+    # The attempt's end would make all their datasets dead, which is too much for their one thread.
+    if options.datasets == 0:
+        time_recovery(apis, job, workers, cluster.nodes(leader=True)[0]["pid"])
     return changes <= 1 and not causes
 
 

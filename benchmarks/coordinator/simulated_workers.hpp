@@ -69,6 +69,7 @@ class SimulatedWorker {
       heartbeat_.ranks.clear();
       has_news_ = true;
     }
+    for (const DatasetId& id : orders.dead) std::erase(*heartbeat_.inventory, id);
     if (orders.duties.empty()) return;
     const Duty& duty = orders.duties.front();
     directive_ = duty.directive;

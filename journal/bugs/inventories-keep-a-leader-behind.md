@@ -16,8 +16,7 @@ The network read 4 kB of each TLS link in turn, so a long heartbeat waited many 
 said. It now reads all that a link has brought.
 
 The same trial then committed saves before and after the change of leader, and a row took up to 31 s. Each was run once, on a busy machine. Both had
-one change of leader unasked, and neither lost a worker. So a leader that is so starved is still slow while it reads every inventory, as it
-must once, and again whenever they change.
+one change of leader unasked, and neither lost a worker. What was left was [the cost of reading each](reading-inventories-starves-a-leader.md).
 
 My first rule spared only a leader that had given orders over the link, and was said to be overrun. A new leader was then still
 sent one with each repeat of a search. Not repeating the search at all would have let a leader that listens take the worker for silent.

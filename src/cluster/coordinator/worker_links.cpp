@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "cluster/protocol/heartbeat_reader.hpp"
+
 namespace millrace::coordinator {
 namespace {
 
@@ -77,7 +79,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   if (!leadership) {
     line->term = 0;
     if (!line->has_testified) {  // a new worker has nothing to tell at first
-      const auto search = decode<Heartbeat>(frame);
+      const auto search = decode_heartbeat(frame);
       const DiskAges ages = search.testimony.value_or(Testimony{}).ages;
       peers_.hear_worker(search.info.name, ages);
       line->has_testified = !ages.empty();
@@ -85,7 +87,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
     return line->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
   }
 
-  auto heartbeat = decode<Heartbeat>(frame);
+  auto heartbeat = decode_heartbeat(frame);
   if (!line->term) {
     const WorkerInfo& info = heartbeat.info;
     const auto namesake = [&] {

@@ -2,16 +2,16 @@
 #pragma once
 
 #include "base/json.hpp"
-#include "cluster/protocol/heartbeat.hpp"
+#include "cluster/protocol/heartbeat_reader.hpp"
 
 namespace millrace::fuzz {
 
 // It is refused with an exception, or else what was read survives being sent on.
-template <class Record>
+template <class Record, auto read = decode<Record>>
 bool is_refused_or_stable(ByteView frame) {
   Bytes resent;
   try {
-    resent = encode(decode<Record>(frame));
+    resent = encode(read(frame));
   } catch (const std::exception&) {
     return true;
   }
@@ -20,7 +20,8 @@ bool is_refused_or_stable(ByteView frame) {
 
 inline bool control_messages(ByteView frame) {
   return is_refused_or_stable<SolverLaunch>(frame) && is_refused_or_stable<Directive>(frame) &&
-         is_refused_or_stable<SolverUpdate>(frame) && is_refused_or_stable<Heartbeat>(frame) &&
+         is_refused_or_stable<SolverUpdate>(frame) &&
+         is_refused_or_stable<Heartbeat, decode_heartbeat>(frame) &&
          is_refused_or_stable<CoordinatorReply>(frame);
 }
 
@@ -34,7 +35,8 @@ inline std::vector<Bytes> valid_control_messages() {
   const AttemptReport report{.rows = {{}}, .notices = {{}}, .shards = {{}}};
   const Orders orders{.duties = {{.assignment = assignment}, {}}, .repairs = {{}}, .dead = {{}}};
   return {encode(SolverLaunch{assignment}), encode(Directive{}), encode(update),
-          encode(Heartbeat{.ranks = {report, report}}), encode(CoordinatorReply{orders})};
+          encode(Heartbeat{.ranks = {report, report}, .inventory = {{{"job"}, {"other"}}}}),
+          encode(CoordinatorReply{orders})};
 }
 
 }  // namespace millrace::fuzz
