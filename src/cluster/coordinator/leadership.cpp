@@ -139,10 +139,11 @@ Seconds Leadership::commit() {
   return Seconds(kTickSeconds);
 }
 
-void Leadership::on_heartbeat(Heartbeat heartbeat) {
+bool Leadership::on_heartbeat(Heartbeat heartbeat) {
   const std::lock_guard lock(mutex_);
-  leader_->on_heartbeat(monotonic_seconds(), std::move(heartbeat));
+  const bool suffices = leader_->on_heartbeat(monotonic_seconds(), std::move(heartbeat));
   decider_.wake();
+  return suffices;
 }
 
 void Leadership::on_crash(const NodeName& worker) {

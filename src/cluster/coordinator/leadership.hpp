@@ -35,7 +35,7 @@ class Leadership {
   // Ends the term and waits for its threads.
   void stop();
 
-  void on_heartbeat(Heartbeat heartbeat);
+  bool on_heartbeat(Heartbeat heartbeat);  // as Leader's
   void on_crash(const NodeName& worker);
 
   // Throws Unavailable if the term ends first; the request may then have taken effect.

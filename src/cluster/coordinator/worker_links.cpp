@@ -108,7 +108,9 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
       older->link->close();
     }
   }
-  if (!line->replaced) leadership->on_heartbeat(std::move(heartbeat));
+  // An answer without orders tells the worker that its inventory was not kept.
+  if (!line->replaced && !leadership->on_heartbeat(std::move(heartbeat)))
+    line->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
 }
 
 // A worker also closes its link when it has heard nothing for a while, so a closed link alone does

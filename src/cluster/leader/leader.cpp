@@ -168,21 +168,21 @@ Leader::Leader(Index term, const StoredState& stored, const MachineFigures& mach
 
 Leader::~Leader() = default;
 
-void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
+bool Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
   const WorkerInfo& info = heartbeat.info;
   const Timeline::Standing standing = state_->timeline.hear(heartbeat);
-  if (namesake_of(cluster, info) != nullptr) return;
+  if (namesake_of(cluster, info) != nullptr) return true;
   if (standing == Timeline::Standing::abandoned) {
     if (auto orders = state_->timeline.recall(heartbeat)) {
       excuse_missing(cluster, info.name, *heartbeat.inventory);
       state_->recalls.emplace_back(info.name, std::move(*orders));
     }
-    return;
+    return heartbeat.inventory || state_->timeline.is_behind();
   }
-  if (state_->timeline.is_behind()) return;
-  if (heartbeat.term > cluster.term || info.name.empty()) return;
+  if (state_->timeline.is_behind() || heartbeat.term > cluster.term || info.name.empty())
+    return true;
 
   if (Worker* const known = find(cluster.workers, info.name)) {
     const WorkerInfo& before = known->info();
@@ -221,6 +221,7 @@ void Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   take_listings(cluster, worker, heartbeat.listings);
   if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));
   cluster.to_order.insert(worker.name());
+  return true;
 }
 
 void Leader::on_link_closed(double now, const NodeName& name) {

@@ -104,7 +104,8 @@ class Leader {
          double unix_offset, Records records = Records::current);
   ~Leader();
 
-  void on_heartbeat(double now, Heartbeat heartbeat);
+  // False if it will get no orders until it brings its inventory again.
+  bool on_heartbeat(double now, Heartbeat heartbeat);
   // The worker's process is gone: its link and its port are closed, which a pause does not cause.
   void on_link_closed(double now, const NodeName& worker);
   void on_request(double now, Index request_id, const Request& request);

@@ -186,6 +186,20 @@ TEST_F(Timeline, SavesThatTheLostRecordsHadReplacedAreNotDamage) {
   EXPECT_EQ(world.status(job)["protection"]["workers"], -1);
 }
 
+// A worker does not repeat a long inventory to a leader that is silent.
+TEST_F(Timeline, AnInventoryThatWasIgnoredIsAskedForOnceTheLossIsAccepted) {
+  world.replace_leader(1);
+  world.seen.clear();
+  world.store = backup;
+  world.run_for(30);
+  Heartbeat repeat{.info = world.machine(0).info, .testimony = Testimony{world.machine(0).mark}};
+  EXPECT_TRUE(world.leader().on_heartbeat(world.now, repeat));
+  world.ask("accept-loss", "");
+  EXPECT_FALSE(world.leader().on_heartbeat(world.now, repeat));
+  repeat.inventory.emplace();
+  EXPECT_TRUE(world.leader().on_heartbeat(world.now, repeat));
+}
+
 TEST_F(Timeline, OnlyTheAdministratorsWordGivesUpWhatIsNewer) {
   world.ask("cancel", job);
   const JobId forgotten = world.submit(small_case(2, 1'000'000));
