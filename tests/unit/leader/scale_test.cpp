@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "leader/world.hpp"
@@ -74,29 +75,60 @@ TEST(Scale, AnOverrunLeaderGivesUpNoWorkerForItsOwnDelay) {
   EXPECT_EQ(world.leader().workers()[0]["state"], "down");
 }
 
-// The seconds are simulated, so they are those for which the leader chooses to wait.
-TEST(Scale, TheLeaderWaitsNoLongerToRecoverAJobOfNineHundredAndSixtyWorkers) {
-  World world(1000, 1);
-  std::map<const Machine*, double> beats;
-  world.watchers.emplace_back([&](bool /*is_shown*/) {
-    for (auto& [name, machine] : world.machines.all)
-      if (machine.beat_at != beats[&machine]) beats[&machine] = machine.beat_at += 1.5;
-  });
-  Case settings = small_case(960, 1'000'000);
-  settings.grid = {6, 3, 16 * 32, 16 * 30, tanh_faces(16, 0)};
-  settings.resources.layout = {32, 30};
-  const JobId job = world.submit(settings);
-  world.run_until([&] { return world.seen[job].saved_step > 0; }, 60);
-  for (const bool is_silent : {false, true}) {
+// A job that has saved, on all but a few spares. The workers beat as seldom as so many are asked
+// to.
+struct LargeJob {
+  LargeJob(Index in_x, Index in_z, double period, Index heights = 16)
+      : world(in_x * in_z * 25 / 24, 1) {
+    world.watchers.emplace_back([this, period](bool /*is_shown*/) {
+      for (auto& [name, machine] : world.machines.all)
+        if (machine.beat_at != beats[&machine])
+          beats[&machine] = machine.beat_at += period - kHeartbeatSeconds;
+    });
+    Case settings = small_case(in_x * in_z, 1'000'000);
+    settings.grid = {6, 3, 16 * in_x, 16 * in_z, tanh_faces(heights, 0)};
+    settings.resources.layout = {in_x, in_z};
+    job = world.submit(settings);
+    world.run_until([&] { return world.seen[job].saved_step > 0; }, 600);
+  }
+
+  // The seconds are simulated, so they are those for which the leader chooses to wait.
+  double seconds_to_recover(bool is_silent) {
     const Json before = world.status(job);
-    Machine& lost = world.machines.all.at(before["nodes"][500]);
+    Machine& lost = world.machines.all.at(before["nodes"][before["nodes"].size() / 2]);
     is_silent ? world.machines.stop(lost) : world.crash(lost);
     const auto steps_again = [&] {
       const Json status = world.status(job);
       return status["attempt"] != before["attempt"] && status["state"] == "running";
     };
-    EXPECT_LT(world.run_until(steps_again, 60), is_silent ? 18 : 3);
+    return world.run_until(steps_again, 60);
   }
+
+  std::map<const Machine*, double> beats;
+  World world;
+  JobId job;
+};
+
+TEST(Scale, TheLeaderWaitsNoLongerToRecoverAJobOfNineHundredAndSixtyWorkers) {
+  LargeJob run(32, 30, 2.5);
+  EXPECT_LT(run.seconds_to_recover(false), 3);
+  EXPECT_LT(run.seconds_to_recover(true), 18);
+}
+
+TEST(Scale, NorOneOfNearlyFourThousand) {
+  LargeJob run(64, 60, 4);
+  EXPECT_LT(run.seconds_to_recover(false), 3);
+  EXPECT_LT(run.seconds_to_recover(true), 22.5);
+}
+
+// Expected to fail. Every survivor is sent the grid again, twice, so that 3,840 ranks cost the
+// leader over 100 MB to encode, and most of the time that a recovery may take.
+TEST(Scale, KnownIssueARecoverySendsEachSurvivorTheWholeGrid) {
+  constexpr Index kHeights = 1536;
+  LargeJob run(6, 4, 1, kHeights);
+  run.world.weighs_orders = true;
+  run.seconds_to_recover(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(run.world.largest_orders, 8 * kHeights), "largest_orders");
 }
 
 TEST(Scale, OrdersGrowOnlyWithARowAndAColumn) {
