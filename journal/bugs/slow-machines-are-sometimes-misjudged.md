@@ -22,6 +22,10 @@ links carry a step's bytes in each step. A link that is limited to just that rat
 however little. So a cluster whose links are all at that limit, and one in which only the busiest rank's is, give the same
 reports until that rank has moved. Sparing the busiest rank would hide its link when that is really slow.
 
+A second model checked that, and found two bounds to it. It is of links that are capped by a token bucket, which passes a step's bytes at once
+while they are within the cap. Where the wire itself is the limit, all ranks report long sending times, and one is named only at three times the median.
+And it is of what a running job reports. Flooding another rank's link would tell the two clusters apart, but that too is a trial, and would slow the job.
+
 **Test.** `ASlowMachineIsFoundWhileTheOthersSeemBusy` in `tests/unit/leader/stragglers_test.cpp`.
 `KnownIssueTheBusiestOfEquallyFullLinksIsNamed` is expected to fail.
 
