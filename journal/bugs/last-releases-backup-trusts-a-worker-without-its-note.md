@@ -11,8 +11,8 @@ those stored open with no administrator, though a worker's folder is missing or 
 **Fix.** The first is gone: a copy waits for every disk, whichever release made it. The second cannot simply go. 0.1.0 kept no
 notes, and four of six one-step runs of 0.2.0 ended with a worker that had none, so copies of ordinary folders would need an
 administrator. The worker now says whether it has *lost* its note: the file is there but unreadable, or `testimony.written`,
-which it makes after its first note, is there without it. Such a worker vouches for no copy. If a copy does count a worker with
-no trace of a note, the ids of new jobs leap ahead.
+which it makes after its first note, is there without it. Such a worker vouches for no copy. The ids of new jobs
+[leap after any copy](whole-restore-uses-job-ids-again.md).
 
 **Still open.** That worker is believed. It may know better if the cluster went on under 0.1.0, or if its note was deleted or
 emptied before 0.3.0 had written one. Its folder is then one that those releases leave in ordinary use, so no rule can refuse the
@@ -22,5 +22,4 @@ first and open the second.
 `Witness.ANoteThatIsDamagedOrDeletedIsKnownToHaveBeenThere`.
 
 **Cost.** A copy of an earlier release's folder that lacks a worker's needs an `accept-loss`, which loses nothing.
-`test_a_stored_job_exports_what_it_did` opens each sample so, and also as an upgrade in place, which needs none. In a copy of a
-folder of 0.1.0, or of a very short run of 0.2.0, the next job is 100001.
+`test_a_stored_job_exports_what_it_did` opens each sample so, and also as an upgrade in place, which needs none.

@@ -88,6 +88,11 @@ def assert_same_results(new, old, count):
         assert read_summary(new)[key] == read_summary(old)[key]
 
 
+def as_if_in_place(stored):
+    """Only that file's times show that the folder is a copy, whose new jobs' ids would leap."""
+    (stored / "run" / "cluster" / "nodes" / "coordinator-1" / "disk.json").touch()
+
+
 def start_as_ada(stored):
     cluster = Cluster(stored / "run" / "cluster").up()
     for name in "ca.pem", "cluster.json":
@@ -100,8 +105,8 @@ def test_a_stored_job_exports_what_it_did(stored, lost_worker):
     cluster = Cluster(stored / "run" / "cluster")
     if lost_worker:
         shutil.rmtree(cluster.folder / "nodes" / "worker-2")
-    if lost_worker == "in place":  # only that file's times show that the folder was unpacked
-        (cluster.folder / "nodes" / "coordinator-1" / "disk.json").touch()
+    if lost_worker == "in place":
+        as_if_in_place(stored)
     if lost_worker == "of a copy":  # which may be a backup that only this worker could refute
         millrace("cluster", "up", "--dir", cluster.folder, status=None)
         cluster.command("cluster", "accept-loss")
@@ -160,6 +165,7 @@ def assert_stranded(status, was):
 
 def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, request):
     is_first_release = request.node.callspec.params["stored"].name.startswith("0.1.0")
+    as_if_in_place(stored)
     ada = start_as_ada(stored)
     was = {job["job"]: job for job in json.loads((stored / "queue.json").read_text())}
     assert [was[job]["state"] for job in (PAUSED, CUT_OFF, QUEUED)] == [
@@ -194,9 +200,8 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, reque
         (stored / "queued.toml").write_text(
             text.replace("[1, 4]", "[2, 2]").replace("[flow]", "[flow]\nframe_velocity = 0.8"))
     # The stored upload, and a new one of the file that it came from, are the same field.
-    again = ada.submit(stored / "queued.toml")
-    assert again == "5" or (is_first_release and again == "100001")  # its workers kept no notes
-    assert [row["turbulent_energy"] for row in ada.watch(again)] == pytest.approx(
+    assert ada.submit(stored / "queued.toml") == "5"
+    assert [row["turbulent_energy"] for row in ada.watch("5")] == pytest.approx(
         [row["turbulent_energy"] for row in ada.watch(QUEUED)])
 
 

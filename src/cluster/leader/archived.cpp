@@ -7,6 +7,8 @@
 namespace millrace::leader {
 namespace {
 
+constexpr double kSilentSeconds = 3;  // a worker that has no leader calls more often
+
 // Only what can no longer be read goes, so files that have vanished from a few disks cost nothing.
 bool was_deleted(const DatasetRecord& record) {
   return std::ranges::any_of(record.manifest.shards, [&](const ShardRecord& shard) {
@@ -17,9 +19,25 @@ bool was_deleted(const DatasetRecord& record) {
 
 }  // namespace
 
+// A worker's folder may be restored too, so its word holds only while that process goes on calling.
+void ArchivedSince::note_call(const Cluster& cluster, const WorkerInfo& info) {
+  const auto entry = heard_.find({info.name, info.disk_id});
+  if (entry == heard_.end()) return;
+  entry->second.date = cluster.date;
+  if (entry->second.boot_id == info.boot_id) return;
+  retract(info.name);
+  heard_.erase(entry);
+}
+
+void ArchivedSince::retract(const NodeName& name) {
+  for (auto& [id, names] : deleted_by_) names.erase(name);
+}
+
 void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
   const NodeName& name = heartbeat.info.name;
-  if (!heartbeat.inventory || !heard_.emplace(name, heartbeat.info.disk_id).second) return;
+  const Caller caller{heartbeat.info.boot_id, cluster.date};
+  if (!heartbeat.inventory || !heard_.try_emplace({name, heartbeat.info.disk_id}, caller).second)
+    return;
   const std::set<DatasetId> held(heartbeat.inventory->begin(), heartbeat.inventory->end());
   const Worker* const known = find(cluster.workers, name);
   const bool has_its_disk = known != nullptr && known->info().disk_id == heartbeat.info.disk_id;
@@ -33,6 +51,11 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
 
 // A worker testifies only once, and the others may call a later leader.
 void ArchivedSince::store_deleters(Cluster& cluster, Index era) {
+  std::erase_if(heard_, [&](const auto& entry) {
+    const bool is_silent = cluster.date - entry.second.date > kSilentSeconds;
+    if (is_silent) retract(entry.first.first);
+    return is_silent;
+  });
   for (auto& [id, dataset] : cluster.datasets) {
     std::set<NodeName> deleters = dataset.next.deleters;
     if (const std::set<NodeName>* const heard = find(deleted_by_, id))

@@ -10,16 +10,12 @@ constexpr double kPatienceSeconds = 10;
 // Workers that went down within this time of each other were stopped together.
 constexpr double kStoppingSeconds = 60;
 
-bool has_no_note(const Heartbeat& heartbeat) {
-  const std::optional<Testimony>& note = heartbeat.testimony;
-  return !note || (note->mark == Mark{} && note->ages.empty());
-}
-
 // Earlier workers kept no note, or could leave without having written their first.
 bool has_lost_its_note(const WorkerInfo& known, const Heartbeat& heartbeat) {
   constexpr Index kFirstStrictVersion = 4;
-  return heartbeat.testimony && has_no_note(heartbeat) &&
-         (heartbeat.testimony->is_lost || known.assignment_version >= kFirstStrictVersion);
+  const std::optional<Testimony>& note = heartbeat.testimony;
+  return note && note->mark == Mark{} && note->ages.empty() &&
+         (note->is_lost || known.assignment_version >= kFirstStrictVersion);
 }
 
 }  // namespace
@@ -56,7 +52,6 @@ void RollCall::hear(const Heartbeat& heartbeat) {
     if (!is_of_a_copy() && (has_its_disk || has_its_folder)) absent_.erase(entry);
     return;
   }
-  if (is_of_a_copy() && has_no_note(heartbeat)) is_on_trust_ = true;
   // One that these records have as down may have been so ever since, and would know of no later.
   if (witness.is_expected) {
     ++present_;

@@ -27,8 +27,6 @@ class RollCall {
   void hear(const Heartbeat& heartbeat);
 
   bool is_of_a_copy() const { return records_ == Records::copied; }
-  // A copy has counted a worker of an earlier release that, by all signs, never had a note.
-  bool is_on_trust() const { return is_on_trust_; }
   // No length of time would end it.
   bool needs_more() const;
   // Moreover, each that it needs has been answered for by a worker that cannot tell.
@@ -53,7 +51,6 @@ class RollCall {
   Index expected_ = 0;
   Index present_ = 0;  // of those
   std::set<std::string> present_racks_;
-  bool is_on_trust_ = false;
   bool has_running_witness_ = false;  // whose process is the one that the records name
 };
 

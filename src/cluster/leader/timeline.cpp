@@ -34,6 +34,8 @@ void Timeline::load(const StoredState& stored, Records records) {
                                     [](const auto& entry) { return !entry.second.record.down; });
   if (records == Records::current) return;
   roll_call_ = RollCall(cluster_, records);
+  // The workers' folders may have gone back with it, and then none knows of the later jobs.
+  if (records == Records::copied) skip_job_ids();
   // A backup may have been made just now. Each witness must get a mark that shows it to be old.
   cluster_.touch(Singleton::ledger);
   // Even records that name no worker may have been copied before the first one joined.
@@ -57,9 +59,8 @@ bool Timeline::has_passed(const Mark& mark) const {
 
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
-  const bool was_on_trust = roll_call_.is_on_trust();
   roll_call_.hear(heartbeat);
-  if (roll_call_.is_on_trust() && !was_on_trust) skip_job_ids();
+  archived_.note_call(cluster_, heartbeat.info);
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < era_) {
@@ -105,15 +106,15 @@ std::string Timeline::complaint() const {
 // beyond all that are known.
 void Timeline::skip_job_ids() {
   Index& next = cluster_.ledger.next_job;
-  next = std::max(next, latest_job_);
-  next = std::max(era_, (next + kJobsInAnEra / 2) / kJobsInAnEra + 1) * kJobsInAnEra + 1;
+  const Index known = std::max(latest_job_, next == skipped_to_ ? 0 : next);
+  const Index block = std::max(era_, (known + kJobsInAnEra / 2) / kJobsInAnEra + 1);
+  next = skipped_to_ = std::max(next, block * kJobsInAnEra + 1);
   cluster_.touch(Singleton::ledger);
 }
 
 bool Timeline::accept_loss() {
   // Nothing newer is known of, so nothing is given up: a witness that calls later is still heeded.
   const bool was_waiting = lacks_witnesses();
-  if (was_waiting && roll_call_.is_of_a_copy()) skip_job_ids();
   roll_call_ = {};
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");

@@ -26,13 +26,14 @@ struct ArchivedSince : testing::Test {
       return copy.dataset.job == job && copy.dataset.step == Step(10);
     });
   }
-  void restore() {
+  void restore(const std::function<void()>& before_accepting = [] {}) {
     world.replace_leader(1);
     for (auto& [id, copies] : world.store.written) backup.written[id].merge(copies);
     world.store = backup;
     world.seen.clear();
     world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
     world.run_for(5);
+    before_accepting();
     world.ask("accept-loss", "");
     world.run_for(5);
   }
@@ -69,6 +70,33 @@ TEST_F(ArchivedSince, IsGivenUpThoughTheLastWorkerCallsALaterLeader) {
   world.run_for(10);
   EXPECT_EQ(snapshots(), Json({20}));
 }
+
+// Their folders are restored only after they have told the restored records what they lack.
+struct ArchivedSinceAWholeBackup : ArchivedSince, testing::WithParamInterface<bool> {};
+
+TEST_P(ArchivedSinceAWholeBackup, IsKeptOnceTheWorkersHaveItAgain) {
+  const bool start_first = GetParam();
+  std::map<NodeName, decltype(Machine::disk)> disks;
+  for (auto& [name, machine] : world.machines.all) disks[name] = machine.disk;
+  const auto start_all = [&] {
+    for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
+    world.run_for(2);
+  };
+  archive_the_first();
+  restore([&] {
+    for (auto& [name, machine] : world.machines.all) {
+      world.machines.stop(machine);
+      machine.disk = disks.at(name);
+      machine.mark = {};
+    }
+    start_first ? start_all() : world.run_for(5);
+  });
+  if (!start_first) start_all();
+  world.run_for(10);
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+INSTANTIATE_TEST_SUITE_P(StartedFirstOrNot, ArchivedSinceAWholeBackup, testing::Bool());
 
 TEST_F(ArchivedSince, IsNotWhatWentWithADisk) {
   world.replace_leader(1);

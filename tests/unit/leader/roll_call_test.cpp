@@ -29,6 +29,24 @@ struct RollCall : testing::Test {
   void start(std::initializer_list<Index> numbers) {
     for (const Index number : numbers) world.machines.start(world.machine(number));
   }
+  // With the workers' notes, so that nobody knows better. The job is then forgotten.
+  JobId restore_everything_and_submit() {
+    const Store records = world.store;
+    const Mark mark = world.machine(0).mark;
+    cut_power(Records::copied);
+    start({0, 1, 2, 3});
+    expect_the_wait_to_end();
+    JobId job = world.submit(small_case(1, 10));
+    world.run_until(job, "finished", 120);
+    cut_power(Records::copied);
+    world.store = records;
+    world.seen.clear();
+    for (auto& [name, machine] : world.machines.all) {
+      machine.mark = mark;
+      machine.disk.clear();
+    }
+    return job;
+  }
   // Of another machine, with an empty disk.
   Heartbeat namesake_of(Index number) {
     WorkerInfo info = world.machine(number).info;
@@ -62,6 +80,18 @@ TEST_F(RollCall, ADiskThatHasLostItsNoteVouchesForNoCopy) {
   start({0, 1, 2, 3});
   world.run_for(100);
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
+}
+
+TEST_F(RollCall, IdsLeapAfterACopyThoughNoWorkerKnowsBetter) {
+  EXPECT_EQ(restore_everything_and_submit(), "100001");
+}
+
+TEST_F(RollCall, KnownIssueAWholeBackupThatIsRestoredTwiceUsesAnIdAgain) {
+  const JobId first = restore_everything_and_submit();
+  start({0, 1, 2, 3});
+  expect_the_wait_to_end();
+  const JobId second = world.submit(small_case(1, 10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first, second), "100001");
 }
 
 TEST_F(RollCall, AnOrdinaryStartOutlivesTheLossOfEveryNote) {
@@ -100,7 +130,6 @@ TEST_F(RollCallOfAnEarlierRelease, ACopyAwaitsEveryDisk) {
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("w0003 has another disk"));
   start({3});
   expect_the_wait_to_end();
-  EXPECT_EQ(world.submit(small_case(1, 10)), "1");
 }
 
 TEST_F(RollCallOfAnEarlierRelease, ADiskThatHasLostItsNoteVouchesForNoCopy) {
