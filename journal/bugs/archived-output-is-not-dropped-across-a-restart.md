@@ -8,8 +8,9 @@ its workers has lost its disk, or first calls a later leader. `forget` gives it 
 **Cause.** A snapshot is dropped once the workers that deleted it leave too little to read. Only the leader's memory has that
 list, and a lost disk is not on it.
 
-**Fix.** None. Counting every missing copy would report a snapshot that went with its disks as archived, which
-`IsNotWhatWentWithADisk` forbids. The list should be stored with the records; that was not tried.
+**Fix.** None for the lost disk. Counting every missing copy would report a snapshot that went with its disks as archived, which
+`IsNotWhatWentWithADisk` forbids. The list is now [stored with the records](export-waits-for-what-was-archived-since-a-backup.md),
+which mends the later leader.
 
-**Test.** Two cases of `test_a_backup_exports_a_job_that_has_been_archived_since` in `tests/system/test_restores.py` are
+**Test.** One case of `test_a_backup_exports_a_job_that_has_been_archived_since` in `tests/system/test_restores.py` is
 expected to fail.
