@@ -44,7 +44,7 @@ Eight seeds beyond those of CI failed. CI now plays them all.
 | 300198, 400200 | An upload's files are left | A bug: [an upload that began anew](../bugs/upload-that-begins-anew-leaves-its-files.md) |
 | 200540 | A drained worker is `draining` again | The check was wrong. The worker had the only copies within reach, and was wiped afterwards. Every drained worker is now emptied, and none may go back. That showed [a bug](../bugs/emptied-worker-is-draining-again.md) |
 
-Later runs, from seed 1,000,000 on, had one failure that was the leader's. CI plays one or two seeds of each cause.
+Later runs, from seed 1,000,000 on, failed as follows. CI plays seeds of each cause that is settled.
 
 | Seeds | What it said | Cause |
 | --- | --- | --- |
@@ -55,6 +55,8 @@ Later runs, from seed 1,000,000 on, had one failure that was the leader's. CI pl
 | 7000327, 7000905 | No save survives what was owed | The oracle was wrong. It counted a worker's 10 s of absence from its drain, though it had been down or hung for 50 s. The manual asks nothing of such a worker once it is drained |
 | 6000280 | The safest way was let go | The oracle was wrong. A fallback went when it survived two losses, as its successor did. Its repair was reported just afterwards, and was stored in the same batch |
 | 7000191 | Protection of 0 is overstated | The audit was wrong. If 0 was a job's first claim, it counted the 24 s from the start of the schedule. That claim was 9 s old |
+| 6010562 | No save survives what was owed | A bug: [a drain lowered what was asked at once](../bugs/drain-lets-the-safer-save-go.md) |
+| 7000728 | A job never pauses | Open. Its only save was lost, and every disk that was left was full. It is meant to compute that save again before it pauses, but `status` then no longer says that it waits for room |
 
 ## Fallbacks
 

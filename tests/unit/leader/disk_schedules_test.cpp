@@ -259,7 +259,7 @@ TEST_P(DiskSchedules, GiveUpNoProtectionAndRebuildItWhileFaultsLast) {
 // In these, a worker was shown as drained and its copies were then missed, or it was drained when
 // it had long been away.
 TEST(DiskSchedule, ADrainedWorkerIsNotNeededAgain) {
-  for (const Index seed : {598, 200540, 201092, 202531, 202877, 7000327, 7000905})
+  for (const Index seed : {598, 200540, 201092, 202531, 202877, 6010562, 7000327, 7000905})
     play_one<DiskSchedule>(seed, [](DiskSchedule& schedule) { schedule.run(); });
 }
 

@@ -1,6 +1,8 @@
 // What a job keeps while its saves are weak, and for how long.
 #include "leader/weak_saves.hpp"
 
+#include <gtest/gtest-spi.h>
+
 namespace millrace::model {
 namespace {
 
@@ -308,6 +310,21 @@ TEST_F(WeakSaves, TheMachineOfOneIsAwaitedThoughOutputHasBeenMissedForLonger) {
   EXPECT_GE(world_.run_until(has_gone_back, 60), 15);
 }
 
+// Expected to fail. Each try counts as a running job, and ends the wait.
+TEST_F(WeakSaves, KnownIssueVainTriesToReadOnePutOffGoingBack) {
+  start();
+  stop_others(2);
+  world_.run_until([&] { return saved() > 600; }, 200);
+  world_.crash(world_.machine(1));
+  world_.longest_commit_seconds = world_.longest_message_seconds = 1;
+  world_.machines.wipe(world_.machine(0));
+  world_.machines.start(world_.machine(0));
+  start_others(2);
+  world_.run_for(100);
+  const bool has_gone_back = progress_of(world_.store, job_)->lost.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gone_back), "has_gone_back");
+}
+
 TEST_P(WeakSavesEitherWay, ANeededOneCommitsIfOnlyItsOwnShardsFitAndTheSafeOneIsKept) {
   const bool pauses = GetParam();
   start(small_case(1, pauses ? kEndless : 60));
@@ -328,6 +345,20 @@ TEST_P(WeakSavesEitherWay, ANeededOneCommitsIfOnlyItsOwnShardsFitAndTheSafeOneIs
     machine.takes_only_records = false;
   }
   world_.run_until([&] { return protection() == 3; }, 60);
+}
+
+TEST_F(WeakSaves, TheSafeOneIsKeptWhileSomeWorkersAreDownAndOthersDraining) {
+  start();
+  stop_others(3);
+  for (const char* name : {"w0001", "w0002", "w0003"}) world_.ask("drain", name);
+  await_a_new_save(60);
+  world_.run_for(5);
+  ASSERT_EQ(protection(), 2);
+  const auto has_fallback = [&] { return !progress_of(world_.store, job_)->fallbacks.empty(); };
+  EXPECT_TRUE(has_fallback());
+  start_others(4);
+  world_.run_until([&] { return !has_fallback(); }, 60);
+  EXPECT_EQ(protection(), 3);
 }
 
 }  // namespace

@@ -298,6 +298,11 @@ bool has_copy(const Placement& placement, const NodeName& node) {
                                               node) != placement.holders.end();
 }
 
+bool has_copy(const Manifest& manifest, const NodeName& node) {
+  return std::ranges::any_of(
+      manifest.shards, [&](const ShardRecord& shard) { return has_copy(shard.placement, node); });
+}
+
 void mark_copies_bad(DatasetRecord& record, const NodeName& node) {
   for (const ShardRecord& shard : record.manifest.shards)
     if (has_copy(shard.placement, node)) record.bad.emplace(shard.rank, node);

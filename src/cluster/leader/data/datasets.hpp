@@ -65,6 +65,7 @@ void doubt_all_copies(Cluster& cluster, const NodeName& node);
 void clear_doubt(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy);
 
 bool has_copy(const Placement& placement, const NodeName& node);
+bool has_copy(const Manifest& manifest, const NodeName& node);
 void mark_copies_bad(DatasetRecord& record, const NodeName& node);
 void take_damage(Cluster& cluster, std::span<const Damage> damage);
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory);

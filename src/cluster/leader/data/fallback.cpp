@@ -21,6 +21,15 @@ Protection best_without(const Cluster& cluster, const Worker* absent) {
       cluster, [&](const Worker& worker) { return !worker.record.drained && &worker != absent; }));
 }
 
+// A worker that is being drained still counts for a job whose last save it holds, while it is up.
+Protection best_for(const Cluster& cluster, const Job& job) {
+  const Dataset* const last = dataset_of(cluster, job, job.progress().last_save());
+  return best_protection(nodes_where(cluster, [&](const Worker& worker) {
+    return !worker.record.drained ||
+           (!worker.record.down && last != nullptr && has_copy(last->next.manifest, worker.name()));
+  }));
+}
+
 // Sets what is sure of the data that would stay against all that the other might still give.
 class Scales {
  public:
@@ -29,7 +38,7 @@ class Scales {
         job_(job),
         up_(up_nodes(cluster)),
         listed_(listed_nodes(cluster)),
-        best_(most_that_is_asked(cluster)) {}
+        best_(best_for(cluster, job)) {}
 
   // A repair leaves the copies of absent workers out of the manifest, and finds them again if they
   // are needed. So a dataset may be as safe as it ever was.

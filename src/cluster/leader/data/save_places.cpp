@@ -45,9 +45,7 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   if (last == nullptr) return storage;
   Nodes all = nodes_where(cluster, [&](const Worker& worker) {
     return worker.record.drained && !worker.record.down && !is_full(worker) &&
-           std::ranges::any_of(last->next.manifest.shards, [&](const ShardRecord& shard) {
-             return has_copy(shard.placement, worker.name());
-           });
+           has_copy(last->next.manifest, worker.name());
   });
   if (all.empty()) return storage;
   // Cluster::storage learns of a drain at the next tick.
