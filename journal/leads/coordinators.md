@@ -30,3 +30,4 @@
 | A lone coordinator appends to its spare log before it checks that its term lasts, so two frames may share a number | Reproduced, and [fixed](../bugs/ended-term-writes-to-the-spare-log.md) |
 | A worker whose note is missing or damaged, on the disk that the records name, counts as a witness | Reproduced, and [fixed](../bugs/worker-without-its-note-vouches.md) |
 | If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | [Fixed](../bugs/emptied-worker-is-awaited-for-ever.md) |
+| A doubted disk waits for an undoubted one that keeps running | [Fixed](../bugs/coordinator-that-missed-the-verdict-makes-no-quorum.md) where it only missed the verdict. Otherwise the running one must be started again, as the message says |

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from cluster import millrace, wait_until
+from cluster import background, holds_for, millrace, wait_until
 from nodes import Nodes
 
 
@@ -64,4 +64,38 @@ def test_a_sole_survivor_goes_on_whoever_has_moved(start_cluster, case, how):
         nodes.start_from_sole_survivor(survivor, *nodes.workers)
         nodes.wait_for_all()
         nodes.kill(survivor)
+        assert cluster.watch(job) == rows
+
+
+def test_a_replaced_one_that_returns_leaves_its_successor_alone(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    job = cluster.submit(case())
+    rows = cluster.watch(job)
+    with Nodes(cluster) as nodes:
+        first, replaced, _ = nodes.coordinators
+        nodes.kill(replaced)
+        old = nodes.data(replaced).rename(tmp_path / "old")
+        nodes.start(replaced)
+        nodes.wait_for_all()
+
+        # To the old machine, its name means an address at which the others do not look for it.
+        folder = shutil.copytree(cluster.folder, tmp_path / "its-folder",
+                                 ignore=shutil.ignore_patterns("nodes", "logs"))
+        settings = json.loads((folder / "cluster.json").read_text())
+        settings["coordinators"][1] = json.loads(
+            json.dumps(settings_of(cluster, replaced)).replace("127.0.0.1", "127.0.1.1"))
+        (folder / "cluster.json").write_text(json.dumps(settings))
+        log = tmp_path / "old.log"
+        nodes.enter_context(background(
+            "coordinator", "--cluster", folder, "--data", old, "--name", replaced,
+            stderr=nodes.enter_context(log.open("w"))))
+
+        def has_joined():
+            return "it is catching up" in log.read_text()
+
+        wait_until(lambda: has_joined() or f"reach another {replaced}" in log.read_text())
+        nodes.kill(replaced)
+        assert holds_for(2, lambda: not has_joined())
+        nodes.kill(first)
+        nodes.start(replaced)
         assert cluster.watch(job) == rows

@@ -44,6 +44,61 @@ def test_newer_folders_can_be_put_back_after_a_sole_survivor(
         assert list(nodes.data(survivor).glob("set-aside/*/etcd/member/snap/db"))
 
 
+def is_doubted(nodes, name):
+    return json.loads((nodes.data(name) / "disk.json").read_text())["doubted"]
+
+
+def accept_a_loss_without_the_survivor(nodes, case):
+    """Gives a job that has run since, and its rows."""
+    *lost, survivor = nodes.coordinators
+    wait_until(lambda: all(age(nodes, name) > 1 for name in nodes.coordinators))
+    nodes.kill(survivor)
+    nodes.cluster.watch(nodes.cluster.submit(case()))
+    nodes.kill(*lost)
+    for name in lost:
+        shutil.rmtree(nodes.data(name))
+    nodes.start_from_sole_survivor(survivor)
+    nodes.wait_for_refusal("older than those seen")
+    wait_until(lambda: all("does not lead" in body["error"] or "older than" in body["error"]
+                           for _, body in nodes.answers()))
+    ages = {name: age(nodes, name) for name in nodes.coordinators}
+    wait_until(lambda: all(age(nodes, name) > ages[name] + 2 for name in ages))
+    nodes.kill(survivor)
+    nodes.wait_for_refusal("older than those seen")
+    nodes.cluster.command("cluster", "accept-loss")
+    wait_until(lambda: not any(is_doubted(nodes, name) for name in lost))
+    job = nodes.cluster.submit(case())
+    return job, nodes.cluster.watch(job)
+
+
+def test_one_that_was_down_as_the_loss_was_accepted_makes_a_quorum(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        first, _, absent = nodes.coordinators
+        job, rows = accept_a_loss_without_the_survivor(nodes, case)
+        nodes.kill(first)
+        wait_until(lambda: all("no quorum" in str(body) for _, body in nodes.answers()))
+        nodes.start(absent)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()), timeout=60)
+        assert cluster.watch(job) == rows
+
+
+def test_one_that_missed_the_verdict_and_went_on_alone_gives_way(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        emptied, newer, absent = nodes.coordinators
+        job, rows = accept_a_loss_without_the_survivor(nodes, case)
+        nodes.kill(newer, emptied)
+        shutil.rmtree(nodes.data(emptied))
+        (nodes.data(absent) / "sole-survivor").touch()
+        nodes.start(emptied, absent)
+        nodes.wait_for_refusal("older than those seen")
+        nodes.kill(emptied, absent)
+        nodes.start(*nodes.coordinators)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
 def test_a_sole_survivor_goes_on_though_a_lost_one_had_begun_to_rejoin(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:

@@ -96,7 +96,8 @@ std::set<Path> folders_set_aside(const Site& site) {
 
 }  // namespace
 
-MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, vouched_age, stamp)
+MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, shared_doubts,
+              vouched_age, stamp)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -144,6 +145,14 @@ void remove_stamps_but(const Site& site, Index kept) {
   for (const Path& file : stamp_files(site))
     if (stamp_of(file) != kept) fs::remove(file);
   sync_folder(site.data_folder);
+}
+
+bool has_missed_verdict(const std::string& name, const std::map<std::string, DiskRecord>& disks) {
+  const DiskRecord& disk = disks.at(name);
+  return disk.doubted && disk.doubt != 0 && std::ranges::any_of(disks, [&](const auto& other) {
+           const auto& shared = other.second.shared_doubts;
+           return !other.second.doubted && shared.contains(name) && shared.at(name) == disk.doubt;
+         });
 }
 
 std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,

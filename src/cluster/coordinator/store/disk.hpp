@@ -20,8 +20,11 @@ struct DiskRecord {
   bool joining = false;  // its etcd data, if any, is of a learner that has not caught up
   // Its records are a sole survivor's, or workers have refuted them, and none has vouched since.
   bool doubted = false;
-  Index vouched_age = 0;  // its last age at which workers stood by its records
-  Index stamp = 0;        // of the folder in which they last did
+  // Names one spell of doubt in one quorum, at random. 0 until it has been in that quorum.
+  Index doubt = 0;
+  std::map<std::string, Index> shared_doubts;  // of the others, while it was doubted with them
+  Index vouched_age = 0;                       // its last age at which workers stood by its records
+  Index stamp = 0;                             // of the folder in which they last did
   bool operator==(const DiskRecord&) const = default;
 };
 
@@ -39,6 +42,9 @@ inline constexpr Index kStampOfACopy = -1;  // which no file has
 bool is_a_copy(const Site& site, const DiskRecord& record);
 Index add_stamp(const Site& site, Index beside);
 void remove_stamps_but(const Site& site, Index kept);
+
+// Whether the records that this disk is doubted for have since been vouched for on another.
+bool has_missed_verdict(const std::string& name, const std::map<std::string, DiskRecord>& disks);
 
 // Doubted disks go on ageing, so ages alone would take the newer folders for old ones when they are
 // put back. Of `disks`, by name, these are the ones that the doubted must give way to: a majority,

@@ -26,6 +26,17 @@ constexpr double kQuickeningSeconds = 2;
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
 
+// One that was down at the verdict merely lags, unless it is to go on by itself.
+std::map<std::string, DiskRecord> disks_after_verdicts(
+    const std::map<std::string, Greeting>& greetings) {
+  std::map<std::string, DiskRecord> stored;
+  for (const auto& [name, greeting] : greetings) stored[name] = greeting.disk;
+  std::map<std::string, DiskRecord> disks = stored;
+  for (const auto& [name, greeting] : greetings)
+    if (!greeting.sole_survivor && has_missed_verdict(name, stored)) disks[name].doubted = false;
+  return disks;
+}
+
 bool has_etcd_data(const Site& site) {
   return std::filesystem::exists(etcd_folder(site) / "member" / "wal");
 }
@@ -259,11 +270,16 @@ void EtcdMember::start() {
     set_obstacle(std::string(kNoQuorum));
   };
 
+  // It needs the others for a quorum anyway, so waiting for witnesses costs nothing.
+  if (!peers_.has_asked_all()) return;
+  if (is_replaced())
+    return set_obstacle(fmt::format(
+        "the other coordinators reach another {} at {}, so this one takes no part; stop it if it "
+        "has been replaced",
+        site_.own.name, site_.own.api.text()));
   if (std::exchange(rejoins_, false)) return join();
   const bool has_data = has_etcd_data(site_);
 
-  // It needs the others for a quorum anyway, so waiting for witnesses costs nothing.
-  if (!peers_.has_asked_all()) return;
   const auto others = peers_.answering();
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
 
@@ -294,11 +310,25 @@ void EtcdMember::start() {
   set_obstacle("there is no quorum yet: a new cluster begins once all its coordinators are up");
 }
 
+// Only they can tell, for a machine may know its own name by any address. While they reach nobody,
+// their last word stands, so that the successor keeps its place through a restart.
+bool EtcdMember::is_replaced() {
+  const Greeting own = peers_.own();
+  std::vector<Index> reached;
+  for (const auto& [name, other] : peers_.answering())
+    if (other.reached.contains(own.disk.owner)) reached.push_back(other.reached.at(own.disk.owner));
+  if (!reached.empty())
+    is_replaced_ = std::ranges::count(reached, own.process) < std::ssize(reached);
+  return is_replaced_;
+}
+
 // The two must never meet in etcd, where the log that has had more elections overwrites the other.
 bool EtcdMember::awaits_newer_disks() {
-  const DiskRecord own = peers_.own().disk;
-  std::map<std::string, DiskRecord> disks{{site_.own.name, own}};
-  for (const auto& [name, greeting] : peers_.answering()) disks[name] = greeting.disk;
+  std::map<std::string, Greeting> greetings = peers_.answering();
+  greetings[site_.own.name] = peers_.own();
+  const std::map<std::string, DiskRecord> disks = disks_after_verdicts(greetings);
+  const DiskRecord& own = disks.at(site_.own.name);
+  if (peers_.own().disk.doubted && !own.doubted) peers_.lift_doubt();
   const std::vector<std::string> newer = newer_disks(disks, site_.majority());
   const bool have_quorum =
       peers_.count([](const Greeting& other) { return other.ready && !other.disk.doubted; }) > 0;
@@ -320,7 +350,7 @@ bool EtcdMember::awaits_newer_disks() {
   else
     set_obstacle(fmt::format(
         "there is no quorum yet: the coordinators go back to the newer records of {}, for which "
-        "all of them must be up",
+        "all of them must be up, and any with those records that has run on must be started again",
         fmt::join(newer, " and ")));
   return true;
 }

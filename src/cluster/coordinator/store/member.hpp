@@ -31,6 +31,8 @@ class EtcdMember {
   void start_alone();
   void check_against_spare_log();
   void finish_refilling();
+  // Whether the others reach another process under this coordinator's name.
+  bool is_replaced();
   // Whether its start must wait until some disks have given way to others.
   bool awaits_newer_disks();
   void give_way();
@@ -56,6 +58,7 @@ class EtcdMember {
   double stuck_since_ = 0;  // with no quorum, though enough coordinators answer
   bool voting_ = false;
   bool held_back_ = false;
+  bool is_replaced_ = false;
   bool has_been_in_a_quorum_ = false;  // since this process began, so its disk is no old copy
   bool rejoins_ = false;               // at its next start, or if it is alone, is filled again
   bool has_refilled_ = false;

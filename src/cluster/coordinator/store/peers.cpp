@@ -18,11 +18,21 @@ constexpr double kHangingSeconds = 10;
 // The longest for which the coordinators' limits of time are meant.
 constexpr double kUsualWriteSeconds = 0.4;
 
+// Never 0.
+Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12) + 1; }
+
+// For records that no longer go on from those that the disk shared with the others.
+void forget_doubts(DiskRecord& record) {
+  record.doubt = 0;
+  record.shared_doubts.clear();
+}
+
 }  // namespace
 
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
-              has_damaged_head, has_sound_entries, lack_of_room, backlog, listening)
+              has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
+              reached)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -52,6 +62,7 @@ std::string peer_token(const ClusterFolder& cluster) {
 Peers::Peers(const Site& site)
     : site_(site),
       own_{.pid = ::getpid(),
+           .process = random_name(),
            .data_dir = std::filesystem::absolute(site.data_folder),
            .build = build_id(),
            .store_format = kStoreFormat,
@@ -98,6 +109,8 @@ Seconds Peers::greet(const std::string& name, HttpsClient& client) {
 Greeting Peers::own() const {
   const std::lock_guard lock(mutex_);
   Greeting greeting = own_;
+  for (const auto& [name, answer] : heard_)
+    if (answer.greeting) greeting.reached[answer.greeting->disk.owner] = answer.greeting->process;
   greeting.write_seconds = std::ranges::min(write_seconds_);
   if (const double waited = writing_since_ ? monotonic_seconds() - *writing_since_ : 0;
       waited >= kHangingSeconds)
@@ -204,6 +217,7 @@ void Peers::grow_older() {
 void Peers::begin_joining() {
   DiskRecord record = own().disk;
   record.joining = true;
+  forget_doubts(record);
   record.doubted = count([](const Greeting& other) {
                      return other.ready && (other.disk.doubted || other.sole_survivor);
                    }) > 0;
@@ -213,7 +227,16 @@ void Peers::begin_joining() {
 
 void Peers::set_doubted() {
   DiskRecord record = own().disk;
-  if (!std::exchange(record.doubted, true)) store(std::move(record));
+  record.doubted = true;
+  forget_doubts(record);
+  if (record != own().disk) store(std::move(record));
+}
+
+void Peers::lift_doubt() {
+  DiskRecord record = own().disk;
+  record.doubted = false;
+  record.doubt = 0;
+  store(std::move(record));
 }
 
 void Peers::take_lost_place() {
@@ -230,9 +253,18 @@ void Peers::follow_verdict() {
   if (!self.ready) return;
   DiskRecord record = self.disk;
   record.doubted = self.refuted.value_or(record.doubted);
-  for (const auto& [name, other] : answering())
-    if (other.ready && other.refuted) record.doubted = *other.refuted;
+  for (const auto& [name, other] : answering()) {
+    if (!other.ready) continue;
+    record.doubted = other.refuted.value_or(record.doubted);
+    if (self.disk.doubted && other.disk.doubt != 0) record.shared_doubts[name] = other.disk.doubt;
+  }
+  // Anew at each start, for it may be a backup that now goes another way.
+  if (!record.doubted)
+    record.doubt = 0;
+  else if (record.doubt == 0 || !has_named_doubt_)
+    record.doubt = random_name();
   if (record != self.disk) store(record);
+  has_named_doubt_ = true;
   if (self.unvouched || record.doubted || is_overwritten_) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.
   // Also once `chmod` or the like has touched it.

@@ -19,6 +19,9 @@ namespace millrace::coordinator {
 
 struct Greeting {
   Index pid = 0;
+  Index process = 0;  // at random, for two machines may well give the same pid
+  // The process that answers it at each other's address, by the owner of its disk.
+  std::map<std::string, Index> reached;
   std::string data_dir;
   bool ready = false;          // its etcd member has caught up and has a quorum
   bool leading = false;        // or about to
@@ -100,6 +103,8 @@ class Peers {
   // Both this and take_lost_place make the disk a copy if it takes the doubted records of one.
   void begin_joining();
   void set_doubted();
+  // For a disk that has_missed_verdict.
+  void lift_doubt();
   // For an empty disk that a sole survivor has called. Its age leaps beyond the lost disk's.
   void take_lost_place();
   // Stores what the workers have told the leader about the records.
@@ -127,6 +132,7 @@ class Peers {
   std::array<double, 3> write_seconds_{};
   std::optional<double> writing_since_;
   bool has_stamped_ = false;
+  bool has_named_doubt_ = false;
   bool is_overwritten_ = false;  // its folder, by a copy, while this process was running
   std::map<std::string, Answer> heard_;
   Witnesses witnesses_;
