@@ -62,6 +62,25 @@ void enter(Placement& placement, const NodeName& node, CopyKind kind) {
   }
 }
 
+using Copies = std::span<const std::pair<NodeName, CopyKind>>;
+
+// Empties a fragment's place if its holder has another that is free, or can be freed in turn. This
+// is the augmenting path of a bipartite matching.
+bool vacate(Placement& placement, CopyKind kind, Copies copies, std::set<CopyKind>& tried) {
+  if (kind.data_fragments != placement.data_fragments || kind.data_fragments == 1 ||
+      kind.fragment < 0 || kind.fragment >= std::ssize(placement.holders) ||
+      !tried.insert(kind).second)
+    return false;
+  NodeName& holder = placement.holders[kind.fragment];
+  if (holder.empty()) return true;
+  for (const auto& [node, other] : copies) {
+    if (node != holder || !vacate(placement, other, copies, tried)) continue;
+    std::swap(holder, placement.holders[other.fragment]);
+    return true;
+  }
+  return false;
+}
+
 class Planner {
  public:
   Planner(const Holdings& holdings, const Means& means, Index salt)
@@ -242,23 +261,22 @@ std::optional<Placement> plan_rebuilding(const Holdings& holdings, const Means& 
   return Planner(holdings, means, salt).plan();
 }
 
-Placement assemble(std::span<const std::pair<NodeName, CopyKind>> copies, const Sites& sites) {
-  // A node takes only one place, so those that could take several choose last.
-  std::map<std::pair<NodeName, Index>, Index> choices;
-  for (const auto& [node, kind] : copies) ++choices[{node, kind.data_fragments}];
+Placement assemble(Copies copies, const Sites& sites) {
   std::vector<std::pair<NodeName, CopyKind>> ordered(copies.begin(), copies.end());
-  std::ranges::stable_sort(ordered, {}, [&](const auto& copy) {
-    const Index k = copy.second.data_fragments;
-    return k == 1 ? 0 : choices.at({copy.first, k});
-  });
+  std::stable_partition(ordered.begin(), ordered.end(),
+                        [](const auto& copy) { return copy.second == CopyKind{}; });
   Placement best;
   for (Index k = kDataFragments; k >= 1; --k) {
     Placement placement = empty_placement("", k);
     for (const bool only_outside : {true, false})
-      for (const auto& [node, kind] : ordered)
-        if (!only_outside || placement.owner.empty() ||
-            rack_of(sites, node) != rack_of(sites, placement.owner))
+      for (const bool may_displace : {false, true})
+        for (const auto& [node, kind] : ordered) {
+          if (copy_on(placement, node) || (only_outside && !placement.owner.empty() &&
+                                           rack_of(sites, node) == rack_of(sites, placement.owner)))
+            continue;
+          if (std::set<CopyKind> tried; may_displace) vacate(placement, kind, copies, tried);
           enter(placement, node, kind);
+        }
     if (k > 1 && count_named(placement.holders) < k) continue;
     if (protection_at(placement, sites) > protection_at(best, sites)) best = placement;
   }

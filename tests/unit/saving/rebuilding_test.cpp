@@ -98,5 +98,24 @@ TEST(Rebuilding, CopiesOfSeveralPlacementsAreAssembledIntoOne) {
   EXPECT_EQ(assemble(copies, sites), (Placement{"", 3, {"n2", "", "n3", "", "n0"}}));
 }
 
+TEST(Rebuilding, NoSpareFragmentsHideAPlacementThatIsWhole) {
+  std::mt19937 random(5);
+  const auto nodes = nodes_in_racks(std::vector<Index>(12, 1));
+  for (int trial = 0; trial < 2000; ++trial) {
+    const Index k = 2 + trial % (kDataFragments - 1), places = k + kParityFragments;
+    const Index holders = k + trial % 3;
+    std::vector<std::pair<NodeName, CopyKind>> copies;
+    for (Index n = 0; n < holders; ++n) {
+      const Index spare = static_cast<Index>(random() % places);
+      for (const Index place : std::set{n, spare}) copies.push_back({nodes[n].name, {k, place}});
+    }
+    std::ranges::shuffle(copies, random);
+    const Placement placement = assemble(copies, sites_of(nodes));
+    ASSERT_EQ(std::ssize(nodes_of(placement)), holders) << trial;
+    for (const NodeName& node : nodes_of(placement))
+      ASSERT_EQ(std::ranges::count(copies, std::pair(node, *copy_on(placement, node))), 1) << trial;
+  }
+}
+
 }  // namespace
 }  // namespace millrace
