@@ -211,4 +211,11 @@ bool has_wall_wave(const Case& settings) {
   return wave && wave->wavenumber != 0 && wave->amplitude != 0;
 }
 
+bool has_changing_walls(const Case& settings) {
+  return settings.walls.oscillation ||
+         std::ranges::any_of(settings.scalars, [](const ScalarSettings& scalar) {
+           return scalar.buoyancy != 0 && scalar.has_unsteady_walls();
+         });
+}
+
 }  // namespace millrace::inline cases

@@ -57,4 +57,7 @@ std::optional<std::string> stored_name_of(const ScalarSettings& scalar, const Ca
 // Whether the walls' oscillation varies along x, which ties a flow to its place.
 bool has_wall_wave(const Case& settings);
 
+// Whether the conversion of this case's fields can depend on their time.
+bool has_changing_walls(const Case& settings);
+
 }  // namespace millrace::inline cases

@@ -64,6 +64,7 @@ struct Selection {
 };
 
 Selection select(const Object& in_file, const std::vector<Range>& part) {
+  if (part.empty()) return {in_file, in_file};  // a single number has no axes
   std::vector<hsize_t> starts, counts;
   for (const Range range : part) {
     starts.push_back(range.begin);

@@ -3,6 +3,7 @@
 import h5py
 import numpy as np
 import pytest
+import xarray as xr
 
 from foreign_fields import GRID, final_field, read, sliding
 from test_starts import ONE_STEP, write_field
@@ -48,6 +49,36 @@ def test_convection_is_not_scaled_up_by_walls_that_it_lags(start, tmp_path, wall
                          time={"dt": 2**-6, "end_time": 2.0})
     after = start(path="parent/final.h5", **convection(STEADY | {"bottom_value": child}))
     assert after["v"].std() / before["v"].std() == pytest.approx(factor, rel=1e-4)
+
+
+@pytest.mark.parametrize("keys, attribute, variable, status", [
+    (RAMP, None, 20.0, 0), (RAMP, 20.0, 20.0, 0), (RAMP, 0.01, 20.0, 2), (RAMP, None, None, 2),
+    (STEADY, 0.01, 20.0, 0), (STEADY, None, None, 0)])
+def test_a_field_saved_again_is_converted_as_of_its_own_time(
+        start, tmp_path, keys, attribute, variable, status):
+    before = final_field(tmp_path / "parent", **convection(keys), time={"end_time": 20.0})
+    with xr.open_dataset(tmp_path / "parent" / "final.h5", engine="h5netcdf") as field:
+        del field.attrs["time"]
+        field.assign_attrs({"time": attribute} if attribute else {}).assign_coords(
+            {"time": variable} if variable else {}).to_netcdf(tmp_path / "start", engine="h5netcdf")
+    after = start(status, **convection(STEADY))
+    if status == 0:
+        assert after["v"].std() / before["v"].std() == pytest.approx(1, rel=1e-4)
+    else:
+        assert "walls of its case change in time" in after
+
+
+def test_each_member_of_a_sweep_is_scaled_for_its_own_viscosity(start_cluster, case, tmp_path):
+    tables = convection({"bottom_flux": 0.01, "initial": [[-1.0, 0.0], [0.0, 0.0], [1.0, 3.0]],
+                         "noise": 0.01})
+    tables["flow"] = {"viscosity": 0.005}
+    before = final_field(tmp_path / "parent", **tables, time={"steps": 20})
+    cluster = start_cluster(workers=1)
+    path = case(**tables, time=ONE_STEP, initial={"kind": "file", "path": "parent/final.h5"})
+    _, own = cluster.submit(path, "--sweep", "flow.viscosity=0.03,0.005").splitlines()
+    cluster.wait_for(own)
+    after = read(cluster.export(own, tmp_path / "member"))
+    assert after["v"].std() / before["v"].std() == pytest.approx(1, rel=1e-4)
 
 
 def test_a_laminar_flow_under_a_gradient_is_scaled_to_a_flow_rate(start, tmp_path):

@@ -1,13 +1,26 @@
 #include "cli/jobs/start_files.hpp"
 
+#include <algorithm>
+
 #include "base/json.hpp"
-#include "case/scales.hpp"
 #include "files/slabs.hpp"
 
 namespace millrace::inline cli {
+namespace {
 
-// The seed decides nothing about the uploaded values, and the viscosity only through what it makes
-// of the flow's speed, and of the layer on an oscillating wall.
+// Beyond the expected bulk velocity, it sets the layer on an oscillating wall, and the speed of the
+// convection that a flux or a source drives.
+bool viscosity_decides(const Case& settings) {
+  return settings.flow.viscosity == 0 || settings.walls.oscillation ||
+         std::ranges::any_of(settings.scalars, [](const ScalarSettings& scalar) {
+           return scalar.buoyancy != 0 &&
+                  (scalar.source != 0 || scalar.fluxes != decltype(scalar.fluxes){});
+         });
+}
+
+}  // namespace
+
+// The seed decides nothing about the uploaded values.
 std::string StartFiles::key_of(const CaseInput& input) {
   const Case& settings = input.settings;
   Case deciding{.grid = settings.grid,
@@ -16,10 +29,9 @@ std::string StartFiles::key_of(const CaseInput& input) {
                 .walls = settings.walls,
                 .canopy = settings.canopy,
                 .scalars = settings.scalars};
-  if (settings.flow.viscosity > 0 && !settings.walls.oscillation) deciding.flow.viscosity = 1;
+  if (!viscosity_decides(settings)) deciding.flow.viscosity = 1;
   deciding.flow.expected_friction_velocity = deciding.flow.frame_velocity = 0;
-  const double convection = convective_speed(settings);
-  return input.initial_file().string() + Json{deciding, convection}.dump();
+  return input.initial_file().string() + Json(deciding).dump();
 }
 
 const StartField& StartFiles::open(const CaseInput& input) {

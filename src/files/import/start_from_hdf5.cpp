@@ -142,8 +142,7 @@ class FieldFile : public StoredVelocity {
     const double first_x = faces     ? faces->front()
                            : centres ? centres->front() - spacing_of(*centres) / 2
                                      : 0;
-    if (parent)
-      return conversion_between(*parent, file_.number("time").value_or(0), first_x, settings);
+    if (parent) return conversion_between(*parent, time_in(*parent), first_x, settings);
     Conversion conversion = conversion_of_foreign(first_x, settings);
     if (!settings.initial.scale)
       conversion.factor =
@@ -152,6 +151,27 @@ class FieldFile : public StoredVelocity {
   }
 
  private:
+  // millrace writes it as an attribute. One field of a series has it as a variable, beside what
+  // may be another field's attribute.
+  double time_in(const Case& parent) const {
+    const std::optional<double> attribute = file_.number("time");
+    if (!has_changing_walls(parent)) return attribute.value_or(0);
+    const auto variable = Hdf5Variable::find(file_, "time");
+    if (!variable || !variable->axes().empty()) {
+      if (!attribute)
+        fail(
+            "the walls of its case change in time, so it needs the attribute or variable \"time\"");
+      return *attribute;
+    }
+    const double time = variable->read_all().front();
+    if (attribute && !(std::abs(time - *attribute) <= kSingleRounding * std::abs(time)))
+      fail(
+          "the walls of its case change in time, and \"time\" is {} as an attribute but {} as a "
+          "variable; remove the one that is not this field's",
+          *attribute, time);
+    return attribute.value_or(time);
+  }
+
   // What the file holds that might be this scalar. "P" is not the pressure, nor "T" the time t.
   std::vector<std::string> names_for(const ScalarSettings& scalar) const {
     std::vector<std::string> names;
