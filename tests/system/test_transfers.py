@@ -4,6 +4,7 @@ import itertools
 import json
 import shutil
 import subprocess
+import threading
 import xml.etree.ElementTree as ElementTree
 from pathlib import Path
 
@@ -14,7 +15,7 @@ import xarray as xr
 
 from api import Api
 from cluster import BINARY, background, millrace, read_rows, read_summary, wait_until
-from relay import relayed
+from relay import Hangup, relayed
 
 GRID = {"size": [6.0, 2.0, 3.0], "cells": [20, 18, 14], "stretch": 1.3}
 OUTPUT = {"planes": [{"normal": "y", "position": -0.8, "every_steps": 3},
@@ -208,22 +209,29 @@ def test_a_part_whose_hold_has_lapsed_takes_no_later_save(cluster, job, tmp_path
     assert "run all the parts again" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the leader forgets a part that never reported its end")
-def test_a_part_is_refused_beside_one_whose_end_went_unheard(cluster, job, tmp_path):
-    holds, api = [], Api.leader(cluster)
+def test_a_part_fails_beside_one_of_a_later_save_if_its_end_went_unheard(cluster, job, tmp_path):
+    holds, api, out, is_back = [], Api.leader(cluster), tmp_path / "out", threading.Event()
 
     def hook(path, forward):
         if path.endswith("/hold") and not holds:
             holds.append(forward())
-        return holds[0] if path.endswith("/hold") else forward()
+            return holds[0]
+        if path.endswith("/hold") and not is_back.is_set():
+            raise Hangup
+        return forward()
 
-    with relayed(cluster, tmp_path / "relay", hook, direct=True) as user:
-        user.command("export", job, "--out", tmp_path / "out", "--part", "2/2")
-    cluster.command("extend", job, "--steps", 35)
-    held = {"dataset": json.loads(holds[0][1])["save"]}
-    wait_until(lambda: api.post("/v1/datasets/header", held)[0] == 404)
-    cluster.command("export", job, "--out", tmp_path / "out", "--part", "1/2", status=3)
+    with relayed(cluster, tmp_path / "relay", hook, direct=True) as user, \
+            background("export", job, "--out", out, "--part", "2/2",
+                       "--cluster", user.folder) as cut_off:
+        wait_until((out / "final.parts" / "2-of-2.h5").exists)
+        cluster.command("extend", job, "--steps", 35)
+        held = {"dataset": json.loads(holds[0][1])["save"]}
+        wait_until(lambda: api.post("/v1/datasets/header", held)[0] == 404)
+        cluster.export(job, out, "--part", "1/2")
+        is_back.set()
+        assert cut_off.wait() == 1
+    cluster.export(job, out, "--part", "2/2")
+    assert load(out / "final.h5").step == 35
 
 
 def test_a_change_of_leader_does_not_split_the_parts(cluster, case, tmp_path):

@@ -68,10 +68,6 @@ void export_held(const ExportRequest& request, HeldJob& job, const FolderLock& l
   options.aligned = request.aligned;
   claim_output_folder(request.out, job.status(), lock.user());
   export_results(job, lock, options);
-  fmt::print("Exported {}job {} as of step {}\n",
-             part ? fmt::format("part {} of ", request.part) : "", lock.user().job,
-             job.status().at("saved_step").get<Index>());
-  point_to_results(request.out);
 }
 
 void export_job(const ExportRequest& request, Client& client, const std::string& id) {
@@ -82,10 +78,16 @@ void export_job(const ExportRequest& request, Client& client, const std::string&
   // Before the hold, so that an older save cannot follow a newer one into the folder.
   const FolderLock lock(
       request.out, folder_user(FolderUser::Command::transfer, id, [&] { client.check(); }), part);
+  Index step = 0;
   try_part(request.out, part.value_or(Part{}), [&](Try turn) {
-    with_held_job(client, id, part, HeldFor::results, turn,
-                  [&](HeldJob& job) { export_held(request, job, lock, part); });
+    with_held_job(client, id, part, HeldFor::results, turn, [&](HeldJob& job) {
+      export_held(request, job, lock, part);
+      step = job.status().at("saved_step");
+    });
   });
+  fmt::print("Exported {}job {} as of step {}\n",
+             part ? fmt::format("part {} of ", request.part) : "", lock.user().job, step);
+  point_to_results(request.out);
 }
 
 }  // namespace

@@ -54,16 +54,27 @@ HeldJob::HeldJob(const Client& client, std::string job, const std::optional<Part
 void HeldJob::keep_holding(const std::stop_token& stop) {
   for (bool release = false; !release;) {
     release = !pause_unless_stopped(stop, kRenewalInterval);
+    const bool is_done = release && !has_failed_;
+    const bool ends_part = is_done && request_.contains("part");
+    const auto send = [&](Client& client) { client.post(job_path(job_) + "/hold", request_); };
     try {
-      const bool is_done = release && !has_failed_;
-      // Else this part's next transfer would be taken for the rest of this one.
-      if (is_done && request_.contains("part")) renewer_.set_patience(Client::kUsualPatience);
       request_.update({{"hold", held_.at("hold")}, {"release", release}, {"done", is_done}});
-      renewer_.post(job_path(job_) + "/hold", request_);
-    } catch (const std::exception&) {
+      ends_part ? transfer_->persist(send) : send(renewer_);
+    } catch (const std::exception& error) {
       // If the hold lapses and a dataset goes, the read of it fails and says so.
+      if (ends_part) why_uncounted_ = error.what();
     }
   }
+}
+
+void HeldJob::finish() {
+  holder_.request_stop();
+  holder_.join();
+  if (why_uncounted_)
+    fail(
+        "the cluster has not counted this part as done, so the others may be of another save "
+        "({}); run all the parts again",
+        *why_uncounted_);
 }
 
 void HeldJob::for_each_row(const std::function<void(const Row&)>& visit) {
@@ -118,7 +129,8 @@ void with_held_job(const Client& client, const std::string& job, const std::opti
     try {
       HeldJob held(client, job, part, purpose, turn);
       was_held = true;
-      return use(held);
+      use(held);
+      return held.finish();
     } catch (const NotFound& gone) {
       if (!was_held) throw;
       if (part || tries == kMostTries)

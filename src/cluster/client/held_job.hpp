@@ -37,6 +37,9 @@ class HeldJob : public JobResults {
   ProbeSets archived_probes() const override;
   StoredDataset open(const DatasetId& id) override;
 
+  // Lets the datasets go. Throws if it is for a part, and the leader does not count that as done.
+  void finish();
+
   // Of the case. Empty if the leader is of an earlier release.
   std::string edition() const { return held_.value("edition", ""); }
 
@@ -53,6 +56,7 @@ class HeldJob : public JobResults {
   Client renewer_;
   Json request_;
   std::atomic<bool> has_failed_ = false;
+  std::optional<std::string> why_uncounted_;
   Json held_;
   Case settings_;
   std::jthread holder_;

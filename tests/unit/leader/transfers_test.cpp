@@ -17,15 +17,15 @@ struct Transfers : testing::Test {
     request["part"] = part;
     return world.ask("hold", job, request);
   }
-  void end(Index part, const Json& held) {
+  Index end(Index part, const Json& held) {
     Json release = request;
     release.update({{"part", part}, {"hold", held["hold"]}, {"release", true}, {"done", true}});
-    world.ask("hold", job, release);
+    return world.ask("hold", job, release).status;
   }
   // Gives what it fetched. The job then saves again.
   Json fetch(Index part) {
     const Json held = begin(part).body;
-    end(part, held);
+    EXPECT_EQ(end(part, held), 200);
     world.run_for(8);
     return {held.at("save"), held.at("snapshots"), held.at("status").at("saved_step")};
   }
@@ -82,6 +82,30 @@ TEST_F(Transfers, APartThatComesTooLateIsRefusedUntilOneThatWasDoneBeginsAnew) {
   const Json first = fetch(2);
   EXPECT_NE(first, lapsed);
   for (const Index part : {1, 3}) EXPECT_EQ(fetch(part), first);
+}
+
+TEST_F(Transfers, APartThatWasForgottenIsNotCountedAsDoneThoughItsSaveIsStillThere) {
+  world.run_for(10);
+  const Json silent = begin(2).body;
+  const Json other = world.ask("hold", job).body;
+  for (Index renewal = 0; renewal < 10; ++renewal, world.run_for(10))
+    world.ask("hold", job, {{"hold", other["hold"]}});
+  EXPECT_NE(fetch(1)[0], silent["save"]);
+  ASSERT_TRUE(world.leader().dataset(silent["save"]));
+  EXPECT_EQ(end(2, silent), 404);
+}
+
+TEST_F(Transfers, APartThatEndsLateIsCountedIfTheJobHasNotSavedAndMaySaySoTwice) {
+  world.run_for(10);
+  world.ask("pause", job);
+  world.run_until(job, "paused", 10);
+  const Json silent = begin(2).body;
+  world.run_for(100);
+  EXPECT_EQ(end(2, silent), 200);
+  world.ask("resume", job);
+  world.run_for(100);
+  EXPECT_EQ(end(2, silent), 200);
+  EXPECT_EQ(begin(1).status, 409);
 }
 
 TEST_F(Transfers, PartsThatAreAllRunAgainAfterOneFailedAgreeWhicheverComesFirst) {

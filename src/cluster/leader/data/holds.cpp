@@ -83,12 +83,15 @@ class Holding {
     const auto save = saves.empty() ? std::nullopt : std::optional(saves.back());
     const bool is_known = name.starts_with(prefix_of(save));
     const bool releases = is_set("release");
-    if (!releases && !is_known)
+    const bool is_open_part = part_ && !part_->has_ended(name);
+    // A part that is done must learn that the others may have been given another save.
+    if (releases ? is_open_part && is_set("done") && !(is_known && part_->remembers(name, save))
+                 : !is_known)
       throw Rejection(404, "that hold has expired, and its save has been replaced by a later one");
     const Contents contents = contents_at(save, own(name));
     keep(contents, own(name), !releases);
     if (save) keep_inherited(*save, own(name), !releases);
-    if (part_ && is_known && !part_->has_ended(name)) {
+    if (is_open_part && is_known) {
       if (!releases) part_->renew(name, save);
       keep(contents, part_->name(), !releases || part_->release(name, save, is_set("done")));
     }

@@ -62,6 +62,13 @@ bool TransferPart::has_ended(const std::string& hold) const {
   return current() != nullptr && has_mark(current()->ended, mark_of_hold(hold));
 }
 
+bool TransferPart::remembers(const std::string& hold, const std::optional<DatasetId>& save) const {
+  const SharedTransfer* const transfer = current();
+  return transfer != nullptr &&
+         (transfer->save == save ||
+          std::ranges::count(transfer->at_work, hold, &PartAtWork::hold) > 0);
+}
+
 void TransferPart::refuse_if_late(const SharedTransfer& transfer) const {
   for (const PartAtWork& other : transfer.at_work)
     if (other.place != place_ && other.save == transfer.save) refuse(other.save, other.place);

@@ -20,6 +20,8 @@ class TransferPart {
   const SharedTransfer* to_join() const;
   // Whether that hold has been released, so that a request about it can only be a late try.
   bool has_ended(const std::string& hold) const;
+  // Whether the other parts are still kept to that hold's save, or would be once it is done.
+  bool remembers(const std::string& hold, const std::optional<DatasetId>& save) const;
   // Throws Refused if another part of that one is done or at work. It is for when its contents can
   // no longer be had.
   void refuse_if_late(const SharedTransfer& transfer) const;
