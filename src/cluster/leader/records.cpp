@@ -26,7 +26,7 @@ MILLRACE_JSON(End, end_time, steps, until_converged)
 MILLRACE_JSON(Leg, after, until, author, settings)
 MILLRACE_JSON(AttemptRecord, has_other_start, agreed, last_trial, legs, until, shown_with, end,
               began, layout, members, arithmetic, revision, from, replay_to, passed, lineages,
-              history, takeovers, takeover, past_takeovers, shown_by)
+              history, takeovers, takeover, past_takeovers, shown_by, refuted)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -43,7 +43,7 @@ MILLRACE_JSON(Progress, horizon, is_called_off, saved_protection, detours, order
               unannounced, transfers, state, reason, cause, active, blown_up, attempt, live, stop,
               verified, abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step,
               started, ended, departed, may_break, breaks, met_error, overtaken, asked_again,
-              was_queued, waits_after, pauses_repaid, shrank_at)
+              was_queued, waits_after, pauses_repaid, shrank_at, awaits_replay)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release, deleters, moved_in_era)
 MILLRACE_JSON(WorkerRecord, orders, info, down, drained, restarted, slow, slow_since, measured,
               damaged, speed, down_since, down_cause)

@@ -56,6 +56,9 @@ struct JobSpec {
   std::vector<PlaneSettings> all_planes;
   // Likewise, checksums of the sets of probes that had been recorded when `archive` last took any.
   std::vector<std::uint64_t> archived_probes;
+
+  // It only holds the job's place: the case is lost, or its unpacking has not finished.
+  bool is_placeholder() const { return wanted == 0; }
 };
 
 // Machines with the same arithmetic give the same bits.
@@ -149,6 +152,8 @@ struct AttemptRecord {
   std::vector<AttemptSummary> history;
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
   Step agreed;                     // earlier attempts like it gave those up to here, from its save
+  // With which an earlier attempt had the layout of those rows, and did not give them.
+  std::optional<Arithmetic> refuted;
   // The settings before [output] was amended, until every step that they showed has been saved.
   std::optional<Case> shown_with;
   std::vector<Leg> legs;  // since its earliest fallback; later steps may not be in one yet
@@ -269,6 +274,8 @@ struct Progress {
   // The row and `met_error` of a later one that was shown as saved, and is being computed again.
   std::optional<SavePoint> lost;
   bool is_called_off = false;  // it was cancelled in that, and goes back only once it is resumed
+  // Though it is paused, it goes on with that whenever it can. Halting it ends this.
+  bool awaits_replay = false;
   // The rows and legs up to this one have been let go, though a fallback may be earlier.
   std::optional<Row> horizon;
   double saved_date = 0;

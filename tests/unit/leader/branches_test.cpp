@@ -135,6 +135,7 @@ TEST_F(WeakSaves, ABranchThatHasNeverSavedCanBeToldToTakeAStartWithOtherBits) {
   give_steps_up(parent);
   world_.run_for(200);
   ASSERT_EQ(status()["state"], "paused");
+  EXPECT_THAT(status()["warnings"].dump(), testing::HasSubstr("--new-realisation"));
   give_steps_up(job_);
   world_.run_until(job_, "finished", 200);
 }

@@ -1,8 +1,6 @@
 // Lost saves and output are computed again, bit for bit.
 #include "leader/weak_saves.hpp"
 
-#include <gtest/gtest-spi.h>
-
 namespace millrace::model {
 namespace {
 
@@ -233,21 +231,43 @@ TEST_F(WeakSaves, OneWhoseMachineReturnsIsTakenUpAgain) {
   await_a_new_save(30);
 }
 
-// Expected to fail. A paused job whose save cannot be read is left alone from then on.
-TEST_F(WeakSaves, KnownIssueTheReplayOfAPausedJobEndsIfAllWorkersRestart) {
+TEST_F(WeakSaves, APausedJobWhoseSolversKeepCrashingGivesItsReplayUpAndStaysPaused) {
+  save_alone();
+  pause();
+  for (auto& [name, machine] : world_.machines.all) machine.crashes_solvers = true;
+  swap_own_disk_for_others();
+  world_.run_for(300);
+  EXPECT_EQ(status()["attempt"], 5);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("when the job is resumed"));
+}
+
+TEST_P(WeakSavesEitherWay, TheReplayOfAPausedJobOutlastsARestartOfAllWorkersUnlessItIsStopped) {
+  const bool is_stopped = GetParam();
   start();
   stop_others();
   world_.run_for(100);
   pause();
   swap_own_disk_for_others();
-  await_replay();
+  // They go one by one, and each of the first three costs it an attempt.
+  for (Index loss = 0; loss < 3; ++loss) {
+    world_.run_until([&] { return !status()["nodes"].empty(); }, 150);
+    Machine& member = world_.machines.all.at(status()["nodes"][0]);
+    world_.crash(member);
+    await_replay();
+    world_.machines.start(member);
+  }
   stop_others();
-  world_.run_for(30);
+  world_.run_for(60);
+  EXPECT_THAT(status().value("reason", ""), HasSubstr("more of these machines return"));
+  if (is_stopped) world_.ask("pause", job_, {{"at_once", true}});
+  world_.replace_leader(1);
   start_others();
   world_.run_for(400);
-  const bool is_whole = protection() == 3;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
-  world_.ask("pause", job_);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_EQ(status()["waits"], false);
+  EXPECT_EQ(world_.ask("hold", job_).status, is_stopped ? 503 : 200);
+  if (is_stopped) world_.ask("pause", job_);
   world_.run_for(400);
   EXPECT_EQ(protection(), 3);
 }

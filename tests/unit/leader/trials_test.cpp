@@ -68,6 +68,21 @@ TEST_F(WeakSaves, ACancelledJobWhoseTrialIsRefutedCanGiveItsLostStepsUp) {
   EXPECT_EQ(status()["step"], step);
 }
 
+TEST_F(WeakSaves, APausedJobWhoseTrialIsRefutedSaysWhatItNeedsAndGoesOnOnceThatIsThere) {
+  save_alone();
+  pause();
+  const auto before = results();
+  const std::string build = world_.machine(0).info.build;
+  lose_own_build();
+  world_.run_for(200);
+  EXPECT_THAT(status().value("reason", ""), HasSubstr("--new-realisation"));
+  world_.machine(1).info.build = build;
+  world_.machines.start(world_.machine(1));
+  world_.run_for(200);
+  EXPECT_EQ(status()["reason"], "paused on request");
+  EXPECT_EQ(results(), before);
+}
+
 TEST_P(WeakSavesEitherWay, TheTrialOfAJobThatHasEndedStopsAtItsLostSave) {
   const bool blows_up = GetParam();
   world_.machines.spread = 1e-12;
@@ -178,19 +193,31 @@ TEST_P(WeakSavesEitherWay, ATrialThatFailsAmongSavedStepsKeepsAsMuchOutputAsItCa
   }
 }
 
-TEST_P(WeakSavesEitherWay, ANewBuildIsTriedWithTheShownLayoutFirstAndWithTheWantedOneOnlyOnce) {
+class ShownOnTwoOfFour : public WeakSavesEitherWay {
+ protected:
+  // Leaves every worker stopped. Returns the layout of the unsaved steps.
+  Json show_steps_and_upgrade() {
+    settings_.resources.min_workers = 1;
+    stop_others(2);
+    world_.run_for(15);
+    job_ = world_.submit(settings_);
+    world_.run_until([&] { return world_.seen[job_].step >= 20; }, 100);
+    Json shown = status()["layout_id"];
+    stop_others(0);
+    world_.run_for(15);
+    for (auto& [name, machine] : world_.machines.all) machine.info.build = "b";
+    return shown;
+  }
+
+  Case settings_ = small_case(4, kEndless, 1000);
+};
+
+INSTANTIATE_TEST_SUITE_P(Both, ShownOnTwoOfFour, testing::Bool());
+
+TEST_P(ShownOnTwoOfFour, ANewBuildIsTriedWithTheShownLayoutFirstAndWithTheWantedOneOnlyOnce) {
   const bool has_drifted = GetParam();
   world_.machines.spread = has_drifted ? 0.1 : 1e-12;
-  Case settings = small_case(4, kEndless, 1000);
-  settings.resources.min_workers = 1;
-  stop_others(2);
-  world_.run_for(15);
-  job_ = world_.submit(settings);
-  world_.run_until([&] { return world_.seen[job_].step >= 20; }, 100);
-  const Json shown = status()["layout_id"];
-  stop_others(0);
-  world_.run_for(15);
-  for (auto& [name, machine] : world_.machines.all) machine.info.build = "b";
+  const Json shown = show_steps_and_upgrade();
   start_others(0);
   world_.run_for(400);
   const Json history = status()["history"];
@@ -198,6 +225,26 @@ TEST_P(WeakSavesEitherWay, ANewBuildIsTriedWithTheShownLayoutFirstAndWithTheWant
   EXPECT_EQ(history[1]["layout_id"], shown);
   EXPECT_EQ(history[2]["workers"], 4);
   EXPECT_EQ(status()["state"], has_drifted ? "paused" : "running");
+}
+
+TEST_P(ShownOnTwoOfFour, TheShownLayoutIsTriedOnceItGetsRoomAndTheTwoDoNotAlternate) {
+  const Json shown = show_steps_and_upgrade();
+  const auto restart_with_memory_for = [&](Index ranks) {
+    const Index need = estimate(settings_, *choose_layout(settings_, ranks, {}), {}).memory_bytes;
+    for (auto& [name, machine] : world_.machines.all) machine.info.memory_bytes = need;
+    start_others(0);
+    world_.run_for(400);
+  };
+  restart_with_memory_for(4);
+  ASSERT_EQ(status()["history"].size(), 2);
+  ASSERT_EQ(status()["state"], "paused");
+  restart_with_memory_for(1);
+  if (GetParam()) world_.replace_leader(1);
+  world_.run_for(400);
+  const Json history = status()["history"];
+  ASSERT_EQ(history.size(), 4);
+  EXPECT_EQ(history[2]["layout_id"], shown);
+  EXPECT_EQ(status()["state"], "paused");
 }
 
 TEST_F(WeakSaves, SolversOfAnEarlierReleaseEndNoTrialWhereTheJobWouldHaveConverged) {

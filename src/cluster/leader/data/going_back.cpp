@@ -25,6 +25,15 @@ bool lacks_start(const Cluster& cluster, const Job& job) {
   return !job.progress().save && start != nullptr && is_unreadable(*start);
 }
 
+// Its start is another job's save, which that has made again.
+bool has_new_start(const Cluster& cluster, const Job& job) {
+  if (!lacks_start(cluster, job)) return false;
+  const Dataset& start = *dataset_of(cluster, job, {});
+  const Job* const parent = find(cluster.jobs, start.id().job);
+  return parent != nullptr && parent != &job && !parent->deleted &&
+         replacement_for(cluster, *parent, start) != nullptr;
+}
+
 // The less output it lacks the better, and then the later.
 std::pair<Index, Step> merit_of(const Cluster& cluster, const Job& job, const SavePoint& point) {
   return {-std::ranges::count_if(output_with(cluster, job, point),
@@ -136,10 +145,12 @@ void go_to(Cluster& cluster, Job& job, SavePoint point) {
   if (is_complete(cluster, job))
     return halt(cluster, job, JobState::finished, reason_for_finish(job));
   // Its reason may name steps as unsaved that no longer are.
-  if (!goes_back && progress.state == JobState::paused && !progress.active)
+  if (!goes_back && progress.state == JobState::paused && !progress.active &&
+      !progress.awaits_replay)
     pause_at_once(cluster, job);
   if (!goes_back) return;
   progress.cause = cause;
+  progress.awaits_replay = has_lost_steps(progress);
   if (progress.ended) progress.active = true;
   show(cluster, job, JobState::recovering, cause);
   if (progress.may_break) allow_new_realisation(cluster, job);
@@ -188,7 +199,9 @@ bool awaits_lost_save(const Progress& progress) {
 void note_catching_up(Job& job) {
   Progress& progress = job.progress();
   if (progress.lost && progress.lost->row.step <= progress.saved()) progress.lost.reset();
-  if (progress.is_final() && !has_lost_steps(progress)) progress.active = false;
+  if (has_lost_steps(progress)) return;
+  progress.awaits_replay = false;
+  if (progress.is_final()) progress.active = false;
 }
 
 std::optional<Step> end_of_replay(const Cluster& cluster, const Job& job) {
@@ -251,7 +264,7 @@ std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& j
   if (awaits_lost_save(progress))
     return fmt::format(
         "what was saved up to step {} cannot be made whole, and {}", progress.lost->row.step,
-        progress.active || is_pausing(progress) ? "is being computed again"
+        progress.active || is_to_catch_up(progress) ? "is being computed again"
         : progress.is_final() ? "`millrace resume` computes it again, but takes the job no further"
                               : "is computed again when the job is resumed");
   if (!progress.fallbacks.empty() && progress.is_called_off)
@@ -259,6 +272,13 @@ std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& j
         "it has kept {}, from which `millrace resume` computes again whatever is lost, but takes "
         "the job no further",
         name_of(progress.fallbacks.front()));
+  const auto offer = [&](const std::string& what) {
+    return fmt::format(
+        "{}; if the machines that it lacks will not return, `millrace resume {} "
+        "--new-realisation` goes on from that, and marks a break if the steps cannot be repeated",
+        what, job.id);
+  };
+  if (!job.run && has_new_start(cluster, job)) return offer("its start has been computed again");
   if (progress.fallbacks.empty()) return std::nullopt;
   if (is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster))) {
     for (const Dataset* output : output_with(cluster, job, progress.last_save()))
@@ -271,10 +291,7 @@ std::optional<std::string> fallback_warning(const Cluster& cluster, const Job& j
             output->id().kind == DatasetKind::save ? "snapshot of" : "planes and probes before",
             output->id().step, name_of(progress.fallbacks.front()), how_to_forget(output->id()));
   } else if (job.unreadable_since && !job.run) {
-    return fmt::format(
-        "it has kept {}; if the machines that it lacks will not return, `millrace resume {} "
-        "--new-realisation` goes on from that, and marks a break if the steps cannot be repeated",
-        name_of(progress.fallbacks.front()), job.id);
+    return offer("it has kept " + name_of(progress.fallbacks.front()));
   }
   const auto kept = std::ranges::find_if(
       progress.fallbacks, [](const SavePoint& point) { return point.save.has_value(); });

@@ -117,7 +117,12 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   const Arithmetic arithmetic = crew.workers.front()->arithmetic();
   const Author author{crew.layout, arithmetic};
   const Author before = job.next.attempt ? author_of(job) : Author{};
-  if (is_on_trial(job)) attempt.lineages.pop_back();
+  if (is_on_trial(job)) {
+    attempt.lineages.pop_back();
+    if (progress.departed && attempt.layout == before.layout) attempt.refuted = attempt.arithmetic;
+  } else {
+    attempt.refuted.reset();
+  }
   attempt.agreed =
       author == Author{attempt.layout, attempt.arithmetic} ? agreed_on_trial(job) : Step();
   const bool follows_break =
@@ -256,7 +261,8 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
     progress.active = false;
     show(cluster, job, JobState::finished, reason_for_finish(job));
   } else if (!progress.active) {
-    if (job.setbacks < kFailuresToPauseUnsaved)
+    // Steps that were shown as saved are worth any number of lost machines.
+    if ((has_lost_steps(progress) ? job.fruitless : job.setbacks) < kFailuresToPauseUnsaved)
       pause_once_saved(cluster, job);
     else
       pause_at_once(cluster, job);
@@ -272,7 +278,7 @@ void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   ++job.setbacks;
   job.move.reset();
   end_attempt(cluster, job, cause);
-  if (!job.progress().active || ++job.fruitless == 1) return;
+  if ((!job.progress().active && !job.progress().awaits_replay) || ++job.fruitless == 1) return;
   job.retry_at = cluster.now + std::min(std::exp2(static_cast<double>(job.fruitless - 2)),
                                         kLongestBackoffSeconds);
   if (job.fruitless >= kFailuresShownAsPause)
@@ -284,6 +290,7 @@ void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason)
   job.progress().overtaken.reset();
   job.progress().waits_after.reset();
   if (job.progress().live) end_attempt(cluster, job, reason);
+  job.progress().awaits_replay = false;
   cluster.touch(job.id);
   show(cluster, job, state, reason);
 }

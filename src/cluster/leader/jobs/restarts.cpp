@@ -101,11 +101,13 @@ bool restart(Round& round, Job& job) {
 }
 
 void catch_up_to_pause(Round& round, Job& job) {
-  // Steps that were shown as saved are worth waiting for workers.
-  if (!has_unsaved_steps(job) ||
-      (can_begin(round, job) ? !restart(round, job) && !has_lost_steps(job.progress())
-                             : !is_restarting(job)))
-    pause_at_once(round.cluster, job);
+  Cluster& cluster = round.cluster;
+  if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
+  const bool awaits = has_lost_steps(job.progress());
+  const bool is_ready = can_begin(round, job);
+  if (is_ready && awaits && !is_restarting(job)) pause_once_saved(cluster, job);
+  const bool goes_on = is_ready ? restart(round, job) : is_restarting(job);
+  if (!goes_on && !awaits) pause_at_once(cluster, job);
 }
 
 }  // namespace millrace::leader

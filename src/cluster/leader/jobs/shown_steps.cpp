@@ -69,23 +69,26 @@ bool was_last_used(const Job& job, const Author& author) {
   return author == Author{job.next.attempt->layout, job.next.attempt->arithmetic};
 }
 
-// Whether it has just failed to give the rows that were shown, or must not try. What is kept of
-// lost saves depends on the last trial, so no other layout follows their own, which gets furthest.
-bool is_refuted(Cluster& cluster, Job& job, const Crew& crew) {
-  const Author nearest{author_of(job).layout, author_of(crew).arithmetic};
-  return allows_no_trial(cluster, job) ||
-         (is_at_dead_end(cluster, job) &&
-          (was_last_used(job, author_of(crew)) ||
-           (has_lost_steps(job.progress()) && was_last_used(job, nearest))));
-}
-
-// Another build often has the same arithmetic, and another layout never does. So the layout of the
-// shown steps comes first, and the one that is wanted comes last, which ends the trials.
-bool is_tried_first(const Cluster& cluster, const Job& job, const Author& nearest,
-                    const Author& wanted) {
-  return nearest != wanted && nearest.layout.upright &&
-         !(is_on_trial(job) && was_last_used(job, wanted)) &&
-         !(is_at_dead_end(cluster, job) && was_last_used(job, nearest));
+// What is left to try, in order, for steps that cannot have their own author. Another build often
+// has the same arithmetic, and another layout never does. So their own layout comes first, unless
+// that has failed, or the one that is wanted is being tried. What is kept of lost saves depends on
+// the last trial, so no other layout follows their own, which gets furthest.
+std::vector<Author> authors_to_try(Cluster& cluster, Job& job, const Author& wanted) {
+  if (allows_no_trial(cluster, job)) return {};
+  const Author nearest{author_of(job).layout, wanted.arithmetic};
+  const bool has_failed = is_at_dead_end(cluster, job);
+  if (has_failed && was_last_used(job, nearest)) {
+    if (nearest == wanted || has_lost_steps(job.progress())) return {};
+    return {wanted};
+  }
+  const bool was_wanted = was_last_used(job, wanted);
+  const bool skips_nearest =
+      was_wanted &&
+      (has_failed ? job.next.attempt->refuted == wanted.arithmetic : is_on_trial(job));
+  std::vector<Author> authors;
+  if (nearest != wanted && nearest.layout.upright && !skips_nearest) authors.push_back(nearest);
+  if (!has_failed || !was_wanted) authors.push_back(wanted);
+  return authors;
 }
 
 // The saves of the steps that are given up lead nowhere, but their records stay if they join on.
@@ -178,12 +181,12 @@ std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted
                                          std::vector<Worker*> candidates, const Room& room) {
   if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;
   std::optional<Crew> crew = crew_of(author_of(job), cluster, job, candidates, room);
-  if (!crew && is_refuted(cluster, job, wanted)) return std::nullopt;
-  const Author nearest{author_of(job).layout, author_of(wanted).arithmetic};
-  if (!crew && is_tried_first(cluster, job, nearest, author_of(wanted)))
-    crew = crew_of(nearest, cluster, job, std::move(candidates), room);
-  if (!crew) return wanted;
-  crew->only_catches_up = true;
+  if (!crew)
+    for (const Author& author : authors_to_try(cluster, job, author_of(wanted))) {
+      if (author == author_of(wanted)) return wanted;
+      if ((crew = crew_of(author, cluster, job, candidates, room))) break;
+    }
+  if (crew) crew->only_catches_up = true;
   return crew;
 }
 
@@ -192,8 +195,12 @@ std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
   if (!is_dead_end && !allows_no_trial(cluster, job)) return std::nullopt;
   const std::vector<Worker*> healthy = healthy_workers(cluster);
   const auto best = choose_crew(cluster, job, healthy, job.spec().fewest, true);
+  const auto is_at_hand = [&](const Author& author) {
+    return author == author_of(*best) || has_crew_of(author, cluster, job);
+  };
   if (has_crew_of(author_of(job), cluster, job) ||
-      (best ? !is_refuted(cluster, job, *best) : !is_dead_end))
+      (best ? std::ranges::any_of(authors_to_try(cluster, job, author_of(*best)), is_at_hand)
+            : !is_dead_end))
     return std::nullopt;
   return what_shown_steps_need(job, healthy, "up");
 }
@@ -306,9 +313,15 @@ bool is_pausing(const Progress& progress) {
          (progress.state == JobState::running || progress.state == JobState::recovering);
 }
 
+bool is_to_catch_up(const Progress& progress) {
+  return is_pausing(progress) ||
+         (progress.awaits_replay && !progress.active && progress.state == JobState::paused);
+}
+
 void pause_once_saved(Cluster& cluster, Job& job) {
   if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
   job.retry_at = kLongAgo;
+  job.progress().awaits_replay = has_lost_steps(job.progress());
   show(cluster, job, JobState::recovering, "it pauses once the steps that were shown are saved");
 }
 

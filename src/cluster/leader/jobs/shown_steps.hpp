@@ -66,6 +66,8 @@ void depart_from_log(Cluster& cluster, Job& job, Step step);
 
 // Whether its user has paused it, but it has yet to save the steps that were shown.
 bool is_pausing(const Progress& progress);
+// The same, or it has paused meanwhile, and will compute its lost save again once it can.
+bool is_to_catch_up(const Progress& progress);
 
 // For a job that is to pause, and has no attempt. If it has such steps, the queue gives it one more
 // attempt, which only catches up and saves.
