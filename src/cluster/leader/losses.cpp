@@ -5,7 +5,9 @@
 
 namespace millrace::leader {
 
-bool has_lost_case(const Job& job) { return job.spec().wanted == 0 && !lacks_parts(job.spec()); }
+bool has_lost_case(const Job& job) {
+  return job.spec().is_placeholder() && !lacks_parts(job.spec());
+}
 
 Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
   Progress progress{.state = JobState::failed,
@@ -25,8 +27,9 @@ Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
 }
 
 std::optional<std::string> loss_of(const Cluster& cluster, const Job& job) {
-  if (lacks_parts(job.spec())) return "its unpacking has not finished";
-  if (has_lost_case(job)) return "every coordinator has lost its case";
+  if (job.spec().is_placeholder())
+    return has_lost_case(job) ? "every coordinator has lost its case"
+                              : "its unpacking has not finished";
   if (job.has_lost_attempt && !job.next.attempt)
     return "every coordinator has lost the record of its attempts; its next attempt makes a new "
            "one, and a new job can start from its last save";
@@ -49,7 +52,7 @@ void require_nothing_lost(const Cluster& cluster, const Job& job) {
 }
 
 void require_parent_whole(const Cluster& cluster, const Job& parent, const DatasetId& field) {
-  if (lacks_parts(parent.spec()) || has_lost_case(parent) || cluster.lost_datasets.contains(field))
+  if (parent.spec().is_placeholder() || cluster.lost_datasets.contains(field))
     fail<BadInput>("no job can start from job {}: {}", parent.id, loss_of(cluster, parent).value());
 }
 

@@ -222,8 +222,8 @@ struct Unpacking : Uploads {
     pack.emplace(world, world.ask("hold", source, {{"pack", true}}).body, 2);
   }
 
-  // Gives the answer to its last stage.
-  Json run_part(Index part) {
+  // Gives the body of its last stage.
+  Json send_part(Index part) {
     Json body = pack->description;
     body["job"] = job = world.ask("unpack", "begin", body).body["job"];
     const Json opened =
@@ -232,8 +232,9 @@ struct Unpacking : Uploads {
     for (const Index slab : opened["missing"])
       if (slab / 2 == part - 1) send({slab});
     if (part == 1) world.ask("unpack", "rows", {{"job", job}, {"rows", Json::binary(pack->rows)}});
-    return world.ask("unpack", "finish", body).body;
+    return body;
   }
+  Json run_part(Index part) { return world.ask("unpack", "finish", send_part(part)).body; }
 
   std::optional<Pack> pack;
   JobId job;
@@ -256,6 +257,25 @@ TEST_F(Unpacking, APartThatIsDoneOutlastsTheLeaderAndEveryDiskInTurn) {
   world.run_for(5);
   for (const auto& [key, manifest] : world.store.manifests)
     EXPECT_TRUE(world.machines.is_whole(manifest)) << key;
+}
+
+TEST_F(Unpacking, ItsSaveIsNoSnapshotThoughABusyLeaderCrashesAsItEnds) {
+  // Other records come before the job's in the batch, which at some count has room for no more.
+  for (Index others = 12; others < 17; ++others) {
+    run_part(1);
+    const Json body = send_part(2);
+    world.run_for(10);
+    world.longest_commit_seconds = 5;
+    for (Index other = 0; other < others; ++other)
+      world.send(world.submission(small_case(1, 1), "ada"));
+    world.send({"admin", true, "unpack", "finish", body});
+    world.run_until([&] { return progress_of(world.store, job)->save.has_value(); }, 60);
+    world.longest_commit_seconds = 0;
+    world.replace_leader(1);
+    world.run_for(10);
+    EXPECT_EQ(world.status(job)["snapshots"], Json::array()) << others;
+    world.ask("unpack", "close", {{"job", job}});
+  }
 }
 
 TEST_F(Unpacking, APartThatWasLostIsNamedAndCanBeSentAgain) {

@@ -21,7 +21,7 @@ constexpr double kLatestEnd = 1e30;
 void require_resumable(const Job& job) {
   if (job.progress().state == JobState::cancelled)
     fail<BadInput>("job {} was cancelled; a new job can start from its last save", job.id);
-  if (job.progress().blown_up || job.spec().wanted == 0)
+  if (job.progress().blown_up || job.spec().is_placeholder())
     fail<BadInput>("job {} cannot go on: {}", job.id, job.progress().reason);
 }
 

@@ -109,7 +109,8 @@ AttemptRecord attempt_in(const Request& request, const Grid& grid, Step step) {
 Json records_to_pack(const Job& job) {
   const auto& [spec, attempt, progress] = *job.durable;
   const StartKind start = spec->settings.initial.kind;
-  if (spec->wanted == 0) fail<BadInput>("job {} cannot be packed: {}", job.id, progress.reason);
+  if (spec->is_placeholder())
+    fail<BadInput>("job {} cannot be packed: {}", job.id, progress.reason);
   if (!beginning(*job.durable) && (start == StartKind::file || start == StartKind::job))
     fail<BadInput>("job {} has no field to start from yet, so it cannot be packed", job.id);
   Json records{{"spec", pack(*spec)}, {"progress", pack(progress)}};

@@ -163,7 +163,12 @@ bool finish(Cluster& cluster, Job& job, const Request& request) {
   if (is_complete(cluster, job)) halt(cluster, job, JobState::finished, reason_for_finish(job));
   cluster.touch(job.id);
   for (const auto& [dataset, kept] : datasets) {
-    if (std::exchange(dataset->next.kept, kept) != kept) cluster.touch(dataset->next.manifest.id);
+    if (std::exchange(dataset->next.kept, kept) == kept) continue;
+    // Between two batches, a new leader would take the job's save for a snapshot.
+    if (dataset == datasets[0].first)
+      job.new_datasets.push_back(dataset->id());
+    else
+      cluster.touch(dataset->id());
   }
   return true;
 }
@@ -182,7 +187,7 @@ Json carry_out(Cluster& cluster, const Request& request) {
   const JobId id = request.body.at("job");
   Job* const job = find(cluster.jobs, id);
   if (job == nullptr || job->deleted || job->spec().user != request.user ||
-      (job->spec().wanted == 0 && !is_being_unpacked(*job)))
+      (job->spec().is_placeholder() && !is_being_unpacked(*job)))
     fail<BadInput>("job {} has been cancelled or deleted, or is not yours", id);
 
   // Another part's client may have finished it.
@@ -213,7 +218,7 @@ Json carry_out(Cluster& cluster, const Request& request) {
 }  // namespace
 
 bool lacks_parts(const JobSpec& spec) {
-  return spec.wanted == 0 && spec.request_id.starts_with(kRequestPrefix);
+  return spec.is_placeholder() && spec.request_id.starts_with(kRequestPrefix);
 }
 
 bool is_being_unpacked(const Job& job) {
