@@ -85,7 +85,8 @@ void Run::step_on(PeerLinks& links) try {
     const bool required = last || snapshot || observers_.needs_save();
     std::optional<SaveNotice> notice;
     if (required || signal == Signal::save || at_periodic_save())
-      notice = {.snapshot = snapshot, .last = last, .finished = at_end()};
+      notice = {
+          .snapshot = snapshot, .last = last, .finished = at_end(), .converged = has_converged()};
     if (!notice && signal != Signal::takeover) continue;
     const Verdict verdict = agree(required, last);
     if (verdict == Verdict::takeover) make_takeover(links, notice);
@@ -272,10 +273,12 @@ void Run::read_beginning(const Manifest& manifest, const std::function<void(Arra
 }
 
 // Steps that were shown may have had no `until_converged`, or a stricter one.
+bool Run::has_converged() const {
+  return observers_.end_job() && simulation_.flow().step >= launch_.assignment.shown;
+}
+
 bool Run::at_end() const {
-  const Step step = simulation_.flow().step;
-  return settings_.time.reached_exactly(step, passed_time_) ||
-         (observers_.end_job() && step >= launch_.assignment.shown);
+  return settings_.time.reached_exactly(simulation_.flow().step, passed_time_) || has_converged();
 }
 
 bool Run::pass_snapshot_times() {

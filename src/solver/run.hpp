@@ -39,6 +39,7 @@ class Run {
   void start_stepping();
   void make_schedule(bool rolled_back);
 
+  bool has_converged() const;
   bool at_end() const;
   bool pass_snapshot_times();  // whether the last step reached one
   bool is_on_trial() const;

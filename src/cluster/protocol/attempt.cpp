@@ -13,7 +13,7 @@ MILLRACE_JSON(Rehearsal, job, settings, layout)
 MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop, takeover, is_over,
               seconds_between_failures)
 MILLRACE_JSON(WrittenShard, dataset, record)
-MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished)
+MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished, converged)
 MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
                    {SolverPhase::stepping, "stepping"}, {SolverPhase::done, "done"},
                    {SolverPhase::blown_up, "blown_up"}, {SolverPhase::unreadable, "unreadable"},

@@ -92,6 +92,7 @@ struct SaveNotice {
   bool snapshot = false;                 // keep it for good
   bool last = false;                     // the attempt ends with this save
   bool finished = false;                 // the job has reached its end
+  bool converged = false;                // it has met `until_converged`; 0.2.0 does not say
 
   // If it cannot commit, the attempt must end; any other save can be abandoned for a later one.
   bool required() const { return snapshot || last || records.has_value(); }

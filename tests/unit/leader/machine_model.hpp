@@ -152,6 +152,7 @@ class Machines {
   bool waits_for_silence(Solver& solver, const DatasetId& id) const;
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
+  bool has_converged(const Team& team) const;
   bool is_at_end(const Team& team) const;
   void save(Team& team, bool last);
   void join(Machine& machine, const Duty& duty);

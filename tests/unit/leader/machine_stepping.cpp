@@ -102,13 +102,16 @@ bool Machines::is_ready(Team& team, double seconds) {
   return false;
 }
 
+bool Machines::has_converged(const Team& team) const {
+  return team.assignment->settings.time.until_converged && team.field.step == converges_at &&
+         (team.field.step >= team.assignment->shown ||
+          team.ranks[0]->machine->info.assignment_version < kAssignmentVersion);
+}
+
 bool Machines::is_at_end(const Team& team) const {
-  const TimeSettings& time = team.assignment->settings.time;
-  return time.reached_exactly(team.field.step,
-                              rounds_times ? with_rounding(team.field.time) : team.field.time) ||
-         (time.until_converged && team.field.step == converges_at &&
-          (team.field.step >= team.assignment->shown ||
-           team.ranks[0]->machine->info.assignment_version < kAssignmentVersion));
+  const double time = rounds_times ? with_rounding(team.field.time) : team.field.time;
+  return team.assignment->settings.time.reached_exactly(team.field.step, time) ||
+         has_converged(team);
 }
 
 void Machines::save(Team& team, bool last) {
@@ -116,6 +119,8 @@ void Machines::save(Team& team, bool last) {
   const Step step = team.field.step, after = std::exchange(team.last_save, step);
   const ByteView field = bytes_of(std::span(&team.field, 1));
   SaveNotice notice{.step = step, .last = last, .finished = is_at_end(team)};
+  notice.converged =
+      has_converged(team) && team.ranks[0]->machine->info.assignment_version == kAssignmentVersion;
   notice.header = {{assignment.settings.grid, step, team.field.time},
                    {{"field", {field.begin(), field.end()}}}};
   if (!rounds_times) notice.header.scalars["observers"] = encode(Json::object());

@@ -111,15 +111,25 @@ TEST_P(WeakSavesEitherWay, OneThatReturnsCountsWithAllItsRecordsThoughSomeWereMa
 }
 
 TEST_P(WeakSavesEitherWay, AJobThatHadConvergedEndsWhereItDid) {
-  converge_alone();
+  finish_alone(converging_at_400());
   begin_replay();
   if (GetParam()) world_.machines.start(world_.machine(0));
   expect_whole();
   EXPECT_EQ(status()["step"], 400);
 }
 
+TEST_F(WeakSaves, AJobThatHadShownItsConvergedStepWithoutSavingItEndsThere) {
+  save_alone(converging_at_400());
+  world_.run_until([&] { return saved() == 390; }, 200);
+  world_.machine(0).full_until = kForEver;
+  world_.run_until([&] { return world_.seen[job_].step == 400; }, 10);
+  swap_own_disk_for_others();
+  expect_whole();
+  EXPECT_EQ(status()["step"], 400);
+}
+
 TEST_F(WeakSaves, AJobThatHadConvergedCanBeExtendedWhileItIsComputedAgain) {
-  converge_alone();
+  finish_alone(converging_at_400());
   begin_replay();
   world_.ask("extend", job_, {{"steps", 500}});
   expect_whole();

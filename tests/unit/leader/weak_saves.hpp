@@ -90,11 +90,11 @@ class WeakSaves : public testing::Test {
     stop_others();
     world_.run_until(job_, "finished", 250);
   }
-  void converge_alone() {
+  Case converging_at_400() {
     Case settings = with_output(kEndless);
     settings.time.until_converged = 0.01;
     world_.machines.converges_at = Step(400);
-    finish_alone(settings);
+    return settings;
   }
   void finish_and_lose_records(Index steps, Step lost) {
     finish_alone(with_output(steps));

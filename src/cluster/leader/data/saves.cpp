@@ -113,7 +113,9 @@ void commit(Cluster& cluster, Job& job, Step step) {
   add_to_job(cluster, job, save, DatasetKind::save);
   if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
   const Row& row = job.log.at(step);
-  const bool has_ended = save.notice->finished && !job.next.attempt->until;
+  // A solver takes the end of a leg for the job's.
+  const bool has_ended =
+      save.notice->converged || (save.notice->finished && !job.next.attempt->until);
   advance_save(cluster, job,
                {job.new_datasets.front(), row, has_ended ? error_met_at(job, row) : std::nullopt});
   Progress& progress = job.progress();
