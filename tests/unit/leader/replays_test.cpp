@@ -247,7 +247,7 @@ TEST_F(WeakSaves, APausedJobWhoseSolversKeepCrashingGivesItsReplayUpAndStaysPaus
   for (auto& [name, machine] : world_.machines.all) machine.crashes_solvers = true;
   swap_own_disk_for_others();
   world_.run_for(300);
-  EXPECT_EQ(status()["attempt"], 5);
+  EXPECT_EQ(status()["attempt"], 4);
   EXPECT_EQ(status()["state"], "paused");
   EXPECT_THAT(status()["warnings"].dump(), HasSubstr("when the job is resumed"));
 }

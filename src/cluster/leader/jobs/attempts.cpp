@@ -261,8 +261,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
     progress.active = false;
     show(cluster, job, JobState::finished, reason_for_finish(job));
   } else if (!progress.active) {
-    // Steps that were shown as saved are worth any number of lost machines.
-    if ((has_lost_steps(progress) ? job.fruitless : job.setbacks) < kFailuresToPauseUnsaved)
+    if (job.setbacks < kFailuresToPauseUnsaved)
       pause_once_saved(cluster, job);
     else
       pause_at_once(cluster, job);
@@ -278,7 +277,7 @@ void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   ++job.setbacks;
   job.move.reset();
   end_attempt(cluster, job, cause);
-  if ((!job.progress().active && !job.progress().awaits_replay) || ++job.fruitless == 1) return;
+  if (!job.progress().active || ++job.fruitless == 1) return;
   job.retry_at = cluster.now + std::min(std::exp2(static_cast<double>(job.fruitless - 2)),
                                         kLongestBackoffSeconds);
   if (job.fruitless >= kFailuresShownAsPause)

@@ -178,7 +178,7 @@ void watch_trial(Cluster& cluster, Job& job) {
 }
 
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
-                                         std::vector<Worker*> candidates, const Room& room) {
+                                         const std::vector<Worker*>& candidates, const Room& room) {
   if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;
   std::optional<Crew> crew = crew_of(author_of(job), cluster, job, candidates, room);
   if (!crew)

@@ -40,7 +40,7 @@ ShownSizes sizes_to_repeat(const Job& job);
 // The crew to start with, given the one that the job would take if all its steps were saved.
 // `candidates` are all the workers that it may use. Nothing if it has to wait for others.
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
-                                         std::vector<Worker*> candidates, const Room& room);
+                                         const std::vector<Worker*>& candidates, const Room& room);
 
 // What a job whose trial has failed waits for. The `workers` that it could have are `how`, as "up".
 std::string what_shown_steps_need(const Job& job, std::span<Worker* const> workers,
