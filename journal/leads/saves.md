@@ -71,6 +71,6 @@ Later runs, from seed 1,000,000 on, failed as follows. CI plays seeds of each ca
 | `lacks_room` does not look at full holders, and on disks of 30 MB a save failed for 230 s | [A bug](../bugs/last-save-waits-if-every-disk-is-full.md). A run with a probe passed, and at first hid it |
 | A branch's start is lost while its parent's last save is whole, and their build has gone | True, by reading, and left so. Only a trial could make the start again, and that would replace a whole save with other bits. It takes more losses than `protection` showed. The parent's fallback stays, and a new branch can start from it |
 | A disk that dies just after a save was written to it counts until its next full list of files, which the model sends every 30 s | True, and within the time that the manual gives a dead disk. It counts as one of the three losses |
-| A paused job whose trial is refuted says only "paused on request". A branch that has never saved is not told of `--new-realisation` either | True, by reading. There was no time. `resume` makes the first give the full reason |
-| Once the wanted layout is refuted, the old one is not tried if it gets room later | True, by reading, until the wanted layout or the build changes. Trying it could make the two alternate, unless refuted trials were recorded |
+| A paused job whose trial is refuted says only "paused on request". A branch that has never saved is not told of `--new-realisation` either | Reproduced and fixed: [the first](../bugs/paused-replay-ends-at-a-reboot.md), [the second](../bugs/branch-is-not-told-of-its-new-start.md) |
+| Once the wanted layout is refuted, the old one is not tried if it gets room later | [Reproduced and fixed](../bugs/shown-layout-is-not-tried-once-it-gets-room.md) |
 | That an archived snapshot has moved to another worker is forgotten at a change of leader | Reproduced, and [fixed](../bugs/moved-snapshot-is-given-up-after-a-change-of-leader.md) |
