@@ -112,6 +112,23 @@ def test_a_stratified_flow_whose_turbulence_dies_says_so_and_is_not_converged(tm
     assert "relaminarising" in summary["warnings"][0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a run's errors know nothing of the direction that its rolls never take")
+def test_seeds_whose_rolls_lie_differently_agree_within_their_errors(case, tmp_path):
+    means, errors = [], []
+    for seed in 1, 2, 3:
+        path = case(grid={"size": [4.0, 2.0, 4.0], "cells": [16, 16, 16], "stretch": 1.0},
+                    flow={"viscosity": 0.0126}, initial={"kind": "rest", "seed": seed},
+                    time={"end_time": 1000.0},
+                    scalars=[{"name": "b", "buoyancy": 1.0, "noise": 0.01, "bottom_value": 0.5,
+                              "top_value": -0.5}])
+        millrace("run", path, "--out", tmp_path / str(seed), "--threads", 1, "--workers", 1)
+        with h5py.File(tmp_path / str(seed) / "statistics.h5") as file:
+            means.append(file["ww"][8])
+            errors.append(file["errors/ww"][8])
+    assert np.ptp(means) < 4 * max(errors)
+
+
 def test_the_report_has_the_indicator_and_a_spectrogram_that_peaks_at_the_streaks(converged):
     figures = figures_in(converged / "report.html")
     indicator = figures["Indicator of the log law"]["series"][0]

@@ -5,7 +5,6 @@
 #include "cli/jobs/case_variants.hpp"
 #include "cli/jobs/status_text.hpp"
 #include "cli/jobs/submission.hpp"
-#include "cluster/client/held_job.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -18,13 +17,13 @@ struct AmendOptions {
 
 // `resize`, --workers and an earlier release's `extend` change a job but not its text, and must not
 // be undone.
-std::string present_text(const JobResults& job, const std::string& name) {
-  std::string text = job.status().at("case");
+std::string present_text(const Json& job, const std::string& name) {
+  std::string text = job.at("status").at("case");
   const Case written = parse_case(text, name);
   const auto carry = [&](const char* key, const auto& now, const auto& then) {
     if (now && now != then) text = with_key(text, name, key, Json(*now).dump());
   };
-  const Case& present = job.settings();
+  const auto present = job.at("settings").get<Case>();
   carry("time.steps", present.time.steps, written.time.steps);
   carry("time.end_time", present.time.end_time, written.time.end_time);
   if (!present.time.until_converged) text = without_key(text, name, "time", "until_converged");
@@ -40,10 +39,10 @@ Json amendment(const Client& client, const AmendOptions& options) {
         case_with(options.case_file, read_case_text(options.case_file), {}, options.sets));
   if (options.sets.words.empty())
     throw BadInput("say what to change, with --set KEY=VALUE or a case file");
-  const HeldJob job(client, options.job);
-  const std::string name = job.status().at("file_name");
+  const Json job = client.another().post(job_path(options.job) + "/hold", {{"case_only", true}});
+  const std::string name = job.at("status").at("file_name");
   Json request = case_request(case_with(name, present_text(job, name), {}, options.sets));
-  request["edition"] = job.edition();
+  request["edition"] = job.value("edition", "");
   return request;
 }
 

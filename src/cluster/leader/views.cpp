@@ -300,8 +300,12 @@ Json workers_view(const Cluster& cluster) {
     entry["damaged"] = worker.record.damaged;
     const bool odd = !kinds.empty() && !worker.record.down && !worker.is_outdated() &&
                      !worker.has(kinds.front().first);
-    entry["note"] = odd ? "its build or arithmetic differs from most, so it cannot share their jobs"
-                        : standing_note(cluster, worker);
+    std::string note = standing_note(cluster, worker);
+    if (odd)
+      note +=
+          fmt::format("{}its build or arithmetic differs from most, so it cannot share their jobs",
+                      note.empty() ? "" : "; ");
+    entry["note"] = note;
   }
   return view;
 }

@@ -25,6 +25,15 @@ struct Releases : testing::Test {
   World world{5, 1};
 };
 
+TEST_F(Releases, AWorkerOfTheRarerBuildStillSaysWhatElseIsWrongWithIt) {
+  make_old(true);
+  world.machine(0).full_until = world.now + 100;
+  world.run_for(20);
+  const std::string note = world.leader().workers()[0].at("note");
+  EXPECT_NE(note.find("its disk is full"), std::string::npos) << note;
+  EXPECT_NE(note.find("differs from most"), std::string::npos) << note;
+}
+
 TEST_F(Releases, AJobThatOldWorkersCanReadRunsAndRestartsOnThem) {
   make_old(true);
   const JobId job = world.submit(small_case(3, 1'000'000));

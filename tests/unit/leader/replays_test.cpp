@@ -13,6 +13,7 @@ TEST_F(WeakSaves, OneThatIsLostIsComputedAgainFromTheSafeOneAndNoOlderIsShown) {
   start_others();
   world_.run_until([&] { return world_.has_leader() && status()["attempt"] > 1; }, 40);
   EXPECT_EQ(world_.ask("hold", job_).status, 503);
+  EXPECT_TRUE(world_.ask("hold", job_, {{"case_only", true}}).body.contains("edition"));
   world_.replace_leader(1);
   await_a_new_save(60);
   EXPECT_EQ(protection(), 3);

@@ -54,6 +54,11 @@ class Holding {
     if (request.body.contains("parts")) part_.emplace(cluster, job, request);
   }
 
+  Json case_only() const {
+    require_nothing_lost(cluster_, job_);
+    return case_view();
+  }
+
   Json make() {
     const auto mark = mark_by_id(request_);
     const std::string ending = mark ? fmt::format("{:016x}", *mark)
@@ -164,8 +169,15 @@ class Holding {
       for (const DatasetId& id : *ids) set(id, listing(holder));
   }
 
+  Json case_view() const {
+    return {{"status", status_view(cluster_, job_)},
+            {"settings", job_.durable->spec->settings},
+            {"edition", edition_of(*job_.durable->spec)}};
+  }
+
   Json reply(const std::string& name, const Contents& contents, const Json& records) const {
-    Json status = status_view(cluster_, job_);
+    Json view = case_view();
+    Json& status = view["status"];
     if (!contents.save) {
       status["saved_step"] = 0;
       status["saved_time"] = 0.0;
@@ -173,17 +185,15 @@ class Holding {
       status["saved_step"] = contents.save->step;
       status["saved_time"] = held->durable->manifest.header.field.time;
     }
-    return {{"hold", name},
-            {"start", contents.start},
-            {"job_records", records},
-            {"status", std::move(status)},
-            {"settings", job_.durable->spec->settings},
-            {"all_planes", job_.durable->spec->all_planes},
-            {"archived_probes", job_.durable->spec->archived_probes},
-            {"edition", edition_of(*job_.durable->spec)},
-            {"save", contents.save},
-            {"snapshots", contents.snapshots},
-            {"records", contents.records}};
+    view.update({{"hold", name},
+                 {"start", contents.start},
+                 {"job_records", records},
+                 {"all_planes", job_.durable->spec->all_planes},
+                 {"archived_probes", job_.durable->spec->archived_probes},
+                 {"save", contents.save},
+                 {"snapshots", contents.snapshots},
+                 {"records", contents.records}});
+    return view;
   }
 
   Cluster& cluster_;
@@ -196,6 +206,7 @@ class Holding {
 
 Json hold(Cluster& cluster, Job& job, const Request& request) {
   Holding holding(cluster, job, request);
+  if (field<bool>(request.body, "case_only") == true) return holding.case_only();
   const auto renewed = field<std::string>(request.body, "hold");
   return renewed ? holding.renew(*renewed) : holding.make();
 }
