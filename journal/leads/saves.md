@@ -56,7 +56,7 @@ Later runs, from seed 1,000,000 on, failed as follows. CI plays seeds of each ca
 | 6000280 | The safest way was let go | The oracle was wrong. A fallback went when it survived two losses, as its successor did. Its repair was reported just afterwards, and was stored in the same batch |
 | 7000191 | Protection of 0 is overstated | The audit was wrong. If 0 was a job's first claim, it counted the 24 s from the start of the schedule. That claim was 9 s old |
 | 6010562 | No save survives what was owed | A bug: [a drain lowered what was asked at once](../bugs/drain-lets-the-safer-save-go.md) |
-| 7000728 | A job never pauses | Open. Its only save was lost, and every disk that was left was full. It is meant to compute that save again before it pauses, but `status` then no longer says that it waits for room |
+| 7000728 | A job never pauses | A bug: [it waited for room to compute its lost save again, and did not say so](../bugs/paused-replay-hides-its-lack-of-room.md) |
 
 ## Fallbacks
 

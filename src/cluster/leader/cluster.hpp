@@ -196,6 +196,7 @@ struct Job {
   double retry_at = kLongAgo;
   Index setbacks = 0;   // failed attempts since the last save
   Index fruitless = 0;  // and since the last new row, lost machines aside
+  Index crashes = 0;    // how many of those were crashes of a solver
   // In how many of its setbacks each machine may have been the one at fault.
   std::map<NodeName, Index> suspicions;
   double seconds_per_step = 0;

@@ -154,6 +154,24 @@ TEST(Recovery, SolversThatAlwaysCrashFailTheJobUntilItIsResumed) {
   world.run_until(job, "finished", 30);
 }
 
+TEST(Recovery, TriesToReadASaveDoNotCountAsCrashes) {
+  World world(2, 1);
+  const JobId job = world.submit(small_case(1, kEndless));
+  const auto await_attempt = [&](Index number) {
+    world.run_until([&] { return world.status(job)["attempt"] >= number; }, 600);
+  };
+  world.run_until([&] { return world.seen[job].saved_step >= 20; }, 30);
+  world.crash(world.machine(1));
+  world.machines.wipe(world.machine(0));
+  world.machines.start(world.machine(0));
+  await_attempt(11);
+  world.run_for(10);
+  for (auto& [name, machine] : world.machines.all) machine.crashes_solvers = true;
+  world.machines.start(world.machine(1));
+  world.run_until(job, "failed", 600);
+  EXPECT_EQ(world.status(job)["attempt"], 11 + 8);
+}
+
 TEST(Recovery, ABlowUpKeepsItsRowsAndIsNeverSavedOrRetried) {
   Running run(1);
   run.world.machines.blow_up_at = Step(40);

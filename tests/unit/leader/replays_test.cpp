@@ -253,6 +253,27 @@ TEST_F(WeakSaves, APausedJobWhoseSolversKeepCrashingGivesItsReplayUpAndStaysPaus
   EXPECT_THAT(status()["warnings"].dump(), HasSubstr("when the job is resumed"));
 }
 
+TEST_P(WeakSavesEitherWay, APausedJobSaysThatItsReplayLacksRoomAndMakesItOnceThereIsSome) {
+  save_alone();
+  pause();
+  for (Index number = 1; number < 6; ++number) {
+    if (GetParam())
+      leave_room(world_.machine(number), -world_.machine(number).info.disk_bytes);
+    else
+      world_.machine(number).full_until = kForEver;
+  }
+  swap_own_disk_for_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
+  world_.run_for(200);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_THAT(status().value("reason", ""), HasSubstr("waiting for room"));
+  for (auto& [name, machine] : world_.machines.all) machine.full_until = machine.foreign_bytes = 0;
+  world_.run_for(400);
+  EXPECT_EQ(status()["reason"], "paused on request");
+  EXPECT_EQ(protection(), 3);
+}
+
 TEST_P(WeakSavesEitherWay, TheReplayOfAPausedJobOutlastsARestartOfAllWorkersUnlessItIsStopped) {
   const bool is_stopped = GetParam();
   start();

@@ -477,9 +477,10 @@ TEST(Schedule, AWeakShardIsReconsidered) {
   EXPECT_NO_THROW(schedule.run());
 }
 
-// In these, the steps alone take over 1,500 s, on machines that cannot be left.
+// In two, the steps alone take over 1,500 s, on machines that cannot be left. In the last, a job
+// that has gone back is paused while every disk is full.
 TEST(Schedule, JobsGoOnThoughSlowly) {
-  for (const Index seed : {1003516, 1003852})
+  for (const Index seed : {1003516, 1003852, 7000728})
     play_one<Schedule>(seed, [](Schedule& schedule) {
       schedule.favour_lasting_faults();
       schedule.run();

@@ -1,8 +1,6 @@
 // What a job keeps while its saves are weak, and for how long.
 #include "leader/weak_saves.hpp"
 
-#include <gtest/gtest-spi.h>
-
 namespace millrace::model {
 namespace {
 
@@ -310,8 +308,7 @@ TEST_F(WeakSaves, TheMachineOfOneIsAwaitedThoughOutputHasBeenMissedForLonger) {
   EXPECT_GE(world_.run_until(has_gone_back, 60), 15);
 }
 
-// Expected to fail. Each try counts as a running job, and ends the wait.
-TEST_F(WeakSaves, KnownIssueVainTriesToReadOnePutOffGoingBack) {
+TEST_F(WeakSaves, VainTriesToReadOneDoNotPutOffGoingBack) {
   start();
   stop_others(2);
   world_.run_until([&] { return saved() > 600; }, 200);
@@ -321,8 +318,7 @@ TEST_F(WeakSaves, KnownIssueVainTriesToReadOnePutOffGoingBack) {
   world_.machines.start(world_.machine(0));
   start_others(2);
   world_.run_for(100);
-  const bool has_gone_back = progress_of(world_.store, job_)->lost.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gone_back), "has_gone_back");
+  EXPECT_TRUE(progress_of(world_.store, job_)->lost.has_value());
 }
 
 TEST_P(WeakSavesEitherWay, ANeededOneCommitsIfOnlyItsOwnShardsFitAndTheSafeOneIsKept) {

@@ -164,8 +164,10 @@ void choose_save(Cluster& cluster, Job& job) {
   // Without a save of its own, it can only be told to take a start that has been made again.
   if ((progress.fallbacks.empty() || !job.next.attempt) && !lacks_start(cluster, job))
     return job.unreadable_since.reset();
-  const bool lacks_save =
-      !job.run && !is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster));
+  const bool is_whole = is_readable_on(cluster, job, progress.last_save(), up_nodes(cluster));
+  // Bad copies are tried, for they may give every chunk between them. Only a step shows that.
+  if (!is_whole && job.run && !job.run->first_row_at) return;
+  const bool lacks_save = !is_whole && !job.run;
   job.saveless_since =
       lacks_save ? std::optional(job.saveless_since.value_or(cluster.now)) : std::nullopt;
   const SavePoint* point = best_sure_fallback(cluster, job);

@@ -275,6 +275,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
 void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   count_failure(cluster, job);
   ++job.setbacks;
+  if (job.fruitless == 0) job.crashes = 0;
   job.move.reset();
   end_attempt(cluster, job, cause);
   if (!job.progress().active || ++job.fruitless == 1) return;

@@ -43,7 +43,7 @@ void end_in_crash(Cluster& cluster, Job& job, Rank rank) {
   const std::string cause = fmt::format("the solver crashed on {}: {}", worker.name(), what);
   blame(cluster, worker, what);
   fail_attempt(cluster, job, cause);
-  if (job.fruitless >= kCrashesToFail)
+  if (++job.crashes >= kCrashesToFail)
     halt(cluster, job, JobState::failed,
          fmt::format("{} attempts in a row made no progress; in the last, {}", job.fruitless,
                      cause));

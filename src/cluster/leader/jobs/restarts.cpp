@@ -28,6 +28,17 @@ bool has_rivals(const Round& round, const Job& job) {
                              [&](const Job* other) { return other != &job && !other->run; });
 }
 
+// Nothing if it could start now, or only has to await workers that are busy.
+std::optional<std::string> why_no_crew(Round& round, Job& job) {
+  const Index fewest = job.spec().fewest;
+  const Workers open = round.open_to(job, round.free);
+  const bool may_have_one = std::ssize(open) < fewest
+                                ? std::ssize(healthy_workers(round.cluster)) >= fewest
+                                : choose_crew(round.cluster, job, open, fewest).has_value();
+  if (may_have_one) return std::nullopt;
+  return what_it_waits_for(round.cluster, job, open, fewest);
+}
+
 }  // namespace
 
 Crew without_others_workers(Round& round, Job& job, Crew crew) {
@@ -105,9 +116,11 @@ void catch_up_to_pause(Round& round, Job& job) {
   if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
   const bool awaits = has_lost_steps(job.progress());
   const bool is_ready = can_begin(round, job);
-  if (is_ready && awaits && !is_restarting(job)) pause_once_saved(cluster, job);
-  const bool goes_on = is_ready ? restart(round, job) : is_restarting(job);
-  if (!goes_on && !awaits) pause_at_once(cluster, job);
+  const auto lack = is_ready && awaits ? why_no_crew(round, job) : std::nullopt;
+  if (is_ready && awaits && !lack && !is_restarting(job)) pause_once_saved(cluster, job);
+  if (is_ready ? restart(round, job) : is_restarting(job)) return;
+  if (!awaits) pause_at_once(cluster, job);
+  if (lack) show(cluster, job, JobState::paused, *lack);
 }
 
 }  // namespace millrace::leader

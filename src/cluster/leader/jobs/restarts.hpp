@@ -17,7 +17,7 @@ bool restart(Round& round, Job& job);
 
 // It waits for machines no longer than any job that has lost one, and never in the queue. Only
 // steps that were shown as saved are worth any wait, and it is paused while that is for more than
-// workers.
+// busy workers.
 void catch_up_to_pause(Round& round, Job& job);
 
 }  // namespace millrace::leader
