@@ -11,6 +11,6 @@ the next id would not do by itself, as a job is acknowledged before they hear of
 the workers' lists of deleted datasets.
 
 **Test.** `TheIdOfAJobThatWasOnlyQueuedIsNeverUsedAgain` in `tests/unit/leader/losses_test.cpp`. `test_operating.py` had
-asked for the very next id, and now asks for 100001.
+asked for the very next id, and now asks for one beyond 100000.
 
 **Cost.** Ids have six digits after a loss.

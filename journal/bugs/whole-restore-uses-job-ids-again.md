@@ -9,11 +9,11 @@
 
 **Fix.** They leap whenever a leader begins from records that are known for a copy.
 
-**Still open.** If the same backup of every folder is restored twice, both leap to the same id, for nothing on any disk remembers the
-first. Only ids that are drawn from the clock or by chance would differ; that was not tried. A snapshot of all the volumes is not known
-for a copy at all.
+**What failed.** The first fix leapt to an id that the records alone decided. So the same backup, restored twice, leapt to the same
+one, and a model that tested the fix showed that a mere move spent the ids of a later restore. The time at which the leader began now
+chooses among 9,973 blocks beyond all known ids. Two leaps that know nothing of each other still meet once in that many times, and a
+snapshot of all the volumes is not known for a copy at all.
 
-**Test.** `RollCall.IdsLeapAfterACopyThoughNoWorkerKnowsBetter`. `RollCall.KnownIssueAWholeBackupThatIsRestoredTwiceUsesAnIdAgain`
-is expected to fail.
+**Test.** `RollCall.IdsLeapAfterACopyThoughNoWorkerKnowsBetter` and `RollCall.AWholeBackupThatIsRestoredTwiceUsesNoIdAgain`.
 
-**Cost.** Ids also leap in a cluster's or a run's folder that was merely copied, or moved to another disk.
+**Cost.** Ids also leap in a cluster's or a run's folder that was merely copied, or moved to another disk, and then have about nine digits.

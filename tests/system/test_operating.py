@@ -152,6 +152,6 @@ def test_a_lone_coordinator_is_restored_from_a_backup(start_cluster, case, tmp_p
     cluster.command("extend", moved_on, "--steps", 50)
     cluster.wait_for(moved_on, lambda s: s["state"] == "paused" and "save" in s["reason"])
     cluster.command("cancel", moved_on)
-    new = "100001"
-    assert finished_job(cluster, case()) == (new, rows)
+    new, new_rows = finished_job(cluster, case())
+    assert int(new) > 100_000 and new_rows == rows
     assert (cluster.export(new, tmp_path / "new") / "final.h5").read_bytes() == field

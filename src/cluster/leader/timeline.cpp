@@ -12,6 +12,7 @@ namespace {
 constexpr double kListeningSeconds = 1.25;
 constexpr std::size_t kMostTermsRemembered = 1000;
 constexpr Index kJobsInAnEra = 100'000;
+constexpr Index kBlocksToChooseFrom = 9973;  // a prime, so that no round interval repeats a choice
 
 const std::string kMarkKey = "mark";
 const std::string kPastKey = "past";
@@ -103,11 +104,13 @@ std::string Timeline::complaint() const {
 }
 
 // No worker need have heard of a job that was only queued, so each era has ids of its own, well
-// beyond all that are known.
+// beyond all that are known. Nothing may remember an earlier leap from the same records, so the
+// microsecond at which this leader began chooses how far beyond.
 void Timeline::skip_job_ids() {
   Index& next = cluster_.ledger.next_job;
   const Index known = std::max(latest_job_, next == skipped_to_ ? 0 : next);
-  const Index block = std::max(era_, (known + kJobsInAnEra / 2) / kJobsInAnEra + 1);
+  const Index block = std::max(era_, (known + kJobsInAnEra / 2) / kJobsInAnEra + 1) +
+                      cluster_.author % kBlocksToChooseFrom;
   next = skipped_to_ = std::max(next, block * kJobsInAnEra + 1);
   cluster_.touch(Singleton::ledger);
 }

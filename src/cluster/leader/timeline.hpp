@@ -67,8 +67,7 @@ class Timeline {
   std::set<NodeName> ahead_;
   Index latest_era_ = 0;  // among those
   Index latest_job_ = 0;
-  Index skipped_to_ =
-      0;  // the id to which this leader has leapt; once is enough while it is unused
+  Index skipped_to_ = 0;  // by this leader; once is enough while that id is unused
   std::map<JobId, Attempt> latest_attempts_;
   ArchivedSince archived_;
 };

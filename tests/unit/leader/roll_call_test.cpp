@@ -83,15 +83,15 @@ TEST_F(RollCall, ADiskThatHasLostItsNoteVouchesForNoCopy) {
 }
 
 TEST_F(RollCall, IdsLeapAfterACopyThoughNoWorkerKnowsBetter) {
-  EXPECT_EQ(restore_everything_and_submit(), "100001");
+  EXPECT_GT(std::stoll(restore_everything_and_submit()), 100'000);
 }
 
-TEST_F(RollCall, KnownIssueAWholeBackupThatIsRestoredTwiceUsesAnIdAgain) {
+TEST_F(RollCall, AWholeBackupThatIsRestoredTwiceUsesNoIdAgain) {
   const JobId first = restore_everything_and_submit();
   start({0, 1, 2, 3});
   expect_the_wait_to_end();
   const JobId second = world.submit(small_case(1, 10));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(first, second), "100001");
+  EXPECT_NE(first, second);
 }
 
 TEST_F(RollCall, AnOrdinaryStartOutlivesTheLossOfEveryNote) {
