@@ -1,6 +1,8 @@
 // What a job keeps while its saves are weak, and for how long.
 #include "leader/weak_saves.hpp"
 
+#include "cluster/leader/data/datasets.hpp"
+
 namespace millrace::model {
 namespace {
 
@@ -120,6 +122,51 @@ TEST_F(WeakSaves, AFallbackGivesWayToSavesThatLackRoomButStaysOnTheWorkersThatAr
   EXPECT_EQ(world_.leader().workers()[0]["damaged"], 0);
   swap_own_disk_for_others();
   await_a_new_save(200);
+}
+
+// The parameter says whether one worker of that rack returns while the disks are still full.
+class RackIsOff : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Both, RackIsOff, testing::Bool());
+
+TEST_P(RackIsOff, AFallbackThatWasRepairedWithoutItStaysThereThoughSavesLackRoom) {
+  World world(8, 1, 2);
+  Case settings = small_case(2, kEndless);
+  settings.resources.min_workers = 2;
+  const JobId job = world.submit(settings);
+  world.run_until([&] { return world.seen[job].saved_step >= 20; }, 30);
+  const auto in_rack = [&](Index rack, const auto& act) {
+    for (Index number = rack; number < 8; number += 2) act(world.machine(number));
+  };
+  in_rack(1, [&](Machine& machine) { world.crash(machine); });
+  world.run_for(60);
+  const DatasetId safe = progress_of(world.store, job)->fallbacks.at(0).save.value();
+  ASSERT_FALSE(leader::has_copy(*world.store.manifest(safe), "w0001"));
+
+  in_rack(0, [](Machine& machine) {
+    leave_room(machine, 0);
+    machine.hides_fullness = true;
+    machine.full_until = kForEver;
+  });
+  world.run_for(700);
+  in_rack(0, [&](Machine& machine) {
+    EXPECT_EQ(std::ranges::count(machine.disk, safe, &CopyId::dataset), 0);
+  });
+  if (GetParam()) {
+    // It has room, but takes nothing yet, so the last save stays as weak.
+    world.machine(1).hides_fullness = true;
+    world.machine(1).full_until = world.now + 700;
+    world.machines.start(world.machine(1));
+    world.run_for(700);
+  }
+  in_rack(0, [&](Machine& machine) {
+    world.crash(machine);
+    world.machines.wipe(machine);
+    machine.full_until = 0;
+    machine.foreign_bytes = 0;
+  });
+  for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
+  const Index later = world.seen[job].step + 20;
+  world.run_until([&] { return world.seen[job].saved_step > later; }, 2000);
 }
 
 TEST_P(WeakSavesEitherWay, LostOutputIsWorthTenMinutesOfWaitingForRoomForAThirdSave) {

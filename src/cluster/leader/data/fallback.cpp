@@ -203,13 +203,24 @@ void renew_start(Cluster& cluster, Job& job) {
   cluster.touch(job.id);
 }
 
+// For a job that has had an attempt.
+Index disk_bytes_of_a_save(Cluster& cluster, const Job& job) {
+  if (job.run) return job.run->estimate.save_disk_bytes;
+  return estimate(job.spec().settings, job.next.attempt->layout, cluster.machine).save_disk_bytes;
+}
+
+bool is_in_the_way(const Cluster& cluster, const Dataset& dataset, Index bytes) {
+  return !nodes_where(cluster, [&](const Worker& worker) {
+            return !worker.record.down && usable_bytes(worker) < bytes &&
+                   std::ranges::binary_search(worker.inventory, dataset.id());
+          }).empty();
+}
+
 // Copies have filled a disk of its last attempt, and too few others have room to take its place.
 bool is_cramped(Cluster& cluster, const Job& job) {
   if (!job.progress().active || job.progress().fallbacks.empty() || !job.next.attempt) return false;
   const AttemptRecord& attempt = *job.next.attempt;
-  const Index bytes =
-      job.run ? job.run->estimate.save_disk_bytes
-              : estimate(job.spec().settings, attempt.layout, cluster.machine).save_disk_bytes;
+  const Index bytes = disk_bytes_of_a_save(cluster, job);
   const auto is_filled = [&](const Member& member) {
     const Worker* const worker = find(cluster.workers, member.name);
     return worker != nullptr && worker->up() && is_filled_by_copies(*worker, bytes);
@@ -275,14 +286,18 @@ void advance_save(Cluster& cluster, Job& job, SavePoint save) {
 void make_room_for_saves(Cluster& cluster, Job& job) {
   const Scales scales(cluster, job);
   const auto down = nodes_where(cluster, [](const Worker& worker) { return worker.record.down; });
+  const Index bytes = disk_bytes_of_a_save(cluster, job);
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
     const Protection here = protection_of(cluster, job, fallback, up_nodes(cluster));
     if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset) ||
+        !is_in_the_way(cluster, *dataset, bytes) ||
         !scales.can_replace(job.progress().last_save(), fallback, strongest(here, Protection{}),
                             !job.progress().lost && has_long_been_cramped(cluster, job)))
       return false;
-    const bool stays = is_readable_on(cluster, job, fallback, down);
+    // Its manifest need not name what those that are down have of it.
+    const bool stays = is_readable_on(cluster, job, fallback, down) ||
+                       (!down.empty() && !(here >= scales.at_most(dataset, fallback.protection)));
     if (!stays || (!is_held(cluster, *dataset) && set_aside(cluster, *dataset)))
       tell(cluster, job, "save",
            fmt::format(
