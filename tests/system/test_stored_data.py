@@ -108,7 +108,8 @@ def test_a_stored_job_exports_what_it_did(stored, lost_worker):
     if lost_worker == "in place":
         as_if_in_place(stored)
     if lost_worker == "of a copy":  # which may be a backup that only this worker could refute
-        millrace("cluster", "up", "--dir", cluster.folder, status=None)
+        up = millrace("cluster", "up", "--dir", cluster.folder)
+        assert "hear from worker-2" in up.stdout + up.stderr
         cluster.command("cluster", "accept-loss")
     old, new = stored / "run", start_as_ada(stored).export(RUN, stored / "exported")
     assert_same_results(new, old, 7)
@@ -163,9 +164,11 @@ def assert_stranded(status, was):
     assert status["saved_step"] == was["saved_step"]
 
 
-def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, request):
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, request, is_copy):
     is_first_release = request.node.callspec.params["stored"].name.startswith("0.1.0")
-    as_if_in_place(stored)
+    if not is_copy:
+        as_if_in_place(stored)
     ada = start_as_ada(stored)
     was = {job["job"]: job for job in json.loads((stored / "queue.json").read_text())}
     assert [was[job]["state"] for job in (PAUSED, CUT_OFF, QUEUED)] == [
@@ -200,8 +203,9 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, reque
         (stored / "queued.toml").write_text(
             text.replace("[1, 4]", "[2, 2]").replace("[flow]", "[flow]\nframe_velocity = 0.8"))
     # The stored upload, and a new one of the file that it came from, are the same field.
-    assert ada.submit(stored / "queued.toml") == "5"
-    assert [row["turbulent_energy"] for row in ada.watch("5")] == pytest.approx(
+    again = ada.submit(stored / "queued.toml")
+    assert int(again) > 100_000 if is_copy else again == "5"
+    assert [row["turbulent_energy"] for row in ada.watch(again)] == pytest.approx(
         [row["turbulent_energy"] for row in ada.watch(QUEUED)])
 
 

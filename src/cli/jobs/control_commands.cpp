@@ -47,8 +47,9 @@ Command delete_job() {
       });
 }
 
-// The steps up to a break have been given up.
+// An earlier release's leader does not count them. The steps up to a break have been given up.
 bool has_saved_every_step(const Json& status) {
+  if (status.contains("unsaved_steps")) return status.at("unsaved_steps") == 0;
   const Step step = status.at("step");
   const std::vector<Break> breaks = breaks_in(status);
   return step == status.at("saved_step").get<Step>() ||

@@ -243,6 +243,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["takeovers"] = attempt ? Json(attempt->past_takeovers) : Json::array();
   view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
   view["breaks"] = progress.breaks;
+  view["unsaved_steps"] = std::max<Index>(job.log.durable() - progress.resumes_after(), 0);
   view["blown_up"] = progress.blown_up;
   view["departed_step"] = progress.departed;
   view["shown_by"] = view["build"];

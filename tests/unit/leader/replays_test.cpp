@@ -292,6 +292,7 @@ TEST_P(WeakSavesEitherWay, TheReplayOfAPausedJobOutlastsARestartOfAllWorkersUnle
   stop_others();
   world_.run_for(60);
   EXPECT_THAT(status().value("reason", ""), HasSubstr("more of these machines return"));
+  EXPECT_GT(status().value("unsaved_steps", 0), 0);
   if (is_stopped) world_.ask("pause", job_, {{"at_once", true}});
   world_.replace_leader(1);
   start_others();

@@ -124,7 +124,9 @@ struct RollCallOfAnEarlierRelease : RollCall {
 TEST_F(RollCallOfAnEarlierRelease, ACopyAwaitsEveryDisk) {
   cut_power(Records::copied);
   start({0, 1, 2});
-  world.run_for(2);
+  world.run_for(100);
+  world.replace_leader(1);
+  world.run_for(5);
   world.leader().on_heartbeat(world.now, namesake_of(3));
   world.run_for(100);
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("w0003 has another disk"));

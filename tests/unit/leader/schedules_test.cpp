@@ -254,20 +254,23 @@ class Schedule {
   }
 
   // What a slowed machine adds to a step, if the leader has no other to compare it with, or none to
-  // put in its place.
+  // put in its place and the job may not shrink.
   double unavoidable_delay(const JobId& job) {
     double speed = 1, seconds = 0;
     bool is_alone = false, has_spare = false;
+    std::set<NodeName> used;
     for (const auto& [name, machine] : world_.machines.all) {
       has_spare = has_spare || (has_room(machine) && machine.solvers.empty() && machine.speed == 1);
       for (const Solver& solver : machine.solvers) {
         if (solver.report.id.job != job) continue;
+        used.insert(name);
         speed = std::min(speed, machine.speed);
         seconds = std::max(seconds, solver.report.status.seconds_per_step);
         is_alone = solver.team->ranks.size() == 1;
       }
     }
-    return is_alone || !has_spare ? seconds * (1 - speed) : 0;
+    const bool may_shrink = std::ssize(used) > world_.status(job)["min_workers"];
+    return is_alone || !(has_spare || may_shrink) ? seconds * (1 - speed) : 0;
   }
 
   // A job that could go on does. Any other says why not, and can be paused.

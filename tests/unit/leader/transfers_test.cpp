@@ -95,6 +95,19 @@ TEST_F(Transfers, APartThatWasForgottenIsNotCountedAsDoneThoughItsSaveIsStillThe
   EXPECT_EQ(end(2, silent), 404);
 }
 
+TEST_F(Transfers, APartOfAPackThatWasForgottenIsNotCountedOnceTheCaseHasChanged) {
+  request["pack"] = true;
+  world.run_for(10);
+  world.ask("pause", job);
+  world.run_until(job, "paused", 10);
+  const Json silent = begin(2).body;
+  world.run_for(100);
+  ASSERT_EQ(world.ask("resize", job, {{"workers", 1}}).status, 200);
+  EXPECT_EQ(fetch(1)[0], silent["save"]);
+  request["edition"] = silent["edition"];
+  EXPECT_EQ(end(2, silent), 404);
+}
+
 TEST_F(Transfers, APartThatEndsLateIsCountedIfTheJobHasNotSavedAndMaySaySoTwice) {
   world.run_for(10);
   world.ask("pause", job);

@@ -274,8 +274,8 @@ void EtcdMember::start() {
   if (!peers_.has_asked_all()) return;
   if (is_replaced())
     return set_obstacle(fmt::format(
-        "the other coordinators reach another {} at {}, so this one takes no part; stop it if it "
-        "has been replaced",
+        "the other coordinators reach another {} at {}, so this one takes no part. Unless it "
+        "joins within seconds, it has been replaced, and should be stopped",
         site_.own.name, site_.own.api.text()));
   if (std::exchange(rejoins_, false)) return join();
   const bool has_data = has_etcd_data(site_);

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/transfers.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/jobs/job_orders.hpp"
 #include "cluster/leader/jobs/once.hpp"
 
 namespace millrace::leader {
@@ -42,7 +43,8 @@ TransferPart::TransferPart(Cluster& cluster, Job& job, const Request& request)
                         request.body.contains("pack") ? "pack" : "export")),
       is_repeat_(field<bool>(request.body, "repeat") == true),
       folder_(field<std::uint64_t>(request.body, "folder")),
-      finds_files_(field<bool>(request.body, "finds_files")) {}
+      finds_files_(field<bool>(request.body, "finds_files")),
+      edition_(field<std::string>(request.body, "edition")) {}
 
 SharedTransfer* TransferPart::current() const {
   std::vector<SharedTransfer>& transfers = job_.progress().transfers;
@@ -64,8 +66,9 @@ bool TransferPart::has_ended(const std::string& hold) const {
 
 bool TransferPart::remembers(const std::string& hold, const std::optional<DatasetId>& save) const {
   const SharedTransfer* const transfer = current();
+  const bool has_the_case = !edition_ || *edition_ == edition_of(*job_.durable->spec);
   return transfer != nullptr &&
-         (transfer->save == save ||
+         ((transfer->save == save && has_the_case) ||
           std::ranges::count(transfer->at_work, hold, &PartAtWork::hold) > 0);
 }
 

@@ -53,7 +53,8 @@ class TransferPart {
   std::string name_;
   bool is_repeat_;  // its client's last try failed, which this leader may not have seen
   std::optional<std::uint64_t> folder_;
-  std::optional<bool> finds_files_;  // in the folder that it is to be written to
+  std::optional<bool> finds_files_;     // in the folder that it is to be written to
+  std::optional<std::string> edition_;  // of the case that a pack's part was given
 };
 
 // Marks those that no client has asked about for as long as a hold lasts, and forgets such parts.
