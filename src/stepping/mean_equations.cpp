@@ -25,9 +25,8 @@ std::vector<ForceWeights> force_weights(const Case& settings) {
   return planes;
 }
 
-double exchange(Sides weights, const MeanProfile& origin, const MeanProfile& mean, Index j) {
-  return weights.behind * rise_of(origin, mean, j, j - 1) +
-         weights.ahead * rise_of(origin, mean, j, j + 1);
+double exchange(Sides weights, const MeanProfile& mean, Index j) {
+  return weights.behind * (mean[j - 1] - mean[j]) + weights.ahead * (mean[j + 1] - mean[j]);
 }
 
 }  // namespace
@@ -49,30 +48,27 @@ Ghost MeanEquations::ghost_of(const Wall& wall, Index field, double time) {
 }
 
 // The unknown is the change, so that a steady mean stays as it is to the last bit or two.
-void MeanEquations::advance(const StageWeights& weights, Index field, const StageMeans& means,
-                            MeanFlow& next) {
+void MeanEquations::advance(const StageWeights& weights, Index field, const MeanFlow& older,
+                            const MeanFlow& now, MeanFlow& next) {
   const StageTask& task = weights.task;
-  const MeanProfile &origin = means.origins[field], &before = means.older[field],
-                    &mean = means.now[field];
+  const MeanProfile &before = older[field], &mean = now[field];
   MeanProfile& change = next[field];
   const Index ny = settings_.grid.ny();
-  std::array<Ghost, 2> ghosts;
-  for (std::size_t side = 0; side < walls.size(); ++side) {
-    const Wall& wall = walls[side];
-    ghosts[side] = ghost_of(wall, field, task.end_time);
-    ghosts[side].offset -= origin[wall.beyond] - ghosts[side].mirror * origin[wall.inside];
-    change[wall.beyond] = ghosts[side].of(mean[wall.inside]) - mean[wall.beyond];
-  }
+  const std::array ghosts{ghost_of(walls[0], field, task.end_time),
+                          ghost_of(walls[1], field, task.end_time)};
+  for (std::size_t side = 0; side < walls.size(); ++side)
+    change[walls[side].beyond] =
+        ghosts[side].of(mean[walls[side].inside]) - mean[walls[side].beyond];
 
   for (Index j = 0; j < ny; ++j) {
     const MomentumWeights::AtHeight& w = weights.momentum[j].centre;
     const BandRow& band = weights.implicit[j][kU].band;
     double force = field == kW ? 0 : task.force;
     if (field < kComponents && !forces.empty())
-      force += forces[j].on_mean(static_cast<int>(field), means.now.around(j));
+      force += forces[j].on_mean(static_cast<int>(field), now.around(j));
     const Sides all{w.linear[kV].behind + band.lower, w.linear[kV].ahead + band.upper};
-    const double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, origin, mean, j) +
-                     exchange(w.older, origin, before, j) + task.stage.rate * task.dt * force;
+    const double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, mean, j) +
+                     exchange(w.older, before, j) + task.stage.rate * task.dt * force;
     change[j] = band.pivot * (r + band.lower * change[j - 1]);
   }
   for (Index j = ny - 1; j >= 0; --j)

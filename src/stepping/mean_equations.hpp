@@ -13,8 +13,9 @@ class MeanEquations {
  public:
   explicit MeanEquations(const Case& settings);
 
-  // One stage of one field, with its ghosts. `weights` are that field's. `next` is that of `means`.
-  void advance(const StageWeights& weights, Index field, const StageMeans& means, MeanFlow& next);
+  // One stage of one field, with its ghosts. `weights` are that field's.
+  void advance(const StageWeights& weights, Index field, const MeanFlow& older, const MeanFlow& now,
+               MeanFlow& next);
   void fill_ghosts(MeanFlow& means, double time);
   // The pressure that balances their forces on v. The stages leave out both.
   void find_hydrostatic(const MeanFlow& means, MeanProfile& pressure) const;

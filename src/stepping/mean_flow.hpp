@@ -21,11 +21,6 @@ class MeanProfile {
   std::vector<double> values_;
 };
 
-// From plane j to plane `to`, of a profile that counts from `origin`.
-inline double rise_of(const MeanProfile& origin, const MeanProfile& mean, Index j, Index to) {
-  return (mean[to] - mean[j]) + (origin[to] - origin[j]);
-}
-
 // A profile for each of the advanced fields. That of v is zero.
 class MeanFlow {
  public:
@@ -42,9 +37,9 @@ class MeanFlow {
   std::vector<MeanProfile> profiles_;
 };
 
-// Those of one stage. Each counts from `origins`.
+// Those of one stage.
 struct StageMeans {
-  const MeanFlow &origins, &older, &now, &next;
+  const MeanFlow &older, &now, &next;
 };
 
 }  // namespace millrace::inline stepping

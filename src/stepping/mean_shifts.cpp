@@ -45,8 +45,8 @@ void restore_scalars(const SweepTables& tables, const SweepTotals& totals, MeanF
     const double spread = made_by_means / weighted_height(grid, weight);
     for (Index j = 0; j < grid.ny(); ++j) {
       const ScalarDrift drift = planes[j].drift;
-      means[scalar.field][j] += (planes[j].from_origin - carried[j]) * drift.made_of_one -
-                                drift.made - weight[j] * spread;
+      means[scalar.field][j] +=
+          (planes[j].mean - carried[j]) * drift.made_of_one - drift.made - weight[j] * spread;
     }
   }
 }

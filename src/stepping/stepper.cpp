@@ -13,8 +13,7 @@ Stepper<Real>::Stepper(const Block& block, const Case& settings, const Band& ban
       solver_(make_pressure_solver<Real>(block.grid, band.weight(), block.team)),
       totals_(block, settings),
       halo_(block, depth, settings),
-      wall_layers_(block, settings),
-      shifts_(tables_.origins) {
+      wall_layers_(block, settings) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread) sweeps_.emplace_back(tables_);
 }
 
@@ -87,18 +86,6 @@ double Stepper<Real>::correct() {
     for (Index j = 0; j < block_.grid.ny(); ++j) means[field][j] += moved(field, j);
   const double added = restore_momentum(tables_, *predicted_, drift_time_, means);
   restore_scalars(tables_, *predicted_, means);
-  // What a mean rounds away as it regains its origin stays in the fluctuation, unless every plane's
-  // is smaller still. So a scalar that has none gets none.
-  for (const ScalarTables& scalar : tables_.scalars) {
-    const double variance =
-        std::ranges::max(predicted_->scalars[scalar.number], {}, &ScalarPlane::variance).variance;
-    for (Index j = 0; j < block_.grid.ny(); ++j) {
-      const double origin = tables_.origins[scalar.field][j], change = means[scalar.field][j];
-      means[scalar.field][j] = origin + change;
-      const double rest = change - (means[scalar.field][j] - origin);
-      shifts_[scalar.field][j] = -(moved(scalar.field, j) - (rest * rest < variance ? rest : 0));
-    }
-  }
   tables_.equations.fill_ghosts(means, next_time_);
 
   const FieldsOf<Real>& fields = next_->fluctuations;
@@ -111,7 +98,7 @@ double Stepper<Real>::correct() {
                    implicit_time_ * link.above},
                   tables_.spacings[j]);
     for (Index field = kComponents; field < means.fields(); ++field)
-      shift_plane(fields[field], j, shifts_[field][j]);
+      shift_plane(fields[field], j, -moved(field, j));
     wall_layers_.clear(fields, j);
   });
   in_flight_ = {fields, correction_.p_before, next_time_};

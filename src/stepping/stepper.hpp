@@ -79,7 +79,6 @@ class Stepper {
   Totals totals_;
   Halo<Real> halo_;
   WallLayers<Real> wall_layers_;
-  MeanFlow shifts_;  // what a correction adds to each scalar's fluctuation
 
   struct InFlight {
     FieldsOf<Real> fields;

@@ -26,7 +26,6 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       equations(settings),
       relaxation(grid.ny()),
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
-      origins(means[0]),
       weights(kStages.size(), StageWeights(grid, band)),
       waves(kStages.size(), WallWave(settings, with_margins(x))),
       mean_bends(grid.ny()),
@@ -35,8 +34,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       bends(tiling, grid.ny()),
       drift(tiling, grid.ny()),
       surveys(tiling, grid.ny()),
-      settings_(settings),
-      older_(origins) {
+      settings_(settings) {
   for (Index j = 0; j < grid.ny(); ++j) spacings.emplace_back(grid, j);
   for (Index n = 0; n < std::ssize(settings.scalars); ++n)
     scalars.emplace_back(settings, n, StepSize(settings).longest(), tiling);
@@ -52,13 +50,6 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
                           ThreadPool& threads) {
   plan = given;
   means[0] = now;
-  older_ = older;
-  if (settings_.solver.precision != Precision::mixed)
-    for (const ScalarTables& scalar : scalars) {
-      const MeanProfile& origin = origins[scalar.field] = now[scalar.field];
-      for (MeanFlow* each : {&older_, means.data()})
-        for (Index j = -1; j <= grid.ny(); ++j) (*each)[scalar.field][j] -= origin[j];
-    }
   const Index stages = std::ssize(plan.stages);
   for (const StageTask& task : plan.stages)
     if (task.relaxes() && std::exchange(lines_, task.lines) != task.lines)
@@ -73,10 +64,9 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
     }
   });
   for (Index stage = 0; stage < stages; ++stage) {
-    const StageMeans of_stage{origins, stage > 0 ? means[stage - 1] : older_, means[stage],
-                              means[stage + 1]};
+    const StageMeans of_stage{stage > 0 ? means[stage - 1] : older, means[stage], means[stage + 1]};
     const auto advance = [&](StageWeights& own, Index field) {
-      equations.advance(own, field, of_stage, means[stage + 1]);
+      equations.advance(own, field, of_stage.older, of_stage.now, means[stage + 1]);
       own.carry_profile(of_stage, field);
     };
     advance(weights[stage], kU);

@@ -62,10 +62,6 @@ struct SweepTables {
   SweepPlan plan;
   std::vector<BandRow> relaxation;
   std::vector<MeanFlow> means;  // that go into each stage, and that come out of the last
-  // What those count from. In double, a scalar's origin is its profile as the sweep begins. Else
-  // its mean's rounding would be stirred into faint fluctuations, and move the step by up to 1e-8.
-  // All other origins are zero.
-  MeanFlow origins;
   // For each stage.
   std::vector<StageWeights> weights;
   std::vector<WallWave> waves;
@@ -85,7 +81,6 @@ struct SweepTables {
   void prepare_bends(const StageTask& second, const StageMeans& around);
 
   const Case& settings_;
-  MeanFlow older_;               // from the same origins
   std::optional<double> lines_;  // of `relaxation`
 };
 
