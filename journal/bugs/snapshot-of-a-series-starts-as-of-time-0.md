@@ -13,5 +13,6 @@ The first try failed on the variable itself, since the reader could not select f
 A field cut from a series that its user made without times still has only the wrong attribute, and nothing shows that.
 
 **Test.** `test_a_field_saved_again_is_converted_as_of_its_own_time` in `tests/system/test_scaled_starts.py`.
+Its last case shows what is left, and is expected to fail.
 
 **Cost.** None.

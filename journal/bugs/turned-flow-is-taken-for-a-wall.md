@@ -16,6 +16,9 @@ that moves with the flow, or whose layer is inside one cell, would look like a l
 Asking for little shear let in two closed channels whose cells shrink by half towards the wall, since a file without `y_face` is read
 on the case's grid. So the top is compared with the bottom, cell by cell.
 
-**Test.** `test_a_flow_that_rotation_has_turned_along_z_is_told_from_a_wall` in `tests/system/test_foreign_starts.py`.
+The first fix ran only under a flow rate, as a model that tested it showed: with a pressure gradient or a wind, no lid was asked for at
+all. It also measured against a speed that included the eddies.
+
+**Test.** `test_a_closed_channel_is_no_open_one_without_a_flow_rate_either` and `test_a_flow_that_rotation_has_turned_along_z_is_told_from_a_wall` in `tests/system/test_foreign_starts.py`.
 
 **Cost.** None.

@@ -199,6 +199,15 @@ def test_a_flow_that_rotation_has_turned_along_z_is_told_from_a_wall(
         assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
+@pytest.mark.parametrize("drive", [{"pressure_gradient": 3e-3}, {"geostrophic_wind": [1, 0]}])
+def test_a_closed_channel_is_no_open_one_without_a_flow_rate_either(
+        turbulent, start, tmp_path, drive):
+    write_field(tmp_path / "start", {name: turbulent[name] for name in "uvw"})
+    assert "has a wall there" in start(
+        2, grid={**GRID, "size": [4.0, 1.0, 2.0]}, walls={"top": "free-slip"},
+        flow={"viscosity": 4e-4, "rotation": [0, 1e-4, 0], **drive})
+
+
 @pytest.mark.parametrize("rotation, swing", [(0, 0.8), (0.01, 0.8), (0.01, 1e-3)])
 def test_a_wall_that_moves_along_z_is_no_lid(turbulent, start, tmp_path, rotation, swing):
     field = {name: turbulent[name].copy() for name in "uvw"}

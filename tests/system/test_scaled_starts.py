@@ -53,7 +53,9 @@ def test_convection_is_not_scaled_up_by_walls_that_it_lags(start, tmp_path, wall
 
 @pytest.mark.parametrize("keys, attribute, variable, status", [
     (RAMP, None, 20.0, 0), (RAMP, 20.0, 20.0, 0), (RAMP, 0.01, 20.0, 2), (RAMP, None, None, 2),
-    (STEADY, 0.01, 20.0, 0), (STEADY, None, None, 0)])
+    (STEADY, 0.01, 20.0, 0), (STEADY, None, None, 0),
+    pytest.param(RAMP, 0.01, None, 0, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="nothing shows that the time is another's"))])
 def test_a_field_saved_again_is_converted_as_of_its_own_time(
         start, tmp_path, keys, attribute, variable, status):
     before = final_field(tmp_path / "parent", **convection(keys), time={"end_time": 20.0})

@@ -48,6 +48,27 @@ void require_two_walls(const std::vector<double>& mean_u, double rest) {
         mean_u.front(), mean_u.back());
 }
 
+bool has_slow_u_at_the_top(const Survey& survey, const Case& settings) {
+  const double expected = settings.flow.expected_bulk_velocity;
+  return expected != 0 && bulk_tells_units(settings) &&
+         settings.initial.scale.value_or(1) * std::abs(survey.bulk_velocity) >=
+             0.2 * std::abs(expected) &&
+         survey.mean_u.back() / survey.bulk_velocity < 0.5;
+}
+
+// Rotation about y turns the flow along z, and leaves u to the layer at each wall. Only a flow that
+// is well under way, over a wall that adds little to it, must be fast at its lid.
+bool is_slow_at_the_top(const Survey& survey, const Case& settings) {
+  const double driven = norm(through_flow(settings));
+  const double swing = std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
+  double fastest = 0;
+  for (std::size_t j = 0; j < survey.mean_u.size(); ++j)
+    fastest = std::max(fastest, std::hypot(survey.mean_u[j], survey.mean_w[j]));
+  return driven > 0 && has_walls_at_rest(settings) &&
+         settings.initial.scale.value_or(1) * fastest > std::max(0.5 * driven, 2 * swing) &&
+         std::hypot(survey.mean_u.back(), survey.mean_w.back()) < 0.4 * fastest;
+}
+
 // Towards a lid the mean flow's rise from cell to cell falls to nothing, by half at the last face.
 // Towards a wall, however it moves, it falls only as the cells shrink, as it does at the bottom.
 bool levels_off_at_the_top(const Survey& survey) {
@@ -150,22 +171,15 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
 }
 
 void require_lid(const Survey& survey, const Case& settings) {
-  const FlowSettings& flow = settings.flow;
-  if (flow.expected_bulk_velocity == 0 || !bulk_tells_units(settings) ||
-      settings.initial.scale.value_or(1) * std::abs(survey.bulk_velocity) <
-          0.2 * std::abs(flow.expected_bulk_velocity))
-    return;
-  const double u = survey.mean_u.back(), w = survey.mean_w.back();
-  bool has_wall = u / survey.bulk_velocity < 0.5;
-  // Rotation about y turns the flow along z, and leaves u to the layer at each wall.
-  if (flow.rotation[1] != 0)
-    has_wall =
-        (has_wall || std::hypot(u, w) < 0.5 * survey.rms_speed) && !levels_off_at_the_top(survey);
+  const bool has_wall = settings.flow.rotation[1] == 0 ? has_slow_u_at_the_top(survey, settings)
+                                                       : (has_slow_u_at_the_top(survey, settings) ||
+                                                          is_slow_at_the_top(survey, settings)) &&
+                                                             !levels_off_at_the_top(survey);
   if (has_wall)
     fail(
         "the mean of u is only {:.3g} in the highest cells, so it has a wall there, and this case "
         "has a free-slip lid. To start from the lower half of a closed channel, give its y_face",
-        u);
+        survey.mean_u.back());
 }
 
 void require_plausible(const Survey& survey, const Case& settings, double factor) {

@@ -62,27 +62,8 @@ TEST(Mixed, LayoutsAgreeInAFastRotatingChannel) {
   }
 }
 
-// In each of these the scalar's error sets the step, in planes where its bend is near round-off.
-TEST_P(EachMethod, LayoutsAgreeWhereAFaintScalarSetsTheStep) {
-  const auto gap = [](std::string_view grid, std::string_view rest) {
-    const Case settings = case_of(grid, rest);
-    return distance(simulate(settings, {GetParam(), 100}).arrays,
-                    simulate(settings, {GetParam(), 100, 1, 2}).arrays);
-  };
-  const double tolerance = GetParam().either(1e-10, 1e-4);
-  EXPECT_LT(gap("size = [6.08, 2, 1.42]\ncells = [24, 48, 8]\nstretch = 3.2", R"(
-    [flow]
-    re_bulk = 2110
-    [sponge]
-    depth = 0.3
-    rate = 0.347
-    [[scalars]]
-    name = "t"
-    prandtl = 100
-    bottom_value = [[0.5, 0], [0.50508, -1]]
-    top_value = 0)"),
-            tolerance);
-  EXPECT_LT(gap("size = [11.3, 2, 1.73]\ncells = [16, 16, 24]\nstretch = 1.7", R"(
+Case heated_ekman_layer() {
+  return case_of("size = [11.3, 2, 1.73]\ncells = [16, 16, 24]\nstretch = 1.7", R"(
     [flow]
     viscosity = 0.00021598272138228941
     geostrophic_wind = [1, 0]
@@ -93,25 +74,35 @@ TEST_P(EachMethod, LayoutsAgreeWhereAFaintScalarSetsTheStep) {
     bottom_flux = -0.001
     top_flux = 0.001
     initial = 300
-    source = 0.435)"),
+    source = 0.435)");
+}
+
+// In each of these the scalar's error sets the step, in planes where its bend is near round-off.
+TEST_P(EachMethod, LayoutsAgreeWhereAFaintScalarSetsTheStep) {
+  const auto gap = [](const Case& settings) {
+    return distance(simulate(settings, {GetParam(), 100}).arrays,
+                    simulate(settings, {GetParam(), 100, 1, 2}).arrays);
+  };
+  const double tolerance = GetParam().either(1e-10, 1e-4);
+  EXPECT_LT(gap(case_of("size = [6.08, 2, 1.42]\ncells = [24, 48, 8]\nstretch = 3.2", R"(
+    [flow]
+    re_bulk = 2110
+    [sponge]
+    depth = 0.3
+    rate = 0.347
+    [[scalars]]
+    name = "t"
+    prandtl = 100
+    bottom_value = [[0.5, 0], [0.50508, -1]]
+    top_value = 0)")),
             tolerance);
+  EXPECT_LT(gap(heated_ekman_layer()), tolerance);
 }
 
 // Expected to fail. In double the scalar's limit is rounded to six bits. This looks for the rare
 // case in which the two layouts lie on either side of such a threshold.
 TEST(OneSolve, KnownIssueLayoutsPartAtAThresholdOfTheScalarsLimit) {
-  Case settings = case_of("size = [11.3, 2, 1.73]\ncells = [16, 16, 24]\nstretch = 1.7", R"(
-    [flow]
-    viscosity = 2.16e-4
-    geostrophic_wind = [1, 0]
-    rotation = [0, 0.451, 0]
-    [[scalars]]
-    name = "t"
-    prandtl = 7
-    bottom_flux = -0.001
-    top_flux = 0.001
-    initial = 300
-    source = 0.435)");
+  Case settings = heated_ekman_layer();
   const auto run = [&](double cfl, Index pencils) {
     settings.time.cfl = cfl;
     return simulate(settings, {Scheme::rk3_one_solve, 22, 1, pencils});
