@@ -58,6 +58,10 @@ Later runs, from seed 1,000,000 on, failed as follows. CI plays seeds of each ca
 | 6010562 | No save survives what was owed | A bug: [a drain lowered what was asked at once](../bugs/drain-lets-the-safer-save-go.md) |
 | 7000728 | A job never pauses | A bug: [it waited for room to compute its lost save again, and did not say so](../bugs/paused-replay-hides-its-lack-of-room.md) |
 
+A model that had not written the later changes to the oracles read them. It found the limit on slow jobs looser than the manual,
+and that now excuses only a job that can neither take a spare nor shrink. One job's delay still extends the limit of all, since they queue
+behind it. A smaller cluster is still reckoned without any draining worker, though the leader counts those that hold the last save.
+
 ## Fallbacks
 
 | Lead | Outcome |
