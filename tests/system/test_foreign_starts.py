@@ -208,6 +208,17 @@ def test_a_closed_channel_is_no_open_one_without_a_flow_rate_either(
         flow={"viscosity": 4e-4, "rotation": [0, 1e-4, 0], **drive})
 
 
+def test_a_faint_mean_flow_among_strong_eddies_shows_no_wall(start, tmp_path):
+    tables = {"grid": {**GRID, "size": [4.0, 1.0, 2.0]}, "walls": {"top": "free-slip"},
+              "flow": {"viscosity": 1e-2, "geostrophic_wind": [0.01, 0], "rotation": [0, 0.1, 0]},
+              "scalars": [{"name": "b", "buoyancy": 1.0, "bottom_value": 1.0, "top_value": 0.0}]}
+    field = final_field(tmp_path / "parent", **tables, initial={"kind": "rest"}, time={"steps": 1})
+    y, z = field["y"][:, None, None], field["z"][:, None]
+    u = (y + 1) * (0.3 * np.cos(np.pi * z) - 0.04 * y) + 0 * field["u"]
+    write_field(tmp_path / "start", {"u": u, "v": 0 * field["v"], "w": 0 * u, "b": field["b"]})
+    assert np.abs(start(**tables)["u"] - u).max() < 1e-6
+
+
 @pytest.mark.parametrize("rotation, swing", [(0, 0.8), (0.01, 0.8), (0.01, 1e-3)])
 def test_a_wall_that_moves_along_z_is_no_lid(turbulent, start, tmp_path, rotation, swing):
     field = {name: turbulent[name].copy() for name in "uvw"}

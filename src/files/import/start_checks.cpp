@@ -56,15 +56,15 @@ bool has_slow_u_at_the_top(const Survey& survey, const Case& settings) {
          survey.mean_u.back() / survey.bulk_velocity < 0.5;
 }
 
-// Rotation about y turns the flow along z, and leaves u to the layer at each wall. Only a flow that
-// is well under way, over a wall that adds little to it, must be fast at its lid.
+// Rotation about y turns the flow along z, and leaves u to the layer at each wall. Only a mean flow
+// that is well under way, and far stronger than its eddies and its wall, must be fast at its lid.
 bool is_slow_at_the_top(const Survey& survey, const Case& settings) {
   const double driven = norm(through_flow(settings));
   const double swing = std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
   double fastest = 0;
   for (std::size_t j = 0; j < survey.mean_u.size(); ++j)
     fastest = std::max(fastest, std::hypot(survey.mean_u[j], survey.mean_w[j]));
-  return driven > 0 && has_walls_at_rest(settings) &&
+  return driven > 0 && has_walls_at_rest(settings) && fastest > 0.8 * survey.rms_speed &&
          settings.initial.scale.value_or(1) * fastest > std::max(0.5 * driven, 2 * swing) &&
          std::hypot(survey.mean_u.back(), survey.mean_w.back()) < 0.4 * fastest;
 }

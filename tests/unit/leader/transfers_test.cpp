@@ -1,5 +1,6 @@
 // The parts of an export or a pack get one save, or else a refusal.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/world.hpp"
 
@@ -28,6 +29,20 @@ struct Transfers : testing::Test {
     EXPECT_EQ(end(part, held), 200);
     world.run_for(8);
     return {held.at("save"), held.at("snapshots"), held.at("status").at("saved_step")};
+  }
+  // Gives the hold of part 2.
+  Json forget_a_part_and_pack_another_case() {
+    request["pack"] = true;
+    world.run_for(10);
+    world.ask("pause", job);
+    world.run_until(job, "paused", 10);
+    world.ask("resize", job, {{"workers", 2}});
+    Json silent = begin(2).body;
+    world.run_for(100);
+    EXPECT_EQ(world.ask("resize", job, {{"workers", 1}}).status, 200);
+    EXPECT_EQ(fetch(1)[0], silent["save"]);
+    request["edition"] = silent["edition"];
+    return silent;
   }
 
   World world{2, 1};
@@ -96,16 +111,13 @@ TEST_F(Transfers, APartThatWasForgottenIsNotCountedAsDoneThoughItsSaveIsStillThe
 }
 
 TEST_F(Transfers, APartOfAPackThatWasForgottenIsNotCountedOnceTheCaseHasChanged) {
-  request["pack"] = true;
-  world.run_for(10);
-  world.ask("pause", job);
-  world.run_until(job, "paused", 10);
-  const Json silent = begin(2).body;
-  world.run_for(100);
-  ASSERT_EQ(world.ask("resize", job, {{"workers", 1}}).status, 200);
-  EXPECT_EQ(fetch(1)[0], silent["save"]);
-  request["edition"] = silent["edition"];
-  EXPECT_EQ(end(2, silent), 404);
+  EXPECT_EQ(end(2, forget_a_part_and_pack_another_case()), 404);
+}
+
+TEST_F(Transfers, KnownIssueItIsCountedIfTheCaseHasChangedBack) {
+  const Json silent = forget_a_part_and_pack_another_case();
+  ASSERT_EQ(world.ask("resize", job, {{"workers", 2}}).status, 200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end(2, silent), 404), "200");
 }
 
 TEST_F(Transfers, APartThatEndsLateIsCountedIfTheJobHasNotSavedAndMaySaySoTwice) {
