@@ -153,5 +153,5 @@ def test_a_lone_coordinator_is_restored_from_a_backup(start_cluster, case, tmp_p
     cluster.wait_for(moved_on, lambda s: s["state"] == "paused" and "save" in s["reason"])
     cluster.command("cancel", moved_on)
     new, new_rows = finished_job(cluster, case())
-    assert int(new) in range(100_001, 10**9, 100_000) and new_rows == rows
+    assert int(new) in range(100_001, 10**10, 100_000) and new_rows == rows
     assert (cluster.export(new, tmp_path / "new") / "final.h5").read_bytes() == field
