@@ -18,3 +18,6 @@
 | The queue's schedules might pass on 78634f5 | They do not. Built against it without the cuts, which its model lacks, all ten shards failed, by seed 98 at the latest: jobs waited beside idle workers or for workers that were taken past them, or were stopped for a job that they never went past |
 | The tests of an overrun leader had never been seen to fail | Each of the five failed once its own part of the fix was undone. So did the two tests of changed probes |
 | The thread sanitizer reports a race in `std::ctype<char>::narrow`, in the tests of several coordinators in one process | No bug. It is libstdc++'s cache, into which threads that compile a regex write the same byte. It was the only report in 282 unit tests, and there was none in 32 system tests |
+
+In seed 16 of a campaign at e5408839, a job took 12.9 s to run again after a crash, where 10 s is promised. Builds and other clusters were
+using the same cores, at a load of about 100 on 32. That is the likely cause, but it is not settled.

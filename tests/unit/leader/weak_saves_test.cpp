@@ -124,9 +124,11 @@ TEST_F(WeakSaves, AFallbackGivesWayToSavesThatLackRoomButStaysOnTheWorkersThatAr
   await_a_new_save(200);
 }
 
-// The parameter says whether one worker of that rack returns while the disks are still full.
-class RackIsOff : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Both, RackIsOff, testing::Bool());
+// Who of that rack returns while the disks are still full.
+enum class Early { nobody, one_with_room, one_without };
+class RackIsOff : public testing::TestWithParam<Early> {};
+INSTANTIATE_TEST_SUITE_P(Each, RackIsOff,
+                         testing::Values(Early::nobody, Early::one_with_room, Early::one_without));
 
 TEST_P(RackIsOff, AFallbackThatWasRepairedWithoutItStaysThereThoughSavesLackRoom) {
   World world(8, 1, 2);
@@ -151,12 +153,15 @@ TEST_P(RackIsOff, AFallbackThatWasRepairedWithoutItStaysThereThoughSavesLackRoom
   in_rack(0, [&](Machine& machine) {
     EXPECT_EQ(std::ranges::count(machine.disk, safe, &CopyId::dataset), 0);
   });
-  if (GetParam()) {
-    // It has room, but takes nothing yet, so the last save stays as weak.
+  if (GetParam() != Early::nobody) {
+    if (GetParam() == Early::one_without) leave_room(world.machine(1), 0);
+    // It takes nothing yet, so the last save stays as weak.
     world.machine(1).hides_fullness = true;
     world.machine(1).full_until = world.now + 700;
     world.machines.start(world.machine(1));
     world.run_for(700);
+    EXPECT_GT(std::ranges::count(world.machine(1).disk, safe, &CopyId::dataset), 0);
+    world.machine(1).foreign_bytes = 0;
   }
   in_rack(0, [&](Machine& machine) {
     world.crash(machine);

@@ -216,6 +216,16 @@ bool is_in_the_way(const Cluster& cluster, const Dataset& dataset, Index bytes) 
           }).empty();
 }
 
+// The workers of a rack can give all of a save only together.
+bool is_in_a_rack_that_is_partly_down(const Cluster& cluster, const Dataset& dataset,
+                                      std::span<const StorageNode> down) {
+  return !nodes_where(cluster, [&](const Worker& worker) {
+            return !worker.record.down && !worker.info().rack.empty() &&
+                   std::ranges::count(down, worker.info().rack, &StorageNode::rack) > 0 &&
+                   std::ranges::binary_search(worker.inventory, dataset.id());
+          }).empty();
+}
+
 // Copies have filled a disk of its last attempt, and too few others have room to take its place.
 bool is_cramped(Cluster& cluster, const Job& job) {
   if (!job.progress().active || job.progress().fallbacks.empty() || !job.next.attempt) return false;
@@ -296,8 +306,12 @@ void make_room_for_saves(Cluster& cluster, Job& job) {
                             !job.progress().lost && has_long_been_cramped(cluster, job)))
       return false;
     // Its manifest need not name what those that are down have of it.
-    const bool stays = is_readable_on(cluster, job, fallback, down) ||
-                       (!down.empty() && !(here >= scales.at_most(dataset, fallback.protection)));
+    const Protection at_most = scales.at_most(dataset, fallback.protection);
+    const bool is_sure_to_stay = is_readable_on(cluster, job, fallback, down);
+    if (!is_sure_to_stay && at_most.rack && !here.rack &&
+        is_in_a_rack_that_is_partly_down(cluster, *dataset, down))
+      return false;
+    const bool stays = is_sure_to_stay || (!down.empty() && !(here >= at_most));
     if (!stays || (!is_held(cluster, *dataset) && set_aside(cluster, *dataset)))
       tell(cluster, job, "save",
            fmt::format(
