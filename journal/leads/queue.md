@@ -19,5 +19,6 @@
 | The tests of an overrun leader had never been seen to fail | Each of the five failed once its own part of the fix was undone. So did the two tests of changed probes |
 | The thread sanitizer reports a race in `std::ctype<char>::narrow`, in the tests of several coordinators in one process | No bug. It is libstdc++'s cache, into which threads that compile a regex write the same byte. It was the only report in 282 unit tests, and there was none in 32 system tests |
 
-In seed 16 of a campaign at e5408839, a job took 12.9 s to run again after a crash, where 10 s is promised. Builds and other clusters were
-using the same cores, at a load of about 100 on 32. That is the likely cause, but it is not settled.
+In seed 16 of a campaign at e5408839, a job took 12.9 s to run again after a crash, where 10 s is promised. Three workers and the leader had
+been lost 3 s after every disk had been full, and the job was told to pause meanwhile. The machine was overloaded, which I blamed at first.
+But the job started half a second after the lost workers returned, so it had been waiting for them. Why it took no spare is not settled.
