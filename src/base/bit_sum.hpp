@@ -1,0 +1,26 @@
+// Sums that show whether numbers in memory have changed.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <span>
+#include <type_traits>
+
+namespace millrace::inline base {
+
+// The bits of doubles or floats, read as unsigned integers and added modulo 2^64 or 2^32. A flip of
+// any one bit changes the sum. The order of the terms does not, so the sums of an array's parts add
+// up to that of the whole, on any threads and vectors. base/bit_sum-inl.hpp has it for kernels.
+template <class Real>
+using BitSum = std::conditional_t<sizeof(Real) == 8, std::uint64_t, std::uint32_t>;
+
+template <class Real>
+constexpr BitSum<Real> bits_of(Real value) {
+  return std::bit_cast<BitSum<Real>>(value);
+}
+
+// As fast as the values can be read. They need no alignment.
+BitSum<double> bit_sum(std::span<const double> values);
+BitSum<float> bit_sum(std::span<const float> values);
+
+}  // namespace millrace::inline base
