@@ -7,7 +7,8 @@ namespace millrace::inline protocol {
 MILLRACE_JSON(AttemptId, job, attempt)
 MILLRACE_JSON(Break, saved_step, saved_time, step, time)
 MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, gap, shown,
-              on_trial, shown_sizes, joined, predecessor, conversion)
+              on_trial, shown_sizes, joined, predecessor, conversion, excused_until,
+              needs_new_solver)
 MILLRACE_JSON(Takeover, number, successors, then_saves)
 MILLRACE_JSON(Rehearsal, job, settings, layout)
 MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop, takeover, is_over,
@@ -16,12 +17,14 @@ MILLRACE_JSON(WrittenShard, dataset, record)
 MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished, converged)
 MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
                    {SolverPhase::stepping, "stepping"}, {SolverPhase::done, "done"},
-                   {SolverPhase::blown_up, "blown_up"}, {SolverPhase::unreadable, "unreadable"},
-                   {SolverPhase::broken, "broken"}, {SolverPhase::crashed, "crashed"})
+                   {SolverPhase::blown_up, "blown_up"}, {SolverPhase::wrong_bits, "wrong_bits"},
+                   {SolverPhase::unreadable, "unreadable"}, {SolverPhase::broken, "broken"},
+                   {SolverPhase::crashed, "crashed"})
 MILLRACE_JSON(PauseTimes, settling, set_up, reading, peers, first_step)
-MILLRACE_JSON(SolverStatus, phase, reason, suspect, step, seconds_per_step, busy_seconds_per_step,
-              send_seconds_per_step, save_error, save_error_step, damage, is_ready, first_step,
-              phases, takeover, pause)
+MILLRACE_JSON(Alarm, step, is_exact, measure)
+MILLRACE_JSON(SolverStatus, phase, reason, suspect, alarm, step, seconds_per_step,
+              busy_seconds_per_step, send_seconds_per_step, save_error, save_error_step, damage,
+              is_ready, first_step, phases, takeover, pause)
 MILLRACE_JSON(SolverUpdate, status, rows, shards, notice, attempt)
 MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, mesh, is_rehearsal)
 

@@ -51,6 +51,8 @@ struct Assignment {
   Index joined = 0;
   std::optional<Address> predecessor;
   std::optional<Conversion> conversion;  // of `start`, if that is another job's save
+  Step excused_until;             // the solver ignores an inexact Alarm of a step up to this one
+  bool needs_new_solver = false;  // a process that served an earlier attempt may be damaged
 };
 
 // Solvers that are ready to take over ranks of a running attempt.
@@ -102,7 +104,8 @@ enum class SolverPhase {
   starting,
   stepping,
   done,        // has written its last save
-  blown_up,    // the job's own fault: never retried
+  blown_up,    // the job's own fault, if it repeats from the save
+  wrong_bits,  // a check of its state has failed, as SolverStatus::alarm tells
   unreadable,  // its beginning cannot be made whole
   broken,      // lost a peer
   crashed,     // anything else
@@ -127,10 +130,22 @@ inline constexpr std::array<std::pair<std::string_view, double PauseTimes::*>, 5
      {"waiting for peers", &PauseTimes::peers},
      {"the first step", &PauseTimes::first_step}}};
 
+// A failed check of a solver's state. Nothing that the state has touched has left the solver.
+struct Alarm {
+  Step step;  // whose check failed
+  // A checksum differs, which only a machine can cause. The flow itself may raise an inexact alarm,
+  // and then does so again from any save, with the same step and measure.
+  bool is_exact = false;
+  double measure = 0;  // of an inexact alarm: the value that passed its limit
+};
+
 struct SolverStatus {
   SolverPhase phase = SolverPhase::starting;
   std::string reason;
-  std::optional<Rank> suspect;  // when broken
+  // When broken, the peer that it lost. After wrong bits or a blow-up, the rank in whose pencil
+  // they were found, if that is known.
+  std::optional<Rank> suspect;
+  std::optional<Alarm> alarm;  // in the phase `wrong_bits`
   Step step;
   bool is_ready = false;           // a successor has set itself up, and has its connections
   std::optional<Step> first_step;  // since its beginning or the last takeover, once it steps
@@ -176,6 +191,7 @@ MILLRACE_HAS_JSON(Takeover);
 MILLRACE_HAS_JSON(Rehearsal);
 MILLRACE_HAS_JSON(Directive);
 MILLRACE_HAS_JSON(SaveNotice);
+MILLRACE_HAS_JSON(Alarm);
 MILLRACE_HAS_JSON(SolverStatus);
 MILLRACE_HAS_JSON(SolverUpdate);
 MILLRACE_HAS_JSON(SolverLaunch);

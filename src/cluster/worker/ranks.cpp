@@ -72,7 +72,7 @@ void Ranks::start_missing(const std::vector<Duty>& duties) {
     launch.assignment = *duty.assignment;
     const auto found = std::ranges::find_if(
         ready_, [&](const auto& ready) { return ready->suits(*duty.assignment); });
-    if (found == ready_.end()) continue;
+    if (found == ready_.end() || duty.assignment->needs_new_solver) continue;
     solver = std::move(*found);
     ready_.erase(found);
   }

@@ -139,6 +139,8 @@ void judge(Cluster& cluster, Job& job) {
     end_unreadable(cluster, job, *rank);
   } else if (const auto rank = first_in(run, SolverPhase::crashed)) {
     end_in_crash(cluster, job, *rank);
+  } else if (const auto rank = first_in(run, SolverPhase::wrong_bits)) {
+    end_in_crash(cluster, job, *rank);
   } else if (const auto rank = first_in(run, SolverPhase::broken)) {
     if (waited > kHearingSeconds || accuses_a_silent_worker(cluster, job, *rank))
       end_broken(cluster, job, *rank);
