@@ -1,5 +1,6 @@
 """What a released build stored opens whole in this one. store_a_release.py makes the archives."""
 
+import ctypes
 import hashlib
 import json
 import re
@@ -89,8 +90,15 @@ def assert_same_results(new, old, count):
 
 
 def as_if_in_place(stored):
-    """Only that file's times show that the folder is a copy, whose new jobs' ids would leap."""
-    (stored / "run" / "cluster" / "nodes" / "coordinator-1" / "disk.json").touch()
+    """Forgets the times which show that a folder is a copy, whose new jobs' ids would leap."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
+    for path in stored.glob("run/cluster/nodes/coordinator-*/disk.json"):
+        record = json.loads(path.read_text())
+        for key in "born", "stamp", "checksum":
+            record.pop(key, None)
+        text = json.dumps(record, sort_keys=True, separators=(",", ":")).encode()
+        path.write_text(json.dumps(record | {"checksum": f"{xxh3(text, len(text)):016x}"}))
 
 
 def start_as_ada(stored):
