@@ -122,6 +122,7 @@ MILLRACE_JSON(ShardRecord, rank, pieces, bytes, checksum, placement)
 MILLRACE_JSON(Damage, shard, node, what)
 MILLRACE_JSON(CopyKind, data_fragments, fragment)
 MILLRACE_JSON(Listing, dataset, copies)
+MILLRACE_JSON(LostCopy, id, shard, kind, what)
 
 // Hexadecimal would double the scalars, and an array of numbers takes 16 bytes for each in memory.
 void to_json(Json& json, const DatasetHeader& value) {

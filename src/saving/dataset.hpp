@@ -122,6 +122,14 @@ struct Listing {
   std::vector<std::pair<Rank, CopyKind>> copies;
 };
 
+// A copy that a node has vouched for, and whose file has since vanished or been cut short.
+struct LostCopy {
+  Index id = 0;  // unique within the node's process
+  ShardId shard;
+  CopyKind kind;
+  std::string what;
+};
+
 MILLRACE_HAS_JSON(DatasetKind);
 MILLRACE_HAS_JSON(DatasetId);
 MILLRACE_HAS_JSON(ShardId);
@@ -133,5 +141,6 @@ MILLRACE_HAS_JSON(Manifest);  // versioned: a newer one is refused
 MILLRACE_HAS_JSON(Damage);
 MILLRACE_HAS_JSON(CopyKind);
 MILLRACE_HAS_JSON(Listing);
+MILLRACE_HAS_JSON(LostCopy);
 
 }  // namespace millrace::inline saving

@@ -109,6 +109,8 @@ class TaskQueue {
       if (!entry.task.only_checks) store_.note(entry.task.dataset);
       if (!entry.is_repair()) store_.note_written(Copy::whole(result.dataset, result.record));
       result = run_protection(home_, entry.task, entry.stop.get_token(), *entry.deadline);
+      if (!entry.task.only_checks && std::ranges::count(result.sound, home_.name) > 0)
+        store_.note_sound(Copy::whole(result.dataset, result.record));
     } catch (const std::exception& error) {
       result.error = error.what();
     }
@@ -166,6 +168,8 @@ void Keeper::expect_shard(Index bytes) { state_->store.expect_shard(bytes); }
 std::vector<DatasetId> Keeper::inventory() const { return state_->store.inventory(); }
 void Keeper::list(const std::vector<DatasetId>& datasets) { state_->store.list(datasets); }
 std::vector<Listing> Keeper::listings() const { return state_->store.listings(); }
+std::vector<LostCopy> Keeper::losses() const { return state_->store.losses(); }
+void Keeper::settle_losses(std::span<const Index> ids) { state_->store.settle_losses(ids); }
 void Keeper::remove(const DatasetId& dataset) { state_->store.remove(dataset); }
 void Keeper::note_failed_write(Index bytes) { state_->store.note_failed_write(bytes); }
 bool Keeper::is_unwritable() const { return state_->store.is_unwritable(); }

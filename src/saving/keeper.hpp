@@ -77,6 +77,11 @@ class Keeper {
   void list(const std::vector<DatasetId>& datasets);
   std::vector<Listing> listings() const;  // those that are ready
 
+  // Each is given until it is settled, or its copy is written again or removed. Of very many, the
+  // rest follow as the first are settled.
+  std::vector<LostCopy> losses() const;
+  void settle_losses(std::span<const Index> ids);
+
   // Deletes all of a dead dataset, and ends the tasks that work on it.
   void remove(const DatasetId& dataset);
 

@@ -113,6 +113,7 @@ class Conversation {
     send(link_, reply);
     if (!writer) return;
     receive_copy(copy, *writer);
+    store_.note_sound(copy);
     send(link_, StorageReply{StorageOutcome::done});
   }
 
@@ -129,6 +130,7 @@ class Conversation {
     } catch (const std::runtime_error&) {
       if (!request.is_committed) throw;
     }
+    store_.note_sound(request.copy);
     send(link_, StorageReply{StorageOutcome::done});
   }
 

@@ -103,6 +103,11 @@ void Store::note(const DatasetId& dataset) {
   noted_.insert(dataset);
 }
 
+void Store::note_sound(const Copy& copy) {
+  const std::lock_guard lock(mutex_);
+  if (!dead_.contains(copy.shard.dataset)) watch_.add(copy);
+}
+
 void Store::note_written(const Copy& shard) {
   const DatasetId& dataset = shard.shard.dataset;
   if (!shard.is_bulk() || dataset.kind != DatasetKind::save) return;
@@ -170,6 +175,7 @@ void Store::remove(const DatasetId& dataset) {
   const std::lock_guard lock(mutex_);
   held_.erase(dataset);
   noted_.erase(dataset);
+  watch_.forget(dataset);
   dead_[dataset] = monotonic_seconds();
   for (auto& [used, work] : uses_)
     if (used == dataset) work.request_stop();
@@ -179,6 +185,7 @@ void Store::remove(const DatasetId& dataset) {
 
 void Store::keep_house(const std::stop_token& stop) {
   double last_survey = monotonic_seconds();
+  double last_look = last_survey;
   for (bool is_last = false; !is_last;) {
     std::set<DatasetId> doomed;
     {
@@ -198,6 +205,10 @@ void Store::keep_house(const std::stop_token& stop) {
       }
       make_listings();
       // Before anything that a dead disk would cut short.
+      if (monotonic_seconds() - last_look >= kMeasureInterval.count()) {
+        last_look = monotonic_seconds();
+        look_for_losses();
+      }
       const bool surveys = monotonic_seconds() - last_survey > kSurveyInterval.count();
       if (surveys) {
         last_survey = monotonic_seconds();
@@ -247,6 +258,16 @@ void Store::prepare_spare() {
   if (uncached_.empty()) return;
   const Index end = std::min(uncached_.begin + uncached_.end / kSpareParts + 1, uncached_.end);
   uncached_.begin = cache_spare(folder_, {uncached_.begin, end}) ? end : uncached_.end;
+}
+
+// A disk that hangs here is out of order, as it would be in a survey.
+void Store::look_for_losses() {
+  std::unique_lock lock(mutex_);
+  surveying_since_ = monotonic_seconds();
+  lock.unlock();
+  watch_.look();
+  lock.lock();
+  surveying_since_ = kNever;
 }
 
 // Finds what other processes have written, such as a solver that died before it could say so. A

@@ -12,7 +12,7 @@
 #include <stop_token>
 #include <thread>
 
-#include "saving/copy.hpp"
+#include "saving/copy_watch.hpp"
 #include "saving/stored_bytes.hpp"
 
 namespace millrace::inline saving::storage {
@@ -44,6 +44,8 @@ class Store {
 
   // Lists the dataset now, rather than after the next look at the disk.
   void note(const DatasetId& dataset);
+  // The leader may now count on this copy, so the loss of its file must be reported.
+  void note_sound(const Copy& copy);
   // This node's solver wrote the shard, so when it is removed it can become the spare.
   void note_written(const Copy& shard);
   // Asks for a spare of this size, if no dead save's shard turns up to be one. 0 means that
@@ -55,6 +57,8 @@ class Store {
   std::vector<DatasetId> inventory() const;
   void list(const std::vector<DatasetId>& datasets);
   std::vector<Listing> listings() const;
+  std::vector<LostCopy> losses() const { return watch_.losses(); }
+  void settle_losses(std::span<const Index> ids) { watch_.settle(ids); }
   void remove(const DatasetId& dataset);
 
  private:
@@ -62,6 +66,7 @@ class Store {
   void keep_house(const std::stop_token& stop);
   void recycle(const DatasetId& dead);
   void prepare_spare();
+  void look_for_losses();
   void survey();
   bool is_out_of_order() const;
   void make_listings();
@@ -73,6 +78,7 @@ class Store {
   std::string disk_id_;
   std::atomic<Index> free_bytes_ = 0;
   std::atomic<Index> total_bytes_ = 0;
+  CopyWatch watch_{folder_};
 
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;

@@ -63,6 +63,7 @@ struct Worker {
   std::set<DatasetId> to_list;            // whose files the leader wants to know
   std::map<NodeName, double> unanswered;  // runners that heard nothing of its copies; until when
   double silent_until = kLongAgo;         // so many have not that the fault is its own
+  std::vector<Index> settled_losses;      // of those in its last heartbeat
   std::optional<DatasetId> last_damaged;
   std::set<DatasetId> excused;  // it lacked them under the records whose loss has been accepted
   double swept_at = kLongAgo;   // when damage last put all its copies in doubt

@@ -218,6 +218,7 @@ bool Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   if (heartbeat.term == cluster.term)
     for (const RepairReport& report : heartbeat.repairs)
       state_->repairer.take_report(worker, report);
+  take_losses(cluster, worker, heartbeat.losses);
   take_listings(cluster, worker, heartbeat.listings);
   if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));
   cluster.to_order.insert(worker.name());

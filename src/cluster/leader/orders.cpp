@@ -202,6 +202,7 @@ Orders orders_for(const Cluster& cluster, const Worker& worker) {
   orders.era = cluster.ledger.revocations;
   orders.rights_until = worker.rights ? worker.rights->clock + kRightsLeaseSeconds : 0;
   orders.to_list = datasets_to_list(worker);
+  orders.settled_losses = worker.settled_losses;
   return orders;
 }
 

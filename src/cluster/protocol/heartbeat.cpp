@@ -41,10 +41,11 @@ MILLRACE_JSON(RepairReport, id, result)
 MILLRACE_JSON(RightsReport, era, clock)
 JSON_WITH_LIST(Heartbeat, ranks, "attempt", rights, info, term, free_disk_bytes, leaving, repairs,
                inventory, testimony, sound_pace, pace, stored_disk_bytes, is_unwritable, is_hung,
-               listings)
+               listings, losses)
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined, rank)
 JSON_WITH_LIST(Orders, duties, "duty", era, rights_until, term, repairs, dead, mark, keeps_solver,
-               measures_speed, rehearsal, heartbeat_seconds, to_list, stays_for_saves, tries_disk)
+               measures_speed, rehearsal, heartbeat_seconds, to_list, settled_losses,
+               stays_for_saves, tries_disk)
 MILLRACE_JSON(CoordinatorReply, orders, refusal, ages, backlog)
 
 }  // namespace millrace::inline protocol

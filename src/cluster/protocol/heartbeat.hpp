@@ -92,6 +92,7 @@ struct Heartbeat {
   bool is_unwritable = false;              // its disk has refused a copy, and every trial since
   bool is_hung = false;           // a trial of its disk has long been waiting for an answer
   std::vector<Listing> listings;  // of those in the last Orders, once they are ready
+  std::vector<LostCopy> losses;   // until Orders::settled_losses names them
   std::optional<RightsReport> rights;
 };
 
@@ -120,6 +121,7 @@ struct Orders {
   std::optional<Index> era;            // of clients' rights
   std::optional<double> rights_until;  // by the worker's clock
   std::vector<DatasetId> to_list;      // the leader is looking for copies that no manifest names
+  std::vector<Index> settled_losses;   // of its last heartbeat; no record counts on those copies
   bool stays_for_saves = false;        // if it is told to end, since a job's last save may need it
   bool tries_disk = false;             // a copy has failed on it, or is late
 };

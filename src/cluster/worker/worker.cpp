@@ -125,6 +125,7 @@ class Worker {
       });
     follow(orders.term, orders.repairs);
     keeper_.list(orders.to_list);
+    keeper_.settle_losses(orders.settled_losses);
     if (orders.era.value_or(era_) != era_) has_news_ = true;
     era_ = orders.era.value_or(era_);
     // An earlier release's leader gives neither.
@@ -169,6 +170,7 @@ class Worker {
       if (result) beat.repairs.push_back({key.second, *result});
     }
     beat.listings = keeper_.listings();
+    beat.losses = keeper_.losses();
     beat.inventory = keeper_.inventory();
     return beat;
   }

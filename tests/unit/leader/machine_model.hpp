@@ -95,6 +95,7 @@ struct Machine {
   std::list<Solver> solvers;
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
   std::vector<DatasetId> to_list;
+  std::vector<LostCopy> losses;
   bool searches = false;  // no leader answers it
   bool has_news = true;
   bool inventory_changed = true;

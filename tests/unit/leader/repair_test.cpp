@@ -33,6 +33,13 @@ struct Finished {
     world.crash(machine);
     world.machines.wipe(machine);
   }
+  // One of its files vanishes.
+  static void purge(Machine& machine) {
+    const CopyId copy = machine.disk.extract(machine.disk.begin()).value();
+    machine.losses.push_back({std::ssize(machine.losses),
+                              {copy.dataset, copy.rank},
+                              {std::max<Index>(copy.data_fragments, 1), copy.fragment}});
+  }
   // Each of these holders is lost in turn, and its copy is rebuilt in the time that is promised.
   void expect_rebuilding_of(std::initializer_list<Index> places) {
     for (const Index place : places) {
@@ -56,6 +63,28 @@ TEST(Repair, ABadCopyOnAFullDiskMovesAndHoldsUpNoOther) {
     EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
     run.expect_rebuilding_of({1, 2, 3});
   }
+}
+
+TEST(Repair, AVanishedFileDoesNotCountThoughNothingCanReplaceItAndTheLeaderChanges) {
+  for (const double seconds : {0.0, 0.25, 0.5, 1.0, 1.25, 1.5, 2.0, 3.0}) {
+    Finished run(4, 2);
+    run.world.longest_commit_seconds = 1;
+    Machine& sick = run.holder(0);
+    sick.full_until = kForEver;
+    Finished::purge(sick);
+    run.world.run_for(seconds);
+    run.world.replace_leader(1);
+    run.world.run_for(10);
+    EXPECT_EQ(run.protection().workers, 2) << seconds;
+    EXPECT_THAT(sick.losses, testing::IsEmpty()) << seconds;
+  }
+}
+
+TEST(Repair, AVanishedFileIsWrittenAgainWithinSeconds) {
+  Finished run(6, 2);
+  Finished::purge(run.holder(0));
+  run.world.run_for(4);
+  EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
 }
 
 TEST(Repair, AMissingRouteHoldsUpNothingAndCostsNoCopy) {

@@ -324,6 +324,26 @@ void take_damage(Cluster& cluster, std::span<const Damage> damage) {
   }
 }
 
+void take_losses(Cluster& cluster, Worker& worker, std::span<const LostCopy> losses) {
+  worker.settled_losses.clear();
+  for (const LostCopy& loss : losses) {
+    const Rank rank = loss.shard.rank;
+    const auto is_out_of = [&](const DatasetRecord& record) {
+      const ShardRecord* const shard = find_shard(record.manifest, rank);
+      return shard != nullptr && (copy_on(shard->placement, worker.name()) != loss.kind ||
+                                  record.bad.contains({rank, worker.name()}));
+    };
+    const Dataset* const dataset = find_committed(cluster, loss.shard.dataset);
+    if (dataset == nullptr) {
+      if (is_dead(cluster, loss.shard.dataset)) worker.settled_losses.push_back(loss.id);
+    } else if (!is_out_of(dataset->next)) {
+      take_damage(cluster, std::array{Damage{loss.shard, worker.name(), loss.what}});
+    } else if (is_out_of(*dataset->durable) && !dataset->repairs.contains(rank)) {
+      worker.settled_losses.push_back(loss.id);
+    }
+  }
+}
+
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory) {
   std::sort(inventory.begin(), inventory.end());
   for (const DatasetId& id : worker.inventory)

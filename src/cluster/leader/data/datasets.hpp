@@ -68,6 +68,9 @@ bool has_copy(const Placement& placement, const NodeName& node);
 bool has_copy(const Manifest& manifest, const NodeName& node);
 void mark_copies_bad(DatasetRecord& record, const NodeName& node);
 void take_damage(Cluster& cluster, std::span<const Damage> damage);
+// Marks those copies as bad. A loss is settled once no leader can count on its copy again without
+// the worker's word. Until then the worker repeats it, to a new leader too.
+void take_losses(Cluster& cluster, Worker& worker, std::span<const LostCopy> losses);
 void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inventory);
 // For a worker that last obeyed records which have been given up. What it lacks it was most likely
 // told to delete, so that is repaired if it can be, but does not count as damage.
