@@ -1,30 +1,27 @@
-"""Keeps what a release's binary stores, for test_stored_data.py to open in every later build.
+"""Keeps what a release's binary stores, for every later build to open.
 
-    MILLRACE=path/to/released/millrace python3 tests/system/store_a_release.py NAME
+    PYTHONPATH=tests/faults MILLRACE=path/to/released/millrace \\
+        python3 tests/system/store_a_release.py NAME [ARCHIVE...]
 
-It writes two archives. stored/NAME.tar.xz has a cluster with plain jobs in each state.
-stored/studies/NAME.tar.xz has one job with every kind of array, row and record, in every form that
-a user can keep: saved in fragments, exported, archived, packed and half unpacked.
+It writes these archives, or else all of them:
 
-An archive has no private key and no administrator's token. Its node key is a public phrase, and
-its one user's token opens nothing but a copy of the archive.
+- `queue`, as stored/NAME.tar.xz, has a cluster with plain jobs in each state.
+- `study`, as stored/studies/NAME.tar.xz, has one job with every kind of array, row and record, in
+  every form that a user can keep: saved in fragments, exported, archived, packed and half unpacked.
+- Those of interruptions.py, in stored/interrupted/NAME/, have clusters that were stopped in the
+  middle of something.
+
+test_stored_data.py opens the first two, and test_stored_interruptions.py the rest.
 """
 
-import contextlib
-import shutil
 import subprocess
 import sys
-import tarfile
-import tempfile
-from pathlib import Path
 
+from archives import GRID, INTERRUPTED, STORED, STUDIES, new_cluster, write_archive
 from cluster import BINARY, Cluster, is_first_release, millrace, wait_until, write_case
+from interruptions import SCENES
 
-STORED = Path(__file__).parent / "stored"
-STUDIES = STORED / "studies"
-LEFT_OUT = {"coordinator.key", "coordinator.pem", "administrator.sha256", "logs", "etcd.log"}
 KEPT_OF_REFERENCE = {"diagnostics.csv", "final.h5", "statistics.h5", "probes.h5", "planes"}
-GRID = {"size": [6.283, 2.0, 3.142], "cells": [12, 16, 8], "stretch": 1.8}
 
 
 def write_run_case(path, steps):
@@ -55,79 +52,61 @@ def write_study_case(path, steps):
                                     "variables": ["u", "heat"]}]}, **additions)
 
 
-@contextlib.contextmanager
 def finished_run(folder, write, workers):
     """Gives the cluster, whose job 1 is the run. The reference says where twice its steps lead."""
-    cluster = Cluster(folder / "run" / "cluster").up(workers=workers, coordinators=1, threads=1)
-    try:
-        cluster.down()
-        (cluster.folder / "node.key").write_text("not-a-secret\n")
-        shutil.rmtree(cluster.folder / "nodes")
-        (cluster.folder / "run.lock").touch()  # as if a run had made it
+    cluster = new_cluster(folder, workers)
+    (cluster.folder / "run.lock").touch()  # as if a run had made it
 
-        millrace("run", write(folder / "long.toml", 80), "--out", folder / "reference")
-        for path in (folder / "reference").iterdir():
-            if path.name not in KEPT_OF_REFERENCE:
-                subprocess.run(["rm", "-r", path], check=True)
-        millrace("run", write(folder / "short.toml", 40), "--out", folder / "run",
-                 "--spares", workers - 4)
-        yield cluster.up()
-    finally:
-        cluster.down()
-    (cluster.folder / "token").unlink()
+    millrace("run", write(folder / "long.toml", 80), "--out", folder / "reference")
+    for path in (folder / "reference").iterdir():
+        if path.name not in KEPT_OF_REFERENCE:
+            subprocess.run(["rm", "-r", path], check=True)
+    millrace("run", write(folder / "short.toml", 40), "--out", folder / "run",
+             "--spares", workers - 4)
+    return cluster.up()
 
 
 def store_study(folder):
     # Five workers are the fewest that keep fragments in place of whole copies.
-    with finished_run(folder, write_study_case, workers=5) as cluster:
-        for part in "1/2", "2/2":
-            cluster.command("pack", 1, "--out", folder / "pack", "--part", part)
-            cluster.export(1, folder / "parts", "--part", part, "--aligned")
-        cluster.command("archive", 1, "--out", folder / "archive", "--keep")
-        cluster.command("unpack", folder / "pack", "--part", "2/2")
+    cluster = finished_run(folder, write_study_case, workers=5)
+    for part in "1/2", "2/2":
+        cluster.command("pack", 1, "--out", folder / "pack", "--part", part)
+        cluster.export(1, folder / "parts", "--part", part, "--aligned")
+    cluster.command("archive", 1, "--out", folder / "archive", "--keep")
+    cluster.command("unpack", folder / "pack", "--part", "2/2")
 
 
 def store_queue(folder):
-    with finished_run(folder, write_run_case, workers=4) as cluster:
-        # Job 2 is paused, and its rows have moved out of etcd into a file.
-        cluster.command("user", "add", "ada", "--out", folder / "ada")
-        paused = cluster.submit(write_case(
-            folder / "paused.toml", grid=GRID, time={"steps": 600}, resources={"workers": 3},
-            solver={"scheme": "rk3", "pressure": "transpose2"}, checkpoint={"every_steps": 20}))
-        cluster.wait_for(paused, lambda status: status["step"] > 0)
-        cluster.command("pause", paused)
-        cluster.wait_for(paused, "paused")
-        files = cluster.folder / "nodes" / "coordinator-1" / "files"
-        wait_until(lambda: len(list(files.iterdir())) >= 2)
+    cluster = finished_run(folder, write_run_case, workers=4)
+    # Job 2 is paused, and its rows have moved out of etcd into a file.
+    cluster.command("user", "add", "ada", "--out", folder / "ada")
+    paused = cluster.submit(write_case(
+        folder / "paused.toml", grid=GRID, time={"steps": 600}, resources={"workers": 3},
+        solver={"scheme": "rk3", "pressure": "transpose2"}, checkpoint={"every_steps": 20}))
+    cluster.wait_for(paused, lambda status: status["step"] > 0)
+    cluster.command("pause", paused)
+    cluster.wait_for(paused, "paused")
+    files = cluster.folder / "nodes" / "coordinator-1" / "files"
+    wait_until(lambda: len(list(files.iterdir())) >= 2)
 
-        # Job 3 is cut off with rows past its save. Job 4, from an uploaded field, waits for it.
-        ada = Cluster(folder / "ada")
-        running = ada.submit(write_case(
-            folder / "running.toml", grid=GRID, time={"steps": 1500},
-            resources={"layout": [2, 2]}, checkpoint={"every_steps": 300}))
-        ada.submit(write_case(
-            folder / "queued.toml", grid=GRID, time={"steps": 10},
-            resources={"layout": [1, 4] if is_first_release(BINARY) else [2, 2]},
-            initial={"kind": "file", "path": "run/final.h5"}))
-        cluster.wait_for(running, lambda status: status["step"] > status["saved_step"] > 0)
-        (folder / "queue.json").write_text(cluster.command("queue", "--json").stdout)
-
-
-def anonymous(entry):
-    if Path(entry.name).name in LEFT_OUT:
-        return None
-    entry.uname = entry.gname = ""
-    return entry
-
-
-def write_archive(store, path):
-    with tempfile.TemporaryDirectory() as scratch:
-        store(Path(scratch))
-        with tarfile.open(path, "w:xz") as archive:
-            archive.add(scratch, ".", filter=anonymous)
+    # Job 3 is cut off with rows past its save. Job 4, from an uploaded field, waits for it.
+    ada = Cluster(folder / "ada")
+    running = ada.submit(write_case(
+        folder / "running.toml", grid=GRID, time={"steps": 1500},
+        resources={"layout": [2, 2]}, checkpoint={"every_steps": 300}))
+    ada.submit(write_case(
+        folder / "queued.toml", grid=GRID, time={"steps": 10},
+        resources={"layout": [1, 4] if is_first_release(BINARY) else [2, 2]},
+        initial={"kind": "file", "path": "run/final.h5"}))
+    cluster.wait_for(running, lambda status: status["step"] > status["saved_step"] > 0)
+    (folder / "queue.json").write_text(cluster.command("queue", "--json").stdout)
 
 
 if __name__ == "__main__":
-    write_archive(store_queue, STORED / f"{sys.argv[1]}.tar.xz")
-    if not is_first_release(BINARY):
-        write_archive(store_study, STUDIES / f"{sys.argv[1]}.tar.xz")
+    name, *wanted = sys.argv[1:]
+    archives = {"queue": (store_queue, STORED / f"{name}.tar.xz"),
+                "study": (store_study, STUDIES / f"{name}.tar.xz")}
+    for scene, store in SCENES.items():
+        archives[scene] = store, INTERRUPTED / name / f"{scene}.tar.xz"
+    for each in wanted or archives:
+        write_archive(*archives[each])

@@ -1,35 +1,21 @@
 """What a released build stored opens whole in this one. store_a_release.py makes the archives."""
 
-import ctypes
-import hashlib
 import json
 import re
 import shutil
-import tarfile
 
 import h5py
 import numpy as np
 import pytest
 
+from archives import STORED, STUDIES, as_if_in_place, opened
 from cluster import Cluster, millrace, read_rows, read_summary
-from store_a_release import STORED, STUDIES
 
 RUN, PAUSED, CUT_OFF, QUEUED = "1", "2", "3", "4"
 # These are round-off, or a small difference of large terms, so another build need not repeat them.
 NOISY_COLUMNS = "max_divergence", "energy_residual"
 # 0.1.0 formed these wrongly from the stored sums, or gave errors for runs too short to have any.
 CORRECTED = re.compile(r"errors/|(flatness|skewness)/v$|/(dissipation|viscous_diffusion)$")
-
-
-def opened(path, into):
-    """The archive unpacked, with new secrets in place of those that it leaves out."""
-    with tarfile.open(path) as archive:
-        archive.extractall(into)
-    folder = into / "run" / "cluster"
-    (folder / "token").write_text("administrator")
-    (folder / "administrator.sha256").write_text(hashlib.sha256(b"administrator").hexdigest())
-    millrace("cluster", "renew", "--dir", folder)
-    return into
 
 
 @pytest.fixture(params=sorted(STORED.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -67,9 +53,12 @@ def mended_in(old):
 
 
 def assert_holds(path, old_path, tolerance, names=None, mended={}):
-    new, old = datasets(path), datasets(old_path)
+    old = datasets(old_path)
     assert old
-    for name in names or [name for name in old if not CORRECTED.search(name)]:
+    with h5py.File(path) as file:
+        new = {name: file[name][()]
+               for name in names or [name for name in old if not CORRECTED.search(name)]}
+    for name in new:
         scale = np.nanmax(np.abs(old[name]), initial=1)
         allowed = [tolerance] + [mended[kind] for kind in mended if re.search(kind, name)]
         assert np.shape(new[name]) == np.shape(old[name])
@@ -87,18 +76,6 @@ def assert_same_results(new, old, count):
         == read_rows(old)
     for key in "state", "steps", "time", "case", "layout":
         assert read_summary(new)[key] == read_summary(old)[key]
-
-
-def as_if_in_place(stored):
-    """Forgets the times which show that a folder is a copy, whose new jobs' ids would leap."""
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
-    for path in stored.glob("run/cluster/nodes/coordinator-*/disk.json"):
-        record = json.loads(path.read_text())
-        for key in "born", "stamp", "checksum":
-            record.pop(key, None)
-        text = json.dumps(record, sort_keys=True, separators=(",", ":")).encode()
-        path.write_text(json.dumps(record | {"checksum": f"{xxh3(text, len(text)):016x}"}))
 
 
 def start_as_ada(stored):

@@ -1,0 +1,212 @@
+"""A cluster that a release left in the middle of something goes on in this build.
+
+interruptions.py says what each archive holds. These tests ask only for results: all that could be
+read still can, with the same bits, and all else is made again, or the job says how it can go on.
+"""
+
+import contextlib
+import shutil
+import socket
+
+import numpy as np
+import pytest
+
+from archives import INTERRUPTED, as_if_in_place, opened
+from cluster import PORT_CLAIMS, Cluster, millrace, read_rows, wait_until
+from interruptions import SAFE_STEP, SURVIVORS, WEAK_STEP, finish, is_doubted, submit
+from nodes import Nodes
+from test_stored_data import assert_holds
+
+# Another build's steps may differ from a release's by their errors in time.
+OTHER_BUILD = 2e-6
+
+
+@pytest.fixture(params=sorted(INTERRUPTED.iterdir()), ids=lambda path: path.name)
+def scene(request, tmp_path):
+    """scene("replay") unpacks that archive into tmp_path, and gives its stopped cluster."""
+
+    def unpack(name):
+        as_if_in_place(opened(request.param / f"{name}.tar.xz", tmp_path))
+        return Cluster(tmp_path / "run" / "cluster")
+
+    return unpack
+
+
+@pytest.fixture
+def scene_of_three(scene, tmp_path):
+    """Their ports are fixed, so such tests take turns."""
+
+    def is_free():
+        with contextlib.suppress(OSError):
+            turn.bind("\0millrace-stored-coordinators")
+            return True
+
+    with socket.socket(socket.AF_UNIX) as turn:
+        wait_until(is_free, timeout=600)
+        yield scene
+        Cluster(tmp_path / "run" / "cluster").down()
+        PORT_CLAIMS.close()
+
+
+def assert_has_results(new, old, tolerance=0, without=()):
+    files = [path.relative_to(old) for path in old.rglob("*.h5")]
+    assert files
+    for file in files:
+        if file.parts[0] not in without:
+            assert_holds(new / file, old / file, tolerance)
+    rows, old_rows = read_rows(new), read_rows(old)
+    assert [{name: row[name] for name in old_rows[0]} for row in rows] == old_rows
+    table, old_table = (np.genfromtxt(folder / "statistics.csv", delimiter=",", names=True)
+                        for folder in (new, old))
+    for name in "u_mean", "uu", "vv", "ww", "uv":
+        np.testing.assert_allclose(table[name], old_table[name], 0, max(tolerance, 1e-11))
+
+
+def assert_exports(cluster, job, folder, like=None, **options):
+    new = cluster.export(job, folder / f"new-{job}")
+    assert_has_results(new, folder / "exported" / (like or job), **options)
+    shutil.rmtree(new)
+
+
+def assert_goes_on(cluster, job):
+    before = cluster.watch(job)
+    cluster.command("extend", job, "--steps", len(before) + 5)
+    status = finish(cluster, job, len(before) + 5)
+    rows = cluster.watch(job)
+    assert rows[:-5] == before and status["breaks"] == []
+    assert rows[-1]["turbulent_energy"] == pytest.approx(before[-1]["turbulent_energy"], rel=0.05)
+
+
+def is_safe(status):
+    return status["state"] == "finished" and (status["protection"] or {}).get("workers") == 3
+
+
+def says_how_to_go_on(status):
+    return status["state"] == "paused" and any(
+        way in status["reason"] for way in ("--new-realisation", "branch"))
+
+
+def assert_is_made_again_or_says_how(cluster, folder):
+    status = cluster.wait_for("1", lambda now: is_safe(now) or says_how_to_go_on(now))
+    assert (status["step"], status["saved_step"], status["breaks"]) == (WEAK_STEP, WEAK_STEP, [])
+    if is_safe(status):
+        assert_exports(cluster, "1", folder, tolerance=OTHER_BUILD)
+        return assert_goes_on(cluster, "1")
+    # What is left of it, which is the fallback, leads to the same flow.
+    again = submit(cluster, folder / "again.toml",
+                   initial={"kind": "job", "job": "1", "step": SAFE_STEP})
+    rows, old_rows = cluster.watch(again), read_rows(folder / "exported" / "1")[SAFE_STEP:]
+    for name in "wall_stress", "turbulent_energy", "dissipation":
+        assert rows[0][name] == pytest.approx(old_rows[0][name], rel=1e-4), name
+
+
+def lose_disks(cluster, names):
+    for name in names:
+        shutil.rmtree(cluster.folder / "nodes" / name)
+
+
+def test_a_weak_save_and_its_branches_keep_their_bits_and_become_safe(scene, tmp_path):
+    cluster = scene("fallback").up()
+    for job in "123":
+        cluster.wait_for(job, is_safe)
+    unpacked = cluster.command("unpack", tmp_path / "pack").stdout.strip()
+    assert_exports(cluster, unpacked, tmp_path, like="2")
+    cluster.down()
+    lose_disks(cluster, SURVIVORS)
+    cluster.up()
+    for job in "123":
+        assert_exports(cluster, job, tmp_path)
+        assert_goes_on(cluster, job)
+
+
+def test_a_fallback_still_serves_when_the_weak_save_is_lost(scene, tmp_path):
+    cluster = scene("fallback")
+    lose_disks(cluster, SURVIVORS)
+    cluster.up().command("cluster", "accept-loss")  # only those two could vouch for the records
+    assert_is_made_again_or_says_how(cluster, tmp_path)
+    for job in "23":
+        if is_safe(cluster.wait_for(job, lambda now: is_safe(now) or says_how_to_go_on(now))):
+            assert_exports(cluster, job, tmp_path, tolerance=OTHER_BUILD)
+
+
+def test_a_job_in_a_replay_has_its_old_bits_once_the_workers_return(scene, tmp_path):
+    cluster = scene("replay").up()
+    cluster.wait_for("1", is_safe)
+    assert_exports(cluster, "1", tmp_path)
+    assert_goes_on(cluster, "1")
+
+
+def test_a_job_in_a_replay_ends_it_or_says_how_if_the_workers_never_return(scene, tmp_path):
+    cluster = scene("replay")
+    lose_disks(cluster, SURVIVORS)
+    assert_is_made_again_or_says_how(cluster.up(), tmp_path)
+
+
+def test_a_job_on_trial_ends_it_or_says_how(scene, tmp_path):
+    assert_is_made_again_or_says_how(scene("trial").up(), tmp_path)
+
+
+def start_to_be_refuted(cluster):
+    up = millrace("cluster", "up", "--dir", cluster.folder, status=None)
+    assert "older than those seen" in up.stdout + up.stderr
+
+
+def wait_until_vouched_for(cluster):
+    with Nodes(cluster) as nodes:
+        nodes.wait_for_all()
+        wait_until(lambda: not any(is_doubted(nodes, name) for name in nodes.coordinators))
+        wait_until(lambda: {node["pid"] for node in cluster.nodes(role="worker")}
+                   == nodes.groups(*nodes.workers))
+
+
+def assert_goes_on_from_the_older_records(cluster, folder):
+    wait_until_vouched_for(cluster)
+    assert [job["job"] for job in cluster.json("queue")] == ["1"]
+    cluster.wait_for("1", lambda status: not status["snapshots"])  # it was archived
+    assert_exports(cluster, "1", folder, without=["snapshots"])
+    assert_goes_on(cluster, "1")
+    assert int(cluster.submit(folder / "case.toml")) > 2
+
+
+def test_doubted_disks_show_nothing_until_the_loss_is_accepted(scene_of_three, tmp_path):
+    cluster = scene_of_three("doubted")
+    start_to_be_refuted(cluster)
+    cluster.command("cluster", "accept-loss")
+    assert_goes_on_from_the_older_records(cluster, tmp_path)
+
+
+def test_doubted_disks_give_way_to_newer_ones_that_are_put_back(scene_of_three, tmp_path):
+    cluster = scene_of_three("doubted")
+    for newer in (tmp_path / "newer").iterdir():
+        lose_disks(cluster, [newer.name])
+        newer.rename(cluster.folder / "nodes" / newer.name)
+    wait_until_vouched_for(cluster.up())
+    assert_exports(cluster, "1", tmp_path, without=["snapshots"])
+    assert_exports(cluster, "2", tmp_path)
+    assert_goes_on(cluster, "2")
+
+
+def test_a_doubted_disk_learns_that_its_loss_was_accepted(scene_of_three, tmp_path):
+    assert_goes_on_from_the_older_records(scene_of_three("verdict").up(), tmp_path)
+
+
+def test_half_done_transfers_are_finished(scene, tmp_path):
+    cluster = scene("transfers").up()
+    old = tmp_path / "exported" / "1"
+    assert_has_results(cluster.export("1", tmp_path / "cut"), old)
+    assert not list((tmp_path / "cut").rglob(".unfinished"))
+    for part in "1/3", "3/3":
+        cluster.export("1", tmp_path / "parts", "--part", part)
+    assert_has_results(tmp_path / "parts", old)
+
+    assert cluster.command("unpack", tmp_path / "pack", "--part", "1/2").stdout.strip() == "2"
+    assert cluster.watch("3")[0]["turbulent_energy"] > 0
+    assert_exports(cluster, "2", tmp_path, like="1")
+    assert_goes_on(cluster, "2")
+    cluster.command("delete", "2")
+    cluster.command("pack", "1", "--out", tmp_path / "half", "--part", "2/2")
+    again = cluster.command("unpack", tmp_path / "half").stdout.strip()
+    assert_exports(cluster, again, tmp_path, like="1")
+
+    resumed, fresh = (cluster.watch(cluster.submit(tmp_path / "uploaded.toml")) for _ in range(2))
+    assert resumed == fresh and len(fresh) == 2
