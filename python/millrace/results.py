@@ -66,12 +66,19 @@ class Results:
 
     def field(self, step: int | None = None) -> xr.Dataset:
         """The last field, or the snapshot of that step."""
-        field = open_file(self.folder / "final.h5" if step is None else self._snapshot(step))
+        from .series import stacked
+
+        path = self.folder / "final.h5" if step is None else self._snapshot(step)
+        field = open_file(path)
+        if "parts" in field.attrs:
+            field.update({name: stacked([path], own)[0] for name, own in field.data_vars.items()})
         field.coords.update({name: field.attrs[name] for name in ("time", "step")})
         return with_instants_labelled(field)
 
     def snapshot_steps(self) -> list[int]:
-        return sorted(int(path.stem[5:]) for path in self.folder.glob("snapshots/step_*.h5"))
+        paths = set(self.folder.glob("snapshots/step_*.h5"))
+        steps = {int(path.stem[5:]) for path in paths if path.stem[5:].isdecimal()}
+        return sorted(step for step in steps if self._snapshot(step) in paths)
 
     def snapshots(self) -> xr.Dataset:
         """All of them, along `time`. They share a grid only if they were exported aligned."""

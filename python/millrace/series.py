@@ -36,8 +36,32 @@ class Stacked(xr.backends.BackendArray):
         values = np.empty(np.broadcast_to(0, self.shape)[key].shape)
         for place, number in np.ndenumerate(np.arange(len(self.paths))[key[0]]):
             with h5py.File(self.paths[number], "r") as file:
-                values[place] = file[self.name][key[1:]]
+                values[place] = read_from(file, self.name, key[1:])
         return values
+
+
+def read_from(file: h5py.File, name: str, key: tuple[Any, ...]) -> Any:
+    """A part that cannot be opened gives an obscure error, or NaN in an index of up to 0.3.0."""
+    if "parts" not in file.attrs:
+        return file[name][key]
+    fault = OSError(
+        f"cannot open all {file.attrs['parts']} parts of {file.filename}; `millrace check` names "
+        "any that is missing, and `ulimit -n` must allow a file for each")
+    try:
+        values = file[name][key]
+    except (OSError, KeyError, RuntimeError) as error:
+        raise fault from error
+    if np.isnan(values).any():
+        raise fault
+    return values
+
+
+def stacked(paths: Sequence[Path], own: xr.DataArray) -> Any:
+    """That variable of all the files, along `time`."""
+    # xarray has no annotations for these two.
+    variable: Any = xr.Variable
+    lazy: Any = indexing.LazilyIndexedArray
+    return variable(("time", *own.dims), lazy(Stacked(paths, str(own.name), own.shape)), own.attrs)
 
 
 def open_series(paths: Sequence[Path], first: xr.Dataset) -> xr.Dataset:
@@ -52,15 +76,8 @@ def open_series(paths: Sequence[Path], first: xr.Dataset) -> xr.Dataset:
                     "with the flow. Export them with aligned=True, or open one with field(step)")
             times.append(file.attrs["time"])
             steps.append(file.attrs["step"])
-    # xarray has no annotations for these two.
-    variable: Any = xr.Variable
-    lazy: Any = indexing.LazilyIndexedArray
     return xr.Dataset(
-        {
-            name: variable(
-                ("time", *own.dims), lazy(Stacked(paths, str(name), own.shape)), own.attrs)
-            for name, own in first.data_vars.items()
-        },
+        {name: stacked(paths, own) for name, own in first.data_vars.items()},
         {**{name: first[name].variable for name in first.indexes},
          "time": times, "step": ("time", steps)},
         {name: value for name, value in first.attrs.items() if name not in OWN_ATTRIBUTES},

@@ -85,6 +85,30 @@ Object link_with_groups() {
   return link;
 }
 
+Object undated_creation() {
+  Object creation(H5Pcreate(H5P_DATASET_CREATE));
+  checked(H5Pset_obj_track_times(creation.id(), false));
+  return creation;
+}
+
+Object virtual_creation(const Shape& shape, const std::vector<Source>& sources, hid_t type,
+                        double fill) {
+  Object creation = undated_creation();
+  for (const auto& [file, dataset, part] : sources) {
+    const auto [whole_source, filled] = select(space_of(shape), part);
+    checked(H5Pset_virtual(creation.id(), filled.id(), file.c_str(), dataset.c_str(),
+                           whole_source.id()));
+  }
+  checked(H5Pset_fill_value(creation.id(), type, &fill));
+  return creation;
+}
+
+Dataset create_dataset(const Object& file, const std::string& name, hid_t type, const Shape& shape,
+                       const Object& creation) {
+  return Dataset(H5Dcreate2(file.id(), name.c_str(), type, space_of(shape).id(),
+                            link_with_groups().id(), creation.id(), H5P_DEFAULT));
+}
+
 Shape shape_of(const std::vector<Dataset>& axes) {
   Shape shape;
   for (const Dataset& axis : axes) shape.push_back(axis.shape().front());
@@ -236,23 +260,14 @@ std::optional<std::pair<Path, std::string>> Reader::external_link(const std::str
 
 Writer::Writer(const Path& path) : PendingFile(path), Object(create_file(temporary())) {}
 
-Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers,
-                             const std::vector<Source>& sources) const {
-  const Object link = link_with_groups();
-  const Object creation(H5Pcreate(H5P_DATASET_CREATE));
-  checked(H5Pset_obj_track_times(creation.id(), false));
-  for (const auto& [file, dataset, part] : sources) {
-    const auto [whole_source, filled] = select(space_of(shape), part);
-    checked(H5Pset_virtual(creation.id(), filled.id(), file.c_str(), dataset.c_str(),
-                           whole_source.id()));
-  }
-  const double unknown = std::numeric_limits<double>::quiet_NaN();
-  if (!sources.empty()) checked(H5Pset_fill_value(creation.id(), H5T_NATIVE_DOUBLE, &unknown));
+Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers) const {
   const hid_t type = numbers == Numbers::whole    ? H5T_STD_I64LE
                      : numbers == Numbers::single ? H5T_IEEE_F32LE
                                                   : H5T_IEEE_F64LE;
-  Dataset dataset(H5Dcreate2(id(), name.c_str(), type, space_of(shape).id(), link.id(),
-                             creation.id(), H5P_DEFAULT));
+  return labelled(create_dataset(*this, name, type, shape, undated_creation()), name);
+}
+
+Dataset Writer::labelled(Dataset dataset, const std::string& name) const {
   if (labeller_) labeller_(dataset, name);
   return dataset;
 }
@@ -270,9 +285,25 @@ Dataset Writer::create(const std::string& name, const std::vector<Dataset>& axes
   return with_axes(create_plain(name, shape_of(axes), numbers), axes);
 }
 
+// Where HDF5 cannot open a source, it gives the fill value and no error. So the sources are joined
+// in a second dataset, of a type of float that the library refuses to convert. Their own values go
+// straight to the reader's type, and only a fill meets that refusal. The dataset that readers open
+// is a view of it in plain doubles. journal/missing-parts.md has the alternatives.
 void Writer::create_virtual(const std::string& name, const std::vector<Dataset>& axes,
                             const std::vector<Source>& sources) const {
-  with_axes(create_plain(name, shape_of(axes), Numbers::real, sources), axes);
+  using Limits = std::numeric_limits<double>;
+  const Shape shape = shape_of(axes);
+  const std::string joined = name + ".joined";
+  const Object refused(H5Tcopy(H5T_NATIVE_DOUBLE));
+  checked(H5Tset_norm(refused.id(), H5T_NORM_MSBSET));
+  const Dataset hidden =
+      create_dataset(*this, joined, refused.id(), shape,
+                     virtual_creation(shape, sources, refused.id(), Limits::max()));
+  // netCDF reads the fill value of every variable as it opens a file, and passes over this.
+  checked(H5DSset_scale(hidden.id(), "This is a netCDF dimension but not a netCDF variable."));
+  const Object view = virtual_creation(shape, {{".", joined, all_of(shape)}}, H5T_NATIVE_DOUBLE,
+                                       Limits::quiet_NaN());
+  with_axes(labelled(create_dataset(*this, name, H5T_IEEE_F64LE, shape, view), name), axes);
 }
 
 void Writer::link(const std::string& name, const Path& file, const std::string& target) const {

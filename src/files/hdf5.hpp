@@ -84,7 +84,7 @@ class Writer : private PendingFile, public Object {
                  Numbers numbers = Numbers::real) const;
   Dataset add(const std::string& name, const std::vector<Dataset>& axes,
               std::span<const double> values, Numbers numbers = Numbers::real) const;
-  // It reads as NaN wherever a source cannot be opened.
+  // A read fails, in any program, if it needs a source that cannot be opened.
   void create_virtual(const std::string& name, const std::vector<Dataset>& axes,
                       const std::vector<Source>& sources) const;
   // An external link, to `file` from this one's folder.
@@ -94,8 +94,8 @@ class Writer : private PendingFile, public Object {
   void commit();
 
  private:
-  Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers,
-                       const std::vector<Source>& sources = {}) const;
+  Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers) const;
+  Dataset labelled(Dataset dataset, const std::string& name) const;
 
   Labeller labeller_;
 };

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import resource
 import shutil
 import subprocess
 import threading
@@ -140,6 +141,37 @@ def test_a_field_does_not_open_without_each_of_its_parts(cluster, job, tmp_path,
     assert "export part 4/5 again" in millrace("check", out / "final.h5", status=2).stderr
     cluster.export(job, out, "--part", "4/5")
     assert checked(out / "final.h5")["max_divergence"] < 1e-12
+
+
+def test_a_part_that_cannot_be_opened_as_it_is_read_gives_an_error(
+        package, cluster, job, tmp_path):
+    whole = load(cluster.export(job, tmp_path / "whole") / "final.h5").u.values
+    for part in range(1, 9):
+        path = cluster.export(job, tmp_path / "out", "--part", f"{part}/8") / "final.h5"
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    refusals = 0
+    for spare in range(12):
+        with h5py.File(path) as file:
+            u, last = file["u"], file.id.get_vfd_handle()
+            resource.setrlimit(resource.RLIMIT_NOFILE, (last + spare, limits[1]))
+            try:
+                assert np.array_equal(u[...], whole)
+            except OSError:
+                refusals += 1
+            finally:
+                resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert refusals > 0
+    with h5py.File(path) as file:
+        assert np.array_equal(file["u"][...], whole)
+    field = package.Results(path.parent).field()
+    assert np.array_equal(field.u[2:5, [1, 4]], whole[2:5, [1, 4]])
+    with h5py.File(path) as file:
+        v = file["v"]
+        (tmp_path / "out" / "final.parts" / "3-of-8.h5").unlink()
+        with pytest.raises(OSError):
+            v[...]
+    with pytest.raises(OSError, match="cannot open all 8 parts"):
+        field.w.load()
 
 
 def test_an_index_of_parts_starts_a_job_as_the_whole_file_does(cluster, job, case, tmp_path):

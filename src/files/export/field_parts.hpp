@@ -1,10 +1,9 @@
 // The files of a field that is exported by parts: `final.h5`, an index, and `final.parts/`.
 //
-// The index has a virtual dataset for each variable. HDF5 gives such a dataset's fill value
-// wherever a source file is missing, and says nothing. So the variable's name is an external link
-// that leads through every part and only then back to the virtual dataset, and opening it fails
-// unless all the parts are there. The links lie in a group that is named after the field, so a part
-// of another step is missing too.
+// The index has a virtual dataset for each variable. The variable's name is an external link that
+// leads through every part and only then back to that dataset, so opening it fails unless all the
+// parts are there. The links lie in a group that is named after the field, so a part of another
+// step is missing too.
 #pragma once
 
 #include "files/hdf5.hpp"
