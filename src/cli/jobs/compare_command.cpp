@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/printable.hpp"
+#include "cli/text.hpp"
 #include "files/report/comparison.hpp"
 
 namespace millrace::inline cli {
@@ -22,7 +24,8 @@ void compare(const CompareRequest& request) {
                    sources.size());
   if (request.out.extension() != ".html")
     fail<BadInput>("--out must name a page, such as comparison.html");
-  write_comparison(sources, request.out);
+  for (const std::string& warning : write_comparison(sources, request.out))
+    remark("Warning: " + printable(warning));
   fmt::print("Wrote {}\n", request.out.string());
 }
 

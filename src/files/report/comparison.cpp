@@ -1,5 +1,7 @@
 #include "files/report/comparison.hpp"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "case/differences.hpp"
@@ -59,21 +61,38 @@ WallProfiles profiles_in(const Path& folder, const Json& summary, const std::str
   return profiles;
 }
 
-WallProfiles reference_in(const Path& file) {
+std::string unread_columns_of(const WallProfiles& table) {
+  constexpr std::size_t kMostNamed = 24;
+  const std::size_t count = table.unread_columns.size(), named = std::min(count, kMostNamed);
+  return fmt::format("{:.40}{}", fmt::join(std::span(table.unread_columns).first(named), ", "),
+                     count > named ? fmt::format(" and {} more", count - named) : "");
+}
+
+WallProfiles reference_in(const Path& file, std::vector<std::string>& warnings) {
+  constexpr const char* kAdvice =
+      "name them as in statistics_folded.csv, such as u_mean, uu or budgets_k_production";
   WallProfiles profiles = read_wall_profiles(file);
   if (std::ranges::all_of(profiles.columns,
                           [](const auto& column) { return column.first.ends_with("_error"); }))
-    fail<BadInput>(
-        "{} has no column to draw; name them as in statistics_folded.csv, such as u_mean, uu or "
-        "budgets_k_production",
-        file.string());
+    fail<BadInput>("{} has no column to draw{}{}; {}", file.string(),
+                   profiles.unread_columns.empty() ? "" : " among ", unread_columns_of(profiles),
+                   kAdvice);
+  if (!profiles.unread_columns.empty())
+    warnings.push_back(
+        fmt::format("These columns of {} are not drawn: {}. If the page has a figure for them, {}",
+                    profiles.label, unread_columns_of(profiles), kAdvice));
+  if (profiles.unread_rows > 0)
+    warnings.push_back(
+        fmt::format("The rows before the first heading of {} are not drawn: {} in all",
+                    profiles.label, profiles.unread_rows));
   profiles.is_reference = true;
   return profiles;
 }
 
 }  // namespace
 
-void write_comparison(const std::vector<Path>& sources, const Path& page) {
+std::vector<std::string> write_comparison(const std::vector<Path>& sources, const Path& page) {
+  std::vector<std::string> warnings;
   std::vector<Json> summaries;
   for (const Path& source : sources)
     if (std::filesystem::is_directory(source)) summaries.push_back(summary_in(source));
@@ -84,7 +103,7 @@ void write_comparison(const std::vector<Path>& sources, const Path& page) {
   for (std::size_t place = 0, job = 0; place < sources.size(); ++place) {
     const Path& source = sources[place];
     if (!std::filesystem::is_directory(source)) {
-      profiles[place] = reference_in(source);
+      profiles[place] = reference_in(source, warnings);
       continue;
     }
     if (!lacks_wall_units(source))
@@ -102,7 +121,9 @@ void write_comparison(const std::vector<Path>& sources, const Path& page) {
     note +=
         " A flow without shear has no wall units, so the figures against y / h show each job in "
         "its case's own units.";
+  for (const std::string& warning : warnings) note += " " + warning + ".";
   write_report("Comparison", summaries, {{"figures", figures}, {"note", note}}, page);
+  return warnings;
 }
 
 }  // namespace millrace::inline files

@@ -7,18 +7,12 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "files/report/profile_figures.hpp"
+#include "files/report/column_names.hpp"
 
 namespace millrace::inline files {
 namespace {
 
 constexpr std::uintmax_t kLargestTable = 64 << 20;
-
-// The headings of the public channel databases.
-const std::map<std::string_view, std::string_view> kOtherNames{
-    {"y+", "y_plus"}, {"y^+", "y_plus"}, {"Umean", "u_mean"}, {"U", "u_mean"}, {"U+", "u_mean"},
-    {"R_uu", "uu"},   {"R_vv", "vv"},    {"R_ww", "ww"},      {"R_uv", "uv"},  {"u'u'", "uu"},
-    {"v'v'", "vv"},   {"w'w'", "ww"},    {"u'v'", "uv"}};
 
 // What spreadsheets, R and people write for a missing value.
 constexpr std::array<std::string_view, 13> kGaps{"",       "#N/A",  "#DIV/0!", "#VALUE!", "#REF!",
@@ -61,13 +55,28 @@ std::string_view take_line(std::string_view& text) {
   return line;
 }
 
+// Fortran writes D for the E of a double, and leaves the letter out before three digits.
+std::string with_exponent_as_in_c(std::string_view field) {
+  constexpr std::size_t kSignAndThreeDigits = 4;
+  std::string text(field);
+  const std::size_t mark = text.find_first_not_of("0123456789.", 1);
+  if (mark == std::string::npos) return text;
+  if (text[mark] == 'D' || text[mark] == 'd')
+    text[mark] = 'e';
+  else if ((text[mark] == '+' || text[mark] == '-') && text.find('.') < mark &&
+           text.size() - mark == kSignAndThreeDigits)
+    text.insert(mark, "e");
+  return text;
+}
+
 // NaN for a gap.
 std::optional<double> number_in(std::string_view field) {
   if (std::ranges::count(kGaps, field) > 0) return std::numeric_limits<double>::quiet_NaN();
-  double value = 0;
   if (field.starts_with('+')) field.remove_prefix(1);
-  const auto [end, error] = std::from_chars(field.begin(), field.end(), value);
-  if (error == std::errc() && end == field.end()) return value;
+  const std::string text = with_exponent_as_in_c(field);
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error == std::errc() && end == text.data() + text.size()) return value;
   return std::nullopt;
 }
 
@@ -91,8 +100,10 @@ bool mentions_a_number(std::string_view comment) {
 }
 
 struct Heading {
-  std::vector<std::string> names;
+  Fields names;  // as the table spells them
   std::string_view separators;
+  // Once the heading is chosen, one for each name. Those that are not drawn have no name.
+  std::vector<ColumnName> columns;
 
   // A row may be separated in another way than its heading, which is often a comment.
   std::optional<Fields> split(std::string_view row) const {
@@ -103,15 +114,17 @@ struct Heading {
   }
 };
 
+bool is_y_plus(std::string_view word) {
+  return (word.starts_with('y') || word.starts_with('Y')) &&
+         column_headed(word, "").value_or(ColumnName{}).name == "y_plus";
+}
+
 // Each way of splitting `line` by which it names y_plus.
 void add_headings(std::string_view line, std::vector<Heading>& headings) {
   if (is_comment(line)) line = trimmed(line, "#% \t");
-  for (auto separators = kSeparators.rbegin(); separators != kSeparators.rend(); ++separators) {
-    Heading heading{{}, *separators};
-    for (const std::string_view name : fields_of(line, *separators))
-      heading.names.emplace_back(kOtherNames.contains(name) ? kOtherNames.at(name) : name);
-    if (std::ranges::count(heading.names, "y_plus") > 0) headings.push_back(heading);
-  }
+  for (auto separators = kSeparators.rbegin(); separators != kSeparators.rend(); ++separators)
+    if (Fields names = fields_of(line, *separators); std::ranges::any_of(names, is_y_plus))
+      headings.push_back({std::move(names), *separators});
 }
 
 [[noreturn]] void refuse_unnamed(std::string_view row, const Path& path) {
@@ -121,18 +134,30 @@ void add_headings(std::string_view line, std::vector<Heading>& headings) {
       fields_of(row, row.find(',') == std::string_view::npos ? kBlanks : ",").size());
 }
 
-// The last that fits the first row, with the names of the columns that are not drawn left empty.
+// The last that fits the first row. Of an rms and its variance, it draws the variance.
 Heading heading_for(std::string_view row, const std::vector<Heading>& headings, const Path& path) {
   const auto found = std::find_if(headings.rbegin(), headings.rend(),
                                   [&](const Heading& each) { return each.split(row).has_value(); });
   if (found == headings.rend()) refuse_unnamed(row, path);
   Heading heading = *found;
-  for (std::string& name : heading.names)
-    if (name != "y_plus" && !is_drawn(name))
-      name.clear();
-    else if (std::ranges::count(heading.names, name) > 1)
-      fail<BadInput>("{} has two columns for {}", path.string(), name);
+  std::vector<ColumnName>& columns = heading.columns;
+  for (const std::string_view name : heading.names)
+    columns.push_back(column_headed(name, path.filename().string()).value_or(ColumnName{}));
+  const auto is_repeated = [&](const ColumnName& column) {
+    return !column.name.empty() && std::ranges::count(columns, column.name, &ColumnName::name) > 1;
+  };
+  for (ColumnName& column : columns)
+    if (column.given == ColumnName::Given::root && is_repeated(column)) column.name.clear();
+  if (const auto twice = std::ranges::find_if(columns, is_repeated); twice != columns.end())
+    fail<BadInput>("{} has two columns for {}", path.string(), twice->name);
   return heading;
+}
+
+void note_unread_columns(const Heading& heading, std::vector<std::string>& unread) {
+  for (std::size_t column = 0; const std::string_view name : heading.names)
+    if (heading.columns[column++].name.empty() && !name.empty() && !is_outer_height(name) &&
+        std::ranges::count(unread, name) == 0)
+      unread.emplace_back(name);
 }
 
 void add_row(std::string_view row, const Heading& heading, const std::string& place,
@@ -143,13 +168,13 @@ void add_row(std::string_view row, const Heading& heading, const std::string& pl
                    fields_of(row, heading.separators).size(), heading.names.size());
   std::map<std::string_view, double> values;
   for (std::size_t column = 0; column < fields->size(); ++column) {
-    const std::string& name = heading.names[column];
+    const std::string& name = heading.columns[column].name;
     if (name.empty()) continue;
     const std::optional<double> value = number_in((*fields)[column]);
     if (!value)
       fail<BadInput>("{}: \"{:.40}\" is not a number; write {} as in 1234.5 or 1e-3", place,
                      (*fields)[column], name);
-    values[name] = *value;
+    values[name] = heading.columns[column].value_of(*value);
   }
   if (std::ranges::all_of(values, [](const auto& each) { return std::isnan(each.second); })) return;
   if (!std::isfinite(values.at("y_plus")))
@@ -172,10 +197,11 @@ bool goes_on(const Heading& heading, const Heading& next, const Fields& comments
              std::string_view row, std::span<const double> y_plus) {
   const std::optional<Fields> fields = heading.split(row);
   if (!fields || comments.empty() || y_plus.empty()) return false;
-  const auto column = std::ranges::find(heading.names, "y_plus") - heading.names.begin();
+  const auto column = std::ranges::find_if(heading.names, is_y_plus) - heading.names.begin();
   const double step = number_in((*fields)[column]).value_or(NAN) - y_plus.back();
-  const bool draws = std::ranges::any_of(
-      next.names, [](const std::string& name) { return !name.empty() && name != "y_plus"; });
+  const bool draws = std::ranges::any_of(next.columns, [](const ColumnName& own) {
+    return !own.name.empty() && own.name != "y_plus";
+  });
   return !draws && (y_plus.back() < y_plus.front() ? step < 0 : step > 0);
 }
 
@@ -184,10 +210,9 @@ void require_same_block(std::string_view comment, const Heading& heading, const 
                         std::span<const double> y_plus) {
   comment = trimmed(comment, "#% \t");
   const bool has_a_word_for_each = heading.split(comment) && !mentions_a_number(comment);
-  const bool names_a_column =
-      std::ranges::any_of(fields_of(comment, ",; \t"), [](std::string_view word) {
-        return kOtherNames.contains(word) || word == "y_plus" || is_drawn(std::string(word));
-      });
+  const bool names_a_column = std::ranges::any_of(
+      fields_of(comment, ",; \t"),
+      [](std::string_view word) { return column_headed(word, "").has_value(); });
   const auto last = y_plus.rbegin();
   const bool begins_again = y_plus.size() > 2 && (last[0] - last[1]) * (last[1] - last[2]) < 0;
   // Past the middle of a whole channel y_plus turns too, but it does not leap back.
@@ -249,11 +274,16 @@ WallProfiles read_wall_profiles(const Path& path) {
     const std::string_view line = take_line(text);
     if (trimmed(line, ",; \t\"").empty()) continue;
     const std::size_t known = headings.size();
-    if (!heading || line.find('y') != std::string_view::npos) add_headings(line, headings);
+    if (!heading || line.find_first_of("yY") != std::string_view::npos)
+      add_headings(line, headings);
     if (heading && is_comment(line)) comments.push_back(line);
     if (headings.size() > known || is_comment(line) || (!heading && !has_number(line))) continue;
     if (!heading && headings.empty()) {
       unnamed = line;
+      const Fields words = fields_of(line, ",; \t");
+      if (words.size() > 1 &&
+          std::ranges::all_of(words, [](auto word) { return number_in(word).has_value(); }))
+        ++profiles.unread_rows;
       continue;
     }
     const auto block = [&] { return std::span(profiles.y_plus).subspan(first_of_block); };
@@ -261,6 +291,7 @@ WallProfiles read_wall_profiles(const Path& path) {
       const Heading next = heading_for(line, headings, path);
       if (!heading || !goes_on(*heading, next, comments, line, block())) {
         heading = next;
+        note_unread_columns(next, profiles.unread_columns);
         comments.clear();
         first_of_block = profiles.y_plus.size();
       }

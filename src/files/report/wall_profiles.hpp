@@ -17,6 +17,10 @@ struct WallProfiles {
   bool is_reference = false;
   // Of a table's columns, each of which may be in only some of its blocks.
   std::map<std::string, std::vector<double>> own_y_plus;
+  // Of a table: the headings of the columns that cannot be drawn, and how many rows of numbers come
+  // before its first heading.
+  std::vector<std::string> unread_columns;
+  Index unread_rows = 0;
 
   const std::vector<double>& heights_of(const std::string& column) const {
     return own_y_plus.contains(column) ? own_y_plus.at(column) : y_plus;
