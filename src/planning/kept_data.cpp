@@ -23,8 +23,8 @@ double probed_values_per_step(const Case& settings) {
 
 double values_per_step(const PlaneSettings& plane, const Box& cells, double dt) {
   const Range across = plane.normal == "x" ? cells.x : plane.normal == "y" ? cells.y : cells.z;
-  const double records = plane.every_time ? std::min(dt / *plane.every_time, 1.0)
-                                          : 1 / static_cast<double>(plane.every_steps);
+  const double records =
+      plane.every_time ? dt / *plane.every_time : 1 / static_cast<double>(plane.every_steps);
   return records * static_cast<double>(cells.size() * plane.layers()) /
          static_cast<double>(across.size());
 }
