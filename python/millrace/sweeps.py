@@ -36,12 +36,14 @@ def open_sweep(members: Iterable[Results | StrPath], group: str | None = None) -
         with_all_variables([with_numbers(each, group) for each in results]), "member",
         data_vars="all", coords="different", compat="equals", join="outer",
         combine_attrs="drop_conflicts")
-    swept = differences([each.summary()["case"] for each in results])
+    swept = differences([each.summary() for each in results])
     names = short_names(swept, taken={*map(str, sweep.variables), "member"})
     for key, values in swept.items():
         sweep.coords[names[key]] = ("member", values)
     combinations = set(zip(*swept.values()))
-    if len(combinations) == len(results) == math.prod(len(set(own)) for own in swept.values()):
+    is_full = len(combinations) == len(results) == math.prod(map(len, map(set, swept.values())))
+    # Unstacking would drop a member whose key is NaN.
+    if is_full and (len(swept) == 1 or not any(math.nan in own for own in swept.values())):
         dimensions = list(names.values())
         sweep = (sweep.set_index(member=dimensions).unstack("member") if dimensions[1:]
                  else sweep.swap_dims(member=dimensions[0]))
@@ -79,23 +81,37 @@ def with_numbers(results: Results, group: str | None) -> xr.Dataset:
             if name in whole.attrs and name not in part.variables})
 
 
-def differences(texts: list[str]) -> dict[str, list[Any]]:
-    """Each case's value of each key in which they differ. Unless all are numbers, they are text."""
+def differences(summaries: list[dict[str, Any]]) -> dict[str, list[Any]]:
+    """Each case's value of each key in which they differ.
+
+    Unless all that are given are numbers, they are text.
+    """
     if sys.version_info >= (3, 11):
         import tomllib
     else:
         import tomli as tomllib
 
-    cases = [dict(flattened(tomllib.loads(text.removeprefix("\ufeff")))) for text in texts]
+    cases = [dict(flattened(tomllib.loads(summary["case"].removeprefix("\ufeff"))))
+             for summary in summaries]
+    defaults = [{key: value for key, value in flattened(summary["settings"]) if is_number(value)}
+                for summary in summaries]
     found = {}
     for key in sorted({key for case in cases for key in case}):
         values = [case.get(key, "default") for case in cases]
         if all(value == values[0] for value in values):
             continue
-        are_numbers = all(isinstance(value, (int, float)) for value in values)
-        found[key] = [own if are_numbers or isinstance(own, str) else toml(own) for own in values]
+        if all(is_number(case[key]) for case in cases if key in case):
+            found[key] = [case.get(key, own.get(key, math.nan))
+                          for case, own in zip(cases, defaults)]
+        else:
+            are_flags = all(isinstance(value, bool) for value in values)
+            found[key] = [own if are_flags or isinstance(own, str) else toml(own) for own in values]
     others = {key: values for key, values in found.items() if key not in OF_THE_START}
     return others if len(set(zip(*others.values()))) == len(cases) else found
+
+
+def is_number(value: Any) -> bool:
+    return isinstance(value, (int, float)) and not isinstance(value, bool)
 
 
 def flattened(value: Any, key: str = "") -> Iterator[tuple[str, Any]]:

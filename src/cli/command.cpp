@@ -40,8 +40,21 @@ CLI::Option* add(CLI::App& app, const Option& option, Repeated* target) {
       ->allow_extra_args(!option.name.starts_with("--"));
 }
 
+// It would pass for a path whose first folder is named "s3:". Python's pathlib drops one slash.
+void require_no_url(const std::string& option, const std::string& value) {
+  static const std::regex kUrl("[A-Za-z][A-Za-z0-9+.-]{0,31}:/");
+  if (std::regex_search(value, kUrl, std::regex_constants::match_continuous))
+    fail<BadInput>(
+        "{} must be a path on this machine, but {} is a URL or a remote place; use a local path, "
+        "and copy the files",
+        option, value);
+}
+
 CLI::Option* add(CLI::App& app, const Option& option, Path* target) {
-  const auto set = [target](const std::string& value) { *target = value; };
+  const auto set = [target, name = option.name](const std::string& value) {
+    require_no_url(name, value);
+    *target = value;
+  };
   return app.add_option_function<std::string>(option.name, set, option.help)->type_name("PATH");
 }
 

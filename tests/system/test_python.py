@@ -170,3 +170,35 @@ def test_a_sweep_opens_along_its_keys_and_is_compared_by_them(package, case, tmp
     millrace("compare", *(each.folder for each in pair), "--out", tmp_path / "both.html")
     names = re.findall(r'"name":"([^"]*), Reτ', (tmp_path / "both.html").read_text())
     assert set(names) == {"scalars[0].buoyancy = 0.5", "scalars[0].buoyancy = 2"}
+
+
+def test_a_key_that_the_baseline_lacks_stays_a_number(package, case, tmp_path):
+    path = case(time={"steps": 4}, statistics={"start_time": 0, "every_steps": 1},
+                scalars=[{"name": "heat", "bottom_value": 0, "top_value": 1}])
+    plain, strong, weak, fixed = (
+        package.run(path, tmp_path / str(place), threads=1, set=keys) for place, keys in enumerate(
+            [{}, {"scalars[0].buoyancy": 10}, {"scalars[0].buoyancy": 2}, {"time.dt": 0.01}]))
+    assert list(package.open_sweep([strong, plain, weak]).buoyancy) == [0, 2, 10]
+    sweep = package.open_sweep([plain, fixed])
+    assert np.array_equal(sweep["dt"], [0.01, np.nan], equal_nan=True)
+    assert np.array_equal(sweep.uu[1], plain.statistics().uu)
+
+
+def test_a_users_files_among_the_snapshots_are_passed_over(package, tmp_path):
+    (tmp_path / "snapshots").mkdir()
+    for name in "000000003", "000000003_vorticity", "000000003 (copy)", "3", "7", "1000000000", "":
+        (tmp_path / "snapshots" / f"step_{name}.h5").touch()
+    assert package.Results(tmp_path).snapshot_steps() == [3, 10 ** 9]
+
+
+def test_a_url_is_refused_as_a_place_to_write(package, case, tmp_path, monkeypatch):
+    path = case()
+    monkeypatch.chdir(tmp_path)
+    for place in "s3://bucket/run", Path("gs://bucket/run"):
+        with pytest.raises(package.BadInput, match="is a URL"):
+            package.run(path, place)
+    for command in (["export", 1], ["archive", 1], ["pack", 1], ["compare", path], ["inflow", "."],
+                    ["user", "add", "ann"]):
+        assert "is a URL" in millrace(*command, "--out", "s3://bucket/a.html", status=2).stderr
+    assert "is a URL" in millrace("cluster", "up", "--dir", "file:///cluster", status=2).stderr
+    assert list(tmp_path.iterdir()) == [path]
