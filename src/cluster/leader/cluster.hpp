@@ -270,7 +270,10 @@ struct Dataset {
   Strays strays;
   double written_at = kLongAgo;  // if in this leader's time
   std::set<Rank> to_scrub;
-  Index set_aside_as_of = -1;  // Cluster::health_changes
+  // The workers that are to delete it for room. That lapses, and its repairs go on, once
+  // Cluster::health_changes is no longer `set_aside_as_of`.
+  std::set<NodeName> set_aside_on;
+  Index set_aside_as_of = -1;
 
   const DatasetId& id() const { return next.manifest.id; }
 };

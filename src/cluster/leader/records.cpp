@@ -44,7 +44,8 @@ MILLRACE_JSON(Progress, horizon, is_called_off, saved_protection, detours, order
               verified, abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step,
               started, ended, departed, may_break, breaks, met_error, overtaken, asked_again,
               was_queued, waits_after, pauses_repaid, shrank_at, awaits_replay)
-MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release, deleters, moved_in_era)
+MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release, deleters, moved_in_era,
+              former_holders, lists_former_holders)
 MILLRACE_JSON(WorkerRecord, orders, info, down, drained, restarted, slow, slow_since, measured,
               damaged, speed, down_since, down_cause)
 MILLRACE_JSON(Usage, seconds, recent_seconds)

@@ -336,6 +336,10 @@ struct DatasetRecord {
   bool kept = false;        // for as long as its job exists: a snapshot, or records
   std::string user;         // of an upload
   std::set<ShardCopy> bad;  // missing or damaged, and not yet rebuilt
+  // Workers that may have copies besides those that the manifest names. Each stays here until it
+  // reports that it has none, or its disk is gone.
+  std::set<NodeName> former_holders;
+  bool lists_former_holders = false;  // as releases up to 0.3.0 did not
   // A steady date. `bad` has every copy that a worker lost in a restart before then.
   double checked = 0;
   std::set<NodeName> deleters;  // that had let it go on the word of records that are lost

@@ -1,6 +1,8 @@
 // Jobs that start from a weak save of another.
 #include "leader/weak_saves.hpp"
 
+#include "cluster/leader/data/datasets.hpp"
+
 namespace millrace::model {
 namespace {
 
@@ -76,6 +78,34 @@ TEST_P(WeakSavesEitherWay, ABranchFollowsAParentThatCameBackOnTrial) {
   EXPECT_EQ(protection(), 3);
   EXPECT_EQ(status()["breaks"], Json::array());
   EXPECT_EQ(status()["lineage"], 2) << "it was a trial";
+}
+
+TEST_F(WeakSaves, ASaveThatARepairLeftOnAWorkerThatIsOffIsAwaitedAndKeepsItsBits) {
+  world_.machines.spread = 1e-12;
+  start(small_case(1, 105));
+  stop_others(4);
+  world_.machine(3).full_until = kForEver;
+  world_.run_until(job_, "finished", 100);
+  const Bytes field = results().first;
+  world_.crash(world_.machine(0));
+  world_.machine(3).full_until = 0;
+  world_.machines.start(world_.machine(4));
+  world_.run_for(60);
+  const DatasetId save = exported().at("save");
+  ASSERT_FALSE(leader::has_copy(*world_.store.manifest(save), "w0000"));
+  const JobId child = world_.submit(branch(small_case(1, 200, 1000)));
+  world_.run_for(10);
+  for (Index number = 1; number < 5; ++number) {
+    world_.crash(world_.machine(number));
+    std::erase_if(world_.machine(number).disk, [&](auto& copy) { return copy.dataset == save; });
+  }
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(300);
+  EXPECT_EQ(start_of(world_.store, child)->id, save);
+  world_.machines.start(world_.machine(0));
+  world_.run_until(child, "finished", 200);
+  EXPECT_EQ(results().first, field);
 }
 
 // The parent's lost saves are of steps 105, where the branch starts, and 130.

@@ -53,6 +53,19 @@ Protection tried_protection(const Copies& copies) {
   return found;
 }
 
+std::vector<Copies> copies_by_shard(const World& world, const Manifest& manifest,
+                                    const DiskOracle::Counts& counts) {
+  std::vector<Copies> shards;
+  for (const ShardRecord& shard : manifest.shards) {
+    Copies& copies = shards.emplace_back();
+    for (const auto& [name, machine] : world.machines.all)
+      for (const CopyId& copy : machine.disk)
+        if (copy.dataset == manifest.id && copy.rank == shard.rank && (!counts || counts(machine)))
+          copies.emplace_back(&machine, copy);
+  }
+  return shards;
+}
+
 }  // namespace
 
 DiskOracle::DiskOracle(World& world, JobId job) : world_(world), job_(std::move(job)) {
@@ -130,15 +143,35 @@ Protection DiskOracle::of_latest_save(const Counts& counts) const {
 
 Protection DiskOracle::of_any_copies(const Manifest& manifest, const Counts& counts) const {
   Protection least{kMostPromised, true};
-  for (const ShardRecord& shard : manifest.shards) {
-    Copies copies;
-    for (const auto& [name, machine] : world_.machines.all)
-      for (const CopyId& copy : machine.disk)
-        if (copy.dataset == manifest.id && copy.rank == shard.rank && (!counts || counts(machine)))
-          copies.emplace_back(&machine, copy);
+  for (const Copies& copies : copies_by_shard(world_, manifest, counts))
     least = weakest(least, tried_protection(copies));
-  }
   return least;
+}
+
+std::optional<std::set<NodeName>> DiskOracle::fatal_loss(std::span<const Manifest* const> ways,
+                                                         const Protection& losses) const {
+  std::vector<std::vector<Copies>> stored;
+  for (const Manifest* way : ways) {
+    if (of_any_copies(*way) >= losses) return std::nullopt;
+    stored.push_back(copies_by_shard(world_, *way, {}));
+  }
+  std::vector<std::set<NodeName>> candidates{{}};
+  std::map<std::string, std::set<NodeName>> racks;
+  for (const auto& [name, machine] : world_.machines.all) {
+    if (losses.rack) racks[machine.info.rack].insert(name);
+    for (std::size_t place = candidates.size(); place-- > 0;)
+      if (std::ssize(candidates[place]) < losses.workers)
+        candidates.emplace_back(std::set(candidates[place])).insert(name);
+  }
+  for (const auto& [rack, names] : racks) candidates.push_back(names);
+  for (const std::set<NodeName>& lost : candidates) {
+    const auto is_left = [&](const Copies& shard) {
+      return can_be_read(shard, [&](const Machine* one) { return lost.contains(one->info.name); });
+    };
+    if (std::ranges::none_of(stored, [&](auto& way) { return std::ranges::all_of(way, is_left); }))
+      return lost;
+  }
+  return std::nullopt;
 }
 
 void DiskOracle::check(bool is_shown) {

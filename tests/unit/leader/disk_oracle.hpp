@@ -33,6 +33,9 @@ class DiskOracle {
   Protection of_latest_save(const Counts& counts) const;
   // Of all its copies, named or not.
   Protection of_any_copies(const Manifest& manifest, const Counts& counts = {}) const;
+  // The machines, among those that `losses` allows, whose loss would leave none of `ways` readable.
+  std::optional<std::set<NodeName>> fatal_loss(std::span<const Manifest* const> ways,
+                                               const Protection& losses) const;
 
  private:
   void check(bool is_shown);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "leader/protection_audit.hpp"
 #include "leader/running_job.hpp"
 
 namespace millrace::model {
@@ -28,6 +29,18 @@ TEST(Recovery, ANewLeaderKeepsTheSpareForAJobWhoseLossItHasYetToFind) {
   EXPECT_EQ(run.status()["nodes"][1], "w0004");
   EXPECT_EQ(run.status()["lineage"], 1);
   EXPECT_EQ(run.world.status("2")["attempt"], 0);
+}
+
+TEST(Recovery, AJobThatIsPausingIsLeftASpareForASilentMachine) {
+  Running run(1);
+  run.rank(1).frozen_until = 1e9;
+  run.world.run_for(4);
+  run.world.ask("pause", run.job);
+  run.world.submit(small_case(1, kEndless), "bo");
+  run.world.run_until([&] { return run.status()["attempt"] == 2; }, 15);
+  EXPECT_EQ(run.status()["nodes"][1], "w0004");
+  run.world.run_until(run.job, "paused", 30);
+  EXPECT_EQ(run.status()["saved_step"], run.status()["step"]);
 }
 
 TEST(Recovery, ASilentLossIsFoundWithinFifteenSeconds) {
@@ -162,7 +175,9 @@ TEST(Recovery, TriesToReadASaveDoNotCountAsCrashes) {
   };
   world.run_until([&] { return world.seen[job].saved_step >= 20; }, 30);
   world.crash(world.machine(1));
-  world.machines.wipe(world.machine(0));
+  // It still has a file of the save, which is worth a try.
+  world.machines.stop(world.machine(0));
+  world.machine(0).disk = {{*progress_of(world.store, job)->save, Rank(1)}};
   world.machines.start(world.machine(0));
   await_attempt(11);
   world.run_for(10);

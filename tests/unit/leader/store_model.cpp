@@ -99,9 +99,10 @@ bool Store::has_given_up(const DatasetId& id, const NodeName& node) const {
     return false;
   const auto record =
       leader::unpack<leader::DatasetRecord>(state.files.at(leader::dataset_key(id)));
-  return !record.bad.empty() && std::ranges::all_of(record.manifest.shards, [&](const auto& shard) {
-    return !copy_on(shard.placement, node) || record.bad.contains({shard.rank, node});
-  });
+  return !record.former_holders.contains(node) &&
+         std::ranges::all_of(record.manifest.shards, [&](const auto& shard) {
+           return !copy_on(shard.placement, node) || record.bad.contains({shard.rank, node});
+         });
 }
 
 const Manifest* Store::manifest(const DatasetId& id) const {

@@ -26,9 +26,15 @@ bool is_needed(const Cluster& cluster, const DatasetId& id, const Dataset& datas
   });
 }
 
-bool is_dead(const Cluster& cluster, const DatasetId& id) {
+bool is_set_aside_on(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
+  return is_set_aside(cluster, dataset) && dataset.set_aside_on.contains(worker.name());
+}
+
+bool is_dead(const Cluster& cluster, const DatasetId& id, const Worker& worker) {
   if (const Dataset* const dataset = find(cluster.datasets, id))
-    return is_set_aside(cluster, *dataset) && dataset->durable->bad == dataset->next.bad;
+    return is_set_aside_on(cluster, *dataset, worker) &&
+           dataset->durable->bad == dataset->next.bad &&
+           dataset->durable->former_holders == dataset->next.former_holders;
   if (cluster.lost_datasets.contains(id)) return false;
   // An upload's `attempt` is the term of the only leader that can make its dataset.
   if (id.kind == DatasetKind::upload)
@@ -62,8 +68,9 @@ void question_copies(Dataset& dataset, const NodeName& node) {
       dataset.care[rank].questioned.insert(node);
 }
 
-// Returns whether that is news.
+// Returns whether that is news of a copy that the manifest names.
 bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
+  if (dataset.next.former_holders.erase(node) > 0) on_marked(cluster, dataset);
   const std::size_t before = dataset.next.bad.size();
   mark_copies_bad(dataset.next, node);
   if (dataset.next.bad.size() == before) return false;
@@ -102,12 +109,16 @@ Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
   Dataset& dataset = cluster.datasets[record.manifest.id];
   dataset.next = std::move(record);
   dataset.next.checked = cluster.steady_date();
+  dataset.next.lists_former_holders = true;
   dataset.written_at = cluster.now;
   return dataset;
 }
 
 void adopt(Cluster& cluster, DatasetRecord record) {
   const double checked = record.checked;
+  if (!record.lists_former_holders)
+    for (const auto& [name, worker] : cluster.workers)
+      if (worker.record.down) record.former_holders.insert(name);
   Dataset& dataset = add_dataset(cluster, std::move(record));
   dataset.next.checked = checked;
   dataset.written_at = kLongAgo;
@@ -211,19 +222,26 @@ void give_up_copies(Cluster& cluster, const NodeName& node) {
     if (!dataset.deleted) lose_copies(cluster, dataset, node);
 }
 
-bool set_aside(Cluster& cluster, Dataset& dataset) {
+std::set<NodeName> holders_of(const Cluster& cluster, const Dataset& dataset) {
+  std::set<NodeName> holders;
+  for (const Placement& placement : sound_placements(dataset.next))
+    for (const NodeName& node : nodes_of(placement)) holders.insert(node);
+  for (const auto& [name, worker] : cluster.workers)
+    if (dataset.next.former_holders.contains(name) || has_listed(worker, dataset.id()))
+      holders.insert(name);
+  std::erase_if(holders, [&](const NodeName& node) { return !cluster.workers.contains(node); });
+  return holders;
+}
+
+bool set_aside(Cluster& cluster, Dataset& dataset, Worker& worker) {
+  if (!is_set_aside(cluster, dataset)) dataset.set_aside_on.clear();
   dataset.set_aside_as_of = cluster.health_changes;
+  dataset.set_aside_on.insert(worker.name());
   cancel_repairs(cluster, dataset);
-  bool frees_room = false;
-  for (auto& [name, worker] : cluster.workers) {
-    if (worker.record.down) continue;
-    lose_copies(cluster, dataset, name);
-    if (!has_listed(worker, dataset.id()) || std::ranges::count(worker.unlisted, dataset.id()) > 0)
-      continue;
-    worker.unlisted.push_back(dataset.id());
-    frees_room = true;
-  }
-  return frees_room;
+  lose_copies(cluster, dataset, worker.name());
+  if (std::ranges::count(worker.unlisted, dataset.id()) > 0) return false;
+  worker.unlisted.push_back(dataset.id());
+  return true;
 }
 
 bool is_set_aside(const Cluster& cluster, const Dataset& dataset) {
@@ -233,7 +251,7 @@ bool is_set_aside(const Cluster& cluster, const Dataset& dataset) {
 std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker) {
   std::vector<DatasetId> dead;
   for (const DatasetId& id : worker.unlisted)
-    if (is_dead(cluster, id)) dead.push_back(id);
+    if (is_dead(cluster, id, worker)) dead.push_back(id);
   return dead;
 }
 
@@ -335,7 +353,7 @@ void take_losses(Cluster& cluster, Worker& worker, std::span<const LostCopy> los
     };
     const Dataset* const dataset = find_committed(cluster, loss.shard.dataset);
     if (dataset == nullptr) {
-      if (is_dead(cluster, loss.shard.dataset)) worker.settled_losses.push_back(loss.id);
+      if (is_dead(cluster, loss.shard.dataset, worker)) worker.settled_losses.push_back(loss.id);
     } else if (!is_out_of(dataset->next)) {
       take_damage(cluster, std::array{Damage{loss.shard, worker.name(), loss.what}});
     } else if (is_out_of(*dataset->durable) && !dataset->repairs.contains(rank)) {
@@ -356,7 +374,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   worker.unlisted.clear();
   for (const DatasetId& id : worker.inventory)
     if (const Dataset* const dataset = find(cluster.datasets, id);
-        dataset == nullptr || is_set_aside(cluster, *dataset))
+        dataset == nullptr || is_set_aside_on(cluster, *dataset, worker))
       worker.unlisted.push_back(id);
 
   // A process's first inventory is newer than any commit that its predecessor took part in.
@@ -365,7 +383,8 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   worker.checked_at = cluster.now;
   for (auto& [id, dataset] : cluster.datasets) {
     const bool is_overdue = cluster.now - dataset.changed_at >= kInventoryLagSeconds &&
-                            dataset.nodes.contains(worker.name());
+                            (dataset.nodes.contains(worker.name()) ||
+                             dataset.next.former_holders.contains(worker.name()));
     if (!dataset.deleted && (is_first || is_overdue) && !has_listed(worker, id) &&
         lose_copies(cluster, dataset, worker.name()))
       count_damage(cluster, worker, id, "its files have disappeared");

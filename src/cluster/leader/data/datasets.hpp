@@ -89,9 +89,12 @@ bool is_unclaimed_upload(const Cluster& cluster, const Dataset& dataset);
 // The node's copies count no more, even if it returns, unless a repair finds them sound.
 void give_up_copies(Cluster& cluster, const NodeName& node);
 
-// Leaves a committed dataset only on the workers that are down, and unrepaired until any worker
-// comes or goes. Returns whether that newly frees some room.
-bool set_aside(Cluster& cluster, Dataset& dataset);
+// The listed workers that may have a copy, whether or not the manifest names it.
+std::set<NodeName> holders_of(const Cluster& cluster, const Dataset& dataset);
+
+// Has the worker delete a committed dataset, which then stays unrepaired until any worker comes or
+// goes. Returns whether that is a new order.
+bool set_aside(Cluster& cluster, Dataset& dataset, Worker& worker);
 bool is_set_aside(const Cluster& cluster, const Dataset& dataset);
 
 // Of each shard, with no name in the place of a bad copy.

@@ -1,5 +1,6 @@
 #include "cluster/leader/data/fallback.hpp"
 
+#include "cluster/leader/data/cover.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/room.hpp"
@@ -53,17 +54,38 @@ class Scales {
            protection_on(dataset->next, up_) >= wanted;
   }
 
-  bool can_replace(const SavePoint& later, const SavePoint& fallback, const Protection& wanted,
-                   bool despite_losses = false) const {
-    const auto needs_no_fallback = [&](const Dataset* output) {
+  // What the job needs in place of `fallback`, if it goes on from `later`.
+  std::vector<const Dataset*> successors(const SavePoint& later, const SavePoint& fallback) const {
+    std::vector<const Dataset*> needed = output_with(cluster_, job_, later);
+    std::erase_if(needed, [&](const Dataset* output) {
       const DatasetId& id = output->id();
-      return (id.kind == DatasetKind::save ? id.step <= fallback.row.step
-                                           : fallback.goes_with(id)) ||
-             gives(output, wanted) || (despite_losses && is_lost_and_only_its_own(*output));
-    };
-    return later.row.step >= fallback.row.step &&
-           gives(dataset_of(cluster_, job_, later), wanted) &&
-           std::ranges::all_of(output_with(cluster_, job_, later), needs_no_fallback);
+      return id.kind == DatasetKind::save ? id.step <= fallback.row.step : fallback.goes_with(id);
+    });
+    needed.push_back(later.row.step >= fallback.row.step ? dataset_of(cluster_, job_, later)
+                                                         : nullptr);
+    return needed;
+  }
+
+  bool can_replace(const SavePoint& later, const SavePoint& fallback,
+                   const Protection& wanted) const {
+    return std::ranges::all_of(successors(later, fallback),
+                               [&](const Dataset* dataset) { return gives(dataset, wanted); });
+  }
+
+  Protection wanted_of(const SavePoint& fallback) const {
+    return at_most(dataset_of(cluster_, job_, fallback), fallback.protection);
+  }
+
+  // The workers whose copies of `fallback` this job can do without.
+  Cover cover_of(const SavePoint& fallback, bool despite_losses = false) const {
+    Cover cover(cluster_, wanted_of(fallback));
+    const Dataset* const last = dataset_of(cluster_, job_, job_.progress().last_save());
+    for (const Dataset* dataset : successors(job_.progress().last_save(), fallback))
+      if (!despite_losses || dataset == nullptr || dataset == last ||
+          !is_lost_and_only_its_own(*dataset))
+        cover.add(dataset);
+    if (is_awaited(fallback)) cover.add(nullptr);
+    return cover;
   }
 
   bool is_needless(const SavePoint& fallback) const {
@@ -190,8 +212,7 @@ void renew_start(Cluster& cluster, Job& job) {
   const bool has_same_bits =
       parent->next.attempt && parent->next.attempt->last_trial <= start->id().attempt;
   const bool is_ordered = job.progress().may_break && job.unreadable_since;
-  if (!has_same_bits && !is_ordered && is_readable_on(cluster, job, {}, listed_nodes(cluster)))
-    return;
+  if (!has_same_bits && !is_ordered && may_return(cluster, job, {})) return;
   if (!has_same_bits && job.next.attempt && job.log.end() > Step(0)) {
     AttemptRecord attempt = *job.next.attempt;
     attempt.has_other_start = true;
@@ -209,21 +230,53 @@ Index disk_bytes_of_a_save(Cluster& cluster, const Job& job) {
   return estimate(job.spec().settings, job.next.attempt->layout, cluster.machine).save_disk_bytes;
 }
 
-bool is_in_the_way(const Cluster& cluster, const Dataset& dataset, Index bytes) {
-  return !nodes_where(cluster, [&](const Worker& worker) {
-            return !worker.record.down && usable_bytes(worker) < bytes &&
-                   std::ranges::binary_search(worker.inventory, dataset.id());
-          }).empty();
+// The last save then stands in for the fallback, on the workers that lose it. So it must stay until
+// a later one is as safe as the fallback has been, or stands in for it in turn.
+void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback) {
+  std::optional<Protection>& had = job.progress().saved_protection;
+  if (had) had = strongest(*had, Scales(cluster, job).wanted_of(fallback));
+  cluster.touch(job.id);
 }
 
-// The workers of a rack can give all of a save only together.
-bool is_in_a_rack_that_is_partly_down(const Cluster& cluster, const Dataset& dataset,
-                                      std::span<const StorageNode> down) {
-  return !nodes_where(cluster, [&](const Worker& worker) {
-            return !worker.record.down && !worker.info().rack.empty() &&
-                   std::ranges::count(down, worker.info().rack, &StorageNode::rack) > 0 &&
-                   std::ranges::binary_search(worker.inventory, dataset.id());
-          }).empty();
+// Whether the job can do without every copy of its fallback.
+bool is_covered_everywhere(const Cluster& cluster, const Job& job, const SavePoint& fallback,
+                           bool despite_losses) {
+  const Dataset* const dataset = fallback.save ? dataset_of(cluster, job, fallback) : nullptr;
+  if (dataset == nullptr) return false;
+  const Cover cover = Scales(cluster, job).cover_of(fallback, despite_losses);
+  const std::set<NodeName> holders = holders_of(cluster, *dataset);
+  return !holders.empty() && std::ranges::all_of(holders, [&](const NodeName& node) {
+    return cover.includes(cluster.workers.at(node));
+  });
+}
+
+// Deletes a fallback from those of `workers` on which no job that keeps it needs it. Returns those
+// for which that is a new order.
+std::set<NodeName> thin_out(Cluster& cluster, Dataset& dataset, std::vector<Worker*> workers) {
+  std::vector<std::pair<Job*, SavePoint>> keepers;
+  for (auto& [id, job] : cluster.jobs)
+    for (const SavePoint& point : job.progress().fallbacks)
+      if (dataset_of(cluster, job, point) == &dataset) keepers.emplace_back(&job, point);
+  for (const auto& [job, point] : keepers) {
+    if (!job->durable || job->durable->progress.save != job->progress().save) return {};
+    const Cover cover = Scales(cluster, *job).cover_of(point);
+    std::erase_if(workers, [&](const Worker* worker) { return !cover.includes(*worker); });
+  }
+  if (workers.empty()) return {};
+  for (const auto& [job, point] : keepers) stand_in(cluster, *job, point);
+  std::set<NodeName> freed;
+  for (Worker* const worker : workers)
+    if (set_aside(cluster, dataset, *worker)) freed.insert(worker->name());
+  return freed;
+}
+
+std::vector<Worker*> cramped_by(Cluster& cluster, const Dataset& dataset, Index bytes) {
+  std::vector<Worker*> cramped;
+  for (auto& [name, worker] : cluster.workers)
+    if (worker.up() && usable_bytes(worker) < bytes &&
+        std::ranges::binary_search(worker.inventory, dataset.id()))
+      cramped.push_back(&worker);
+  return cramped;
 }
 
 // Copies have filled a disk of its last attempt, and too few others have room to take its place.
@@ -290,34 +343,35 @@ void advance_save(Cluster& cluster, Job& job, SavePoint save) {
   progress.go_on_from(std::move(save));
   note_catching_up(job);
   drop_needless_fallbacks(cluster, job);
+  drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
+    const bool goes = is_covered_everywhere(cluster, job, fallback, false);
+    if (goes) stand_in(cluster, job, fallback);
+    return goes;
+  });
   job.held_up_since.reset();
 }
 
 void make_room_for_saves(Cluster& cluster, Job& job) {
-  const Scales scales(cluster, job);
-  const auto down = nodes_where(cluster, [](const Worker& worker) { return worker.record.down; });
   const Index bytes = disk_bytes_of_a_save(cluster, job);
+  const bool despite_losses = !job.progress().lost && has_long_been_cramped(cluster, job);
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
-    const Protection here = protection_of(cluster, job, fallback, up_nodes(cluster));
-    if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset) ||
-        !is_in_the_way(cluster, *dataset, bytes) ||
-        !scales.can_replace(job.progress().last_save(), fallback, strongest(here, Protection{}),
-                            !job.progress().lost && has_long_been_cramped(cluster, job)))
+    if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset))
       return false;
-    // Its manifest need not name what those that are down have of it.
-    const Protection at_most = scales.at_most(dataset, fallback.protection);
-    const bool is_sure_to_stay = is_readable_on(cluster, job, fallback, down);
-    if (!is_sure_to_stay && at_most.rack && !here.rack &&
-        is_in_a_rack_that_is_partly_down(cluster, *dataset, down))
-      return false;
-    const bool stays = is_sure_to_stay || (!down.empty() && !(here >= at_most));
-    if (!stays || (!is_held(cluster, *dataset) && set_aside(cluster, *dataset)))
+    const std::vector<Worker*> cramped = cramped_by(cluster, *dataset, bytes);
+    if (cramped.empty()) return false;
+    if (is_covered_everywhere(cluster, job, fallback, despite_losses)) {
+      stand_in(cluster, job, fallback);
       tell(cluster, job, "save",
-           fmt::format(
-               "{} is {}, since saves lack room and it is no safer on the workers that are up",
-               name_of(fallback), stays ? "left to the workers that are down" : "let go"));
-    return !stays;
+           fmt::format("{} is let go, since saves lack room", name_of(fallback)));
+      return true;
+    }
+    if (is_held(cluster, *dataset)) return false;
+    if (const std::set<NodeName> freed = thin_out(cluster, *dataset, cramped); !freed.empty())
+      tell(cluster, job, "save",
+           fmt::format("{} is deleted from {}, since saves lack room and it adds no safety there",
+                       name_of(fallback), list_of(freed)));
+    return false;
   });
 }
 

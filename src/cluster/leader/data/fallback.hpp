@@ -13,9 +13,9 @@ bool would_weaken(const Cluster& cluster, const Job& job);
 // Makes a save that has just been added to the datasets the job's last.
 void advance_save(Cluster& cluster, Job& job, SavePoint save);
 
-// For a job whose save has found no room. It was admitted with room for two, and a fallback that
-// only workers which are down make the safer must not stop all its saves. It is left to those.
-// Nor, for long, must one that is only the way to lost output, which there is no room to compute.
+// For a job whose save has found no room. It was admitted with room for two. So a fallback is
+// deleted from the disks that lack room, but only from those that the last save covers. One that is
+// only the way to lost output, which there is no room to compute, goes after a long wait.
 void make_room_for_saves(Cluster& cluster, Job& job);
 
 // Lets go of what has become needless. To be called every second or so.

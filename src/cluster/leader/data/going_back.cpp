@@ -79,7 +79,7 @@ const SavePoint* best_sure_fallback(Cluster& cluster, Job& job) {
 const SavePoint* last_resort(const Cluster& cluster, const Job& job) {
   const Progress& progress = job.progress();
   if (progress.is_called_off) return nullptr;
-  const bool is_gone = !is_readable_on(cluster, job, progress.last_save(), listed_nodes(cluster));
+  const bool is_gone = !may_return(cluster, job, progress.last_save());
   const SavePoint* latest = nullptr;
   for (const SavePoint& point : progress.fallbacks)
     if (is_readable_on(cluster, job, point, up_nodes(cluster)) &&
@@ -92,8 +92,7 @@ double seconds_to_wait(const Cluster& cluster, const Job& job, const SavePoint& 
                        bool lacks_save) {
   const Progress& progress = job.progress();
   if (point.row.step > progress.saved()) return 0;
-  if (lacks_save && (progress.may_break ||
-                     !is_readable_on(cluster, job, progress.last_save(), listed_nodes(cluster))))
+  if (lacks_save && (progress.may_break || !may_return(cluster, job, progress.last_save())))
     return kLeastWaitForSaveSeconds;
   const auto steps = static_cast<double>(progress.saved() - point.row.step);
   const double least = lacks_save        ? kLeastWaitForSaveSeconds

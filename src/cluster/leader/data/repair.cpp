@@ -33,6 +33,15 @@ auto is_up_in(const Cluster& cluster) {
   };
 }
 
+// Damaged copies may give every chunk between them, but a disk that has no files gives none.
+bool is_worth_reading(const Cluster& cluster, const Dataset& dataset, const ShardRecord& shard) {
+  return is_readable(shard.placement, [&](const NodeName& node) {
+    return is_up_in(cluster)(node) &&
+           (!dataset.next.bad.contains({shard.rank, node}) ||
+            std::ranges::binary_search(cluster.workers.at(node).inventory, dataset.id()));
+  });
+}
+
 bool has_room_for(const Worker& worker, const ShardRecord& shard) {
   Index bytes = shard.bytes;
   for (const auto& [id, repair] : worker.repairs) bytes += repair.task.record.bytes;
@@ -228,8 +237,7 @@ bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
 
 bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
   const auto is_up = is_up_in(cluster_);
-  // Even bad copies may give every chunk between them.
-  if (!is_readable(shard.placement, is_up)) return false;
+  if (!is_worth_reading(cluster_, dataset, shard)) return false;
   const std::set<NodeName>& avoided = dataset.care[shard.rank].avoided;
   const auto is_fit = [&](const NodeName& name) {
     const Worker& worker = cluster_.workers.at(name);
@@ -360,14 +368,23 @@ void Repairer::take_report(Worker& worker, const RepairReport& report) {
       next->inspect_at = cluster_.now;
 }
 
-std::set<NodeName> missing_nodes(const Cluster& cluster, const Manifest& manifest) {
+std::optional<std::string> why_unreadable(const Cluster& cluster, const Dataset& dataset) {
   const auto is_up = is_up_in(cluster);
   std::set<NodeName> missing;
-  for (const ShardRecord& shard : manifest.shards)
-    if (!is_readable(shard.placement, is_up))
-      for (const NodeName& node : nodes_of(shard.placement))
-        if (!is_up(node)) missing.insert(node);
-  return missing;
+  bool lacks_copies = false;
+  for (const ShardRecord& shard : dataset.durable->manifest.shards) {
+    if (is_worth_reading(cluster, dataset, shard)) continue;
+    lacks_copies = true;
+    for (const NodeName& node : nodes_of(shard.placement))
+      if (!is_up(node)) missing.insert(node);
+  }
+  if (!lacks_copies) return std::nullopt;
+  const auto [down, unchecked] = unseen_holders(cluster, dataset);
+  if (!unchecked.empty()) return fmt::format("is being looked for on {}", list_of(unchecked));
+  missing.insert(down.begin(), down.end());
+  if (missing.empty()) return std::nullopt;
+  return fmt::format("cannot be made whole until more of these machines return: {}",
+                     list_of(missing));
 }
 
 }  // namespace millrace::leader

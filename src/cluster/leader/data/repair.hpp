@@ -45,7 +45,8 @@ class Repairer {
   std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
 };
 
-// The nodes that are not up, of a shard that cannot be read without them; else nothing.
-std::set<NodeName> missing_nodes(const Cluster& cluster, const Manifest& manifest);
+// What keeps a dataset from being read, as the end of a sentence about it. Nothing if a try might
+// succeed, or if there is nothing to wait for.
+std::optional<std::string> why_unreadable(const Cluster& cluster, const Dataset& dataset);
 
 }  // namespace millrace::leader

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/save_points.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -37,6 +38,14 @@ Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint
 bool is_readable_on(const Cluster& cluster, const Job& job, const SavePoint& point,
                     std::span<const StorageNode> nodes) {
   return protection_of(cluster, job, point, nodes).workers >= 0;
+}
+
+bool may_return(const Cluster& cluster, const Job& job, const SavePoint& point) {
+  if (is_readable_on(cluster, job, point, listed_nodes(cluster))) return true;
+  const Dataset* const dataset = dataset_of(cluster, job, point);
+  if (dataset == nullptr) return false;
+  const auto [down, unchecked] = unseen_holders(cluster, *dataset);
+  return !down.empty() || !unchecked.empty();
 }
 
 bool is_unreadable(const Dataset& dataset) {

@@ -17,6 +17,8 @@ Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint
                          std::span<const StorageNode> nodes);
 bool is_readable_on(const Cluster& cluster, const Job& job, const SavePoint& point,
                     std::span<const StorageNode> nodes);
+// Whether it could be read if every listed worker were up, for all that is known.
+bool may_return(const Cluster& cluster, const Job& job, const SavePoint& point);
 
 // By what was last shown of it. A dataset that is new has only just been written.
 bool is_unreadable(const Dataset& dataset);

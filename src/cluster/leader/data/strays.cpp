@@ -42,6 +42,24 @@ void forget_strays_on(Dataset& dataset, const NodeName& node) {
     std::erase_if(copies, [&](const auto& copy) { return copy.first == node; });
 }
 
+UnseenHolders unseen_holders(const Cluster& cluster, const Dataset& dataset) {
+  UnseenHolders unseen;
+  const bool is_being_checked = !dataset.repairs.empty() || dataset.mended ||
+                                dataset.inspect_at <= cluster.now ||
+                                cluster.is_touched.contains(dataset.id());
+  for (const NodeName& name : dataset.next.former_holders) {
+    const Worker* const worker = find(cluster.workers, name);
+    if (worker == nullptr) continue;
+    if (worker->record.down)
+      unseen.down.insert(name);
+    else if (is_being_checked || worker->checked_at == kLongAgo ||
+             (std::ranges::binary_search(worker->inventory, dataset.id()) &&
+              !dataset.strays.listed_by.contains(name)))
+      unseen.unchecked.insert(name);
+  }
+  return unseen;
+}
+
 Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,
                       const Sites& sites, const std::function<bool(const NodeName&)>& may_hold) {
   std::vector<std::pair<NodeName, CopyKind>> copies;

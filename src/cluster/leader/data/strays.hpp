@@ -14,6 +14,14 @@ std::vector<DatasetId> datasets_to_list(const Worker& worker);
 // Once what it has listed may no longer be true.
 void forget_strays_on(Dataset& dataset, const NodeName& node);
 
+// Former holders whose copies could make the dataset whole: those that are down, or else those
+// whose files have yet to be listed and checked.
+struct UnseenHolders {
+  std::set<NodeName> down;
+  std::set<NodeName> unchecked;
+};
+UnseenHolders unseen_holders(const Cluster& cluster, const Dataset& dataset);
+
 // The best placement of the shard's sound copies and the listed strays, on nodes that `may_hold`.
 Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,
                       const Sites& sites, const std::function<bool(const NodeName&)>& may_hold);

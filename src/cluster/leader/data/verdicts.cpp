@@ -159,7 +159,9 @@ class Outcome {
     shard_.placement = after;
     for (const NodeName& node : nodes_of(before.named)) {
       if (!is_new(node)) continue;
-      if (dataset_.next.bad.erase({shard_.rank, node}) > 0 && has_moved(dataset_, shard_.rank))
+      if (dataset_.next.bad.erase({shard_.rank, node}) == 0)
+        dataset_.next.former_holders.insert(node);
+      else if (has_moved(dataset_, shard_.rank))
         dataset_.left_behind[shard_.rank].insert(node);
       dataset_.strays.listed_by.erase(node);
       clear_doubt(cluster_, dataset_, {shard_.rank, node});

@@ -70,12 +70,10 @@ bool can_begin(Round& round, Job& job) {
          "every coordinator has lost the manifest of " + what);
     return false;
   }
-  const std::set<NodeName> missing = missing_nodes(round.cluster, dataset->durable->manifest);
-  if (!missing.empty() && !round.still_searching())
-    show(round.cluster, job, JobState::paused,
-         fmt::format("{} cannot be made whole until more of these machines return: {}", what,
-                     list_of(missing)));
-  return missing.empty();
+  const std::optional<std::string> why = why_unreadable(round.cluster, *dataset);
+  if (why && !round.still_searching())
+    show(round.cluster, job, JobState::paused, fmt::format("{} {}", what, *why));
+  return !why;
 }
 
 bool restart(Round& round, Job& job) {

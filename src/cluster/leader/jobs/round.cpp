@@ -143,7 +143,7 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
 
 void Round::hold_back_spares() {
   for (auto& [id, job] : cluster.jobs) {
-    if (!job.next.attempt || !job.progress().active || !is_restarting(job)) continue;
+    if (!job.next.attempt || !is_restarting(job)) continue;
     Index at_risk = std::ranges::count_if(job.members(), [&](const Member& member) {
       const Worker* const worker = find(cluster.workers, member.name);
       return worker == nullptr || !is_responsive(cluster, *worker);

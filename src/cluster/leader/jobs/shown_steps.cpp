@@ -50,12 +50,11 @@ bool has_crew_of(const Author& author, Cluster& cluster, Job& job) {
 bool allows_no_trial(Cluster& cluster, Job& job) {
   if (leg_ahead(job) == nullptr) return false;
   const Progress& progress = job.progress();
-  const auto may_return = [&](const SavePoint& point) {
-    return point.row.step > progress.saved() &&
-           is_readable_on(cluster, job, point, listed_nodes(cluster));
+  const auto is_awaited = [&](const SavePoint& point) {
+    return point.row.step > progress.saved() && may_return(cluster, job, point);
   };
   return !can_be_tried(job, progress.saved()) || has_crew_of(author_of(job), cluster, job) ||
-         (!progress.may_break && std::ranges::any_of(progress.fallbacks, may_return));
+         (!progress.may_break && std::ranges::any_of(progress.fallbacks, is_awaited));
 }
 
 Author author_of(const Crew& crew) { return {crew.layout, crew.workers.front()->arithmetic()}; }

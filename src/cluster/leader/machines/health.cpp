@@ -51,9 +51,11 @@ bool is_saving(const Cluster& cluster, const Worker& worker) {
 
 // There is nothing to wait for once the others can do no better.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
-  if (!dataset.nodes.contains(node) || is_only_in_reserve(cluster, dataset)) return false;
-  if (dataset.protection && dataset.protection->workers < 0 &&
-      has_fallback(cluster, dataset.next.manifest.id))
+  const bool is_unreadable = dataset.protection && dataset.protection->workers < 0;
+  const bool may_have_some =
+      dataset.nodes.contains(node) || (is_unreadable && dataset.next.former_holders.contains(node));
+  if (!may_have_some || is_only_in_reserve(cluster, dataset) ||
+      (is_unreadable && has_fallback(cluster, dataset.id())))
     return false;
   const std::vector<StorageNode> rest = nodes_where(
       cluster, [](const Worker& other) { return !other.record.down && !other.record.drained; });
