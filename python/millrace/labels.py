@@ -37,6 +37,9 @@ def with_instants_labelled(field: xr.Dataset) -> xr.Dataset:
 def with_columns_labelled(dataset: xr.Dataset, summary: Mapping[str, Any]) -> xr.Dataset:
     speed = summary.get("units", {}).get("velocity", "U")
     known = {name: (words, units.replace("U", speed)) for name, (words, units) in COLUMNS.items()}
+    wave = summary.get("settings", {}).get("walls", {}).get("oscillation") or {}
+    if wave.get("amplitude") and wave.get("wavenumber"):
+        known["turbulent_energy"] = "energy of the turbulence and the walls' wave", f"{speed}^2"
     for name in (scalar["name"] for scalar in summary.get("settings", {}).get("scalars", [])):
         known[f"{name}_mean"] = f"volume mean of {name}", f"[{name}]"
         for side in "bottom", "top":

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import importlib
 import json
+import warnings
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -48,6 +50,7 @@ class Results:
         axes = {folded: y for y, folded in FOLDED_AXES.items() if folded in stored.dims}
         dataset = stored.swap_dims(axes).drop_vars(axes)
         dataset.set_close(stored.close)
+        warn_of_withheld([dataset])
         return dataset
 
     def tree(self) -> Any:
@@ -58,6 +61,7 @@ class Results:
         """
         xr: Any = importlib.import_module("xarray")
         groups = xr.open_groups(self.folder / "statistics.h5", engine="h5netcdf")
+        warn_of_withheld(groups.values())
         heights = groups["/"].sizes["y"]
         tree = xr.DataTree.from_dict(
             {path: as_branch(group, heights) for path, group in groups.items()})
@@ -115,6 +119,12 @@ class Results:
 
     def _snapshot(self, step: int) -> Path:
         return self.folder / "snapshots" / f"step_{step:09}.h5"
+
+
+def warn_of_withheld(groups: Iterable[xr.Dataset]) -> None:
+    reasons = {own.attrs.get("withheld") for group in groups for own in group.variables.values()}
+    for reason in sorted(map(str, reasons - {None})):
+        warnings.warn(reason, stacklevel=3)
 
 
 def as_branch(group: xr.Dataset, heights: int) -> xr.Dataset:

@@ -112,21 +112,76 @@ def test_a_stratified_flow_whose_turbulence_dies_says_so_and_is_not_converged(tm
     assert "relaminarising" in summary["warnings"][0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a run's errors know nothing of the direction that its rolls never take")
-def test_seeds_whose_rolls_lie_differently_agree_within_their_errors(case, tmp_path):
-    means, errors = [], []
+@pytest.fixture(scope="module")
+def seeds_of_convection(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("convection")
     for seed in 1, 2, 3:
-        path = case(grid={"size": [4.0, 2.0, 4.0], "cells": [16, 16, 16], "stretch": 1.0},
-                    flow={"viscosity": 0.0126}, initial={"kind": "rest", "seed": seed},
-                    time={"end_time": 1000.0},
-                    scalars=[{"name": "b", "buoyancy": 1.0, "noise": 0.01, "bottom_value": 0.5,
-                              "top_value": -0.5}])
-        millrace("run", path, "--out", tmp_path / str(seed), "--threads", 1, "--workers", 1)
-        with h5py.File(tmp_path / str(seed) / "statistics.h5") as file:
-            means.append(file["ww"][8])
-            errors.append(file["errors/ww"][8])
+        path = write_case(folder / "case.toml",
+                          grid={"size": [4.0, 2.0, 4.0], "cells": [16, 16, 16], "stretch": 1.0},
+                          flow={"viscosity": 0.0126}, initial={"kind": "rest", "seed": seed},
+                          time={"end_time": 1000.0},
+                          scalars=[{"name": "b", "buoyancy": 1.0, "noise": 0.01,
+                                    "bottom_value": 0.5, "top_value": -0.5}])
+        millrace("run", path, "--out", folder / str(seed), "--threads", 1, "--workers", 1)
+    return sorted(folder.glob("*/statistics.h5"))
+
+
+def at_mid_height(paths, name):
+    values = []
+    for path in paths:
+        with h5py.File(path) as file:
+            values.append(file[name][8])
+    return np.array(values)
+
+
+def test_what_depends_on_the_rolls_direction_has_no_error(seeds_of_convection):
+    along_z = at_mid_height(seeds_of_convection, "ww")
+    assert max(along_z) > 1.5 * min(along_z)
+    with h5py.File(seeds_of_convection[0]) as file:
+        assert "rolls" in file["errors/ww"].attrs["withheld"] in file.attrs["verdict"]
+        for name in "uu", "ww", "spectra/x/vv", "budgets/uu/dissipation", "scalars/b/flux_x":
+            assert np.isfinite(file[name]).all() and np.isnan(file["errors"][name]).all()
+        for name in "moments/uu_plus_ww", "vv", "budgets/k/dissipation", "scalars/b/nusselt":
+            assert (file["errors"][name][:] > 0).all()
+        assert np.array_equal(file["moments/uu_plus_ww"], file["uu"][:] + file["ww"][:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a run's errors know nothing of a pattern of rolls that it never takes")
+def test_seeds_with_other_patterns_of_rolls_agree_within_their_errors(seeds_of_convection):
+    means, errors = (at_mid_height(seeds_of_convection, f"{group}moments/uu_plus_ww")
+                     for group in ("", "errors/"))
     assert np.ptp(means) < 4 * max(errors)
+
+
+def test_a_free_mean_flow_has_the_error_of_its_ratio_to_the_friction(tmp_path):
+    out = run(tmp_path, "free", flow={"re_tau": 150}, time={"end_time": 20.0},
+              statistics={"start_time": 4.0})
+    found = read_summary(out)["statistics"]
+    assert found["bulk_velocity_error"] >= 0.999 * found["bulk_error"] * found["bulk_velocity"] > 0
+    with h5py.File(out / "statistics.h5") as file:
+        assert (file["errors/u_mean"][:] >= 0.999 * found["bulk_error"] * file["u_mean"][:]).all()
+
+
+@pytest.mark.parametrize("wavenumber", [0, np.pi / 2])
+def test_a_travelling_wave_is_not_given_as_turbulence(package, tmp_path, recwarn, wavenumber):
+    out = run(tmp_path, "wave", time={"steps": 200}, statistics={"start_time": 0, "every_steps": 2},
+              walls={"oscillation": {"amplitude": 0.75, "period": 20.0, "wavenumber": wavenumber}})
+    travels = wavenumber != 0
+    with h5py.File(out / "statistics.h5") as file:
+        for name in ("ww", "windows/ww", "wall_units/folded/ww", "flatness/w", "vorticity/xx",
+                     "budgets/k/dissipation", "spectra/z/ww", "folded/spectrograms/x/ww",
+                     "correlations/z/ww", "spectra_2d/ww", "pdfs/velocity/w"):
+            assert np.isnan(file[name]).all() == ("withheld" in file[name].attrs) == travels, name
+        for name in "uu", "uv", "moments/pp", "vorticity/zz", "budgets/uu/production":
+            assert np.isfinite(file[name]).all()
+    package.Results(out).statistics()
+    assert any("travelling wave" in str(warning.message) for warning in recwarn) == travels
+    millrace("compare", out, "--out", tmp_path / "all.html")
+    for page, title in ((out / "report.html", "Budget of turbulent energy"),
+                        (out / "report.html", "Premultiplied spectrogram of ww in z"),
+                        (tmp_path / "all.html", "Velocity fluctuations: w")):
+        assert (title not in figures_in(page)) == ("travelling wave" in page.read_text()) == travels
 
 
 def test_the_report_has_the_indicator_and_a_spectrogram_that_peaks_at_the_streaks(converged):

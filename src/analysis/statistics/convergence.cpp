@@ -10,6 +10,7 @@
 #include "analysis/statistics/own_heights.hpp"
 #include "analysis/statistics/plumes.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "analysis/statistics/withheld.hpp"
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
 
@@ -53,6 +54,11 @@ bool asks_for_laminar_flow(const Case& settings) {
       std::abs(stirring_speed(settings)) < kSurelyLaminarReynolds * settings.flow.viscosity;
   return is_sheared(settings) &&
          (settings.initial.kind == StartKind::laminar || (slow && convective_speed(settings) == 0));
+}
+
+// Whether the mean friction must balance the case's pressure gradient, and so is no result.
+bool has_known_friction(const Case& settings) {
+  return settings.flow.pressure_gradient.value_or(0) != 0 && !has_skewed_stress(settings);
 }
 
 class Judge {
@@ -242,20 +248,35 @@ class Judge {
     for (Index batch = 0; batch < batches; ++batch)
       found_.friction_without_batch.push_back(
           std::sqrt(stress_.mean(kept_, kept_.part(batch, batches))));
-    const auto error_from = [&](Index count) {
+    const auto friction = [&](Range left_out) {
+      return judged(judged_series().mean(kept_, left_out));
+    };
+    // The bulk velocity remembers for longer than a batch lasts, so its own batches would give half
+    // of its error. Its ratio to the friction velocity forgets quickly, and has the same error.
+    const auto bulk = [&](Range left_out) {
+      return (course_.free_bulks.front().series.mean(kept_, left_out) -
+              mean_wall_velocity(settings_)[0]) /
+             friction(left_out);
+    };
+    const auto error_from = [&](Index count, const auto& estimate) {
       std::vector<double> estimates(count);
       for (Index batch = 0; batch < count; ++batch)
-        estimates[batch] = judged(judged_series().mean(kept_, kept_.part(batch, count)));
-      return jackknife_error(estimates) / judged(mean);
+        estimates[batch] = estimate(kept_.part(batch, count));
+      return jackknife_error(estimates) / std::abs(estimate(Range{}));
     };
-    const double error = error_from(batches);
+    const bool tests_bulk = sheared_ && has_known_friction(settings_);
+    const auto tested = [&](Range left_out) {
+      return tests_bulk ? bulk(left_out) : friction(left_out);
+    };
+    const double error = error_from(batches, tested);
     if (settings_.time.until_converged && windows_.allows_for_stopping && error > 0) {
       const Index count = std::min(kept_.size(), kShortBatchesInOne * batches);
       const double margin =
           kMarginOfFloor + kLackOfOneTurnover * static_cast<double>(count) / found_.turnovers;
-      found_.widening = std::max(1.0, margin * error_from(count) / error);
+      found_.widening = std::max(1.0, margin * error_from(count, tested) / error);
     }
-    found_.friction_error = found_.widening * error;
+    if (tests_bulk) found_.bulk_error = found_.widening * error;
+    found_.friction_error = found_.widening * error_from(batches, friction);
     if (sheared_) found_.re_tau_error = *found_.friction_error * found_.re_tau;
   }
 
@@ -288,7 +309,7 @@ class Judge {
   void decide() {
     const double wanted = settings_.time.until_converged.value_or(kUsualFrictionError);
     const double balance_limit = std::max(kLeastBalanceLimit, 4 * wanted);
-    const double error = found_.friction_error.value_or(0);
+    const double error = found_.bulk_error.value_or(found_.friction_error.value_or(0));
     const double balance = found_.stress_balance_error.value_or(0);
     const double turnovers = found_.turnovers;
 
@@ -317,7 +338,10 @@ class Judge {
       needed = turnovers * kFewestBatches / static_cast<double>(kept_.size());
     } else if (error > wanted) {
       fault = fmt::format("the {}'s error is above {:.2g}%",
-                          sheared_ ? "friction velocity" : "Nusselt number", 100 * wanted);
+                          found_.bulk_error ? "bulk velocity"
+                          : sheared_        ? "friction velocity"
+                                            : "Nusselt number",
+                          100 * wanted);
     } else if (balance > balance_limit) {
       fault = fmt::format("the stress balance's error is above {:.2g}%", 100 * balance_limit);
     }
@@ -331,6 +355,7 @@ class Judge {
       found_.verdict +=
           fmt::format(" It needs {} {:.0f} more time units.",
                       found_.batches > 0 ? "about" : "at least", std::ceil(*found_.time_needed));
+    found_.verdict += remarks_on_withheld(settings_, found_.batches > 0);
   }
 
   const Case& settings_;
@@ -385,6 +410,7 @@ void to_json(Json& json, const Convergence& value) {
           {"re_tau", if_sampled(value.re_tau)},
           {"re_tau_error", value.re_tau_error},
           {"friction_error", value.friction_error},
+          {"bulk_error", value.bulk_error},
           {"drift", value.drift},
           {"stress_balance_error", value.stress_balance_error},
           {"converged", value.converged},

@@ -30,6 +30,9 @@ struct Convergence {
   // flow without shear, the first two are of the buoyancy's flux over its difference between the
   // walls and the fluid, which is a Nusselt number.
   std::optional<double> friction_error, drift, stress_balance_error;
+  // Relative to the bulk velocity past the walls. Only where a fixed gradient sets the friction, so
+  // that the verdict tests this in its place.
+  std::optional<double> bulk_error;
 
   bool converged = false;
   std::optional<double> time_needed;  // simulated time; an estimate

@@ -55,6 +55,8 @@ struct Quantity {
   bool is_angle = false;  // in degrees
   // Those of its ratio to its wall unit, which is itself an average. Empty while unknown.
   std::vector<double> errors_in_wall_units;
+  // Sentences for users. Each is empty unless those numbers are withheld, and so are NaN.
+  std::string_view why_no_values, why_no_errors;
 };
 
 inline double within_half_turn(double degrees) { return std::remainder(degrees, 360); }

@@ -6,6 +6,8 @@
 #include "analysis/statistics/bulky_quantities.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "analysis/statistics/withheld.hpp"
+#include "case/scales.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -54,8 +56,9 @@ double bulk_velocity_of(const std::vector<Quantity>& quantities, const Grid& gri
 }  // namespace
 
 Statistics::Statistics(const Case& settings, Windows windows, ArraySource& arrays,
-                       const TimeSpan& span)
+                       const TimeSpan& span, Spoilt spoilt)
     : settings_(settings),
+      spoilt_(spoilt),
       stored_(std::move(windows)),
       swing_(settings),
       bulk_velocity_error_(kUnknown) {
@@ -83,6 +86,28 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
     if (places_.empty()) quantity.values = quantity.errors;
   }
   if (convergence_.batches > 0) estimate_errors();
+  if (convergence_.bulk_error) widen_errors_of_free_mean();
+  withhold_spoilt(quantities_);
+  if (has_rolls_of_any_direction(settings)) bulk_velocity_error_ = kUnknown;
+}
+
+void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
+  if (spoilt_ == Spoilt::kept) return;
+  for (Quantity& quantity : quantities) withhold(quantity, settings_);
+}
+
+// Under a fixed gradient the whole profile wanders with the bulk velocity, too slowly for its own
+// batches to show.
+void Statistics::widen_errors_of_free_mean() {
+  const double share = convergence_.bulk_error.value(), wall = mean_wall_velocity(settings_)[0];
+  bulk_velocity_error_ = std::max(bulk_velocity_error_, share * std::abs(bulk_velocity() - wall));
+  for (Quantity& quantity : quantities_) {
+    const bool is_u = quantity.name == "u_mean" || quantity.name == "folded/u_mean";
+    if (!is_u && !quantity.name.ends_with("moments/speed")) continue;
+    for (std::size_t j = 0; j < quantity.errors.size(); ++j)
+      quantity.errors[j] =
+          std::max(quantity.errors[j], share * std::abs(quantity.values[j] - (is_u ? wall : 0)));
+  }
 }
 
 void Statistics::forget_evenly_spaced_costly_samples() {
@@ -233,11 +258,15 @@ void Statistics::add_bulky(ArraySource& arrays) {
                      averages(kind.statistic()));
       }
   }
-  std::ranges::move(bulky_quantities_of(averages, settings_), std::back_inserter(quantities_));
+  std::vector<Quantity> bulky = bulky_quantities_of(averages, settings_);
+  withhold_spoilt(bulky);
+  std::ranges::move(bulky, std::back_inserter(quantities_));
 }
 
 std::vector<Quantity> Statistics::quantities_of_window(Index window) const {
-  return quantities_of(average({window, window + 1}), settings_);
+  std::vector<Quantity> quantities = quantities_of(average({window, window + 1}), settings_);
+  withhold_spoilt(quantities);
+  return quantities;
 }
 
 double Statistics::friction_velocity() const {

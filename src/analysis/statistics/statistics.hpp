@@ -10,8 +10,12 @@ namespace millrace::inline analysis {
 
 class Statistics {
  public:
+  // What becomes of the figures of withheld.hpp. Only a check of the sums themselves keeps them.
+  enum class Spoilt { withheld, kept };
+
   // Without `span.from` or the case's start time, it leaves out the transient.
-  Statistics(const Case& settings, Windows windows, ArraySource& arrays, const TimeSpan& span = {});
+  Statistics(const Case& settings, Windows windows, ArraySource& arrays, const TimeSpan& span = {},
+             Spoilt spoilt = Spoilt::withheld);
 
   // Adds the bulky quantities, which take far more reading. They cover whole slots of windows.
   void add_bulky(ArraySource& arrays);
@@ -56,11 +60,14 @@ class Statistics {
   Averages average(Range windows, Range left_out = {}) const;
   void add_swing(std::optional<Phasor> known, Averages& averages) const;
   void estimate_errors();
+  void widen_errors_of_free_mean();
+  void withhold_spoilt(std::span<Quantity> quantities) const;
   // For an average with those quantities, and that friction velocity.
   double wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
                    double friction) const;
 
   const Case& settings_;
+  Spoilt spoilt_;
   Windows stored_;
   Swing swing_;
   Symmetry symmetry_;

@@ -37,6 +37,7 @@ const std::vector<std::pair<const char*, const char*>> kOfStatistics{
     {"u_mean", "mean streamwise velocity"},
     {"(moments/)?w_mean", "mean spanwise velocity"},
     {"moments/p_mean", "mean pressure over density"},
+    {"moments/uu_plus_ww", "sum of the variances of u and w"},
     {"moments/speed", "mean speed relative to the lower wall"},
     {"moments/veer", "veer of the mean velocity"},
     {"(?:moments/)?([uvwp])\\1", "variance of $1"},

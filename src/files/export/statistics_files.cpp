@@ -72,6 +72,10 @@ class Axes {
   std::map<std::string, hdf5::Dataset> made_;
 };
 
+void mark_withheld(const hdf5::Dataset& dataset, std::string_view why) {
+  if (!why.empty()) dataset.set("withheld", std::string(why));
+}
+
 void add_table(const hdf5::Writer& file, const Table& table) {
   const std::string group = table.group();
   Axes made(file, table);
@@ -80,14 +84,18 @@ void add_table(const hdf5::Writer& file, const Table& table) {
   made.list_wavenumbers(Abscissa::kz, "z_mode");
   for (const Quantity& plain : table.statistics.quantities()) {
     const Quantity quantity = table.scaled(plain);
-    const auto add = [&](const std::string& path, const std::vector<double>& values) {
+    const auto add = [&](const std::string& path, const std::vector<double>& values,
+                         std::string_view why_withheld) {
       std::vector<hdf5::Dataset> axes;
       for (const Abscissa abscissa : quantity.abscissae)
         axes.push_back(made.beside(path, abscissa));
-      label_statistic(file.add(path, axes, values), path, quantity.dimension, table.settings);
+      const hdf5::Dataset dataset = file.add(path, axes, values);
+      label_statistic(dataset, path, quantity.dimension, table.settings);
+      mark_withheld(dataset, why_withheld);
     };
-    add(group + quantity.name, quantity.values);
-    if (!quantity.errors.empty()) add(group + "errors/" + quantity.name, quantity.errors);
+    add(group + quantity.name, quantity.values, quantity.why_no_values);
+    if (!quantity.errors.empty())
+      add(group + "errors/" + quantity.name, quantity.errors, quantity.why_no_errors);
   }
 }
 
@@ -131,6 +139,7 @@ void add_windows(const hdf5::Writer& file, const Table& table) {
   for (const auto& [name, path] : names) {
     const hdf5::Dataset dataset = file.add("windows/" + name, {axis, y}, profiles[name]);
     label_statistic(dataset, path, statistics.find(path)->dimension, table.settings);
+    mark_withheld(dataset, statistics.find(path)->why_no_values);
     dataset.set("coordinates", "time");
   }
 }

@@ -115,6 +115,7 @@ std::vector<std::string> write_comparison(const std::vector<Path>& sources, cons
   Json figures = Json::array();
   add_plain_figures(plain, figures);
   add_overlaid_figures(profiles, figures);
+  remove_unknown_curves(figures);
   std::string note =
       "Lines are jobs, with bands of two standard errors. Circles are reference data.";
   if (draws_plain)

@@ -40,6 +40,22 @@ Json figure(std::string_view title, const Json& x, const Json& y, const std::vec
   return {{"title", title}, {"x", x}, {"y", y}, {"series", series}};
 }
 
+void remove_unknown_curves(Json& figures) {
+  const auto is_unknown = [](const Json& series) {
+    const Values y = series.at("y");
+    return !y.empty() && std::ranges::all_of(y, [](double value) { return std::isnan(value); });
+  };
+  Json::array_t kept;
+  for (Json& own : figures) {
+    if (own.contains("series")) {
+      auto& series = own["series"].get_ref<Json::array_t&>();
+      if (std::erase_if(series, is_unknown) > 0 && series.empty()) continue;
+    }
+    kept.push_back(std::move(own));
+  }
+  figures = std::move(kept);
+}
+
 Json shaded(const Values& values, std::size_t columns, std::string_view label) {
   constexpr int kLevels = 64;
   const auto [low, high] = std::ranges::minmax(values);

@@ -24,4 +24,7 @@ Json figure(std::string_view title, const Json& x, const Json& y, const std::vec
 // A picture of `values`, which run row by row from the top. `label` is its colour bar's.
 Json shaded(const std::vector<double>& values, std::size_t columns, std::string_view label);
 
+// Those whose values are all NaN, as withheld ones are, and each figure that had no others.
+void remove_unknown_curves(Json& figures);
+
 }  // namespace millrace::inline files

@@ -5,6 +5,7 @@
 
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "analysis/statistics/withheld.hpp"
 #include "files/export/writers.hpp"
 #include "files/report/profile_figures.hpp"
 #include "files/report/slices.hpp"
@@ -57,8 +58,10 @@ void add_history(JobResults& job, const Statistics* statistics, Json& figures) {
                              {statistics->total().first_time, statistics->total().last_time},
                              {statistics->re_tau(), statistics->re_tau()}));
   figures.push_back(figure("Friction Reynolds number", time_axis, linear("Reτ"), friction));
-  figures.push_back(figure("Turbulent energy", time_axis,
-                           linear(fmt::format("energy ({})", units.energy)),
+  figures.push_back(figure(counts_wave_as_turbulence(job.settings())
+                               ? "Energy of the turbulence and the walls' wave"
+                               : "Turbulent energy",
+                           time_axis, linear(fmt::format("energy ({})", units.energy)),
                            {curve("energy", time, column(&Row::turbulent_energy))}));
 }
 
@@ -126,6 +129,7 @@ Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* stat
     add_profiles(*statistics, settings, figures);
   if (save != nullptr)
     figures.push_back(top_view(*save, spectra_planes(settings).front(), units_of(settings)));
+  remove_unknown_curves(figures);
   return {{"figures", figures}, {"note", note_on(statistics, settings)}};
 }
 

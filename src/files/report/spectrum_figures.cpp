@@ -122,7 +122,8 @@ void add_spectrum_figures(const Statistics& statistics, const Case& settings, Js
     for (const std::string_view pair : {"uu", "vv", "ww", "uv"}) {
       const std::string name = fmt::format("spectrograms/{}/{}", name_of(axis), pair);
       const Quantity* folded = statistics.find("folded/" + name);
-      if (const Quantity* energies = folded != nullptr ? folded : statistics.find(name))
+      if (const Quantity* energies = folded != nullptr ? folded : statistics.find(name);
+          energies != nullptr && energies->why_no_values.empty())
         figures.push_back(spectrogram(statistics, settings, axis,
                                       statistics.in_wall_units(*energies), pair == "uv" ? -1 : 1));
     }

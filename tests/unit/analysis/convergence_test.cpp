@@ -258,6 +258,38 @@ TEST(Convergence, StepsThatWereGivenUpAreNoTurnovers) {
   EXPECT_FALSE(found.converged);
 }
 
+// The bulk velocity gains whatever of the gradient the friction leaves, and the friction follows
+// it.
+TEST(Convergence, UnderAFixedGradientTheBulkVelocityIsTestedAndItsErrorCoversTheTruth) {
+  constexpr double kBulk = 15;
+  constexpr unsigned kSeeds = 300;
+  Case settings = channel();
+  settings.flow.bulk_velocity.reset();
+  settings.flow.pressure_gradient = kFriction * kFriction;
+  settings.statistics.start_time = 0;
+  const double bulk_of_parabola = 0.375 * kFriction / settings.flow.viscosity;
+  double covered = 0, refused = 0;
+  for (unsigned seed = 0; seed < kSeeds; ++seed) {
+    Noise noise(seed);
+    double bulk = kBulk, stress = 1, sum = 0, samples = 0;
+    const auto advance = [&](double) {
+      stress = std::pow(bulk / kBulk, 1.75) * noise();
+      bulk += (1 - stress) / kSamplesInTurnover;
+      sum += bulk;
+      ++samples;
+      return stress;
+    };
+    const auto core = [&](double) { return 2 * (bulk - bulk_of_parabola * stress); };
+    const Convergence found = verdict_on(settings, 25, advance, {.core = core});
+    covered += std::abs(sum / samples / kBulk - 1) < 2 * found.bulk_error.value() ? 1 : 0;
+    refused += found.verdict.find("the bulk velocity's error is") != std::string::npos ? 1 : 0;
+    EXPECT_THAT(found.verdict, testing::Not(HasSubstr("friction")));
+    EXPECT_FALSE(found.converged && found.bulk_error > 0.005);
+  }
+  EXPECT_GT(covered / kSeeds, 0.92);
+  EXPECT_GT(refused, 0);
+}
+
 TEST(Convergence, TheTimeStillNeededIsAboutRight) {
   Case settings = channel();
   settings.statistics.start_time = 0;

@@ -70,7 +70,8 @@ struct MemorySave {
 
   Statistics statistics(const Case& settings, std::optional<double> from = {},
                         std::optional<double> to = {}) const {
-    Statistics found(settings, ObservedSummary::decoded(observers).windows, *arrays, {from, to});
+    Statistics found(settings, ObservedSummary::decoded(observers).windows, *arrays, {from, to},
+                     Statistics::Spoilt::kept);
     found.add_bulky(*arrays);
     return found;
   }

@@ -1,0 +1,24 @@
+// Figures that a run cannot know, which are given as NaN with the reason.
+#pragma once
+
+#include <string>
+
+#include "analysis/statistics/quantity.hpp"
+
+namespace millrace::inline analysis {
+
+// The Stokes layer of a wave that travels along the walls has no mean over a plane, so the samples
+// count it as turbulence.
+bool counts_wave_as_turbulence(const Case& settings);
+
+// Convection without shear forms rolls that may lie along x or z, and keep that direction for
+// longer than any run. Its batches then agree far better than its seeds do.
+bool has_rolls_of_any_direction(const Case& settings);
+
+// Blanks whichever of its values and errors either of those spoils.
+void withhold(Quantity& quantity, const Case& settings);
+
+// Sentences for the verdict, each after a space. Empty if nothing is withheld.
+std::string remarks_on_withheld(const Case& settings, bool has_errors);
+
+}  // namespace millrace::inline analysis
