@@ -24,9 +24,8 @@ void read_table(const Table& table, const Section& section, Keys wanted, Case& s
   if (table.complete != nullptr) table.complete(section, settings);
 }
 
-Case read_case_text(std::string_view text, std::string_view file_name, Keys wanted) {
-  const toml::table document = parse_toml(text, file_name);
-  const Entry whole(document, "", file_name);
+Case read_document(const toml::table& document, const Origin& origin, Keys wanted) {
+  const Entry whole(document, "", origin);
   const Section top(whole, case_schema());
   const toml::table nothing;
   Case settings;
@@ -34,8 +33,8 @@ Case read_case_text(std::string_view text, std::string_view file_name, Keys want
     const std::optional<Entry> given = table.name.empty() ? whole : top.find(table.name);
     if (!given && table.required)
       fail<BadInput>("{}: the [{}] table is missing; a case needs [grid], [flow] and [time]",
-                     file_name, table.name);
-    const Entry entry = given.value_or(Entry(nothing, std::string(table.name), file_name));
+                     origin.file, table.name);
+    const Entry entry = given.value_or(Entry(nothing, std::string(table.name), origin));
     read_table(table, Section(entry, case_schema()), wanted, settings);
   }
   return settings;
@@ -77,11 +76,17 @@ const Schema& case_schema() {
 }
 
 Case parse_case(std::string_view text, std::string_view file_name) {
-  return read_case_text(text, file_name, Keys::all);
+  return read_document(parse_toml(text, file_name), {file_name}, Keys::all);
+}
+
+Case parse_edited_case(std::string_view text, std::string_view original,
+                       std::string_view file_name) {
+  const toml::table edited = parse_toml(text, file_name), file = parse_toml(original, file_name);
+  return read_document(edited, {file_name, &edited, &file}, Keys::all);
 }
 
 Case parse_begun_case(std::string_view text, std::string_view file_name) {
-  return read_case_text(text, file_name, Keys::fixed_and_effective);
+  return read_document(parse_toml(text, file_name), {file_name}, Keys::fixed_and_effective);
 }
 
 void override_workers(Case& settings, Index workers) {

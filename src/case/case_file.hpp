@@ -13,6 +13,11 @@ inline constexpr Index kMostWorkers = 100'000;
 // Throws BadInput, with `file_name`, the line, the key and the remedy. Reads no other file.
 Case parse_case(std::string_view text, std::string_view file_name);
 
+// As parse_case, for a `text` that with_key has made of the file's `original`, whose lines it
+// cites.
+Case parse_edited_case(std::string_view text, std::string_view original,
+                       std::string_view file_name);
+
 // As parse_case, for the text that a job began with, perhaps under an earlier release. Only the
 // keys that have an effect and cannot change are read.
 Case parse_begun_case(std::string_view text, std::string_view file_name);

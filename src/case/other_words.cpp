@@ -39,6 +39,13 @@ const std::vector<Meaning>& meanings() {
 
 }  // namespace
 
+std::optional<std::string_view> advice_for_key(std::string_view table, std::string_view key) {
+  if (table == "initial" && (key == "time" || key == "t" || key == "snapshot"))
+    return "a job begins at time 0. To start from a job's snapshot, give its step, which status "
+           "lists; to start from a snapshot's file, give its path";
+  return std::nullopt;
+}
+
 std::optional<std::string_view> advice_for_word(std::string_view key) {
   std::string parts = "_";
   for (const unsigned char letter : key) parts += static_cast<char>(std::tolower(letter));

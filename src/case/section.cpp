@@ -78,6 +78,29 @@ std::string line_of(std::string_view text, std::size_t number) {
   return line.substr(0, 2 * kLongestQuote);
 }
 
+bool is_same(const toml::node& a, const toml::node& b) {
+  return a.visit([&]<class Node>(const Node& own) { return b.is<Node>() && own == *b.as<Node>(); });
+}
+
+// What `original` has where `edited` has `node`, if that is the same value, or a table too.
+const toml::node* counterpart(const toml::node& node, const toml::node& edited,
+                              const toml::node& original) {
+  if (&node == &edited)
+    return (node.is_table() && original.is_table()) || is_same(node, original) ? &original
+                                                                               : nullptr;
+  if (edited.is_table() && original.is_table())
+    for (const auto& [key, member] : *edited.as_table())
+      if (const toml::node* const old = original.as_table()->get(key))
+        if (const toml::node* const found = counterpart(node, member, *old)) return found;
+  if (edited.is_array() && original.is_array())
+    for (std::size_t n = 0; n < std::min(edited.as_array()->size(), original.as_array()->size());
+         ++n)
+      if (const toml::node* const found =
+              counterpart(node, (*edited.as_array())[n], (*original.as_array())[n]))
+        return found;
+  return nullptr;
+}
+
 }  // namespace
 
 toml::table parse_toml(std::string_view text, std::string_view file) {
@@ -95,8 +118,15 @@ toml::table parse_toml(std::string_view text, std::string_view file) {
   }
 }
 
+std::optional<std::size_t> Origin::line_of(const toml::node& node) const {
+  const toml::node* const written = original ? counterpart(node, *edited, *original) : &node;
+  if (written == nullptr || !written->source().begin) return std::nullopt;
+  return written->source().begin.line;
+}
+
 void Entry::reject(std::string_view complaint) const {
-  fail<BadInput>("{} line {}: {} {}", file_, node_->source().begin.line,
+  const auto line = origin_.line_of(*node_);
+  fail<BadInput>("{}{}: {} {}", origin_.file, line ? fmt::format(" line {}", *line) : "",
                  key_.empty() ? "the case" : key_, complaint);
 }
 
@@ -159,7 +189,7 @@ std::vector<Entry> Entry::list(std::size_t longest) const {
   if (array == nullptr || array->size() > longest)
     expected(fmt::format("a list in square brackets, of at most {}", longest));
   std::vector<Entry> entries;
-  for (const toml::node& element : *array) entries.emplace_back(element, key_, file_);
+  for (const toml::node& element : *array) entries.emplace_back(element, key_, origin_);
   return entries;
 }
 
@@ -178,6 +208,8 @@ std::optional<std::string> complaint_about_key(const Schema& schema, std::string
   const auto known = std::ranges::find(schema, table, &TableKeys::table);
   if (known == schema.end()) return fmt::format("is an unknown key; {} is not a table", table);
   if (holds(known->keys, key)) return std::nullopt;
+  if (const auto advice = advice_for_key(table, key))
+    return fmt::format("is an unknown key; {}", *advice);
   const std::string_view here = nearest(key, known->keys);
   for (const TableKeys& other : schema)
     if (holds(other.keys, key))
@@ -197,7 +229,7 @@ Section::Section(Entry entry, const Schema& schema)
   if (table_ == nullptr) entry_.expected(fmt::format("a table, begun with [{}]", entry_.key_));
   for (const auto& [key, node] : *table_)
     if (const auto complaint = complaint_about_key(schema, entry_.key_, key.str()))
-      Entry(node, dotted(entry_.key_, key.str().substr(0, kLongestQuote)), entry_.file_)
+      Entry(node, dotted(entry_.key_, key.str().substr(0, kLongestQuote)), entry_.origin_)
           .reject(*complaint);
   if (const auto own = std::ranges::find(schema, entry_.key_, &TableKeys::table);
       own != schema.end())
@@ -207,7 +239,7 @@ Section::Section(Entry entry, const Schema& schema)
 std::optional<Entry> Section::find(std::string_view key) const {
   const toml::node* node = table_->get(key);
   if (node == nullptr) return std::nullopt;
-  return Entry(*node, dotted(entry_.key_, key), entry_.file_);
+  return Entry(*node, dotted(entry_.key_, key), entry_.origin_);
 }
 
 Entry Section::require(const Need& need) const {
@@ -222,9 +254,11 @@ void Section::exclusive(const std::vector<std::string_view>& keys) const {
   std::optional<Entry> first;
   for (const std::string_view key : keys) {
     const auto entry = find(key);
-    if (entry && first)
-      entry->reject(fmt::format("cannot be given together with {} (line {}); remove one of them",
-                                first->key_, first->node_->source().begin.line));
+    if (entry && first) {
+      const auto line = entry_.origin_.line_of(*first->node_);
+      entry->reject(fmt::format("cannot be given together with {}{}; remove one of them",
+                                first->key_, line ? fmt::format(" (line {})", *line) : ""));
+    }
     if (entry) first = entry;
   }
 }

@@ -28,11 +28,22 @@ struct AllowedRange {
   std::string_view description = "a finite number";
 };
 
+// Where a case's values were written.
+struct Origin {
+  std::string_view file;
+  // Both are set if keys have been changed since the file was read: what is parsed, and the file.
+  const toml::table* edited = nullptr;
+  const toml::table* original = nullptr;
+
+  // In the file. Nothing for a value that the file lacks.
+  std::optional<std::size_t> line_of(const toml::node& node) const;
+};
+
 // A value and the key that it was found under. Each accessor throws BadInput on any other type.
 class Entry {
  public:
-  Entry(const toml::node& node, std::string key, std::string_view file)
-      : node_(&node), key_(std::move(key)), file_(file) {}
+  Entry(const toml::node& node, std::string key, Origin origin)
+      : node_(&node), key_(std::move(key)), origin_(origin) {}
 
   double number(const AllowedRange& interval = {}) const;
   // Accepts 1e5 and 256.0 too.
@@ -50,7 +61,7 @@ class Entry {
   // A list of exactly `size` values, as in `example`.
   std::vector<Entry> tuple(std::size_t size, std::string_view example) const;
 
-  // Throws "FILE line N: KEY `complaint`".
+  // Throws "FILE line N: KEY `complaint`", without a line if the file lacks the value.
   [[noreturn]] void reject(std::string_view complaint) const;
 
  private:
@@ -59,7 +70,7 @@ class Entry {
 
   const toml::node* node_;
   std::string key_;
-  std::string_view file_;
+  Origin origin_;
 };
 
 // Of each set, at most one key may be given.

@@ -26,8 +26,10 @@ std::string read_case_text(const Path& path) {
   return text;
 }
 
-CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers) {
-  CaseInput input{path, text, workers, parse_case(text, path.string())};
+CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers,
+                       std::optional<std::string_view> original) {
+  CaseInput input{path, text, workers,
+                  parse_edited_case(text, original.value_or(text), path.string())};
   if (workers) override_workers(input.settings, *workers);
   return input;
 }

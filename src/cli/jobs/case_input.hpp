@@ -26,7 +26,9 @@ struct CaseInput {
 
 // These throw BadInput.
 std::string read_case_text(const Path& path);
-CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers);
+// `original` is the file's own text, if keys have been set in `text` since.
+CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers,
+                       std::optional<std::string_view> original = {});
 CaseInput read_case(const Path& path, std::optional<Index> workers);
 
 // As choose_layout, but throws BadInput if the grid cannot be cut into that many pencils.

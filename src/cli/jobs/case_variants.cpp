@@ -97,12 +97,13 @@ bool gives_start_and_end(const Case& settings, const Assignments& assignments) {
          settings.time.end_time && !sets("statistics") && !sets("statistics.start_time");
 }
 
-CaseInput apply(const Path& path, std::string text, std::optional<Index> workers,
+CaseInput apply(const Path& path, const std::string& original, std::optional<Index> workers,
                 const Assignments& assignments) {
-  if (assignments.empty()) return case_of_text(path, text, workers);
+  if (assignments.empty()) return case_of_text(path, original, workers);
   try {
+    std::string text = original;
     for (const auto& [key, value] : assignments) text = with_key(text, path.string(), key, value);
-    CaseInput input = case_of_text(path, text, workers);
+    CaseInput input = case_of_text(path, text, workers, original);
     require_all_kept(input, assignments);
     input.has_another_start = gives_start_and_end(input.settings, assignments);
     if (!input.has_another_start ||

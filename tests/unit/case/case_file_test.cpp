@@ -270,6 +270,27 @@ TEST(SettingAKey, ReplacesItAndItsRivalsAndKeepsTheRest) {
   EXPECT_THAT(complaint(set("flow.re_bulk", "1\n[solver]")), HasSubstr("flow.re_bulk must be"));
 }
 
+TEST(SettingAKey, LeavesComplaintsWithTheLinesOfTheFile) {
+  const auto complaint_after = [](const std::string& file, const char* key, const char* value) {
+    return complaint_of([&] { parse_edited_case(with_key(file, "a", key, value), file, "a"); });
+  };
+  EXPECT_THAT(complaint_after(kSmallest, "initial.seed", "-1"), HasSubstr("a: initial.seed must"));
+  EXPECT_THAT(complaint_after(kSmallest, "flow.re_bulk", "-1"), HasSubstr("a: flow.re_bulk must"));
+  EXPECT_THAT(complaint_after(kSmallest, "grid.cells", "[1, 4, 8]"), HasSubstr("a: grid.cells"));
+  EXPECT_THAT(complaint_after(kSmallest, "initial.kind", "job"), HasSubstr("a: initial lacks job"));
+  EXPECT_THAT(complaint_after(with("10", "-1"), "grid.stretch", "1"),
+              HasSubstr("a line 7: time.steps"));
+  // Here the whole text is written anew, in another order.
+  const std::string inline_table = "time = {steps = -1}\n" + with("[time]\nsteps = 10", "");
+  EXPECT_THAT(complaint_after(inline_table, "time.dt", "1"), HasSubstr("a line 1: time.steps"));
+}
+
+TEST(SettingAKey, PointsFromATimeOfTheStartToItsStep) {
+  EXPECT_THAT(complaint_of([] { with_key(kSmallest, "a", "initial.time", "40"); }),
+              HasSubstr("give its step"));
+  EXPECT_THAT(complaint(kSmallest + "[initial]\ntime = 40"), HasSubstr("give its step"));
+}
+
 TEST(RemovingAKey, KeepsTheRestHoweverItsTableIsWritten) {
   const auto without = [](const std::string& text) {
     return without_key(text, "a", "time", "until_converged");
