@@ -1,4 +1,4 @@
-# A slow frame of a CaNS run does not show on coarse cells (open)
+# A slow frame of a CaNS run does not show on coarse cells
 
 **Found by.** The model that fixed [false frames](cans-coarse-field-loses-a-false-frame.md).
 
@@ -11,15 +11,13 @@ bytes, and no rule on those bytes is right for both.
 **Fix.** On coarse cells the frame comes from the run's `input.nml`, which CaNS has in the folder above its data. That
 also serves the fast frames that were refused.
 
-**Still open.** Without that file, the field is taken to be in the case's frame, with a warning that names the file.
-Refusing it would refuse every coarse field between walls at rest, which is the ordinary input, and is
-[the first bug](cans-coarse-field-loses-a-false-frame.md) again. The pressure is no help, for it is the same in every frame.
-A profile that leads past its wall is not such input, and is now refused whenever its frame's speed is unsure.
+**Later.** Without that file, 0.3.0 took the field to be in the case's frame, with a warning. It is now refused until
+`initial.wall_velocity` gives the frame, which may be 0. [Facts before guesses](../start-facts.md) has the reasons.
 
-**Test.** `test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells` in `tests/system/test_cans_starts.py`. One
-case of `test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it` is expected to fail.
+**Test.** `test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells` and
+`test_a_cans_frame_must_be_stated_unless_fine_cells_show_that_there_is_none` in `tests/system/test_cans_starts.py`.
 
-**Cost.** None.
+**Cost.** A coarse field between walls at rest needs one more line, unless it has its `input.nml` or the case a flow rate.
 
 **Considered and dropped.** The law of the wall would give the first cell's velocity, but only for a parent with the
 case's friction, in balance and without a wall model. Coarse runs miss it by more than such a frame.

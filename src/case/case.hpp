@@ -103,6 +103,11 @@ struct InitialSettings {
   std::optional<Step> step;     // job: one of its snapshots; by default its latest save
   bool perturb = false;         // file, job: a seed was given, so noise is added to the field
   std::optional<double> scale;  // file, job: multiplies the velocities; by default automatic
+  bool turn_round = false;      // file, job: it may be turned to follow a drive that is reversed
+  // What a file may leave open, which only the client reads.
+  std::optional<double> wall_velocity;  // CaNS's files: the walls' mean u, in the files' units
+  std::optional<double> field_time;     // of the field, in the case that it came from
+  bool exact_zeros = false;             // regions of zeros were written on purpose
 
   bool is_stored() const { return kind == StartKind::file || kind == StartKind::job; }
   bool operator==(const InitialSettings&) const = default;

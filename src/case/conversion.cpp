@@ -211,11 +211,51 @@ bool has_wall_wave(const Case& settings) {
   return wave && wave->wavenumber != 0 && wave->amplitude != 0;
 }
 
-bool has_changing_walls(const Case& settings) {
-  return settings.walls.oscillation ||
-         std::ranges::any_of(settings.scalars, [](const ScalarSettings& scalar) {
+bool depends_on_time(const Case& parent, const Case& child) {
+  if (parent.walls.oscillation && child.walls.oscillation) return true;
+  const bool goes_by_convection = !child.initial.scale &&
+                                  drive_of(parent, child).strongest() == InPlane{} &&
+                                  drive_of(child, parent).strongest() == InPlane{};
+  return goes_by_convection &&
+         std::ranges::any_of(parent.scalars, [](const ScalarSettings& scalar) {
            return scalar.buoyancy != 0 && scalar.has_unsteady_walls();
          });
+}
+
+bool is_held_to_flow_rate(const Case& child) {
+  return child.flow.bulk_velocity && !child.initial.scale &&
+         norm(sliding_velocity(child)) < std::abs(through_flow(child)[0]);
+}
+
+Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from,
+                            const Case& child) {
+  constexpr double kMostExcess = 1.25;  // more than a turbulent flow misses its expected speed by
+  const double wanted = through_flow(child)[0];
+  const double excess = (bulk + conversion.through[0]) / wanted;
+  const double share = (wanted - conversion.through[0]) / bulk;
+  // No scaling helps a flow that runs the other way, so the parabola makes up the difference.
+  if (bulk * wanted < 0 && excess < 1 / kMostExcess) conversion.through[0] = wanted - bulk;
+  if (!(excess > kMostExcess && share > 0 && share < 1)) return conversion;
+  const bool has_two_walls = from.y_faces.back() > 0;
+  for (const int n : {0, 1}) {
+    if (has_two_walls)
+      conversion.sliding[n] =
+          share * conversion.sliding[n] + (1 - share) * sliding_velocity(child)[n];
+    conversion.uniform[n] += (1 - share) * conversion.factor * conversion.walls_before[n];
+    for (double& entry : conversion.mean_matrix[n]) entry *= share;
+  }
+  conversion.factor *= share;
+  if (!conversion.stokes_layers.empty()) conversion.stokes_layers.front().amplitude *= share;
+  return conversion;
+}
+
+void require_stated_turn(const Conversion& conversion, const Case& child) {
+  if (conversion.is_reversed() && !child.initial.turn_round)
+    fail<BadInput>(
+        "this case drives the flow the other way. Set initial.scale = 1 to take the field as it "
+        "is, so that the new drive slows and reverses it, or initial.turn_round = true to begin "
+        "with it turned half round and multiplied by {:.4g}",
+        -conversion.factor);
 }
 
 }  // namespace millrace::inline cases

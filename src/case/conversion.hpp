@@ -57,7 +57,19 @@ std::optional<std::string> stored_name_of(const ScalarSettings& scalar, const Ca
 // Whether the walls' oscillation varies along x, which ties a flow to its place.
 bool has_wall_wave(const Case& settings);
 
-// Whether the conversion of this case's fields can depend on their time.
-bool has_changing_walls(const Case& settings);
+// Whether the conversion between the two can depend on the field's time.
+bool depends_on_time(const Case& parent, const Case& child);
+
+// A conversion goes by the speed that the parent's case expects, but a flow that has become laminar
+// is far faster. A flow rate would take the excess off evenly, and leave backflow at the walls. So
+// where the child is held to its flow rate, a job's field is scaled down to it. `bulk` is what the
+// stored flow adds to the bulk velocity past the walls, once it is converted.
+bool is_held_to_flow_rate(const Case& child);
+Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from,
+                            const Case& child);
+
+// Throws BadInput, in words that follow the start's name, if the conversion would turn the field
+// half round and the child does not ask for that.
+void require_stated_turn(const Conversion& conversion, const Case& child);
 
 }  // namespace millrace::inline cases

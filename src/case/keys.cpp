@@ -152,6 +152,8 @@ Table initial_table() {
                     "with kind = \"file\""};
   const Effect job{[](const Case& c) { return c.initial.kind == StartKind::job; },
                    "with kind = \"job\""};
+  const Effect converted{[](const Case& c) { return c.initial.is_stored() && !c.initial.scale; },
+                         "with kind = \"file\" or \"job\", and no scale"};
   return {.name = "initial",
           .keys =
               {
@@ -162,7 +164,11 @@ Table initial_table() {
                    kFixed,
                    random},
                   {"scale", PLAIN(initial.scale, number(kPositive)), kFixed, stored},
+                  {"turn_round", PLAIN(initial.turn_round, boolean()), kFixed, converted},
                   {"path", PLAIN(initial.path, text(4096)), kFixed, file},
+                  {"wall_velocity", PLAIN(initial.wall_velocity, number(kFinite)), kFixed, file},
+                  {"field_time", PLAIN(initial.field_time, number(kNotNegative)), kFixed, file},
+                  {"exact_zeros", PLAIN(initial.exact_zeros, boolean()), kFixed, file},
                   {"job", {SETTING(initial.job)}, read_job, kFixed, job},
                   {"step", PLAIN(initial.step, step(0)), kFixed, job},
               },

@@ -53,6 +53,13 @@ bool keep_only_used_additions(Json& stored, const Case& settings) {
   return any;
 }
 
+// These only settle how a start is taken, which is done before any solver sees the case. So they
+// need no new version, and a case without them keeps its stored form.
+void drop_unused_start_keys(Json& initial) {
+  for (const char* key : {"turn_round", "wall_velocity", "field_time", "exact_zeros"})
+    if (initial[key].is_null() || initial[key] == false) initial.erase(key);
+}
+
 }  // namespace
 
 MILLRACE_JSON_ENUM(StartKind, {StartKind::turbulent, "turbulent"},
@@ -72,6 +79,7 @@ void to_json(Json& json, const Case& value) {
   const bool is_mixed = value.solver.precision == Precision::mixed;
   json["version"] = is_mixed ? kCaseVersion : 2;
   if (!is_mixed) json["solver"].erase("precision");
+  drop_unused_start_keys(json["initial"]);
   if (keep_only_used_additions(json, value)) json["version"] = kCaseVersion;
 }
 

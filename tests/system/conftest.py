@@ -88,8 +88,9 @@ def turbulent(tmp_path_factory):
 def start(case, tmp_path):
     """Takes a tiny step from tmp_path/start. Gives the field, or the refusal."""
 
-    def run(status=0, path="start", **tables):
-        file = case(**(tables or HEATED), time=ONE_STEP, initial={"kind": "file", "path": path})
+    def run(status=0, path="start", initial=None, **tables):
+        file = case(**(tables or HEATED), time=ONE_STEP,
+                    initial={"kind": "file", "path": path, **(initial or {})})
         done = millrace("run", file, "--out", tmp_path / "out", status=status)
         return read(tmp_path / "out") | {"said": done.stderr} if status == 0 else done.stderr
 

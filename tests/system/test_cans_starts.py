@@ -1,7 +1,5 @@
 """A start from CaNS's files has the right frame, hand and cells, or is refused."""
 
-import re
-
 import numpy as np
 import pytest
 
@@ -45,7 +43,7 @@ def require_no_guessed_frame(case, folder, field, tables):
     if done.returncode == 0:
         assert np.abs(read(folder / "unstated")["u"] - field["u"]).max() < 1e-6
     else:
-        assert done.returncode == 2 and "Add its run's input.nml" in done.stderr
+        assert done.returncode == 2 and "initial.wall_velocity" in done.stderr
 
 
 @pytest.fixture
@@ -60,19 +58,37 @@ def in_a_frame(tmp_path):
     return write
 
 
-@pytest.mark.parametrize("re_tau, stretch, frame, status", [
-    (180, 0, 0, 0), (2000, 0, 0, 0), (180, 2.2, 0, 0), (180, 2.2, 15, 0), (180, 2.2, 1.5, 0),
-    (395, 0, 15, 2), pytest.param(395, 0, 1.5, 0, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="without input.nml, nothing shows this frame"))])
-def test_a_cans_frame_is_taken_out_only_if_the_profile_shows_it(
-        start, in_a_frame, re_tau, stretch, frame, status):
+@pytest.mark.parametrize("re_tau, stretch, frame, cause", [
+    (180, 2.2, 0, None), (180, 2.2, 15, "leads to -15"), (180, 2.2, 1.5, "leads to -1.5"),
+    (180, 0, 0, "too coarse"), (2000, 0, 0, "too coarse"), (2000, 0, 15, "too coarse"),
+    (180, 0, 0.8, "too coarse"), (395, 0, 15, "too coarse"), (395, 0, 5, "too coarse"),
+    (395, 0, 1.5, "too coarse")])
+def test_a_cans_frame_must_be_stated_unless_fine_cells_show_that_there_is_none(
+        start, in_a_frame, re_tau, stretch, frame, cause):
     tables, before = in_a_frame(re_tau, stretch, frame)
-    after = start(status, **tables)
-    if status != 0:
-        assert "too coarse to show that frame's speed" in after
-        return
-    assert np.abs(after["u"] - before["u"]).max() < (0.1 if frame else 1e-4)
-    assert ("moving frame" in after["said"]) == (frame != 0)
+    if cause:
+        said = start(2, **tables)
+        assert cause in said and "Set initial.wall_velocity" in said
+    after = start(**tables, initial={"wall_velocity": -frame} if cause else {})
+    assert np.abs(after["u"] - before["u"]).max() < 1e-4
+    assert (f"so {frame} is added to u" in after["said"]) == (frame != 0)
+
+
+def test_an_input_that_fine_cells_contradict_is_refused_and_the_key_overrides_it(
+        start, in_a_frame, tmp_path):
+    tables, before = in_a_frame(180, 2.2, 15)
+    state_frame(tmp_path, before, 0.0)
+    assert "but input.nml has them at 0" in start(2, **tables)
+    assert np.abs(start(**tables, initial={"wall_velocity": -15})["u"] - before["u"]).max() < 1e-4
+
+
+@pytest.mark.parametrize("stretch, frame", [(0, 0), (0, 0.1), (0, 1), (2.2, 1), (2.2, -0.3)])
+def test_a_flow_rate_makes_up_for_a_frame_that_nobody_states(start, tmp_path, stretch, frame):
+    tables = {"grid": {**GRID, "cells": [16, 48, 16], "stretch": stretch}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    write_cans(tmp_path / "start", before, GRID["size"], frame)
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
 @pytest.mark.parametrize("frame, place, cells", [
@@ -84,9 +100,10 @@ def test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells(
     of_another_run = cells.startswith("32")
     (tmp_path / place / "input.nml").write_text(
         CANS_INPUT.format(cells=cells, wall=-3.0 if of_another_run else -frame))
-    after = start(**tables)
-    assert np.abs(after["u"] - before["u"]).max() < 1e-4
-    assert ("add its run's input.nml" in after["said"]) == of_another_run
+    if of_another_run:
+        assert "add its run's input.nml" in start(2, **tables)
+    else:
+        assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-4
 
 
 @pytest.mark.parametrize("parent, child, frame", [
@@ -96,7 +113,8 @@ def test_walls_that_slid_at_another_speed_are_no_frame(start, tmp_path, parent, 
     before = final_field(tmp_path / "parent", **parent, initial={"kind": "laminar"},
                          time={"steps": 2})
     write_cans(tmp_path / "start", before, frame=frame)
-    assert np.abs(start(**child)["u"] - before["u"]).max() < 0.01
+    after = start(**child, initial={"wall_velocity": -frame} if frame else {})
+    assert np.abs(after["u"] - before["u"]).max() < 1e-6
 
 
 def test_a_wind_along_z_shows_no_frame_along_x(case, start, tmp_path):
@@ -186,14 +204,15 @@ def test_a_thin_layer_at_a_wall_is_no_frame(case, start, tmp_path, kind, walls):
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
-def test_a_cans_frame_over_a_canopy_is_taken_out(start, tmp_path):
+def test_a_cans_frame_over_a_canopy_is_noticed(start, tmp_path):
     tables = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [16, 64, 16], "stretch": 2.2},
               "flow": {"re_tau": 180}, "walls": {"top": "free-slip"},
               "canopy": {"height": 0.25, "drag": 2.0}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
                          time={"end_time": 6.0})
     write_cans(tmp_path / "start", before, frame=5.0)
-    assert np.abs(start(**tables)["u"] - before["u"]).max() < 0.1
+    assert "initial.wall_velocity" in start(2, **tables)
+    assert np.abs(start(**tables, initial={"wall_velocity": -5})["u"] - before["u"]).max() < 1e-4
 
 
 @pytest.mark.parametrize("frame", [0, 0.048, 0.216, 0.9])
@@ -204,16 +223,9 @@ def test_a_cans_frame_under_a_coarse_ekman_layer_must_be_stated(start, tmp_path,
     before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
                          time={"steps": 600})
     write_cans(tmp_path / "start", before, frame=frame, z_axis="y")
-    lines = re.findall('"(.*?)"', start(2, **tables))
-    (tmp_path / "start" / "input.nml").write_text("\n".join(lines).replace("A, B", f"{-frame}, 0"))
-    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
-
-
-@pytest.mark.parametrize("re_tau, frame", [(180, 0.8), (395, 5)])
-def test_a_coarse_cans_profile_that_leads_past_its_wall_is_refused(
-        start, in_a_frame, re_tau, frame):
-    tables, _ = in_a_frame(re_tau, 0, frame)
-    assert "Add its run's input.nml" in start(2, **tables)
+    assert "initial.wall_velocity" in start(2, **tables)
+    after = start(**tables, initial={"wall_velocity": -frame})
+    assert np.abs(after["u"] - before["u"]).max() < 1e-6
 
 
 def test_the_input_of_a_cans_run_gives_a_frame_too_slow_to_show(start, in_a_frame, tmp_path):

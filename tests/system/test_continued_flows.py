@@ -35,7 +35,8 @@ def follow(cluster, tmp_path):
         job, before = results("parent", **{"time": SOME_STEPS, **parent})
         common = {**parent, "time": ONE_STEP, "resources": {"layout": [2, 2]}, **child}
         starts = {"kind": "file", "path": "parent/final.h5"}, {"kind": "job", "job": job}
-        return before, [results(s["kind"], **{**common, "initial": s})[1] for s in starts]
+        return before, [results(s["kind"], **{**common, "initial": s | {"turn_round": True}})[1]
+                        for s in starts]
 
     return run
 

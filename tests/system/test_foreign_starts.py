@@ -265,15 +265,54 @@ def test_a_flow_through_coarse_cells_between_sliding_walls_is_no_frame(start, tm
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a sharp region of exact zeros is taken for an unwritten part")
-@pytest.mark.parametrize("radius, width", [(0.7, 1), (0.4, 1), (0.7, 0.5)])
-def test_a_mixed_region_of_zeros_is_taken(turbulent, start, tmp_path, radius, width):
+@pytest.mark.parametrize("radius, width, fill", [
+    (0.7, 1, None), (0.4, 1, np.nan), (0.7, 0.5, -999)])
+def test_a_mixed_region_of_zeros_is_taken_if_a_fill_value_or_the_case_vouches_for_it(
+        turbulent, start, tmp_path, radius, width, fill):
     y, x = turbulent["y"][:, None, None], np.linspace(-1, 1, 16)
     theta = np.where(np.hypot(x / width, y) < radius, 0, y) * np.ones((24, 16, 16))
-    write_field(tmp_path / "start", arrays(turbulent) | {"theta": theta})
-    after = start(grid=GRID, scalars=[HEAT | {"bottom_value": -1.0}])
+    write_field(tmp_path / "start", arrays(turbulent) | {"theta": theta}, fillvalue=fill)
+    tables = {"grid": GRID, "scalars": [HEAT | {"bottom_value": -1.0}]}
+    if fill is None:
+        assert "set initial.exact_zeros = true" in start(2, **tables)
+    after = start(**tables, initial={"exact_zeros": True} if fill is None else {})
     assert np.abs(after["theta"] - theta).max() < 1e-6
+
+
+def test_zeros_that_xarray_wrote_are_taken(turbulent, start, tmp_path):
+    field = arrays(turbulent)
+    field["theta"][8:16, 4:9, 4:9] = 0
+    xr.Dataset({name: (AXES[name].split(), field[name]) for name in field}).to_netcdf(
+        tmp_path / "start", engine="h5netcdf")
+    assert np.abs(start()["theta"] - field["theta"]).max() < 1e-6
+
+
+def along_z(field):
+    return {"u": field["w"].swapaxes(1, 2), "v": field["v"].swapaxes(1, 2),
+            "w": field["u"].swapaxes(1, 2)}
+
+
+@pytest.mark.parametrize("tables, initial", [
+    ({"flow": {"re_tau": 100}}, {}), ({"flow": {"re_tau": 100}}, {"scale": 1.1}),
+    ({"flow": {"re_bulk": 2000}}, {}), (sliding(1), {}),
+    ({"flow": {"re_tau": 100}, "walls": {"oscillation": {"amplitude": 6.0, "period": 1.0}}}, {})])
+def test_a_flow_along_the_span_is_refused(start, tmp_path, tables, initial):
+    tables = tables | {"grid": {**GRID, "size": [4.0, 2.0, 4.0]}}
+    before = final_field(tmp_path / "parent", **tables, time={"steps": 2})
+    write_field(tmp_path / "start", along_z(before))
+    assert "mean flow is along z" in start(2, **tables, initial=initial)
+    if "re_bulk" not in tables["flow"]:
+        after = start(**tables, initial={"scale": 1})
+        assert np.abs(after["w"] - along_z(before)["w"]).max() < 1e-4
+
+
+def test_a_flow_in_the_frame_of_its_bulk_velocity_is_no_fluid_at_rest(start, tmp_path):
+    tables = {"grid": GRID, "flow": {"re_tau": 100}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    before["u"] -= np.diff(before["y_face"]) @ before["u"].mean((1, 2)) / 2
+    write_field(tmp_path / "start", {name: before[name] for name in "uvw"})
+    assert "may be in a moving frame" in start(2, **tables)
 
 
 def test_a_hole_beside_a_round_region_of_zeros_is_refused(turbulent, start, tmp_path):

@@ -1,5 +1,7 @@
 """A start from another case's flow is brought to the speeds of its own case, or refused."""
 
+import json
+
 import h5py
 import numpy as np
 import pytest
@@ -53,9 +55,7 @@ def test_convection_is_not_scaled_up_by_walls_that_it_lags(start, tmp_path, wall
 
 @pytest.mark.parametrize("keys, attribute, variable, status", [
     (RAMP, None, 20.0, 0), (RAMP, 20.0, 20.0, 0), (RAMP, 0.01, 20.0, 2), (RAMP, None, None, 2),
-    (STEADY, 0.01, 20.0, 0), (STEADY, None, None, 0),
-    pytest.param(RAMP, 0.01, None, 0, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="nothing shows that the time is another's"))])
+    (RAMP, 0.01, None, 2), (STEADY, 0.01, 20.0, 0), (STEADY, None, None, 0)])
 def test_a_field_saved_again_is_converted_as_of_its_own_time(
         start, tmp_path, keys, attribute, variable, status):
     before = final_field(tmp_path / "parent", **convection(keys), time={"end_time": 20.0})
@@ -63,11 +63,33 @@ def test_a_field_saved_again_is_converted_as_of_its_own_time(
         del field.attrs["time"]
         field.assign_attrs({"time": attribute} if attribute else {}).assign_coords(
             {"time": variable} if variable else {}).to_netcdf(tmp_path / "start", engine="h5netcdf")
-    after = start(status, **convection(STEADY))
-    if status == 0:
-        assert after["v"].std() / before["v"].std() == pytest.approx(1, rel=1e-4)
-    else:
-        assert "walls of its case change in time" in after
+    if status != 0:
+        assert "Set initial.field_time" in start(status, **convection(STEADY))
+    after = start(**convection(STEADY), initial={"field_time": 20.0} if status != 0 else {})
+    assert after["v"].std() / before["v"].std() == pytest.approx(1, rel=1e-4)
+
+
+@pytest.mark.parametrize("wavenumber", [0, np.pi / 2])
+def test_a_field_cut_from_a_series_meets_the_walls_phase_of_its_own_time(
+        start, tmp_path, wavenumber):
+    tables = {"grid": GRID, "walls": {
+        "oscillation": {"amplitude": 0.5, "period": 3.0, "wavenumber": wavenumber}}}
+    for name, end in ("first", 0.4), ("second", 1.3):
+        final_field(tmp_path / name, **tables, time={"dt": 0.05, "end_time": end})
+    whole = final_field(tmp_path / "whole", **tables, time=ONE_STEP,
+                        initial={"kind": "file", "path": "second/final.h5"})
+    first, second = (xr.load_dataset(tmp_path / name / "final.h5", engine="h5netcdf")
+                     for name in ("first", "second"))
+    series = xr.concat([first, second], "time", join="override")
+    series.isel(time=1).to_netcdf(tmp_path / "start", engine="h5netcdf")
+    assert "may be that of another field" in start(2, **tables, initial={"scale": 1.0})
+    own_time = {"field_time": second.attrs["time"]}
+    if wavenumber != 0:
+        assert "x may be that of another field" in start(2, **tables, initial=own_time)
+        series.isel(time=1).assign_coords(x=second.x, x_face=second.x_face).to_netcdf(
+            tmp_path / "start", engine="h5netcdf")
+    after = start(**tables, initial=own_time)
+    assert max(np.abs(after[name] - whole[name]).max() for name in "uvw") < 1e-6
 
 
 def test_each_member_of_a_sweep_is_scaled_for_its_own_viscosity(start_cluster, case, tmp_path):
@@ -97,11 +119,14 @@ def test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards(
     cluster = start_cluster(workers=2)
     parent = cluster.submit(case(**laminar, initial={"kind": "file", "path": "laminar/final.h5"}))
     cluster.wait_for(parent)
+    before = read(cluster.export(parent, tmp_path / "parent"))
     child = cluster.submit(case(grid=GRID, flow={"re_bulk": 1000}, time=ONE_STEP,
                                 initial={"kind": "job", "job": parent}))
     cluster.wait_for(child)
     after = read(cluster.export(child, tmp_path / "child"))
     assert after["u"].min() > 0
+    told = json.loads((tmp_path / "child" / "summary.json").read_text())["conversion"]
+    assert told["scale"] == pytest.approx(after["u"].max() / before["u"].max(), rel=1e-6)
     assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
 
 
@@ -117,7 +142,7 @@ def test_a_branch_of_a_laminar_flow_between_sliding_walls_meets_its_own(
     cluster.wait_for(parent)
     child = cluster.submit(case(
         grid=GRID, flow={"viscosity": 1e-3, "bulk_velocity": bulk}, walls=sliding(after)["walls"],
-        time=ONE_STEP, initial={"kind": "job", "job": parent}))
+        time=ONE_STEP, initial={"kind": "job", "job": parent, "turn_round": True}))
     cluster.wait_for(child)
     field = read(cluster.export(child, tmp_path / "child"))
     y = field["y"]

@@ -7,7 +7,9 @@
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/jobs/case_variants.hpp"
+#include "cli/jobs/foreseen_start.hpp"
 #include "cli/text.hpp"
+#include "files/import/start_field.hpp"
 #include "planning/kept_data.hpp"
 #include "planning/resolution.hpp"
 
@@ -17,6 +19,7 @@ namespace {
 // The cost model has been checked against runs on up to this many machines.
 constexpr Index kMostMeasuredWorkers = 960;
 constexpr double kSecondsInADay = 86'400;
+constexpr double kPatienceSeconds = 2;  // with a cluster that is asked for a start's job
 
 struct PlanOptions {
   Path case_file;
@@ -134,6 +137,27 @@ TextTable plan_table(const Json& plan) {
   };
 }
 
+StartReport start_report_for(const CaseInput& input, const Path& cluster) {
+  const Case& settings = input.settings;
+  if (settings.initial.kind == StartKind::file)
+    return open_start_field(input.initial_file(), settings).report;
+  Client client(cluster_folder(cluster));
+  client.set_patience(kPatienceSeconds);
+  return foresee_branch(parent_of(client, settings), settings);
+}
+
+// A plan may be made before the start exists, or with no cluster.
+void add_start(const CaseInput& input, const Path& cluster, Json& plan) {
+  plan["conversion"] = nullptr;
+  if (!input.settings.initial.is_stored()) return;
+  try {
+    plan["conversion"] = start_report_for(input, cluster);
+  } catch (const std::runtime_error& error) {
+    plan["warnings"].push_back(
+        fmt::format("what becomes of the start cannot be told yet: {}", error.what()));
+  }
+}
+
 void plan(const PlanOptions& options) {
   const CaseInput input = case_with(options.case_file, read_case_text(options.case_file),
                                     options.workers, options.sets);
@@ -141,9 +165,13 @@ void plan(const PlanOptions& options) {
   const MachineFigures machine = options.cluster.empty()
                                      ? MachineFigures{}
                                      : ClusterFolder{options.cluster}.settings().machine;
-  const Json figures = plan_for(input.settings, machine);
+  Json figures = plan_for(input.settings, machine);
+  add_start(input, options.cluster, figures);
   if (options.json) return print_json(figures);
-  print_table(plan_table(figures));
+  TextTable table = plan_table(figures);
+  if (const Json& report = figures["conversion"]; !report.is_null())
+    table.push_back({"its start", text_of(report.get<StartReport>())});
+  print_table(table);
   std::fflush(stdout);
   remark_warnings(figures.at("warnings"));
 }
@@ -158,7 +186,8 @@ Command plan_command() {
            workers_option(options->workers),
            set_option(options->sets),
            {"--json", &options->json, "Print JSON in place of a table"},
-           {"--cluster", &options->cluster, "Use the machine figures in this cluster's folder"}},
+           {"--cluster", &options->cluster,
+            "Use this cluster's machine figures, and the job that the case starts from"}},
           [options] { plan(*options); }};
 }
 

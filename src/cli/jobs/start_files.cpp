@@ -25,10 +25,13 @@ std::string StartFiles::key_of(const CaseInput& input) {
   const Case& settings = input.settings;
   Case deciding{.grid = settings.grid,
                 .flow = settings.flow,
-                .initial = {.scale = settings.initial.scale},
+                .initial = settings.initial,
                 .walls = settings.walls,
                 .canopy = settings.canopy,
                 .scalars = settings.scalars};
+  deciding.initial.seed = 1;
+  deciding.initial.perturb = false;
+  deciding.initial.path.clear();
   if (!viscosity_decides(settings)) deciding.flow.viscosity = 1;
   deciding.flow.expected_friction_velocity = deciding.flow.frame_velocity = 0;
   return input.initial_file().string() + Json(deciding).dump();

@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "case/start_report.hpp"
 #include "cluster/client/row_stream.hpp"
 
 namespace millrace::inline cli {
@@ -132,6 +133,8 @@ TextTable status_table(const Json& status) {
   if (const Json& parent = status.at("parent"); parent.is_object())
     table.push_back(
         {"parent", fmt::format("job {}, step {}", member(parent, "job"), member(parent, "step"))});
+  if (const Json report = status.value("conversion", Json()); report.is_object())
+    table.push_back({"its start", text_of(report.get<StartReport>())});
   if (const std::vector<Index> steps = status.at("snapshots"); !steps.empty())
     table.push_back({"snapshots", fmt::format("at steps {}", fmt::join(steps, ", "))});
   if (const auto spares = status.value("spares", Json::array()); !spares.empty())

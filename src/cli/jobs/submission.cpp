@@ -8,6 +8,7 @@
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "case/conversion.hpp"
+#include "cli/jobs/foreseen_start.hpp"
 #include "cli/text.hpp"
 #include "cluster/client/upload.hpp"
 #include "files/import/start_checks.hpp"
@@ -35,10 +36,8 @@ void remark_absent(const ScalarSettings& scalar) {
 }
 
 // Without a scale, a job's field is brought to the case's units.
-void check_parent(Client& client, const Case& settings) {
+void check_parent(const Case& parent, const Case& settings) {
   const InitialSettings& initial = settings.initial;
-  const std::string text = client.get(job_path(initial.job)).at("case");
-  const Case parent = parse_begun_case(text, "the case of job " + initial.job);
   for (const ScalarSettings& scalar : settings.scalars)
     if (!stored_name_of(scalar, settings, scalar_names(parent))) remark_absent(scalar);
   if (!initial.scale) return;
@@ -88,16 +87,29 @@ Json Submitter::request_for(const CaseInput& input, const std::string& request_i
   return request;
 }
 
+void Submitter::tell(const StartReport& report) {
+  if (report.changes.empty()) return;
+  const std::string line =
+      (report.is_converted ? "Warning: The start is converted: " : "The start: ") + text_of(report);
+  if (warned_.insert(line).second) remark(line);
+}
+
 // The cheapest checks come first: a large field takes a while to read, and hours to upload.
 bool Submitter::try_out(const CaseInput& input, const std::string& request_id, Index behind) {
   Json request = request_for(input, request_id);
   request["dry_run"] = true;
   request["behind"] = behind;
-  if (client_.post("/v1/jobs", request).contains("job")) return false;
-  if (input.settings.initial.kind == StartKind::job) check_parent(client_, input.settings);
+  const Json answer = client_.post("/v1/jobs", request);
+  if (answer.contains("job")) return false;
+  if (input.settings.initial.kind == StartKind::job) {
+    const Case parent = parent_of(client_, input.settings);
+    check_parent(parent, input.settings);
+    tell(answer.contains("conversion") ? answer["conversion"].get<StartReport>()
+                                       : foresee_branch(parent, input.settings));
+  }
   if (input.settings.initial.kind != StartKind::file) return true;
   files_.check(input);
-  for (const std::string& change : files_.open(input).changes) remark("Warning: " + change);
+  tell(files_.open(input).report);
   for (const ScalarSettings& scalar : input.settings.scalars)
     if (std::ranges::count(files_.open(input).scalars, scalar.array_name()) == 0)
       remark_absent(scalar);
@@ -134,6 +146,7 @@ std::string Submitter::send_with_shared_save(const JobId& parent, Json request, 
 
 std::string Submitter::send_with_field(const CaseInput& input, Json request) {
   std::string& upload = files_.upload(input);
+  request["conversion"] = files_.open(input).report;
   try {
     request["upload"] = upload;
     if (!upload.empty()) return send(request);

@@ -36,6 +36,7 @@ class Submitter {
 
  private:
   Json request_for(const CaseInput& input, const std::string& request_id);
+  void tell(const StartReport& report);
   std::string send(const Json& request);
   std::string send_with_field(const CaseInput& input, Json request);
   std::string send_with_shared_save(const JobId& parent, Json request, bool is_new);

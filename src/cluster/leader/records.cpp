@@ -13,7 +13,7 @@ constexpr Index kFormat = 3;
 MILLRACE_JSON(TakenOrders, done, refused, last_status, last_refusal, turn)
 MILLRACE_JSON(JobSpec, request_terms, request_mark, user, request_id, request_sum, file_name,
               case_text, settings, wanted, fewest, start, submitted, revision, left_over, after,
-              conversion, all_planes, archived_probes)
+              conversion, start_report, all_planes, archived_probes)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
 MILLRACE_JSON(Member, name, boot_id, mesh, joined)

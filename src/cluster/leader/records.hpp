@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "case/conversion.hpp"
+#include "case/start_report.hpp"
 #include "cluster/protocol/heartbeat.hpp"
 #include "saving/placement.hpp"
 
@@ -52,6 +52,8 @@ struct JobSpec {
   Index revision = 0;  // rises with each change that a running solver would have to know
   JobId after;         // the job that must finish first; cleared once it has
   std::optional<Conversion> conversion;  // of a parent's save, kept since the parent may be deleted
+  // Set with `start`. Releases up to 0.3.0 kept none, and a client may send none with an upload.
+  std::optional<StartReport> start_report;
   // Once its planes have been changed: all that it has had, in the order that numbers their files.
   std::vector<PlaneSettings> all_planes;
   // Likewise, checksums of the sets of probes that had been recorded when `archive` last took any.

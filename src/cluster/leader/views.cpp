@@ -9,6 +9,7 @@
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/saves.hpp"
+#include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/jobs/unpacking.hpp"
 #include "cluster/leader/losses.hpp"
@@ -238,6 +239,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["protection"] = protection ? protection_view(*protection) : Json();
   view["units"] = units_of(spec->settings);
   view["case"] = spec->case_text;
+  view["conversion"] = start_report_of(*spec);
   view["warnings"] = warnings_of(cluster, job);
   view["history"] = attempt ? Json(attempt->history) : Json::array();
   view["takeovers"] = attempt ? Json(attempt->past_takeovers) : Json::array();

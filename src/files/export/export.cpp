@@ -44,9 +44,9 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
                {"settings", job.settings()},
                {"precision", job.settings().solver.precision},
                {"units", units_of(job.settings())}};
-  for (const char* key :
-       {"job", "state", "reason", "layout", "layout_id", "pressure", "scheme", "seconds_per_step",
-        "case", "build", "history", "lineages", "breaks", "parent", "snapshots", "warnings"})
+  for (const char* key : {"job", "state", "reason", "layout", "layout_id", "pressure", "scheme",
+                          "seconds_per_step", "case", "build", "history", "lineages", "breaks",
+                          "parent", "conversion", "snapshots", "warnings"})
     summary[key] = job.status().value(key, Json());
   if (statistics == nullptr) return summary;
   summary["statistics"] = statistics->convergence();

@@ -12,12 +12,10 @@ namespace millrace::inline files {
 namespace {
 
 // All are shares of the flow's speed.
-constexpr double kSlowestFrame = 0.02, kSureFrame = 0.1, kFastestFrame = 3;
-constexpr double kSmallDoubt = 0.015, kExact = 1e-4, kFaintestCrossFlow = 0.01;
+constexpr double kLargestMiss = 0.02, kExact = 1e-4, kFaintestCrossFlow = 0.01;
 
 // In wall units. A parabola leads to the wall from a first centre this low.
 constexpr double kHighestFirstCentre = 4;
-constexpr double kLeastFrameOverDoubt = 3;
 
 // The share of dv/dy's square that du/dx and dw/dz cannot balance, whatever dx and dz are.
 double imbalance(const FlatPlane& plane, Index nx) {
@@ -33,9 +31,10 @@ double imbalance(const FlatPlane& plane, Index nx) {
 }
 
 // Where the mean of u leads at a wall. From coarse cells a turbulent profile stops short of the
-// wall's velocity by far more than polynomials differ, but never goes much past it.
+// wall's velocity by far more than polynomials differ.
 struct Continued {
-  double wall, across, doubt;  // across is the speed at mid-height past that, signed as its u
+  double wall, doubt;
+  double across;  // the speed at mid-height past that
 };
 
 Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool upper,
@@ -50,11 +49,10 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
     return u;
   };
   const double wall = through(3);
-  const InPlane change = less(mean(plane(grid.ny() / 2)), {wall, mean(plane(0))[1]});
-  const double across = std::copysign(norm(change), change[0]);
-  const bool is_parabola = grid.ny() > 3 && std::abs(through(4) - wall) < kExact * std::abs(across);
+  const double across = norm(less(mean(plane(grid.ny() / 2)), {wall, mean(plane(0))[1]}));
+  const bool is_parabola = grid.ny() > 3 && std::abs(through(4) - wall) < kExact * across;
   double doubt = is_parabola ? 0 : std::abs(through(2) - wall);
-  if (settings.flow.rotation[1] == 0) return {wall, across, doubt};
+  if (settings.flow.rotation[1] == 0) return {wall, doubt, across};
   // A layer that the cells do not resolve overshoots, and rotation turns its w into u. No frame
   // moves along z, so the miss in w shows by how much.
   const WallSettings& walls = settings.walls;
@@ -63,7 +61,7 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
                          settings.initial.scale.value_or(1);
   doubt = std::max(doubt, std::abs(through(2, 1) - through(3, 1)));
   if (!walls.oscillation) doubt = std::max(doubt, std::min(w, std::abs(w - along_z)));
-  return {wall, across, doubt};
+  return {wall, doubt, across};
 }
 
 // The greatest mean speed past the first plane's.
@@ -80,53 +78,57 @@ bool flows_along_z(const Grid& grid, const MeanOfPlane& mean) {
   return false;
 }
 
-}  // namespace
-
 // A frame moves both walls alike. Those that slide past each other may have done so at another
 // speed, so their mean counts.
-Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
-               const Case& settings) {
+struct ShownWalls {
+  double velocity;
+  double tolerance;
+  bool is_sure;  // to that tolerance, since the cells resolve the walls
+};
+
+ShownWalls shown_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
   const Continued lower = continued_to_wall(grid, mean, false, settings);
   const Continued upper =
       settings.walls.open ? lower : continued_to_wall(grid, mean, true, settings);
-  const double across =
-      std::abs(upper.across) > std::abs(lower.across) ? upper.across : lower.across;
-  const double scale = settings.initial.scale.value_or(1);
-  const double wanted = mean_wall_velocity(settings)[0] / scale;
-  const double shown = (lower.wall + upper.wall) / 2, documented = stated.value_or(wanted);
-  const double offset = shown - documented, share = offset / across;
   const double discord =
       sliding_velocity(settings)[0] == 0 ? std::abs(upper.wall - lower.wall) / 2 : 0;
-  const double doubt = std::max({lower.doubt, upper.doubt, discord});
-  const bool is_coarse = doubt >= kSmallDoubt * std::abs(across);
-  if (is_coarse && stated) return {documented - wanted};
+  const double doubt = std::max(lower.doubt, upper.doubt);
   // Plumes and the walls' oscillation may be far faster than the mean flow at mid-height.
-  const double speed = std::max(std::abs(across), usual_speed(settings) / scale);
-  // A nearly uniform flow does not lead to its walls at all. Others may be slow at cell ny / 2,
-  // which can lie in a canopy.
-  const bool misses_the_wall = std::abs(offset) > kSlowestFrame * speed &&
-                               (std::abs(share) <= kFastestFrame ||
-                                std::abs(offset) <= kFastestFrame * range_of(grid, mean));
-  const bool is_shown = misses_the_wall && !(is_coarse && share > 0) &&
-                        std::abs(offset) > std::min(5 * doubt, kSureFrame * speed) &&
-                        std::abs(offset) >= kLeastFrameOverDoubt * doubt;
-  // An imposed flow rate makes up for any error.
+  const double tolerance =
+      kLargestMiss * std::max({lower.across, upper.across,
+                               usual_speed(settings) / settings.initial.scale.value_or(1)});
   const FlowSettings& flow = settings.flow;
-  if (stated || flow.bulk_velocity) return {(is_shown ? shown : documented) - wanted};
-  const bool is_unresolved = is_coarse && grid.dy(0) / 2 * flow.expected_friction_velocity >
-                                              kHighestFirstCentre * flow.viscosity;
-  // At rest, a profile that its cells do not resolve stops short of the wall, unless it veers.
-  const bool veers = flow.rotation[1] != 0 && flows_along_z(grid, mean);
-  const bool is_doubtful = is_unresolved || doubt > kSlowestFrame * speed;
-  if (is_shown && !(veers ? is_doubtful : is_unresolved)) return {shown - wanted};
-  if ((veers && is_doubtful) || (misses_the_wall && (share < 0 || veers)))
-    fail(
-        "the mean of u is {:.3g} in its lowest cells, so it may be in a moving frame, and those "
-        "cells are too coarse to show that frame's speed. Add its run's input.nml, or one with the "
-        "lines \"ng = {}, {}, {}\" and \"bcvel(0:1,1:3,1) = 0, 0, 0, 0, A, B\", where A and B are "
-        "u on its lower and upper wall",
-        mean(0)[0], grid.nx, grid.nz, grid.ny());
-  return {0, is_doubtful || std::abs(offset) > kSlowestFrame * speed};
+  const bool is_in_sublayer =
+      grid.dy(0) / 2 * flow.expected_friction_velocity <= kHighestFirstCentre * flow.viscosity;
+  return {(lower.wall + upper.wall) / 2, tolerance,
+          std::max(doubt, discord) <= tolerance && (doubt == 0 || is_in_sublayer)};
+}
+
+}  // namespace
+
+double frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
+                const Case& settings) {
+  const double wanted = mean_wall_velocity(settings)[0] / settings.initial.scale.value_or(1);
+  if (settings.initial.wall_velocity) return *settings.initial.wall_velocity - wanted;
+  const double expected = in_input.value_or(wanted);
+  const ShownWalls shown = shown_walls(grid, mean, settings);
+  const bool agrees = std::abs(shown.velocity - expected) <= shown.tolerance;
+  // An imposed flow rate sets the mean of u whatever is taken out, so this serves only the checks
+  // of the field's units. A coarse profile stops short of its wall, but never runs past it.
+  if (settings.flow.bulk_velocity) {
+    const bool runs_past = !in_input && (shown.velocity - expected) * through_flow(settings)[0] < 0;
+    return (!agrees && (shown.is_sure || runs_past) ? shown.velocity : expected) - wanted;
+  }
+  if (shown.is_sure ? agrees : in_input.has_value()) return expected - wanted;
+  const std::string cause =
+      !shown.is_sure
+          ? "CaNS may have run in a moving frame, and its cells are too coarse to show that"
+          : fmt::format("the mean of u leads to {:.3g} at the walls, but {} has them at {:g}",
+                        shown.velocity, in_input ? "input.nml" : "the case", expected);
+  fail(
+      "{}. Set initial.wall_velocity to the mean u of its walls in CaNS, which is 0 if they were "
+      "at rest{}",
+      cause, in_input ? "" : ", or add its run's input.nml");
 }
 
 // A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.

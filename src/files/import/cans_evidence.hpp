@@ -11,15 +11,11 @@ namespace millrace::inline files {
 // Of the stored u and w over the plane j.
 using MeanOfPlane = std::function<InPlane(Index j)>;
 
-// The walls' velocity along x in the files, less that in the case. It is the `stated` one, or else
-// the case's, unless the mean profile shows another beyond doubt. Without a stated one, this throws
-// the cause if coarse cells show a frame but not its speed, or if a veering flow may hide one.
-struct Frame {
-  double velocity = 0;
-  bool is_assumed = false;  // another may be hidden, and no flow rate would make up for it
-};
-Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> stated,
-               const Case& settings);
+// The walls' velocity along x in the files, less that in the case. The former is
+// initial.wall_velocity, or else the one `in_input`. With neither, it is the case's if the mean
+// profile shows that. Throws the cause if it does not, or if it contradicts the input.
+double frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
+                const Case& settings);
 
 // Whether the field and its mirror image are different starts for the case.
 bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings);

@@ -24,15 +24,29 @@ std::vector<double> numbers_of(const std::string& text, const char* array, const
   return {std::istream_iterator<double>(numbers), {}};
 }
 
-}  // namespace
-
-std::optional<double> stated_wall_velocity(const Path& folder, const Grid& grid) {
+// Without its comments. Empty if there is none.
+std::string input_of(const Path& folder) {
   Path path = folder / "input.nml";
   if (!std::filesystem::exists(path)) path = folder / ".." / "input.nml";
   if (!std::filesystem::is_regular_file(path) ||
       std::filesystem::file_size(path) > kLargestInputBytes)
-    return std::nullopt;
-  const std::string text = std::regex_replace(read_file(path), std::regex("!.*"), "");
+    return "";
+  return std::regex_replace(read_file(path), std::regex("!.*"), "");
+}
+
+}  // namespace
+
+std::optional<std::string> stated_extension(const Path& folder) {
+  const std::string text = input_of(folder);
+  const std::regex setting(R"(\bio_backend\s*=\s*['"](?:(mpiio)|(hdf5)|adios2)['"])",
+                           std::regex::icase);
+  std::smatch found;
+  if (!std::regex_search(text, found, setting)) return std::nullopt;
+  return found[1].matched ? ".bin" : found[2].matched ? ".h5" : ".bp";
+}
+
+std::optional<double> stated_wall_velocity(const Path& folder, const Grid& grid) {
+  const std::string text = input_of(folder);
   const std::vector<double> cells = numbers_of(text, "ng", R"((?:\([^()]*\))?)");
   // On the lower and upper boundary of each axis in turn.
   const std::vector<double> u = numbers_of(text, "bcvel", R"(\([^()]*,\s*1\s*\))");

@@ -8,9 +8,13 @@
 
 namespace millrace::inline files {
 
-// The no-slip walls' mean velocity along x, from the input.nml in `folder` or else in the one
-// above, where CaNS has it. Nothing unless it is of a run on that grid's cells, and has the form of
-// CaNS's examples.
+// The input is the input.nml in `folder` or else in the one above, where CaNS has it.
+
+// That of the files which its `io_backend` writes, such as ".h5". Nothing unless it names one.
+std::optional<std::string> stated_extension(const Path& folder);
+
+// The no-slip walls' mean velocity along x. Nothing unless the input is of a run on that grid's
+// cells, and has the form of CaNS's examples.
 std::optional<double> stated_wall_velocity(const Path& folder, const Grid& grid);
 
 // Whether the z_axis.txt in `folder` takes z as CaNS's -y. Nothing if there is no such file.

@@ -185,6 +185,16 @@ hdf5::Shape Hdf5Variable::shape() const {
 
 void Hdf5Variable::require_written() const { files::require_written(dataset_, name_); }
 
+// Another file holds the values of a virtual or external dataset, and has its own rule.
+bool Hdf5Variable::fills_with_zeros() const {
+  double fill = 0;
+  H5D_fill_time_t when = H5D_FILL_TIME_NEVER;
+  H5Pget_fill_value(creation_.id(), H5T_NATIVE_DOUBLE, &fill);
+  H5Pget_fill_time(creation_.id(), &when);
+  return fill == 0 || when == H5D_FILL_TIME_NEVER || H5Pget_layout(creation_.id()) == H5D_VIRTUAL ||
+         H5Pget_external_count(creation_.id()) > 0;
+}
+
 void Hdf5Variable::read(const std::vector<Range>& part, std::span<double> values) const {
   std::vector<Range> stored;
   for (auto next = part.begin(); const Index size : stored_shape_)

@@ -21,8 +21,11 @@ class Hdf5Variable {
   const std::string& name() const { return name_; }
   const std::vector<Axis>& axes() const { return axes_; }
   hdf5::Shape shape() const;
+  const hdf5::Shape& stored_shape() const { return stored_shape_; }  // with axes of length 1
   // Throws if its writer left any of it out. The library would give zeros there.
   void require_written() const;
+  // Whether a part that was left out could read as 0, rather than as a fill value.
+  bool fills_with_zeros() const;
 
   // `part` has a range for each of axes(). Values are unpacked by scale_factor and add_offset.
   // Throws if one is marked as missing.

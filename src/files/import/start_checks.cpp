@@ -135,6 +135,44 @@ void require_right_units(double bulk_velocity, const Case& settings, double fact
        settings.flow.bulk_velocity ? "" : "; if it is meant, set initial.scale = 1");
 }
 
+// A flow across the drive has no bulk velocity along it, and nor has one in a frame that moves with
+// it. Neither is a fluid at rest.
+void require_flow_along_drive(const Survey& survey, const Grid& grid, const Case& settings) {
+  const auto& rotation = settings.flow.rotation;
+  if (rotation[0] != 0 || rotation[1] != 0 || settings.initial.scale == 1.0) return;
+  const double scale = settings.initial.scale.value_or(1);
+  InPlane found{}, driven{};
+  for (const int n : {0, 1}) {
+    const std::vector<double>& mean = n == 0 ? survey.mean_u : survey.mean_w;
+    const auto past = [&](double velocity) {
+      double sum = 0;
+      for (Index j = 0; j < grid.ny(); ++j)
+        sum += std::pow(scale * mean[j] - velocity, 2) * grid.dy(j);
+      return std::sqrt(sum / height_of(grid));
+    };
+    // The fluid may be carried along by its walls, or have yet to be.
+    found[n] = std::min(past(mean_wall_velocity(settings)[n]), past(0));
+    driven[n] = std::abs(through_flow(settings)[n]) + std::abs(sliding_velocity(settings)[n]);
+  }
+  const bool is_at_rest = norm(found) <= kAtRest * usual_speed(settings);
+  if (is_at_rest || driven == InPlane{} || norm(found) < scale * survey.rms_speed / 2) return;
+  const int along = driven[0] >= driven[1] ? 0 : 1, across = 1 - along;
+  const double swing =
+      across == 1 ? std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude) : 0;
+  if (found[across] > std::max(found[along], 2 * driven[across] + swing))
+    fail(
+        "its mean flow is along {}, at {:.3g} in the root mean square, and this case is driven "
+        "along {}. Exchange its axes x and z, and u and w; if it is meant, set initial.scale = 1",
+        "xz"[across], found[across], "xz"[along]);
+  if (!settings.flow.bulk_velocity && bulk_tells_units(settings) &&
+      std::abs(scale * survey.bulk_velocity) < found[0] / 2 && found[0] > found[1] &&
+      !is_buoyant(settings))
+    fail(
+        "the mean of u is {:.3g} in its lowest cells but its bulk velocity is {:.3g}, so it may be "
+        "in a moving frame. Bring it to the walls' frame; if it is meant, set initial.scale = 1",
+        scale * survey.mean_u.front(), scale * survey.bulk_velocity);
+}
+
 void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
   const FlowSettings& flow = settings.flow;
   const double scale = settings.initial.scale.value_or(1);
@@ -212,8 +250,10 @@ void require_plausible(const Survey& survey, const Case& settings, double factor
   const auto planes = static_cast<double>(survey.mean_u.size());
   if (survey.empty_share * planes > 1.5 &&
       scale * std::abs(survey.bulk_velocity) > kAtRest * expected)
-    fail("u is exactly 0 in {:.0f}% of the channel; its writer may have stopped early",
-         100 * survey.empty_share);
+    fail(
+        "u is exactly 0 in {:.0f}% of the channel; its writer may have stopped early. If that is "
+        "meant, set initial.exact_zeros = true",
+        100 * survey.empty_share);
   if (settings.flow.viscosity > 0 && has_walls_at_rest(settings) && !settings.walls.open &&
       settings.canopy.drag == 0)
     require_two_walls(survey.mean_u, kAtRest * expected / scale);

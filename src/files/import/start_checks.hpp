@@ -14,6 +14,9 @@ void require_plausible(const Survey& survey, const Case& settings, double factor
 // For a field of unknown units and frame, where the bulk velocity cannot tell them.
 void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings);
 
+// For a field of unknown axes and frame, on `grid`.
+void require_flow_along_drive(const Survey& survey, const Grid& grid, const Case& settings);
+
 // For a field that is to fill an open channel.
 void require_lid(const Survey& survey, const Case& settings);
 

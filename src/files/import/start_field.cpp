@@ -68,10 +68,13 @@ class CheckedField : public ArraySource {
       require_no_repeated_cells(found_.grid, stored_);
       for (const ScalarSettings& scalar : settings_.scalars)
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
-          require_whole_scalar(found_.grid, stored_, scalar);
-      const Survey survey = survey_of(found_.grid, *this);
+          require_whole_scalar(found_.grid, stored_, scalar, may_be_unwritten(scalar.array_name()));
+      Survey survey = survey_of(found_.grid, *this);
+      if (!may_be_unwritten("u")) survey.empty_share = 0;
+      if (!found_.knows_its_case) require_flow_along_drive(survey, found_.grid, settings_);
       require_plausible(survey, settings_, found_.conversion.factor);
-      require_whole_velocity(found_.grid, stored_);
+      if (may_be_unwritten("u") || may_be_unwritten("v") || may_be_unwritten("w"))
+        require_whole_velocity(found_.grid, stored_);
       if (!found_.knows_its_case) {
         require_fit_to_walls_and_wind(survey, settings_);
         if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);
@@ -91,6 +94,11 @@ class CheckedField : public ArraySource {
   void read(std::string_view name, const View& into) override { converted_.read(name, into); }
 
  private:
+  // Whether zeros in that array could be a part that its writer left out.
+  bool may_be_unwritten(std::string_view name) const {
+    return !settings_.initial.exact_zeros && found_.arrays->fills_with_zeros(name);
+  }
+
   void for_each_slab(const std::string& name, const std::function<void(const View&)>& visit) {
     std::vector<double> values;
     for (const Box& slab : slabs_of(found_.grid.cells(), kSlabPoints)) {
@@ -157,13 +165,18 @@ bool same_positions(const std::vector<double>& a, const std::vector<double>& b) 
 StartField open_start_field(const Path& path, const Case& settings) {
   try {
     if (!std::filesystem::exists(path)) fail("there is no such file");
-    FoundField found = std::filesystem::is_directory(path) ? open_cans_restart(path, settings)
-                                                           : open_field_file(path, settings);
+    const auto checkpoint = cans_checkpoint_at(path);
+    FoundField found =
+        checkpoint ? open_cans_restart(*checkpoint, settings) : open_field_file(path, settings);
+    require_stated_turn(found.conversion, settings);
     settle_walls(found.grid, settings.walls.open);
     require_fillable(found.grid, settings.grid);
     snap(found.grid, settings.grid);
     const auto field = std::make_shared<CheckedField>(found, path, settings);
-    return {found.grid, field, [field] { field->check_values(); }, found.scalars, found.changes};
+    StartReport report = report_on(found.conversion, found.grid, settings);
+    report.changes.insert(report.changes.begin(), found.changes.begin(), found.changes.end());
+    report.is_converted = report.is_converted || found.has_left_its_frame;
+    return {found.grid, field, [field] { field->check_values(); }, found.scalars, report};
   } catch (const std::runtime_error& error) {
     refuse(path, error);
   }

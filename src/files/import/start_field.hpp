@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/file.hpp"
-#include "case/case.hpp"
+#include "case/start_report.hpp"
 #include "grid/view.hpp"
 
 namespace millrace::inline files {
@@ -19,12 +19,11 @@ struct StartField {
   std::function<void()> check_values;
   // The names by which `arrays` also gives those of the case's scalars that the file holds.
   std::vector<std::string> scalars;
-  // A sentence for each change that was made on the evidence of its values.
-  std::vector<std::string> changes;
+  StartReport report;
 };
 
-// `path` is an HDF5 field file, or a folder of CaNS restart files. A file that millrace exported
-// is converted from its own case to this one. Throws BadInput.
+// `path` is an HDF5 field file, or a checkpoint of CaNS or its folder. A file that millrace
+// exported is converted from its own case to this one. Throws BadInput.
 StartField open_start_field(const Path& path, const Case& settings);
 
 }  // namespace millrace::inline files

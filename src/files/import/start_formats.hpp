@@ -2,6 +2,7 @@
 #pragma once
 
 #include "case/conversion.hpp"
+#include "files/import/cans_checkpoint.hpp"
 #include "files/import/start_field.hpp"
 
 namespace millrace::inline files {
@@ -13,6 +14,8 @@ class StoredVelocity : public ArraySource {
  public:
   // Throws the cause if the files show that a part is absent, or is of another time.
   virtual void require_whole() const = 0;
+  // Whether a part of that array that was never written could read as 0.
+  virtual bool fills_with_zeros(std::string_view /*name*/) const { return true; }
 };
 
 struct FoundField {
@@ -21,12 +24,13 @@ struct FoundField {
   std::vector<std::string> scalars;  // the arrays of those of the case's that it holds
   Conversion conversion;
   bool knows_its_case = false;  // so that the conversion brings it to the right units and frame
-  std::vector<std::string> changes;  // as in StartField
+  std::vector<std::string> changes;  // that `arrays` has made, as in StartReport
+  bool has_left_its_frame = false;   // which is one of those
 };
 
 // Each throws the cause, in words that follow the file's name.
 FoundField open_field_file(const Path& path, const Case& settings);
-FoundField open_cans_restart(const Path& folder, const Case& settings);
+FoundField open_cans_restart(const CansCheckpoint& checkpoint, const Case& settings);
 
 // But for rounding to single precision.
 bool same_positions(const std::vector<double>& a, const std::vector<double>& b);

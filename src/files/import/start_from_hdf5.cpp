@@ -99,6 +99,11 @@ class FieldFile : public StoredVelocity {
     (velocity_.contains(key) ? velocity_ : scalars_).at(key).read(into);
   }
 
+  bool fills_with_zeros(std::string_view name) const override {
+    const std::string key(name);
+    return (velocity_.contains(key) ? velocity_ : scalars_).at(key).variable().fills_with_zeros();
+  }
+
   void require_whole() const override {
     for (const auto& [name, component] : velocity_) component.variable().require_written();
     for (const auto& [name, scalar] : scalars_) scalar.variable().require_written();
@@ -142,7 +147,13 @@ class FieldFile : public StoredVelocity {
     const double first_x = faces     ? faces->front()
                            : centres ? centres->front() - spacing_of(*centres) / 2
                                      : 0;
-    if (parent) return conversion_between(*parent, time_in(*parent), first_x, settings);
+    if (parent) {
+      const double time = depends_on_time(*parent, settings) ? own_time(settings) : 0;
+      if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
+      return conversion_between(*parent, time, first_x, settings);
+    }
+    if (settings.initial.field_time)
+      fail("it carries no case of millrace's, so initial.field_time has no effect; remove it");
     Conversion conversion = conversion_of_foreign(first_x, settings);
     if (!settings.initial.scale)
       conversion.factor =
@@ -151,25 +162,48 @@ class FieldFile : public StoredVelocity {
   }
 
  private:
-  // millrace writes it as an attribute. One field of a series has it as a variable, beside what
-  // may be another field's attribute.
-  double time_in(const Case& parent) const {
+  // A library for netCDF leaves these marks, and millrace does not.
+  bool is_saved_again() const {
+    const auto y = file_.find("y");
+    return H5Aexists(file_.id(), "_NCProperties") > 0 ||
+           (y && H5Aexists(y->id(), "_Netcdf4Dimid") > 0);
+  }
+
+  // millrace writes it as an attribute. One field of a series has it as a variable. xarray gives a
+  // series, and so each field that is cut from it, the attributes of the first.
+  double own_time(const Case& settings) const {
+    if (settings.initial.field_time) return *settings.initial.field_time;
     const std::optional<double> attribute = file_.number("time");
-    if (!has_changing_walls(parent)) return attribute.value_or(0);
     const auto variable = Hdf5Variable::find(file_, "time");
-    if (!variable || !variable->axes().empty()) {
-      if (!attribute)
-        fail(
-            "the walls of its case change in time, so it needs the attribute or variable \"time\"");
-      return *attribute;
+    std::string cause = "it does not give its time";
+    if (variable && variable->axes().empty()) {
+      const double time = variable->read_all().front();
+      if (!attribute || std::abs(time - *attribute) <= kSingleRounding * std::abs(time))
+        return attribute.value_or(time);
+      cause = fmt::format("its time is {} as an attribute but {} as a variable", *attribute, time);
+    } else if (attribute) {
+      if (!is_saved_again()) return *attribute;
+      cause = fmt::format(
+          "it has been saved again, so its attribute time = {} may be that of another field in a "
+          "series",
+          *attribute);
     }
-    const double time = variable->read_all().front();
-    if (attribute && !(std::abs(time - *attribute) <= kSingleRounding * std::abs(time)))
+    fail("the walls of its case change in time, and {}. Set initial.field_time to the field's time",
+         cause);
+  }
+
+  // Unless it is aligned, a field's cells have moved with the frame. A series may keep the
+  // coordinates of its first field for all.
+  void require_own_x(const Case& parent, double time, double first_x) const {
+    if (!is_saved_again() || file_.number("aligned") != 0) return;
+    const double moved = parent.flow.frame_velocity * time;
+    if (std::abs(std::remainder(first_x - moved, parent.grid.lx)) >
+        kCoarseRounding * parent.grid.dx() + kSingleRounding * std::abs(moved))
       fail(
-          "the walls of its case change in time, and \"time\" is {} as an attribute but {} as a "
-          "variable; remove the one that is not this field's",
-          *attribute, time);
-    return attribute.value_or(time);
+          "its x begins at {:.6g}, but at time {} its cells began at {:.6g}, so x may be that of "
+          "another field in a series. Cut it from fields that were exported with --aligned; if x "
+          "is right, set its attribute aligned to 1",
+          first_x, time, moved);
   }
 
   // What the file holds that might be this scalar. "P" is not the pressure, nor "T" the time t.
@@ -257,6 +291,8 @@ class FieldFile : public StoredVelocity {
 }  // namespace
 
 FoundField open_field_file(const Path& path, const Case& settings) {
+  if (settings.initial.wall_velocity)
+    fail("initial.wall_velocity has an effect only on a checkpoint of CaNS; remove it");
   const auto file = std::make_shared<FieldFile>(path);
   const std::optional<Case> parent = file->parent();
   return {file->grid(settings.grid), file, file->find_scalars(settings),

@@ -87,14 +87,15 @@ void require_no_mark(const LeastTwo& side, double sign, double spread, Index poi
       (cells <= kFewCells || is_huge || (value == 0 && 2 * cells < points)))
     fail(
         "{} is {:g} in {} of its cells, far from the nearest other value, {:g}. That may stand for "
-        "a missing value",
-        scalar.name, sign * value, cells, sign * side.next());
+        "a missing value{}",
+        scalar.name, sign * value, cells, sign * side.next(),
+        value == 0 ? "; if it is meant, set initial.exact_zeros = true" : "");
 }
 
 [[noreturn]] void refuse_zeros(std::string_view name) {
   fail(
       "{} breaks off, and is exactly 0 in a part of the channel; its writer may have stopped "
-      "early. If that is meant, put 1e-30 there",
+      "early. If that is meant, set initial.exact_zeros = true",
       name);
 }
 
@@ -128,7 +129,8 @@ void require_whole_velocity(const Grid& grid, ArraySource& velocity) {
       refuse_zeros(names.at(c));
 }
 
-void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSettings& scalar) {
+void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSettings& scalar,
+                          bool zeros_may_be_unwritten) {
   LeastTwo low, high;
   const Zeros zeros =
       zeros_of(arrays, scalar.array_name(), grid.cells(), [&](std::span<const double> plane) {
@@ -137,11 +139,12 @@ void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSet
           high.look_at(-value);
         }
       });
-  if (zeros.cut_across) refuse_zeros(scalar.name);
+  if (zeros_may_be_unwritten && zeros.cut_across) refuse_zeros(scalar.name);
   const double spread = std::max(-high.next() - low.next(), span_of_given_values(scalar));
-  require_no_mark(low, 1, spread, grid.points(), scalar);
-  require_no_mark(high, -1, spread, grid.points(), scalar);
-  if (zeros.are_a_hole) refuse_zeros(scalar.name);
+  for (const auto& [side, sign] : {std::pair{&low, 1.0}, std::pair{&high, -1.0}})
+    if (zeros_may_be_unwritten || side->least() != 0)
+      require_no_mark(*side, sign, spread, grid.points(), scalar);
+  if (zeros_may_be_unwritten && zeros.are_a_hole) refuse_zeros(scalar.name);
 }
 
 }  // namespace millrace::inline files

@@ -14,6 +14,7 @@ void require_no_repeated_cells(const Grid& grid, ArraySource& velocity);
 void require_whole_velocity(const Grid& grid, ArraySource& velocity);
 
 // It must have been written to its end, and hold no value that stands for a missing one.
-void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSettings& scalar);
+void require_whole_scalar(const Grid& grid, ArraySource& arrays, const ScalarSettings& scalar,
+                          bool zeros_may_be_unwritten);
 
 }  // namespace millrace::inline files

@@ -42,6 +42,9 @@ void tell_changes(Cluster& cluster, Job& job, const JobRecord& before) {
   const JobRecord& after = *job.durable;
   const Progress &was = before.progress, &is = after.progress;
   if (!before.spec) add(cluster, job, "state", fmt::format("submitted by {}", after.spec->user));
+  if (const auto& report = after.spec->start_report;
+      report && !(before.spec && before.spec->start_report))
+    add(cluster, job, "state", "its start: " + text_of(*report));
   if (is.save != was.save && !is.lost)
     add(cluster, job, "save",
         fmt::format("saved step {} in {:.2g} s; a step takes {:.3g} s", is.saved(), is.save_seconds,

@@ -79,6 +79,11 @@ void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> sha
   require_parent_whole(cluster, cluster.jobs.at(child.initial.job), *spec.start);
   require_fillable(cluster.datasets.at(*spec.start).next.manifest.header.field.grid, child.grid);
   spec.conversion = conversion_for(cluster, spec);
+  const JobRecord& parent = *cluster.jobs.at(child.initial.job).durable;
+  const SavePoint last = parent.progress.last_save();
+  spec.start_report = report_on_branch(
+      *spec.conversion, parent.spec->settings, child,
+      last.save == spec.start ? std::optional(last.row.bulk_velocity) : std::nullopt);
 }
 
 void convert_earlier_branches(Cluster& cluster) {
@@ -101,11 +106,21 @@ void convert_earlier_branches(Cluster& cluster) {
   }
 }
 
-void require_buoyancy_from_parent(const Cluster& cluster, const Case& child) {
+void require_fit_to_parent(const Cluster& cluster, const Case& child) {
   if (child.initial.kind != StartKind::job) return;
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
   for (const ScalarSettings& scalar : child.scalars)
     if (!stored_name_of(scalar, child, scalar_names(parent))) require_working_buoyancy(scalar);
+  try {
+    require_stated_turn(conversion_between(parent, 0, 0, child), child);
+  } catch (const BadInput& error) {
+    fail<BadInput>("cannot start from job {}: {}", child.initial.job, error.what());
+  }
+}
+
+std::optional<StartReport> start_report_of(const JobSpec& spec) {
+  if (spec.start_report || !spec.conversion) return spec.start_report;
+  return report_on(*spec.conversion, spec.settings.grid, spec.settings);
 }
 
 bool starts_from_predecessor(const JobSpec& spec) {

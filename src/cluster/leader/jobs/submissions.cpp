@@ -14,6 +14,17 @@ namespace {
 
 constexpr Index kMostActiveJobs = 1000;  // for one user
 
+// The client has converted an upload, and says how.
+std::optional<StartReport> report_in(const Json& body) {
+  constexpr std::size_t kMostChanges = 20;
+  auto report = field<StartReport>(body, "conversion");
+  if (!report) return std::nullopt;
+  if (report->changes.size() > kMostChanges)
+    fail<BadInput>("conversion may have at most {} changes", kMostChanges);
+  for (const std::string& change : report->changes) label({{"a change", change}}, "a change");
+  return report;
+}
+
 void choose_start(Cluster& cluster, const Request& request, JobSpec& spec) {
   if (spec.settings.initial.kind == StartKind::job)
     start_from_parent(cluster, spec, field<Index>(request.body, "parent_step"));
@@ -21,6 +32,7 @@ void choose_start(Cluster& cluster, const Request& request, JobSpec& spec) {
   const auto upload = field<std::string>(request.body, "upload");
   if (!upload) fail<BadInput>("a case that starts from a file needs an upload of that file");
   spec.start = committed_upload(cluster, *upload, request.user, spec.settings);
+  spec.start_report = report_in(request.body);
 }
 
 // The name of a term in which a request differs from the one that made `first`, if any.
@@ -73,13 +85,14 @@ Json submit(Cluster& cluster, const Request& request) {
   require_predecessor(cluster, spec);
   if (!starts_from_predecessor(spec) && (!dry_run || spec.settings.initial.kind != StartKind::file))
     choose_start(cluster, request, spec);
-  require_buoyancy_from_parent(cluster, spec.settings);
+  require_fit_to_parent(cluster, spec.settings);
   spec.wanted = wanted_workers(spec.settings, std::ssize(healthy_workers(cluster)));
   count_workers(cluster, spec);
   const JobId id = std::to_string(cluster.ledger.next_job);
   Job job{.id = id, .next = {.spec = std::make_shared<const JobSpec>(std::move(spec))}};
   require_room(cluster, job);
-  if (dry_run) return Json::object();
+  if (const auto& report = job.spec().start_report; dry_run)
+    return report ? Json{{"conversion", *report}} : Json::object();
   job.progress().reason = "waiting to be placed";
   job.progress().cause = "it was submitted";
 

@@ -1,0 +1,29 @@
+#include "cli/jobs/foreseen_start.hpp"
+
+#include "base/json.hpp"
+#include "case/case_file.hpp"
+
+namespace millrace::inline cli {
+
+Case parent_of(Client& client, const Case& child) {
+  const Json status = client.get(job_path(child.initial.job));
+  Case parent = parse_begun_case(status.at("case").get<std::string>(),
+                                 "the case of job " + child.initial.job);
+  const Json& end = status.at("end").at("end_time");
+  parent.time.end_time =
+      end.is_null() || status.at("state") == "finished" ? status.at("time") : end;
+  return parent;
+}
+
+StartReport foresee_branch(const Case& parent, const Case& child) {
+  const double time = parent.time.end_time.value_or(0);
+  const Conversion conversion =
+      conversion_between(parent, time, parent.flow.frame_velocity * time, child);
+  require_stated_turn(conversion, child);
+  StartReport report = report_on_branch(conversion, parent, child);
+  if (depends_on_time(parent, child))
+    report.changes.push_back(fmt::format("That holds for its field at time {:g}", time));
+  return report;
+}
+
+}  // namespace millrace::inline cli
