@@ -1,5 +1,6 @@
 #include "saving/copy.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <charconv>
 #include <cstring>
@@ -12,7 +13,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "stored numbers are little-endian");
 
-constexpr Index kFormatVersion = 1;
+constexpr Index kSumBytes = sizeof(std::uint64_t);
 constexpr Index kLargestIndex = Index{1} << 40;
 
 bool is_within_limits(const Box& box) {
@@ -23,6 +24,8 @@ bool is_within_limits(const Box& box) {
   }
   return cells <= static_cast<double>(kLargestShard);
 }
+
+std::uint64_t format_of(const Copy& copy) { return copy.lists_sums ? 2 : 1; }
 
 // The number on the header's line that has this label.
 std::optional<std::uint64_t> number_after(std::string_view label, ByteView header, int base) {
@@ -42,8 +45,23 @@ Copy Copy::whole(const DatasetId& dataset, const ShardRecord& record) {
 }
 
 Copy Copy::fragment_copy(Index of_data_fragments, Index index) const {
-  return {shard, shard_bytes, shard_checksum, of_data_fragments,
-          of_data_fragments == 1 ? 0 : index};
+  return {shard,
+          shard_bytes,
+          shard_checksum,
+          of_data_fragments,
+          of_data_fragments == 1 ? 0 : index,
+          of_data_fragments > 1};
+}
+
+Copy Copy::with_list(bool has_list) const {
+  Copy copy = *this;
+  copy.lists_sums = has_list && data_fragments > 1;
+  return copy;
+}
+
+Index Copy::chunks() const {
+  const Index list_bytes = lists_sums ? ceil_div(shard_bytes, kPayloadBytes) * kSumBytes : 0;
+  return stripes() + ceil_div(list_bytes, kPayloadBytes);
 }
 
 std::string Copy::name() const {
@@ -54,7 +72,7 @@ std::string Copy::name() const {
 
 Bytes Copy::header() const {
   const std::string text = fmt::format("millrace copy {}\nname {}\nbytes {}\nchecksum {:016x}\n",
-                                       kFormatVersion, name(), shard_bytes, shard_checksum);
+                                       format_of(*this), name(), shard_bytes, shard_checksum);
   Bytes bytes(text.begin(), text.end());
   bytes.resize(kCopyHeaderBytes);
   return bytes;
@@ -64,20 +82,21 @@ Bytes Copy::header() const {
 // and in 8 or fewer once in three billion times.
 bool Copy::is_foreign(ByteView stored_header) const {
   constexpr int kMostDamagedBits = 8;
-  const auto version = number_after("millrace copy ", stored_header, 10).value_or(kFormatVersion);
+  const auto version = number_after("millrace copy ", stored_header, 10).value_or(format_of(*this));
   const auto sum = number_after("\nchecksum ", stored_header, 16).value_or(shard_checksum);
-  return std::popcount(version ^ kFormatVersion) > 1 ||
+  return std::popcount(version ^ format_of(*this)) > 1 ||
          std::popcount(sum ^ shard_checksum) > kMostDamagedBits;
 }
 
 void Copy::validate() const {
   if (shard.rank.value < 0 || !Range{0, kLargestShard}.contains(shard_bytes) ||
       !Range{1, kMostFragments}.contains(data_fragments) ||
-      !Range{0, data_fragments == 1 ? 1 : kMostFragments}.contains(fragment))
+      !Range{0, data_fragments == 1 ? 1 : kMostFragments}.contains(fragment) ||
+      (lists_sums && data_fragments == 1))
     fail("{} with {} bytes is not a possible copy", name(), shard_bytes);
 }
 
-MILLRACE_JSON(Copy, shard, shard_bytes, shard_checksum, data_fragments, fragment)
+MILLRACE_JSON(Copy, shard, shard_bytes, shard_checksum, data_fragments, fragment, lists_sums)
 
 void validate(const Placement& placement) {
   const Index holders = std::ssize(placement.holders);
@@ -113,16 +132,32 @@ void Seal::apply(Index first, Chunks chunks) const {
 bool Seal::holds(Index first, ByteView chunks) const {
   for (Index i = 0; i < chunk_count(chunks); ++i) {
     const ByteView chunk = chunks_at(chunks, i);
-    const std::uint64_t value = sum(first + i, chunk);
-    if (std::memcmp(&chunk[kPayloadBytes], &value, sizeof value) != 0) return false;
+    if (stored_sum(chunk) != sum(first + i, chunk)) return false;
   }
   return true;
 }
 
-std::uint64_t add_to_shard_checksum(std::uint64_t so_far, ByteView chunks) {
+std::uint64_t stored_sum(ByteView chunk) {
+  std::uint64_t value = 0;
+  std::memcpy(&value, &chunk[kPayloadBytes], sizeof value);
+  return value;
+}
+
+std::uint64_t add_to_digest(std::uint64_t so_far, ByteView chunks) {
   for (Index i = 0; i < chunk_count(chunks); ++i)
     so_far = checksum(chunks_at(chunks, i).subspan(kPayloadBytes), so_far);
   return so_far;
+}
+
+bool are_sums_of(const Copy& whole, const ChunkSums& sums) {
+  std::uint64_t digest = 0;
+  for (const std::uint64_t& sum : sums) digest = checksum(bytes_of(std::span(&sum, 1)), digest);
+  return std::ssize(sums) == whole.chunks() && digest == whole.shard_checksum;
+}
+
+bool ShardCheck::passes(Index number, ByteView chunk) const {
+  if (number < std::ssize(sums_)) return seal_.sum(number, chunk) == sums_[number];
+  return std::ranges::count(chunk.first(kPayloadBytes), 0) == kPayloadBytes;
 }
 
 }  // namespace millrace::inline saving

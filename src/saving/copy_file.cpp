@@ -48,6 +48,10 @@ bool reserve(const File& file, Index bytes) {
 
 }  // namespace
 
+std::string wrong_contents(const Copy& fragment) {
+  return fragment.name() + " does not agree with its shard";
+}
+
 bool is_fault_of_disk(const std::error_code& error) {
   return error != std::errc::too_many_files_open &&
          error != std::errc::too_many_files_open_in_system &&
@@ -184,10 +188,19 @@ CopyReader::CopyReader(const Path& path, const Copy& copy)
         fmt::format("the header of {} cannot be read: {}", copy.name(), error.code().message());
     return;
   }
-  if (header == copy.header()) return;
-  if (copy.is_foreign(header))
+  for (const bool has_list : {true, false}) {
+    copy_ = copy.with_list(has_list);
+    if (header == copy_.header()) return;
+  }
+  copy_ = copy.with_list(file_.size() > copy_.file_bytes());
+  if (copy_.is_foreign(header))
     fail<BadCopy>("{} has other contents, or a newer millrace wrote it", copy.name());
   damage_ = fmt::format("the header of {} is damaged", copy.name());
+}
+
+void CopyReader::require(std::span<const Range> runs) const {
+  if (!runs.empty() && runs.back().end > copy_.chunks())
+    fail<NoSuchChunks>("{} lists no checksums", copy_.name());
 }
 
 void CopyReader::read(Index first, Chunks into) const {
@@ -204,17 +217,20 @@ void CopyReader::begin_sync(Index first, Index count) const {
                     SYNC_FILE_RANGE_WRITE);
 }
 
-void CopyReader::verify(const std::function<void()>& on_progress) const {
+std::uint64_t CopyReader::verify(const std::function<void()>& on_progress) const {
   if (!damage_.empty()) throw BadCopy(damage_);
   const Seal seal(copy_);
   const Index batch = std::min(kDiskBatchBytes / kChunkBytes, copy_.chunks());
   Bytes buffer(batch * kChunkBytes);
+  std::uint64_t digest = 0;
   for (Index first = 0; first < copy_.chunks(); first += batch) {
     const Chunks chunks = chunks_at(Chunks(buffer), 0, std::min(batch, copy_.chunks() - first));
     read(first, chunks);
     if (!seal.holds(first, chunks)) fail<BadCopy>("{} fails its checksum", copy_.name());
+    digest = add_to_digest(digest, chunks);
     on_progress();
   }
+  return digest;
 }
 
 bool holds_other_contents(const Path& folder, const Copy& copy) {
@@ -227,11 +243,11 @@ bool holds_other_contents(const Path& folder, const Copy& copy) {
   return copy.is_foreign(header);
 }
 
-void verify_on_disk(const Path& folder, const Copy& copy,
-                    const std::function<void()>& on_progress) {
+Verified verify_on_disk(const Path& folder, const Copy& copy,
+                        const std::function<void()>& on_progress) {
   CopyReader reader(final_path(folder, copy), copy);
   ::posix_fadvise(reader.file().descriptor(), 0, 0, POSIX_FADV_DONTNEED);
-  reader.verify(on_progress);
+  return {reader.copy(), reader.verify(on_progress)};
 }
 
 CopyWriter::CopyWriter(Path folder, const Copy& copy)

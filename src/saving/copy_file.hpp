@@ -16,6 +16,14 @@ struct BadCopy : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A fragment of format 1 was asked for its list.
+struct NoSuchChunks : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The damage of a fragment whose seals hold, but which is not what its shard gives.
+std::string wrong_contents(const Copy& fragment);
+
 // Whether a call failed because of the file or its disk. Too many open files, for example, says
 // nothing about either.
 bool is_fault_of_disk(const std::error_code& error);
@@ -64,6 +72,11 @@ class CopyReader {
   // Throws BadCopy if the file cannot be opened, or its header is another copy's.
   CopyReader(const Path& path, const Copy& copy);
 
+  // As it is stored: a fragment may have either format, whichever was asked for.
+  const Copy& copy() const { return copy_; }
+  // Throws NoSuchChunks unless its format has those.
+  void require(std::span<const Range> runs) const;
+
   // What is wrong with the header, if anything. The chunks vouch for themselves without it.
   const std::string& damage() const { return damage_; }
 
@@ -74,8 +87,8 @@ class CopyReader {
   // Sets the disk to work on these chunks, so that a later sync has little to wait for.
   void begin_sync(Index first, Index count) const;
 
-  // Checks the header and every chunk. Throws BadCopy.
-  void verify(const std::function<void()>& on_progress) const;
+  // Checks the header and every chunk, and returns the copy's digest. Throws BadCopy.
+  std::uint64_t verify(const std::function<void()>& on_progress) const;
 
   File& file() { return file_; }
 
@@ -88,8 +101,14 @@ class CopyReader {
 // Whether the file under the copy's name was written for other contents.
 bool holds_other_contents(const Path& folder, const Copy& copy);
 
+struct Verified {
+  Copy copy;  // in the format that it has
+  std::uint64_t digest = 0;
+};
+
 // Checks a stored copy as the disk has it, rather than the cache. Throws BadCopy.
-void verify_on_disk(const Path& folder, const Copy& copy, const std::function<void()>& on_progress);
+Verified verify_on_disk(const Path& folder, const Copy& copy,
+                        const std::function<void()>& on_progress);
 
 // Writes a copy past the page cache, where it would push out the solver's shard and make the kernel
 // throttle the solver's next one. Unless it is finished, it leaves nothing behind.

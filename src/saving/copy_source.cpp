@@ -73,6 +73,7 @@ void CopySource::collect(Peer& peer, Fetch& fetch) {
 
 void CopySource::read_local(Fetch& fetch) {
   const CopyReader reader(final_path(folder_, fetch.copy), fetch.copy);
+  reader.require(fetch.runs);
   fetch.damage = reader.damage();
   take_checked(fetch, [&](Index first, Index most) {
     frame_.resize(std::min(most, kChunksInFrame) * kChunkBytes);
@@ -117,6 +118,8 @@ void CopySource::fetch(std::span<Fetch> fetches, Seconds patience) {
       peer->is_fresh = false;
     } catch (const BadCopy& error) {
       fetch.error = fetch.damage = error.what();
+    } catch (const NoSuchChunks& error) {
+      fetch.error = error.what();
     } catch (const StorageRefusal& error) {
       fetch.error = error.what();
       fetch.damage = error.reply.damage;

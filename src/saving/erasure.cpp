@@ -3,7 +3,6 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/error.hpp"
 
@@ -12,16 +11,7 @@ namespace {
 
 constexpr int kTableBytes = 32;  // ISA-L's, for each coefficient
 
-std::vector<Index> first_numbers(Index count) {
-  std::vector<Index> numbers(count);
-  std::iota(numbers.begin(), numbers.end(), 0);
-  return numbers;
-}
-
 }  // namespace
-
-FragmentRecipe::FragmentRecipe(Index wanted, Index data_fragments)
-    : FragmentRecipe(wanted, first_numbers(data_fragments)) {}
 
 // With G the generator matrix, the recipe is the row G[wanted] G[known]^-1.
 FragmentRecipe::FragmentRecipe(Index wanted, std::span<const Index> known) {

@@ -11,8 +11,6 @@ namespace millrace::inline saving::storage {
 // Computes one fragment's chunk of a stripe from k others.
 class FragmentRecipe {
  public:
-  // From the data fragments, 0 to k - 1.
-  FragmentRecipe(Index wanted, Index data_fragments);
   // From any k different fragments.
   FragmentRecipe(Index wanted, std::span<const Index> known);
 

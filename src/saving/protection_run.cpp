@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
-#include "saving/erasure.hpp"
+#include "saving/fragment_maker.hpp"
 #include "saving/pace.hpp"
 #include "saving/shard_fetcher.hpp"
 
@@ -29,6 +29,8 @@ struct Party {
   Copy copy;
   std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
   bool is_sound = false;
+  Index chunks = 0;                     // in the format that it has or takes, once it has answered
+  std::optional<std::uint64_t> digest;  // of the copy that it had, if that passed its own check
   double waited = 0;
   std::string error;
 
@@ -83,6 +85,9 @@ class ProtectionRun {
     if (!placement_.owner.empty()) holders_.push_back({placement_.owner, whole_});
     offer();
     move_on();
+    if (placement_.owner == home_.name && holders_.back().is_sound)
+      for (Party* const holder : find_wrong_fragments({final_path(home_.folder, whole_), whole_}))
+        holder->error = wrong_contents(holder->copy);
     report();
   }
 
@@ -112,13 +117,9 @@ class ProtectionRun {
     if (is_expected(home_.name, whole_)) owner_.error.clear();
     owner_.is_sound = owner_.error.empty();
     phases.end("its own sync");
-    move_on(kNoDeadline);
-    for (Party& holder : holders_) {
-      if (!holder.link) continue;
-      holder.attempt([&] { await_reply(*holder.link); });
-      holder.is_sound = holder.error.empty();
-    }
+    await_syncs();
     phases.end("holders' syncs");
+    if (task_.source) replace_wrong_fragments(shard);
     move_on();
     report();
     if (whole_.is_bulk() && moved_ > 0)
@@ -211,7 +212,7 @@ class ProtectionRun {
         const Chunks chunks = fetcher.fetch(whole_, task_.source.value_or(placement_), numbers);
         move_on();
         seal.apply(first, chunks);
-        sum = add_to_shard_checksum(sum, chunks);
+        sum = add_to_digest(sum, chunks);
         writer.append(chunks);
         keep_pace(pace, std::ssize(chunks));
       }
@@ -229,9 +230,7 @@ class ProtectionRun {
   void offer() {
     move_on(kNoDeadline);
     const double start = monotonic_seconds();
-    std::vector<Party*> parties;
-    parties.reserve(holders_.size());
-    for (Party& holder : holders_) parties.push_back(&holder);
+    std::vector<Party*> parties = holders_that([](const Party&) { return true; });
     ask(parties, false);
     if (monotonic_seconds() - start < kStoragePatience.count()) return;
     std::erase_if(parties, [](const Party* holder) { return !holder->link; });
@@ -279,6 +278,8 @@ class ProtectionRun {
       const StorageReply reply = await_reply(*holder.link);
       take_damage(reply);
       holder.is_sound = reply.outcome == StorageOutcome::done;
+      holder.chunks = holder.copy.with_list(reply.lists_sums).chunks();
+      holder.digest = reply.digest;
       // A keeper of an earlier release is ready for chunks even when it is only asked to check.
       if (!holder.is_sound && task_.only_checks) throw BadCopy(reply.damage);
     } catch (const StorageRefusal& refusal) {
@@ -288,38 +289,82 @@ class ProtectionRun {
     if (holder.is_sound) holder.link.reset();
   }
 
+  FragmentMaker maker_for(std::span<Party* const> parties, const CopyReader& shard) {
+    std::vector<Index> fragments;
+    fragments.reserve(parties.size());
+    for (const Party* const holder : parties) fragments.push_back(holder->copy.fragment);
+    return {whole_, placement_.data_fragments, fragments, [&](Index first, Chunks into) {
+              owner_.attempt([&] {
+                shard.read(first, into);
+                shard.begin_sync(first, chunk_count(into));
+              });
+            }};
+  }
+
+  std::vector<Party*> holders_that(const std::function<bool(const Party&)>& qualify) {
+    std::vector<Party*> parties;
+    for (Party& holder : holders_)
+      if (qualify(holder)) parties.push_back(&holder);
+    return parties;
+  }
+
   // Reads the shard once, a few stripes at a time, and gives each holder its chunks of them.
   // Returns whether it has read and checked all of it.
   bool stream(const CopyReader& shard, double called_at) {
-    if (holders_.empty()) return false;
-    const Index k = placement_.data_fragments;
-    const Index stripes = holders_.front().copy.chunks();
-    const Index batch = std::min(kChunksInFrame, stripes);
-    std::vector<std::pair<FragmentRecipe, Seal>> makers;
-    for (const Party& holder : holders_)
-      makers.emplace_back(FragmentRecipe(holder.copy.fragment, k), Seal(holder.copy));
     const auto wants_chunks = [](const Party& holder) { return holder.link.has_value(); };
-    Pace pace(whole_.shard_bytes, std::ssize(holders_) * stripes * kChunkBytes, called_at);
-
-    Bytes input(batch * k * kChunkBytes);
-    Bytes output(batch * kChunkBytes);
-    std::vector<const std::uint8_t*> data(batch * k);
-    for (Index i = 0; i < batch * k; ++i) data[i] = &input[i * kChunkBytes];
-
-    for (Index first = 0; first < stripes; first += batch) {
-      if (std::none_of(holders_.begin(), holders_.end(), wants_chunks)) return false;
-      read_stripes(shard, first * k, input);
-      const Chunks frame = chunks_at(Chunks(output), 0, std::min(batch, stripes - first));
-      for (std::size_t i = 0; i < holders_.size(); ++i) {
-        if (!wants_chunks(holders_[i])) continue;
-        for (Index stripe = 0; stripe < chunk_count(frame); ++stripe)
-          makers[i].first.apply(std::span(data).subspan(stripe * k, k), chunks_at(frame, stripe));
-        makers[i].second.apply(first, frame);
-        holders_[i].attempt([&] { holders_[i].link->send(frame); });
+    const std::vector<Party*> takers = holders_that(wants_chunks);
+    if (takers.empty()) return false;
+    Pace pace(whole_.shard_bytes,
+              std::ssize(holders_) * holders_.front().copy.chunks() * kChunkBytes, called_at);
+    for (FragmentMaker maker = maker_for(takers, shard); maker.advance();) {
+      for (Party* const holder : takers) {
+        if (!holder->link || maker.first() >= holder->chunks) continue;
+        const ByteView frame = maker.chunks_of(holder->copy.fragment);
+        holder->attempt([&] { holder->link->send(frame); });
         keep_pace(pace, std::ssize(frame));
       }
+      if (std::ranges::none_of(holders_, wants_chunks)) return false;
     }
     return shard.damage().empty();
+  }
+
+  void await_syncs() {
+    move_on(kNoDeadline);
+    for (Party& holder : holders_) {
+      if (!holder.link) continue;
+      holder.attempt([&] { await_reply(*holder.link); });
+      holder.link.reset();
+      holder.is_sound = holder.error.empty();
+    }
+  }
+
+  // A holder can tell only that its fragment is as it was made. Whether it was made rightly shows
+  // by making it again.
+  std::vector<Party*> find_wrong_fragments(const CopyReader& shard) {
+    std::vector<Party*> parties = holders_that(
+        [](const Party& holder) { return holder.digest && holder.copy.data_fragments > 1; });
+    if (parties.empty()) return {};
+    std::map<const Party*, std::uint64_t> digests;
+    for (FragmentMaker maker = maker_for(parties, shard); maker.advance(); yield_if_repair())
+      for (const Party* const holder : parties)
+        if (maker.first() < holder->chunks)
+          digests[holder] = add_to_digest(digests[holder], maker.chunks_of(holder->copy.fragment));
+    std::erase_if(parties, [&](const Party* holder) { return holder->digest == digests[holder]; });
+    for (Party* const holder : parties) {
+      holder->is_sound = false;
+      add_damage(holder->node, wrong_contents(holder->copy));
+    }
+    return parties;
+  }
+
+  void replace_wrong_fragments(const CopyReader& shard) {
+    move_on();
+    const std::vector<Party*> wrong = find_wrong_fragments(shard);
+    move_on(kNoDeadline);
+    ask(wrong, true);
+    move_on();
+    stream(shard, monotonic_seconds());
+    await_syncs();
   }
 
   void keep_pace(Pace& pace, Index bytes) {
@@ -343,17 +388,6 @@ class ProtectionRun {
       yielded_ += kYieldSlice.count();
       move_on();
     }
-  }
-
-  // Past the shard's end, a stripe is zeros.
-  void read_stripes(const CopyReader& shard, Index first, Chunks into) {
-    const Chunks chunks = chunks_at(into, 0, std::min(chunk_count(into), whole_.chunks() - first));
-    owner_.attempt([&] {
-      shard.read(first, chunks);
-      shard.begin_sync(first, chunk_count(chunks));
-    });
-    if (!Seal(whole_).holds(first, chunks)) fail<BadCopy>("{} fails its checksum", whole_.name());
-    std::fill(into.begin() + std::ssize(chunks), into.end(), 0);
   }
 
   void report() {

@@ -1,10 +1,13 @@
 #include "saving/shard_fetcher.hpp"
 
 #include <algorithm>
+#include <cstring>
+#include <mutex>
+#include <numeric>
 
 #include "base/error.hpp"
+#include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
-#include "saving/erasure.hpp"
 
 namespace millrace::inline saving::storage {
 namespace {
@@ -16,28 +19,24 @@ constexpr Seconds kOnlyPatience{5};
 
 constexpr std::size_t kMostEdges = 16;
 
-// One stripe with chunks that are still wanted.
-struct Stripe {
-  std::map<Index, Index> wanted;  // by data fragment, its place in the batch
-  std::map<Index, Bytes> known;   // by fragment
-  std::set<Index> asked;
+// Fragments of format 1 list no checksums, so those take a reading of the whole shard. A process
+// may have many readers of it, side by side or in turn, and the first does that for all.
+struct ComputedSums {
+  Copy whole;
+  std::mutex mutex;
+  std::shared_ptr<const ChunkSums> sums;  // null until a reader has succeeded
 
-  // The fragments to ask for next: the wanted ones, or if one is lost, enough to decode it.
-  std::vector<Index> plan(Index data_fragments, const std::vector<bool>& is_usable) const {
-    const auto is_open = [&](Index i) { return is_usable[i] && !asked.contains(i); };
-    std::vector<Index> next;
-    bool must_decode = false;
-    for (const auto& [fragment, place] : wanted) {
-      if (is_open(fragment))
-        next.push_back(fragment);
-      else if (!known.contains(fragment))
-        must_decode = true;
-    }
-    for (Index i = 0; must_decode && i < std::ssize(is_usable); ++i)
-      if (std::ssize(known) + std::ssize(next) < data_fragments && is_open(i) &&
-          !wanted.contains(i))
-        next.push_back(i);
-    return next;
+  static std::shared_ptr<ComputedSums> of(const Copy& whole) {
+    constexpr std::size_t kMostKept = 64;
+    static std::mutex guard;
+    static std::deque<std::shared_ptr<ComputedSums>> kept;
+    const std::lock_guard lock(guard);
+    for (const auto& entry : kept)
+      if (entry->whole == whole) return entry;
+    if (kept.size() == kMostKept) kept.pop_front();
+    kept.push_back(std::make_shared<ComputedSums>());
+    kept.back()->whole = whole;
+    return kept.back();
   }
 };
 
@@ -49,6 +48,8 @@ struct ShardFetcher::Batch {
   Chunks chunks;
   std::vector<bool> have;
   Seconds patience = kFirstPatience;
+  std::optional<Index> left_out;  // a fragment that is not to be asked for
+  bool has_failed_a_check = false;
 
   bool is_complete() const { return std::find(have.begin(), have.end(), false) == have.end(); }
 
@@ -57,22 +58,18 @@ struct ShardFetcher::Batch {
     have[place] = true;
   }
 
-  void decode(const Stripe& stripe, Index data_fragments) {
-    std::vector<Index> known;
-    std::vector<const std::uint8_t*> inputs;
-    for (const auto& [fragment, chunk] : stripe.known) {
-      if (std::ssize(known) == data_fragments) break;
-      known.push_back(fragment);
-      inputs.push_back(chunk.data());
-    }
-    for (const auto& [fragment, place] : stripe.wanted) {
-      if (const auto found = stripe.known.find(fragment); found != stripe.known.end()) {
-        set(place, found->second);
-      } else if (std::ssize(known) == data_fragments) {
-        FragmentRecipe(fragment, known).apply(inputs, chunks_at(chunks, place));
-        have[place] = true;
-      }
-    }
+  Index place_of(Index number) const {
+    return std::ranges::lower_bound(numbers, number) - numbers.begin();
+  }
+
+  // Those with chunks that are still wanted.
+  Stripes open_stripes(Index k) const {
+    Stripes stripes;
+    for (Index place = 0; place < std::ssize(numbers); ++place)
+      if (const Index stripe = numbers[place] / k; !have[place])
+        stripes.try_emplace(stripe, stripe, k)
+            .first->second.want(numbers[place] % k, chunks_at(chunks, place));
+    return stripes;
   }
 };
 
@@ -129,58 +126,142 @@ void ShardFetcher::fetch_whole(Batch& batch, const NodeName& node) {
   Fetch fetch{node, batch.whole};
   for (std::size_t place = 0; place < batch.numbers.size(); ++place)
     if (!batch.have[place]) fetch.want(batch.numbers[place]);
-  fetch.take = [&](Index number, ByteView chunk) {
-    const auto found = std::lower_bound(batch.numbers.begin(), batch.numbers.end(), number);
-    batch.set(found - batch.numbers.begin(), chunk);
-  };
+  fetch.take = [&](Index number, ByteView chunk) { batch.set(batch.place_of(number), chunk); };
   run(batch, {&fetch, 1});
 }
 
 void ShardFetcher::fetch_fragments(Batch& batch, const Placement& placement) {
   const Index k = placement.data_fragments;
-  std::map<Index, Stripe> stripes;
-  for (Index place = 0; place < std::ssize(batch.numbers); ++place)
-    if (const Index number = batch.numbers[place]; !batch.have[place])
-      stripes[number / k].wanted[number % k] = place;
+  Stripes stripes = batch.open_stripes(k);
+  if (stripes.empty()) return;
+  gather(batch, placement, stripes);
+  const Sums sums = sums_for(batch, placement);
+  if (!sums) return;
+  const ShardCheck check(batch.whole, *sums);
+  const auto decode = [&] {
+    for (auto& [number, stripe] : stripes) {
+      for (const Index fragment : stripe.decode(check))
+        batch.have[batch.place_of(number * k + fragment)] = true;
+      for (const Index fragment : stripe.wrong())
+        add_damage(placement.holders[fragment], batch.whole.shard,
+                   wrong_contents(batch.whole.fragment_copy(k, fragment)));
+    }
+  };
+  decode();
+  std::erase_if(stripes, [](const auto& entry) { return !entry.second.has_failed_a_check(); });
+  if (stripes.empty()) return;
+  batch.has_failed_a_check = true;
+  gather(batch, placement, stripes);
+  decode();
+}
 
-  while (!stripes.empty()) {
+// Until no stripe has anything more to ask for.
+void ShardFetcher::gather(const Batch& batch, const Placement& placement, Stripes& stripes) {
+  for (;;) {
     std::vector<Fetch> fetches;
     std::vector<bool> is_usable;
     for (const NodeName& holder : placement.holders) {
       const Index fragment = std::ssize(fetches);
-      fetches.push_back({holder, batch.whole.fragment_copy(k, fragment)});
+      fetches.push_back({holder, batch.whole.fragment_copy(placement.data_fragments, fragment)});
       fetches.back().take = [&stripes, fragment](Index number, ByteView chunk) {
-        stripes.at(number).known[fragment].assign(chunk.begin(), chunk.end());
+        stripes.at(number).take(fragment, chunk);
       };
-      is_usable.push_back(is_worth_asking(holder, fetches.back().copy));
+      is_usable.push_back(fragment != batch.left_out &&
+                          is_worth_asking(holder, fetches.back().copy));
     }
-    for (auto& [number, stripe] : stripes) {
-      for (const Index fragment : stripe.plan(k, is_usable)) {
-        stripe.asked.insert(fragment);
-        fetches[fragment].want(number);
-      }
-    }
+    for (auto& [number, stripe] : stripes)
+      for (const Index fragment : stripe.plan(is_usable)) fetches[fragment].want(number);
     std::erase_if(fetches, [](const Fetch& fetch) { return fetch.runs.empty(); });
-    if (fetches.empty()) break;
+    if (fetches.empty()) return;
     run(batch, fetches);
   }
-  for (const auto& [number, stripe] : stripes) batch.decode(stripe, k);
+}
+
+ShardFetcher::Sums ShardFetcher::sums_for(Batch& batch, const Placement& placement) {
+  auto& [whole, sums] = last_sums_;
+  if (sums && whole == batch.whole) return sums;
+  whole = batch.whole;
+  sums = fetch_sums(batch, placement);
+  if (sums) return sums;
+
+  const std::shared_ptr<ComputedSums> computed = ComputedSums::of(whole);
+  const std::lock_guard lock(computed->mutex);
+  if (!computed->sums) computed->sums = compute_sums(batch, placement, std::nullopt);
+  // Only one wrong fragment can be found so. Parity is the likeliest.
+  for (Index i = std::ssize(placement.holders) - 1; i >= 0 && !computed->sums; --i)
+    if (batch.has_failed_a_check &&
+        is_worth_asking(placement.holders[i], whole.fragment_copy(placement.data_fragments, i)))
+      computed->sums = compute_sums(batch, placement, i);
+  sums = computed->sums;
+  return sums;
+}
+
+ShardFetcher::Sums ShardFetcher::fetch_sums(const Batch& batch, const Placement& placement) {
+  for (Index fragment = 0; const NodeName& holder : placement.holders) {
+    Fetch fetch{holder, batch.whole.fragment_copy(placement.data_fragments, fragment++)};
+    if (!is_worth_asking(holder, fetch.copy)) continue;
+    ChunkSums sums(batch.whole.chunks());
+    fetch.runs = {{fetch.copy.stripes(), fetch.copy.chunks()}};
+    fetch.take = [&](Index number, ByteView chunk) {
+      const auto rest = writable_bytes_of(std::span(sums))
+                            .subspan((number - fetch.copy.stripes()) * kPayloadBytes);
+      std::memcpy(rest.data(), chunk.data(), std::min(std::ssize(rest), kPayloadBytes));
+    };
+    source_.fetch({&fetch, 1}, batch.patience);
+    // Otherwise it has only refused, as for a fragment that has no list.
+    if (fetch.silent || !fetch.damage.empty()) note(fetch);
+    if (are_sums_of(batch.whole, sums)) return std::make_shared<ChunkSums>(std::move(sums));
+    if (fetch.error.empty()) add_damage(holder, batch.whole.shard, wrong_contents(fetch.copy));
+  }
+  return nullptr;
+}
+
+ShardFetcher::Sums ShardFetcher::compute_sums(Batch& batch, const Placement& placement,
+                                              std::optional<Index> left_out) {
+  const Copy& whole = batch.whole;
+  const Index k = placement.data_fragments;
+  const Index most = std::min(kBatchChunks / k * k, whole.chunks());
+  const Seal seal(whole);
+  Bytes buffer(most * kChunkBytes);
+  ChunkSums sums;
+  while (std::ssize(sums) < whole.chunks()) {
+    std::vector<Index> numbers(std::min(most, whole.chunks() - std::ssize(sums)));
+    std::iota(numbers.begin(), numbers.end(), std::ssize(sums));
+    Batch part{whole, numbers, buffer, std::vector<bool>(numbers.size()), batch.patience, left_out};
+    Stripes stripes = part.open_stripes(k);
+    gather(part, placement, stripes);
+    for (auto& [number, stripe] : stripes)
+      for (const Index fragment : stripe.decode())
+        part.have[part.place_of(number * k + fragment)] = true;
+    fetch_whole(part, placement.owner);
+    if (!part.is_complete()) return nullptr;
+    for (Index place = 0; const Index number : numbers)
+      sums.push_back(seal.sum(number, chunks_at(part.chunks, place++)));
+  }
+  if (are_sums_of(whole, sums)) return std::make_shared<ChunkSums>(std::move(sums));
+  batch.has_failed_a_check = true;
+  return nullptr;
 }
 
 bool ShardFetcher::is_worth_asking(const NodeName& node, const Copy& copy) const {
   return !node.empty() && !silent_.contains(node) && !refused_.contains({node, copy.name()});
 }
 
-void ShardFetcher::run(Batch& batch, std::span<Fetch> fetches) {
+void ShardFetcher::run(const Batch& batch, std::span<Fetch> fetches) {
   source_.fetch(fetches, batch.patience);
-  for (const Fetch& fetch : fetches) {
-    if (fetch.silent)
-      silent_[fetch.node] = fetch.error;
-    else if (!fetch.error.empty())
-      refused_[{fetch.node, fetch.copy.name()}] = fetch.error;
-    if (!fetch.damage.empty() && damaged_.emplace(fetch.node, fetch.copy.shard).second)
-      damage_.push_back({fetch.copy.shard, fetch.node, fetch.damage});
-  }
+  for (const Fetch& fetch : fetches) note(fetch);
+}
+
+void ShardFetcher::note(const Fetch& fetch) {
+  if (fetch.silent)
+    silent_[fetch.node] = fetch.error;
+  else if (!fetch.error.empty())
+    refused_[{fetch.node, fetch.copy.name()}] = fetch.error;
+  if (!fetch.damage.empty()) add_damage(fetch.node, fetch.copy.shard, fetch.damage);
+}
+
+void ShardFetcher::add_damage(const NodeName& node, const ShardId& shard, const std::string& what) {
+  if (damaged_.emplace(node, shard).second) damage_.push_back({shard, node, what});
 }
 
 void ShardFetcher::give_up(const Batch& batch, const Placement& placement) const {
@@ -196,6 +277,8 @@ void ShardFetcher::give_up(const Batch& batch, const Placement& placement) const
   explain(placement.owner, batch.whole);
   for (Index i = 0; i < std::ssize(placement.holders); ++i)
     explain(placement.holders[i], batch.whole.fragment_copy(placement.data_fragments, i));
+  if (batch.has_failed_a_check)
+    reasons.emplace_back("what the other fragments give fails the shard's checksum");
   fail<Unreadable>("too few sound copies of {} can be reached ({})", batch.whole.name(),
                    fmt::join(reasons, "; "));
 }

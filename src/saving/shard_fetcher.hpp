@@ -3,14 +3,16 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "saving/copy_source.hpp"
+#include "saving/stripe.hpp"
 
 namespace millrace::inline saving::storage {
 
 // It repairs chunk by chunk, so damage in many copies is harmless unless it meets in one stripe.
-// For one thread.
+// Every chunk that it gives has passed the checksum that the solver made. For one thread.
 class ShardFetcher {
  public:
   // More chunks at once would only take more memory.
@@ -30,6 +32,8 @@ class ShardFetcher {
 
  private:
   struct Batch;
+  using Stripes = std::map<Index, Stripe>;
+  using Sums = std::shared_ptr<const ChunkSums>;
   // The first or last chunk of an earlier batch, which a neighbouring box will need too.
   struct Edge {
     ShardId shard;
@@ -41,8 +45,15 @@ class ShardFetcher {
   void keep_edges(const Batch& batch);
   void fetch_whole(Batch& batch, const NodeName& node);
   void fetch_fragments(Batch& batch, const Placement& placement);
+  void gather(const Batch& batch, const Placement& placement, Stripes& stripes);
+  // These give null if they fail.
+  Sums sums_for(Batch& batch, const Placement& placement);
+  Sums fetch_sums(const Batch& batch, const Placement& placement);
+  Sums compute_sums(Batch& batch, const Placement& placement, std::optional<Index> left_out);
   bool is_worth_asking(const NodeName& node, const Copy& copy) const;
-  void run(Batch& batch, std::span<Fetch> fetches);
+  void run(const Batch& batch, std::span<Fetch> fetches);
+  void note(const Fetch& fetch);
+  void add_damage(const NodeName& node, const ShardId& shard, const std::string& what);
   [[noreturn]] void give_up(const Batch& batch, const Placement& placement) const;
 
   CopySource source_;
@@ -51,6 +62,7 @@ class ShardFetcher {
   std::deque<Edge> edges_;                                           // the newest last
   std::map<NodeName, std::string> silent_;                           // and the error
   std::map<std::pair<NodeName, std::string>, std::string> refused_;  // by node and copy
+  std::pair<Copy, Sums> last_sums_;                                  // and their shard
   std::set<std::pair<NodeName, ShardId>> damaged_;
   std::vector<Damage> damage_;
 };

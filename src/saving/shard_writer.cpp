@@ -50,7 +50,7 @@ class Chunker {
   void flush() {
     const Chunks chunks = chunks_at(Chunks(buffer_), 0, full_);
     seal_.apply(first_, chunks);
-    checksum_ = add_to_shard_checksum(checksum_, chunks);
+    checksum_ = add_to_digest(checksum_, chunks);
     sink_(first_, chunks);
     first_ += std::exchange(full_, 0);
   }
@@ -130,7 +130,7 @@ void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,
   // The keeper cannot tell a payload that has changed, so it must not get the end of one.
   std::uint64_t sent = 0;
   pack(copy, payload, [&](Index first, ByteView chunks) {
-    sent = add_to_shard_checksum(sent, chunks);
+    sent = add_to_digest(sent, chunks);
     if (first + chunk_count(chunks) == copy.chunks() && sent != copy.shard_checksum)
       fail("the data of {} changed while it was being sent", copy.name());
     link.send(chunks);

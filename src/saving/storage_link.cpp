@@ -16,7 +16,7 @@ MILLRACE_JSON(StorageRequest, verb, copy, runs, task, addressee, is_committed, o
 MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::ready, "ready"}, {StorageOutcome::done, "done"},
                    {StorageOutcome::failed, "failed"})
-MILLRACE_JSON(StorageReply, outcome, error, damage, missing, failed)
+MILLRACE_JSON(StorageReply, outcome, error, damage, missing, failed, lists_sums, digest)
 
 namespace {
 

@@ -3,7 +3,8 @@
 //
 //   read      reply `ready`, then the chunks of the runs.
 //   store     reply `done` if a sound copy is there. Else `ready`; the caller sends every chunk;
-//             then `done` once they are durable.
+//             then `done` once they are durable. A keeper of an earlier release takes a fragment
+//             without its list of checksums.
 //   protect   reply `done` once the task has succeeded.
 //
 // Any reply may be `failed` instead. Any number of `working` replies may come first, to show life.
@@ -40,7 +41,7 @@ struct StorageRequest {
   // For `store`.
   bool is_committed = false;  // its name is durable already, so a read-only disk can vouch for it
   bool only_checks = false;   // the reply is `failed` in place of `ready`
-  bool is_known_bad = false;  // the keeper has just checked it, and need not again
+  bool is_known_bad = false;  // it has just been found bad, so the keeper does not check it
 };
 
 enum class StorageOutcome { working, ready, done, failed };
@@ -51,6 +52,10 @@ struct StorageReply {
   std::string damage;            // what was wrong with the copy that the keeper had
   bool missing = false;          // it had none
   std::vector<NodeName> failed;  // the nodes on which a task could not store its copies
+
+  // For `store`.
+  bool lists_sums = false;              // true of the copy that it has, or that it is `ready` for
+  std::optional<std::uint64_t> digest;  // of the sound copy that it has
 };
 
 // The keeper answered `failed`.

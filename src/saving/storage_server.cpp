@@ -78,6 +78,7 @@ class Conversation {
 
   void read(const Copy& copy, std::span<const Range> runs) {
     const CopyReader reader(final_path(store_.folder(), copy), copy);
+    reader.require(runs);
     send(link_, StorageReply{StorageOutcome::ready, "", reader.damage()});
     for (const Range& run : runs) {
       for (Index first = run.begin; first < run.end; first += kChunksInFrame) {
@@ -90,12 +91,11 @@ class Conversation {
 
   void store(const StorageRequest& request) {
     const Copy& copy = request.copy;
-    StorageReply reply{StorageOutcome::ready};
+    StorageReply reply{.outcome = StorageOutcome::ready, .lists_sums = copy.lists_sums};
     reply.missing = !may_exist(final_path(store_.folder(), copy));
     if (!request.is_known_bad || is_client()) {
       try {
-        verify_on_disk(store_.folder(), copy, [&] { show_life(); });
-        return vouch_for(request);
+        return vouch_for(request, verify_on_disk(store_.folder(), copy, [&] { show_life(); }));
       } catch (const BadCopy& error) {
         reply.damage = error.what();
       }
@@ -123,15 +123,17 @@ class Conversation {
       fail("{} is here with other contents, which a client may not replace", copy.name());
   }
 
-  void vouch_for(const StorageRequest& request) {
+  void vouch_for(const StorageRequest& request, const Verified& found) {
     store_.note(request.copy.shard.dataset);
     try {
       write(request.copy, [&] { sync_name(store_.folder(), request.copy); });
     } catch (const std::runtime_error&) {
       if (!request.is_committed) throw;
     }
-    store_.note_sound(request.copy);
-    send(link_, StorageReply{StorageOutcome::done});
+    store_.note_sound(found.copy);
+    send(link_, StorageReply{.outcome = StorageOutcome::done,
+                             .lists_sums = found.copy.lists_sums,
+                             .digest = found.digest});
   }
 
   void receive_copy(const Copy& copy, CopyWriter& writer) {

@@ -136,7 +136,9 @@ std::string Client::send(const HttpRequest& request) {
   bool timed_out = false;
   std::string postponement;
   // A try that is given up may still arrive, even after later requests.
-  const httplib::Headers headers{{"Idempotency-Key", to_hex(random_bytes(16))}};
+  httplib::Headers headers{{"Idempotency-Key", to_hex(random_bytes(16))}};
+  if (request.body_checksum)
+    headers.emplace("Body-XXH3", fmt::format("{:016x}", *request.body_checksum));
   for (std::size_t tries = 1;; ++tries) {
     check_();
     Connection& connection = connections_[current_];

@@ -47,6 +47,7 @@ struct HttpRequest {
   std::string body;
   std::string content_type = "application/json";
   double work_seconds = 0;  // how long the leader may rightly take, beyond an ordinary answer
+  std::optional<std::uint64_t> body_checksum;
 };
 
 // For one thread. A request may be sent several times, with one key by which the leader knows it.

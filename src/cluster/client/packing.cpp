@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Index kLanes = 8;
+constexpr Index kMostFetches = 2;
 constexpr Index kValuesInARunOfRows = 200'000;
 
 PackIndex index_of(HeldJob& job, const Part& part) {
@@ -157,9 +158,11 @@ std::vector<PackedRows> write_rows(HeldJob& job, const Path& path) {
 Step pack_held(HeldJob& held, const Path& folder, const Part& part, const FolderLock& lock) {
   PackIndex index = index_of(held, part);
   const std::optional<PackIndex> replaced = pack_to_replace(index, folder);
-  if (!has_sound_data(index, folder)) {
+  for (Index fetches = 0; !has_sound_data(index, folder); ++fetches) {
+    if (fetches == kMostFetches)
+      fail("{} keeps failing its checksums; this machine or that disk is faulty",
+           index.data_path(folder).string());
     fetch_data(held, index, index.data_path(folder), lock);
-    verify_data(index, folder);
   }
   if (part.number == 1) index.rows = write_rows(held, index.rows_path(folder));
   index.write(folder);

@@ -112,7 +112,7 @@ class Unpacking {
       for (const PackedShard& shard : source.shards) {
         if (shard.dataset != number || !missing.contains(shard.shard)) continue;
         slabs.push_back({shard.shard, pack_.record_of(shard).bytes});
-        payloads[shard.shard] = payload_in(source.data, shard.offset, slabs.back().bytes);
+        payloads[shard.shard] = payload_in(source.data, pack_, shard);
       }
     }
     send_slabs(transfer_, opened.at("upload"), slabs,

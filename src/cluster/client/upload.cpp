@@ -101,6 +101,23 @@ std::uint64_t send_directly(Transfer& transfer, const Json& place, Index bytes,
   return copy.shard_checksum;
 }
 
+// The coordinator makes the shard's checksum, so another guards the bytes until then.
+void relay(Transfer& transfer, const std::string& path, Index bytes, const Payload& payload) {
+  std::string body;
+  body.reserve(bytes);
+  payload([&](ByteView run) { body.append(text_of(run)); });
+  const std::uint64_t sum = checksum(bytes_of(body));
+  payload([rest = std::string_view(body)](ByteView run) mutable {
+    if (!rest.starts_with(text_of(run))) fail("the data changed while it was being sent");
+    rest.remove_prefix(run.size());
+  });
+  transfer.carry({.method = "PUT",
+                  .path = path,
+                  .body = std::move(body),
+                  .content_type = "application/octet-stream",
+                  .body_checksum = sum});
+}
+
 // Null if the workers are out of reach.
 Json direct_place(Transfer& transfer, const std::string& path) {
   Json place;
@@ -192,10 +209,7 @@ void send_slabs(Transfer& transfer, const std::string& upload, std::span<const S
     }
     if (is_stored) return;
     if (!turn) turn = take_turn();
-    std::string body;
-    body.reserve(bytes);
-    open(number)([&](ByteView run) { body.append(text_of(run)); });
-    transfer.carry({"PUT", path, std::move(body), "application/octet-stream"});
+    relay(transfer, path, bytes, open(number));
   });
 }
 

@@ -134,14 +134,21 @@ PackIndex PackIndex::read(const Path& path) {
   return decode<PackIndex>(bytes_of(text.substr(text.find('\n') + 1)));
 }
 
-Payload payload_in(const File& data, Index offset, Index bytes) {
-  return [&data, offset, bytes](const auto& add) {
-    Bytes run;
-    for (Index done = 0; done < bytes; done += std::ssize(run)) {
-      run.resize(std::min(kReadBytes, bytes - done));
-      data.read_at(offset + done, run);
-      add(run);
-    }
+Payload payload_in(const File& data, const PackIndex& index, const PackedShard& shard) {
+  const Copy whole = Copy::whole(index.datasets[shard.dataset].manifest.id, index.record_of(shard));
+  return [&data, whole, offset = shard.offset](const auto& add) {
+    const Payload read = [&](const auto& add_to_checksum) {
+      Bytes run;
+      for (Index done = 0; done < whole.shard_bytes; done += std::ssize(run)) {
+        run.resize(std::min(kReadBytes, whole.shard_bytes - done));
+        data.read_at(offset + done, run);
+        add(run);
+        add_to_checksum(run);
+      }
+    };
+    if (shard_checksum(whole.shard, whole.shard_bytes, read) != whole.shard_checksum)
+      refuse(data.path(), "fails the checksum of shard {} of {}", whole.shard.rank,
+             whole.shard.dataset.text());
   };
 }
 
@@ -149,11 +156,7 @@ void verify_data(const PackIndex& index, const Path& folder) {
   const File data = open_sized(index.data_path(folder), index.data_bytes());
   const std::vector<PackedShard> shards = index.shards();
   for_each_in_lanes(0, std::ssize(shards), kCheckingLanes, [&](Index number) {
-    const ShardRecord& record = index.record_of(shards[number]);
-    const ShardId id{index.datasets[shards[number].dataset].manifest.id, record.rank};
-    if (shard_checksum(id, record.bytes, payload_in(data, shards[number].offset, record.bytes)) !=
-        record.checksum)
-      refuse(data.path(), "fails the checksum of shard {} of {}", id.rank, id.dataset.text());
+    payload_in(data, index, shards[number])([](ByteView) {});
   });
 }
 

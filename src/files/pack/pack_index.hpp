@@ -60,7 +60,9 @@ struct PackIndex {
   static PackIndex read(const Path& path);
 };
 
-Payload payload_in(const File& data, Index offset, Index bytes);
+// From the part's file of data. Each reading of it ends by throwing BadInput, unless what it gave
+// has the shard's checksum.
+Payload payload_in(const File& data, const PackIndex& index, const PackedShard& shard);
 
 // Reads all of the part's shards, and throws BadInput unless each has its manifest's checksum.
 void verify_data(const PackIndex& index, const Path& folder);

@@ -103,13 +103,18 @@ TEST(Formats, AManifestOfFourThousandShardsTakesAFewMegabytesAndARankIsSentTwoSh
   EXPECT_EQ(manifest.part_for({manifest.shards[2000].pieces[0].box}).shards.size(), 2);
 }
 
-TEST(Formats, TheStoredBytesAreThoseOfVersionOne) {
+TEST(Formats, TheStoredBytesAreThoseOfVersionTwoAndWithoutTheListsOfVersionOne) {
   StorageCluster cluster(11);
   const ShardRecord record = cluster.save(kSave, {{{0, 9}, {0, 17}, {0, 101}}}).shards.front();
-  std::uint64_t sum = 0;
-  for (const auto& [node, copy] : copies_of(kSave, record))
-    sum = checksum(bytes_of(read_file(cluster.path_of(node, copy))), sum);
-  EXPECT_EQ(sum, 7282806732232170917U);
+  std::uint64_t second = 0, first = 0;
+  for (const auto& [node, copy] : copies_of(kSave, record)) {
+    const Path path = cluster.path_of(node, copy);
+    second = checksum(bytes_of(read_file(path)), second);
+    drop_list(path, copy);
+    first = checksum(bytes_of(read_file(path)), first);
+  }
+  EXPECT_EQ(second, 15201030900545785562U);
+  EXPECT_EQ(first, 7282806732232170917U);
 }
 
 }  // namespace

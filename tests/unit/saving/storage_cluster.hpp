@@ -98,6 +98,13 @@ inline void flip_byte(const Path& path, Index offset) {
   file.write_at(offset, byte);
 }
 
+// Makes a fragment's file as it is in format 1.
+inline void drop_list(const Path& path, const Copy& copy) {
+  const Copy old = copy.with_list(false);
+  File(path, O_WRONLY).write_at(0, old.header());
+  std::filesystem::resize_file(path, old.file_bytes());
+}
+
 template <class Condition>
 bool eventually(const Condition& condition) {
   const double deadline = monotonic_seconds() + 60;

@@ -170,6 +170,24 @@ TEST(Verdicts, NoFlippedBitOfAHeaderCostsTheChunks) {
   EXPECT_TRUE(is_read_and_reported(Bytes(kCopyHeaderBytes)));
 }
 
+TEST(Verdicts, NoFlippedBitOfAFragmentsVersionCostsItsChunks) {
+  StorageCluster cluster(5);
+  const ShardRecord record = cluster.save(kSave, {kBlock}).shards.front();
+  const auto [node, copy] = copies_of(kSave, record).back();
+  const Path path = cluster.path_of(node, copy);
+  for (const bool has_list : {true, false}) {
+    if (!has_list) drop_list(path, copy);
+    for (int bit = 0; bit < 8; ++bit) {
+      Bytes header = copy.with_list(has_list).header();
+      header[std::string_view("millrace copy ").size()] ^= 1 << bit;
+      File(path, O_WRONLY).write_at(0, header);
+      const CopyReader reader(path, copy);
+      EXPECT_THAT(reader.damage(), HasSubstr("header"));
+      EXPECT_EQ(reader.copy(), copy.with_list(has_list));
+    }
+  }
+}
+
 TEST(Verdicts, ACopyWithOtherContentsOrANewerFormatIsNotRead) {
   StorageCluster cluster(1);
   const Manifest manifest = cluster.save(kSave, {kBlock});

@@ -236,7 +236,11 @@ HttpResponse upload_slab(const Call& call) {
     if (std::ssize(body) != record.bytes)
       fail<BadInput>("slab {} needs {} bytes, not {}", record.rank, record.bytes, body.size());
     const Payload payload = [body](const auto& add) { add(body); };
-    return with_place(call, shard_checksum(place.shard, record.bytes, payload),
+    const std::uint64_t sum = shard_checksum(place.shard, record.bytes, payload);
+    const std::string& given = call.request.body_checksum;
+    if (!given.empty() && given != fmt::format("{:016x}", checksum(body)))
+      fail<BadInput>("slab {} was damaged on its way; send it again", record.rank);
+    return with_place(call, sum,
                       [&](const SlabPlace& fixed) { return store_slab(call, fixed, payload); });
   });
 }

@@ -75,6 +75,7 @@ IncomingRequest head_of(const http::request_header<>& head) {
   if (const std::string_view given = head[http::field::authorization]; given.starts_with(kScheme))
     request.token = given.substr(kScheme.size());
   request.folder = std::string_view(head[kFolderHeader]);
+  request.body_checksum = std::string_view(head["Body-XXH3"]);
   request.key = std::string_view(head["Idempotency-Key"]);
   if (request.key.size() > kLongestKey)
     fail<BadInput>("an Idempotency-Key may have at most {} bytes", kLongestKey);

@@ -16,8 +16,9 @@ struct IncomingRequest {
   std::map<std::string, std::string> query;
   std::string token;  // from "Authorization: Bearer"
   std::string body;
-  std::string key;     // from "Idempotency-Key"
-  std::string folder;  // the client's local_identity
+  std::string key;            // from "Idempotency-Key"
+  std::string folder;         // the client's local_identity
+  std::string body_checksum;  // from "Body-XXH3"
 };
 
 inline constexpr const char* kJsonType = "application/json";
