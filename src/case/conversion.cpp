@@ -250,12 +250,15 @@ Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from
 }
 
 void require_stated_turn(const Conversion& conversion, const Case& child) {
-  if (conversion.is_reversed() && !child.initial.turn_round)
-    fail<BadInput>(
-        "this case drives the flow the other way. Set initial.scale = 1 to take the field as it "
-        "is, so that the new drive slows and reverses it, or initial.turn_round = true to begin "
-        "with it turned half round and multiplied by {:.4g}",
-        -conversion.factor);
+  if (!conversion.is_reversed() || child.initial.turn_round) return;
+  // A flow rate leaves a field no time to slow down.
+  fail<BadInput>(
+      "this case drives the flow the other way. Set initial.turn_round = true to begin with the "
+      "field turned half round and multiplied by {:.4g}{}",
+      -conversion.factor,
+      child.flow.bulk_velocity ? ""
+                               : ", or initial.scale = 1 to take it as it is, so that the new "
+                                 "drive slows and reverses it");
 }
 
 }  // namespace millrace::inline cases

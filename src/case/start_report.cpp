@@ -110,8 +110,8 @@ StartReport report_on_branch(const Conversion& conversion, const Case& parent, c
 }
 
 std::string text_of(const StartReport& report) {
-  if (report.changes.empty()) return "it is taken as it is";
   std::string text = fmt::to_string(fmt::join(report.changes, ". "));
+  if (text.empty()) return "it is taken as it is";
   text.front() = static_cast<char>(std::tolower(static_cast<unsigned char>(text.front())));
   return text;
 }

@@ -162,8 +162,9 @@ void require_flow_along_drive(const Survey& survey, const Grid& grid, const Case
   if (found[across] > std::max(found[along], 2 * driven[across] + swing))
     fail(
         "its mean flow is along {}, at {:.3g} in the root mean square, and this case is driven "
-        "along {}. Exchange its axes x and z, and u and w; if it is meant, set initial.scale = 1",
-        "xz"[across], found[across], "xz"[along]);
+        "along {}. Exchange its axes x and z, and u and w{}",
+        "xz"[across], found[across], "xz"[along],
+        settings.flow.bulk_velocity ? "" : "; if it is meant, set initial.scale = 1");
   if (!settings.flow.bulk_velocity && bulk_tells_units(settings) &&
       std::abs(scale * survey.bulk_velocity) < found[0] / 2 && found[0] > found[1] &&
       !is_buoyant(settings))

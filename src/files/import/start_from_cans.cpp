@@ -55,7 +55,7 @@ class CansRestart : public StoredVelocity {
     frame_ = frame;
     const Part& u = parts_.at("u");
     std::vector<std::string> changes{
-        fmt::format("It is CaNS's {:.100} of step {}, with CaNS's {} as z", u.file_name,
+        fmt::format("It is CaNS's {:.40} of step {}, with CaNS's {} as z", u.file_name,
                     u.array->moment().step, is_mirrored_ ? "-y" : "y")};
     if (frame_ != 0 && !settings.flow.bulk_velocity)
       changes.push_back(fmt::format("It is in a moving frame, so {:.4g} is added to u", -frame_));
