@@ -128,7 +128,7 @@ class Planner {
     if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
     const Protection protection = protection_at(placement, means_.sites);
     const Merit merit = merit_of(protection, placement);
-    if (!(protection >= present_) || merit <= best_merit_) return;
+    if (protection.workers < 0 || !(protection >= present_) || merit <= best_merit_) return;
     best_merit_ = merit;
     best_ = trimmed(placement);
   }
@@ -252,7 +252,7 @@ Placement only_where(Placement placement, const std::function<bool(const NodeNam
 Protection protection_at(const Placement& placement, const Sites& sites) {
   std::vector<StorageNode> nodes;
   for (const NodeName& node : nodes_of(placement))
-    if (const auto site = sites.find(node); site != sites.end())
+    if (const auto site = sites.find(node); site != sites.end() && !site->second.is_doomed)
       nodes.push_back({node, site->second.rack});
   return protection_of({&placement, 1}, nodes);
 }

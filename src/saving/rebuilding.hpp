@@ -13,6 +13,7 @@ namespace millrace::inline saving {
 struct Site {
   std::string rack;
   bool is_leaving = false;  // its copies should move, if that costs no protection
+  bool is_doomed = false;   // it is leaving with its disk, so its copies give no protection
 };
 using Sites = std::map<NodeName, Site>;
 

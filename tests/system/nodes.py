@@ -24,11 +24,11 @@ class Nodes(contextlib.ExitStack):
     def data(self, name):
         return self.cluster.folder / "nodes" / name
 
-    def start(self, *names, **options):
+    def start(self, *names, arguments=(), **options):
         for name in names:
             role = name.partition("-")[0]
             words = [role, "--data", self.data(name), "--name", name]
-            words += ["--cluster", self.cluster.folder]
+            words += ["--cluster", self.cluster.folder, *arguments]
             words += ["--threads", 1] if role == "worker" else []
             log = self.enter_context(open(self.cluster.folder / "logs" / f"{name}.log", "a"))
             self.enter_context(background(*words, stderr=log, start_new_session=True, **options))

@@ -170,7 +170,7 @@ def test_a_run_without_workers_waits_for_them(case, out):
     assert [row["step"] for row in read_rows(out)] == list(range(1, rows_written(out) + 1))
 
 
-def test_a_blow_up_fails_with_its_step_and_is_not_retried(case, out):
+def test_a_blow_up_fails_with_its_step_once_it_has_repeated(case, out):
     path = case(time={"steps": 1000, "dt": 5.0})
     first = millrace("run", path, "--out", out, status=1).stderr.splitlines()[-1]
     assert re.search(r"step \d+", first) and "dt" in first

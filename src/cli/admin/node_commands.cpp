@@ -27,6 +27,7 @@ struct NodeOptions {
   std::string host;
   Index port = 0;
   Index threads = available_cores();
+  bool is_ephemeral = false;
 };
 
 std::string host_name() {
@@ -89,7 +90,8 @@ void worker(const NodeOptions& options) {
               .known_as = known_as,
               .port = static_cast<std::uint16_t>(options.port),
               .threads = static_cast<int>(options.threads),
-              .fingerprint = fingerprint});
+              .fingerprint = fingerprint,
+              .is_ephemeral = options.is_ephemeral});
 }
 
 }  // namespace
@@ -118,7 +120,9 @@ std::vector<Command> node_commands() {
         {"--rack", &options->rack, "Shared by machines that can fail together"},
         {"--host", &options->host, "The address to listen on; by default towards the coordinators"},
         {"--port", &options->port, "Listen on this port and the next; by default on free ones"},
-        {"--threads", &options->threads, "Threads to compute with; by default one for each core"}},
+        {"--threads", &options->threads, "Threads to compute with; by default one for each core"},
+        {"--ephemeral", &options->is_ephemeral,
+         "Its disk is lost when it stops, so SIGTERM first copies its data elsewhere"}},
        [options] { worker(*options); }},
   };
 }

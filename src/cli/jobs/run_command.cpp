@@ -160,6 +160,9 @@ class Run {
   void resume(Client& client) {
     const Json before = client.get(job());
     if (before.at("state") == "cancelled" || before.value("blown_up", false)) return;
+    // Whoever runs it again has been told of the faults, and is this cluster's administrator.
+    for (const std::string& name : workers_drained_for_wrong_bits(client))
+      client.order(node_path(name) + "/drain", {{"undo", true}});
     client.order(job() + "/amend", case_request(input_));
     tell_of_passed_snapshots(before, client.get(job()));
     if (client.order(job() + "/resume", {{"new_realisation", options_.new_realisation}})
@@ -183,7 +186,7 @@ class Run {
       for (const Row& row : follower.poll()) diagnostics.add(row);
       follower.caught_up() ? diagnostics.trim() : diagnostics.flush();
       reap_children();
-      if (follower.is_paused() && !pausing) require_way_on(client.get(job()));
+      if (follower.is_paused() && !pausing) require_way_on(client);
     }
     diagnostics.sync();
     stop_if_moved(own);
@@ -211,8 +214,24 @@ class Run {
         own.place().string(), own.place().parent_path().string());
   }
 
-  static void require_way_on(const Json& status) {
-    if (status.at("state") != "paused" || status.at("departed_step").is_null()) return;
+  static std::vector<std::string> workers_drained_for_wrong_bits(Client& client) {
+    std::vector<std::string> names;
+    for (const Json& node : client.get("/v1/nodes"))
+      if (node.value("strikes", Json()) > 0 &&
+          node.at("state").get<std::string>().starts_with("drain"))
+        names.push_back(node.at("name"));
+    return names;
+  }
+
+  void require_way_on(Client& client) const {
+    const Json status = client.get(job());
+    if (status.at("state") != "paused") return;
+    if (!workers_drained_for_wrong_bits(client).empty())
+      fail(
+          "this machine has given wrong bits twice, so test its memory and processor. Those errors "
+          "were caught, and the same command goes on from the save of step {}, here or elsewhere",
+          status.at("saved_step").get<Index>());
+    if (status.at("departed_step").is_null()) return;
     const Json& build = status.at("shown_by");
     fail(
         "steps {} to {} were shown but not saved, and step {} came out differently this time. "

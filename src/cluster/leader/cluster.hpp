@@ -46,8 +46,8 @@ struct Worker {
   JobId standby_for;  // the job for which it keeps a solver ready
   double standby_until = kLongAgo;
 
-  double strikes = 0;  // failures laid at its door, fading with age
-  double struck_at = kLongAgo;
+  double demerits = 0;  // failures laid at its door, fading with age
+  double demerit_at = kLongAgo;
   double unfit_until = kLongAgo;  // to be given fragments, where others will do as well
   std::set<NodeName> unreached;   // holders on which it has failed to store a copy
   double unreached_until = kLongAgo;
@@ -87,6 +87,8 @@ struct Worker {
   bool is_healthy() const { return !record.down && !record.drained && !is_outdated(); }
   // For its processor or its link.
   bool is_named() const { return !record.slow.empty() && record.slow != "disk"; }
+  // Its disk is about to go, so its copies can be read but give no protection.
+  bool is_doomed() const { return record.drain_causes.contains(DrainCause::notice); }
   bool up() const { return heard && !record.down; }
 };
 

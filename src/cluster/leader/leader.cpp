@@ -1,6 +1,7 @@
 #include "cluster/leader/leader.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/repair.hpp"
@@ -52,6 +53,8 @@ void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& re
   if (report.rank == Rank(0) && report.status.seconds_per_step > 0)
     job->seconds_per_step = report.status.seconds_per_step;
   if (report.rank == Rank(0)) charge_up_to(cluster, *job, report.seconds);
+  // No row or shard that comes with an alarm is trusted.
+  if (report.status.alarm) return take_status(cluster, *job, report.rank, report.status);
   if (report.rank == Rank(0)) take_rows(cluster, *job, report.rows);
   if (job->run) take_save_report(cluster, *job, report);
   commit_ready_save(cluster, *job);
@@ -197,10 +200,7 @@ bool Leader::on_heartbeat(double now, Heartbeat heartbeat) {
 
   worker.rights = heartbeat.rights;
   take_disk_report(cluster, worker, heartbeat);
-  if (std::exchange(worker.leaving, heartbeat.leaving) != heartbeat.leaving) {
-    worker.leaving_since = cluster.now;
-    cluster.reschedule = true;
-  }
+  take_notice(cluster, worker, heartbeat.leaving);
   worker.running.reset();
   worker.reported.clear();
   for (const AttemptReport& report : heartbeat.ranks) {

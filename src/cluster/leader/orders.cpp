@@ -2,6 +2,7 @@
 
 #include "analysis/converted.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -40,6 +41,8 @@ Assignment bare_assignment(const Job& job, const Worker& worker, Rank rank) {
                         .shown = attempt.replay_to,
                         .on_trial = attempt.shown_by.has_value(),
                         .shown_sizes = sizes_to_repeat(job)};
+  assignment.excused_until = record.progress.inquiry.excused_until;
+  assignment.needs_new_solver = !record.progress.inquiry.findings.empty();
   if (attempt.shown_with) assignment.settings.output = attempt.shown_with->output;
   for (const Rank peer : attempt.layout.reachable(rank))
     assignment.peers[peer] = attempt.members[peer.value].mesh;
@@ -196,6 +199,8 @@ Orders orders_for(const Cluster& cluster, const Worker& worker) {
     orders.rehearsal = rehearsal_for(cluster, worker);
   }
   orders.stays_for_saves = may_be_needed_as_holder(cluster, worker);
+  orders.is_released = worker.is_doomed() && !is_in_use(cluster, worker);
+  orders.hurries = has_copies_to_rescue(cluster, worker);
   orders.tries_disk = worker.unfit_until > cluster.now || holds_up_a_save(cluster, worker);
   orders.measures_speed = may_have_recovered(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) orders.repairs.push_back(repair);

@@ -39,15 +39,18 @@ MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, don
               repeated)
 MILLRACE_JSON(Detour, attempt, step, last)
 MILLRACE_JSON(SavePoint, save, row, met_error, protection, detours)
-MILLRACE_JSON(Progress, horizon, is_called_off, saved_protection, detours, orders, fallbacks, lost,
-              unannounced, transfers, state, reason, cause, active, blown_up, attempt, live, stop,
-              verified, abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step,
-              started, ended, departed, may_break, breaks, met_error, overtaken, asked_again,
-              was_queued, waits_after, pauses_repaid, shrank_at, awaits_replay)
+MILLRACE_JSON(Progress, inquiry, horizon, is_called_off, saved_protection, detours, orders,
+              fallbacks, lost, unannounced, transfers, state, reason, cause, active, blown_up,
+              attempt, live, stop, verified, abandoned, save, saved_row, saved_date, save_seconds,
+              seconds_per_step, started, ended, departed, may_break, breaks, met_error, overtaken,
+              asked_again, was_queued, waits_after, pauses_repaid, shrank_at, awaits_replay)
 MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release, deleters, moved_in_era,
               former_holders, lists_former_holders)
-MILLRACE_JSON(WorkerRecord, orders, info, down, drained, restarted, slow, slow_since, measured,
-              damaged, speed, down_since, down_cause)
+MILLRACE_JSON(Strike, attempt, step)
+MILLRACE_JSON_ENUM(DrainCause, {DrainCause::administrator, "administrator"},
+                   {DrainCause::wrong_bits, "wrong_bits"}, {DrainCause::notice, "notice"})
+MILLRACE_JSON(WorkerRecord, drain_causes, strikes, orders, info, down, drained, restarted, slow,
+              slow_since, measured, damaged, speed, down_since, down_cause)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Charge, attempt, seconds)
 MILLRACE_JSON(FailureCount, failures, machine_seconds)

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "case/start_report.hpp"
+#include "cluster/leader/jobs/findings.hpp"
 #include "cluster/protocol/heartbeat.hpp"
 #include "saving/placement.hpp"
 
@@ -265,6 +266,7 @@ struct Progress {
   std::optional<Step> departed;  // the shown step that the last attempt could not compute again
   bool may_break = false;        // its user would give up the unsaved steps
   std::vector<Break> breaks;
+  Inquiry inquiry;
 
   // These five are its last SavePoint.
   std::optional<DatasetId> save;
@@ -349,12 +351,26 @@ struct DatasetRecord {
   Index release = 0;       // that wrote it, as kAssignmentVersion counts them, if that is known
 };
 
+// One time that a machine gave wrong bits.
+struct Strike {
+  AttemptId attempt;
+  Step step;
+};
+
+enum class DrainCause {
+  administrator,
+  wrong_bits,
+  notice,  // it has been told to end, and will lose its disk
+};
+
 struct WorkerRecord {
   WorkerInfo info;
   bool down = false;
   double down_since = 0;  // a steady date
   std::string down_cause;
   bool drained = false;
+  std::set<DrainCause> drain_causes;  // while it is drained; none stands for the administrator
+  std::vector<Strike> strikes;        // since the administrator last cleared it
   double restarted = 0;   // the steady date when it was last found with a new process or disk
   std::string slow;       // the resource by which it last held a job back
   double slow_since = 0;  // a steady date

@@ -17,6 +17,7 @@
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/machines/strikes.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 
 namespace millrace::leader {
@@ -301,14 +302,16 @@ Json workers_view(const Cluster& cluster) {
     entry["free_disk_bytes"] = worker.free_disk_bytes;
     entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
     entry["damaged"] = worker.record.damaged;
+    entry["strikes"] = worker.record.strikes.size();
+    entry["ephemeral"] = info.is_ephemeral;
     const bool odd = !kinds.empty() && !worker.record.down && !worker.is_outdated() &&
                      !worker.has(kinds.front().first);
-    std::string note = standing_note(cluster, worker);
+    std::vector<std::string> notes{strikes_note(worker), standing_note(cluster, worker)};
     if (odd)
-      note +=
-          fmt::format("{}its build or arithmetic differs from most, so it cannot share their jobs",
-                      note.empty() ? "" : "; ");
-    entry["note"] = note;
+      notes.emplace_back(
+          "its build or arithmetic differs from most, so it cannot share their jobs");
+    std::erase(notes, "");
+    entry["note"] = fmt::to_string(fmt::join(notes, "; "));
   }
   return view;
 }

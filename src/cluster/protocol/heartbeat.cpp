@@ -34,7 +34,7 @@ void read_list(const Json& json, const char* first, std::vector<T>& list) {
 
 MILLRACE_JSON(WorkerInfo, gives_verdicts, name, rack, boot_id, disk_id, storage, mesh, pid,
               data_dir, build, fingerprint, threads, memory_bytes, disk_bytes, moves_ranks,
-              assignment_version)
+              assignment_version, is_ephemeral)
 MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards, joined)
 MILLRACE_JSON(Repair, id, task)
 MILLRACE_JSON(RepairReport, id, result)
@@ -45,7 +45,7 @@ JSON_WITH_LIST(Heartbeat, ranks, "attempt", rights, info, term, free_disk_bytes,
 MILLRACE_JSON(Duty, id, assignment, directive, placement, directory, joined, rank)
 JSON_WITH_LIST(Orders, duties, "duty", era, rights_until, term, repairs, dead, mark, keeps_solver,
                measures_speed, rehearsal, heartbeat_seconds, to_list, settled_losses,
-               stays_for_saves, tries_disk)
+               stays_for_saves, tries_disk, is_released, hurries)
 MILLRACE_JSON(CoordinatorReply, orders, refusal, ages, backlog)
 
 }  // namespace millrace::inline protocol

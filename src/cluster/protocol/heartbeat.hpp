@@ -38,6 +38,7 @@ struct WorkerInfo {
   bool moves_ranks = false;  // it can give or take a rank of a running attempt, without a save
   Index assignment_version = 1;
   bool gives_verdicts = false;  // on each copy of a repair; and it can check another's shard
+  bool is_ephemeral = false;    // it loses its disk when it stops
   bool operator==(const WorkerInfo&) const = default;
 };
 
@@ -124,6 +125,8 @@ struct Orders {
   std::vector<Index> settled_losses;   // of its last heartbeat; no record counts on those copies
   bool stays_for_saves = false;        // if it is told to end, since a job's last save may need it
   bool tries_disk = false;             // a copy has failed on it, or is late
+  bool is_released = false;  // it is ephemeral and has been told to end, and nothing needs it now
+  bool hurries = false;      // its repairs rescue copies, so they make no way for the steps
 };
 
 // A coordinator's frame to a worker.

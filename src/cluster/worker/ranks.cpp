@@ -32,7 +32,6 @@ void Ranks::obey(const Orders& orders) {
 
 void Ranks::tend() {
   for (AttemptRun& run : runs_) run.tend();
-  parts_.keeper.make_way_for(foreground());
 }
 
 // One rank may be stepping while another starts, or waits to take over.

@@ -47,6 +47,7 @@ class Worker {
     while (!may_end()) {
       inbox_.run(Seconds(std::min(line_.delay(has_news_), kLongestWaitSeconds)));
       ranks_.tend();
+      keeper_.make_way_for(hurries_ || is_doomed() ? Foreground{} : ranks_.foreground());
       if (line_.delay(has_news_) <= 0) line_.send(heartbeat());
     }
   }
@@ -83,6 +84,7 @@ class Worker {
         ranks_({{}, info_.name, storage_, key_.secret, options.threads, info_.mesh},
                {inbox_, network_, keeper_, port_, has_news_}) {
     info_.gives_verdicts = true;
+    info_.is_ephemeral = options.is_ephemeral;
     info_.disk_id = keeper_.disk_id();
     info_.disk_bytes = keeper_.total_bytes();
     spdlog::info("worker {} of build {} is at {}", info_.name, info_.build, info_.storage.text());
@@ -95,13 +97,16 @@ class Worker {
     if (stop_signals == 0) return false;
     if (stop_signals > 1) return true;
     if (!leaving_since_) {
-      if (ranks_.empty())
+      if (info_.is_ephemeral)
+        spdlog::info("ending once all that this disk holds has been copied elsewhere");
+      else if (ranks_.empty())
         spdlog::info("ending once no job's last save needs this disk");
       else
         spdlog::info("ending once job {} has saved", ranks_.job());
       leaving_since_ = monotonic_seconds();
       has_news_ = true;
     }
+    if (is_doomed()) return may_take_its_disk();
     const double waited = monotonic_seconds() - *leaving_since_;
     // A job may have begun since its last orders.
     const bool awaits_orders =
@@ -111,10 +116,20 @@ class Worker {
            line_.seconds_without_quorum() > kQuorumPatienceSeconds;
   }
 
+  bool is_doomed() const { return info_.is_ephemeral && leaving_since_; }
+
+  // Nothing is gained by going before the notice runs out, so this has no limit of time.
+  bool may_take_its_disk() const {
+    return is_released_ || (line_.seconds_without_quorum() > kQuorumPatienceSeconds &&
+                            ranks_.empty() && keeper_.inventory().empty());
+  }
+
   void obey(const Orders& orders, bool fresh) {
     if (fresh) has_news_ = true;
     ranks_.obey(orders);
     stays_for_saves_ = orders.stays_for_saves;
+    is_released_ = orders.is_released;
+    hurries_ = orders.hurries;
     ordered_at_ = monotonic_seconds();
     if (orders.measures_speed) probe_.start_if_due();
     if (orders.tries_disk) disk_probe_.start_if_due();
@@ -192,6 +207,8 @@ class Worker {
   DiskProbe disk_probe_{storage_};
   std::optional<double> leaving_since_;
   bool stays_for_saves_ = false;
+  bool is_released_ = false;
+  bool hurries_ = false;
   double ordered_at_ = 0;
   Index era_ = 0;
   Repairs repairs_;

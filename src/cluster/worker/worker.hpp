@@ -18,9 +18,11 @@ struct WorkerOptions {
   std::uint16_t port = 0;  // for storage; solvers take the next. 0 takes free ones
   int threads = 1;
   std::string fingerprint;
+  bool is_ephemeral = false;  // it loses its disk when it stops
 };
 
-// Runs until SIGTERM or SIGINT. A worker needs no orderly end: killing it is as safe.
+// Runs until SIGTERM or SIGINT. A worker that keeps its disk needs no orderly end: killing it is as
+// safe.
 void run_worker(const WorkerOptions& options);
 
 }  // namespace millrace::inline worker

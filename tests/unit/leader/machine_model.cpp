@@ -70,7 +70,7 @@ void Machines::start(Machine& machine) {
   machine.term = 0;
   machine.leaving = machine.has_refused = false;
   machine.frozen_until = 0;
-  machine.stays_for_saves = false;
+  machine.stays_for_saves = machine.is_released = false;
   machine.disk_tried_at.reset();
   machine.info.boot_id = std::to_string(machine.info.pid = ++boots_);
 }

@@ -60,6 +60,9 @@ void set_phase(Solver& solver, SolverPhase phase, const std::string& reason = ""
                std::optional<Rank> suspect = {});
 void show_first_failure(Solver& solver);
 
+// How a wrong bit comes to light.
+enum class Symptom { exact_alarm, inexact_alarm, blow_up, row_is_not_finite };
+
 struct Machine {
   WorkerInfo info;
   std::set<CopyId> disk;
@@ -85,13 +88,19 @@ struct Machine {
   Index foreign_bytes = 0;              // of other programs' files
   Index stored_bytes = 0;               // the part of those that it reports as copies
   bool crashes_solvers = false;
-  bool flips_a_bit = false;
-  double absent_at = -1e9;  // when the leader last could not have counted on its disk
+  bool flips_a_bit = false;      // in its next step, and no check sees that
+  std::optional<Symptom> errs;   // likewise, but it shows at once
+  bool always_errs = false;      // so `errs` holds for every step
+  bool miscomputes = false;      // every step, unseen, and the same way for the same pencil
+  std::set<AttemptId> erred_in;  // by `errs`
+  double absent_at = -1e9;       // when the leader last could not have counted on its disk
 
   Mark mark;  // on its disk
   Index term = 0;
   bool leaving = false;
   bool stays_for_saves = false;
+  bool is_released = false;
+  bool hurries = false;
   std::list<Solver> solvers;
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
   std::vector<DatasetId> to_list;
@@ -115,7 +124,9 @@ class Machines {
   double handover_seconds = 1;
   Index handovers = 0;
   std::optional<Step> blow_up_at;
-  std::optional<Step> converges_at;  // for a case that asks for that
+  std::optional<Step> solvers_blow_up_at;  // and say so, instead of giving a row that is not finite
+  std::function<std::optional<Alarm>(Step)> flows_alarm;  // which any machine would raise
+  std::optional<Step> converges_at;                       // for a case that asks for that
   bool saves_each_snapshot = false;  // and not only those that fall on some other save
   bool rounds_times = true;          // as 0.2.0 did not
   Index snapshot_lead = 0;           // in steps, as a build that rounds its times has
@@ -153,6 +164,7 @@ class Machines {
   bool waits_for_silence(Solver& solver, const DatasetId& id) const;
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
+  bool stops_for_wrong_numbers(Team& team, Row& row) const;
   bool has_converged(const Team& team) const;
   bool is_at_end(const Team& team) const;
   void save(Team& team, bool last);

@@ -105,6 +105,8 @@ void Machines::obey(Machine& machine, const Orders& orders) {
   if (orders.tries_disk) machine.disk_tried_at = machine.disk_tried_at.value_or(now_);
   machine.measures_speed = orders.measures_speed;
   machine.stays_for_saves = orders.stays_for_saves;
+  machine.is_released = orders.is_released;
+  machine.hurries = orders.hurries;
   machine.keeps_solver = orders.keeps_solver;
   machine.rehearses = orders.rehearsal.has_value();
   for (const Duty& duty : orders.duties) {

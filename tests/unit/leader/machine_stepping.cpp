@@ -133,14 +133,52 @@ void Machines::save(Team& team, bool last) {
   for (Solver* const solver : team.ranks) write_shard(*solver, notice);
 }
 
+bool Machines::stops_for_wrong_numbers(Team& team, Row& row) const {
+  const auto raise = [&](Solver& solver, const Alarm& alarm) {
+    solver.report.status.alarm = alarm;
+    set_phase(solver, SolverPhase::wrong_bits, "a check failed", solver.report.rank);
+    return true;
+  };
+  const auto blow_up = [&](Rank worst) {
+    for (Solver* const solver : team.ranks)
+      set_phase(*solver, SolverPhase::blown_up, fmt::format("it blew up at step {}", row.step),
+                worst);
+    return true;
+  };
+  for (Solver* const solver : team.ranks) {
+    Machine& machine = *solver->machine;
+    const std::optional<Symptom> symptom = machine.errs;
+    if (!symptom) continue;
+    if (!machine.always_errs) machine.errs.reset();
+    machine.erred_in.insert(solver->report.id);
+    row.max_divergence += static_cast<double>(solver->report.id.attempt.value);
+    if (symptom == Symptom::blow_up) return blow_up(solver->report.rank);
+    if (symptom == Symptom::row_is_not_finite) {
+      row.cfl = std::nan("");
+      return false;
+    }
+    // A real solver keeps this row back, and the leader must not depend on that.
+    if (solver == team.ranks[0]) solver->report.rows.push_back(row);
+    const bool is_exact = symptom == Symptom::exact_alarm;
+    return raise(*solver, {row.step, is_exact, is_exact ? 0 : row.max_divergence});
+  }
+  if (row.step == blow_up_at) row.cfl = std::nan("");
+  if (row.step == solvers_blow_up_at) return blow_up(Rank(0));
+  const std::optional<Alarm> alarm = flows_alarm ? flows_alarm(row.step) : std::nullopt;
+  return alarm && (alarm->is_exact || alarm->step > team.assignment->excused_until) &&
+         raise(*team.ranks[0], *alarm);
+}
+
 void Machines::step(Team& team) {
   const Assignment& assignment = *team.assignment;
   Solver& first = *team.ranks[0];
-  for (const Solver* const solver : team.ranks)
+  for (const Solver* const solver : team.ranks) {
     if (std::exchange(solver->machine->flips_a_bit, false)) team.field.bits ^= 1;
+    if (solver->machine->miscomputes) team.field.bits += solver->report.rank.value + 1;
+  }
   Row row = team.field.advance(team.layout,
                                drifts_after && team.field.step >= drifts_after ? 0.1 : spread);
-  if (row.step == blow_up_at) row.cfl = std::nan("");
+  if (stops_for_wrong_numbers(team, row)) return void(team.done = true);
   first.report.rows.push_back(row);
   first.machine->has_news = true;
 

@@ -187,7 +187,7 @@ TEST(Recovery, TriesToReadASaveDoNotCountAsCrashes) {
   EXPECT_EQ(world.status(job)["attempt"], 11 + 8);
 }
 
-TEST(Recovery, ABlowUpKeepsItsRowsAndIsNeverSavedOrRetried) {
+TEST(Recovery, ABlowUpKeepsItsRowsAndIsNeverSavedAndIsFinalOnceItHasRepeated) {
   Running run(1);
   run.world.machines.blow_up_at = Step(40);
   run.world.run_until(run.job, "failed", 10);
@@ -195,17 +195,8 @@ TEST(Recovery, ABlowUpKeepsItsRowsAndIsNeverSavedOrRetried) {
   run.world.run_for(60);
   EXPECT_EQ(run.status()["step"], 39);
   EXPECT_EQ(run.status()["saved_step"], 30);
-  EXPECT_EQ(run.status()["attempt"], 1);
+  EXPECT_EQ(run.status()["attempt"], 2);
   for (const Json& worker : run.world.leader().workers()) EXPECT_EQ(worker["note"], "");
-}
-
-TEST(Recovery, ARecomputedRowWithOtherBitsPausesTheJob) {
-  Running run(1);
-  run.world.machine(4).flips_a_bit = true;
-  run.world.crash(run.rank(0));
-  run.world.run_until(run.job, "paused", 10);
-  EXPECT_THAT(run.reason(), HasSubstr("step 21 came out differently"));
-  EXPECT_EQ(run.status()["waits"], false);
 }
 
 TEST(Recovery, ASpareWithOtherArithmeticNeverJoins) {

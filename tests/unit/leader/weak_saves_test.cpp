@@ -93,8 +93,7 @@ TEST_F(WeakSaves, ABreakCostsNoFallbackAndAReplayOverItRecordsEachStepOnce) {
   world_.machine(0).flips_a_bit = true;
   world_.run_for(0.75);
   world_.machines.start(world_.machine(0));
-  world_.run_until(job_, "paused", 30);
-  world_.ask("resume", job_, {{"new_realisation", true}});
+  world_.run_until([&] { return !status()["breaks"].empty(); }, 30);
   await_weak_save(40);
   pause();
   const auto before = results();

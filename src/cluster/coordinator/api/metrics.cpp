@@ -83,6 +83,9 @@ void add_nodes(Scrape& scrape, const Json& nodes) {
     const std::string name = node.at("name");
     scrape.gauge("worker_free_disk_bytes", "Room for saves", {{"node", name}},
                  node.value("free_disk_bytes", Json()));
+    if (const Json strikes = node.value("strikes", Json()); strikes > 0)
+      scrape.gauge("worker_strikes", "Times that it has given wrong bits", {{"node", name}},
+                   strikes);
     if (const Json slow = node.value("slow", Json()); slow.is_string())
       scrape.gauge("node_slow", "1 for a machine that is found to be slow",
                    {{"node", name}, {"resource", slow}}, 1);

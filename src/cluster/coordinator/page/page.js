@@ -225,7 +225,8 @@ const fillMachines = pagedTable(byId("machines"), 20, {
 // Every worker has a tile. The table has the coordinators, and then those in trouble first.
 function showMachines(nodes) {
   const condition = (node) => (node.slow && node.state !== "down" ? "slow" : node.state);
-  const isWell = (node) => ["idle", "busy"].includes(condition(node)) && !node.damaged;
+  const isWell = (node) =>
+    ["idle", "busy"].includes(condition(node)) && !node.damaged && !node.strikes;
   const rank = (node) => (node.role === "coordinator" ? 0 : isWell(node) ? 2 : 1);
   const { compare } = new Intl.Collator("en", { numeric: true });
   nodes.sort((a, b) => compare(a.name, b.name));

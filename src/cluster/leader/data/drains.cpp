@@ -1,10 +1,12 @@
 #include "cluster/leader/data/drains.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/takeover.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -27,7 +29,43 @@ bool saves_on(const Job& job, const NodeName& node) {
          });
 }
 
+void change_causes(Cluster& cluster, Worker& worker, DrainCause cause, bool holds) {
+  std::set<DrainCause>& causes = worker.record.drain_causes;
+  if (worker.record.drained && causes.empty()) causes.insert(DrainCause::administrator);
+  if (holds ? !causes.insert(cause).second : causes.erase(cause) == 0) return;
+  worker.record.drained = !causes.empty();
+  ++cluster.health_changes;
+  cluster.reschedule = true;
+  cluster.touch(Singleton::roster);
+}
+
 }  // namespace
+
+void begin_drain(Cluster& cluster, Worker& worker, DrainCause cause) {
+  change_causes(cluster, worker, cause, true);
+}
+
+void end_drain(Cluster& cluster, Worker& worker, DrainCause cause) {
+  change_causes(cluster, worker, cause, false);
+}
+
+void take_notice(Cluster& cluster, Worker& worker, bool is_leaving) {
+  if (is_leaving && worker.info().is_ephemeral) begin_drain(cluster, worker, DrainCause::notice);
+  if (std::exchange(worker.leaving, is_leaving) == is_leaving) return;
+  worker.leaving_since = cluster.now;
+  cluster.reschedule = true;
+}
+
+bool has_copies_to_rescue(const Cluster& cluster, const Worker& worker) {
+  const auto is_doomed = [&](const NodeName& name) {
+    const Worker* const holder = find(cluster.workers, name);
+    return holder != nullptr && holder->is_doomed();
+  };
+  return std::ranges::any_of(worker.repairs, [&](const auto& entry) {
+    const ProtectTask& task = entry.second.task;
+    return !task.only_checks && std::ranges::any_of(nodes_of(task.source.value()), is_doomed);
+  });
+}
 
 bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
   const auto is_of_use = [&](const ShardRecord& slab) {
@@ -58,13 +96,20 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
           "data of {0} {1} that it was given cannot be made whole, and so not moved; bring back "
           "the machines that have the rest, or delete that {0}",
           what, id.job);
+    if (worker.is_doomed()) continue;
     if (dataset.repairs.empty() && !(elsewhere >= *dataset.protection))
       return fmt::format(
           "the other workers that have room cannot protect the data of {} {} as well; add a worker "
           "or free a disk, or else stop it and `millrace node remove` it to accept less protection",
           what, id.job);
   }
-  return std::nullopt;
+  if (!worker.is_doomed()) return std::nullopt;
+  const auto has_room = [&](const StorageNode& node) {
+    return !is_full(cluster.workers.at(node.name));
+  };
+  if (std::ranges::any_of(cluster.storage, has_room) || !is_in_use(cluster, worker))
+    return "it has been told to end, and loses its disk then";
+  return "it has been told to end, and no worker that stays has room for its data; add one at once";
 }
 
 }  // namespace millrace::leader

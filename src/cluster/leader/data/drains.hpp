@@ -1,9 +1,18 @@
-// When a worker that is being drained can be turned off.
+// Why a worker is drained, and when it can be turned off.
 #pragma once
 
 #include "cluster/leader/cluster.hpp"
 
 namespace millrace::leader {
+
+// It stays drained until each cause has ended.
+void begin_drain(Cluster& cluster, Worker& worker, DrainCause cause);
+void end_drain(Cluster& cluster, Worker& worker, DrainCause cause);
+
+// Takes in whether it has been told to end. For an ephemeral worker that is a drain.
+void take_notice(Cluster& cluster, Worker& worker, bool is_leaving);
+// Whether one of its repairs takes a copy off a disk that is about to go.
+bool has_copies_to_rescue(const Cluster& cluster, const Worker& worker);
 
 // No job may take an upload that has lost a slab, and its client is told to send that slab again.
 // So what a node has of it is of no use.
@@ -12,7 +21,8 @@ bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const
 // Whether it has a rank or a copy that counts, or is being sent one.
 bool is_in_use(const Cluster& cluster, const Worker& worker);
 
-// A sentence, if it is being drained and its data is lost, or others cannot protect it as well.
+// A sentence, if it is being drained and its data is lost, or others cannot protect it as well, or
+// its disk is about to go.
 std::optional<std::string> why_still_draining(const Cluster& cluster, const Worker& worker);
 
 }  // namespace millrace::leader

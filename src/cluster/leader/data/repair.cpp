@@ -134,7 +134,7 @@ bool Repairer::update_nodes() {
     if (worker.record.down) nodes_due_ = std::min(nodes_due_, lost_at);
     has_old_workers_ = has_old_workers_ || !worker.info().gives_verdicts;
     if (!worker.record.drained) staying_.push_back(node);
-    sites_[name] = {node.rack, worker.record.drained};
+    sites_[name] = {node.rack, worker.record.drained, worker.is_doomed()};
   }
   if (settled_at_ > cluster_.now) nodes_due_ = std::min(nodes_due_, settled_at_);
   for (const StorageNode& node : cluster_.storage)

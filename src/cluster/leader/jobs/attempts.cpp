@@ -7,6 +7,7 @@
 #include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
+#include "cluster/leader/jobs/inquiry.hpp"
 #include "cluster/leader/jobs/legs.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/placing.hpp"
@@ -246,6 +247,7 @@ bool is_due_to_stop(const JobRecord& record) {
 
 void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   Progress& progress = job.progress();
+  note_end_of_attempt(cluster, job);
   const Stop stop = std::exchange(progress.stop, Stop::none);
   progress.live = false;
   progress.cause = cause.substr(0, kLongestReason);
@@ -340,7 +342,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
     if (row.step != reached + 1) continue;
     if (row.step <= job.log.end()) {
       if (is_finite(row)) job.log.restore(row);
-      if (!agrees_with_log(job, row)) return depart_from_log(cluster, job, row.step);
+      if (!agrees_with_log(job, row)) return take_departure(cluster, job, row);
       job.progress().verified = row.step;
       if (row.step == end_of_trial(job) && is_in_doubt(job) && has_skipped_saves(cluster, job))
         return end_attempt(cluster, job, "its trial has passed, and is repeated with its saves");
@@ -353,11 +355,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
       job.fruitless = 0;
       job.progress().may_break = false;  // the steps that it was about have all come out again
     } else {
-      job.progress().blown_up = true;
-      return halt(cluster, job, JobState::failed,
-                  fmt::format("the flow blew up at step {}: its diagnostics are not finite; try a "
-                              "smaller dt or cfl, or a finer grid",
-                              row.step));
+      return take_blow_up(cluster, job, row);
     }
     reached = row.step;
   }

@@ -4,6 +4,7 @@
 
 #include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/inquiry.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -26,15 +27,6 @@ std::optional<Rank> first_in(const LiveAttempt& run, SolverPhase phase) {
   for (Rank rank; rank.value < std::ssize(run.statuses); ++rank)
     if (run.statuses[rank.value].phase == phase) return rank;
   return std::nullopt;
-}
-
-void end_in_blow_up(Cluster& cluster, Job& job, Rank witness) {
-  // A step that was shown was sound, so the fault is not the job's.
-  if (const Step reached = computed(job.next, job.log.end()); reached < job.log.end())
-    return depart_from_log(cluster, job, reached + 1);
-  const std::string reason = job.run->statuses[witness.value].reason;
-  job.progress().blown_up = true;
-  halt(cluster, job, JobState::failed, reason);
 }
 
 void end_in_crash(Cluster& cluster, Job& job, Rank rank) {
@@ -134,12 +126,10 @@ void judge(Cluster& cluster, Job& job) {
   const LiveAttempt& run = *job.run;
   const double waited = cluster.now - *run.trouble_since;
   if (const auto rank = first_in(run, SolverPhase::blown_up)) {
-    if (waited > kLastRowsSeconds) end_in_blow_up(cluster, job, *rank);
+    if (waited > kLastRowsSeconds) take_blow_up(cluster, job, run.statuses[rank->value]);
   } else if (const auto rank = first_in(run, SolverPhase::unreadable)) {
     end_unreadable(cluster, job, *rank);
   } else if (const auto rank = first_in(run, SolverPhase::crashed)) {
-    end_in_crash(cluster, job, *rank);
-  } else if (const auto rank = first_in(run, SolverPhase::wrong_bits)) {
     end_in_crash(cluster, job, *rank);
   } else if (const auto rank = first_in(run, SolverPhase::broken)) {
     if (waited > kHearingSeconds || accuses_a_silent_worker(cluster, job, *rank))
@@ -211,8 +201,10 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
         end_attempt(cluster, job, std::string(job.progress().cause));
       return;
     case SolverPhase::blown_up:
-      if (rank == Rank(0)) return end_in_blow_up(cluster, job, rank);
+      if (rank == Rank(0)) return take_blow_up(cluster, job, status);
       break;
+    case SolverPhase::wrong_bits:
+      return take_alarm(cluster, job, status);
     default:
       break;
   }
@@ -221,6 +213,7 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
 
 void watch_attempt(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
+  close_passed_findings(cluster, job);
   // The rank that was in trouble may have been taken over since.
   if (run.trouble_since && std::ranges::all_of(run.statuses, [](const SolverStatus& status) {
         return status.phase <= SolverPhase::done;

@@ -1,6 +1,7 @@
 #include "cluster/leader/jobs/requests.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/holds.hpp"
 #include "cluster/leader/data/uploads.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
@@ -10,6 +11,7 @@
 #include "cluster/leader/jobs/unpacking.hpp"
 #include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/strikes.hpp"
 #include "cluster/leader/views.hpp"
 
 namespace millrace::leader {
@@ -50,9 +52,11 @@ Answer drain(Cluster& cluster, const Request& request) {
   require_administrator(request);
   Worker& worker = find_worker(cluster, request.target);
   carry_out_once(cluster, request, Singleton::roster, worker.record.orders, [&] {
-    worker.record.drained = !field<bool>(request.body, "undo").value_or(false);
+    if (field<bool>(request.body, "undo").value_or(false))
+      clear_for_work(cluster, worker);
+    else
+      begin_drain(cluster, worker, DrainCause::administrator);
   });
-  ++cluster.health_changes;
   cluster.touch(Singleton::roster);
   return answer({{"name", worker.name()}, {"drained", worker.record.drained}});
 }

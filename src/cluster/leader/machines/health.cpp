@@ -22,20 +22,22 @@ constexpr double kOverdueSeconds = 2;
 // If it is the leader that is cut off, another must take its place before it gives a worker up.
 // That worker was last heard a period earlier, and looks for another leader two periods later.
 constexpr double kPeriodsToFindALeader = 3;
-constexpr double kStrikeHalfLifeSeconds = 600;
-constexpr double kLossStrikes = 1;
-constexpr double kBlameStrikes = 1.5;
-constexpr double kRepeatStrikes = 2.5;  // three losses, or two blames
-constexpr double kDoubtSeconds = 4;     // doubled by each strike
+constexpr double kDemeritHalfLifeSeconds = 600;
+constexpr double kLossDemerits = 1;
+constexpr double kBlameDemerits = 1.5;
+constexpr double kRepeatDemerits = 2.5;  // three losses, or two blames
+constexpr double kDoubtSeconds = 4;      // doubled by each demerit
 constexpr double kLongestDoubtSeconds = 600;
 constexpr double kForgetAfterSeconds = 7 * 24 * 3600;
+constexpr double kForgetDoomedAfterSeconds = 600;
 constexpr double kUnfitSeconds = 60;
 constexpr double kPresumedStorageSeconds = 5;
+constexpr std::size_t kMostStoppingForEachThatStays = 3;
 constexpr std::size_t kNodesForFullProtection = 4;
 
-void add_strikes(const Cluster& cluster, Worker& worker, double strikes) {
-  worker.strikes = strikes_of(cluster, worker) + strikes;
-  worker.struck_at = cluster.now;
+void add_demerits(const Cluster& cluster, Worker& worker, double demerits) {
+  worker.demerits = demerits_of(cluster, worker) + demerits;
+  worker.demerit_at = cluster.now;
 }
 
 void note_change(Cluster& cluster) {
@@ -93,9 +95,10 @@ Worker& greet(Cluster& cluster, const WorkerInfo& info) {
   if (!worker.heard) note_change(cluster);
   if (worker.record.down || worker.info() != info) {
     // The doubt runs from its return, or a machine that flaps slowly would never be doubted.
-    if (worker.heard) add_strikes(cluster, worker, kLossStrikes);
+    if (worker.heard) add_demerits(cluster, worker, kLossDemerits);
     if (worker.heard) forget_failed_copies_on(cluster, worker);
     retry_holders(cluster, worker);
+    if (worker.info().boot_id != info.boot_id) end_drain(cluster, worker, DrainCause::notice);
     worker.record.info = info;
     worker.record.down = false;
     if (!is_repeat_offender(cluster, worker)) cluster.arrived_at = cluster.now;
@@ -154,8 +157,10 @@ void forget_dead_workers(Cluster& cluster) {
   for (auto entry = cluster.workers.begin(); entry != cluster.workers.end();) {
     const Worker& worker = (entry++)->second;
     const WorkerRecord& record = worker.record;
-    if (!record.down || record.drained ||
-        cluster.steady_date() - record.down_since <= kForgetAfterSeconds ||
+    const bool is_only_doomed = worker.is_doomed() && record.drain_causes.size() == 1;
+    if (!record.down || (record.drained && !is_only_doomed) ||
+        cluster.steady_date() - record.down_since <=
+            (is_only_doomed ? kForgetDoomedAfterSeconds : kForgetAfterSeconds) ||
         reason_to_keep(cluster, worker))
       continue;
     if (!best) best = most_that_is_asked(cluster);
@@ -171,22 +176,22 @@ bool is_responsive(const Cluster& cluster, const Worker& worker) {
 }
 
 void blame(Cluster& cluster, Worker& worker, const std::string& why) {
-  add_strikes(cluster, worker, kBlameStrikes);
+  add_demerits(cluster, worker, kBlameDemerits);
   worker.note = why;
 }
 
-double strikes_of(const Cluster& cluster, const Worker& worker) {
-  return worker.strikes * std::exp2((worker.struck_at - cluster.now) / kStrikeHalfLifeSeconds);
+double demerits_of(const Cluster& cluster, const Worker& worker) {
+  return worker.demerits * std::exp2((worker.demerit_at - cluster.now) / kDemeritHalfLifeSeconds);
 }
 
 bool is_doubted(const Cluster& cluster, const Worker& worker) {
-  return worker.strikes > 0 &&
-         cluster.now - worker.struck_at <
-             std::min(kDoubtSeconds * std::exp2(worker.strikes), kLongestDoubtSeconds);
+  return worker.demerits > 0 &&
+         cluster.now - worker.demerit_at <
+             std::min(kDoubtSeconds * std::exp2(worker.demerits), kLongestDoubtSeconds);
 }
 
 bool is_repeat_offender(const Cluster& cluster, const Worker& worker) {
-  return worker.strikes >= kRepeatStrikes && is_doubted(cluster, worker);
+  return worker.demerits >= kRepeatDemerits && is_doubted(cluster, worker);
 }
 
 std::vector<std::pair<Arithmetic, Index>> count_arithmetics(const Cluster& cluster) {
@@ -244,7 +249,7 @@ void forget_failed_copies_on(Cluster& cluster, Worker& holder) {
 }
 
 void update_storage(Cluster& cluster) {
-  std::vector<StorageNode> nodes, unfit, full;
+  std::vector<StorageNode> nodes, unfit, stopping, full;
   bool disks_are_changing = false;
   for (auto& [name, worker] : cluster.workers) {
     if (!worker.unreached.empty() && worker.unreached_until <= cluster.now &&
@@ -256,6 +261,7 @@ void update_storage(Cluster& cluster) {
       continue;
     disks_are_changing = disks_are_changing || has_disk_just_changed(cluster, worker);
     (is_full(worker)                    ? full
+     : worker.leaving                   ? stopping
      : worker.unfit_until > cluster.now ? unfit
                                         : nodes)
         .push_back({name, worker.info().rack});
@@ -270,6 +276,11 @@ void update_storage(Cluster& cluster) {
   if (!unfit.empty() &&
       (unfit.size() >= nodes.size() || !(best_protection(nodes) >= best_protection(with(unfit)))))
     nodes = with(unfit);
+  // Those that have been told to end would leave a new save hard to read, unless most are going,
+  // and no job could go on anyway.
+  if (!stopping.empty() && (stopping.size() > kMostStoppingForEachThatStays * nodes.size() ||
+                            !(best_protection(nodes) >= best_protection(with(stopping)))))
+    nodes = with(stopping);
   // A full disk is its own witness, so it counts as lost however many do. But a save that would be
   // the weaker for that waits until the disks have had their say.
   if (nodes.empty() || (nodes.size() < kNodesForFullProtection && disks_are_changing))

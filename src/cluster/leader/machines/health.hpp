@@ -28,7 +28,8 @@ std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& 
 // If it does return, it is a new worker.
 void forget_worker(Cluster& cluster, const NodeName& name);
 // Forgets those that have been down for a week, unless they were drained for repair, or their going
-// could cost a save. The whole cluster may have been off for that week.
+// could cost a save. The whole cluster may have been off for that week. One that took its disk with
+// it goes after ten minutes.
 void forget_dead_workers(Cluster& cluster);
 
 // Up, and its heartbeat is not overdue.
@@ -36,7 +37,7 @@ bool is_responsive(const Cluster& cluster, const Worker& worker);
 
 // Blames `worker` for an attempt's end. It is then doubted, for longer each time.
 void blame(Cluster& cluster, Worker& worker, const std::string& why);
-double strikes_of(const Cluster& cluster, const Worker& worker);  // as they have faded by now
+double demerits_of(const Cluster& cluster, const Worker& worker);  // as they have faded by now
 bool is_doubted(const Cluster& cluster, const Worker& worker);
 bool is_repeat_offender(const Cluster& cluster, const Worker& worker);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/leader/jobs/inquiry.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/speeds.hpp"
@@ -44,18 +45,20 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
     for (const Member& member : job.members()) former.insert(member.name);
   // Whatever the others have done before, one of them is a better guess.
   const auto ended_last_attempt = [&](const Worker& worker) {
-    return job.setbacks > 0 && worker.struck_at == job.stopped_at;
+    return job.setbacks > 0 && worker.demerit_at == job.stopped_at;
   };
-  using Key = std::tuple<bool, bool, bool, bool, bool, double, bool, bool, double>;
+  using Key =
+      std::tuple<bool, bool, bool, bool, bool, bool, std::size_t, double, bool, bool, double>;
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
   for (Worker* const worker : candidates)
     keyed.emplace_back(
         Key(ended_last_attempt(*worker), is_repeat_offender(cluster, *worker),
+            is_suspect(job, worker->name(), former.contains(worker->name())),
             is_doubted(cluster, *worker), is_slow(cluster, *worker),
-            !former.contains(worker->name()), std::round(strikes_of(cluster, *worker)),
-            worker->unfit_until > cluster.now, !stands_by(cluster, *worker, job),
-            slowness_of(cluster, *worker)),
+            !former.contains(worker->name()), worker->record.strikes.size(),
+            std::round(demerits_of(cluster, *worker)), worker->unfit_until > cluster.now,
+            !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
         worker);
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
@@ -87,6 +90,7 @@ std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& ch
   auto newcomer = newcomers.begin();
   for (Worker*& worker : ranked)
     if (worker == nullptr) worker = *newcomer++;
+  move_suspect_pencils(job, ranked);
   return ranked;
 }
 
@@ -94,6 +98,23 @@ bool have_same_blocks(const Layout& a, const Layout& b, const Grid& grid) {
   for (Rank rank; rank.value < a.ranks(); ++rank)
     if (a.block(rank, grid) != b.block(rank, grid)) return false;
   return true;
+}
+
+// Clauses to end a sentence with.
+std::string who_is_missing(const Cluster& cluster) {
+  std::map<std::string_view, std::set<NodeName>> missing;
+  for (const auto& [name, worker] : cluster.workers) {
+    if (worker.record.drain_causes.contains(DrainCause::wrong_bits))
+      missing["drained for giving wrong bits"].insert(name);
+    else if (worker.record.down)
+      missing["down"].insert(name);
+    else if (worker.record.drained)
+      missing["drained"].insert(name);
+  }
+  std::string text;
+  for (const auto& [how, names] : missing)
+    text += fmt::format("; {} {} {}", list_of(names), names.size() == 1 ? "is" : "are", how);
+  return text;
 }
 
 }  // namespace
@@ -297,8 +318,9 @@ std::string shortfall(Cluster& cluster, Job& job) {
   const Index healthy = std::ssize(workers);
   if (auto reason = wait_for_upgrade(cluster, job, spec.fewest)) return std::move(*reason);
   if (healthy < spec.fewest)
-    return fmt::format("it needs at least {} worker{}, and {} {} healthy", spec.fewest,
-                       spec.fewest == 1 ? "" : "s", healthy, healthy == 1 ? "is" : "are");
+    return fmt::format("it needs at least {} worker{}, and {} {} healthy{}", spec.fewest,
+                       spec.fewest == 1 ? "" : "s", healthy, healthy == 1 ? "is" : "are",
+                       who_is_missing(cluster));
   keep_one_arithmetic(cluster, job, workers);
   if (std::ssize(workers) < spec.fewest)
     return fmt::format(

@@ -1,0 +1,63 @@
+#include "cluster/leader/machines/strikes.hpp"
+
+#include "cluster/leader/data/drains.hpp"
+#include "cluster/leader/jobs/events.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr Index kStrikesToDrain = 2;
+
+std::string way_back(const Worker& worker) {
+  return fmt::format("test its memory and processor, and then `millrace drain {} --undo` clears it",
+                     worker.name());
+}
+
+}  // namespace
+
+void add_strike(Cluster& cluster, Job& job, const NodeName& name, const Strike& strike) {
+  Worker* const worker = find(cluster.workers, name);
+  if (worker == nullptr) return;
+  std::vector<Strike>& strikes = worker->record.strikes;
+  if (std::ranges::count(strikes, strike.attempt, &Strike::attempt) > 0) return;
+  strikes.push_back(strike);
+  cluster.touch(Singleton::roster);
+  if (std::ssize(strikes) < kStrikesToDrain) return;
+  begin_drain(cluster, *worker, DrainCause::wrong_bits);
+  tell(cluster, job, "machine",
+       fmt::format("{} is drained, since it has given wrong bits before; {}", name,
+                   way_back(*worker)));
+}
+
+void withdraw_strike(Cluster& cluster, const NodeName& name, const AttemptId& attempt) {
+  Worker* const worker = find(cluster.workers, name);
+  if (worker == nullptr) return;
+  std::vector<Strike>& strikes = worker->record.strikes;
+  std::erase_if(strikes, [&](const Strike& strike) { return strike.attempt == attempt; });
+  cluster.touch(Singleton::roster);
+  if (std::ssize(strikes) < kStrikesToDrain) end_drain(cluster, *worker, DrainCause::wrong_bits);
+}
+
+void clear_for_work(Cluster& cluster, Worker& worker) {
+  const auto names_it = [&](const Finding& finding) {
+    return finding.suspects.name == worker.name();
+  };
+  for (auto& [id, job] : cluster.jobs)
+    if (std::erase_if(job.progress().inquiry.findings, names_it) > 0) cluster.touch(id);
+  worker.record.strikes.clear();
+  cluster.touch(Singleton::roster);
+  for (const DrainCause cause : {DrainCause::administrator, DrainCause::wrong_bits})
+    end_drain(cluster, worker, cause);
+}
+
+std::string strikes_note(const Worker& worker) {
+  const std::vector<Strike>& strikes = worker.record.strikes;
+  if (strikes.empty()) return "";
+  const std::string last =
+      fmt::format("at step {} of job {}", strikes.back().step, strikes.back().attempt.job);
+  if (strikes.size() == 1) return fmt::format("it gave wrong bits once, {}", last);
+  return fmt::format("it gave wrong bits {} times, last {}; {}", strikes.size(), last,
+                     way_back(worker));
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,20 @@
+// A machine that has given wrong bits has a strike for each time, until the administrator clears
+// them. The second drains it, even if that leaves too few: its other errors may be ones that no
+// check sees.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// Each attempt counts once. Nothing happens unless `name` is a listed worker's.
+void add_strike(Cluster& cluster, Job& job, const NodeName& name, const Strike& strike);
+void withdraw_strike(Cluster& cluster, const NodeName& name, const AttemptId& attempt);
+// The administrator's undo of a drain. Its earlier errors no longer count, even if yet to be
+// proven.
+void clear_for_work(Cluster& cluster, Worker& worker);
+
+// A sentence for `millrace nodes`. It is empty if the worker has no strike.
+std::string strikes_note(const Worker& worker);
+
+}  // namespace millrace::leader
