@@ -102,6 +102,7 @@ def test_a_submission_waits_for_its_turn_to_upload(start_cluster, case, tmp_path
     write_field(tmp_path / "start.h5", field_on([N, N, N], 1.2))
     path = case(**FROM_FILE, grid={"size": [6.0, 2.0, 3.0], "cells": [N, N, N]})
     with background("submit", path, "--cluster", cluster.folder, stderr=subprocess.PIPE) as command:
+        assert command.stderr.readline().startswith("The start: it is interpolated")
         assert command.stderr.readline().startswith("Waiting")
         put(api, uploads[0], 0, 1.0, N)
         assert command.wait(120) == 0
