@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "case/own_settings.hpp"
 #include "case/polyline.hpp"
 #include "grid/layout.hpp"
 
@@ -54,13 +55,6 @@ struct CanopySettings {
   double height = 0;  // above the lower wall
   double drag = 0;    // 0 if there is no canopy
   bool operator==(const CanopySettings&) const = default;
-};
-
-// Damps each field towards its plane's mean, under the top.
-struct SpongeSettings {
-  double depth = 0;
-  double rate = 0;  // at the top; 0 if there is no sponge
-  bool operator==(const SpongeSettings&) const = default;
 };
 
 struct ScalarSettings {
@@ -203,7 +197,7 @@ struct Case {
   WallSettings walls;
   CanopySettings canopy;
   std::vector<ScalarSettings> scalars;
-  SpongeSettings sponge;
+  OwnSettings own;  // of the terms in case/terms that the members above do not hold
   bool operator==(const Case&) const = default;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 enum class Keys { all, fixed_and_effective };
 
-void read_table(const Table& table, const Section& section, Keys wanted, Case& settings) {
+void read_table(const KeyTable& table, const Section& section, Keys wanted, Case& settings) {
   for (const Need& need : table.needs) section.require(need);
   for (const Key& key : table.keys) {
     const auto entry = section.find(key.name);
@@ -29,7 +29,7 @@ Case read_document(const toml::table& document, const Origin& origin, Keys wante
   const Section top(whole, case_schema());
   const toml::table nothing;
   Case settings;
-  for (const Table& table : case_tables()) {
+  for (const KeyTable& table : case_tables()) {
     const std::optional<Entry> given = table.name.empty() ? whole : top.find(table.name);
     if (!given && table.required)
       fail<BadInput>("{}: the [{}] table is missing; a case needs [grid], [flow] and [time]",
@@ -42,7 +42,7 @@ Case read_document(const toml::table& document, const Origin& origin, Keys wante
 
 Schema collect_names() {
   Schema schema{{""}};
-  for (const Table& table : case_tables()) {
+  for (const KeyTable& table : case_tables()) {
     std::vector<std::string_view>& top = schema.front().keys;
     std::vector<std::string_view> names;
     for (const Key& key : table.keys) (table.name.empty() ? top : names).push_back(key.name);
@@ -58,7 +58,7 @@ Schema collect_names() {
 }
 
 // Such as "flow.viscosity (or re_bulk, or re_tau)".
-std::string keys_behind(const Table& table, const Setting& setting) {
+std::string keys_behind(const KeyTable& table, const Setting& setting) {
   std::vector<std::string_view> names;
   for (const Key& key : table.keys)
     if (std::ranges::count(key.settings, setting.path, &Setting::path) > 0)
@@ -102,7 +102,7 @@ void override_workers(Case& settings, Index workers) {
 }
 
 void require_continuation(const Case& begun, const Case& next) {
-  for (const Table& table : case_tables())
+  for (const KeyTable& table : case_tables())
     for (const Key& key : table.keys)
       for (const Setting& setting : key.settings)
         if (!key.may_change && setting.get(begun) != setting.get(next))
@@ -115,7 +115,7 @@ void require_continuation(const Case& begun, const Case& next) {
 
 Case continue_case(Case begun, std::string_view begun_text, const Case& next) {
   require_continuation(begun_text.empty() ? begun : parse_begun_case(begun_text, "its case"), next);
-  for (const Table& table : case_tables())
+  for (const KeyTable& table : case_tables())
     for (const Key& key : table.keys)
       for (const Setting& setting : key.settings)
         if (key.may_change) setting.set(begun, setting.get(next));

@@ -1,30 +1,18 @@
-// The keys that say which flow is simulated: its walls, its forces and its scalars.
+// The keys that say which flow is simulated: its drive and its scalars. case/terms and case/walls
+// have those of its forces and its walls.
 #include <algorithm>
-#include <cmath>
-#include <numbers>
 #include <regex>
 
 #include "base/error.hpp"
 #include "case/key_rows.hpp"
 #include "case/scales.hpp"
+#include "case/terms/rotation.hpp"
+#include "case/walls/wall_wave.hpp"
 
 namespace millrace::inline cases {
 namespace {
 
-// A box's length is typed to a few digits, so a wave may miss it by this part of a wavelength.
-constexpr double kWaveMisfit = 0.02;
 constexpr std::size_t kMostPairs = 1000;
-
-InPlane in_plane(const Entry& entry) {
-  const auto parts = entry.tuple(2, "[1.0, 0.0], for u and w");
-  return {parts[0].number(kFinite), parts[1].number(kFinite)};
-}
-
-double number_or(const Section& section, std::string_view key, const AllowedRange& interval,
-                 double otherwise) {
-  const auto entry = section.find(key);
-  return entry ? entry->number(interval) : otherwise;
-}
 
 // A number, or pairs of a `place` and a value.
 Polyline polyline(const Entry& entry, std::string_view place, const AllowedRange& places) {
@@ -46,13 +34,6 @@ Polyline polyline(const Entry& entry, std::string_view place, const AllowedRange
 
 Polyline in_time(const Entry& entry) {
   return polyline(entry, "time", {0, kLargestNumber, "given at times of 0 or more"});
-}
-
-void read_oscillation(const Entry& entry, Case& c) {
-  const Section section(entry, case_schema());
-  c.walls.oscillation = {section.require({{"amplitude"}, "0.5"}).number(kFinite),
-                         section.require({{"period"}, "8.0"}).number(kPositive),
-                         number_or(section, "wavenumber", kFinite, 0)};
 }
 
 // It names a dataset beside the velocity's, and columns of the diagnostics.
@@ -88,31 +69,6 @@ void read_scalars(const Entry& entry, Case& c) {
   }
 }
 
-double thickness(const Entry& entry, const Case& c) {
-  const std::string range = fmt::format("above 0 and at most {}", height_of(c.grid));
-  return entry.number({kPositive.low, height_of(c.grid), range});
-}
-
-void read_canopy_height(const Entry& entry, Case& c) { c.canopy.height = thickness(entry, c); }
-
-void read_sponge_depth(const Entry& entry, Case& c) {
-  c.sponge.depth = thickness(entry, c);
-  if (const double least = c.grid.dy(c.grid.ny() - 1) / 2; c.sponge.depth <= least)
-    entry.reject(fmt::format("reaches no cell's centre; make it more than {:.3g}", least));
-}
-
-void complete_sponge(const Section& section, Case& /*settings*/) {
-  if (!section.find("depth") && !section.find("rate")) return;
-  section.require({{"depth"}, "0.2"});
-  section.require({{"rate"}, "2.0"});
-}
-
-void complete_canopy(const Section& section, Case& /*settings*/) {
-  if (!section.find("height") && !section.find("drag")) return;
-  section.require({{"height"}, "0.1"});
-  section.require({{"drag"}, "2.0"});
-}
-
 void read_re_bulk(const Entry& entry, Case& c) {
   c.flow.viscosity = 1 / entry.number(kPositive);
   c.flow.bulk_velocity = 1;
@@ -126,17 +82,6 @@ void read_re_tau(const Entry& entry, Case& c) {
 void read_frame(const Entry& entry, Case& c) {
   if (!entry.is("auto"))
     c.flow.frame_velocity = entry.number({kFinite.low, kFinite.high, "\"auto\" or a number"});
-}
-
-void read_rotation(const Entry& entry, Case& c) {
-  const auto parts = entry.tuple(3, "[0.0, 0.05, 0.0]");
-  for (std::size_t axis = 0; axis < parts.size(); ++axis)
-    c.flow.rotation[axis] = parts[axis].number(kFinite);
-}
-
-void read_wind(const Entry& entry, Case& c) {
-  c.flow.geostrophic_wind = in_plane(entry);
-  c.flow.pressure_gradient = 2 * c.flow.rotation[1] * (*c.flow.geostrophic_wind)[1];
 }
 
 void require_viscosity_where_walls_act(const Section& section, const Case& c) {
@@ -166,27 +111,26 @@ void complete_flow(const Section& section, Case& c) {
     flow.frame_velocity = automatic_frame(c);
 }
 
-void fit_waves_to_box(const Section& grid, Case& c) {
-  if (!c.walls.oscillation) return;
-  double& wavenumber = c.walls.oscillation->wavenumber;
-  const double one_wave = 2 * std::numbers::pi / c.grid.lx;
-  const double waves = wavenumber / one_wave;
-  const double whole = std::round(waves);
-  if (std::abs(waves - whole) > kWaveMisfit || (whole == 0 && waves != 0))
-    grid.find("size")->reject(
-        fmt::format("holds {:.4g} waves of walls.oscillation.wavenumber, and must hold a whole "
-                    "number; change the size, or use a multiple of {:.6g}",
-                    waves, one_wave));
-  if (2 * std::abs(whole) >= static_cast<double>(c.grid.nx))
-    grid.find("cells")->reject(
-        "has two cells or fewer in each wave of walls.oscillation.wavenumber; use more in x");
-  wavenumber = whole * one_wave;
-}
-
 }  // namespace
 
+double number_or(const Section& section, std::string_view key, const AllowedRange& interval,
+                 double otherwise) {
+  const auto entry = section.find(key);
+  return entry ? entry->number(interval) : otherwise;
+}
+
+InPlane in_plane(const Entry& entry) {
+  const auto parts = entry.tuple(2, "[1.0, 0.0], for u and w");
+  return {parts[0].number(kFinite), parts[1].number(kFinite)};
+}
+
+double thickness(const Entry& entry, const Case& c) {
+  const std::string range = fmt::format("above 0 and at most {}", height_of(c.grid));
+  return entry.number({kPositive.low, height_of(c.grid), range});
+}
+
 void fit_flow_to_box(const Section& grid, Case& c) {
-  fit_waves_to_box(grid, c);
+  WallWave::fit_to_box(grid, c);
   for (const ScalarSettings& scalar : c.scalars)
     if (scalar.initial && scalar.initial->points().back()[0] > c.grid.y_faces.back())
       grid.find("size")->reject(fmt::format(
@@ -203,43 +147,7 @@ Key scalars_key() {
           .rival_members = {{"bottom_value", "bottom_flux"}, {"top_value", "top_flux"}}};
 }
 
-Table walls_table() {
-  const Effect closed{[](const Case& c) { return !c.walls.open; }, "with walls.top = \"no-slip\""};
-  return {.name = "walls",
-          .keys = {
-              {"top", PLAIN(walls.open, choice({"no-slip", "free-slip"}) == 1)},
-              {"bottom_velocity",
-               {SETTING(walls.bottom_velocity)},
-               [](const Entry& entry, Case& c) { c.walls.bottom_velocity = in_plane(entry); }},
-              {"top_velocity",
-               {SETTING(walls.top_velocity)},
-               [](const Entry& entry, Case& c) { c.walls.top_velocity = in_plane(entry); },
-               kFixed,
-               closed},
-              {.name = "oscillation",
-               .settings = {SETTING(walls.oscillation)},
-               .read = read_oscillation,
-               .members = {"amplitude", "period", "wavenumber"}},
-          }};
-}
-
-Table canopy_table() {
-  return {.name = "canopy",
-          .keys = {{"height", {SETTING(canopy.height)}, read_canopy_height},
-                   {"drag", PLAIN(canopy.drag, number(kNotNegative))}},
-          .complete = complete_canopy};
-}
-
-Table sponge_table() {
-  return {.name = "sponge",
-          .keys = {{"depth", {SETTING(sponge.depth)}, read_sponge_depth},
-                   {"rate", PLAIN(sponge.rate, number(kNotNegative))}},
-          .complete = complete_sponge};
-}
-
-Table flow_table() {
-  const Effect turning{[](const Case& c) { return c.flow.rotation[1] != 0; },
-                       "with a flow.rotation that has a part about y"};
+KeyTable flow_table() {
   return {
       .name = "flow",
       .required = true,
@@ -253,8 +161,8 @@ Table flow_table() {
               {"pressure_gradient", PLAIN(flow.pressure_gradient, number(kFinite))},
               {"re_bulk", {SETTING(flow.viscosity), SETTING(flow.bulk_velocity)}, read_re_bulk},
               {"re_tau", {SETTING(flow.viscosity), SETTING(flow.pressure_gradient)}, read_re_tau},
-              {"rotation", {SETTING(flow.rotation)}, read_rotation},
-              {"geostrophic_wind", {SETTING(flow.geostrophic_wind)}, read_wind, kFixed, turning},
+              terms::Rotation::rotation_key(),
+              terms::Rotation::wind_key(),
               {"frame_velocity", {SETTING(flow.frame_velocity)}, read_frame},
           },
       .derived = {SETTING(flow.expected_bulk_velocity), SETTING(flow.expected_friction_velocity)},

@@ -46,7 +46,7 @@ struct Key {
   Rivals rival_members;
 };
 
-struct Table {
+struct KeyTable {
   std::string_view name;  // empty for the keys at the top, before any table
   bool required = false;
   std::vector<Need> needs;
@@ -54,10 +54,13 @@ struct Table {
   std::vector<Key> keys;                              // read in this order
   std::vector<Setting> derived;                       // by `complete`, from the other settings
   void (*complete)(const Section&, Case&) = nullptr;  // called after the keys are read
+  // If set, the table is stored only where it is used, and the stored case then has at least this
+  // version. So other cases keep their form, and an earlier release refuses this one.
+  std::optional<Index> since_version;
 };
 
 // In the order in which they are read.
-const std::vector<Table>& case_tables();
+const std::vector<KeyTable>& case_tables();
 
 // The names in those tables.
 const Schema& case_schema();

@@ -8,6 +8,16 @@
 #define PLAIN(member, reading) \
   {SETTING(member)}, [](const Entry& entry, Case& c) { c.member = entry.reading; }
 
+// Likewise, for a member of the `Settings` that are in scope, which Case::own holds.
+#define OWN_SETTING(table, member)                                                           \
+  Setting {                                                                                  \
+#table "." #member, [](const Case& c) { return Json(c.own.of<Settings>().member); },       \
+        [](Case& c, const Json& json) { json.get_to(c.own.edit<Settings>().member); } \
+  }
+#define OWN_PLAIN(table, member, reading) \
+  {OWN_SETTING(table, member)},           \
+      [](const Entry& entry, Case& c) { c.own.edit<Settings>().member = entry.reading; }
+
 namespace millrace::inline cases {
 
 inline constexpr bool kFixed = false;
@@ -17,12 +27,15 @@ inline constexpr AllowedRange kPositive{kSmallestNumber, kLargestNumber, "a posi
 inline constexpr AllowedRange kNotNegative{0, kLargestNumber, "a number that is 0 or more"};
 inline constexpr AllowedRange kFinite{-kLargestNumber, kLargestNumber, "a finite number"};
 
+double number_or(const Section& section, std::string_view key, const AllowedRange& interval,
+                 double otherwise);
+InPlane in_plane(const Entry& entry);
+// Of a layer between the walls.
+double thickness(const Entry& entry, const Case& c);
+
 // The rows in flow_keys.cpp.
 Key scalars_key();
-Table walls_table();
-Table canopy_table();
-Table sponge_table();
-Table flow_table();
+KeyTable flow_table();
 
 // Once the grid is read: makes the walls' travelling wave periodic in it, and refuses what does not
 // fit.

@@ -10,6 +10,8 @@
 #include "case/natural_faces.hpp"
 #include "case/precision.hpp"
 #include "case/scales.hpp"
+#include "case/terms/terms.hpp"
+#include "case/walls/conditions.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -97,7 +99,7 @@ void read_faces(const Entry& entry, Case& c) {
   c.grid.y_faces = listed_faces(entry, c.grid.ny(), c.grid.y_faces.back());
 }
 
-Table grid_table() {
+KeyTable grid_table() {
   return {
       .name = "grid",
       .required = true,
@@ -142,7 +144,7 @@ bool has_random_start(const Case& c) {
          std::ranges::any_of(c.scalars, [](const ScalarSettings& s) { return s.noise != 0; });
 }
 
-Table initial_table() {
+KeyTable initial_table() {
   const Effect random{has_random_start,
                       "on a file, a job, a scalar's noise, or a driven flow's \"turbulent\" or "
                       "\"synthetic\" start"};
@@ -175,7 +177,7 @@ Table initial_table() {
           .complete = complete_initial};
 }
 
-Table time_table() {
+KeyTable time_table() {
   return {.name = "time",
           .required = true,
           .needs = {{{"end_time", "steps"}, "500.0"}},
@@ -192,7 +194,7 @@ Table time_table() {
           }};
 }
 
-Table statistics_table() {
+KeyTable statistics_table() {
   return {.name = "statistics",
           .keys = {
               {"start_time", PLAIN(statistics.start_time, number(kNotNegative))},
@@ -202,7 +204,7 @@ Table statistics_table() {
           }};
 }
 
-Table checkpoint_table() {
+KeyTable checkpoint_table() {
   return {.name = "checkpoint",
           .rivals = {{"every_seconds", "every_steps"}},
           .keys = {
@@ -270,7 +272,7 @@ void read_probes(const Entry& entry, Case& c) {
   }
 }
 
-Table output_table() {
+KeyTable output_table() {
   const Effect probed{[](const Case& c) { return !c.output.probes.empty(); }, "with probes"};
   const Effect regular{[](const Case& c) { return c.output.snapshot_interval.has_value(); },
                        "with snapshot_interval"};
@@ -320,7 +322,7 @@ void read_min_workers(const Entry& entry, Case& c) {
         "has no effect with a layout, since a pinned job never shrinks; remove one of them");
 }
 
-Table resources_table() {
+KeyTable resources_table() {
   return {.name = "resources",
           .keys = {
               {"workers", PLAIN(resources.workers, whole(1, kMostWorkers)), kMayChange},
@@ -356,7 +358,7 @@ void read_far_field(const Entry& entry, Case&) {
   entry.choice({"auto", "exact"});
 }
 
-Table solver_table() {
+KeyTable solver_table() {
   return {.name = "solver",
           .keys = {
               {"pressure", {SETTING(solver.pressure)}, read_pressure},
@@ -369,22 +371,15 @@ Table solver_table() {
 
 }  // namespace
 
-const std::vector<Table>& case_tables() {
-  static const std::vector<Table> tables{
-      {.keys = {{"name", PLAIN(name, text(200))}, scalars_key()}},
-      walls_table(),
-      grid_table(),
-      canopy_table(),
-      sponge_table(),
-      flow_table(),
-      initial_table(),
-      time_table(),
-      statistics_table(),
-      checkpoint_table(),
-      output_table(),
-      resources_table(),
-      solver_table(),
-  };
+const std::vector<KeyTable>& case_tables() {
+  static const std::vector<KeyTable> tables = [] {
+    std::vector<KeyTable> all{
+        {.keys = {{"name", PLAIN(name, text(200))}, scalars_key()}}, walls_table(), grid_table()};
+    std::ranges::move(terms::key_tables(), std::back_inserter(all));
+    all.insert(all.end(), {flow_table(), initial_table(), time_table(), statistics_table(),
+                           checkpoint_table(), output_table(), resources_table(), solver_table()});
+    return all;
+  }();
   return tables;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/portable_math.hpp"
 #include "case/friction.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -67,15 +68,9 @@ bool is_buoyant(const Case& settings) {
   return std::ranges::any_of(settings.scalars, [](const auto& s) { return s.buoyancy != 0; });
 }
 
-bool has_skewed_stress(const Case& settings) {
-  return sliding_velocity(settings) != InPlane{} || settings.flow.rotation[1] != 0;
-}
+bool has_skewed_stress(const Case& settings) { return !terms::traits_of(settings).stress_along_x; }
 
-bool has_cross_flow(const Case& settings) {
-  const WallSettings& walls = settings.walls;
-  return walls.bottom_velocity[1] != 0 || walls.top_velocity[1] != 0 || walls.oscillation ||
-         settings.flow.rotation[0] != 0 || settings.flow.rotation[1] != 0;
-}
+bool has_cross_flow(const Case& settings) { return !terms::traits_of(settings).no_cross_flow; }
 
 double rotation_rate(const Case& settings) {
   const auto [x, y, z] = settings.flow.rotation;

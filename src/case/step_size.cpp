@@ -5,6 +5,7 @@
 
 #include "base/portable_math.hpp"
 #include "case/scales.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -42,12 +43,12 @@ constexpr double kFastestGrowth = 1.1;
 constexpr double kExplicitInPlane = 0.9;
 // The CFL number that the case's own speeds reach at its longest step.
 constexpr double kCflOfLongest = 1.45;
-// For accuracy: the radians that rotation, buoyancy or the walls' oscillation may turn in a step.
+// For accuracy: the radians that a force's waves or the walls' oscillation may turn in a step.
 constexpr double kMostTurn = 0.25;
-// The largest step times the canopy's rate, if viscosity is slow. The two share the stages' range.
+// The largest step times the rate of a drag, if viscosity is slow. The two share the stages' range.
 constexpr double kMostDrag = 1;
-constexpr double kMostSponge = 0.5;  // likewise, for the sponge's
-constexpr double kLongestOfAll = 1;  // for a fluid that nothing moves or slows
+constexpr double kMostLinearDamping = 0.5;  // likewise, for a damping of a fixed rate
+constexpr double kLongestOfAll = 1;         // for a fluid that nothing moves or slows
 
 // For accuracy: the parts of the physical loss that a step's own error may reach.
 constexpr double kMostEnergyError = 0.0025;
@@ -83,16 +84,6 @@ double crossing_rate(const Case& settings, double reach) {
   return std::max(along / (reach * grid.dx()), across / (reach * grid.dz()));
 }
 
-// The highest frequency that the case itself sets.
-double turning_rate(const Case& settings) {
-  double squared = 0;
-  for (const ScalarSettings& scalar : settings.scalars)
-    squared +=
-        std::abs(scalar.buoyancy) * scalar_spread(settings, scalar) / height_of(settings.grid);
-  return std::max(
-      {rotation_rate(settings), std::abs(wave_frequency_in_frame(settings)), std::sqrt(squared)});
-}
-
 double largest_diffusivity(const Case& settings) {
   double diffusivity = settings.flow.viscosity;
   for (const ScalarSettings& scalar : settings.scalars)
@@ -105,15 +96,17 @@ double longest_step(const Case& settings, double scale) {
   const double dx = settings.grid.dx();
   const double dz = settings.grid.dz();
   const double reach = scale * kCflOfLongest;
+  const terms::Limits limits = terms::limits_of(settings);
   // From rest, the force may add only a tenth of the CFL number in a step, and little drag.
   const double force = std::abs(flow.pressure_gradient.value_or(0));
-  const double gain =
-      std::sqrt(std::max(force / (0.1 * (reach * dx)), 4 * force * settings.canopy.drag));
+  const double gain = std::sqrt(std::max(force / (0.1 * (reach * dx)), 4 * force * limits.drag));
   const double viscous = 4 * largest_diffusivity(settings) * (1 / (dx * dx) + 1 / (dz * dz)) /
                          (kExplicitInPlane * std::min(scale, 1.0));
-  const double sponge = settings.sponge.rate / (kMostSponge * std::min(scale, 1.0));
-  const double rate = std::max({crossing_rate(settings, reach), gain, viscous + sponge,
-                                turning_rate(settings) / (scale * kMostTurn)});
+  const double damping = limits.damping / (kMostLinearDamping * std::min(scale, 1.0));
+  const double turning =
+      std::max({limits.frequency, limits.drive_frequency, limits.expected_frequency});
+  const double rate = std::max(
+      {crossing_rate(settings, reach), gain, viscous + damping, turning / (scale * kMostTurn)});
   return rate > 0 ? 1 / rate : kLongestOfAll;
 }
 
@@ -170,7 +163,7 @@ StepSize::StepSize(const Case& settings)
       most_scalar_error_(most_scalar_error(settings)),
       most_shear_(most_shear(settings)),
       first_caution_(settings.initial.is_stored() && !fixed_ ? kCautionOfStoredStart : 1),
-      rotation_(rotation_rate(settings)),
+      frequency_(terms::limits_of(settings).frequency),
       stiffest_(stiffest_rate(settings)),
       longest_(settings.time.dt.value_or(longest_step(settings, scale_))) {
   const Grid& grid = settings.grid;
@@ -187,7 +180,7 @@ double StepSize::first(Peaks peaks) const { return choose(peaks, 0) / first_caut
 
 // A burst may pass the limits, since it is a few cells wide and soon gone.
 double StepSize::stable_rate(Peaks peaks) const {
-  const double turn = rotation_ + peaks.buoyancy;
+  const double turn = frequency_ + peaks.frequency;
   const double lag = std::max(peaks.broad_lag, peaks.lasting * peaks.lag);
   const double both =
       std::max(peaks.broad_speed_and_damping, peaks.lasting * (peaks.speed + peaks.damping));
@@ -198,7 +191,7 @@ double StepSize::stable_rate(Peaks peaks) const {
 
 double StepSize::accurate_rate(Peaks peaks) const {
   return std::max({rate_for_shear(peaks, most_shear_), peaks.mean_speed / kMostMeanCfl,
-                   peaks.eddies / kMostEddyTurn, peaks.buoyancy / kMostTurn});
+                   peaks.eddies / kMostEddyTurn, peaks.frequency / kMostTurn});
 }
 
 // A scalar's mean may be far larger than its changes, and the mean's rounding then moves its error

@@ -38,8 +38,8 @@ struct Peaks {
   double shear = 0;        // of the mean flow, between any two planes
   double settling = 0;     // see settling_rate
   double divergence = 0;   // just before the last projection
-  double buoyancy = 0;     // the frequency, or rate of growth, that the scalars give
-  double drag = 0;         // the rate at which the canopy damps a gust
+  double frequency = 0;    // of the forces' waves that depend on the flow, or their rate of growth
+  double drag = 0;         // the rate at which the forces damp a gust
   double wall_change = 0;  // see wall_change_rate
   // About the most that the last step can have made or lost of the kinetic energy in error. It is
   // a sum of squares, which round-off hardly moves. The energy's residual would magnify that.
@@ -90,7 +90,7 @@ class StepSize {
   double most_scalar_error_;
   double most_shear_;  // on the coarsest grid
   double first_caution_;
-  double rotation_;
+  double frequency_;  // of the forces' waves, as far as the case fixes it
   double stiffest_;
   double longest_;
   double shortest_side_;

@@ -32,7 +32,7 @@ void for_each_setting(const Visit& visit) {
       visit(Json::json_pointer(place), setting);
     }
   };
-  for (const Table& table : case_tables()) {
+  for (const KeyTable& table : case_tables()) {
     for (const Key& key : table.keys) visit_all(key.settings);
     visit_all(table.derived);
   }
@@ -46,7 +46,6 @@ bool keep_only_used_additions(Json& stored, const Case& settings) {
     any = any || used;
     if (!used) holder.erase(member);
   };
-  keep_if(settings.sponge != SpongeSettings{}, stored, "sponge");
   for (Json& scalar : stored["scalars"]) keep_if(!scalar["initial"].is_null(), scalar, "initial");
   for (Json& plane : stored["output"]["planes"])
     keep_if(plane["aligned"].get<bool>(), plane, "aligned");
@@ -58,6 +57,28 @@ bool keep_only_used_additions(Json& stored, const Case& settings) {
 void drop_unused_start_keys(Json& initial) {
   for (const char* key : {"turn_round", "wall_velocity", "field_time", "exact_zeros"})
     if (initial[key].is_null() || initial[key] == false) initial.erase(key);
+}
+
+// Returns the version that the tables which are left need.
+Index keep_only_used_tables(Json& stored, const Case& settings) {
+  Index version = 0;
+  const auto is_set = [&](const Setting& one) { return one.get(settings) != one.get(Case{}); };
+  const auto is_used = [&](const Key& key) { return std::ranges::any_of(key.settings, is_set); };
+  for (const KeyTable& table : case_tables()) {
+    if (!table.since_version) continue;
+    if (std::ranges::any_of(table.keys, is_used))
+      version = std::max(version, *table.since_version);
+    else
+      stored.erase(std::string(table.name));
+  }
+  return version;
+}
+
+Index newest_version() {
+  Index version = kCaseVersion;
+  for (const KeyTable& table : case_tables())
+    version = std::max(version, table.since_version.value_or(0));
+  return version;
 }
 
 }  // namespace
@@ -81,12 +102,13 @@ void to_json(Json& json, const Case& value) {
   if (!is_mixed) json["solver"].erase("precision");
   drop_unused_start_keys(json["initial"]);
   if (keep_only_used_additions(json, value)) json["version"] = kCaseVersion;
+  json["version"] = std::max(keep_only_used_tables(json, value), version_of(json));
 }
 
 void from_json(const Json& json, Case& value) {
-  if (version_of(json) > kCaseVersion)
+  if (version_of(json) > newest_version())
     fail("a case has version {}, and this millrace reads only {}: use a newer one",
-         version_of(json), kCaseVersion);
+         version_of(json), newest_version());
   for_each_setting([&](const Json::json_pointer& place, const Setting& setting) {
     if (json.contains(place)) setting.set(value, json[place]);
   });

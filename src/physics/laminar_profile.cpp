@@ -7,8 +7,9 @@
 #include <complex>
 
 #include "case/scales.hpp"
+#include "case/terms/canopy.hpp"
+#include "case/terms/rotation.hpp"
 #include "physics/band.hpp"
-#include "physics/forces.hpp"
 
 namespace millrace::inline physics {
 namespace {
@@ -22,7 +23,8 @@ constexpr int kIterations = 100;
 Profile solve_linear(const Case& settings, const std::vector<double>& damping, double force) {
   const Grid& grid = settings.grid;
   const double nu = settings.flow.viscosity;
-  const auto canopy = canopy_velocity(settings);
+  const Horizontal canopy = terms::Canopy(settings).velocity();
+  const double across = terms::Rotation::uniform_part(settings.flow)[kW];
   const Walls walls = walls_of(settings);
   Profile z(grid.ny());
   Profile back(grid.ny());
@@ -30,7 +32,7 @@ Profile solve_linear(const Case& settings, const std::vector<double>& damping, d
     const Links link = links_in_y(grid, kU, j);
     std::complex<double> own(nu * (link.below + link.above) + damping[j],
                              -2 * settings.flow.rotation[kV]);
-    z[j] = {force + damping[j] * canopy[kU], uniform_force(settings)[kW] + damping[j] * canopy[kW]};
+    z[j] = {force + damping[j] * canopy.u, across + damping[j] * canopy.w};
     for (const Wall& wall : walls) {
       if (wall.inside != j) continue;
       const double to_wall = nu * (wall.beyond < j ? link.below : link.above);
@@ -65,14 +67,14 @@ Profile solve_driven(const Case& settings, const std::vector<double>& damping) {
 }  // namespace
 
 std::vector<InPlane> laminar_profile(const Case& settings) {
-  const auto canopy = canopy_velocity(settings);
+  const terms::Canopy canopy(settings);
   std::vector<double> damping(settings.grid.ny());
   Profile z = solve_driven(settings, damping);
   for (int iteration = 0; iteration < kIterations && settings.canopy.drag != 0; ++iteration) {
     for (Index j = 0; j < settings.grid.ny(); ++j) {
-      const double u = z[j].real() - canopy[kU];
-      const double w = z[j].imag() - canopy[kW];
-      damping[j] = (damping[j] + canopy_drag(settings, kU, j) * std::sqrt(u * u + w * w)) / 2;
+      const double u = z[j].real() - canopy.velocity().u;
+      const double w = z[j].imag() - canopy.velocity().w;
+      damping[j] = (damping[j] + canopy.drag(kU, j) * std::sqrt(u * u + w * w)) / 2;
     }
     z = solve_driven(settings, damping);
   }

@@ -1,13 +1,14 @@
 #include "stepping/columns.hpp"
 
 #include "case/scales.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline stepping {
 
 void add_columns(const Case& settings, const Measures& measures, Row& row) {
   const std::array<std::string, 2> sides{"bottom", "top"};
   if (has_moving_walls(settings)) row["wall_power"] = measures.work.of_walls;
-  if (settings.canopy.drag != 0) row["canopy_stress"] = measures.work.canopy_stress.u;
+  if (terms::traits_of(settings).pulls_wall) row["canopy_stress"] = measures.work.pull.u;
   for (std::size_t side = 0; side < sides.size(); ++side) {
     if (!has_skewed_stress(settings) || (side == 1 && settings.walls.open)) break;
     row[sides[side] + "_stress_x"] = measures.stresses[side].u;

@@ -6,6 +6,7 @@
 #include "base/dispatch.hpp"
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
+#include "case/terms/traits.hpp"
 #include "kernels/coding/ghost_coding.hpp"
 
 namespace millrace::inline stepping {
@@ -39,11 +40,10 @@ int bits_for_shape(const Case& settings) {
   return std::ilogb(std::clamp(shape * shape, 1.0, 0x1p22));
 }
 
-// Coarse rounding would part two layouts too soon where a canopy or convection makes strong small
+// Coarse rounding would part two layouts too soon where a force makes strong small
 // eddies, and on a small grid, where its noise in the energy does not average out.
 bool needs_every_bit(const Case& settings) {
-  return settings.grid.cells().size() < kSmallGrid || settings.canopy.drag != 0 ||
-         convective_speed(settings) > 0;
+  return settings.grid.cells().size() < kSmallGrid || !terms::traits_of(settings).smooth;
 }
 
 int bits_in_float(const Case& settings, const Layout& layout) {

@@ -52,7 +52,7 @@ int Integrator<Real>::advance(int signal, std::optional<double> size, bool watch
   history_.record_step(dt, shown_.size_for(history_.step + 2, step_size_.choose(peaks_, dt)));
   history_.noise = dt * peaks_.divergence;
   measured_ = false;
-  stepper_.mean_equations().find_hydrostatic(now_.means, hydrostatic_);
+  stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
   if (watched) stepper_.await_ghosts();
   return signal_in_;
 }
@@ -204,7 +204,7 @@ void Integrator<Real>::start(const Start& fill) {
   complete_peaks(history_.time);
   history_.next_dt = shown_.size_for(Step(1), step_size_.first(peaks_));
   find_first_pressure();
-  stepper_.mean_equations().find_hydrostatic(now_.means, hydrostatic_);
+  stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
 }
 
 // From trials of the first stage, which leave the velocity alone. Without a band the first trial is
@@ -254,7 +254,7 @@ void Integrator<Real>::split_stored(ArraySource& arrays, bool has_p_before) {
     split(block, whole, now_.fluctuations[field], now_.means[field]);
   }
   std::ranges::fill(now_.means[kV].inside(), 0.0);
-  stepper_.mean_equations().find_hydrostatic(now_.means, hydrostatic_);
+  stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
   arrays.read(kPressure, whole);
   subtract(block, whole, hydrostatic_, pressures_.p);
   if (has_p_before) arrays.read(kPressureBefore, whole);

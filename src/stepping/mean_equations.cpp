@@ -1,29 +1,7 @@
 #include "stepping/mean_equations.hpp"
 
-#include "physics/forces.hpp"
-
 namespace millrace::inline stepping {
 namespace {
-
-std::vector<ForceWeights> force_weights(const Case& settings) {
-  if (!has_forces(settings)) return {};
-  const Grid& grid = settings.grid;
-  const auto canopy = canopy_velocity(settings);
-  std::vector<ForceWeights> planes;
-  for (Index j = 0; j < grid.ny(); ++j) {
-    ForceWeights weights{.uniform = uniform_force(settings),
-                         .canopy_velocity = {canopy[kU], canopy[kW]},
-                         .share_below = 1 - grid.dy(j) / (2 * grid.gap(j)),
-                         .on_wall = j == 0};
-    for (int c = 0; c < kComponents; ++c) {
-      weights.twice_rotation[c] = 2 * settings.flow.rotation[c];
-      weights.drag[c] = canopy_drag(settings, c, j);
-      weights.sponge[c] = sponge_rate(settings, c == kV ? grid.y_faces[j] : grid.y(j));
-    }
-    planes.push_back(weights);
-  }
-  return planes;
-}
 
 double exchange(Sides weights, const MeanProfile& mean, Index j) {
   return weights.behind * (mean[j - 1] - mean[j]) + weights.ahead * (mean[j + 1] - mean[j]);
@@ -33,29 +11,20 @@ double exchange(Sides weights, const MeanProfile& mean, Index j) {
 
 MeanEquations::MeanEquations(const Case& settings)
     : walls(walls_of(settings)),
-      forces(force_weights(settings)),
+      terms(settings),
+      has_forces(terms::has_forces(settings)),
       settings_(settings),
-      wave_(settings, {0, 1}) {}
-
-Ghost MeanEquations::ghost_of(const Wall& wall, Index field, double time) {
-  if (field >= kComponents) return scalar_ghost(settings_, field - kComponents, wall, time);
-  Ghost ghost = wall.ghosts[field];
-  if (field == kW && wave_.is_uniform() && !wall.slips()) {
-    wave_.set_time(time);
-    ghost.offset += 2 * wave_.at(0);
-  }
-  return ghost;
-}
+      conditions_(settings) {}
 
 // The unknown is the change, so that a steady mean stays as it is to the last bit or two.
-void MeanEquations::advance(const StageWeights& weights, Index field, const MeanFlow& older,
-                            const MeanFlow& now, MeanFlow& next) {
+void MeanEquations::advance(const StageWeights& weights, const terms::Planes& forces,
+                            const WallConditions& at_end, Index field, const MeanFlow& older,
+                            const MeanFlow& now, MeanFlow& next) const {
   const StageTask& task = weights.task;
   const MeanProfile &before = older[field], &mean = now[field];
   MeanProfile& change = next[field];
   const Index ny = settings_.grid.ny();
-  const std::array ghosts{ghost_of(walls[0], field, task.end_time),
-                          ghost_of(walls[1], field, task.end_time)};
+  const std::array ghosts{at_end.of_mean(kLowerWall, field), at_end.of_mean(kUpperWall, field)};
   for (std::size_t side = 0; side < walls.size(); ++side)
     change[walls[side].beyond] =
         ghosts[side].of(mean[walls[side].inside]) - mean[walls[side].beyond];
@@ -63,9 +32,8 @@ void MeanEquations::advance(const StageWeights& weights, Index field, const Mean
   for (Index j = 0; j < ny; ++j) {
     const MomentumWeights::AtHeight& w = weights.momentum[j].centre;
     const BandRow& band = weights.implicit[j][kU].band;
-    double force = field == kW ? 0 : task.force;
-    if (field < kComponents && !forces.empty())
-      force += forces[j].on_mean(static_cast<int>(field), now.around(j));
+    const double force =
+        (field == kU ? task.force : 0) + forces.on_mean(static_cast<int>(field), j);
     const Sides all{w.linear[kV].behind + band.lower, w.linear[kV].ahead + band.upper};
     const double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, mean, j) +
                      exchange(w.older, before, j) + task.stage.rate * task.dt * force;
@@ -81,18 +49,22 @@ void MeanEquations::advance(const StageWeights& weights, Index field, const Mean
 }
 
 void MeanEquations::fill_ghosts(MeanFlow& means, double time) {
+  conditions_.set_time(time);
   for (const Wall& wall : walls)
     for (Index field = 0; field < means.fields(); ++field)
-      means[field][wall.beyond] = ghost_of(wall, field, time).of(means[field][wall.inside]);
+      means[field][wall.beyond] =
+          conditions_.of_mean(wall.side(), field).of(means[field][wall.inside]);
 }
 
-void MeanEquations::find_hydrostatic(const MeanFlow& means, MeanProfile& pressure) const {
-  for (Index j = 1; j < std::ssize(forces); ++j) {
-    double force = forces[j].on_mean(kV, means.around(j));
-    for (Index field = kComponents; field < means.fields(); ++field)
-      force += settings_.scalars[field - kComponents].buoyancy *
-               (means[field][j - 1] + means[field][j]) / 2;
-    pressure[j] = pressure[j - 1] + force * settings_.grid.gap(j);
+void MeanEquations::find_hydrostatic(const MeanFlow& means, double time,
+                                     MeanProfile& pressure) const {
+  const Grid& grid = settings_.grid;
+  terms::Where where = means.where(grid, time);
+  for (Index j = 1; j < grid.ny() && has_forces; ++j) {
+    double force = 0;
+    where.j = j;
+    terms.in_plane(where, [&](const auto& plane) { force += plane.on_mean(kV); });
+    pressure[j] = pressure[j - 1] + force * grid.gap(j);
   }
   pressure[settings_.grid.ny()] = pressure[settings_.grid.ny() - 1];
 }

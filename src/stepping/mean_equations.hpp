@@ -5,6 +5,7 @@
 // Reynolds stress, gathers in their own means, and each projection moves it across.
 #pragma once
 
+#include "case/terms/terms.hpp"
 #include "stepping/stage_weights.hpp"
 
 namespace millrace::inline stepping {
@@ -13,21 +14,22 @@ class MeanEquations {
  public:
   explicit MeanEquations(const Case& settings);
 
-  // One stage of one field, with its ghosts. `weights` are that field's.
-  void advance(const StageWeights& weights, Index field, const MeanFlow& older, const MeanFlow& now,
-               MeanFlow& next);
+  // One stage of one field, with its ghosts. `weights` are that field's, and `forces` those of
+  // `now`.
+  void advance(const StageWeights& weights, const terms::Planes& forces,
+               const WallConditions& at_end, Index field, const MeanFlow& older,
+               const MeanFlow& now, MeanFlow& next) const;
   void fill_ghosts(MeanFlow& means, double time);
   // The pressure that balances their forces on v. The stages leave out both.
-  void find_hydrostatic(const MeanFlow& means, MeanProfile& pressure) const;
+  void find_hydrostatic(const MeanFlow& means, double time, MeanProfile& pressure) const;
 
   const Walls walls;
-  const std::vector<ForceWeights> forces;  // for each plane, or none if the case has no forces
+  const terms::Terms terms;
+  const bool has_forces;  // as terms::has_forces
 
  private:
-  Ghost ghost_of(const Wall& wall, Index field, double time);
-
   const Case& settings_;
-  WallWave wave_;
+  WallConditions conditions_;
 };
 
 }  // namespace millrace::inline stepping

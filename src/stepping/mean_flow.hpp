@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "case/terms/term.hpp"
 #include "kernels/flow/measure.hpp"
 
 namespace millrace::inline stepping {
@@ -32,6 +33,12 @@ class MeanFlow {
 
   Horizontal at(Index j) const { return {profiles_[kU][j], profiles_[kW][j]}; }
   MeansAround around(Index j) const { return {at(j - 1), at(j), at(j + 1)}; }
+  // For the terms, in the first plane.
+  terms::Where where(const Grid& grid, double time) const {
+    terms::Where where{grid, 0, time};
+    std::ranges::transform(profiles_, where.means.begin(), &MeanProfile::by_plane);
+    return where;
+  }
 
  private:
   std::vector<MeanProfile> profiles_;

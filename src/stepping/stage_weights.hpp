@@ -3,7 +3,6 @@
 
 #include <vector>
 
-#include "kernels/flow/body_forces.hpp"
 #include "kernels/flow/implicit.hpp"
 #include "physics/band.hpp"
 #include "physics/scheme.hpp"
@@ -15,7 +14,7 @@ namespace millrace::inline stepping {
 struct StageTask {
   Stage stage;
   double dt = 0;
-  double force = 0;  // -dp/dx, or a scalar's source
+  double force = 0;  // -dp/dx
   PressureGuess pressure;
   double end_time = 0;     // that of its result
   bool divergent = false;  // whether the stage before it went without a projection

@@ -1,6 +1,6 @@
 #include "stepping/step_work.hpp"
 
-#include "physics/forces.hpp"
+#include "case/terms/traits.hpp"
 #include "pressure/pressure_work.hpp"
 #include "stepping/halo.hpp"
 #include "stepping/sheet_pool.hpp"
@@ -72,7 +72,8 @@ StepWork work_in(const Case& settings, const Layout& layout) {
 
   const double scalars = settings.scalars.size();
   const double fields = kComponents + scalars;
-  const double effort = 1 + scalars * kShareOfScalar + (has_forces(settings) ? kShareOfForces : 0);
+  const double effort =
+      1 + scalars * kShareOfScalar + (terms::has_forces(settings) ? kShareOfForces : 0);
 
   const Index in_x = layout.in_x() > 1 ? 1 : 0;
   const Index in_z = layout.in_z() > 1 ? 1 : 0;

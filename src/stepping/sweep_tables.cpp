@@ -2,7 +2,6 @@
 
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
-#include "physics/forces.hpp"
 
 namespace millrace::inline stepping {
 
@@ -27,7 +26,8 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       relaxation(grid.ny()),
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
       weights(kStages.size(), StageWeights(grid, band)),
-      waves(kStages.size(), WallWave(settings, with_margins(x))),
+      walls(kStages.size(), WallConditions(settings, with_margins(x))),
+      forces(kStages.size(), terms::Planes(equations.terms, grid)),
       mean_bends(grid.ny()),
       measures(tiling, grid.ny()),
       work(tiling, measures_work() ? grid.ny() : 0),
@@ -39,10 +39,10 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
   for (Index n = 0; n < std::ssize(settings.scalars); ++n)
     scalars.emplace_back(settings, n, StepSize(settings).longest(), tiling);
   for (Index j = 0; j < grid.ny(); ++j) {
-    double diffusion = std::max(band.explicit_rate(kU, j), band.explicit_rate(kV, j));
+    double rate = std::max(band.explicit_rate(kU, j), band.explicit_rate(kV, j));
     for (const ScalarTables& scalar : scalars)
-      diffusion = std::max(diffusion, scalar.band.explicit_rate(kU, j));
-    damping.push_back(diffusion + sponge_rate(settings, grid.y(j)));
+      rate = std::max(rate, scalar.band.explicit_rate(kU, j));
+    diffusion.push_back(rate);
   }
 }
 
@@ -55,18 +55,18 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
     if (task.relaxes() && std::exchange(lines_, task.lines) != task.lines)
       fill_relaxation(settings_, task.lines, relaxation);
   threads.for_each(stages, [&](Index stage, int) {
-    StageTask task = plan.stages[stage];
+    const StageTask& task = plan.stages[stage];
     weights[stage].prepare(task);
-    waves[stage].set_time(task.end_time);
-    for (ScalarTables& scalar : scalars) {
-      task.force = scalar.settings.source;
-      scalar.weights[stage].prepare(task);
-    }
+    walls[stage].set_time(task.end_time);
+    for (ScalarTables& scalar : scalars) scalar.weights[stage].prepare(task);
   });
+  if (stages == 0) prepare_forces(0, plan.time);
   for (Index stage = 0; stage < stages; ++stage) {
+    prepare_forces(stage, plan.time + plan.stages[stage].stage.node * plan.stages[stage].dt);
     const StageMeans of_stage{stage > 0 ? means[stage - 1] : older, means[stage], means[stage + 1]};
     const auto advance = [&](StageWeights& own, Index field) {
-      equations.advance(own, field, of_stage.older, of_stage.now, means[stage + 1]);
+      equations.advance(own, forces[stage], walls[stage], field, of_stage.older, of_stage.now,
+                        means[stage + 1]);
       own.carry_profile(of_stage, field);
     };
     advance(weights[stage], kU);
@@ -78,6 +78,11 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
       scalar.weights[stage].carry_by(of_stage.now, now);
     }
   }
+}
+
+void SweepTables::prepare_forces(Index stage, double time) {
+  forces[stage].prepare(means[stage].where(grid, time));
+  travelled[stage] = terms::distance_travelled(settings_, time);
 }
 
 void SweepTables::prepare_bends(const StageTask& second, const StageMeans& around) {

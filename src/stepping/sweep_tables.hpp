@@ -6,6 +6,7 @@
 
 #include "kernels/flow/projection.hpp"
 #include "kernels/flow/scalar.hpp"
+#include "stepping/cell_work.hpp"
 #include "stepping/mean_equations.hpp"
 #include "stepping/tiling.hpp"
 
@@ -45,7 +46,7 @@ struct SweepTables {
 
   // Whether the band of the velocity, or that of any scalar, joins planes j - 1 and j.
   bool joins(Index j) const;
-  bool measures_work() const { return walls_move || !equations.forces.empty(); }
+  bool measures_work() const { return walls_move || equations.has_forces; }
   const MeanFlow& last_means() const { return means[plan.stages.size()]; }
   // What is left of their velocity in plane j to carry the divergence along.
   Horizontal mean_of_lag(Index j) const;
@@ -56,7 +57,7 @@ struct SweepTables {
   const bool walls_move;
   const bool cross_flow;
   std::vector<Spacing> spacings;
-  std::vector<double> damping;  // for each plane, the highest rate of explicit diffusion and sponge
+  std::vector<double> diffusion;  // for each plane, the highest rate of explicit diffusion
   MeanEquations equations;
 
   SweepPlan plan;
@@ -64,7 +65,10 @@ struct SweepTables {
   std::vector<MeanFlow> means;  // that go into each stage, and that come out of the last
   // For each stage.
   std::vector<StageWeights> weights;
-  std::vector<WallWave> waves;
+  std::vector<WallConditions> walls;  // at its end
+  // On its input. A sweep that only measures has the first.
+  std::vector<terms::Planes> forces;
+  std::array<double, kMostStages> travelled{};  // see distance_travelled
   std::deque<ScalarTables> scalars;
   // For the second stage: the bend of each plane's mean velocity, and the step squared over the
   // time from p_before to p. That is 0 if every stage is projected, and so makes good its guess.
@@ -78,6 +82,7 @@ struct SweepTables {
   GroupSums<CellSurvey> surveys;
 
  private:
+  void prepare_forces(Index stage, double time);
   void prepare_bends(const StageTask& second, const StageMeans& around);
 
   const Case& settings_;

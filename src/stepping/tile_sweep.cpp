@@ -138,16 +138,16 @@ bool TileSweep<Real>::try_stage(int stage) {
   advance_momentum(sheets, weights.momentum[j], patch);
   for (ScalarSweep<Real>& scalar : scalars_) scalar.advance(stage, tile_, j, sheets.now, patch);
   const double step = weights.task.stage.rate * weights.task.dt;
-  if (!tables_.equations.forces.empty())
-    add_forces(force_sheets(stage, j), tables_.equations.forces[j], step, sheets.next, patch);
+  if (tables_.equations.has_forces) add_terms(stage, j, patch);
   if (tables_.cross_flow && weights.task.divergent)
     add_divergence_to_w(sheets.next.slots[kW], step * kMeanFlowShare * tables_.means[0][kW][j] / 2,
                         sheets.now, tables_.spacings[j], patch);
   if (stage == 0) measure(j);
-  if (weights.task.drifts())
+  if (weights.task.drifts()) {
     sum_drift(sheets.now, tables_.means[stage].at(j), tables_.spacings[j], own_,
               tables_.drift.of(tile_, j));
-  if (!tables_.equations.forces.empty()) finish_sponge(stage, j, patch);
+    keep_means(stage, j);
+  }
   ++now.used;
 
   // v is carried by the mean of two faces, so a fast face joins the three planes around it.
@@ -164,28 +164,36 @@ bool TileSweep<Real>::try_stage(int stage) {
   return true;
 }
 
-// Damps the scalars. Between projections the fluctuations gather means of their own, which the
-// sponge must leave alone. So what it made of those joins the drift, and is taken back with that.
 template <class Real>
-void TileSweep<Real>::finish_sponge(int stage, Index j, Patch patch) {
-  const double rate = tables_.equations.forces[j].sponge[kU];
-  if (rate == 0) return;
+void TileSweep<Real>::add_terms(int stage, Index j, Patch patch) {
+  const std::span<const terms::Plane> planes = tables_.forces[stage][j];
+  if (planes.empty()) return;
   const StageTask& task = tables_.weights[stage].task;
-  const double step = task.stage.rate * task.dt;
+  const TermSheets<Real> sheets = term_sheets(stage, j);
+  TermResults<Real> next{levels_[stage + 1].sheets[j].slots[0]};
   for (ScalarSweep<Real>& scalar : scalars_)
-    add_damping(scalar.level(stage).around(j), 0, -step * rate, scalar.level(stage + 1)[j], patch);
-  if (!task.drifts()) return;
-  for (Index row = 0; row < own_.rows.end; row += kRowsInGroup) {
-    const Range rows{row, std::min(row + kRowsInGroup, own_.rows.end)};
-    const auto loss = [&](const SheetQueue<Real>& now, int slot) {
-      return rate * sum_slot(now[j], slot, rows, own_.cells.size());
-    };
-    const Index group = row / kRowsInGroup;
-    const SheetQueue<Real>& velocity = levels_[stage].sheets;
-    tables_.drift.of(tile_, j)[group].add({-loss(velocity, kU), -loss(velocity, kW)});
-    for (ScalarSweep<Real>& scalar : scalars_)
-      tables_.scalars[scalar.tables().number].drift.of(tile_, j)[group].made -=
-          step * loss(scalar.level(stage), 0);
+    next.scalars[scalar.tables().number] = scalar.level(stage + 1)[j].slots[0];
+  for (const terms::Plane& plane : planes)
+    add_term(plane, sheets, task.stage.rate * task.dt, next, patch);
+}
+
+// Between projections the fluctuations gather means of their own, which a damping must leave alone.
+// So what it made of those joins the drift, and is taken back with that.
+template <class Real>
+void TileSweep<Real>::keep_means(int stage, Index j) {
+  const StageTask& task = tables_.weights[stage].task;
+  for (const terms::Plane& plane : tables_.forces[stage][j]) {
+    if (!std::visit([](const auto& own) { return own.kDampsOnly; }, plane)) continue;
+    const TermSheets<Real> sheets = term_sheets(stage, j);
+    for (Index group = 0; group * kRowsInGroup < own_.rows.end; ++group) {
+      const auto made = [&](Index field) {
+        return sum_term(plane, sheets, static_cast<int>(field), rows_of_group(own_, group),
+                        own_.cells.size());
+      };
+      tables_.drift.of(tile_, j)[group].add({made(kU), made(kW)});
+      for (ScalarTables& scalar : tables_.scalars)
+        scalar.drift.of(tile_, j)[group].made += task.stage.rate * task.dt * made(scalar.field);
+    }
   }
 }
 
@@ -215,9 +223,11 @@ void TileSweep<Real>::measure_work(Index j) {
   CellWork* groups = tables_.work.of(tile_, j);
   const double frame = tables_.flow.frame_velocity;
   std::fill_n(groups, ceil_div(own_.rows.size(), kRowsInGroup), CellWork{});
-  if (!tables_.equations.forces.empty())
-    sum_work(force_sheets(0, j), tables_.equations.forces[j], frame, tables_.spacings[j], own_,
-             groups);
+  if (tables_.equations.has_forces && !tables_.forces[0][j].empty()) {
+    const Horizontal mean = tables_.means[0].at(j);
+    sum_work(tables_.forces[0][j], term_sheets(0, j), {mean.u + frame, mean.w}, tables_.spacings[j],
+             own_, groups);
+  }
   for (const Wall& wall : tables_.equations.walls) {
     if (!tables_.walls_move || wall.inside != j) continue;
     const double friction = tables_.flow.viscosity * tables_.spacings[j].per_dy;
@@ -236,13 +246,17 @@ void TileSweep<Real>::measure_work(Index j) {
 }
 
 template <class Real>
-ForceSheets<Real> TileSweep<Real>::force_sheets(int level, Index j) {
-  std::size_t count = 0;
+TermSheets<Real> TileSweep<Real>::term_sheets(int level, Index j) {
+  TermSheets<Real> sheets{.velocity = levels_[level].sheets.around(j),
+                          .in_scratch = level > 0,
+                          .on_wall = j == 0,
+                          .grid = &tables_.grid,
+                          .travelled = tables_.travelled[level],
+                          .k = tile_.z.begin,
+                          .i = tile_.x.begin};
   for (ScalarSweep<Real>& scalar : scalars_)
-    if (const double buoyancy = scalar.tables().settings.buoyancy; buoyancy != 0)
-      buoyant_[count++] = {scalar.level(level).around(j), buoyancy};
-  return {levels_[level].sheets.around(j), tables_.means[level].around(j),
-          std::span(buoyant_).first(count), level > 0};
+    sheets.scalars[sheets.fields++ - kComponents] = scalar.level(level).around(j);
+  return sheets;
 }
 
 template <class Real>
@@ -277,10 +291,19 @@ void TileSweep<Real>::fill_ghosts(int level, const Wall& wall, bool before_solve
   for (int c = 0; c < kComponents; ++c)
     mirror_slot(sheets[wall.beyond].line(c, 0), before_solve ? 0 : wall.ghosts[c].mirror,
                 sheets[wall.inside].line(c, 0), patch);
-  for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-    add_travelling_wave(tables_.waves[level - 1], wall, tile_.x.begin, patch.cells,
-                        sheets[wall.beyond].line(kW, row));
   for (ScalarSweep<Real>& scalar : scalars_) scalar.fill_ghosts(level, wall, before_solve, patch);
+
+  const WallConditions& conditions = tables_.walls[level - 1];
+  if (!conditions.has_patterns()) return;
+  for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
+    const auto add = [&](Index field, Real* line) {
+      conditions.add_patterns<Real>(wall.side(), field,
+                                    {line, tile_.z.begin + row, tile_.x.begin, patch.cells});
+    };
+    for (int c = 0; c < kComponents; ++c) add(c, sheets[wall.beyond].line(c, row));
+    for (ScalarSweep<Real>& scalar : scalars_)
+      add(scalar.tables().field, scalar.level(level)[wall.beyond].line(0, row));
+  }
 }
 
 // Adds -relaxation / dt times the solution for the divergence to the stage's pressure.

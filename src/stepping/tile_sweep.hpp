@@ -8,6 +8,7 @@
 
 #include "physics/fields.hpp"
 #include "stepping/scalar_sweep.hpp"
+#include "stepping/term_kernels.hpp"
 
 namespace millrace::inline stepping {
 
@@ -52,11 +53,12 @@ class TileSweep {
   void open_plane();
 
   MomentumSheets<Real> begin_plane(int stage, Index j);
-  void finish_sponge(int stage, Index j, Patch patch);
+  void add_terms(int stage, Index j, Patch patch);
+  void keep_means(int stage, Index j);
   void measure(Index j);
   void measure_work(Index j);
   void measure_bends(int stage, Index j);
-  ForceSheets<Real> force_sheets(int level, Index j);
+  TermSheets<Real> term_sheets(int level, Index j);
   void solve_system(int stage, Range planes);
   void finish_planes(int level, Index end);
   // Before the implicit solve, they lack the part that follows from the cells inside.
@@ -76,7 +78,6 @@ class TileSweep {
   SheetQueue<Real> pressure_;  // a slot for each later stage's guess, and one for the relaxation
   SheetPool<Real> scalar_pool_;
   std::vector<ScalarSweep<Real>> scalars_;
-  std::array<Buoyant<Real>, kMostScalars> buoyant_;
 
   BufferOf<Real> implicit_scratch_;
   std::vector<std::uint64_t> own_pivots_;

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "case/scales.hpp"
-#include "physics/forces.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -19,8 +18,8 @@ enum JobValue {
   kSquaredV,
   kWorkOfForces,
   kWorkOfWalls,
-  kCanopyStressX,
-  kCanopyStressZ,
+  kPullX,
+  kPullZ,
   kBendOfVelocity,
   kBendOfPressure,
   kSignal,
@@ -73,6 +72,8 @@ Totals::Totals(const Block& block, const Case& settings)
     : block_(block),
       settings_(settings),
       flow_(settings.flow),
+      pulls_wall_(terms::traits_of(settings).pulls_wall),
+      skewed_(has_skewed_stress(settings)),
       plane_sums_(plane_sums_of(settings)),
       values_(totals_sent(settings)),
       plane_values_(kJobValues * block.grid.ny()),
@@ -108,10 +109,10 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
         sweep.measures && tables.measures_work() ? tables.work.total(j) : CellWork{};
     std::ranges::copy(
         std::array{first.departure, first.squared_departure, first.squared_gradient,
-                   first.squared_v, work.of_forces, work.of_walls, work.canopy_stress.u,
-                   work.canopy_stress.w, bends.of_velocity, bends.of_pressure, 0.0, 0.0,
-                   first.largest_divergence, last.largest_divergence, last.largest_speed,
-                   last.largest_lag, first.largest_squared_gradient},
+                   first.squared_v, work.of_forces, work.of_walls, work.pull.u, work.pull.w,
+                   bends.of_velocity, bends.of_pressure, 0.0, 0.0, first.largest_divergence,
+                   last.largest_divergence, last.largest_speed, last.largest_lag,
+                   first.largest_squared_gradient},
         &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
@@ -153,16 +154,15 @@ void Totals::finish_measures(const SweepTables& tables) {
   const double* job = this->job();
   const double height = height_of(grid);
   const double share = 1 / (height * static_cast<double>(grid.nx * grid.nz));
-  Measures measures{
-      .bulk_velocity = share * job[kDeparture],
-      .turbulent_energy = share * job[kSquaredDeparture] / 2,
-      .dissipation = share * flow_.viscosity * job[kSquaredGradient],
-      .max_divergence = job[kDivergenceOfFirst],
-      .energy_of_v = share * job[kSquaredV] / 2,
-      .max_gradient = std::sqrt(job[kLargestSquaredGradient]),
-      .work = {share * job[kWorkOfForces],
-               share * job[kWorkOfWalls],
-               {height * share * job[kCanopyStressX], height * share * job[kCanopyStressZ]}}};
+  Measures measures{.bulk_velocity = share * job[kDeparture],
+                    .turbulent_energy = share * job[kSquaredDeparture] / 2,
+                    .dissipation = share * flow_.viscosity * job[kSquaredGradient],
+                    .max_divergence = job[kDivergenceOfFirst],
+                    .energy_of_v = share * job[kSquaredV] / 2,
+                    .max_gradient = std::sqrt(job[kLargestSquaredGradient]),
+                    .work = {share * job[kWorkOfForces],
+                             share * job[kWorkOfWalls],
+                             {height * share * job[kPullX], height * share * job[kPullZ]}}};
   measures.kinetic_energy = measures.turbulent_energy;
   for (Index j = 0; j < grid.ny(); ++j) {
     const double u = means[kU][j] + flow_.frame_velocity;
@@ -197,10 +197,10 @@ void Totals::measure_walls(const SweepTables& tables, Measures& measures) {
       measures.scalars[scalar.number].fluxes[side] = flux_in(scalar.field, scalar.band.viscosity());
     if (wall.slips()) continue;
     Horizontal stress{-flux_in(kU, flow_.viscosity), -flux_in(kW, flow_.viscosity)};
-    if (side == 0 && settings_.canopy.drag != 0) stress.add(measures.work.canopy_stress);
+    if (side == 0 && pulls_wall_) stress.add(measures.work.pull);
     measures.stresses[side] = stress;
-    measures.wall_stress += (has_skewed_stress(settings_) ? stress.magnitude() : stress.u) /
-                            (settings_.walls.open ? 1 : 2);
+    measures.wall_stress +=
+        (skewed_ ? stress.magnitude() : stress.u) / (settings_.walls.open ? 1 : 2);
   }
 }
 
@@ -232,16 +232,7 @@ void Totals::finish_planes(const SweepTables& tables) {
         std::max(peaks.broad_lag, speed_of(tables.mean_of_lag(j), spacing) + above_mean);
     stirring_ = std::max(stirring_, above_mean);
     all_speeds += speed_of(means.at(j), spacing) + surplus;
-    double damping = tables.damping[j];
-    if (const double drag = canopy_drag(settings_, kU, j); drag != 0) {
-      const auto canopy = canopy_velocity(settings_);
-      const double through = (stream - Horizontal{canopy[kU], canopy[kW]}).magnitude();
-      const double gusts = 4 * deviation * std::max(grid.dx(), grid.dz());
-      peaks.drag = std::max(peaks.drag, 2 * drag * (through + gusts));
-      damping += 2 * drag * (through + gusts);
-    }
-    peaks.damping = std::max(peaks.damping, damping);
-    peaks.broad_speed_and_damping = std::max(peaks.broad_speed_and_damping, broad_speed + damping);
+    terms::Survey survey{j, stream, 4 * deviation * std::max(grid.dx(), grid.dz())};
     for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
       const double* own = sums + kPlaneSums + kScalarSums * n;
       const double level = share * own[kSum];
@@ -250,12 +241,19 @@ void Totals::finish_planes(const SweepTables& tables) {
                                std::max(share * own[kSquares] - level * level, 0.0),
                                {share * own[kMade], share * own[kMadeOfOne]}};
       all_speeds += 0 * level;  // NaN if the scalar is not finite
+      const std::vector<ScalarPlane>& planes = totals_.scalars[n];
+      survey.scalars[n] = {j > 0 ? planes[j].mean - planes[j - 1].mean : 0, planes[j].variance};
     }
+    const terms::PlaneRates rates = tables.equations.terms.rates(survey);
+    const double damping = tables.diffusion[j] + rates.damping + rates.drag;
+    peaks.drag = std::max(peaks.drag, rates.drag);
+    peaks.frequency = std::max(peaks.frequency, rates.frequency);
+    peaks.damping = std::max(peaks.damping, damping);
+    peaks.broad_speed_and_damping = std::max(peaks.broad_speed_and_damping, broad_speed + damping);
   }
   // A maximum may lose a NaN, and a sum cannot.
   if (!std::isfinite(all_speeds)) peaks.speed = all_speeds;
   peaks.broad_lag = std::min(peaks.broad_lag, peaks.lag);
-  if (is_buoyant(settings_)) peaks.buoyancy = fastest_buoyancy();
   totals_.peaks = peaks;
 }
 
@@ -307,24 +305,6 @@ double Totals::worst_scalar_error(double dt) const {
     }
   }
   return worst / (dt * dt * dt);
-}
-
-// Its square is a gradient of the buoyancy: the mean one on a face, and that of a usual fluctuation
-// over one cell.
-double Totals::fastest_buoyancy() const {
-  const Grid& grid = block_.grid;
-  double steepest = 0;
-  for (Index j = 1; j < grid.ny(); ++j) {
-    double gradient = 0;
-    for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
-      const std::vector<ScalarPlane>& planes = totals_.scalars[n];
-      gradient += std::abs(settings_.scalars[n].buoyancy) *
-                  (std::abs(planes[j].mean - planes[j - 1].mean) / grid.gap(j) +
-                   std::sqrt(planes[j].variance) / std::min(grid.dx(), grid.dz()));
-    }
-    steepest = std::max(steepest, gradient);
-  }
-  return std::sqrt(steepest);
 }
 
 }  // namespace millrace::inline stepping

@@ -25,8 +25,8 @@ struct Measures {
   double energy_of_v = 0;
   double max_gradient = 0;             // the norm of the velocity's, in any cell
   double eddy_gradient = 0;            // the rms of that of its fluctuations
-  CellWork work;                       // the canopy's stress is for each unit of area
-  std::array<Horizontal, 2> stresses;  // of the fluid on each wall, with its canopy
+  CellWork work;                       // the pull is for each unit of area
+  std::array<Horizontal, 2> stresses;  // of the fluid on each wall, with its pull
   std::array<ScalarMeasures, kMostScalars> scalars;
 };
 
@@ -64,12 +64,13 @@ class Totals {
   void measure_walls(const SweepTables& tables, Measures& measures);
   void finish_planes(const SweepTables& tables);
   double worst_scalar_error(double dt) const;
-  double fastest_buoyancy() const;
   double* job() { return &values_[plane_sums_ * block_.grid.ny()]; }
 
   const Block& block_;
   const Case& settings_;
   const FlowSettings& flow_;
+  const bool pulls_wall_;
+  const bool skewed_;
   const Index plane_sums_;
   std::vector<double> values_;
   std::vector<double> plane_values_;  // of this block, which threads fill

@@ -9,11 +9,11 @@ WallLayers<Real>::WallLayers(const Block& block, const Case& settings)
     : block_(block),
       walls_(walls_of(settings)),
       fields_(kComponents + std::ssize(settings.scalars)),
-      wave_(settings, with_margins(block.box.x)) {}
+      conditions_(settings, with_margins(block.box.x)) {}
 
 template <class Real>
 void WallLayers<Real>::complete(const FieldsOf<Real>& fields, double time, bool projected) {
-  wave_.set_time(time);
+  conditions_.set_time(time);
   const Range z = with_margins(block_.box.z);
   block_.team.threads.for_each(z.size(), [&](Index row, int) {
     for (const Wall& wall : walls_) {
@@ -31,7 +31,7 @@ void WallLayers<Real>::mirror(const FieldsOf<Real>& fields, const Wall& wall, In
     Real* beyond = fields[n].line(wall.beyond, k);
     const auto sign = static_cast<Real>(wall.ghost(n).mirror);
     for (Index i = cells.begin; i < cells.end; ++i) beyond[i] = sign * inside[i];
-    if (n == kW) add_travelling_wave(wave_, wall, block_.box.x.begin, cells, beyond);
+    conditions_.add_patterns<Real>(wall.side(), n, {beyond, k, block_.box.x.begin, cells});
   }
 }
 

@@ -28,7 +28,7 @@ class WallLayers {
   const Block& block_;
   const Walls walls_;
   const Index fields_;
-  WallWave wave_;
+  WallConditions conditions_;
 };
 
 }  // namespace millrace::inline stepping

@@ -8,6 +8,8 @@ FlowSampler::FlowSampler(const Case& settings, ThreadPool& threads, HeightSums& 
       sums_(sums),
       scalars_(std::ssize(settings.scalars)),
       per_cell_(1 / static_cast<double>(settings.grid.nx * settings.grid.nz)),
+      terms_(settings),
+      conditions_(settings),
       walls_(walls_of(settings)),
       friction_walls_(friction_walls(settings)) {}
 
@@ -37,16 +39,18 @@ void FlowSampler::add_wall_waves(Statistic statistic, const Flow& flow) {
 void FlowSampler::add(const Flow& flow) {
   add_rows(Statistic::scalar_moments, scalars_, scalar_moments_,
            [&](Index j, Index scalar) { return sum_scalar_moments(flow, settings_, scalar, j); });
-  add_rows(Statistic::drag, 1, drag_, [&](Index j, Index) { return sum_drag(flow, settings_, j); });
+  add_rows(Statistic::drag, 1, drag_,
+           [&](Index j, Index) { return sum_drag(flow, settings_, terms_, j); });
   add_rows(Statistic::spanwise_flux, 1, spanwise_flux_,
            [&](Index j, Index) { return sum_spanwise_flux(flow, j); });
   add_wall_waves(Statistic::wall_wave, flow);
+  conditions_.set_time(flow.time);
   add_rows(Statistic::wall_offsets, scalars_, wall_offsets_, [&](Index j, Index scalar) {
     const Box box = flow.u.box();
     const auto wall = std::ranges::find(walls_, j, &Wall::inside);
     if (wall == walls_.end()) return 0.0;
     return static_cast<double>(box.x.size() * box.z.size()) *
-           scalar_ghost(settings_, scalar, *wall, flow.time).offset;
+           conditions_.of_mean(wall->side(), kComponents + scalar).offset;
   });
 }
 
@@ -54,10 +58,8 @@ void FlowSampler::add_costly(const Flow& flow) {
   add_rows(Statistic::scalar_budgets, scalars_, scalar_budgets_, [&](Index j, Index scalar) {
     return sum_scalar_budgets(flow, settings_.grid, scalar, j);
   });
-  add_rows(Statistic::forces, forces_in_row(settings_), forces_, [&](Index j, Index place) {
-    return acts(kBodyForces[place], settings_) ? sum_force(flow, settings_, kBodyForces[place], j)
-                                               : ForceSums<>{};
-  });
+  add_rows(Statistic::forces, forces_in_row(settings_), forces_,
+           [&](Index j, Index place) { return sum_force(flow, settings_, terms_, place, j); });
   add_wall_waves(Statistic::travelling_wave, flow);
 }
 

@@ -5,6 +5,7 @@
 
 #include "analysis/sampling/height_sums.hpp"
 #include "analysis/statistics/flow_sums.hpp"
+#include "analysis/statistics/force_sums.hpp"
 #include "analysis/statistics/walls.hpp"
 
 namespace millrace::inline analysis {
@@ -28,6 +29,8 @@ class FlowSampler {
   HeightSums& sums_;
   Index scalars_;
   double per_cell_;
+  terms::Terms terms_;
+  WallConditions conditions_;
   Walls walls_;
   std::vector<FrictionWall> friction_walls_;
 

@@ -24,7 +24,6 @@ using Budget = std::array<WallNormalColumn, kTerms>;
 
 // A budget as it is reported: its terms, and then those of the body forces.
 using NamedTerms = std::vector<std::pair<std::string, WallNormalColumn>>;
-inline constexpr std::array kForceNames{"rotation", "drag", "buoyancy", "sponge"};
 
 inline NamedTerms named(const Budget& budget) {
   NamedTerms terms;
@@ -97,9 +96,10 @@ inline WallNormalColumn at_centres(const WallNormalColumn& faces) {
 
 // Calls add(name, of) for each force that acts, where of(member) is one of its sums at each height.
 void for_each_force(const Averages& averages, const Case& settings, const auto& add) {
-  for (Index place = 0; place < std::ssize(kBodyForces); ++place)
-    if (acts(kBodyForces[place], settings))
-      add(kForceNames.at(place), [&](const auto& value) {
+  const std::vector<std::string_view> names = terms::budget_names(settings);
+  for (Index place = 0; place < std::ssize(names); ++place)
+    if (!names[place].empty())
+      add(names[place], [&](const auto& value) {
         return column_of(records_in<ForceSums<>>(averages(Statistic::forces)),
                          {place, forces_in_row(settings)}, std::cref(value));
       });

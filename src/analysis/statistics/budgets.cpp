@@ -138,7 +138,7 @@ void add_budget_quantities(const Averages& averages, const Case& settings,
 
   NamedTerms uu = named(budgets.uu()), vv = named(budgets.vv()), ww = named(budgets.ww());
   NamedTerms uv = named(budgets.uv()), energy;
-  for_each_force(averages, settings, [&](const char* name, const auto& of) {
+  for_each_force(averages, settings, [&](std::string_view name, const auto& of) {
     using Sums = ForceSums<>;
     uu.emplace_back(name, 2.0 * of(&Sums::u));
     vv.emplace_back(name, 2.0 * at_centres(on_faces(of(&Sums::v))));

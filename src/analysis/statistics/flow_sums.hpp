@@ -4,6 +4,7 @@
 
 #include "analysis/statistics/plane_sums.hpp"
 #include "analysis/variables.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline analysis {
 
@@ -38,13 +39,10 @@ struct ScalarBudgetSums {
   T lower_pressure, upper_pressure;  // p times s on either face
 };
 
-enum class BodyForce { rotation, drag, buoyancy, sponge };
-inline constexpr std::array kBodyForces{BodyForce::rotation, BodyForce::drag, BodyForce::buoyancy,
-                                        BodyForce::sponge};
-bool acts(BodyForce force, const Case& settings);
-// A stored row has the sponge's sums only if the case has a sponge.
+// A stored row has room for three forces at least, if it has any.
 inline Index forces_in_row(const Case& settings) {
-  return std::ssize(kBodyForces) - (acts(BodyForce::sponge, settings) ? 0 : 1);
+  const Index places = std::ssize(terms::budget_names(settings));
+  return places > 0 ? std::max<Index>(places, 3) : 0;
 }
 
 // What a force F does to the covariances about the plane's means.
@@ -53,9 +51,10 @@ struct ForceSums {
   T u, v, w;                            // each times its own component of F
   T lower_u, upper_u;                   // V times that along x
   T u_at_v;                             // times that along y
-  std::array<T, kMostScalars> scalars;  // likewise, and v times what damps the scalar
+  std::array<T, kMostScalars> scalars;  // likewise, and v times F on the scalar
 };
 
+// Of the forces that the lower wall holds.
 template <class T = double>
 struct DragSums {
   T x, z;
@@ -76,8 +75,6 @@ struct WallWaveSums {
 ScalarMomentSums<> sum_scalar_moments(const Flow& flow, const Case& settings, Index scalar,
                                       Index j);
 ScalarBudgetSums<> sum_scalar_budgets(const Flow& flow, const Grid& grid, Index scalar, Index j);
-ForceSums<> sum_force(const Flow& flow, const Case& settings, BodyForce force, Index j);
-DragSums<> sum_drag(const Flow& flow, const Case& settings, Index j);
 SpanwiseFluxSums<> sum_spanwise_flux(const Flow& flow, Index j);
 // `outward` is -1 at the lower wall, and 1 at the upper.
 WallWaveSums<> sum_wall_wave(const Flow& flow, Index j, Index outward, double steady);

@@ -3,7 +3,7 @@
 #include "analysis/statistics/spectra.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "case/scales.hpp"
-#include "physics/forces.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -26,11 +26,9 @@ template <Index (*kWidth)(const Case&)>
 Index per_scalar(const Case& settings) {
   return std::ssize(settings.scalars) * kWidth(settings);
 }
-Index of_forces(const Case& settings) {
-  return has_forces(settings) ? forces_in_row(settings) * kValuesIn<ForceSums<>> : 0;
-}
+Index of_forces(const Case& settings) { return forces_in_row(settings) * kValuesIn<ForceSums<>>; }
 Index of_drag(const Case& settings) {
-  return acts(BodyForce::drag, settings) ? kValuesIn<DragSums<>> : 0;
+  return terms::traits_of(settings).pulls_wall ? kValuesIn<DragSums<>> : 0;
 }
 Index of_skewed_stress(const Case& settings) { return has_skewed_stress(settings) ? 1 : 0; }
 Index of_wave(const Case& settings) {

@@ -27,7 +27,7 @@ enum class Statistic {
   scalar_budgets,       // each scalar's ScalarBudgetSums
   scalar_spectra,       // a SpectrumShape of the scalars
   scalar_spectrograms,  // the same
-  forces,               // the ForceSums of each of kBodyForces
+  forces,               // the ForceSums of each force, by its place in terms::budget_names
   drag,                 // DragSums
   wall_wave,            // WallWaveSums
   travelling_wave,      // the same, for the budgets

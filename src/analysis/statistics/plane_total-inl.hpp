@@ -48,6 +48,7 @@ struct Cells {
   Index j;
   Index offset;  // from the first cell of any field
   Index stride_y, stride_z;
+  Index k, i;  // of the first cell, in the whole grid
 
   // Reads whole values in the same way. In float they are fit to be factors, but not to be
   // subtracted from each other.
@@ -132,7 +133,7 @@ class Total {
 
   // `x` counts from the line's first cell.
   template <class Real>
-  HWY_NOINLINE void add_cells(Index j, Range z, Range x, Index lane) {
+  HWY_NOINLINE HWY_FLATTEN void add_cells(Index j, Range z, Range x, Index lane) {
     using Vector = hn::Vec<Wide<Real>>;
     const Terms terms = terms_;
     Sums<Vector> sums{};
@@ -140,7 +141,9 @@ class Total {
     for (Index k = z.begin; k < z.end; ++k) {
       const Index line = like.line(j, k) - like.first;
       for (Index i = x.begin; i < x.end; i += kLanes<Real>)
-        terms.add(Cells<Wide<Real>, Real>{j, line + i, like.stride_y, like.stride_z}, sums);
+        terms.add(Cells<Wide<Real>, Real>{j, line + i, like.stride_y, like.stride_z, k,
+                                          like.box.x.begin + i},
+                  sums);
     }
     const auto each = std::bit_cast<std::array<Vector, kCount>>(sums);
     for (Index sum = 0; sum < kCount; ++sum) {

@@ -147,7 +147,8 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& settin
 
   const ShearStresses stress = shear_stresses_of(averages, settings);
   add("stress/viscous", {2, 0}, between_faces(stress.viscous), kOdd);
-  if (acts(BodyForce::drag, settings)) add("stress/canopy", {2, 0}, between_faces(stress.canopy));
+  if (terms::traits_of(settings).pulls_wall)
+    add("stress/canopy", {2, 0}, between_faces(stress.canopy));
   // Since that is counted from the top, it does not fold.
   const bool turns = settings.flow.rotation[kV] != 0;
   if (turns) add("stress/coriolis", {2, 0}, between_faces(stress.coriolis), 0);

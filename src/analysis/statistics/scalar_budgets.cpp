@@ -3,9 +3,30 @@
 #include "analysis/statistics/budgets.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
-#include "physics/forces.hpp"
+#include "case/terms/terms.hpp"
 
 namespace millrace::inline analysis {
+namespace {
+
+// What each force that damps the scalar does to its variance.
+void add_dampings(const Case& settings, Index number, const WallNormalColumn& variance,
+                  NamedTerms& budget) {
+  const terms::Terms all(settings);
+  for (Index place = 0; const std::string_view name : terms::budget_names(settings)) {
+    WallNormalColumn change(0.0, variance.size());
+    bool damps = false;
+    for (Index j = 0; j < settings.grid.ny(); ++j)
+      all.in_plane(place, {settings.grid, j}, [&](const auto& plane) {
+        if (!plane.kDampsOnly) return;
+        change[j] += 2 * plane.weight(kComponents + static_cast<int>(number)) * variance[j];
+        damps = true;
+      });
+    if (damps) budget.emplace_back(name, change);
+    ++place;
+  }
+}
+
+}  // namespace
 
 void add_scalar_budgets(const Averages& averages, const Case& settings, Index number,
                         std::vector<Quantity>& quantities) {
@@ -26,11 +47,7 @@ void add_scalar_budgets(const Averages& averages, const Case& settings, Index nu
                          {"dissipation", variance[kDissipation]},
                          {"turbulent_diffusion", variance[kTurbulentDiffusion]},
                          {"molecular_diffusion", variance[kViscousDiffusion]}};
-  if (acts(BodyForce::sponge, settings)) {
-    WallNormalColumn& damping = of_variance.emplace_back("sponge", s.square).second;
-    for (Index j = 0; j < settings.grid.ny(); ++j)
-      damping[j] *= -2 * sponge_rate(settings, settings.grid.y(j));
-  }
+  add_dampings(settings, number, s.square, of_variance);
   add_budget(of_variance,
              {.name = group_of(scalar) + "budgets/variance/",
               .dimension = {1, -1, 2, number},
@@ -49,7 +66,7 @@ void add_scalar_budgets(const Averages& averages, const Case& settings, Index nu
                   d.gap)},
       {"molecular", diffusivity * of_scalar(&Sums::lower_diffusion, &Sums::upper_diffusion) +
                         settings.flow.viscosity * at_centres(on_faces(of(&Sums::v_diffusion)))}};
-  for_each_force(averages, settings, [&](const char* name, const auto& of_force) {
+  for_each_force(averages, settings, [&](std::string_view name, const auto& of_force) {
     flux.emplace_back(
         name, at_centres(on_faces(of_force([&](const auto& at) { return at.scalars[number]; }))));
   });

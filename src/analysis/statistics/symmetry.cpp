@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "case/scales.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -46,20 +46,18 @@ double sign_of(const ScalarSettings& scalar, const Case& settings, double first,
 
 }  // namespace
 
-// A mirror turns over gravity, and a rotation about x or z.
 Symmetry symmetry_of(const Case& settings, double first_time, double last_time) {
   const std::vector<double>& faces = settings.grid.y_faces;
-  const auto [about_x, about_y, about_z] = settings.flow.rotation;
+  const terms::Traits traits = terms::traits_of(settings);
   Symmetry symmetry{.folds = std::equal(faces.begin(), faces.end(), faces.rbegin(),
                                         [](double lower, double upper) {
                                           return std::abs(lower + upper) < kRounding;
                                         }) &&
-                             sliding_velocity(settings) == InPlane{} && settings.canopy.drag == 0 &&
-                             settings.sponge.rate == 0 && about_x == 0 && about_z == 0};
+                             traits.mirrors};
   for (std::size_t n = 0; const ScalarSettings& scalar : settings.scalars) {
-    const double sign = symmetry.of_scalar.at(n++) =
-        sign_of(scalar, settings, first_time, last_time);
-    if (scalar.buoyancy != 0 && sign >= 0) symmetry.folds = false;
+    symmetry.of_scalar.at(n) = sign_of(scalar, settings, first_time, last_time);
+    if (traits.odd_scalars.at(n) && symmetry.of_scalar.at(n) >= 0) symmetry.folds = false;
+    ++n;
   }
   return symmetry;
 }

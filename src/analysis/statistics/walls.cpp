@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "case/terms/traits.hpp"
+
 namespace millrace::inline analysis {
 
 std::vector<FrictionWall> friction_walls(const Case& settings) {
@@ -24,9 +26,7 @@ bool is_sheared(const Case& settings) {
   return settings.flow.expected_friction_velocity != 0 || !is_buoyant(settings);
 }
 
-bool has_unsteady_mean(const Case& settings) {
-  return settings.walls.oscillation || settings.flow.rotation[kV] != 0;
-}
+bool has_unsteady_mean(const Case& settings) { return !terms::traits_of(settings).steady_mean; }
 
 ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings,
                              std::size_t axis) {

@@ -11,6 +11,7 @@
 #include <numeric>
 
 #include "base/dispatch.hpp"
+#include "grid/shift.hpp"
 #include "kernels/flow/sheet.hpp"
 #include "kernels/fused-inl.hpp"
 
@@ -123,20 +124,6 @@ class LineSum {
 };
 
 HWY_INLINE void fetch(const void* address) { __builtin_prefetch(address, 0, 2); }
-
-// A number of cells along each axis.
-struct Shift {
-  int x = 0;
-  int y = 0;
-  int z = 0;
-
-  constexpr Shift operator+(Shift other) const { return {x + other.x, y + other.y, z + other.z}; }
-  constexpr Shift operator-() const { return {-x, -y, -z}; }
-  constexpr Shift operator-(Shift other) const { return *this + -other; }
-};
-
-// One cell along an axis.
-constexpr Shift along(int axis) { return {axis == kU, axis == kV, axis == kW}; }
 
 // A vector of cells of a plane, and what lies around them.
 template <class Real, bool kInScratch = false>

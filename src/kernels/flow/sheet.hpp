@@ -6,10 +6,8 @@
 // patch that they are given may be read, and may be left holding anything.
 #pragma once
 
-#include <cmath>
-
 #include "base/buffer.hpp"
-#include "grid/velocity.hpp"
+#include "grid/horizontal.hpp"
 
 namespace millrace::inline kernels {
 
@@ -61,20 +59,6 @@ struct Patch {
   Index pitch = 0;
 };
 
-// Of u and w.
-struct Horizontal {
-  double u = 0;
-  double w = 0;
-
-  double of(int component) const { return component == kU ? u : component == kW ? w : 0; }
-  double magnitude() const { return std::sqrt(u * u + w * w); }
-  Horizontal operator-(Horizontal other) const { return {u - other.u, w - other.w}; }
-  void add(const Horizontal& more) {
-    u += more.u;
-    w += more.w;
-  }
-};
-
 inline constexpr Index kMostStages = 3;  // in a sweep
 // The widest margin, in x and in z. The far side has one more row and cell, for the velocity on the
 // last cell's far face.
@@ -107,5 +91,9 @@ Sheet<Real> scratch_sheet(Real* space, Index pitch) {
 // Sums over a tile are kept apart for each group of this many rows, so that their bits do not
 // depend on where tiles are cut in z.
 inline constexpr Index kRowsInGroup = 2;
+
+inline Range rows_of_group(Patch own, Index group) {
+  return own.rows.intersect({group * kRowsInGroup, (group + 1) * kRowsInGroup});
+}
 
 }  // namespace millrace::inline kernels

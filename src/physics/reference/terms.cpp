@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "case/terms/sponge.hpp"
+
 namespace millrace::inline physics::reference {
 namespace {
 
@@ -85,7 +87,7 @@ double buoyancy(const WholeGrid& whole, const Level& now, int c, Cell cell) {
 }  // namespace
 
 double damping(const WholeGrid& whole, const Level& now, const Level& means, int field, Cell cell) {
-  const auto [depth, rate] = whole.settings.sponge;
+  const auto [depth, rate] = whole.settings.own.of<terms::Sponge::Settings>();
   const Index j = cell[kV];
   const double below_top =
       whole.grid.y_faces.back() - (field == kV ? whole.grid.y_faces[j] : whole.grid.y(j));

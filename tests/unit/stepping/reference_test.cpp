@@ -1,6 +1,7 @@
 #include <random>
 
 #include "case/step_size.hpp"
+#include "case/terms/sponge.hpp"
 #include "physics/fields.hpp"
 #include "physics/reference/step.hpp"
 #include "pressure/pressure_solver.hpp"
@@ -75,7 +76,7 @@ void add_features(int trial, Case& settings) {
                                             {"c", 1, {}, {0, flux}, 0.1, -0.2, 0.3},
                                             {"d", 0.8, {0.0, std::nullopt}, {}, 0, 0, 0.1}};
   settings.scalars.assign(scalars.begin(), scalars.begin() + trial % 5);
-  if (trial % 6 < 3) settings.sponge = {0.7, 1.5};
+  if (trial % 6 < 3) settings.own.edit<terms::Sponge::Settings>() = {0.7, 1.5};
   if (trial % 8 < 3) return;
   for (ScalarSettings& scalar : settings.scalars) {
     if (scalar.values[0]) scalar.values[0] = Polyline::through({{0.1, 1}, {0.3, 0.5}});

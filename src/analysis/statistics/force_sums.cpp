@@ -1,0 +1,172 @@
+#include "analysis/statistics/force_sums.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "analysis/statistics/force_sums.cpp"
+#include <hwy/foreach_target.h>
+// foreach_target.h comes first.
+#include "analysis/statistics/plane_total-inl.hpp"
+#include "kernels/flow/formula_value-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline analysis::HWY_NAMESPACE {
+namespace {
+
+namespace formula = kernels::HWY_NAMESPACE::formula;
+
+HWY_INLINE const SplitView& advanced_field(const Flow& flow, int field) {
+  if (field >= kComponents) return flow.scalars[field - kComponents];
+  return field == kU ? flow.u : field == kV ? flow.v : flow.w;
+}
+
+// The accessor of case/terms/term.hpp.
+template <class At>
+struct ForceCells : formula::Place<hn::DFromV<typename At::Vector>> {
+  using Value = formula::Value<hn::DFromV<typename At::Vector>>;
+
+  Value at(int field, Shift shift = {}) const {
+    return Value(cells.of(advanced_field(flow, field))(shift.y, shift.z, shift.x));
+  }
+
+  At cells;
+  const Flow& flow;
+};
+
+// One part of a force, on the fluctuations.
+template <class Plane>
+struct ForceInPlane {
+  ForceInPlane(const Plane& given, const Flow& now, const Case& settings)
+      : plane(given),
+        flow(now),
+        grid(settings.grid),
+        travelled(terms::distance_travelled(settings, now.time)),
+        fields(kComponents + static_cast<int>(settings.scalars.size())) {}
+
+  template <class At>
+  HWY_INLINE typename At::Vector on(int field, At at) const {
+    if (plane.weight(field) == 0) return At::all(0);
+    const ForceCells<At> cells{{&grid, travelled, at.k, at.i}, at, flow};
+    return At::all(plane.weight(field)) * plane.at(cells, field).lanes;
+  }
+
+  Plane plane;
+  const Flow& flow;
+  const Grid& grid;
+  double travelled;
+  int fields;
+};
+
+template <class Plane>
+struct ForceTerms {
+  template <class T>
+  using Sums = ForceSums<T>;
+  ForceInPlane<Plane> force;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    const Flow& flow = force.flow;
+    const auto u = at.of(flow.u), v = at.of(flow.v);
+    const auto along_x = force.on(kU, at), along_y = force.on(kV, at);
+    sums.u += u() * along_x;
+    sums.v += v() * along_y;
+    sums.w += at.of(flow.w)() * force.on(kW, at);
+    sums.lower_u += At::all(0.5) * (v() + v(0, 0, -1)) * along_x;
+    sums.upper_u += At::all(0.5) * (v(1) + v(1, 0, -1)) * along_x;
+    sums.u_at_v += At::all(0.25) * (u() + u(0, 0, 1) + u(-1) + u(-1, 0, 1)) * along_y;
+    for (int field = kComponents; field < force.fields; ++field) {
+      const auto s = at.of(advanced_field(flow, field));
+      sums.scalars[field - kComponents] +=
+          At::all(0.5) * ((s() + s(-1)) * along_y + v() * force.on(field, at));
+    }
+  }
+};
+
+// What the force on a plane's scalars does to their flux through its upper face.
+template <class Plane>
+struct UpperFluxTerms {
+  template <class T>
+  using Sums = ForceSums<T>;
+  ForceInPlane<Plane> force;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    for (int field = kComponents; field < force.fields; ++field)
+      sums.scalars[field - kComponents] +=
+          At::all(0.5) * at.of(force.flow.v)(1) * force.on(field, at);
+  }
+};
+
+template <class Plane>
+struct DragTerms {
+  template <class T>
+  using Sums = DragSums<T>;
+  ForceInPlane<Plane> force;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    sums.x += force.on(kU, at) + At::all(force.plane.on_mean(kU));
+    sums.z += force.on(kW, at) + At::all(force.plane.on_mean(kW));
+  }
+};
+
+terms::Where where_in(const Flow& flow, const Case& settings, Index j) {
+  terms::Where where{settings.grid, j, flow.time};
+  for (int field = 0; field < terms::kMostFields; ++field)
+    where.means[field] = advanced_field(flow, field).profile;
+  return where;
+}
+
+template <class Record>
+void add_to(Record& sums, Record more) {
+  const std::span<double> all = values_of_one(sums);
+  std::ranges::transform(all, values_of_one(more), all.begin(), std::plus());
+}
+
+}  // namespace
+
+void force_work(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
+                Index j, ForceSums<>& sums) {
+  all.in_plane(place, where_in(flow, settings, j), [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    add_to(sums, total_of(ForceTerms<Plane>{{plane, flow, settings}}, flow.u, j));
+  });
+  if (j == 0) return;
+  const auto from_below = [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    const ForceInPlane<Plane> force(plane, flow, settings);
+    bool acts = false;
+    for (int field = kComponents; field < force.fields; ++field) acts |= plane.weight(field) != 0;
+    if (acts) add_to(sums, total_of(UpperFluxTerms<Plane>{force}, flow.u, j - 1));
+  };
+  all.in_plane(place, where_in(flow, settings, j - 1), from_below);
+}
+
+void mean_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j,
+               DragSums<>& sums) {
+  all.in_plane(where_in(flow, settings, j), [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    if constexpr (Plane::kPullsWall)
+      add_to(sums, total_of(DragTerms<Plane>{{plane, flow, settings}}, flow.u, j));
+  });
+}
+
+}  // namespace millrace::inline analysis::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace millrace::inline analysis {
+
+HWY_EXPORT(force_work);
+HWY_EXPORT(mean_drag);
+
+ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
+                      Index j) {
+  ForceSums<> sums{};
+  HWY_DYNAMIC_DISPATCH(force_work)(flow, settings, all, place, j, sums);
+  return sums;
+}
+
+DragSums<> sum_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j) {
+  DragSums<> sums{};
+  HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, all, j, sums);
+  return sums;
+}
+
+}  // namespace millrace::inline analysis
+#endif

@@ -1,0 +1,53 @@
+// What a condition on the walls is written with. It is a class with these members, of which those
+// marked * may be left out:
+//
+//   static bool acts(const Case&)               as for a term, in case/terms/term.hpp
+//   static terms::Traits traits(const Case&)
+// * static terms::Limits limits(const Case&)
+// * static std::vector<Key> keys()              which belong to [walls]
+//   a constructor from the Case, which outlives it, and a Range: the columns of cells in x that
+//   add_pattern may be asked for, which may reach beyond the grid's ends
+//   void set_time(double)                       for the calls that follow
+//   void on_mean(WallSide, Index field, Ghost&) changes the ghost of the plane's mean
+// * void add_pattern(WallSide, Index field, const GhostLine<Real>&)
+//
+// A fluctuation's ghost is the mean's `mirror` times the cell inside, plus the patterns. So the
+// mirror must not change in time, and a pattern must have no mean.
+#pragma once
+
+#include "case/key_rows.hpp"
+#include "case/terms/traits.hpp"
+#include "grid/velocity.hpp"
+
+namespace millrace::inline cases {
+
+// The value of a ghost cell just beyond a wall, from that of the cell just inside.
+struct Ghost {
+  double mirror = 0;
+  double offset = 0;
+
+  double of(double inside) const { return mirror * inside + offset; }
+
+  // For a quantity that has this value on the wall.
+  static Ghost with_value(double value) { return {-1, 2 * value}; }
+  // For one that is greater by `rise` in the ghost than inside.
+  static Ghost with_rise(double rise) { return {1, rise}; }
+};
+
+enum WallSide : std::size_t { kLowerWall, kUpperWall };
+
+// Ghosts of a fluctuation beyond a wall. values[n], for n in `cells`, is that of cell (k, i + n) of
+// the whole grid.
+template <class Real>
+struct GhostLine {
+  Real* values = nullptr;
+  Index k = 0;
+  Index i = 0;
+  Range cells;
+};
+
+inline bool slips(const Case& settings, WallSide side) {
+  return side == kUpperWall && settings.walls.open;
+}
+
+}  // namespace millrace::inline cases

@@ -1,0 +1,35 @@
+// Each scalar's value on a wall, or else its flux into the fluid. They are keys of [[scalars]].
+#pragma once
+
+#include "case/walls/condition.hpp"
+
+namespace millrace::inline cases {
+
+class ScalarWalls {
+ public:
+  static bool acts(const Case& settings) { return !settings.scalars.empty(); }
+  // Each scalar's own symmetry is judged apart, over the times of an average.
+  static terms::Traits traits(const Case& /*settings*/) { return terms::Traits::of_nothing(); }
+
+  ScalarWalls(const Case& settings, Range /*x*/) : settings_(&settings) {}
+
+  void set_time(double time) { time_ = time; }
+  void on_mean(WallSide side, Index field, Ghost& ghost) const {
+    if (field < kComponents) return;
+    const ScalarSettings& scalar = settings_->scalars[field - kComponents];
+    if (const auto& value = scalar.values[side]) {
+      ghost = Ghost::with_value(value->at(time_));
+      return;
+    }
+    const Grid& grid = settings_->grid;
+    const double flux = scalar.fluxes[side].at(time_);
+    const double slope = flux != 0 ? flux / scalar.diffusivity(settings_->flow) : 0;
+    ghost = Ghost::with_rise(slope * grid.dy(side == kLowerWall ? 0 : grid.ny() - 1));
+  }
+
+ private:
+  const Case* settings_;
+  double time_ = 0;
+};
+
+}  // namespace millrace::inline cases

@@ -1,0 +1,255 @@
+#include "stepping/term_kernels.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "stepping/term_kernels.cpp"
+#include <hwy/foreach_target.h>
+// foreach_target.h comes first.
+#include "kernels/flow/formula_value-inl.hpp"
+#include "kernels/flow/lanes-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline stepping::HWY_NAMESPACE {
+
+using namespace kernels::HWY_NAMESPACE;
+using namespace flow;
+
+// The accessor of case/terms/term.hpp.
+template <class Real, bool kInScratch = false>
+struct TermCells : formula::Place<LanesOf<Real>> {
+  using Value = formula::Value<LanesOf<Real>>;
+
+  HWY_INLINE TermCells(const TermSheets<Real>& given, Index at_row, Index at_cell)
+      : formula::Place<LanesOf<Real>>{given.grid,         given.travelled,
+                                      given.k + at_row,   given.i + at_cell,
+                                      -kMargin - at_cell, given.velocity.here.pitch},
+        sheets(given),
+        row(at_row),
+        cell(at_cell) {}
+
+  Value at(int field, Shift shift = {}) const {
+    if (field < kComponents)
+      return Value(Cells<Real, kInScratch>{sheets.velocity, row, cell}.at(field, shift));
+    return Value(Cells<Real>{sheets.scalars[field - kComponents], row, cell}.at(0, shift));
+  }
+
+  const TermSheets<Real>& sheets;
+  Index row;
+  Index cell;
+};
+
+// As std::visit, through which GCC would not flatten code for another processor than the plainest.
+template <std::size_t kKind = 0, class Body>
+HWY_INLINE void with_plane(const terms::Plane& any, const Body& body) {
+  if constexpr (kKind < std::variant_size_v<terms::Plane>) {
+    if (any.index() == kKind)
+      body(*std::get_if<kKind>(&any));
+    else
+      with_plane<kKind + 1>(any, body);
+  }
+}
+
+// The three components share most of their loads.
+template <class Real, bool kInScratch, class Plane>
+HWY_NOINLINE HWY_FLATTEN void add_to_velocity(const Plane& of_term, const TermSheets<Real>& given,
+                                              double step, Real* next, Patch patch) {
+  const Spread<Real> all;
+  // No store can touch these copies.
+  const Plane plane = of_term;
+  const TermSheets<Real> sheets = given;
+  const std::array steps{step * plane.weight(kU), sheets.on_wall ? 0 : step * plane.weight(kV),
+                         step * plane.weight(kW)};
+  for_each_vector<Real>(
+      patch, [&](Index row, Index i) HWY_ATTR __attribute__((always_inline)) {
+        const TermCells<Real, kInScratch> cells(sheets, row, i);
+        Triple<Real> force;
+#pragma GCC unroll 3
+        for (int c = 0; c < kComponents; ++c)
+          if (plane.weight(c) != 0) force[c] = plane.at(cells, c).lanes;
+#pragma GCC unroll 3
+        for (int c = 0; c < kComponents; ++c) {
+          Real* const to = next + c * kSlotValues<Real> + patch.place(row, i);
+          if (plane.weight(c) != 0) store(multiply_add(all(steps[c]), force[c], load(to)), to);
+        }
+      });
+}
+
+template <class Real, class Plane>
+HWY_NOINLINE HWY_FLATTEN void add_to_scalar(const Plane& of_term, const TermSheets<Real>& given,
+                                            int field, double step, Real* next, Patch patch) {
+  const Plane plane = of_term;
+  const TermSheets<Real> sheets = given;
+  if (field < kComponents || plane.weight(field) == 0) return;
+  const Vector<Real> factor = Spread<Real>()(step * plane.weight(field));
+  for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
+    Real* const to = next + patch.place(row, i);
+    store(multiply_add(factor, plane.at(TermCells<Real>(sheets, row, i), field).lanes, load(to)),
+          to);
+  });
+}
+
+template <class Real>
+void add_term(const terms::Plane& any, const TermSheets<Real>& sheets, double step,
+              const TermResults<Real>& next, Patch patch) {
+  const auto add = [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    if (plane.weight(kU) != 0 || plane.weight(kV) != 0 || plane.weight(kW) != 0)
+      (sheets.in_scratch
+           ? add_to_velocity<Real, true, Plane>
+           : add_to_velocity<Real, false, Plane>)(plane, sheets, step, next.velocity, patch);
+    for (int field = kComponents; field < sheets.fields; ++field)
+      if (plane.weight(field) != 0)
+        add_to_scalar(plane, sheets, field, step, next.scalars[field - kComponents], patch);
+  };
+  with_plane(any, add);
+}
+
+template <class Real>
+HWY_FLATTEN double sum_term(const terms::Plane& any, const TermSheets<Real>& sheets, int field,
+                            Range rows, Index cells) {
+  double total = 0;
+  with_plane(any, [&](const auto& plane) HWY_ATTR {
+    if (plane.weight(field) == 0) return;
+    LineSum<Real> sum;
+    for (Index row = rows.begin; row < rows.end; ++row)
+      along_line<Real>(cells, [&](Index i, auto inside) HWY_ATTR {
+        sum.add(inside(plane.at(TermCells<Real>(sheets, row, i), field).lanes));
+      });
+    total = plane.weight(field) * sum.total();
+  });
+  return total;
+}
+
+// The sum of some forces along one of a tile's rows.
+template <class Real>
+class RowOfForces {
+ public:
+  HWY_INLINE void clear() { touched_ = {}; }
+
+  template <class Plane>
+  HWY_INLINE void add(const Plane& of_term, const TermSheets<Real>& sheets, Index row,
+                      Index cells) {
+    const Spread<Real> all;
+    const Plane plane = of_term;
+#pragma GCC unroll 3
+    for (int c = 0; c < kComponents; ++c) {
+      if (plane.weight(c) == 0) continue;
+      const Real* const from = of(c);
+      for (Index i = 0; i < round_up(cells, kVectorValues<Real>); i += kLanes<Real>) {
+        const Vector<Real> value = plane.at(TermCells<Real>(sheets, row, i), c).lanes;
+        store(load(from + i) + all(plane.weight(c)) * value, &sums_[c][i]);
+      }
+      touched_[c] = true;
+    }
+  }
+
+  HWY_INLINE const Real* of(int c) const { return touched_[c] ? sums_[c].data() : kZeros.data(); }
+
+ private:
+  using Line = std::array<Real, kLongestRow * kVectorValues<Real>>;
+  alignas(64) static constexpr Line kZeros{};
+
+  alignas(64) std::array<Line, kComponents> sums_;
+  std::array<bool, kComponents> touched_{};
+};
+
+// The forces of the scalars are summed first, and then the rest. A plane's mean force on v does no
+// work, since v has no mean.
+template <class Real>
+HWY_FLATTEN void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& given,
+                          Horizontal mean, const Spacing& spacing, Patch own, CellWork* groups) {
+  const Spread<Real> all;
+  const TermSheets<Real> sheets = given;
+  const double dy = 1 / spacing.per_dy;
+  const Vector<Real> v_height = all(spacing.per_dy / spacing.per_gap);
+  Horizontal mean_force, mean_pull;
+  const auto add_mean = [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    const Horizontal whole{plane.on_mean(kU), plane.on_mean(kW)};
+    if constexpr (terms::kWorksInFull<Plane>) {
+      mean_force.add(whole);
+    } else {
+      mean_force.add(plane.working_part());
+    }
+    if (Plane::kPullsWall) mean_pull = mean_pull - whole;
+  };
+  for (const terms::Plane& plane : planes) with_plane(plane, add_mean);
+
+  RowOfForces<Real> forces;
+  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+    LineSum<Real> work;
+    LineSum<Real> along_x;
+    LineSum<Real> along_z;
+    for (Index row = rows.begin; row < rows.end; ++row) {
+      forces.clear();
+      for (const bool of_scalars : {true, false}) {
+        const auto add = [&]<class Plane>(const Plane& plane) HWY_ATTR {
+          if constexpr (terms::kWorksInFull<Plane>)
+            if (Plane::kReadsScalars == of_scalars)
+              forces.add(plane, sheets, row, own.cells.size());
+        };
+        for (const terms::Plane& plane : planes) with_plane(plane, add);
+      }
+      const std::array lines{forces.of(kU), forces.of(kV), forces.of(kW)};
+      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
+        const TermCells<Real> cells(sheets, row, i);
+        const Triple<Real> force{load(lines[kU] + i), load(lines[kV] + i), load(lines[kW] + i)};
+        along_x.add(inside(force[kU]));
+        along_z.add(inside(force[kW]));
+        work.add(inside(
+            multiply_add(force[kU] + all(mean_force.u), cells.at(kU).lanes,
+                         multiply_add(force[kV] * v_height, cells.at(kV).lanes,
+                                      (force[kW] + all(mean_force.w)) * cells.at(kW).lanes))));
+      });
+    }
+    const auto cells = static_cast<double>(rows.size() * own.cells.size());
+    const Horizontal force{along_x.total(), along_z.total()};
+    groups[group] = {
+        .of_forces = dy * (work.total() + mean.u * (force.u + cells * mean_force.u) +
+                           mean.w * (force.w + cells * mean_force.w)),
+        .pull = {dy * (cells * mean_pull.u - force.u), dy * (cells * mean_pull.w - force.w)}};
+  });
+}
+
+}  // namespace millrace::inline stepping::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace millrace::inline stepping {
+
+template <class Real>
+void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double step,
+              const TermResults<Real>& next, Patch patch) {
+  MILLRACE_CHOSEN(add_term<Real>)(plane, sheets, step, next, patch);
+}
+MILLRACE_IN_BOTH_PRECISIONS(add_term);
+
+template <class Real>
+double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Range rows,
+                Index cells) {
+  return MILLRACE_CHOSEN(sum_term<Real>)(plane, sheets, field, rows, cells);
+}
+MILLRACE_IN_BOTH_PRECISIONS(sum_term);
+
+// The kernel takes the whole force for the wall's. A damping has no sum but round-off, and what any
+// other force adds is taken out again.
+template <class Real>
+void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& sheets, Horizontal mean,
+              const Spacing& spacing, Patch own, CellWork* groups) {
+  MILLRACE_CHOSEN(sum_work<Real>)(planes, sheets, mean, spacing, own, groups);
+  const auto is_foreign = []<class Plane>(const Plane& plane) {
+    return !Plane::kPullsWall && !Plane::kDampsOnly && terms::kWorksInFull<Plane> &&
+           (plane.weight(kU) != 0 || plane.weight(kW) != 0);
+  };
+  for (const terms::Plane& plane : planes) {
+    if (!std::visit(is_foreign, plane)) continue;
+    for (Index group = 0; group * kRowsInGroup < own.rows.end; ++group) {
+      const auto sum = [&](int c) {
+        return sum_term(plane, sheets, c, rows_of_group(own, group), own.cells.size()) /
+               spacing.per_dy;
+      };
+      groups[group].pull.add({sum(kU), sum(kW)});
+    }
+  }
+}
+MILLRACE_IN_BOTH_PRECISIONS(sum_work);
+
+}  // namespace millrace::inline stepping
+#endif

@@ -1,0 +1,48 @@
+// Runs the formulas of case/terms over one plane of a tile, while it is in the cache.
+#pragma once
+
+#include "case/terms/terms.hpp"
+#include "kernels/flow/measure.hpp"
+#include "stepping/cell_work.hpp"
+
+namespace millrace::inline stepping {
+
+// What a formula reads: the input of a stage. Each scalar is in slot 0 of its own sheets.
+template <class Real>
+struct TermSheets {
+  Stencil<Real> velocity;
+  std::array<Stencil<Real>, kMostScalars> scalars;
+  int fields = kComponents;
+  bool in_scratch = false;
+  bool on_wall = false;  // then v takes no force
+
+  const Grid* grid = nullptr;
+  double travelled = 0;  // see distance_travelled
+  // Of the tile's first cell, in the whole grid.
+  Index k = 0;
+  Index i = 0;
+};
+
+// Slot 0 of the scratch sheets that a stage writes.
+template <class Real>
+struct TermResults {
+  Real* velocity = nullptr;
+  std::array<Real*, kMostScalars> scalars{};
+};
+
+// next += step F, in each field. Reads what advance_momentum does.
+template <class Real>
+void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double step,
+              const TermResults<Real>& next, Patch patch);
+
+// The sum of F on one field's fluctuation, over some of the tile's own rows.
+template <class Real>
+double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Range rows,
+                Index cells);
+
+// The forces' work on the whole velocity, for each group of rows. `mean` is in the walls' frame.
+template <class Real>
+void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& sheets, Horizontal mean,
+              const Spacing& spacing, Patch own, CellWork* groups);
+
+}  // namespace millrace::inline stepping
