@@ -43,6 +43,9 @@ These were reasoned about, and only the chosen ones were built, except where a n
   passed it. Clearing now forgives open findings.
 - On real processes, a worker that had given its pencil away 400 steps and two saves earlier was still a suspect, so
   nobody got the strike. Only takeovers since the last save count now.
+- Reading the diff found two more, which then failed in tests. An alarm about the restored state itself counted as passed
+  as soon as the next attempt began, so it struck one sound machine after another. And a worker held an alarm back behind
+  more than 2,000 rows, which the leader would not take beside an alarm, so both waited.
 - A wrong guess: that a flipped exponent always gives a row that is not finite. Before the solver had checks, flips in its
   tables gave three finite, wrong rows and then a blow-up. The replays agreed with each other, and the job went on with a
   marked break. So the kinds do chain, which is why they share one list.

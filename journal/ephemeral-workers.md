@@ -18,7 +18,8 @@ though `millrace drain` at the notice kept both.
 A drain now has causes: the administrator, wrong bits, and notice. Each ends by itself, so a new process ends the third
 and leaves the others.
 
-The worker has no limit of time, since leaving early gains nothing. It exits on the leader's word, which is the same test
+The worker has no limit of time, since leaving early gains nothing. Nor does a second SIGTERM end it, since the shutdown
+that follows a notice sends one. It exits on the leader's word, which is the same test
 as `drained` in `nodes`. Repairs are paced to spare a job's steps, so a worker that rescues a copy is told to hurry.
 
 ## Ordinary workers

@@ -66,6 +66,7 @@ def test_a_worker_with_the_only_copy_stays_until_another_can_take_it(start_clust
         cluster.wait_for(job)
         give_notice(cluster, [going])
         wait_until(lambda: "add one at once" in cluster.nodes(name=going)[0]["note"])
+        give_notice(cluster, [going])
         assert holds_for(4, lambda: nodes.groups(going))
         nodes.start(other)
         take_disks_once_they_have_ended(nodes, [going])

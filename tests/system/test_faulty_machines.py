@@ -75,8 +75,11 @@ def test_run_survives_an_error_stops_at_the_second_and_goes_on_when_asked(case, 
     file = case(**ENDLESS)
     with background("run", file, "--out", out, *arguments, stderr=subprocess.PIPE) as run:
         wait_until(lambda: (out / "diagnostics.csv").exists())
-        worker = strike(cluster, "1")
+        [worker] = cluster.wait_for("1", lambda now: now["step"] > 0)["nodes"]
+        spoilt = solver_of(cluster, worker)
+        strike(cluster, "1")
         wait_until(lambda: cluster.nodes(name=worker, strikes=1))
+        assert solver_of(cluster, worker) != spoilt
         strike(cluster, "1")
         assert "wrong bits twice" in run.communicate(timeout=120)[1]
         assert run.returncode == 1

@@ -130,12 +130,13 @@ Command drain(const Options& options) {
   return client_command(
       "drain", "Move jobs and data off a worker, so that it can be turned off",
       {{"NODE", &options->target, "The worker's name", kRequired},
-       {"--undo", &options->undo, "Put it back into service"}},
+       {"--undo", &options->undo, "Put it back into service, and clear its strikes"}},
       [options](Client& client) {
-        client.order(node_path(options->target) + "/drain", {{"undo", options->undo}});
+        const Json node =
+            client.order(node_path(options->target) + "/drain", {{"undo", options->undo}});
         fmt::print("{} is {}\n", options->target,
-                   options->undo ? "back in service"
-                                 : "draining; `millrace nodes` says when it is drained");
+                   node.at("drained") == true ? "draining; `millrace nodes` says when it is drained"
+                                              : "back in service");
       });
 }
 

@@ -26,10 +26,6 @@ bool is_running(SolverPhase phase) {
          phase == SolverPhase::done;
 }
 
-bool has_wrong_numbers(SolverPhase phase) {
-  return phase == SolverPhase::blown_up || phase == SolverPhase::wrong_bits;
-}
-
 }  // namespace
 
 AttemptRun::AttemptRun(const SolverLaunch& launch, const WorkerParts& parts,
@@ -60,7 +56,8 @@ void AttemptRun::start_solver(const SolverLaunch& launch) {
 }
 
 std::unique_ptr<SolverChild> AttemptRun::park() {
-  if (!solver_ || status_.phase == SolverPhase::crashed || has_wrong_numbers(status_.phase))
+  if (!solver_ || status_.phase == SolverPhase::crashed || status_.phase == SolverPhase::blown_up ||
+      status_.phase == SolverPhase::wrong_bits)
     return nullptr;
   solver_->park();
   return std::move(solver_);
@@ -124,8 +121,8 @@ AttemptReport AttemptRun::report() const {
                        .joined = joined_};
   const Index rows = std::min(std::ssize(rows_), kRowsPerHeartbeat);
   report.rows.assign(rows_.begin(), rows_.begin() + rows);
-  // News of a blow-up or an alarm must not overtake the rows that lead up to it.
-  if (rows < std::ssize(rows_) && has_wrong_numbers(status_.phase))
+  // News of a blow-up must not overtake the rows that lead up to it.
+  if (rows < std::ssize(rows_) && status_.phase == SolverPhase::blown_up)
     report.status.phase = SolverPhase::stepping;
   for (const auto& [dataset, shard] : shards_)
     if (const std::optional<ProtectResult>& result = *shard.result)

@@ -26,6 +26,7 @@ constexpr double kLongestLeavingSeconds = 80;
 constexpr double kQuorumPatienceSeconds = 15;
 
 std::atomic<int> stop_signals{0};
+std::atomic<int> last_stop_signal{0};
 
 File lock_folder(const Path& folder) {
   create_folders(folder);
@@ -95,7 +96,8 @@ class Worker {
   // whose workers are ending with it. A second signal ends it at once.
   bool may_end() {
     if (stop_signals == 0) return false;
-    if (stop_signals > 1) return true;
+    // A notice is often followed by the SIGTERM of the shutdown itself.
+    if (stop_signals > 1 && !(info_.is_ephemeral && last_stop_signal == SIGTERM)) return true;
     if (!leaving_since_) {
       if (info_.is_ephemeral)
         spdlog::info("ending once all that this disk holds has been copied elsewhere");
@@ -218,7 +220,11 @@ class Worker {
 }  // namespace
 
 void run_worker(const WorkerOptions& options) {
-  for (const int number : choose_stop_signals()) std::signal(number, [](int) { ++stop_signals; });
+  for (const int number : choose_stop_signals())
+    std::signal(number, [](int caught) {
+      last_stop_signal = caught;
+      ++stop_signals;
+    });
   Worker worker(options);
   worker.run();
 }

@@ -1,5 +1,5 @@
 // Faults that no one attempt can lay at the right door.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "leader/running_job.hpp"
 
@@ -49,6 +49,21 @@ TEST(Blame, ASpareThatIsStillDoubtedIsTriedBeforeTheWorkerThatIsCutOff) {
   world.machine(1).isolated_until = kForEver;
   seconds_to_go_on(world, job);
   EXPECT_LE(world.status(job)["attempt"], 4);
+}
+
+TEST(Blame, AJobThatPausesForLostMachinesNamesThemThoughOthersAreOnlyBusy) {
+  for (const Index others : {0, 1}) {
+    World world(2 + others, 1);
+    Case settings = small_case(2, kEndless);
+    settings.resources.min_workers = 2;
+    const JobId job = world.submit(settings);
+    world.run_for(5);
+    if (others > 0) world.submit(small_case(1, kEndless));
+    world.run_for(5);
+    world.crash(world.machine(1));
+    world.run_until(job, "paused", 60);
+    EXPECT_THAT(world.status(job).value("reason", ""), testing::EndsWith("; w0001 is down"));
+  }
 }
 
 TEST(Blame, TroubleThatHasPassedDoesNotHideALaterStall) {

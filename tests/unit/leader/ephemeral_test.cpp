@@ -111,6 +111,23 @@ TEST(Ephemeral, TheyWaitWhileTheDisksThatStayAreFull) {
   fleet.require_all_whole();
 }
 
+TEST(Ephemeral, ASaveOnDisksThatAreGoingNeverReplacesOneThatWasRescued) {
+  Fleet fleet(5, 0, 2);
+  World& world = fleet.world;
+  world.run_for(2);
+  const Index rescued = world.seen[fleet.running].saved_step;
+  for (const Index number : first(4)) world.machine(number).protect_seconds = 10;
+  fleet.give_notice(first(4));
+  world.run_for(5);
+  world.machine(4).full_until = world.now + 1000;
+  world.run_for(120);
+  ASSERT_GT(world.seen[fleet.running].saved_step, rescued);
+  for (const Index number : first(4)) fleet.take(world.machine(number));
+  EXPECT_TRUE(std::ranges::any_of(world.store.manifests, [&](const auto& entry) {
+    return entry.second.id.job == fleet.running && world.machines.exists(entry.second);
+  }));
+}
+
 TEST(Ephemeral, RepairsHurryOnlyWhileTheyRescueCopies) {
   Fleet fleet(8, 0, 2);
   const auto any_hurries = [&] {

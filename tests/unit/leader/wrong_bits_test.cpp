@@ -169,6 +169,19 @@ TEST(WrongBits, AChecksumThatFailsOnEveryMachineIsNoMachinesFault) {
   }
 }
 
+TEST(WrongBits, AnAlarmAboutTheStateThatWasRestoredIsNotPassedByRestoringIt) {
+  for (const bool is_exact : {false, true}) {
+    Stepping run(pinned(2), 5);
+    run.world.machines.flows_alarm = [=](Step step) {
+      return step == Step(21) ? std::optional(Alarm{Step(20), is_exact}) : std::nullopt;
+    };
+    set_phase(run.rank(0).solvers.front(), SolverPhase::crashed);
+    run.world.run_until(run.job, is_exact ? "failed" : "finished", 120);
+    EXPECT_EQ(run.status()["attempt"], 4);
+    EXPECT_THAT(strikes_in(run.world), IsEmpty());
+  }
+}
+
 TEST(WrongBits, ABlowUpIsFinalAfterOneRepeatEvenAcrossAChangeOfLeader) {
   for (const Index workers : {1, 4}) {
     Stepping run(pinned(workers, kSteps, kEndless), 0);

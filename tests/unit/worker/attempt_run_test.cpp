@@ -20,8 +20,8 @@ void play_solver(const SolverLaunch& launch, Link& worker) {
   SolverUpdate update{.status = {.phase = SolverPhase::stepping}, .attempt = id.attempt};
   if (id.job == "steps") update.status.seconds_per_step = 100;
   if (launch.assignment.predecessor) update.status = {.is_ready = true};
-  if (id.job == "blows-up") {
-    update.status.phase = SolverPhase::blown_up;
+  if (id.job == "blows-up" || id.job == "errs") {
+    update.status.phase = id.job == "errs" ? SolverPhase::wrong_bits : SolverPhase::blown_up;
     for (Index step = 1; step <= kManyRows; ++step) update.rows.push_back({.step = Step(step)});
   }
   if (id.job == "saves") {
@@ -102,6 +102,12 @@ TEST_F(AttemptRunTest, RepeatsRowsUntilTheyAreLoggedAndTellsOfABlowUpOnlyWithThe
     obey();
   }
   EXPECT_EQ(duty.directive.logged.value, kManyRows);
+}
+
+TEST_F(AttemptRunTest, TellsOfWrongBitsAtOnceSinceTheLeaderTakesNoRowWithThem) {
+  start("errs");
+  ASSERT_TRUE(await([&] { return !report.rows.empty(); }));
+  EXPECT_EQ(report.status.phase, SolverPhase::wrong_bits);
 }
 
 TEST_F(AttemptRunTest, RetriesAShardUntilItsHolderIsFoundAndForgetsItOnceSaved) {

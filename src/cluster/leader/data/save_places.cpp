@@ -36,7 +36,8 @@ bool is_as_safe(const Cluster& cluster, const Placements& these, const Placement
 
 // Workers that are being drained keep their part in a job's saves while those would be weaker
 // without them. One that has no copy of the last save may already have been shown as drained.
-// One whose disk is about to go is only better than none.
+// Disks that are about to go would only make a save look safe, so they serve only if no other
+// stays.
 Nodes holders_for(const Cluster& cluster, const Job& job) {
   Nodes storage = cluster.storage;
   if (const auto& saves = job.run->saves; !saves.empty() && saves.begin()->second.shuns_full_disks)
@@ -46,7 +47,8 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   if (last == nullptr) return storage;
   Nodes all = nodes_where(cluster, [&](const Worker& worker) {
     return worker.record.drained && !worker.record.down && !is_full(worker) &&
-           (!worker.is_doomed() || storage.empty()) && has_copy(last->next.manifest, worker.name());
+           (!worker.is_doomed() || cluster.storage.empty()) &&
+           has_copy(last->next.manifest, worker.name());
   });
   if (all.empty()) return storage;
   // Cluster::storage learns of a drain at the next tick.

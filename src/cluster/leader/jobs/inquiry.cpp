@@ -238,6 +238,8 @@ void take_departure(Cluster& cluster, Job& job, const Row& row) {
 }
 
 void close_passed_findings(Cluster& cluster, Job& job) {
+  // An alarm may be about the very state that an attempt begins from.
+  if (!job.run || !job.run->first_row_at) return;
   const Step reached = computed(job.next, job.log.end());
   const Step saved = job.progress().saved();
   close_findings(cluster, job, [&](const Finding& finding) {

@@ -100,10 +100,12 @@ bool have_same_blocks(const Layout& a, const Layout& b, const Grid& grid) {
   return true;
 }
 
-// Clauses to end a sentence with.
-std::string who_is_missing(const Cluster& cluster) {
+// Clauses to end a sentence with. They name those for which `matters` holds.
+std::string who_is_missing(const Cluster& cluster,
+                           const std::function<bool(const Worker&)>& matters) {
   std::map<std::string_view, std::set<NodeName>> missing;
   for (const auto& [name, worker] : cluster.workers) {
+    if (worker.is_healthy() || !matters(worker)) continue;
     if (worker.record.drain_causes.contains(DrainCause::wrong_bits))
       missing["drained for giving wrong bits"].insert(name);
     else if (worker.record.down)
@@ -299,7 +301,10 @@ std::string what_it_waits_for(const Cluster& cluster, const Job& job, std::vecto
   const auto workers = [&](std::string_view kind) {
     return fmt::format("waiting for {} free worker{}{}", least, least == 1 ? "" : "s", kind);
   };
-  if (std::ssize(free) < least) return workers("");
+  const auto was_its_own = [&](const Worker& worker) {
+    return job.next.attempt && std::ranges::count(job.members(), worker.name(), &Member::name) > 0;
+  };
+  if (std::ssize(free) < least) return workers(who_is_missing(cluster, was_its_own));
   keep_one_arithmetic(cluster, job, free);
   std::set<NodeName> full;
   for (const Worker* worker : free)
@@ -320,7 +325,7 @@ std::string shortfall(Cluster& cluster, Job& job) {
   if (healthy < spec.fewest)
     return fmt::format("it needs at least {} worker{}, and {} {} healthy{}", spec.fewest,
                        spec.fewest == 1 ? "" : "s", healthy, healthy == 1 ? "is" : "are",
-                       who_is_missing(cluster));
+                       who_is_missing(cluster, [](const Worker&) { return true; }));
   keep_one_arithmetic(cluster, job, workers);
   if (std::ssize(workers) < spec.fewest)
     return fmt::format(
