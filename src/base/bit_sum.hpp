@@ -6,6 +6,8 @@
 #include <span>
 #include <type_traits>
 
+#include "base/numbers.hpp"
+
 namespace millrace::inline base {
 
 // The bits of doubles or floats, read as unsigned integers and added modulo 2^64 or 2^32. A flip of
@@ -19,8 +21,16 @@ constexpr BitSum<Real> bits_of(Real value) {
   return std::bit_cast<BitSum<Real>>(value);
 }
 
-// As fast as the values can be read. They need no alignment.
-BitSum<double> bit_sum(std::span<const double> values);
-BitSum<float> bit_sum(std::span<const float> values);
+// Of `lines` runs of `count` values, which begin `stride` apart. It is as fast as they can be read,
+// and they need no alignment.
+template <class Real>
+BitSum<Real> bit_sum(const Real* first, Index count, Index lines = 1, Index stride = 0);
+
+inline BitSum<double> bit_sum(std::span<const double> values) {
+  return bit_sum(values.data(), std::ssize(values));
+}
+inline BitSum<float> bit_sum(std::span<const float> values) {
+  return bit_sum(values.data(), std::ssize(values));
+}
 
 }  // namespace millrace::inline base

@@ -1,6 +1,7 @@
 // What a check of a solver's own memory throws.
 #pragma once
 
+#include <cstdint>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -22,5 +23,10 @@ struct WrongBits : std::runtime_error {
 
   Evidence evidence;
 };
+
+// Of the sum that `array` has now, and the one that it had when it was written.
+inline void require_same_sum(std::uint64_t found, std::uint64_t expected, std::string_view array) {
+  if (found != expected) throw WrongBits(array);
+}
 
 }  // namespace millrace::inline base

@@ -6,15 +6,13 @@
 
 namespace millrace::inline pressure {
 
-WallNormalOperator::WallNormalOperator(const Grid& grid, std::span<const double> weight)
-    : link_(grid.ny() + 1) {
+WallNormalOperator::WallNormalOperator(const Grid& grid, std::span<const double> weight) {
   if (std::ssize(weight) != grid.ny())
     fail<std::logic_error>("the pressure solve needs a weight for each cell in y");
-  for (Index j = 0; j < grid.ny(); ++j) {
-    dy_.push_back(grid.dy(j));
-    mass_.push_back(weight[j] * grid.dy(j));
-  }
-  for (Index j = 1; j < grid.ny(); ++j) link_[j] = 1 / grid.gap(j);
+  dy_ = tabulate(grid.ny(), [&](Index j) { return grid.dy(j); });
+  mass_ = tabulate(grid.ny(), [&](Index j) { return weight[j] * grid.dy(j); });
+  link_ = tabulate(grid.ny() + 1,
+                   [&](Index j) { return j == 0 || j == grid.ny() ? 0 : 1 / grid.gap(j); });
 }
 
 double shift_of_wavenumber(Index numerator, Index denominator, double spacing) {

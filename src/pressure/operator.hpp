@@ -2,8 +2,8 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
+#include "base/table.hpp"
 #include "grid/grid.hpp"
 #include "kernels/tridiagonal/tridiagonal.hpp"
 
@@ -25,7 +25,7 @@ class WallNormalOperator {
   double link(Index face) const { return link_[face]; }
 
  private:
-  std::vector<double> dy_, mass_, link_;
+  Table<double> dy_, mass_, link_;
 };
 
 // Minus the eigenvalue of a second difference, for a Fourier mode that turns by

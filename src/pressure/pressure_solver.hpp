@@ -6,8 +6,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
+#include "base/bit_sum.hpp"
 #include "grid/view.hpp"
 #include "messages/team.hpp"
 
@@ -27,8 +29,15 @@ class PressureSolver {
   // repeatable. Afterwards the ghost cells just behind the block in x and in z, but not their
   // corner, hold the neighbours' values to round-off, though not always their bits. Every rank
   // calls it.
-  virtual void solve() = 0;
+  //
+  // It takes the sum of the block's own cells as they were written, if that is known, and returns
+  // theirs as it leaves them. Throws WrongBits.
+  virtual BitSum<Real> solve(std::optional<BitSum<Real>> of_source) = 0;
+  void solve() { solve(std::nullopt); }
 };
+
+// For WrongBits.
+inline constexpr std::string_view kPressureSource = "the source of the pressure's equation";
 
 // The solver that team.layout names. `weight` has a positive value for each cell in y, and is
 // copied. Every rank calls it at the same point. In float, only the surface method exists.

@@ -16,12 +16,12 @@ constexpr Index kMostInPatch = kDroppedAcrossX.size() * kDroppedAcrossZ.size();
 // For a line with no layer nearer the cut, with one, and with two.
 constexpr std::array<std::array<double, 2>, 3> kNearerWeights{{{0, 0}, {0.96, 0}, {1.8, -0.82}}};
 
-void add_line(GhostPlan& plan, GhostLine line, Index vector_values) {
+void add_line(GhostPlan& plan, std::vector<GhostLine>& lines, GhostLine line, Index vector_values) {
   if (line.count() == 0) return;
   line.place = plan.places;
   plan.places += round_up(line.count(), vector_values);
   plan.cells += line.count();
-  plan.lines.push_back(line);
+  lines.push_back(line);
 }
 
 class FacePlanner {
@@ -29,7 +29,7 @@ class FacePlanner {
   FacePlanner(GhostPlan& plan, std::span<const Box> boxes, Side side, Index vector_values)
       : plan_(plan), boxes_(boxes), side_(side), vector_values_(vector_values) {}
 
-  void add_lines() {
+  std::vector<GhostLine> plan_lines() {
     // Continuity needs all four of a cell's faces in x and z to be in the message.
     const Box& v = boxes_[kV];
     const Box closed{v.y, {v.z.begin, boxes_[kW].z.end - 1}, {v.x.begin, boxes_[kU].x.end - 1}};
@@ -50,11 +50,12 @@ class FacePlanner {
       }
     }
     for (const GhostLine& line : closed_lines) add(with_faces(line));
+    return lines_;
   }
 
  private:
   bool across_x() const { return side_.z == 0; }
-  void add(const GhostLine& line) { add_line(plan_, line, vector_values_); }
+  void add(const GhostLine& line) { add_line(plan_, lines_, line, vector_values_); }
 
   GhostLine line_of(int field, Index layer) const {
     const int dropped = std::max(
@@ -88,7 +89,7 @@ class FacePlanner {
   }
 
   Index place_of(int field, Index k, Index i) const {
-    const auto line = std::ranges::find_if(plan_.lines, [&](const GhostLine& other) {
+    const auto line = std::ranges::find_if(lines_, [&](const GhostLine& other) {
       return other.field == field && other.z.contains(k) && other.x.contains(i);
     });
     return line->place + k - line->z.begin + i - line->x.begin;
@@ -98,22 +99,25 @@ class FacePlanner {
   std::span<const Box> boxes_;
   Side side_;
   Index vector_values_;
+  std::vector<GhostLine> lines_;
 };
 
 }  // namespace
 
 GhostPlan::GhostPlan(std::span<const Box> boxes, Side side, std::span<const Rounding> given,
                      Index vector_values)
-    : roundings(given.begin(), given.end()) {
+    : roundings(std::vector(given.begin(), given.end())) {
   for (const Box& box : boxes)
     places = std::max({places, box.z.size(), box.x.size(), kMostInPatch});
   places = round_up(places, vector_values);
   if (side.x == 0 || side.z == 0) {
-    FacePlanner(*this, boxes, side, vector_values).add_lines();
+    lines = FacePlanner(*this, boxes, side, vector_values).plan_lines();
     return;
   }
+  std::vector<GhostLine> patches;
   for (int field = 0; field < std::ssize(boxes); ++field)
-    add_line(*this, {field, boxes[field].z, boxes[field].x}, vector_values);
+    add_line(*this, patches, {field, boxes[field].z, boxes[field].x}, vector_values);
+  lines = std::move(patches);
 }
 
 }  // namespace millrace::inline kernels

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
+#include "base/table.hpp"
 #include "grid/velocity.hpp"
 
 namespace millrace::inline kernels {
@@ -63,8 +63,8 @@ struct GhostPlan {
   GhostPlan(std::span<const Box> boxes, Side side, std::span<const Rounding> given,
             Index vector_values);
 
-  std::vector<Rounding> roundings;
-  std::vector<GhostLine> lines;  // by predictor, as the coder needs, and then by layer
+  Table<Rounding> roundings;
+  Table<GhostLine> lines;  // by predictor, as the coder needs, and then by layer
   Index places = 0;
   Index cells = 0;
 };

@@ -17,54 +17,65 @@ void append_phase(std::vector<Real>& table, Index numerator, Index denominator, 
 MILLRACE_IN_BOTH_PRECISIONS(append_phase);
 
 template <class Real>
-FftOf<Real>::FftOf(Index size, FftEnds ends) : places_(size) {
+FftOf<Real>::FftOf(Index size, FftEnds ends) {
   const Index half_turns = ends == FftEnds::anti_periodic ? 1 : 0;
   if (largest_prime_factor(size) > kLargestRadix) {
-    plan_convolution(half_turns);
+    plan_convolution(size, half_turns);
   } else {
-    plan_passes(radices_of(size), half_turns);
+    plan_passes(size, half_turns);
   }
 }
 
 template <class Real>
-void FftOf<Real>::plan_passes(const std::vector<Index>& radices, Index half_turns) {
+void FftOf<Real>::plan_passes(Index size, Index half_turns) {
+  std::vector<Index> places(size);
+  std::vector<FftPass<Real>> passes;
   Index runs = 1;
-  for (const Index radix : radices) {
-    const Index span = size() / runs;
-    auto& pass = passes_.emplace_back(FftPass<Real>{radix, span, half_turns == 0});
+  for (const Index radix : radices_of(size)) {
+    const Index span = size / runs;
     std::vector<Index> remainders(runs);
-    for (Index c = 0; c < runs; ++c) remainders[places_[c] / span] = c;
+    for (Index c = 0; c < runs; ++c) remainders[places[c] / span] = c;
+    std::vector<Real> twiddles, roots;
     for (const Index c : remainders)
       for (Index r = 1; r < radix; ++r)
-        append_phase(pass.twiddles, (2 * c + half_turns) * r, runs * radix);
+        append_phase(twiddles, (2 * c + half_turns) * r, runs * radix);
     for (Index r = 1; radix > kLargestUnrolled && r <= radix / 2; ++r)
-      for (Index n = 1; n <= radix / 2; ++n) append_phase(pass.roots, 2 * r * n, radix);
-    for (Index k = 0; k < size(); ++k) places_[k] += k / runs % radix * (span / radix);
+      for (Index n = 1; n <= radix / 2; ++n) append_phase(roots, 2 * r * n, radix);
+    passes.push_back({radix, span, half_turns == 0, std::move(twiddles), std::move(roots)});
+    for (Index k = 0; k < size; ++k) places[k] += k / runs % radix * (span / radix);
     runs *= radix;
   }
+  places_ = std::move(places);
+  passes_ = std::move(passes);
 }
 
 // With c(n) = exp(-i pi n^2 / size), the transform of f is c times the convolution of c f with
 // conj(c), which a longer, convenient transform can do.
 template <class Real>
-void FftOf<Real>::plan_convolution(Index half_turns) {
-  std::iota(places_.begin(), places_.end(), 0);
-  padded_ = std::make_unique<FftOf<Real>>(fast_size_from(2 * size() - 1));
+void FftOf<Real>::plan_convolution(Index size, Index half_turns) {
+  std::vector<Index> places(size);
+  std::iota(places.begin(), places.end(), 0);
+  padded_ = std::make_unique<FftOf<Real>>(fast_size_from(2 * size - 1));
   const Index length = padded_->size();
   BufferOf<Real> kernel(length * kBundleOf<Real>);
   const BundlesOf<Real> elements{kernel.data()};
-  for (Index n = 0; n < size(); ++n) {
-    append_phase(chirp_, n * n, size());
-    append_phase(twisted_chirp_, n * (n + half_turns), size());
+  std::vector<Real> chirp, twisted_chirp, chirp_spectrum;
+  for (Index n = 0; n < size; ++n) {
+    append_phase(chirp, n * n, size);
+    append_phase(twisted_chirp, n * (n + half_turns), size);
     for (const Index at : {n, wrap(-n, length)}) {
-      elements[at][0] = chirp_[2 * n];
-      elements[at][kVectorValues<Real>] = -chirp_[2 * n + 1];
+      elements[at][0] = chirp[2 * n];
+      elements[at][kVectorValues<Real>] = -chirp[2 * n + 1];
     }
   }
   padded_->forward(elements, elements, nullptr);
   for (Index n = 0; n < length; ++n)
     for (const Index part : {Index{0}, kVectorValues<Real>})
-      chirp_spectrum_.push_back(elements[n][part] / static_cast<Real>(length));
+      chirp_spectrum.push_back(elements[n][part] / static_cast<Real>(length));
+  places_ = std::move(places);
+  chirp_ = std::move(chirp);
+  twisted_chirp_ = std::move(twisted_chirp);
+  chirp_spectrum_ = std::move(chirp_spectrum);
 }
 
 template <class Real>

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/table.hpp"
 #include "kernels/fft/fft_sizes.hpp"
 #include "kernels/lanes/bundle.hpp"
 
@@ -28,9 +29,9 @@ struct FftPass {
   Index span;
   bool first_run_plain;  // its twiddles are all 1
   // For each run, exp(-2 pi i c r / (runs radix)) for 0 < r < radix.
-  std::vector<Real> twiddles;
+  Table<Real> twiddles;
   // If the radix is not unrolled, exp(-2 pi i r n / radix) for 0 < r, n <= radix / 2.
-  std::vector<Real> roots;
+  Table<Real> roots;
 };
 
 // Appends the real and imaginary parts of scale * exp(-i pi numerator / denominator).
@@ -57,15 +58,15 @@ class FftOf {
                const Prefetch<Real>& prefetch = {}) const;
 
  private:
-  void plan_passes(const std::vector<Index>& radices, Index half_turns);
-  void plan_convolution(Index half_turns);
+  void plan_passes(Index size, Index half_turns);
+  void plan_convolution(Index size, Index half_turns);
   void convolve(BundlesOf<Real> from, BundlesOf<Real> to, Real* scratch, bool inverse) const;
 
-  std::vector<Index> places_;
-  std::vector<FftPass<Real>> passes_;
+  Table<Index> places_;
+  Table<FftPass<Real>> passes_;
   // Bluestein's method, for a length with a prime factor beyond kLargestRadix.
   std::unique_ptr<FftOf> padded_;
-  std::vector<Real> chirp_, twisted_chirp_, chirp_spectrum_;
+  Table<Real> chirp_, twisted_chirp_, chirp_spectrum_;
 };
 
 using Fft = FftOf<double>;

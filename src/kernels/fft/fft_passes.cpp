@@ -188,7 +188,7 @@ void fft_passes(std::span<const FftPass<Real>> passes, bool inverse, BundlesOf<R
 }
 
 template <class Real>
-void multiply(const std::vector<Real>& factors, bool conjugated, BundlesOf<Real> from,
+void multiply(const Table<Real>& factors, bool conjugated, BundlesOf<Real> from,
               BundlesOf<Real> to) {
   using namespace lanes;
   const Index count = static_cast<Index>(factors.size()) / 2;
@@ -212,7 +212,7 @@ void run_fft_passes(std::span<const FftPass<Real>> passes, bool inverse, Bundles
 }
 
 template <class Real>
-void multiply_bundles(const std::vector<Real>& factors, bool conjugated, BundlesOf<Real> from,
+void multiply_bundles(const Table<Real>& factors, bool conjugated, BundlesOf<Real> from,
                       BundlesOf<Real> to) {
   MILLRACE_CHOSEN(multiply<Real>)(factors, conjugated, from, to);
 }

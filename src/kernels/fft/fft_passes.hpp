@@ -13,7 +13,7 @@ void run_fft_passes(std::span<const FftPass<Real>> passes, bool inverse, Bundles
 
 // to[n] = from[n] * factor n of `factors`, or its conjugate, for each pair in `factors`.
 template <class Real>
-void multiply_bundles(const std::vector<Real>& factors, bool conjugated, BundlesOf<Real> from,
+void multiply_bundles(const Table<Real>& factors, bool conjugated, BundlesOf<Real> from,
                       BundlesOf<Real> to);
 
 }  // namespace millrace::inline kernels

@@ -287,10 +287,12 @@ namespace millrace::inline kernels {
 
 template <class Real>
 PlaneFft<Real>::Direction::Direction(const Closure& closure) : fft(closure.period, closure.ends) {
+  std::vector<std::array<Index, 2>> pairs;
   for (Index l = 0; l < closure.wavenumbers(); ++l) {
     const Index opposite = wrap(closure.is_periodic() ? -l : -l - 1, closure.period);
-    places.push_back({fft.place(l) * kBundleOf<Real>, fft.place(opposite) * kBundleOf<Real>});
+    pairs.push_back({fft.place(l) * kBundleOf<Real>, fft.place(opposite) * kBundleOf<Real>});
   }
+  places = std::move(pairs);
 }
 
 template <class Real>

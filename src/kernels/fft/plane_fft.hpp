@@ -20,7 +20,7 @@ class PlaneFft {
     explicit Direction(const Closure& closure);
 
     FftOf<Real> fft;
-    std::vector<std::array<Index, 2>> places;  // of each wavenumber and its opposite, in values
+    Table<std::array<Index, 2>> places;  // of each wavenumber and its opposite, in values
   };
 
   explicit PlaneFft(const PlaneShape<Real>& shape) : shape_(shape), x_(shape.x), z_(shape.z) {}

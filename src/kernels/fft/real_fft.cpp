@@ -163,11 +163,14 @@ HWY_EXPORT(real_inverse);
 
 // Two elements follow the complex transform in the work space: an even line's highest frequency,
 // and the zero that fills the last bundle's spare lanes.
-RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size), tables_{size} {
-  tables_.places.assign(spectrum_bundles(size) * kLaneCount, fft_.size() + 1);
-  for (Index k = 0; k <= size / 2; ++k) tables_.places[k] = k < fft_.size() ? fft_.place(k) : k;
-  for (Index k = 0; k <= size / 4; ++k) append_phase(tables_.twiddles, 2 * k, size);
-  for (const double part : tables_.twiddles) tables_.half_twiddles.push_back(part / 2);
+RealFft::RealFft(Index size) : fft_(size % 2 == 0 ? size / 2 : size) {
+  std::vector<Index> places(spectrum_bundles(size) * kLaneCount, fft_.size() + 1);
+  for (Index k = 0; k <= size / 2; ++k) places[k] = k < fft_.size() ? fft_.place(k) : k;
+  std::vector<double> twiddles;
+  for (Index k = 0; k <= size / 4; ++k) append_phase(twiddles, 2 * k, size);
+  std::vector<double> halves = twiddles;
+  for (double& part : halves) part /= 2;
+  tables_ = {size, std::move(places), std::move(twiddles), std::move(halves)};
 }
 
 void RealFft::forward(const Lines& lines, const BundleLines& spectra, double* scratch) const {

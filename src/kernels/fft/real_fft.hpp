@@ -36,9 +36,9 @@ class RealFft {
   struct Tables {
     Index size;
     // The element of the work space that holds each frequency, for whole bundles of frequencies.
-    std::vector<Index> places;
+    Table<Index> places;
     // exp(-2 pi i k / size) for k <= size / 4, and its half.
-    std::vector<double> twiddles, half_twiddles;
+    Table<double> twiddles, half_twiddles;
   };
 
  private:

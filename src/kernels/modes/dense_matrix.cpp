@@ -58,14 +58,21 @@ HWY_AFTER_NAMESPACE();
 namespace millrace::inline kernels {
 
 template <class Real>
-void DenseMatrix<Real>::set(Index row, Index column, Real value) {
-  panels_[HWY_STATIC_DISPATCH(place_of)(size_, row, column)] = value;
-  if (value == 0) return;
+DenseMatrix<Real>::DenseMatrix(Index size, const std::function<void(const Setter&)>& fill)
+    : size_(size) {
+  BufferOf<Real> panels(round_up(size, kPanelRows) * round_up(size, kPanelRows));
+  std::vector<Range> columns(ceil_div(size, kPanelRows)), rows = columns;
   const auto include = [](Range& used, Index n) {
     used = {used.empty() ? n : std::min(used.begin, n), std::max(used.end, n + 1)};
   };
-  include(used_[0][row / kPanelRows], column);
-  include(used_[1][column / kPanelRows], row);
+  fill([&](Index row, Index column, Real value) {
+    panels[HWY_STATIC_DISPATCH(place_of)(size, row, column)] = value;
+    if (value == 0) return;
+    include(columns[row / kPanelRows], column);
+    include(rows[column / kPanelRows], row);
+  });
+  panels_ = std::move(panels);
+  used_ = {std::move(columns), std::move(rows)};
 }
 
 template <class Real>

@@ -1,8 +1,9 @@
 // A square real matrix, applied to all the lanes of a quad at once.
 #pragma once
 
-#include <vector>
+#include <functional>
 
+#include "base/table.hpp"
 #include "grid/box.hpp"
 #include "kernels/lanes/bundle.hpp"
 
@@ -16,14 +17,10 @@ class DenseMatrix {
  public:
   enum class Form { plain, transposed };
 
-  // Of zeros.
-  explicit DenseMatrix(Index size)
-      : size_(size), panels_(round_up(size, kPanelRows) * round_up(size, kPanelRows)) {
-    used_.fill(std::vector<Range>(ceil_div(size, kPanelRows)));
-  }
-
-  // Zeros at either end of a panel's rows or columns cost nothing.
-  void set(Index row, Index column, Real value);
+  // `fill` sets the entries that are not zero. Zeros at either end of a panel's rows or columns
+  // cost nothing.
+  using Setter = std::function<void(Index row, Index column, Real value)>;
+  DenseMatrix(Index size, const std::function<void(const Setter&)>& fill);
 
   // to(row) = sum over rising columns of form(row, column) from(column). An element of either is
   // a quad. They may not overlap.
@@ -31,8 +28,8 @@ class DenseMatrix {
 
  private:
   Index size_;
-  BufferOf<Real> panels_;
-  std::array<std::vector<Range>, 2> used_;  // the columns of each panel, in each form
+  Table<Real> panels_;
+  std::array<Table<Range>, 2> used_;  // the columns of each panel, in each form
 };
 
 }  // namespace millrace::inline kernels

@@ -9,6 +9,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "base/bit_sum-inl.hpp"
 #include "base/dispatch.hpp"
 #include "kernels/lanes/squares-inl.hpp"
 
@@ -53,6 +54,13 @@ HWY_INLINE void store_quad(const Quad<Real>& quad, Real* to) {
   MILLRACE_FOR_EACH_PART(a, b) store(quad(a, b), to + (2 * a + b) * kVectorValues<Real>);
 }
 
+template <class Real>
+using QuadSum = summing::HWY_NAMESPACE::LaneBitSums<hn::ScalableTag<Real>>;
+template <class Real>
+HWY_INLINE void add_quad(const Quad<Real>& quad, QuadSum<Real>& sum) {
+  MILLRACE_FOR_EACH_PART(a, b) sum.add(quad(a, b));
+}
+
 // Loops over the vectors of a plane's quads, from the highest wavenumber. It is unrolled so that
 // what passes from plane to plane can stay in registers, where one vector is a whole group.
 #define MILLRACE_FOR_EACH_QUAD(n) \
@@ -62,11 +70,13 @@ template <class Real>
 constexpr Index kTurns = kVectorValues<Real> / kWidth<Real>;
 
 // With two kShifts, the sines in z have their own, and their own row of gains in each plane.
+// Returns the sum of what it read.
 template <class Real, bool kXCharges, bool kZCharges, Index kShifts>
-HWY_INLINE void eliminate(const TridiagonalOf<Real> y, const Stack<Real> stack,
-                          BundlesOf<Real> partials, Real* gains) {
+HWY_INLINE BitSum<Real> eliminate(const TridiagonalOf<Real> y, const Stack<Real> stack,
+                                  BundlesOf<Real> partials, Real* gains) {
   Quad<Real> before[kTurns<Real>][kSliceQuads] = {};
   Vector<Real> leaks[kTurns<Real>][kSliceQuads][kShifts] = {};
+  QuadSum<Real> read;
   for (Index j = 0; j < y.cells; ++j, gains += kShifts * kRow<Real>) {
     const Vector<Real> mass = all(y.mass[j]), weight = all(-stack.scale * y.dy[j]);
     const Vector<Real> below = all(y.link[j]), above = all(y.link[j + 1]);
@@ -96,6 +106,7 @@ HWY_INLINE void eliminate(const TridiagonalOf<Real> y, const Stack<Real> stack,
         }
 
         Quad<Real> sum = load_quad(source + at);
+        add_quad(sum, read);
         MILLRACE_FOR_EACH_PART(a, b) sum(a, b) = weight * sum(a, b);
         if constexpr (kXCharges) {
           const Quad<Real> charges = load_quad(stack.x_face + j * kQuadOf<Real> + lane),
@@ -117,6 +128,7 @@ HWY_INLINE void eliminate(const TridiagonalOf<Real> y, const Stack<Real> stack,
         store_quad(kept, partial + at);
       }
   }
+  return read.total();
 }
 
 // Takes `p` from plane j + 1 to plane j.
@@ -128,8 +140,10 @@ HWY_INLINE void substitute(const Real* partials, const Real* gains, Quad<Real>& 
 }
 
 template <class Real, bool kXCharges, bool kZCharges, Index kShifts = 1>
-HWY_NOINLINE void solve_slice(const TridiagonalOf<Real>& y, const Stack<Real> stack, Real* gains) {
-  eliminate<Real, kXCharges, kZCharges, kShifts>(y, stack, stack.quads, gains);
+HWY_NOINLINE void solve_slice(const TridiagonalOf<Real>& y, const Stack<Real> stack, Real* gains,
+                              PassSums<Real>& sums) {
+  sums.read += eliminate<Real, kXCharges, kZCharges, kShifts>(y, stack, stack.quads, gains);
+  QuadSum<Real> written;
   Quad<Real> p[kTurns<Real>][kSliceQuads] = {};
   for (Index j = y.cells - 1; j >= 0; --j)
     for (Index turn = 0; turn < kTurns<Real>; ++turn) MILLRACE_FOR_EACH_QUAD(n) {
@@ -138,7 +152,9 @@ HWY_NOINLINE void solve_slice(const TridiagonalOf<Real>& y, const Stack<Real> st
         substitute<kShifts>(quad, gains + j * kShifts * kRow<Real> + n * kVectorValues<Real> + lane,
                             p[turn][n]);
         store_quad(p[turn][n], quad);
+        add_quad(p[turn][n], written);
       }
+  sums.written += written.total();
 }
 
 // `terms` has a row for each vector of the face. Each quad's lanes in it are summed.
@@ -199,8 +215,8 @@ HWY_NOINLINE void trace_slice(const TridiagonalOf<Real>& y, const Stack<Real> st
 
 // From the highest wavenumbers, whose terms in the traces are the smallest.
 template <class Real, class Kernel>
-void by_slices(Kernel kernel, const TridiagonalOf<Real>& y, const Stack<Real>& stack,
-               Real* scratch) {
+void by_slices(Kernel kernel, const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* scratch,
+               auto&... more) {
   for (Index first = (stack.count - 1) / kSliceQuads * kSliceQuads; first >= 0;
        first -= kSliceQuads) {
     Stack<Real> slice = stack;
@@ -208,7 +224,7 @@ void by_slices(Kernel kernel, const TridiagonalOf<Real>& y, const Stack<Real>& s
     slice.count = std::min(kSliceQuads, stack.count - first);
     slice.x = {stack.x.shifts + first, stack.x.ends + first};
     if (stack.z_face != nullptr) slice.z_face += first;
-    kernel(y, slice, scratch);
+    kernel(y, slice, scratch, more...);
   }
 }
 
@@ -223,12 +239,16 @@ void trace_lanes(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* s
 }
 
 template <class Real>
-void solve_stack_lanes(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* scratch) {
-  if (stack.sine_shifts != nullptr)
-    return by_slices(solve_slice<Real, false, false, 2>, y, stack, scratch);
+PassSums<Real> solve_stack_lanes(const TridiagonalOf<Real>& y, const Stack<Real>& stack,
+                                 Real* scratch) {
   constexpr std::array kKernels{solve_slice<Real, false, false>, solve_slice<Real, false, true>,
                                 solve_slice<Real, true, false>, solve_slice<Real, true, true>};
-  by_slices(kKernels[2 * (stack.x_face != nullptr) + (stack.z_face != nullptr)], y, stack, scratch);
+  PassSums<Real> sums;
+  by_slices(stack.sine_shifts != nullptr
+                ? solve_slice<Real, false, false, 2>
+                : kKernels[2 * (stack.x_face != nullptr) + (stack.z_face != nullptr)],
+            y, stack, scratch, sums);
+  return sums;
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -243,8 +263,8 @@ void trace_stack(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* s
 }
 
 template <class Real>
-void solve_stack(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* scratch) {
-  MILLRACE_CHOSEN(solve_stack_lanes<Real>)(y, stack, scratch);
+PassSums<Real> solve_stack(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* scratch) {
+  return MILLRACE_CHOSEN(solve_stack_lanes<Real>)(y, stack, scratch);
 }
 
 MILLRACE_IN_BOTH_PRECISIONS(trace_stack);

@@ -7,6 +7,7 @@
 // 2 e + a of that quad is part e, even (0) or odd (1), of coefficient a, cosine (0) or sine (1).
 #pragma once
 
+#include "base/bit_sum.hpp"
 #include "kernels/tridiagonal/tridiagonal.hpp"
 
 namespace millrace::inline kernels {
@@ -47,9 +48,15 @@ constexpr Index stack_scratch_size(Index cells) {
 template <class Real>
 void trace_stack(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* scratch);
 
+// Of the values that a pass replaces, and of those that it leaves.
+template <class Real>
+struct PassSums {
+  BitSum<Real> read = 0, written = 0;
+};
+
 // Replaces r by p, with the faces' charges added to the right-hand side of tridiagonal.hpp. Where
 // the shift is zero, the last p is pinned to zero.
 template <class Real>
-void solve_stack(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* scratch);
+PassSums<Real> solve_stack(const TridiagonalOf<Real>& y, const Stack<Real>& stack, Real* scratch);
 
 }  // namespace millrace::inline kernels

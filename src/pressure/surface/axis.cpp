@@ -6,14 +6,14 @@
 namespace millrace::inline pressure {
 
 template <class Real>
-Wavenumbers<Real>::Wavenumbers(const Closure& closure, double spacing)
-    : shifts_(closure.groups<Real>() * kVectorValues<Real>),
-      ends_(closure.groups<Real>() * kQuadOf<Real>) {
+Wavenumbers<Real>::Wavenumbers(const Closure& closure, double spacing) {
+  BufferOf<Real> shifts(closure.groups<Real>() * kVectorValues<Real>);
+  BufferOf<Real> ends(closure.groups<Real>() * kQuadOf<Real>);
   const Index count = closure.wavenumbers(), half_turns = closure.is_periodic() ? 0 : 1;
   // Spare lanes hold no values, and any positive shift will do.
-  std::ranges::fill(shifts_.span(), static_cast<Real>(4 / (spacing * spacing)));
+  std::ranges::fill(shifts.span(), static_cast<Real>(4 / (spacing * spacing)));
   for (Index l = 0; l < count; ++l) {
-    shifts_[l] =
+    shifts[l] =
         static_cast<Real>(shift_of_wavenumber(2 * l + half_turns, 2 * closure.period, spacing));
     if (closure.is_periodic()) continue;
     // As products of the phase at the block's centre, so that small weights keep all their digits.
@@ -22,9 +22,11 @@ Wavenumbers<Real>::Wavenumbers(const Closure& closure, double spacing)
     const double sin = portable::sin_pi(phase, 2 * closure.period);
     const double weights[] = {2 * cos * cos, -2 * cos * sin, 2 * sin * sin, 2 * sin * cos};
     for (Index part = 0; part < 4; ++part)
-      ends_[l / kVectorValues<Real> * kQuadOf<Real> + part * kVectorValues<Real> +
-            l % kVectorValues<Real>] = static_cast<Real>(weights[part]);
+      ends[l / kVectorValues<Real> * kQuadOf<Real> + part * kVectorValues<Real> +
+           l % kVectorValues<Real>] = static_cast<Real>(weights[part]);
   }
+  shifts_ = std::move(shifts);
+  ends_ = std::move(ends);
 }
 
 template class Wavenumbers<double>;

@@ -29,7 +29,7 @@ class Wavenumbers {
   }
 
  private:
-  BufferOf<Real> shifts_, ends_;
+  Table<Real> shifts_, ends_;
 };
 
 class Axis {

@@ -1,8 +1,16 @@
 #include "pressure/surface/block_solver.hpp"
 
+#include <atomic>
+#include <utility>
+
+#include "base/wrong_bits.hpp"
+#include "grid/view_sums.hpp"
+
 namespace millrace::inline pressure {
 
 namespace {
+
+constexpr std::string_view kSpectrum = "the pressure's spectrum";
 
 template <class Real>
 Index width_of(const PlaneShape<Real>& shape) {
@@ -23,9 +31,9 @@ Index sections_of(const PlaneShape<Real>& shape) {
 template <class Real>
 BlockSolver<Real>::BlockSolver(const Box& box, const Tridiagonal& y, const Axis& x, const Axis& z,
                                ThreadPool& threads)
-    : dy_(y.dy, y.dy + y.cells),
-      mass_(y.mass, y.mass + y.cells),
-      link_(y.link, y.link + y.cells + 1),
+    : dy_(std::vector<Real>(y.dy, y.dy + y.cells)),
+      mass_(std::vector<Real>(y.mass, y.mass + y.cells)),
+      link_(std::vector<Real>(y.link, y.link + y.cells + 1)),
       y_{y.cells, dy_.data(), mass_.data(), link_.data()},
       x_(x),
       z_(z),
@@ -39,30 +47,52 @@ BlockSolver<Real>::BlockSolver(const Box& box, const Tridiagonal& y, const Axis&
       z_faces_(z.has_faces() ? shape_.x_groups() : 0, y_.cells),
       partial_faces_((sections_of(shape_) - 1) * width_of(shape_), y_.cells),
       x_jumps_(x.has_faces() ? ceil_div(y_.cells, kBundleOf<Real>) * strip_size() : 0),
-      folded_shifts_(kVectorValues<Real>),
       thread_count_(threads.size()),
       loops_(threads, std::max(stack_scratch_size<Real>(y_.cells),
                                fft_.scratch_size() + shape_.quad_at(0, 1))) {
-  std::copy_n(z_wavenumbers_.group(0).shifts, kVectorValues<Real>, folded_shifts_.data());
-  folded_shifts_[0] = static_cast<Real>(z.shift(shape_.z.wavenumbers() - 1));
+  BufferOf<Real> folded(kVectorValues<Real>);
+  std::copy_n(z_wavenumbers_.group(0).shifts, kVectorValues<Real>, folded.data());
+  folded[0] = static_cast<Real>(z.shift(shape_.z.wavenumbers() - 1));
+  folded_shifts_ = std::move(folded);
 }
 
 template <class Real>
 template <class Body>
-void BlockSolver<Real>::for_each_plane(const Body& body) {
+PassSums<Real> BlockSolver<Real>::sum_over(Index tasks, const Body& body) {
+  std::atomic<BitSum<Real>> read = 0, written = 0;
+  loops_.for_each(tasks, [&](Index task, Real* scratch) {
+    const PassSums<Real> sums = body(task, scratch);
+    read += sums.read;
+    written += sums.written;
+  });
+  return {read, written};
+}
+
+template <class Real>
+template <class Body>
+PassSums<Real> BlockSolver<Real>::for_each_plane(const Body& body) {
   constexpr Index kTasksPerThread = 8;
   const Index tasks = std::min(y_.cells, kTasksPerThread * thread_count_);
-  loops_.for_each(tasks, [&](Index task, Real* scratch) {
+  return sum_over(tasks, [&](Index task, Real* scratch) {
     const Range planes = Range{0, y_.cells}.part(task, tasks);
-    for (Index j = planes.begin; j < planes.end; ++j)
-      body(j, j + 1 < planes.end ? plane(j + 1) : nullptr, scratch);
+    PassSums<Real> total;
+    for (Index j = planes.begin; j < planes.end; ++j) {
+      const PassSums<Real> sums = body(j, j + 1 < planes.end ? plane(j + 1) : nullptr, scratch);
+      total = {total.read + sums.read, total.written + sums.written};
+    }
+    return total;
   });
 }
 
 template <class Real>
-void BlockSolver<Real>::transform() {
-  for_each_plane(
-      [&](Index j, const Real* next, Real* scratch) { fft_.forward(plane(j), scratch, next); });
+BitSum<Real> BlockSolver<Real>::transform() {
+  const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
+    const BitSum<Real> read = bit_sum(field_, {j, j + 1});
+    fft_.forward(plane(j), scratch, next);
+    return PassSums<Real>{read, sum_of_spectrum(j)};
+  });
+  spectrum_sum_ = sums.written;
+  return sums.read;
 }
 
 template <class Real>
@@ -124,9 +154,10 @@ void BlockSolver<Real>::trace_by_diagonals() {
 template <class Real>
 void BlockSolver<Real>::solve_with_charges() {
   const Index in_x = shape_.x_groups();
-  loops_.for_each(in_x * shape_.z_groups(), [&](Index task, Real* scratch) {
-    solve_stack(y_, stack(task % in_x, task / in_x), scratch);
+  const PassSums<Real> sums = sum_over(in_x * shape_.z_groups(), [&](Index task, Real* scratch) {
+    return solve_stack(y_, stack(task % in_x, task / in_x), scratch);
   });
+  require_same_sum(sums.read, std::exchange(spectrum_sum_, sums.written), kSpectrum);
 }
 
 template <class Real>
@@ -176,12 +207,16 @@ void BlockSolver<Real>::find_x_jumps() {
 }
 
 template <class Real>
-void BlockSolver<Real>::transform_back() {
+BitSum<Real> BlockSolver<Real>::transform_back() {
   if (x_.has_faces()) find_x_jumps();
   if (z_.has_faces()) put_jumps_in_ghost_lines();
-  for_each_plane([&](Index j, const Real* next, Real* scratch) {
+  const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
+    const BitSum<Real> read = sum_of_spectrum(j);
     fft_.inverse(plane(j), x_.has_faces() ? x_jumps(j) : nullptr, scratch, next);
+    return PassSums<Real>{read, bit_sum(field_, {j, j + 1})};
   });
+  require_same_sum(sums.read, spectrum_sum_, kSpectrum);
+  return sums.written;
 }
 
 template class BlockSolver<double>;

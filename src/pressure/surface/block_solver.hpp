@@ -21,22 +21,29 @@ class BlockSolver {
   FacesOf<Real>& x_faces() { return x_faces_; }
   FacesOf<Real>& z_faces() { return z_faces_; }
 
-  // From r to its spectrum.
-  void transform();
+  // From r to its spectrum. Returns the sum of the cells that it read.
+  BitSum<Real> transform();
   // Gives the faces the traces of the solution, and leaves the spectrum as it is.
   void find_traces();
-  // Replaces the spectrum by that of the solution with the faces' charges.
+  // Replaces the spectrum by that of the solution with the faces' charges. Like the next, it throws
+  // WrongBits if the spectrum has changed since it was written.
   void solve_with_charges();
-  // To p, with the ghost cells that the charges imply.
-  void transform_back();
+  // To p, with the ghost cells that the charges imply. Returns the sum of the block's own cells.
+  BitSum<Real> transform_back();
 
  private:
   Real* plane(Index j) const { return field_.first + j * field_.stride_y; }
+  BitSum<Real> sum_of_spectrum(Index j) const {
+    return bit_sum(plane(j), shape_.quad_at(0, shape_.z_groups()));
+  }
   Stack<Real> stack(Index x_group, Index z_group);
   void trace_by_diagonals();
-  // Calls body(j, the next plane that the same thread will take or null, scratch) for each plane.
+  // Calls body(task, scratch) for each task, and adds up what it returns.
   template <class Body>
-  void for_each_plane(const Body& body);
+  PassSums<Real> sum_over(Index tasks, const Body& body);
+  // Calls body(j, the next plane that the same thread will take or null, scratch) likewise.
+  template <class Body>
+  PassSums<Real> for_each_plane(const Body& body);
   // The true ghost cell less the closure's is its *jump*. Calls body(wavenumber, 0 for the cosine
   // or 1 for the sine, jump) for the face behind plane j.
   template <class Body>
@@ -50,7 +57,7 @@ class BlockSolver {
   }
   Index strip_size() const { return 2 * shape_.z.wavenumbers() * kBundleOf<Real>; }
 
-  std::vector<Real> dy_, mass_, link_;
+  Table<Real> dy_, mass_, link_;
   TridiagonalOf<Real> y_;
   const Axis &x_, &z_;
   Wavenumbers<Real> x_wavenumbers_, z_wavenumbers_;
@@ -58,11 +65,12 @@ class BlockSolver {
   PlaneFft<Real> fft_;
   BufferOf<Real> storage_;
   BasicView<Real> field_;
+  BitSum<Real> spectrum_sum_ = 0;  // as last written
   FacesOf<Real> x_faces_, z_faces_;
   FacesOf<Real> partial_faces_;  // see trace_by_diagonals
   BufferOf<Real> x_jumps_;
   // Of the first group's sines in z, if they hold the highest cosine.
-  BufferOf<Real> folded_shifts_;
+  Table<Real> folded_shifts_;
   Index thread_count_;
   ScratchLoopsOf<Real> loops_;
 };

@@ -12,7 +12,6 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "kernels/poisson/corner_sums.hpp"
 #include "pressure/surface/axis.hpp"
@@ -30,9 +29,9 @@ struct CornerTerms {
 
   Index size() const { return std::ssize(shifts); }
 
-  std::vector<CornerShifts> shifts;
-  std::vector<double> weights;
-  std::vector<Range> of_mode;
+  Table<CornerShifts> shifts;
+  Table<double> weights;
+  Table<Range> of_mode;
 };
 
 }  // namespace millrace::inline pressure

@@ -84,9 +84,9 @@ RingJoin::RingJoin(Team& team, Along along, const Axis& axis, const Axis& other,
 
 std::vector<Decay> RingJoin::make_channels(const Axis& other, std::span<const double> eigenvalues,
                                            const CornerTerms& corners) {
-  on_faces_.resize(modes_ * wavenumbers_);
-  at_corners_.resize(corners.size());
-  first_singular_ = std::ssize(on_faces_) + 2 * corners.size();
+  std::vector<BlockResponse<double>> on_faces(modes_ * wavenumbers_);
+  std::vector<CornerResponse> at_corners(corners.size());
+  first_singular_ = std::ssize(on_faces) + 2 * corners.size();
   std::vector<Decay> decays(first_singular_, {{0}, {1}});
   decays.resize(first_singular_ + axis_.blocks());
   threads_.for_each(wavenumbers_, [&](Index l, int) {
@@ -98,7 +98,7 @@ std::vector<Decay> RingJoin::make_channels(const Axis& other, std::span<const do
       const Channel own(axis_, {shift});
       decays[channel] = own.decay;
       const auto found = own.scaled(1, 1);
-      on_faces_[channel] = {found.even.re, found.odd.re, found.others.re, found.own.re};
+      on_faces[channel] = {found.even.re, found.odd.re, found.others.re, found.own.re};
     }
   });
   // A corner's values are still traces in z during the join along x, and already charges in x
@@ -111,11 +111,13 @@ std::vector<Decay> RingJoin::make_channels(const Axis& other, std::span<const do
     const Wide weight = corners.weights[n];
     const Wide odd_over_even =
         magnitude(along_x ? z.response.odd / z.response.even : x.response.even / x.response.odd);
-    at_corners_[n] = {along_x ? x.scaled(weight * z.ring_gain * magnitude(z.response.even), 1)
-                              : z.scaled(weight * x.charge_gain, weight),
-                      static_cast<double>(odd_over_even)};
-    std::fill_n(&decays[on_faces_.size() + 2 * n], 2, along_x ? x.decay : z.decay);
+    at_corners[n] = {along_x ? x.scaled(weight * z.ring_gain * magnitude(z.response.even), 1)
+                             : z.scaled(weight * x.charge_gain, weight),
+                     static_cast<double>(odd_over_even)};
+    std::fill_n(&decays[on_faces.size() + 2 * n], 2, along_x ? x.decay : z.decay);
   }
+  on_faces_ = std::move(on_faces);
+  at_corners_ = std::move(at_corners);
   return decays;
 }
 

@@ -52,13 +52,13 @@ class RingJoin {
   Along along_;
   const Axis& axis_;
   Index modes_, wavenumbers_;
-  std::vector<BlockResponse<double>> on_faces_;
+  Table<BlockResponse<double>> on_faces_;
   // A corner term has two channels: its even and its odd part in the other direction.
   struct CornerResponse {
     BlockResponse<Amplitude> of_even;
     double odd_importance = 1;  // relative to the even part's
   };
-  std::vector<CornerResponse> at_corners_;
+  Table<CornerResponse> at_corners_;
   Index first_singular_ = 0;
   RingSum sum_;  // last, since `make_channels` fills the members above to construct it
 };

@@ -91,12 +91,13 @@ RingSum::RingSum(Mesh& mesh, const std::vector<Rank>& ranks, const Axis& axis,
       tolerance_(tolerance),
       first_tag_(mesh.new_tag()),
       second_tag_(mesh.new_tag()),
-      slots_(decays.size()),
       undecayed_(std::ranges::count_if(decays,
                                        [](const Decay& decay) { return decay.loss.norm() == 0; })) {
   const Reach reach(axis.cuts(), decays, tolerance.reach);
-  for (std::size_t slot = 0; slot < slots_.size(); ++slot)
-    slots_[reach.order()[slot]] = static_cast<std::int32_t>(slot);
+  std::vector<std::int32_t> slots(decays.size());
+  for (std::size_t slot = 0; slot < slots.size(); ++slot)
+    slots[reach.order()[slot]] = static_cast<std::int32_t>(slot);
+  slots_ = std::move(slots);
   plan(ranks, axis.place(), reach);
   heard_values_.resize(heard_.size());
   for (const Index way : {0, 1}) {
@@ -198,7 +199,7 @@ void RingSum::add(const std::vector<Term>& terms, const BothWays& sums) {
   for (const Term& term : terms) {
     const Amplitude* const emitted = heard_from(term.hop)[term.way];
     Amplitude* const sum = sums[term.way];
-    for (std::size_t n = 0; n < term.decays.size(); ++n)
+    for (Index n = 0; n < std::ssize(term.decays); ++n)
       sum[n] = sum[n] + term.decays[n] * emitted[n];
   }
 }

@@ -49,7 +49,7 @@ class RingSum {
   struct Term {
     Index hop;  // the distance from which it was heard
     Index way;
-    std::vector<Amplitude> decays;
+    Table<Amplitude> decays;
   };
   class Reach;
 
@@ -63,7 +63,7 @@ class RingSum {
   Mesh& mesh_;
   Tolerance tolerance_;
   Tag first_tag_, second_tag_;
-  std::vector<std::int32_t> slots_;
+  Table<std::int32_t> slots_;
   Index undecayed_;  // the first slots
   // The first round, by distance. Distance 0 is what this block keeps for its own runs.
   std::vector<Parcel> told_, heard_;

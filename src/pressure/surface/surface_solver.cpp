@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/dispatch.hpp"
+#include "base/wrong_bits.hpp"
 #include "pressure/surface/block_solver.hpp"
 #include "pressure/surface/modal_faces.hpp"
 #include "pressure/surface/ring_join.hpp"
@@ -29,7 +30,7 @@ class SurfaceSolver final : public PressureSolver<Real> {
                       corner_scratch_size(x_.closure().groups() + z_.closure().groups())) {
     if (!x_.has_faces() && !z_.has_faces()) return;
     modes_ = WallNormalModes<Real>::shared(y_.whole());
-    const std::vector<double>& eigenvalues = modes_->eigenvalues();
+    const std::span<const double> eigenvalues = modes_->eigenvalues();
     if (x_.has_faces() && z_.has_faces())
       corner_terms_ = CornerTerms(eigenvalues, x_, z_, kTolerance<Real>.quadrature_bits);
     corners_.resize(corner_terms_.size());
@@ -43,8 +44,9 @@ class SurfaceSolver final : public PressureSolver<Real> {
 
   BasicView<Real> field() override { return block_.field(); }
 
-  void solve() override {
-    timed("pressure: transform", [&] { block_.transform(); });
+  BitSum<Real> solve(std::optional<BitSum<Real>> of_source) override {
+    const BitSum<Real> read = timed("pressure: transform", [&] { return block_.transform(); });
+    if (of_source) require_same_sum(read, *of_source, kPressureSource);
     if (modes_) {
       timed("pressure: traces", [&] { block_.find_traces(); });
       timed("pressure: modes", [&] { expand_faces(); });
@@ -55,14 +57,14 @@ class SurfaceSolver final : public PressureSolver<Real> {
       timed("pressure: modes", [&] { sum_modes(); });
     }
     timed("pressure: sweep", [&] { block_.solve_with_charges(); });
-    timed("pressure: transform back", [&] { block_.transform_back(); });
+    return timed("pressure: transform back", [&] { return block_.transform_back(); });
   }
 
  private:
   template <class Body>
-  void timed(std::string_view name, const Body& body) {
+  auto timed(std::string_view name, const Body& body) {
     const Profile::Phase phase(profile_, name);
-    body();
+    return body();
   }
 
   // Calls body(a pair of faces, one of its groups, scratch).

@@ -46,19 +46,23 @@ std::shared_ptr<const WallNormalModes<Real>> WallNormalModes<Real>::shared(
 template <class Real>
 void WallNormalModes<Real>::add_family(const Tridiagonal& part, bool mirrored, double scale) {
   const Index size = part.cells, first = std::ssize(eigenvalues_);
-  Family& family = families_.emplace_back(Family{first, DenseMatrix<Real>(size)});
-  find_modes(part, std::numeric_limits<Real>::epsilon() / 1024,
-             [&](double eigenvalue, std::span<const double> v) {
-               const Index mode = std::ssize(eigenvalues_) - first;
-               eigenvalues_.push_back(eigenvalue);
-               for (Index j = 0; j < size; ++j) {
-                 const Index cell = mirrored ? size - 1 - j : j;
-                 // The family has only half of a middle cell, which folding leaves alone.
-                 const bool halved = size < cells_ && 2 * j + 1 == cells_;
-                 const double entry = (halved ? 2 : 1) * scale * part.mass[j] * v[j];
-                 family.modes.set(mode, cell, static_cast<Real>(entry));
-               }
-             });
+  std::vector<double> eigenvalues(eigenvalues_.begin(), eigenvalues_.end());
+  const auto fill = [&](const auto& set) {
+    find_modes(part, std::numeric_limits<Real>::epsilon() / 1024,
+               [&](double eigenvalue, std::span<const double> v) {
+                 const Index mode = std::ssize(eigenvalues) - first;
+                 eigenvalues.push_back(eigenvalue);
+                 for (Index j = 0; j < size; ++j) {
+                   const Index cell = mirrored ? size - 1 - j : j;
+                   // The family has only half of a middle cell, which folding leaves alone.
+                   const bool halved = size < cells_ && 2 * j + 1 == cells_;
+                   const double entry = (halved ? 2 : 1) * scale * part.mass[j] * v[j];
+                   set(mode, cell, static_cast<Real>(entry));
+                 }
+               });
+  };
+  families_.push_back({first, DenseMatrix<Real>(size, fill)});
+  eigenvalues_ = std::move(eigenvalues);
 }
 
 // Replaces each cell of the lower half by its sum with its mirror image, and the image by their

@@ -19,7 +19,7 @@ class WallNormalModes {
   // The same, from the last call if that was for the same operator. For any thread.
   static std::shared_ptr<const WallNormalModes> shared(const Tridiagonal& channel);
 
-  const std::vector<double>& eigenvalues() const { return eigenvalues_; }
+  std::span<const double> eigenvalues() const { return eigenvalues_; }
 
   // Both work in place, with a line of scratch. The second gives the mass times each cell's value.
   void to_modes(Real* line, Real* scratch) const;
@@ -36,7 +36,7 @@ class WallNormalModes {
 
   Index cells_;
   std::vector<Family> families_;
-  std::vector<double> eigenvalues_;
+  Table<double> eigenvalues_;
 };
 
 }  // namespace millrace::inline pressure

@@ -33,7 +33,7 @@ std::vector<SpectralBundle> bundles_by_shift(const SpectralSystems& systems, con
 }
 
 std::vector<Index> shared_at_each_cut(const PortSystem& system,
-                                      const std::vector<SpectralBundle>& bundles) {
+                                      std::span<const SpectralBundle> bundles) {
   std::vector<Index> counts;
   for (Index cut = 0; 2 * cut < system.ports(); ++cut) {
     const auto shared = [&](const auto& bundle) {
@@ -60,13 +60,16 @@ class PartitionedSolver final : public WallNormalSolver {
                 2 * most_shared_ / slabs_ * kBundle * Index{sizeof(double)}),
         pair_tag_(team.mesh.new_tag()),
         loops_(team.threads, std::max(sweep_scratch_size(box.y.size()), system_.ports() * kBundle)),
-        factors_(owned_among(most_shared_, team.x_place()) * system_.ports() * kBundle),
         gathered_(slabs_),
         gathered_ports_(system_.ports()) {
-    team.threads.for_each(owned_among(most_shared_, team.x_place()), [&](Index n, int) {
+    const Index owned = owned_among(most_shared_, team.x_place());
+    Buffer factors(first_factor_of(owned));
+    team.threads.for_each(owned, [&](Index n, int) {
       for (Index lane = 0; lane < kLaneCount; ++lane)
-        system_.factorise(bundles_[team.x_place() + n * slabs_].shift(lane), factors_of(n), lane);
+        system_.factorise(bundles_[team.x_place() + n * slabs_].shift(lane),
+                          {&factors[first_factor_of(n)]}, lane);
     });
+    factors_ = std::move(factors);
     for (Index port = own_ports_.begin; port < own_ports_.end; ++port) weigh_pairs(port);
   }
 
@@ -106,7 +109,7 @@ class PartitionedSolver final : public WallNormalSolver {
     for (Index port = ports.begin; port < ports.end; ++port) bundles += owned_at(port, owner);
     return bundles * kBundle;
   }
-  Bundles factors_of(Index n) { return {&factors_[n * system_.ports() * kBundle]}; }
+  Index first_factor_of(Index n) const { return n * system_.ports() * kBundle; }
 
   // Calls visit(in_spectrum, in_message) for this slab's ports in the bundles that `owner` has.
   template <class Visit>
@@ -158,7 +161,7 @@ class PartitionedSolver final : public WallNormalSolver {
         std::fill_n(values[port], kBundle, 0.0);
       }
     }
-    system_.solve(factors_of(n), values);
+    system_.solve({&factors_[first_factor_of(n)]}, values);
     for (Index port = 0; port < std::ssize(gathered_ports_); ++port)
       if (n < gathered_ports_[port].count)
         std::copy_n(values[port], kBundle, gathered_ports_[port].values[n]);
@@ -179,7 +182,7 @@ class PartitionedSolver final : public WallNormalSolver {
 
   void weigh_pairs(Index port) {
     const Range paired = paired_at(port);
-    Buffer& weights = pair_weights_[port % 2] = Buffer(paired.size() * kBundle);
+    Buffer weights(paired.size() * kBundle);
     team_.threads.for_each(paired.size(), [&](Index n, int) {
       for (Index lane = 0; lane < kLaneCount; ++lane) {
         const auto found = system_.pair_weights(port, bundles_[paired.begin + n].shift(lane));
@@ -187,6 +190,7 @@ class PartitionedSolver final : public WallNormalSolver {
         weights[n * kBundle + kLaneCount + lane] = found.own;
       }
     });
+    pair_weights_[port % 2] = std::move(weights);
   }
 
   void send_pairs(const View& spectrum, Index port) {
@@ -224,14 +228,14 @@ class PartitionedSolver final : public WallNormalSolver {
   PortSystem system_;
   Index slabs_;
   Range own_ports_;
-  std::vector<SpectralBundle> bundles_;
-  std::vector<Index> shared_;  // how many bundles, at each cut
+  Table<SpectralBundle> bundles_;
+  Table<Index> shared_;  // how many bundles, at each cut
   Index most_shared_;
   AllToAll owners_;
   Tag pair_tag_;
   ScratchLoops loops_;
-  Buffer factors_;
-  Buffer pair_weights_[2];
+  Table<double> factors_;
+  Table<double> pair_weights_[2];
   std::vector<Message> gathered_;  // from each slab, and later back to it
   std::vector<GatheredPort> gathered_ports_;
 };

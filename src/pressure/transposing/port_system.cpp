@@ -49,7 +49,7 @@ void PortSystem::factorise(double shift, Bundles factors, Index lane) const {
   }
 }
 
-void PortSystem::solve(Bundles factors, Bundles values) const {
+void PortSystem::solve(BundlesOf<const double> factors, Bundles values) const {
   const auto add = [&](Index to, Index from) {
     const double* const gain = factors[std::min(to, from)] + kLaneCount;
     for_each_double([&](Index at, Index lane) { values[to][at] += gain[lane] * values[from][at]; });

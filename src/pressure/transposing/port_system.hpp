@@ -41,7 +41,7 @@ class PortSystem {
   // Fills one lane of a bundle for each port, with its inverse pivot and its gain to the next.
   void factorise(double shift, Bundles factors, Index lane) const;
   // Replaces a bundle of right-hand sides for each port by the solution.
-  void solve(Bundles factors, Bundles values) const;
+  void solve(BundlesOf<const double> factors, Bundles values) const;
 
  private:
   Condensed condensed(Index slab, double shift) const;

@@ -11,8 +11,7 @@ namespace millrace::inline pressure {
 // counts the places of spanwise frequencies.
 struct SpectralSystems {
   WallNormalOperator y;
-  Buffer x_shifts;
-  std::vector<double> z_shifts;
+  Table<double> x_shifts, z_shifts;
   double scale;  // undoes the factor that the transforms leave
 
   // Calls body(lines, scratch) for pieces that cover the spectrum, with cell 0 at `first_cell`.

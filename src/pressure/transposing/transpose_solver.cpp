@@ -2,8 +2,11 @@
 // trade the slabs' spectra for lines that are whole in z.
 #include "pressure/transposing/transpose_solver.hpp"
 
+#include <atomic>
 #include <optional>
 
+#include "base/wrong_bits.hpp"
+#include "grid/view_sums.hpp"
 #include "kernels/fft/real_fft.hpp"
 #include "pressure/transposing/received.hpp"
 #include "pressure/transposing/transposition.hpp"
@@ -60,7 +63,8 @@ class TransposeSolver final : public PressureSolver<double> {
 
   View field() override { return field_; }
 
-  void solve() override {
+  BitSum<double> solve(std::optional<BitSum<double>> of_source) override {
+    if (of_source) require_same_sum(sum_of_cells(), *of_source, kPressureSource);
     View slab = to_slabs_ ? to_slabs_->forward(field_) : field_;
     slab.box.x = {0, line_room_};
     transform_x(Direction::forward, slab);
@@ -71,10 +75,20 @@ class TransposeSolver final : public PressureSolver<double> {
     if (to_whole_z_) to_whole_z_->back(slab);
     transform_x(Direction::inverse, slab);
     if (to_slabs_) to_slabs_->back(field_);
+    const BitSum<double> written = sum_of_cells();
     fill_ghosts();
+    return written;
   }
 
  private:
+  BitSum<double> sum_of_cells() const {
+    std::atomic<BitSum<double>> sum = 0;
+    team_.threads.for_each(field_.box.y.size(), [&](Index j, int) {
+      sum += bit_sum(field_, {j, j + 1});
+    });
+    return sum;
+  }
+
   void transform_x(Direction direction, const View& slab) {
     const Profile::Phase phase(team_.profile, "pressure: transform");
     const Range z = slab.box.z;

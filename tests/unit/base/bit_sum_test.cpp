@@ -46,5 +46,15 @@ TYPED_TEST(BitSums, PartsAddUpToTheWholeOnVectorsOfAnyWidth) {
   }
 }
 
+TYPED_TEST(BitSums, WhatLiesBetweenLinesIsLeftOut) {
+  const std::span<const TypeParam> all = this->values;
+  for (const int bits : {64, 128, 256, 512}) {
+    limit_vector_width(bits);
+    for (Index count = 0; count <= 37; ++count)
+      ASSERT_EQ(bit_sum(all.data(), count, 2, 40),
+                bit_sum(all.first(count)) + bit_sum(all.subspan(40, count)));
+  }
+}
+
 }  // namespace
 }  // namespace millrace
