@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/wrong_bits.hpp"
 #include "messages/seal.hpp"
 
 namespace millrace::inline messages {
@@ -43,7 +44,7 @@ void Mesh::deliver(Rank from, Tag tag, Message message) {
 
 std::optional<Message> Mesh::try_receive(Rank from, Tag tag) {
   const std::lock_guard lock(mutex_);
-  MessageQueue& queue = stream(from, tag).queue;
+  CheckedQueue& queue = stream(from, tag).queue;
   if (queue.empty()) return std::nullopt;
   note({MeshEvent::Kind::taken, from, tag});
   return queue.pop();
@@ -90,8 +91,12 @@ void Mesh::on_arrival(Tag tag, Handler handler) {
 }
 
 void Mesh::abort(const std::string& why, std::optional<Rank> suspect) {
+  break_with(std::make_exception_ptr(MeshBroken(why, suspect)));
+}
+
+void Mesh::break_with(std::exception_ptr error) {
   const std::lock_guard lock(mutex_);
-  if (!broken_) broken_.emplace(why, suspect);
+  if (!broken_) broken_ = std::move(error);
   changed_.notify_all();
 }
 
@@ -104,7 +109,7 @@ Mesh::Stream& Mesh::stream(Rank from, Tag tag) {
 }
 
 std::optional<Index> Mesh::first_ready(std::span<const Expected> expected) {
-  if (broken_) throw MeshBroken(*broken_);
+  if (broken_) std::rethrow_exception(broken_);
   for (Index place = 0; place < std::ssize(expected); ++place)
     if (!stream(expected[place].from, expected[place].tag).queue.empty()) return place;
   return std::nullopt;
@@ -114,6 +119,8 @@ void Mesh::run(const Handler& handler, Rank from, Tag tag, Message message) {
   note({MeshEvent::Kind::handler_began, from, tag});
   try {
     handler(from, std::move(message));
+  } catch (const WrongBits&) {
+    break_with(std::current_exception());
   } catch (const std::exception& error) {
     abort(error.what());
   }

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <exception>
 #include <functional>
 #include <map>
 #include <memory>
@@ -65,7 +66,8 @@ struct MeshEvent {
 
 // Sends never wait, and bytes move in the background. Messages with one sender, receiver and tag
 // arrive in order. A rank may send to itself and to Layout::reachable. Once the pool has warmed
-// up nothing is allocated. For one thread, apart from `allocate`, `send` and `abort`.
+// up nothing is allocated. Waiting and receiving throw WrongBits if a message has changed while it
+// was in this rank's memory. For one thread, apart from `allocate`, `send` and `abort`.
 //
 // This class is the mailbox; a subclass carries messages to other ranks.
 class Mesh {
@@ -134,12 +136,13 @@ class Mesh {
 
  private:
   struct Stream {
-    MessageQueue queue;
+    CheckedQueue queue;
     Index awaited_in = 0;  // the number of the last wait that included it
   };
   Stream& stream(Rank from, Tag tag);
   std::optional<Index> first_ready(std::span<const Expected> expected);
   void run(const Handler& handler, Rank from, Tag tag, Message message);
+  void break_with(std::exception_ptr error);
   void note(const MeshEvent& event) const {
     if (tracer_) tracer_(event);
   }
@@ -158,7 +161,7 @@ class Mesh {
   std::unordered_map<Index, Stream> streams_;
   std::map<Tag, Handler> handlers_;
   Index waits_ = 0;
-  std::optional<MeshBroken> broken_;
+  std::exception_ptr broken_;  // what every wait throws, or null
 };
 
 }  // namespace millrace::inline messages

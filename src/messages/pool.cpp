@@ -7,6 +7,7 @@
 #include <new>
 
 #include "base/error.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline messages {
 namespace {
@@ -40,6 +41,18 @@ void* obtain(Index bytes) {
 }
 
 }  // namespace
+
+void CheckedQueue::push(Message message) {
+  const std::uint64_t sum = checksum(message.bytes());
+  queue_.push(std::move(message), {sum});
+}
+
+Message CheckedQueue::pop() {
+  const std::uint64_t sum = queue_.first_label()[0];
+  Message message = queue_.pop();
+  require_same_sum(checksum(message.bytes()), sum, "a message that waited to be used");
+  return message;
+}
 
 MessagePool::~MessagePool() {
   for (Shelf& shelf : shelves_)

@@ -74,6 +74,7 @@ class MessageQueue {
   }
 
   bool empty() const { return first_ == nullptr; }
+  const MessageLabel& first_label() const { return first_->label; }
   // The first message's label, and then its contents.
   ByteView first_labelled() const {
     return {reinterpret_cast<const std::uint8_t*>(&first_->label),
@@ -92,6 +93,18 @@ class MessageQueue {
  private:
   MessageBlock* first_ = nullptr;
   MessageBlock* last_ = nullptr;
+};
+
+// The same, for messages that wait with no other check on them. `pop` throws WrongBits if one has
+// changed since its `push`.
+class CheckedQueue {
+ public:
+  bool empty() const { return queue_.empty(); }
+  void push(Message message);
+  Message pop();
+
+ private:
+  MessageQueue queue_;
 };
 
 // For any thread. It must outlive its messages.

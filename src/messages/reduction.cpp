@@ -67,9 +67,9 @@ struct Reduction::State {
     const std::lock_guard lock(mutex);
     const auto source = std::find(node.sources.begin(), node.sources.end(), from);
     waiting.at(source - node.sources.begin()).push(std::move(part));
-    if (std::any_of(waiting.begin(), waiting.end(), std::mem_fn(&MessageQueue::empty))) return;
+    if (std::any_of(waiting.begin(), waiting.end(), std::mem_fn(&CheckedQueue::empty))) return;
     Message total = waiting.front().pop();
-    for (MessageQueue& child : std::span(waiting).subspan(1))
+    for (CheckedQueue& child : std::span(waiting).subspan(1))
       combine(total.doubles(), child.pop().doubles());
     if (node.parent) return mesh.send(*node.parent, up, std::move(total));
     spread(std::move(total));
@@ -93,7 +93,7 @@ struct Reduction::State {
   const Index sums;
   const Index count;
   std::mutex mutex;
-  std::vector<MessageQueue> waiting;  // for each source
+  std::vector<CheckedQueue> waiting;  // for each source
 };
 
 Reduction::Reduction(Team& team, Over over, To to, Index sums, Index maxima)

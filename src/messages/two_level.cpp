@@ -9,7 +9,7 @@
 namespace millrace::inline messages {
 namespace {
 
-bool all_have_mail(const std::vector<MessageQueue>& queues, std::span<const Index> places) {
+bool all_have_mail(const auto& queues, std::span<const Index> places) {
   return std::ranges::none_of(places, [&](Index place) { return queues[place].empty(); });
 }
 
@@ -95,7 +95,7 @@ struct TwoLevelExchange::Router {
   std::vector<MessageQueue> outgoing;  // by receiver
 
   std::mutex relaying;
-  std::vector<MessageQueue> passing;  // by sender
+  std::vector<CheckedQueue> passing;  // by sender
   std::vector<Message> bundles;
   std::vector<ByteView> unread;
   std::vector<ByteView> passing_parts;
