@@ -4,7 +4,9 @@
 #include "analysis/sampling/sampler.hpp"
 #include "analysis/statistics/convergence.hpp"
 #include "analysis/statistics/summary.hpp"
+#include "base/checksum_of.hpp"
 #include "base/json.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline analysis {
 
@@ -26,6 +28,25 @@ struct Observers::State {
         });
   }
 
+  std::uint64_t checksum() const {
+    return checksum_of(sampler, recorder, was_rounded, records_given, ends_job);
+  }
+  void verify_small_parts() const {
+    require_same_sum(checksum(), at_rest, "a sample for the statistics, planes or probes");
+  }
+
+  // Whatever changes the members holds one of these.
+  class Change {
+   public:
+    explicit Change(State& state) : state_(state) { state.verify_small_parts(); }
+    Change(const Change&) = delete;
+    Change& operator=(const Change&) = delete;
+    ~Change() { state_.at_rest = state_.checksum(); }
+
+   private:
+    State& state_;
+  };
+
   const Case settings;
   Team& team;
   Sampler sampler{settings, team};
@@ -37,6 +58,7 @@ struct Observers::State {
   bool was_rounded = true;
   bool records_given = false;
   bool ends_job = false;
+  std::uint64_t at_rest = checksum();  // valid while no Change lives
 };
 
 Observers::Observers(const Case& settings, Team& team)
@@ -45,6 +67,7 @@ Observers::Observers(const Case& settings, Team& team)
 Observers::~Observers() = default;
 
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
+  const State::Change change(*state_);
   ObservedSummary summary = ObservedSummary::decoded(scalars);
   state_->was_rounded = summary.was_rounded;
   state_->sampler.restore(std::move(summary.windows), arrays);
@@ -55,6 +78,7 @@ double Observers::output_until(const Flow& flow) const {
 }
 
 void Observers::begin(const Flow& flow) {
+  const State::Change change(*state_);
   state_->records_given = false;
   state_->recorder.begin(flow, output_until(flow));
   state_->was_rounded = true;
@@ -62,6 +86,7 @@ void Observers::begin(const Flow& flow) {
 
 void Observers::observe(const Flow& flow) {
   const Profile::Phase phase(state_->team.profile, "statistics");
+  const State::Change change(*state_);
   const Index windows = state_->sampler.windows().count();
   state_->sampler.observe(flow);
   // Judged as each window opens, and not at saves, so that the last step is always the same.
@@ -86,6 +111,7 @@ bool Observers::needs_save() const { return !state_->records_given && state_->re
 bool Observers::end_job() const { return state_->ends_job; }
 
 ObservedState Observers::state(const Flow& flow) {
+  const State::Change change(*state_);
   // With the mean stored, a part of the field can be exported without reading all of p.
   std::array mean_pressure{state_->pressure_mean.own_part(flow.p)};
   state_->pressure_sum.start(mean_pressure);
@@ -103,6 +129,7 @@ ObservedState Observers::state(const Flow& flow) {
 }
 
 ObservedState Observers::carry() {
+  const State::Change change(*state_);
   state_->sampler.finish();
   ObservedState observed{.scalars = ObservedSummary{state_->sampler.windows()}.encoded(),
                          .arrays = state_->sampler.arrays()};
@@ -113,7 +140,16 @@ ObservedState Observers::carry() {
 
 void Observers::take_over(ByteView scalars, ByteView records_scalars, ArraySource& arrays) {
   restore(scalars, arrays);
+  const State::Change change(*state_);
   state_->recorder.restore(decode<std::vector<Index>>(records_scalars), arrays);
 }
+
+void Observers::verify() {
+  state_->verify_small_parts();
+  state_->sampler.verify_sums();
+  state_->recorder.verify_records();
+}
+
+const Case& Observers::settings() const { return state_->settings; }
 
 }  // namespace millrace::inline analysis

@@ -18,7 +18,7 @@ struct ObservedState {
   std::vector<NamedArray> records;
 };
 
-// Every rank calls each method at the same point.
+// Every rank calls each method at the same point. Any that is not const may throw WrongBits.
 class Observers {
  public:
   Observers(const Case& settings, Team& team);
@@ -53,6 +53,12 @@ class Observers {
   ObservedState carry();
   // For one rank alone, in place of `restore`.
   void take_over(ByteView scalars, ByteView records_scalars, ArraySource& arrays);
+
+  // Checks the arrays of `state` and `carry`, and all else. Call it once they have been copied, and
+  // before the copy is used. It waits for no other rank.
+  void verify();
+  // Its own copy.
+  const Case& settings() const;
 
  private:
   struct State;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/checksum_of.hpp"
+#include "base/wrong_bits.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
@@ -72,13 +74,18 @@ PlaneSettings as_recorded(PlaneSettings plane, const Grid& grid) {
 
 void Recorder::Series::append(std::span<const double> record) {
   values.reserve(capacity * layers * z.size() * x.size());
-  if (!single_precision) return void(values.insert(values.end(), record.begin(), record.end()));
+  if (!single_precision) {
+    bits += bit_sum(record);
+    values.insert(values.end(), record.begin(), record.end());
+    return;
+  }
   const Index size = z.size() * x.size();
   for (Index layer = 0; layer < layers; ++layer)
     for (Index n = 2 * layer * size; n < (2 * layer + 1) * size; ++n) {
       const double second = n + size < std::ssize(record) ? record[n + size] : 0;
       values.push_back(std::bit_cast<double>(
           SinglePair{static_cast<float>(record[n]), static_cast<float>(second)}));
+      bits += bits_of(values.back());
     }
 }
 
@@ -293,6 +300,7 @@ void Recorder::clear() {
   for (Series* series : all_series()) {
     series->count = 0;
     series->values.clear();
+    series->bits = 0;
   }
 }
 
@@ -308,8 +316,32 @@ void Recorder::restore(std::span<const Index> counts, ArraySource& arrays) {
     if (series->box().empty()) continue;
     series->values.resize(series->box().size());
     arrays.read(series->name, View::packed(series->values.data(), series->box()));
+    series->bits = bit_sum(series->values);
   }
   index_.instants = instants_.count;
+}
+
+std::uint64_t Recorder::Series::checksum() const {
+  return checksum_of(name, layers, z, x, capacity, single_precision, count);
+}
+
+std::uint64_t Recorder::Earlier::checksum() const {
+  return number < 0 ? checksum_of(number) : checksum_of(number, values);
+}
+
+std::uint64_t Recorder::Track::checksum() const {
+  return checksum_of(variables, block, still, shares, series, earlier);
+}
+
+std::uint64_t Recorder::checksum() const {
+  return checksum_of(index_.instants, index_.probes, probes_, tracks_, instants_, pressure_parts_,
+                     in_flight_, recorded_until_, earlier_time_, earlier_pressure_part_);
+}
+
+void Recorder::verify_records() {
+  for (const Series* series : all_series())
+    require_same_sum(bit_sum(series->values), series->bits,
+                     "the planes and probes since the last save");
 }
 
 }  // namespace millrace::inline analysis

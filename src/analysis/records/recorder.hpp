@@ -10,6 +10,7 @@
 
 #include "analysis/records/readings.hpp"
 #include "analysis/statistics/pressure_mean.hpp"
+#include "base/bit_sum.hpp"
 
 namespace millrace::inline analysis {
 
@@ -34,6 +35,11 @@ class Recorder {
   std::vector<Index> counts();
   void restore(std::span<const Index> counts, ArraySource& arrays);
 
+  // Of all that rests between steps, but for the records, which are too large to read so often.
+  std::uint64_t checksum() const;
+  // Throws WrongBits.
+  void verify_records();
+
  private:
   // This rank's part of an array that grows by `layers` in y with each record. It may be empty.
   struct Series {
@@ -44,7 +50,9 @@ class Recorder {
     bool single_precision = false;
     Index count = 0;
     std::vector<double> values;
+    BitSum<double> bits = 0;  // of `values`, as they were appended
 
+    std::uint64_t checksum() const;
     Box box() const { return {{0, count * layers}, z, x}; }
     // `record` has a layer for each variable.
     void append(std::span<const double> record);
@@ -52,8 +60,10 @@ class Recorder {
 
   // A plane's values from the step before one of its even times.
   struct Earlier {
-    Index number = 0;
+    Index number = 0;  // of the even time, or -1 if it is not in use
     std::vector<double> values;
+
+    std::uint64_t checksum() const;
   };
 
   // A plane, or the probes in this block's range of z.
@@ -65,6 +75,8 @@ class Recorder {
     std::vector<Range> shares;  // if so, the part of `block.z` that each rank along x keeps
     Series series;
     std::vector<Earlier> earlier;
+
+    std::uint64_t checksum() const;
   };
 
   struct InFlight {

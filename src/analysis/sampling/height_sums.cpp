@@ -1,5 +1,6 @@
 #include "analysis/sampling/height_sums.hpp"
 
+#include "base/checksum_of.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
@@ -38,9 +39,17 @@ HeightSums::Hop::Hop(const Case& settings, Team& team, std::vector<Rank> group, 
 }
 
 std::span<double> HeightSums::Hop::row(Statistic statistic, Index j) {
-  const Row& place = rows(statistic)[j - heights.begin];
-  return std::span(values_).subspan(place.start, place.width);
+  return values_at(rows(statistic)[j - heights.begin]);
 }
+
+// Zeros that were written ahead of their use would have to be checked meanwhile.
+std::span<double> HeightSums::Hop::values_at(Row& place) {
+  const std::span<double> values = std::span(values_).subspan(place.start, place.width);
+  if (std::exchange(place.is_stale, false)) std::ranges::fill(values, 0);
+  return values;
+}
+
+std::uint64_t HeightSums::Hop::checksum() const { return checksum_of(rows, outgoing_); }
 
 void HeightSums::Hop::add(Index member, Statistic statistic, Index j, Index first,
                           std::span<const double> values) {
@@ -59,10 +68,7 @@ void HeightSums::Hop::send() {
 
 void HeightSums::Hop::receive() {
   for (std::vector<Row>& of_statistic : rows)
-    for (Row& place : of_statistic) {
-      if (!std::exchange(place.touched, {}).empty())
-        std::fill_n(values_.begin() + place.start, place.width, 0);
-    }
+    for (Row& place : of_statistic) place = {place.start, place.width};
   receive_from_each(exchange_, received_);
   for (const Message& message : received_)
     for (std::span<const double> rest = message.doubles(); !rest.empty();) {
@@ -70,7 +76,7 @@ void HeightSums::Hop::receive() {
       const Range part{whole(heading.first), whole(heading.first + heading.count)};
       Row& place = rows.at(whole(heading.statistic)).at(whole(heading.j) - heights.begin);
       rest = rest.subspan(kValuesIn<Heading>);
-      double* into = &values_[place.start + part.begin];
+      double* into = values_at(place).data() + part.begin;
       for (Index i = 0; i < part.size(); ++i) into[i] += rest[i];
       rest = rest.subspan(part.size());
       place.touched = place.touched.empty() ? part
@@ -93,6 +99,8 @@ Rank HeightSums::keeper_of(Index j) const { return keeper_of_height(layout_, j, 
 void HeightSums::add(Statistic statistic, Index j, Index first, std::span<const double> values) {
   along_x_.add(layout_.x_place(keeper_of(j)), statistic, j, first, values);
 }
+
+std::uint64_t HeightSums::checksum() const { return checksum_of(along_x_, along_z_); }
 
 void HeightSums::send() { along_x_.send(); }
 

@@ -44,6 +44,9 @@ class HeightSums {
   // Of a height that this rank keeps, until the next `receive`. The keeper may change it.
   std::span<double> total(Statistic statistic, Index j) { return along_z_.row(statistic, j); }
 
+  // Of what rests between those calls.
+  std::uint64_t checksum() const;
+
  private:
   // One exchange, and the rows in which its parts meet.
   class Hop {
@@ -55,15 +58,19 @@ class HeightSums {
     void send();
     void receive();
     std::span<double> row(Statistic statistic, Index j);
+    std::uint64_t checksum() const;
 
     struct Row {
       Index start = 0, width = 0;
-      Range touched;
+      Range touched;         // by the parts last received
+      bool is_stale = true;  // its values are left from an earlier round, and stand for zeros
     };
     Range heights;
     ByStatistic<std::vector<Row>> rows;
 
    private:
+    std::span<double> values_at(Row& place);
+
     Mesh& mesh_;
     AllToAll exchange_;
     std::vector<std::vector<double>> outgoing_;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "analysis/statistics/spectra.hpp"
+#include "base/checksum_of.hpp"
 
 namespace millrace::inline analysis {
 
@@ -50,10 +51,19 @@ void Histograms::add(std::span<const PlaneMeans> means, std::span<const PlaneVar
       if (const double bin = ((value - origin) * scale + 1) * (kPdfBins / 2.0);
           bin >= 0 && bin < kPdfBins)
         ++shares[static_cast<Index>(bin)];
+    values.clear();
     for (double& share : shares) share /= static_cast<double>(grid_.nx * grid_.nz);
   });
   for (const Histogram& histogram : histograms_)
     sums.add(histogram.statistic, histogram.j, histogram.place * kPdfBins, histogram.shares);
+}
+
+std::uint64_t Histograms::checksum() const {
+  std::uint64_t sum = 0;
+  for (const Histogram& it : histograms_)
+    sum = checksum_of(it.statistic, it.j, it.place, it.variable, it.plane, it.origin, it.scale,
+                      it.values, sum);
+  return sum;
 }
 
 }  // namespace millrace::inline analysis

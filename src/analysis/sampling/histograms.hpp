@@ -21,6 +21,8 @@ class Histograms {
   // Both have every height.
   void add(std::span<const PlaneMeans> means, std::span<const PlaneVariances> variances,
            HeightSums& sums);
+  // Of what rests between those calls.
+  std::uint64_t checksum() const;
 
  private:
   // The values of one plane, binned as (value - origin) * scale, from -1 to 1.
@@ -30,7 +32,7 @@ class Histograms {
     Variable variable;
     Index plane;
     double origin = 0, scale = 0;
-    std::vector<double> values;
+    std::vector<double> values;  // empty unless they wait to be binned
     std::array<double, kPdfBins> shares{};
   };
 

@@ -1,5 +1,7 @@
 #include "analysis/sampling/line_spectra.hpp"
 
+#include "base/checksum_of.hpp"
+
 namespace millrace::inline analysis {
 namespace {
 
@@ -94,6 +96,13 @@ void LineSpectra::read(const Flow& flow) {
         coding_.encode(piece, std::exchange(code, code + bytes));
       }
   });
+}
+
+std::uint64_t LineSpectra::checksum() const {
+  std::uint64_t sum = checksum_of(recipe_.signals, recipe_.products, lines_in_plane_, batches_,
+                                  starts_, line_counts_, own_);
+  for (const Message& message : messages_) sum = checksum_of(message.bytes(), sum);
+  return sum;
 }
 
 void LineSpectra::send() {

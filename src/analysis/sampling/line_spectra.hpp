@@ -73,6 +73,8 @@ class LineSpectra {
   // given, it gets this member's without the shifts, by line, signal and wavenumber.
   void transform(std::span<const PlaneMeans> shifts, HeightSums& sums,
                  std::vector<std::complex<double>>* modes = nullptr);
+  // Of what rests between those calls.
+  std::uint64_t checksum() const;
 
  private:
   Range cells_of(Index member) const;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "analysis/sampling/line_spectra.hpp"
+#include "base/table.hpp"
 
 namespace millrace::inline analysis {
 
@@ -32,7 +33,7 @@ class PlaneSpectra {
   void add_mode(Index plane, Index kx, FftWorkspace& work, double* energies) const;
 
   const SpectraRecipe& recipe_;
-  std::vector<Index> planes_;
+  Table<Index> planes_;
   const Grid& grid_;
   bool in_float_;  // as the modes travel
   Team& team_;

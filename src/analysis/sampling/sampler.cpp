@@ -1,5 +1,6 @@
 #include "analysis/sampling/sampler.hpp"
 
+#include "base/checksum_of.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
@@ -324,8 +325,20 @@ std::vector<NamedArray> Sampler::arrays() {
 
 ConstView Sampler::sums_of(Statistic statistic) {
   for (WindowSums& sums : kept_)
-    if (sums.kind().statistic() == statistic) return sums.sums(windows_);
+    if (sums.kind().statistic() == statistic) {
+      sums.verify(windows_);
+      return sums.sums(windows_);
+    }
   return {};
+}
+
+std::uint64_t Sampler::checksum() const {
+  return checksum_of(windows_, next_hop_, sampled_, weight_, costly_, profiles_, shifts_, sums_,
+                     spectra_, spectrograms_, histograms_);
+}
+
+void Sampler::verify_sums() {
+  for (WindowSums& sums : kept_) sums.verify(windows_);
 }
 
 }  // namespace millrace::inline analysis

@@ -30,10 +30,16 @@ class Sampler {
   void finish();
   // Only straight after `finish`: the sums at this rank's heights.
   std::vector<NamedArray> arrays();
-  // Of a statistic that is kept at every height. It may be empty.
+  // Of a statistic that is kept at every height. It may be empty. Throws WrongBits.
   ConstView sums_of(Statistic statistic);
 
   const Windows& windows() const { return windows_; }
+
+  // Of all that rests between steps, but for the running sums, which are too large to read so
+  // often.
+  std::uint64_t checksum() const;
+  // Throws WrongBits.
+  void verify_sums();
 
  private:
   enum class Hop {

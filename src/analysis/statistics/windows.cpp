@@ -4,8 +4,11 @@
 #include <numbers>
 #include <utility>
 
+#include "base/checksum_of.hpp"
 #include "base/json.hpp"
+#include "base/wrong_bits.hpp"
 #include "case/scales.hpp"
+#include "grid/view_sums.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -54,6 +57,10 @@ Windows Windows::for_case(const Case& settings) {
                   settings.statistics.window.value_or(0.125 / (speed > 0 ? speed : 1))};
   windows.allows_for_stopping = true;
   return windows;
+}
+
+std::uint64_t Windows::checksum() const {
+  return checksum_of(start_time, length, all, weights, steps, costly_samples, allows_for_stopping);
 }
 
 void Windows::reserve() {
@@ -204,21 +211,40 @@ View WindowSums::view(Index slots) {
   return {sums_.data(), {heights(), {0, slots}, {0, width_}}, most_slots(*kind_) * width_, width_};
 }
 
+// A flip from before stays a difference between `bits_` and the values' sum, whatever is added.
+template <class Body>
+void WindowSums::change(std::span<const double> values, const Body& body) {
+  bits_ -= bit_sum(values);
+  body();
+  bits_ += bit_sum(values);
+}
+
 void WindowSums::add(Index j, const Windows& windows, double weight,
                      std::span<const double> values) {
   double* sums = view(most_slots(*kind_)).line(j, slots_in(windows) - 1);
-  for (Index i = 0; i < width_; ++i) sums[i] += weight * values[i];
+  change(std::span(sums, width_), [&] {
+    for (Index i = 0; i < width_; ++i) sums[i] += weight * values[i];
+  });
 }
 
 void WindowSums::join_pairs() {
   const View sums = view(most_slots(*kind_));
   for (Index j = heights().begin; j < heights().end; ++j)
-    for (Index slot = 1; slot < sums.box.z.end; ++slot)
-      for (Index i = 0; i < width_; ++i) sums(j, slot / 2, i) += std::exchange(sums(j, slot, i), 0);
+    change(std::span(sums.line(j, 0), sums.stride_y), [&] {
+      for (Index slot = 1; slot < sums.box.z.end; ++slot)
+        for (Index i = 0; i < width_; ++i)
+          sums(j, slot / 2, i) += std::exchange(sums(j, slot, i), 0);
+    });
 }
 
 void WindowSums::restore(ArraySource& arrays, const Windows& windows) {
   if (slots_in(windows) > 0) arrays.read(array_.name, view(slots_in(windows)));
+  bits_ = bit_sum(sums(windows), heights());
+}
+
+// The later slots should be zero, and are counted once they are used.
+void WindowSums::verify(const Windows& windows) {
+  require_same_sum(bit_sum(sums(windows), heights()), bits_, "the statistics' sums");
 }
 
 }  // namespace millrace::inline analysis

@@ -7,6 +7,7 @@
 
 #include "analysis/statistics/kinds.hpp"
 #include "analysis/statistics/turns.hpp"
+#include "base/bit_sum.hpp"
 #include "base/buffer.hpp"
 #include "case/case.hpp"
 #include "grid/view.hpp"
@@ -58,6 +59,9 @@ struct Windows {
   // After this, nothing below allocates.
   void reserve();
 
+  // Of all the members, as checksum_of takes it.
+  std::uint64_t checksum() const;
+
   Index count() const { return std::ssize(all); }
   bool can_hold(double time) const { return (time - start_time) / length < kMostWindows; }
   void join_pairs();
@@ -93,17 +97,23 @@ class WindowSums {
   void restore(ArraySource& arrays, const Windows& windows);
   ConstView sums(const Windows& windows) { return view(slots_in(windows)); }
   NamedArray array(const Windows& windows) { return {array_.name, sums(windows)}; }
+  // Throws WrongBits if anything but the methods above has ever changed a sum.
+  void verify(const Windows& windows);
 
  private:
   Index slots_in(const Windows& windows) const {
     return std::ssize(windows.weights(kind_->statistic()));
   }
   View view(Index slots);
+  // Calls `body`, which changes these values and no others.
+  template <class Body>
+  void change(std::span<const double> values, const Body& body);
 
   const StatisticKind* kind_;
   StatisticArray array_;
   Index width_;
   Buffer sums_;
+  BitSum<double> bits_ = 0;  // what all of `sums_` should add up to
 };
 
 }  // namespace millrace::inline analysis
