@@ -46,7 +46,7 @@ Message part_of(Mesh& mesh, const SplitView& array, const Box& box) {
 
 }  // namespace
 
-MILLRACE_JSON(HandoverNote, simulation, observers, records, tags, settling, unsaved, save)
+MILLRACE_JSON(HandoverNote, simulation, observers, records, tags, settling, unsaved, save, sum)
 
 void hand_over(const HandoverNote& note, std::span<const NamedArray> arrays, Mesh& mesh,
                Rank successor, const HandoverTags& tags) {

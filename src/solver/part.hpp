@@ -14,8 +14,8 @@ class RankPart {
  public:
   RankPart(const SolverLaunch& launch, PeerLinks& links, WorkerLine& worker);
 
-  // Returns once the last save is written. Throws BlowUp, Unreadable and MeshBroken; the last also
-  // after it has handed its rank over, once the worker ends it.
+  // Returns once the last save is written. Throws BlowUp, WrongBits, Unreadable and MeshBroken; the
+  // last also after it has handed its rank over, once the worker ends it.
   void play(PageReserve& pages);
 
  private:

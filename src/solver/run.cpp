@@ -5,7 +5,10 @@
 #include <algorithm>
 
 #include "base/json.hpp"
+#include "base/table.hpp"
+#include "base/wrong_bits.hpp"
 #include "case/snapshot_times.hpp"
+#include "grid/view_sums.hpp"
 #include "saving/keeper.hpp"
 #include "solver/beginning_reader.hpp"
 #include "solver/new_realisation.hpp"
@@ -19,6 +22,9 @@ namespace {
 constexpr Index kMostUnloggedRows = 100'000;
 constexpr Seconds kRetryAfter{1};
 constexpr Seconds kLookAgainAfter{0.02};
+// A flow is measured during the next step, and a rank may check what went into that as late as the
+// end of that step. Rank 0 knows that every rank has done so once the step after it is over.
+constexpr Index kStepsUntilChecked = 2;
 
 class TimedSource final : public ArraySource {
  public:
@@ -93,7 +99,8 @@ void Run::step_on(PeerLinks& links) try {
     if (verdict != Verdict::nothing && notice) save(*notice);
   }
 } catch (const BlowUp&) {
-  collect_rows();
+  verify_on_every_rank();
+  worker_.rows().release_until(verified_);
   throw;
 }
 
@@ -103,14 +110,16 @@ Run::Signal Run::step() {
   meter_->begin_step();
   const auto received =
       static_cast<Signal>(observers_.step_and_observe(simulation_, static_cast<int>(sent)));
+  verify_constants();
   meter_->end_step();
   return received;
 }
 
-// Rows lag a step, which would lengthen the pause that users have just waited through.
+// Rows lag, which would lengthen the pause that users have just waited through.
 void Run::finish_first_step() {
   simulation_.settle();
-  collect_rows();
+  verify_on_every_rank();
+  worker_.rows().release_until(verified_);
   meter_->report(status());  // the worker paces fragments by the step
   PauseTimes& pause = status().pause;
   pause.first_step = monotonic_seconds() - paused_at_ - pause.standstill();
@@ -133,6 +142,7 @@ Run::Signal Run::choose_signal() {
 
 void Run::report_progress() {
   collect_rows();
+  worker_.rows().release_until(status().step - kStepsUntilChecked);
   if (!worker_.due()) return;
   meter_->report(status());
   worker_.send();
@@ -145,8 +155,28 @@ void Run::report_progress() {
 void Run::collect_rows() {
   status().step = simulation_.flow().step;
   if (!leads()) return;
-  while (const std::optional<Row> row = simulation_.take_row())
-    worker_.pending().rows.push_back(*row);
+  while (std::optional<Row> row = simulation_.take_row()) worker_.rows().add(std::move(*row));
+}
+
+void Run::verify_constants() const {
+  const Profile::Phase phase(team_.profile, "checks");
+  verify_tables();
+  if (observers_.settings() != settings_) throw WrongBits("the case's settings");
+}
+
+// A flip stays, so this also vouches for whatever has been computed or copied from the state.
+void Run::verify_everything() {
+  const Profile::Phase phase(team_.profile, "checks");
+  verify_constants();
+  observers_.verify();
+}
+
+// Returns once every row that has been made may be released.
+void Run::verify_on_every_rank() {
+  collect_rows();
+  verify_everything();
+  largest(0);
+  verified_ = status().step;
 }
 
 void Run::begin(double launched_at) {
@@ -195,6 +225,10 @@ void Run::succeed(PeerLinks& links) {
   TimedSource arrays(handed, status().pause);
   observers_.take_over(note.observers, note.records, arrays);
   simulation_.restore(note.simulation, arrays);
+  // Either machine may be at fault, so neither is accused.
+  if (note.sum &&
+      *note.sum != bit_sum(simulation_.state().arrays) + bit_sum(observers_.carry().arrays))
+    fail("the state of rank {} changed while it was being handed over", team_.rank());
   links.dismiss(counterpart);
   passed_time_ = with_rounding(simulation_.flow().time);
   observers_.begin(simulation_.flow());
@@ -219,11 +253,13 @@ void Run::make_takeover(PeerLinks& links, std::optional<SaveNotice>& save) {
   status().pause = {};
   if (takeover.then_saves && !save && !is_on_trial()) save.emplace();
   simulation_.settle();
-  collect_rows();
-  worker_.send();
   SimulationState state = simulation_.state();
   const ObservedState observed = observers_.carry();
-  largest(0);
+  const std::uint64_t sum_of_flow = bit_sum(state.arrays);
+  const std::uint64_t sum_observed = leaves ? bit_sum(observed.arrays) : 0;
+  verify_on_every_rank();
+  worker_.rows().release_until(verified_);
+  worker_.send();
   paused_at_ = began;
   status().pause.settling = monotonic_seconds() - began;
 
@@ -231,14 +267,16 @@ void Run::make_takeover(PeerLinks& links, std::optional<SaveNotice>& save) {
     const Rank counterpart = counterpart_in(team_.layout);
     links.reseat(counterpart, {own->second, rank});
     state.arrays.insert(state.arrays.end(), observed.arrays.begin(), observed.arrays.end());
-    hand_over({state.scalars, observed.scalars, observed.records_scalars, team_.mesh.tags_given(),
-               status().pause.settling, began - schedule_->began(), save},
-              state.arrays, team_.mesh, counterpart, handover_tags_);
+    hand_over(
+        {state.scalars, observed.scalars, observed.records_scalars, team_.mesh.tags_given(),
+         status().pause.settling, began - schedule_->began(), save, sum_of_flow + sum_observed},
+        state.arrays, team_.mesh, counterpart, handover_tags_);
   }
   for (const auto& [peer, address] : takeover.successors)
     if (launch_.assignment.peers.contains(peer)) links.reseat(peer, {address, peer});
   KeptState kept(std::move(state.arrays), team_.layout.block(rank, settings_.grid));
   simulation_.restore(state.scalars, kept);
+  require_same_sum(bit_sum(simulation_.state().arrays), sum_of_flow, "the flow");
   start_stepping();
 }
 
@@ -309,7 +347,10 @@ Run::Verdict Run::agree(bool required, bool last) {
   Verdict verdict = Verdict::nothing;
   if (leads()) {
     const auto settled = [&](const Directive& directive) { return schedule_->settled(directive); };
-    if (required) worker_.await_directive(settled);
+    if (required) {
+      worker_.rows().release_until(verified_);  // the save in flight cannot commit without them
+      worker_.await_directive(settled);
+    }
     const Directive directive = worker_.directive();
     if (!last && is_takeover_due(directive)) {
       verdict = Verdict::takeover;
@@ -348,8 +389,9 @@ void Run::save(SaveNotice notice) {
                     {"convergence", observed.convergence}}};
   if (!observed.records_scalars.empty())
     notice.records = {field, {{"records", observed.records_scalars}}};
-  // Sent now, the settled row would run ahead of its turn and leave a gap of two steps after it.
-  if (notice.last) collect_rows();
+  verify_on_every_rank();
+  // Sent now, the settled row would run ahead of its turn and leave a gap after it.
+  if (notice.last) worker_.rows().release_until(verified_);
   meter_->report(status());
   if (leads()) {
     worker_.pending().notice = notice;
@@ -359,6 +401,7 @@ void Run::save(SaveNotice notice) {
   if (auto shard = write(DatasetKind::save, state.arrays, notice.required()))
     shards.push_back(std::move(*shard));
   if (notice.records) shards.push_back(*write(DatasetKind::records, observed.records, true));
+  verify_everything();
   worker_.pending().shards = std::move(shards);
   worker_.send();
 }
@@ -374,6 +417,8 @@ std::optional<WrittenShard> Run::write(DatasetKind kind, std::span<const NamedAr
       status().save_error.clear();
       status().save_error_step = {};
       return WrittenShard{dataset, std::move(record)};
+    } catch (const WrongBits&) {
+      throw;
     } catch (const std::runtime_error& error) {
       status().save_error = error.what();
       status().save_error_step = dataset.step;

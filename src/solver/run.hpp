@@ -20,7 +20,7 @@ class Run {
   void begin(double launched_at);  // as the assignment says
   void succeed(PeerLinks& links);  // from its predecessor, once the job stops for that
 
-  // Returns once the last save is written. Throws BlowUp and MeshBroken.
+  // Returns once the last save is written. Throws BlowUp, WrongBits and MeshBroken.
   void step_on(PeerLinks& links);
 
  private:
@@ -34,6 +34,10 @@ class Run {
   Signal choose_signal();
   void report_progress();
   void collect_rows();
+
+  void verify_constants() const;
+  void verify_everything();
+  void verify_on_every_rank();
 
   void read_beginning(const Manifest& manifest, const std::function<void(ArraySource&)>& use);
   void start_stepping();
@@ -64,6 +68,7 @@ class Run {
   Observers observers_;
   Reduction verdict_;
   Step first_step_;
+  Step verified_;  // the last step after which every rank is known to have verified everything
   double passed_time_ = -1;    // the output up to here has been made
   double paused_at_ = 0;       // the start of the time that `status().pause` accounts for
   double takeover_after_ = 0;  // one that a successor was missing from is tried again then

@@ -1,12 +1,13 @@
 #include "solver/solver.hpp"
 
+#include "base/wrong_bits.hpp"
 #include "saving/dataset_reader.hpp"
 #include "solver/part.hpp"
 
 namespace millrace::inline solver {
 namespace {
 
-void play_and_report(RankPart& part, WorkerLine& worker, PageReserve& pages) {
+void play_and_report(RankPart& part, Rank rank, WorkerLine& worker, PageReserve& pages) {
   SolverStatus& status = worker.pending().status;
   const auto failed = [&](SolverPhase phase, const std::exception& error) {
     status.phase = phase;
@@ -15,6 +16,10 @@ void play_and_report(RankPart& part, WorkerLine& worker, PageReserve& pages) {
   try {
     part.play(pages);
     status.phase = SolverPhase::done;
+  } catch (const WrongBits& error) {
+    failed(SolverPhase::wrong_bits, error);
+    status.suspect = rank;
+    status.alarm = {status.step, error.evidence == WrongBits::Evidence::exact};
   } catch (const BlowUp& error) {
     failed(SolverPhase::blown_up, error);
   } catch (const Unreadable& error) {
@@ -43,7 +48,7 @@ void run_solver(Descriptor worker_socket, Descriptor port) {
                   MeshTimes::for_ranks(first.layout.ranks()), std::move(port));
   for (; launch; launch = worker.await_launch()) {
     RankPart part(*launch, links, worker);
-    play_and_report(part, worker, pages);
+    play_and_report(part, launch->assignment.rank, worker, pages);
     worker.await_end();
   }
 }

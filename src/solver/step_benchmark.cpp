@@ -2,6 +2,7 @@
 
 #include "analysis/observers.hpp"
 #include "base/json.hpp"
+#include "base/table.hpp"
 #include "messages/gather.hpp"
 #include "messages/reduction.hpp"
 #include "solver/phase_meter.hpp"
@@ -66,6 +67,8 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
     const Profile::Phase phase(team.profile, "other");
     const bool stop = observers.step_and_observe(simulation, time_is_up ? 1 : 0) != 0;
     if (observers.needs_save()) observers.state(simulation.flow());
+    const Profile::Phase checking(team.profile, "checks");
+    verify_tables();
     return stop;
   };
   const auto finish_together = [&] {

@@ -40,6 +40,7 @@ std::optional<SolverLaunch> WorkerLine::await_launch() {
   std::optional<SolverLaunch> launch = std::exchange(launch_, std::nullopt);
   lock.unlock();
   pending_ = {.attempt = launch->assignment.id.attempt};
+  rows_ = {};
   send();
   return launch;
 }
@@ -64,13 +65,13 @@ void WorkerLine::sleep_for(Seconds delay) {
 
 bool WorkerLine::due() const {
   return monotonic_seconds() - sent_at_ >=
-         (pending_.rows.empty() ? kStatusEverySeconds : kRowsEverySeconds);
+         (rows_.any_released() ? kRowsEverySeconds : kStatusEverySeconds);
 }
 
 void WorkerLine::send() {
+  pending_.rows = rows_.take_released();
   link_->send(encode(pending_));
   sent_at_ = monotonic_seconds();
-  pending_.rows.clear();
   pending_.shards.clear();
   pending_.notice.reset();
 }

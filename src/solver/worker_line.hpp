@@ -8,6 +8,7 @@
 
 #include "cluster/protocol/attempt.hpp"
 #include "messages/link.hpp"
+#include "solver/waiting_rows.hpp"
 
 namespace millrace::inline solver {
 
@@ -25,9 +26,11 @@ class WorkerLine {
 
   // The next update. Its status lasts; the rest is cleared once sent.
   SolverUpdate& pending() { return pending_; }
+  // Those that have been released go with it.
+  WaitingRows& rows() { return rows_; }
   // True if it is time for another routine update.
   bool due() const;
-  void send();
+  void send();  // throws WrongBits, once, if a row has changed
 
   std::stop_token ended() const { return ended_.get_token(); }
   void await_end();
@@ -37,6 +40,7 @@ class WorkerLine {
   void require_worker() const;
 
   SolverUpdate pending_;
+  WaitingRows rows_;
   double sent_at_ = 0;
 
   mutable std::mutex mutex_;

@@ -1,0 +1,31 @@
+// Rank 0's rows, from when they are made until they are sent.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "case/row.hpp"
+
+namespace millrace::inline solver {
+
+class WaitingRows {
+ public:
+  void add(Row row) { rows_.push_back({row.hash(), std::move(row)}); }
+  // Once every rank has checked all that went into them.
+  void release_until(Step step) { released_ = std::max(released_, step); }
+
+  bool any_released() const { return !rows_.empty() && rows_.front().row.step <= released_; }
+  // If one has changed, it forgets them all and throws WrongBits.
+  std::vector<Row> take_released();
+
+ private:
+  struct Waiting {
+    std::uint64_t hash;
+    Row row;
+  };
+
+  std::deque<Waiting> rows_;
+  Step released_;
+};
+
+}  // namespace millrace::inline solver
