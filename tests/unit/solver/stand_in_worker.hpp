@@ -17,9 +17,14 @@ namespace millrace {
 
 class StandInWorkers {
  public:
-  // Every rank is on the node "here", whose storage is `folder`.
-  StandInWorkers(Assignment assignment, Path folder)
-      : assignment_(std::move(assignment)), folder_(std::move(folder)) {
+  // Takes what `run_solver` does.
+  using Starter = std::function<void(Descriptor worker_socket, Descriptor port)>;
+
+  // Every rank is on the node "here", whose storage is `folder`. A `starter` replaces the threads.
+  StandInWorkers(Assignment assignment, Path folder, Starter starter = {})
+      : assignment_(std::move(assignment)),
+        folder_(std::move(folder)),
+        starter_(std::move(starter)) {
     std::vector<Descriptor> listeners;
     for (Rank rank; rank.value < assignment_.layout.ranks(); ++rank)
       assignment_.peers[rank] = address_of(listeners.emplace_back(listen_on({"127.0.0.1", 0})));
@@ -86,8 +91,10 @@ class StandInWorkers {
   }
 
   void run_until(const std::function<bool()>& done) {
-    while (!done()) inbox_.run(Seconds(1));
+    while (!done()) run_for(Seconds(1));
   }
+  // Or until there is news.
+  void run_for(Seconds time) { inbox_.run(time); }
   void run_to_the_end() {
     run_until([&] {
       return std::ranges::all_of(statuses, [](const SolverStatus& status) {
@@ -117,7 +124,10 @@ class StandInWorkers {
   void start(const Assignment& assignment, Descriptor listener) {
     std::array<int, 2> ends{};
     ::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
-    solvers_.emplace_back(run_solver, Descriptor(ends[0]), std::move(listener));
+    if (starter_)
+      starter_(Descriptor(ends[0]), std::move(listener));
+    else
+      solvers_.emplace_back(run_solver, Descriptor(ends[0]), std::move(listener));
     statuses.emplace_back();
     const auto& link = links_.emplace_back(network_.adopt(Descriptor(ends[1])));
     link->start({.on_frame = [this, from = std::weak_ptr(link)](const Bytes& frame) {
@@ -154,6 +164,7 @@ class StandInWorkers {
   Assignment assignment_;  // with the present peers
   Index takeovers_ = 0;
   Path folder_;
+  Starter starter_;
   std::map<Step, std::vector<ShardRecord>> shards_;
   Inbox inbox_;
   std::deque<std::jthread> solvers_;  // they return once the network has gone
