@@ -4,7 +4,9 @@
 
 #include <cstring>
 
+#include "base/bit_sum.hpp"
 #include "base/error.hpp"
+#include "base/wrong_bits.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/keeper.hpp"
 #include "saving/shard_upload.hpp"
@@ -88,6 +90,11 @@ Payload payload_of(std::span<const NamedArray> arrays) {
   };
 }
 
+// Of doubles and floats alike, four bytes at a time.
+BitSum<float> sum_of_words(ByteView bytes) {
+  return bit_sum(reinterpret_cast<const float*>(bytes.data()), std::ssize(bytes) / 4);
+}
+
 ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
   ShardRecord record{rank};
   for (const NamedArray& array : arrays)
@@ -104,9 +111,20 @@ ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const N
   const double start = monotonic_seconds();
   File file = create_shard_file(folder, copy);
   try {
-    record.checksum = pack(copy, payload_of(arrays), [&](Index first, ByteView chunks) {
+    // A bit that flips between its copy and its seal would be sealed as sound.
+    BitSum<float> copied = 0, sealed = 0;
+    const Payload payload = [&](const auto& add) {
+      payload_of(arrays)([&](ByteView bytes) {
+        copied += sum_of_words(bytes);
+        add(bytes);
+      });
+    };
+    record.checksum = pack(copy, payload, [&](Index first, ByteView chunks) {
+      for (Index n = 0; n < chunk_count(chunks); ++n)
+        sealed += sum_of_words(chunks_at(chunks, n).first(kPayloadBytes));
       file.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);
     });
+    require_same_sum(sealed, copied, "a copy for a save");
     file.write_at(0, Copy::whole(id.dataset, record).header());
   } catch (...) {
     ::unlink(file.path().c_str());
