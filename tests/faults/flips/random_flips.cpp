@@ -16,6 +16,7 @@ struct Campaign {
   std::string precision = "double";
   Index first_seed = 1;
   Index trials = 100;
+  Index width = 0;  // if not 0, of rank 0's pencil in x and z, which then takes every flip
   bool attributes = false;
 };
 
@@ -54,7 +55,7 @@ class Trial {
 
   // Returns the bytes that it chose among.
   Index flip(std::mt19937_64& random) {
-    const std::size_t rank = random() % solvers_.size();
+    const std::size_t rank = campaign_.width > 0 ? 0 : random() % solvers_.size();
     const Stopped stopped(solvers_[rank]);
     const pid_t process = solvers_[rank].pid();
     const std::vector<std::uint64_t> pages = own_pages(process);
@@ -144,6 +145,10 @@ Assignment assignment_for(const Campaign& campaign) {
   assignment.layout = Layout::even(settings.grid, in_x, in_z,
                                    settings.solver.pressure.value_or(PressureMethod::surface),
                                    settings.solver.scheme.value_or(Scheme::rk3_one_solve));
+  if (campaign.width == 0) return assignment;
+  if (in_x != 2 || in_z != 2 || campaign.width >= std::min(settings.grid.nx, settings.grid.nz))
+    fail("--width needs a layout of 2 x 2, and a grid that is wider");
+  assignment.layout.x_cuts[1] = assignment.layout.z_cuts[1] = campaign.width;
   return assignment;
 }
 
@@ -198,6 +203,7 @@ int main(int count, char** arguments) try {
   options.add_option("--precision", campaign.precision, "double or mixed");
   options.add_option("--seed", campaign.first_seed, "of the first trial; each has the next");
   options.add_option("--trials", campaign.trials);
+  options.add_option("--width", campaign.width, "of the first pencil, which then takes every flip");
   options.add_flag("--attribute", campaign.attributes, "name the allocation of each miss");
   CLI11_PARSE(options, count, arguments);
   campaign.program = std::filesystem::canonical(campaign.program);
