@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs one case through as many Slurm allocations as it needs; docs/slurm.md describes it.
 # The package has it as bin/millrace-slurm. A batch script ends by exec of it, so that Slurm's
-# signal reaches it.
+# signals reach it. It also runs itself on the nodes, under srun.
 set -eu
 shopt -s nullglob
 
@@ -10,21 +10,105 @@ refuse() {
   exit 2
 }
 
+count_of() { echo $#; }
+
+# ---- On each node
+
+# SIGTERM is only a notice, so nothing on a node ends by it. end_processes finds them by these notes.
+note_pid() { mkdir -p "$1" && echo $$ > "$1/$2.pid"; }
+
+end_processes() {
+  local file pid
+  for file in "$1"/*.pid; do
+    pid=$(< "$file")
+    for _ in {1..100}; do
+      grep -qsaF -- "$1" "/proc/$pid/cmdline" || break
+      kill -KILL "$pid" || true
+      sleep 0.1
+    done
+  done
+}
+
+# take_parts ROUND COUNT WORDS... runs `millrace WORDS --part K/COUNT`, first for this node's own
+# part and then for those that follow it, until it comes to one that another has taken. So the parts
+# of absent nodes are done too. A file in the folder ROUND tells that a part is taken, or has ended.
+take_parts() {
+  local round=$1 count=$2 task=${SLURM_PROCID:-0} tasks=${SLURM_STEP_NUM_TASKS:-1}
+  local first=$((task * count / tasks)) has_taken=0 turn part outcome remarks
+  ((task == 0 || first > (task - 1) * count / tasks)) || return 0
+  mkdir -p "$round"
+  for ((turn = 0; turn < count; ++turn)); do
+    part=$(((first + turn) % count + 1))
+    if (set -C && : > "$round/$part.taken") 2> /dev/null; then
+      has_taken=1 outcome="done"
+      remarks=$(millrace "${@:3}" --part "$part/$count" 2>&1 > "$round/$part.said") || outcome=failed
+      [[ -z $remarks || $remarks == *"waits for the pack's other parts"* ]] || echo "$remarks" >&2
+      : > "$round/$part.$outcome"
+    elif ((has_taken)); then
+      break
+    fi
+  done
+}
+
+# One node's notice may be of its own shutdown, for which there is a spare.
+have_nodes_had_notice() { (($(count_of "$MILLRACE_CLUSTER"/notices/*) >= 2)); }
+
+# A pre-emption may signal only the steps, and Slurm starts no new step in a job that it is ending.
+# So this one runs from the start.
+await_notice() {
+  local data=$1 job=$2 has_notice=0
+  trap 'has_notice=1' TERM
+  note_pid "$data" notice
+  until ((has_notice)); do
+    sleep 5 > /dev/null 2>&1 &
+    wait $! || true
+  done
+  trap '' TERM
+  : > "$MILLRACE_CLUSTER/notices/$HOSTNAME.$$"
+  have_nodes_had_notice || { sleep 1 && have_nodes_had_notice; } || return 0
+  millrace pause "$job" > /dev/null || true
+  take_parts "${@:3}"
+}
+
+if [ -n "${MILLRACE_SLURM_NODE:-}" ]; then
+  case $1 in
+    coordinator | worker) note_pid "${3%/*}" "$1" && MILLRACE_SHELTERED=1 exec millrace "$@" ;;
+    *) trap '' TERM && "$@" ;;
+  esac
+  exit
+fi
+
+# ---- On the first node
+
 (($# >= 2)) || refuse "give CASE FOLDER [PACK_INTERVAL [OPTIONS OF extend]]"
 [ -n "${SLURM_JOB_ID:-}" ] || refuse "run it from a script that sbatch has started"
 ((SLURM_JOB_NUM_NODES >= 3)) || refuse "it needs three nodes or more"
 case=$1 pack_every=${3:-2h} extension=("${@:4}")
 [[ $pack_every =~ ^[0-9]*\.?[0-9]+[smhd]?$ ]] || refuse "write the interval as in 30m or 2h, not $pack_every"
+[[ ! $2 =~ ^[A-Za-z][A-Za-z0-9+.-]*:/ ]] || refuse "$2 is a URL; name a folder that the nodes share"
 mkdir -p -- "$2"
 out=$(realpath -- "$2")
+self=$(realpath -- "$0")
 workers=$((SLURM_JOB_NUM_NODES - 1))         # and one spare
+parts=$((SLURM_JOB_NUM_NODES < 1000 ? SLURM_JOB_NUM_NODES : 1000))
 data=${TMPDIR:-/tmp}/millrace-$SLURM_JOB_ID  # must be on each node's own disk
 # The job number of an array's last task also names the whole array.
 task=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
 export MILLRACE_CLUSTER=$out/cluster-$task.${SLURM_RESTART_COUNT:-0}
-on_nodes=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
-ending=0
-trap 'ending=1' USR1
+rounds=$MILLRACE_CLUSTER/rounds
+
+on_nodes=(env MILLRACE_SLURM_NODE=1 srun --overlap --whole --cpu-bind=none --no-kill
+  --kill-on-bad-exit=0 --wait=0 --export=ALL)
+
+# Slurm refuses a step on more nodes than the job has left.
+on_living_nodes() {
+  local count
+  count=$(squeue --noheader --jobs="$task" --format=%D) && [[ $count =~ ^[0-9]+$ ]] ||
+    count=$SLURM_JOB_NUM_NODES
+  "${on_nodes[@]}" --nodes="$count" --ntasks="$count" "$@" || true
+}
+
+is_alive() { kill -0 "$1" 2> /dev/null; }
 
 # Under --no-kill a job stays RUNNING on its other nodes when the one that runs its script has failed.
 has_lost_its_script() {
@@ -53,16 +137,72 @@ claim_folder() {
   done
 }
 
-# A pack is written as pack.partial, and is whole under any other name. So the folder needs no
+# A pack is written under pack.partial, and is whole under any other name. So the folder needs no
 # links or dates, and may be copied in any way, wherever this script was killed.
 settle_pack() {
   [ ! -e "$out/pack.whole" ] ||
     { rm -rf "$out/pack" && mv -T "$out/pack.whole" "$out/pack"; }
 }
 
+# by_parts ROUND COUNT WORDS... succeeds if every part has. This node takes any that are left over,
+# as when srun is refused.
+by_parts() {
+  local round=$1 count=$2 taken=-1
+  on_living_nodes "$self" take_parts "$@"
+  while (($(count_of "$round"/*.taken) > taken)); do
+    taken=$(count_of "$round"/*.taken)
+    ((taken == count)) || SLURM_PROCID=0 SLURM_STEP_NUM_TASKS=1 take_parts "$@"
+  done
+  [ "$round" != "$rounds/last" ] || await_parts_begun_on_notice
+  (($(count_of "$round"/*.done) == count))
+}
+
+await_parts_begun_on_notice() {
+  while (($(count_of "$rounds"/last/*.{done,failed}) < parts)) && is_alive "$notice_step" &&
+    have_nodes_had_notice && { ((SECONDS < gives_up_at)) || are_all_nodes_up; }; do
+    sleep 0.2
+  done
+}
+
+# Whether it has that many parts, all of one save. A file of data is named by its save.
+is_whole_pack() {
+  local files=("$1"/part-*.data)
+  (($(count_of "$1"/part-*.index) == $2 && ${#files[@]} == $2)) &&
+    (($(count_of "$1"/part-*."${files[0]##*-of-"$2".}") == $2))
+}
+
+# write_pack ROUND COUNT
 write_pack() {
-  settle_pack && rm -rf "$out/pack.partial" && millrace pack "$job" --out "$out/pack.partial" &&
-    mv -T "$out/pack.partial" "$out/pack.whole" && sync "$out" && settle_pack && has_packed=1
+  local folder=$out/pack.partial/$1
+  if ! by_parts "$rounds/$1" "$2" pack "$job" --out "$folder" || ! is_whole_pack "$folder" "$2"; then
+    rm -rf "$folder"
+    return 1
+  fi
+  settle_pack && mv -T "$folder" "$out/pack.whole" && sync "$out" && settle_pack &&
+    has_packed=1 packed_at=$SECONDS packed_step=$(grep -o '[0-9]*$' "$rounds/$1/1.said")
+}
+
+# The cluster gives the same save to all unfinished packs that have as many parts. So these have one
+# fewer, and one that has failed cannot hand its older save to the last.
+write_routine_pack() { rm -rf "$rounds/routine" && write_pack routine $((parts - 1)); }
+
+saved_step() { millrace status "$job" --json | grep '"saved_step"' | grep -o '[0-9]\+'; }
+
+is_save_readable() {
+  local status
+  status=$(millrace status "$job" --json) && [[ $status != *'"workers": -1'* ]]
+}
+
+# After a failure, as on a full file system, it tries again for as long as the steps since the last
+# pack have taken.
+write_last_pack() {
+  local round=last tries=0
+  gives_up_at=$((2 * SECONDS - packed_at))
+  until write_pack "$round" "$parts" && [ "$(saved_step || echo "$packed_step")" = "$packed_step" ]; do
+    is_save_readable && ((++tries < 3 || SECONDS < gives_up_at)) || return 1
+    sleep $((tries < 30 ? tries : 30))
+    round=last-$tries
+  done
 }
 
 # Begins anew only in a folder that has no trace of a pack.
@@ -82,20 +222,34 @@ find_pack() {
   fi
 }
 
+# If the parts fail, one command says why, or else sends what is missing.
+unpack() {
+  local count
+  count=$(count_of "$pack"/part-*.index)
+  if ((count > 0)) && is_whole_pack "$pack" "$count" &&
+    by_parts "$rounds/unpack" "$count" unpack "$pack" --workers "$workers"; then
+    job=$(< "$rounds/unpack/1.said")
+  else
+    job=$(millrace unpack "$pack" --workers "$workers")
+  fi
+}
+
 start_cluster() {
   local heads i
   mapfile -t heads < <(scontrol show hostnames | head -n 3)
   for i in "$out"/cluster-*; do
     [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json ]] || rm -rf "$i"
   done
+  rm -rf "$out/pack.partial"
   "${on_nodes[@]}" rm -rf "$data"
   millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")"
+  mkdir "$MILLRACE_CLUSTER/notices"
   trap stop_cluster EXIT
   for i in 1 2 3; do
     "${on_nodes[@]}" --nodes=1 --ntasks=1 --nodelist="${heads[i - 1]}" \
-      millrace coordinator --data "$data/coordinator" --name "coordinator-$i" &
+      "$self" coordinator --data "$data/coordinator" --name "coordinator-$i" &
   done
-  "${on_nodes[@]}" millrace worker --data "$data/worker" &
+  "${on_nodes[@]}" "$self" worker --data "$data/worker" &
   until [ "$(millrace nodes --json 2> /dev/null | grep -c '"idle"')" -ge "$workers" ]; do
     ((SECONDS < 600)) || { echo "too few workers have started" >&2 && exit 1; }
     sleep 1
@@ -104,9 +258,14 @@ start_cluster() {
 
 stop_cluster() {
   trap - EXIT
-  jobs -p | xargs -r kill || true
-  wait || true
-  "${on_nodes[@]}" rm -rf "$data" || true
+  on_living_nodes "$self" end_processes "$data"
+  { jobs -p | xargs -r kill -KILL || true; wait || true; } 2> /dev/null
+  if ((has_newer_saves)); then
+    echo "millrace-slurm: no pack has the last save, so it is left in $data on the nodes" >&2
+  else
+    on_living_nodes rm -rf "$data"
+    rm -rf "$out/pack.partial"
+  fi
 }
 
 # If so, no machine is to blame for a lack of progress, and the next allocation would get no further.
@@ -115,42 +274,72 @@ are_all_nodes_up() {
   nodes=$(millrace nodes --json) && [[ $nodes != *'"down"'* ]]
 }
 
-saved_step() { millrace status "$job" --json | grep '"saved_step"'; }
+# It has been cancelled or has run out of time, or Slurm is requeueing it.
+is_slurm_ending_it() {
+  local state
+  state=$(squeue --noheader --jobs="$task" --states=all --format=%T) &&
+    [[ $state =~ COMPLETING|CANCELLED|TIMEOUT|PREEMPTED|PENDING ]]
+}
 
-claim_folder
-find_pack
-start_cluster
-if [ -e "$pack" ]; then
-  job=$(millrace unpack "$pack" --workers "$workers")
-else
-  job=$(millrace submit "$case" --workers "$workers")
-fi
-((${#extension[@]} == 0)) || millrace extend "$job" "${extension[@]}"
-began_at=$(saved_step)
+# Sets `status`: up to 3 if the job has ended, and otherwise 124.
+follow_job() {
+  local watcher timer=
+  millrace watch "$job" > /dev/null &
+  watcher=$!
+  (trap - TERM && exec "${on_nodes[@]}" "$self" await_notice "$data" "$job" \
+    "$rounds/last" "$parts" pack "$job" --out "$out/pack.partial/last") &
+  notice_step=$!
+  while is_alive "$watcher" && is_alive "$notice_step" && [ -z "$notice" ] &&
+    ! have_nodes_had_notice; do
+    if ! is_alive "$timer"; then
+      [ -z "$timer" ] || write_routine_pack || true
+      sleep "$pack_every" &
+      timer=$!
+    fi
+    sleep 0.5
+  done
+  status=124
+  is_alive "$watcher" || { wait "$watcher" && status=0 || status=$?; }
+}
 
-has_packed=0
-status=124 # of timeout, when the time is up; up to 3, the job has ended
-while ((status == 124 && !ending)); do
-  timeout "$pack_every" millrace watch "$job" > /dev/null &
-  wait $! && status=0 || status=$?
-  ((status != 124)) || write_pack || true
-done
+run_allocation() {
+  claim_folder
+  find_pack
+  has_newer_saves=0 has_packed=0
+  start_cluster
+  if [ -e "$pack" ]; then unpack; else job=$(millrace submit "$case" --workers "$workers"); fi
+  ((${#extension[@]} == 0)) || millrace extend "$job" "${extension[@]}"
+  has_newer_saves=1 packed_at=$SECONDS
+  began_at=$(saved_step)
+  follow_job
 
-((status <= 3)) || millrace pause "$job" || true
-if ((status <= 3)); then
-  write_pack
-  rm -rf "$out/results"
-  millrace export "$job" --out "$out/results"
-elif write_pack; then
-  rm -rf "$out/results"
-  millrace export "$job" --out "$out/results" --no-fields || true
-  if [ "$(saved_step)" = "$began_at" ] && are_all_nodes_up; then
-    echo "the allocation is too short" >&2
+  ((status <= 3)) || millrace pause "$job" || true
+  if write_last_pack; then
+    has_newer_saves=0
+    rm -rf "$out/results"
+    if ((status <= 3)); then
+      millrace export "$job" --out "$out/results"
+    else
+      millrace export "$job" --out "$out/results" --no-fields || true
+      if [ "$notice" = USR1 ] && [ "$(saved_step)" = "$began_at" ] && are_all_nodes_up; then
+        echo "the allocation is too short" >&2
+        status=1
+      fi
+    fi
+  elif ((status <= 3)) || { ((!has_packed)) && are_all_nodes_up; }; then
     status=1
   fi
-elif ((!has_packed)) && are_all_nodes_up; then
-  status=1
-fi
-stop_cluster
-((status <= 3)) || scontrol requeue "$task"
-exit "$status"
+  stop_cluster
+  ((status <= 3)) || is_slurm_ending_it || scontrol requeue "$task"
+  exit "$status"
+}
+
+# SIGTERM may come to every process at once. Those of the subshell ignore it, and this one passes
+# either notice on.
+notice=
+(trap '' TERM && trap 'notice=USR1' USR1 && trap 'notice=TERM' USR2 && run_allocation) &
+allocation=$!
+trap 'kill -USR1 $allocation || true' USR1
+trap 'kill -USR2 $allocation || true' TERM
+while is_alive "$allocation"; do wait "$allocation" || true; done
+wait "$allocation"

@@ -1,11 +1,13 @@
 """The manual's batch script, with stand-ins for Slurm's commands. tests/slurm has the real ones."""
 
 import contextlib
+import json
 import os
 import re
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -14,13 +16,18 @@ from cluster import wait_until
 
 STAND_INS = {
     # A node is a folder under TMPDIR. Its name is an address, which tells the coordinators apart.
+    # Once there is a file named `ending`, Slurm is ending the job.
     "srun": """
+[[ ! -e $STATE/ending ]] || exit 1
 nodes=$NODES
 while [[ $1 == --* ]]; do
   [[ $1 != --nodelist=* ]] || nodes=${1#*=}
   shift
 done
+export SLURM_STEP_NUM_TASKS=$(wc -w <<< "$nodes") SLURM_PROCID=-1
 for node in $nodes; do
+  ((++SLURM_PROCID))
+  [[ $node != "${ABSENT:-}" || $2 != take_parts ]] || continue
   own=()
   [[ $2 != worker ]] || own=(--name "node-${node#*:}" --threads 1)
   "${@/#$TMPDIR/$TMPDIR/$node}" "${own[@]}" &
@@ -30,8 +37,16 @@ wait""",
     "scontrol": """
 if [[ $1 == show ]]; then printf '%s\\n' $NODES; else echo "$*" >> "$STATE/requests"; fi""",
     "squeue": """
+[[ $* != *%T* || ! -e $STATE/ending ]] || exec echo COMPLETING
 if [[ $* == *%B* ]]; then echo "${ITS_FIRST:-${NODES%% *}} all"; else printf '%s\\n' $LIVING; fi""",
 }
+# It notes which task moves each part, and cannot pack part 2 while there is a file named `full`.
+MILLRACE = f"""#!/bin/bash
+[[ $* != *--part* ]] || echo "$1 ${{*: -1}} $SLURM_PROCID" >> "$STATE/parts"
+[[ $1 != pack || ${{*: -1}} != 2/* || ! -e $STATE/full ]] || exit 1
+exec "{BINARY}" "$@"
+"""
+ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 10**7}}
 LAST_OF_AN_ARRAY = {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}
 
 
@@ -48,7 +63,8 @@ def allocation(tmp_path):
     for name, text in STAND_INS.items():
         (programs / name).write_text(f"#!/bin/bash\n{text}\n")
         (programs / name).chmod(0o755)
-    (programs / "millrace").symlink_to(BINARY)
+    (programs / "millrace").write_text(MILLRACE)
+    (programs / "millrace").chmod(0o755)
     (programs / "millrace-slurm").symlink_to(ROOT / "tools" / "slurm.sh")
     (tmp_path / "script.sh").write_text(batch_script())
     first, started = free_ports(12), []
@@ -78,6 +94,69 @@ def status_of(script):
 
 def packs_in(folder):
     return sorted(path.name for path in folder.glob("pack*"))
+
+
+def stepping_cluster(out):
+    [settings] = wait_until(lambda: list(out.glob("cluster-*/cluster.json")))
+    cluster = Cluster(settings.parent)
+    wait_until(lambda: cluster.command("status", 1, status=None).returncode == 0)
+    cluster.wait_for("1", lambda status: status["step"] > 0)
+    wait_until(lambda: len(list(out.parent.glob("scratch/*/*/notice.pid"))) == 3)
+    return cluster
+
+
+def signal_steps(script):
+    """As Slurm does when a grace time begins: the processes on the nodes, but no srun."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (os.getsid(int(process.name)) == script.pid
+                    and b"SLURM_PROCID=" in (process / "environ").read_bytes()):
+                os.kill(int(process.name), signal.SIGTERM)
+
+
+def parts_moved(tmp_path, command):
+    lines = (tmp_path / "parts").read_text().splitlines()
+    return sorted(line.split(maxsplit=1)[1] for line in lines if line.startswith(command))
+
+
+@pytest.mark.parametrize("whom", ["the script", "the steps", "all, and no step can start"])
+def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path, whom):
+    out = tmp_path / "out"
+    script = allocation(case(**ENDLESS), out)
+    shown = stepping_cluster(out).status("1")["step"]
+    if whom == "the script":
+        script.terminate()
+    elif whom == "the steps":
+        signal_steps(script)
+    else:
+        (tmp_path / "ending").touch()
+        os.killpg(script.pid, signal.SIGTERM)
+    assert status_of(script) > 3
+    assert [line.split()[0] for line in parts_moved(tmp_path, "pack")] == ["1/3", "2/3", "3/3"]
+    assert len(read_rows(out / "results")) >= shown
+    assert (tmp_path / "requests").exists() != (tmp_path / "ending").exists()
+    if whom != "the script":
+        return
+    end = len(read_rows(out / "results")) + 3000
+    absent = json.loads(next(out.glob("cluster-*/cluster.json")).read_text())["coordinators"][1]
+    script = allocation(case(), out, "2h", "--steps", str(end), ABSENT=absent["api"])
+    assert status_of(script) == 0
+    assert read_summary(out / "results")["history"][-1]["from_step"] == end - 3000
+    moved = dict(line.split() for line in parts_moved(tmp_path, "unpack"))
+    assert len(moved) == 3 and "1" not in moved.values()
+
+
+def test_a_pack_that_fails_replaces_none_and_the_saves_stay(allocation, case, tmp_path):
+    out = tmp_path / "out"
+    script = allocation(case(time={"steps": 10**8}, checkpoint={"every_steps": 20}), out, "3s")
+    wait_until(lambda: (out / "pack").exists() or script.poll() is not None)
+    (tmp_path / "full").touch()
+    script.terminate()
+    assert status_of(script) > 3
+    assert sorted(path.name for path in out.glob("pack/*.index")) == [
+        "part-1-of-2.index", "part-2-of-2.index"]
+    assert list(tmp_path.glob("scratch/**/*.shard"))
+    assert "no pack has the last save" in (tmp_path / "log").read_text()
 
 
 def test_a_job_goes_on_from_a_copy_of_its_folder_and_requeues_only_itself(
@@ -149,11 +228,8 @@ def test_it_requeues_although_its_last_pack_fails(allocation, case, tmp_path):
 
 def test_it_requeues_if_nodes_are_lost_before_its_first_save(allocation, case, tmp_path):
     out = tmp_path / "out"
-    script = allocation(case(time={"steps": 10**8}, checkpoint={"every_steps": 10**7}), out)
-    [settings] = wait_until(lambda: list(out.glob("cluster-*/cluster.json")))
-    cluster = Cluster(settings.parent)
-    wait_until(lambda: cluster.command("status", 1, status=None).returncode == 0)
-    cluster.wait_for("1", lambda status: status["step"] > 0)
+    script = allocation(case(**ENDLESS), out)
+    cluster = stepping_cluster(out)
     for node in cluster.nodes(role="worker"):
         os.kill(node["pid"], signal.SIGKILL)
     cluster.wait_for("1", lambda status: status["state"] == "paused")

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr Index kLanes = 8;
 constexpr Index kMostFetches = 2;
+constexpr std::size_t kMostIndexesCompared = 16;
 constexpr Index kValuesInARunOfRows = 200'000;
 
 PackIndex index_of(HeldJob& job, const Part& part) {
@@ -43,7 +44,10 @@ PackIndex index_of(HeldJob& job, const Part& part) {
 // The pack that the new one replaces. Only one of a single part can stay whole until then.
 std::optional<PackIndex> pack_to_replace(const PackIndex& index, const Path& folder) {
   const std::string id = index.id();
-  for (const Path& path : PackIndex::all_in(folder)) {
+  // Each index describes the whole pack, and each part was compared with others as it was written.
+  std::vector<Path> paths = PackIndex::all_in(folder);
+  paths.resize(std::min(paths.size(), kMostIndexesCompared));
+  for (const Path& path : paths) {
     PackIndex found;
     try {
       found = PackIndex::read(path);
