@@ -345,6 +345,8 @@ bool Run::is_takeover_due(const Directive& directive) const {
 // rank 0 knows whether one is: a required save waits for it, and any other is put off.
 Run::Verdict Run::agree(bool required, bool last) {
   Verdict verdict = Verdict::nothing;
+  status().awaits_save = required;
+  if (required) worker_.send();
   if (leads()) {
     const auto settled = [&](const Directive& directive) { return schedule_->settled(directive); };
     if (required) {
@@ -361,7 +363,9 @@ Run::Verdict Run::agree(bool required, bool last) {
       schedule_->on_put_off();
     }
   }
-  return static_cast<Verdict>(largest(static_cast<int>(verdict)));
+  verdict = static_cast<Verdict>(largest(static_cast<int>(verdict)));
+  status().awaits_save = false;
+  return verdict;
 }
 
 // Over all ranks, and so it waits for them all.

@@ -24,7 +24,7 @@ MILLRACE_JSON(PauseTimes, settling, set_up, reading, peers, first_step)
 MILLRACE_JSON(Alarm, step, is_exact, measure)
 MILLRACE_JSON(SolverStatus, phase, reason, suspect, alarm, step, seconds_per_step,
               busy_seconds_per_step, send_seconds_per_step, save_error, save_error_step, damage,
-              is_ready, first_step, phases, takeover, pause)
+              is_ready, first_step, phases, takeover, pause, awaits_save)
 MILLRACE_JSON(SolverUpdate, status, rows, shards, notice, attempt)
 MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, mesh, is_rehearsal)
 

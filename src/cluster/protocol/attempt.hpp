@@ -156,7 +156,8 @@ struct SolverStatus {
   double busy_seconds_per_step = 0;  // without waiting for other ranks
   double send_seconds_per_step = 0;  // for which its messages were held up leaving the machine
   PhaseTimes phases;
-  std::string save_error;  // why it could not write its latest shard
+  bool awaits_save = false;  // it can take no step until any save in flight has committed
+  std::string save_error;    // why it could not write its latest shard
   Step save_error_step;
   std::vector<Damage> damage;  // met while restoring
 };

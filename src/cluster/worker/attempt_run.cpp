@@ -12,7 +12,7 @@ constexpr Index kRowsPerHeartbeat = 2000;
 constexpr double kRetrySeconds = 1;
 // A parked solver that takes longer to answer may be stuck, and a new process takes its place.
 constexpr double kWakingSeconds = 3;
-// A solver that says nothing for this long is waiting, perhaps for the save itself.
+// A solver that says nothing for this long is waiting, as for a peer.
 constexpr double kIdleAfterSteps = 4;
 constexpr double kIdleAfterSeconds = 1;
 
@@ -95,8 +95,8 @@ void AttemptRun::tend() {
 Foreground AttemptRun::foreground() const {
   const double step = status_.seconds_per_step;
   const bool is_idle = monotonic_seconds() - heard_at_ > kIdleAfterSteps * step + kIdleAfterSeconds;
-  const bool is_stepping =
-      status_.phase == SolverPhase::stepping && !directive_.save_and_stop && !is_idle;
+  const bool is_stepping = status_.phase == SolverPhase::stepping && !status_.awaits_save &&
+                           !directive_.save_and_stop && !is_idle;
   return {.step_seconds = is_stepping ? step : 0,
           .is_moving_state = status_.phase == SolverPhase::starting || directive_.save_and_stop ||
                              !shards_.empty(),

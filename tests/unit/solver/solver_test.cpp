@@ -114,12 +114,16 @@ TEST_F(Solver, AnUnsettledSavePutsOffOptionalOnesAndHoldsBackTheLast) {
   settings().checkpoint.every_steps = 2;
   const auto workers = start();
   workers->commits = false;
-  workers->run_until([&] { return workers->statuses[0].step == Step(20); });
+  workers->run_until([&] {
+    return workers->statuses[0].step == Step(20) &&
+           std::ranges::all_of(workers->statuses, std::mem_fn(&SolverStatus::awaits_save));
+  });
   EXPECT_THAT(saved_steps(*workers), ElementsAre(2));
   workers->directive.abandoned = Step(2);
   workers->direct();
   workers->run_to_the_end();
   EXPECT_THAT(saved_steps(*workers), ElementsAre(2, 20));
+  EXPECT_FALSE(workers->statuses[0].awaits_save);
 }
 
 TEST_F(Solver, EachSnapshotIsTakenAtTheFirstStepAtOrPastItsTime) {

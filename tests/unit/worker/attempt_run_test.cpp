@@ -19,6 +19,10 @@ void play_solver(const SolverLaunch& launch, Link& worker) {
   if (id.job == "dies") std::raise(SIGKILL);
   SolverUpdate update{.status = {.phase = SolverPhase::stepping}, .attempt = id.attempt};
   if (id.job == "steps") update.status.seconds_per_step = 100;
+  if (id.job == "awaits") {
+    update.status.seconds_per_step = 100;
+    update.status.awaits_save = true;
+  }
   if (launch.assignment.predecessor) update.status = {.is_ready = true};
   if (id.job == "blows-up" || id.job == "errs") {
     update.status.phase = id.job == "errs" ? SolverPhase::wrong_bits : SolverPhase::blown_up;
@@ -139,6 +143,12 @@ TEST_F(AttemptRunTest, WithdrawsAShardsResultWhenItsPlacementChanges) {
   ASSERT_TRUE(await([&] { return !report.shards.empty(); }));
   EXPECT_EQ(report.shards[0].error, "");
   EXPECT_EQ(report.shards[0].record.placement, duty.placement);
+}
+
+TEST_F(AttemptRunTest, ASaveIsNotPacedWhileTheJobWaitsForIt) {
+  start("awaits");
+  ASSERT_TRUE(await([&] { return report.status.phase == SolverPhase::stepping; }));
+  EXPECT_EQ(run->foreground().step_seconds, 0);
 }
 
 TEST_F(AttemptRunTest, ARankThatComesAndGoesLeavesTheOtherSteppingAndItsSavesPaced) {
