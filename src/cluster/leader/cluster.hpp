@@ -331,7 +331,8 @@ struct Cluster {
   double arrived_at = kLongAgo;  // when a worker last joined or returned, unless it keeps failing
   bool reschedule = true;
   double roster_due = std::numeric_limits<double>::infinity();
-  std::vector<std::string> notes;  // for the log
+  std::vector<std::string> notes;              // for the log
+  std::vector<std::string> broken_invariants;  // since the last output
 
   // Records that differ from their durable copies, in the order of their first change.
   std::deque<std::pair<RecordId, Index>> touched;

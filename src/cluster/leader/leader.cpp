@@ -296,7 +296,8 @@ Leader::Output Leader::take_output(double now) {
   state_->schedule_if_due();
   Output output{.batch = state_->writer.next_batch(),
                 .orders = std::exchange(state_->recalls, {}),
-                .notes = std::exchange(cluster.notes, {})};
+                .notes = std::exchange(cluster.notes, {}),
+                .broken_invariants = std::exchange(cluster.broken_invariants, {})};
   for (Index assignments = 0; !cluster.to_order.empty() && assignments < kMostAssignments;) {
     const Worker* const worker =
         find(cluster.workers, cluster.to_order.extract(cluster.to_order.begin()).value());

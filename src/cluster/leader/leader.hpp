@@ -96,7 +96,8 @@ class Leader {
     std::optional<Batch> batch;  // never while an earlier one awaits `on_committed`
     std::vector<std::pair<NodeName, Orders>> orders;
     std::vector<std::pair<Index, Reply>> replies;
-    std::vector<std::string> notes;  // for the log: decisions, with their evidence
+    std::vector<std::string> notes;              // for the log: decisions, with their evidence
+    std::vector<std::string> broken_invariants;  // each has halted a job, as `notes` says
   };
 
   // `term` exceeds every earlier leader's. `unix_offset` plus a time gives the date.

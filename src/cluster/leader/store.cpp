@@ -6,6 +6,7 @@
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/jobs/invariants.hpp"
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -169,6 +170,7 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
     return erase(*job, batch), true;
   }
 
+  halt_if_broken(cluster_, *job);
   LogChange change{.job = id, .append = job->log.unwritten(values_left_)};
   const Step logged = job->log.durable() + std::ssize(change.append);
   const JobRecord before = job->durable.value_or(JobRecord{});

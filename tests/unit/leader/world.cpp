@@ -152,6 +152,7 @@ void World::take_output(Seat& seat) {
   Leader::Output output = seat.leader->take_output(now);
   for (const std::string& note : output.notes)
     notes.push_back(fmt::format("{:.0f} s: {}", now, note));
+  require(output.broken_invariants.empty(), "{}", fmt::join(output.broken_invariants, "; "));
   if (output.batch) {
     require(!seat.batch, "a second batch was sent before the first had committed");
     seat.batch = std::move(output.batch);

@@ -26,6 +26,10 @@ std::vector<Row> Log::unwritten(Index& values_left) const {
   return rows;
 }
 
+void Log::drop_unwritten() {
+  while (end() > durable_) rows_.pop_back();
+}
+
 void Log::on_durable(Step logged, Step saved) {
   durable_ = logged;
   while (rows_.front().step < saved) rows_.pop_front();

@@ -27,6 +27,7 @@ class Log {
   void restore(const Row& row);
   // The first rows that are not durable. Their values count against `values_left`.
   std::vector<Row> unwritten(Index& values_left) const;
+  void drop_unwritten();
   void on_durable(Step logged, Step saved);
 
  private:
