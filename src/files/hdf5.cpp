@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "base/file_lock.hpp"
+#include "files/hdf5_driver.hpp"
 
 namespace millrace::inline files::hdf5 {
 namespace {
@@ -103,16 +104,52 @@ Object virtual_creation(const Shape& shape, const std::vector<Source>& sources, 
   return creation;
 }
 
-Dataset create_dataset(const Object& file, const std::string& name, hid_t type, const Shape& shape,
+Dataset create_dataset(const Object& file, const std::string& name, hid_t type, const Object& space,
                        const Object& creation) {
-  return Dataset(H5Dcreate2(file.id(), name.c_str(), type, space_of(shape).id(),
-                            link_with_groups().id(), creation.id(), H5P_DEFAULT));
+  return Dataset(H5Dcreate2(file.id(), name.c_str(), type, space.id(), link_with_groups().id(),
+                            creation.id(), H5P_DEFAULT));
+}
+
+// A reader fetches whole chunks, so they are small, and hold whole lines.
+std::vector<hsize_t> chunk_for(const Shape& shape) {
+  constexpr Index kValues = 8192;
+  std::vector<hsize_t> chunk(shape.size());
+  Index left = kValues;
+  for (std::size_t axis = shape.size() - 1; axis > 0; --axis) {
+    const Index size =
+        axis + 1 == shape.size() ? shape[axis] : ceil_div(shape[axis], ceil_div(shape[axis], left));
+    chunk[axis] = size;
+    left = std::max<Index>(left / size, 1);
+  }
+  chunk[0] = left;
+  return chunk;
+}
+
+// The format of 1.10 indexes the chunks by an array that only ever gains entries. The older one has
+// a tree, which moves them.
+Dataset create_growing(const Object& file, const std::string& name, hid_t type,
+                       const Shape& shape) {
+  const std::vector<hsize_t> sizes(shape.begin(), shape.end()), chunk = chunk_for(shape);
+  std::vector<hsize_t> most = sizes;
+  most.front() = H5S_UNLIMITED;
+  const auto rank = static_cast<int>(shape.size());
+  const Object creation = undated_creation();
+  checked(H5Pset_chunk(creation.id(), rank, chunk.data()));
+  checked(H5Fset_libver_bounds(file.id(), H5F_LIBVER_V110, H5F_LIBVER_V110));
+  return create_dataset(file, name, type, Object(H5Screate_simple(rank, sizes.data(), most.data())),
+                        creation);
 }
 
 Shape shape_of(const std::vector<Dataset>& axes) {
   Shape shape;
   for (const Dataset& axis : axes) shape.push_back(axis.shape().front());
   return shape;
+}
+
+Dataset as_axis(Dataset dataset, const std::string& name, std::span<const double> values) {
+  dataset.write({{0, std::ssize(values)}}, values.data());
+  checked(H5DSset_scale(dataset.id(), Path(name).filename().c_str()));
+  return dataset;
 }
 
 Dataset with_axes(Dataset dataset, const std::vector<Dataset>& axes) {
@@ -124,7 +161,9 @@ Dataset with_axes(Dataset dataset, const std::vector<Dataset>& axes) {
 void set_attribute(const Object& owner, const std::string& name, hid_t type, const void* value) {
   const Object space(H5Screate(H5S_SCALAR));
   const Object attribute(
-      H5Acreate2(owner.id(), name.c_str(), type, space.id(), H5P_DEFAULT, H5P_DEFAULT));
+      checked(H5Aexists(owner.id(), name.c_str())) > 0
+          ? H5Aopen(owner.id(), name.c_str(), H5P_DEFAULT)
+          : H5Acreate2(owner.id(), name.c_str(), type, space.id(), H5P_DEFAULT, H5P_DEFAULT));
   checked(H5Awrite(attribute.id(), type, value));
 }
 
@@ -143,10 +182,22 @@ hid_t open_file(const Path& path) {
   return checked(H5Fopen(path.c_str(), H5F_ACC_RDONLY, access.id()));
 }
 
+// Small writes would wait in these buffers until their dataset closes, where a failure is lost.
+void write_at_once(const Object& access) {
+  checked(H5Pset_sieve_buf_size(access.id(), 0));
+  checked(H5Pset_cache(access.id(), 0, 0, 0, 0));
+}
+
+hid_t open_growing(const Path& path, const std::shared_ptr<GrowingFile>& file) {
+  const Object access = access_without_locks();
+  write_at_once(access);
+  checked(use_growing_file(access, file));
+  return checked(H5Fopen(path.c_str(), H5F_ACC_RDWR, access.id()));
+}
+
 hid_t create_file(const Path& path) {
   const Object access = access_without_locks();
-  // Small writes would wait in this buffer until their dataset closes, where a failure is lost.
-  checked(H5Pset_sieve_buf_size(access.id(), 0));
+  write_at_once(access);
   checked(H5Pset_fclose_degree(access.id(), H5F_CLOSE_STRONG));  // which closes its datasets too
   return checked(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access.id()));
 }
@@ -204,6 +255,37 @@ std::optional<std::string> Object::text(const std::string& attribute) const {
   return owned.get();
 }
 
+std::set<std::string> Object::contents() const {
+  struct Found {
+    std::set<std::string> names;
+    std::vector<std::string> owners{"."};  // of attributes
+    std::string prefix;
+  } found;
+  const auto add_link = [](hid_t, const char* name, const H5L_info_t* link, void* into) {
+    static_cast<Found*>(into)->names.insert(name);
+    if (link->type == H5L_TYPE_HARD) static_cast<Found*>(into)->owners.emplace_back(name);
+    return herr_t{0};
+  };
+  const auto add_attribute = [](hid_t, const char* name, const H5A_info_t*, void* into) {
+    static_cast<Found*>(into)->names.insert(static_cast<Found*>(into)->prefix + name);
+    return herr_t{0};
+  };
+  checked(H5Lvisit(id(), H5_INDEX_NAME, H5_ITER_NATIVE, add_link, &found));
+  for (const std::string& owner : found.owners) {
+    found.prefix = owner == "." ? "@" : owner + "@";
+    checked(H5Aiterate_by_name(id(), owner.c_str(), H5_INDEX_NAME, H5_ITER_NATIVE, nullptr,
+                               add_attribute, &found, H5P_DEFAULT));
+  }
+  found.names.erase(std::string("@") + kContentsAttribute);
+  return std::move(found.names);
+}
+
+Index Object::checksum_of_contents() const {
+  std::string listing;
+  for (const std::string& name : contents()) listing.append(name).push_back('\0');
+  return static_cast<Index>(checksum(bytes_of(listing)) >> 11);
+}
+
 Shape Dataset::shape() const {
   const Object space(H5Dget_space(id()));
   std::vector<hsize_t> sizes(checked(H5Sget_simple_extent_ndims(space.id())));
@@ -236,6 +318,19 @@ std::vector<double> Dataset::read_all() const {
 
 Index Dataset::offset() const { return checked(static_cast<Index>(H5Dget_offset(id()))); }
 
+bool Dataset::can_grow() const {
+  H5D_chunk_index_t index{};
+  return H5Pget_layout(Object(H5Dget_create_plist(id())).id()) == H5D_CHUNKED &&
+         H5Dget_chunk_index_type(id(), &index) >= 0 && index == H5D_CHUNK_IDX_EARRAY;
+}
+
+void Dataset::lengthen(Index length) const {
+  const Shape old = shape();
+  std::vector<hsize_t> sizes(old.begin(), old.end());
+  sizes.front() = length;
+  checked(H5Dset_extent(id(), sizes.data()));
+}
+
 Reader::Reader(const Path& path) : Object(open_file(path)) {}
 
 std::optional<Dataset> Reader::find(const std::string& name) const {
@@ -258,13 +353,22 @@ std::optional<std::pair<Path, std::string>> Reader::external_link(const std::str
   return std::pair<Path, std::string>(file, target);
 }
 
+Index Reader::size() const {
+  haddr_t end = 0;
+  checked(H5Fget_eoa(id(), &end));
+  return static_cast<Index>(end);
+}
+
 Writer::Writer(const Path& path) : PendingFile(path), Object(create_file(temporary())) {}
 
-Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers) const {
+Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers,
+                             bool grows) const {
   const hid_t type = numbers == Numbers::whole    ? H5T_STD_I64LE
                      : numbers == Numbers::single ? H5T_IEEE_F32LE
                                                   : H5T_IEEE_F64LE;
-  return labelled(create_dataset(*this, name, type, shape, undated_creation()), name);
+  return labelled(grows ? create_growing(*this, name, type, shape)
+                        : create_dataset(*this, name, type, space_of(shape), undated_creation()),
+                  name);
 }
 
 Dataset Writer::labelled(Dataset dataset, const std::string& name) const {
@@ -274,15 +378,16 @@ Dataset Writer::labelled(Dataset dataset, const std::string& name) const {
 
 Dataset Writer::axis(const std::string& name, std::span<const double> values,
                      Numbers numbers) const {
-  Dataset dataset = create_plain(name, {std::ssize(values)}, numbers);
-  dataset.write({{0, std::ssize(values)}}, values.data());
-  checked(H5DSset_scale(dataset.id(), Path(name).filename().c_str()));
-  return dataset;
+  return as_axis(create_plain(name, {std::ssize(values)}, numbers), name, values);
+}
+
+Dataset Writer::growing_axis(const std::string& name, std::span<const double> values) const {
+  return as_axis(create_plain(name, {std::ssize(values)}, Numbers::real, true), name, values);
 }
 
 Dataset Writer::create(const std::string& name, const std::vector<Dataset>& axes,
                        Numbers numbers) const {
-  return with_axes(create_plain(name, shape_of(axes), numbers), axes);
+  return with_axes(create_plain(name, shape_of(axes), numbers, axes.front().can_grow()), axes);
 }
 
 // Where HDF5 cannot open a source, it gives the fill value and no error. So the sources are joined
@@ -297,13 +402,14 @@ void Writer::create_virtual(const std::string& name, const std::vector<Dataset>&
   const Object refused(H5Tcopy(H5T_NATIVE_DOUBLE));
   checked(H5Tset_norm(refused.id(), H5T_NORM_MSBSET));
   const Dataset hidden =
-      create_dataset(*this, joined, refused.id(), shape,
+      create_dataset(*this, joined, refused.id(), space_of(shape),
                      virtual_creation(shape, sources, refused.id(), Limits::max()));
   // netCDF reads the fill value of every variable as it opens a file, and passes over this.
   checked(H5DSset_scale(hidden.id(), "This is a netCDF dimension but not a netCDF variable."));
   const Object view = virtual_creation(shape, {{".", joined, all_of(shape)}}, H5T_NATIVE_DOUBLE,
                                        Limits::quiet_NaN());
-  with_axes(labelled(create_dataset(*this, name, H5T_IEEE_F64LE, shape, view), name), axes);
+  with_axes(labelled(create_dataset(*this, name, H5T_IEEE_F64LE, space_of(shape), view), name),
+            axes);
 }
 
 void Writer::link(const std::string& name, const Path& file, const std::string& target) const {
@@ -318,11 +424,24 @@ Dataset Writer::add(const std::string& name, const std::vector<Dataset>& axes,
   return dataset;
 }
 
-void Writer::commit() {
+void Writer::commit(const BeforeReplacing& before) {
+  set(kContentsAttribute, checksum_of_contents());
   checked(H5Fflush(id(), H5F_SCOPE_GLOBAL));
   // Closing can still shorten the file and rewrite its header, which no reader must see.
   checked(H5Fclose(id()));
-  PendingFile::commit();
+  PendingFile::commit(before);
+}
+
+Appender::Appender(const Path& path, const std::shared_ptr<GrowingFile>& file)
+    : Object(open_growing(path, file)) {}
+
+Dataset Appender::dataset(const std::string& name) const {
+  return Dataset(H5Dopen2(id(), name.c_str(), H5P_DEFAULT));
+}
+
+void Appender::close() const {
+  checked(H5Fflush(id(), H5F_SCOPE_GLOBAL));
+  checked(H5Fclose(id()));
 }
 
 }  // namespace millrace::inline files::hdf5

@@ -5,17 +5,22 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/file.hpp"
+#include "files/growing_file.hpp"
 #include "files/pending_file.hpp"
 #include "grid/box.hpp"
 
 namespace millrace::inline files::hdf5 {
 
 using Shape = std::vector<Index>;
+
+// Each file is written with its `checksum_of_contents` under this name.
+inline constexpr const char* kContentsAttribute = "contents";
 
 // A file, group or dataset. Copies share it.
 class Object {
@@ -29,6 +34,11 @@ class Object {
   std::optional<double> number(const std::string& attribute) const;
   // Nothing unless it is one text, as `set` writes it.
   std::optional<std::string> text(const std::string& attribute) const;
+
+  // Of a file: the path of each link, and PATH@NAME for each attribute but kContentsAttribute.
+  std::set<std::string> contents() const;
+  // A double holds it exactly.
+  Index checksum_of_contents() const;
 
   std::int64_t id() const { return *id_; }
 
@@ -49,6 +59,10 @@ class Dataset : public Object {
   std::vector<double> read_all() const;
   // Where its values lie in the file, one after another. It has no place until one is written.
   Index offset() const;
+  // Whether it was made along an axis that grows, so that an Appender can lengthen it.
+  bool can_grow() const;
+  // Along its first axis.
+  void lengthen(Index length) const;
 };
 
 class Reader : public Object {
@@ -57,6 +71,8 @@ class Reader : public Object {
   std::optional<Dataset> find(const std::string& name) const;
   // The file and the path in it that `name` stands for, if it is an external link.
   std::optional<std::pair<Path, std::string>> external_link(const std::string& name) const;
+  // The bytes that it uses. A crash may have left more in the file.
+  Index size() const;
 };
 
 // A dataset of another file, and the part of a virtual dataset that it fills.
@@ -80,6 +96,9 @@ class Writer : private PendingFile, public Object {
   // An axis's coordinates: a dimension scale, as netCDF and xarray expect.
   Dataset axis(const std::string& name, std::span<const double> values,
                Numbers numbers = Numbers::real) const;
+  // One that can be lengthened later, as can each dataset that has it as its first axis. Readers
+  // then need HDF5 1.10.
+  Dataset growing_axis(const std::string& name, std::span<const double> values) const;
   Dataset create(const std::string& name, const std::vector<Dataset>& axes,
                  Numbers numbers = Numbers::real) const;
   Dataset add(const std::string& name, const std::vector<Dataset>& axes,
@@ -91,13 +110,25 @@ class Writer : private PendingFile, public Object {
   void link(const std::string& name, const Path& file, const std::string& target) const;
 
   // The file appears under its name only now.
-  void commit();
+  void commit(const BeforeReplacing& before = {});
 
  private:
-  Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers) const;
+  Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers,
+                       bool grows = false) const;
   Dataset labelled(Dataset dataset, const std::string& name) const;
 
   Labeller labeller_;
+};
+
+// Lengthens the datasets of a file where it lies.
+// Setting an attribute changes its value, so it must exist and be of that type.
+class Appender : public Object {
+ public:
+  Appender(const Path& path, const std::shared_ptr<GrowingFile>& file);
+
+  Dataset dataset(const std::string& name) const;
+  // Gives the library's last bytes to the GrowingFile, which can then be committed.
+  void close() const;
 };
 
 }  // namespace millrace::inline files::hdf5

@@ -14,8 +14,9 @@ PendingFile::~PendingFile() {
   std::filesystem::remove(temporary_, ignored);
 }
 
-void PendingFile::commit() {
+void PendingFile::commit(const BeforeReplacing& before) {
   File(temporary_, O_RDONLY).sync();
+  if (before) before(path_, temporary_);
   std::filesystem::rename(temporary_, path_);
   sync_folder(std::filesystem::absolute(path_).parent_path());
 }
@@ -38,9 +39,9 @@ void CsvFile::flush() {
   text_.clear();
 }
 
-void CsvFile::commit() {
+void CsvFile::commit(const BeforeReplacing& before) {
   flush();
-  pending_.commit();
+  pending_.commit(before);
 }
 
 }  // namespace millrace::inline files

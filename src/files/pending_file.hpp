@@ -1,12 +1,16 @@
 // Files that appear whole or not at all.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
 #include "base/file.hpp"
 
 namespace millrace::inline files {
+
+// Called just before a whole file takes the name `path`, which another may have.
+using BeforeReplacing = std::function<void(const Path& path, const Path& successor)>;
 
 // A file that is written under a temporary name, and removed unless it is committed.
 class PendingFile {
@@ -18,7 +22,7 @@ class PendingFile {
 
   const Path& temporary() const { return temporary_; }
   // Durably.
-  void commit();
+  void commit(const BeforeReplacing& before = {});
 
  private:
   Path path_, temporary_;
@@ -33,7 +37,7 @@ class CsvFile {
   void cell(std::string_view text);
   void cell(double value);
   void end_row();
-  void commit();
+  void commit(const BeforeReplacing& before = {});
 
  private:
   void flush();

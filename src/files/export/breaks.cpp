@@ -18,6 +18,10 @@ void mark_breaks(const hdf5::Writer& file, std::span<const Break> breaks) {
   file.set("breaks", Json(breaks).dump());
 }
 
+bool has_breaks(const hdf5::Reader& file, std::span<const Break> breaks) {
+  return file.text("breaks").value_or("[]") == Json(breaks).dump();
+}
+
 void write_breaks_csv(std::span<const Break> breaks, const Path& folder) {
   if (breaks.empty()) return void(std::filesystem::remove(folder / "breaks.csv"));
   std::string text = "realisation,saved_step,saved_time,step,time\n";

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
+#include "files/export/additions.hpp"
 #include "files/export/breaks.hpp"
 
 namespace millrace::inline files {
@@ -76,6 +77,8 @@ void DiagnosticsFile::flush() {
 }
 
 void DiagnosticsFile::write_pending() {
+  if (right_ == 0 && has_rows_)
+    Additions(file_.path().parent_path()).keep_columns(file_.path(), pending_);
   std::string present(std::min<Index>(size_ - right_, std::ssize(pending_)), '\0');
   file_.read_at(right_, writable_bytes_of(std::span(present)));
   const Index same =
@@ -102,10 +105,13 @@ void DiagnosticsFile::cut_at(Index size) {
 
 void write_diagnostics(JobResults& job, const Path& folder) {
   const Path partial = folder / ".diagnostics.csv.part";
+  std::filesystem::remove(partial);
   DiagnosticsFile file(partial, breaks_in(job.status()));
   job.for_each_row([&](const Row& row) { file.add(row); });
   file.trim();
   file.sync();
+  const Additions additions(folder);
+  additions(folder / "diagnostics.csv", partial);
   std::filesystem::rename(partial, folder / "diagnostics.csv");
 }
 

@@ -1,5 +1,7 @@
 #include "files/export/export.hpp"
 
+#include <fcntl.h>
+
 #include "base/json.hpp"
 #include "case/units.hpp"
 #include "files/export/breaks.hpp"
@@ -66,15 +68,21 @@ void write_overview(JobResults& job, const StoredDataset* save, const Statistics
   write_breaks_csv(breaks_in(job.status()), folder);
   write_report(job.settings().name, std::vector<Json>(1, summary), plots_of(job, save, statistics),
                folder / "report.html");
-  write_file_durably(folder / "summary.json", bytes_of(summary.dump(2) + "\n"));
+  PendingFile file(folder / "summary.json");
+  File(file.temporary(), O_WRONLY | O_CREAT).write_at(0, bytes_of(summary.dump(2) + "\n"));
+  file.commit(Additions(folder));
 }
 
 }  // namespace
 
+void name_origin(const hdf5::Object& file, const JobResults& job) {
+  for (const char* key : {"case", "build"}) file.set(key, job.status().value(key, std::string()));
+}
+
 void describe(hdf5::Writer& file, const JobResults& job) {
   const Case& settings = job.settings();
   file.set("millrace_format", kFileFormat);
-  for (const char* key : {"case", "build"}) file.set(key, job.status().value(key, std::string()));
+  name_origin(file, job);
   file.set("precision", Json(settings.solver.precision).get<std::string>());
   mark_breaks(file, breaks_in(job.status()));
   file.set("lx", settings.grid.lx);
@@ -120,7 +128,7 @@ void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, 
   for (Index number = 0; number < std::ssize(snapshots); ++number) {
     const Path path = snapshot_path(folder, snapshots[number]);
     if (archives || !is_archived || !is_whole_field(path))
-      write_field(job, stored.open(number), path, options, lock);
+      write_field(job, stored.open(number), path, options, lock, Additions(folder));
     written(snapshots[number].step);
   }
 }
@@ -146,7 +154,8 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   const StoredDataset save = job.open(*id);
   const auto write_fields = [&] {
     if (!options.fields) return;
-    if (settings.output.final_field) write_field(job, save, folder / "final.h5", options, lock);
+    if (settings.output.final_field)
+      write_field(job, save, folder / "final.h5", options, lock, Additions(folder));
     export_snapshots(job, job.snapshots(), folder, lock.user(), options, [](Step /*written*/) {});
   };
   if (!options.has_all_files()) return write_fields();

@@ -3,6 +3,7 @@
 
 #include "base/build.hpp"
 #include "base/json.hpp"
+#include "files/export/additions.hpp"
 #include "files/export/aligned_cells.hpp"
 #include "files/export/field_parts.hpp"
 #include "files/export/field_plan.hpp"
@@ -129,17 +130,17 @@ class FieldExport {
     parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()));
   }
 
-  void write(const FolderLock& lock) const {
+  void write(const FolderLock& lock, const Additions& additions) const {
     const Path path = part_ ? parts_->path_of(part_->number) : path_;
     const Path xdmf = Path(path_).replace_extension(".xdmf");
     // The parts share the XDMF file, so each needs a stamp of its own.
     const Path stamp = part_ ? parts_->stamp_of(part_->number) : xdmf;
-    if (!is_current(path, stamp)) write_values(path, lock);
+    if (!is_current(path, stamp)) write_values(path, lock, additions);
     lock.require_held();
     if (part_) {
       create_folders(stamp.parent_path());
       write_file_durably(stamp, {});
-      write_index(lock);
+      write_index(lock, additions);
     }
     const Path written = lock.unfinished() / xdmf.filename();
     write_file_durably(written,
@@ -241,7 +242,7 @@ class FieldExport {
   }
 
   // The library is for one thread, so the values are written past it, several tiles at once.
-  void write_values(const Path& path, const FolderLock& lock) const {
+  void write_values(const Path& path, const FolderLock& lock, const Additions& additions) const {
     const std::vector<Box> regions = regions_of(part_.value_or(Part{}), selection_, save_.blocks);
     Json facts{identity(), build_id(), save_.blocks};
     for (const char* key : {"job", "submitted", "case", "build"})
@@ -264,9 +265,12 @@ class FieldExport {
       std::erase_if(tiles, [&](const Tile& tile) {
         return tile.variable != Variable::p && tile.places.y.begin < regions[tile.region].y.end;
       });
-    file.fill(std::ssize(tiles), save_.readers, [&](Index index, File& partial) {
-      write_tile(tiles[index], added, partial, targets[tiles[index].region]);
-    });
+    file.fill(
+        std::ssize(tiles), save_.readers,
+        [&](Index index, File& partial) {
+          write_tile(tiles[index], added, partial, targets[tiles[index].region]);
+        },
+        additions);
   }
 
   void write_tile(const Tile& tile, const Offsets& added, File& file,
@@ -284,7 +288,7 @@ class FieldExport {
       copy_centres(cells, arrays_[array], tile, selection_, added, file, targets[array]);
   }
 
-  void write_index(const FolderLock& lock) const {
+  void write_index(const FolderLock& lock, const Additions& additions) const {
     std::vector<std::vector<Box>> regions;
     for (Index number = 1; number <= part_->count; ++number)
       regions.push_back(regions_of({number, part_->count}, selection_, save_.blocks));
@@ -300,6 +304,7 @@ class FieldExport {
       parts_->add_variable(file, array.name, axes.at(array.name), boxes);
     }
     file.commit();
+    additions(path_, written);
     move_into_place(written, path_);
   }
 
@@ -319,8 +324,8 @@ class FieldExport {
 }  // namespace
 
 void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
-                 const ExportOptions& options, const FolderLock& lock) {
-  FieldExport(job, save, path, options).write(lock);
+                 const ExportOptions& options, const FolderLock& lock, const Additions& additions) {
+  FieldExport(job, save, path, options).write(lock, additions);
 }
 
 bool is_another_whole_field(JobResults& job, const DatasetId& save, const Path& path) {

@@ -37,6 +37,7 @@ class FolderLock {
   // Whoever takes a lock over first removes the files that are pending. So one that was begun
   // before this call cannot replace the work of a later holder.
   void require_held() const { lock_->require_held(); }
+  bool is_held() const { return lock_->is_held(); }
 
  private:
   std::vector<std::string> take_or_name_rivals(const std::optional<Part>& part);

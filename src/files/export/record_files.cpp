@@ -4,7 +4,9 @@
 #include "analysis/variables.hpp"
 #include "base/error.hpp"
 #include "base/json.hpp"
+#include "files/export/additions.hpp"
 #include "files/export/aligned_cells.hpp"
+#include "files/export/breaks.hpp"
 #include "files/export/dataset_sequence.hpp"
 #include "files/export/history_note.hpp"
 #include "files/export/record_series.hpp"
@@ -32,12 +34,16 @@ SeriesOf<What>& series_for(std::vector<SeriesOf<What>>& all, const What& what, I
   return all.emplace_back(SeriesOf<What>{{}, what});
 }
 
-hdf5::Dataset add_time_axis(const hdf5::Writer& file, const Series& series) {
-  auto time = file.axis("time", series.of_instants([](const Instant& at) { return at.time; }));
-  file.set("records", time.shape().front());
-  file.add("step", {time},
-           series.of_instants([](const Instant& at) { return static_cast<double>(at.step.value); }),
-           hdf5::Writer::Numbers::whole);
+// A smaller file is quickly written anew, and then its bytes do not depend on earlier exports.
+constexpr Index kLeastBytesToGrow = 16 << 20;
+
+double step_of(const Instant& at) { return static_cast<double>(at.step.value); }
+
+hdf5::Dataset add_time_axis(const hdf5::Writer& file, const Series& series, bool grows = false) {
+  const std::vector<double> times = series.of_instants(&Instant::time);
+  auto time = grows ? file.growing_axis("time", times) : file.axis("time", times);
+  file.set("records", std::ssize(times));
+  file.add("step", {time}, series.of_instants(step_of), hdf5::Writer::Numbers::whole);
   return time;
 }
 
@@ -45,6 +51,7 @@ hdf5::Dataset add_time_axis(const hdf5::Writer& file, const Series& series) {
 template <class What, class WhatIn>
 void add_earlier(std::vector<SeriesOf<What>>& all, const Path& path, const WhatIn& what_in) {
   try {
+    GrowingFile::finish(path);
     Series series;
     if (!series.begin_with(path)) return;
     What what = what_in(*series.earlier);
@@ -66,21 +73,11 @@ bool are_alike(std::span<const double> values, std::span<const double> kept, dou
   });
 }
 
-// The records that the job has given up may have no other copy.
-void copy_into_earlier(const Series& series, const FolderLock& lock) {
-  const Path folder = lock.results() / "earlier";
-  const auto name = [&](Index number) {
-    return folder / fmt::format("{}.{}.h5", series.path.stem().string(), number);
-  };
-  PendingFile copy(first_vacant_path(name));
-  fs::copy_file(series.path, copy.temporary());
-  copy.commit();
-}
-
 void commit(hdf5::Writer& file, const Series& series, const FolderLock& lock) {
   lock.require_held();
-  if (series.has_departed) copy_into_earlier(series, lock);
-  file.commit();
+  if (!series.has_departed) return file.commit(Additions(lock.results()));
+  // The records that the job has given up may have no other copy.
+  file.commit([&](const Path& old, const Path&) { keep_in_earlier(old, lock.results()); });
 }
 
 // Whether the series has any record. If the job has given up all of its file's, that goes.
@@ -88,9 +85,10 @@ bool has_records(const Series& series, const FolderLock& lock) {
   if (!series.kept.empty() || !series.stretches.empty()) return true;
   if (!series.has_departed) return false;
   lock.require_held();
-  copy_into_earlier(series, lock);
+  keep_in_earlier(series.path, lock.results());
   fs::remove(Path(series.path).replace_extension(".csv"));
   fs::remove(series.path);
+  GrowingFile::remove_note(series.path);
   return false;
 }
 
@@ -185,6 +183,81 @@ void compare_plane(JobResults& job, SeriesOf<PlaneSettings>& series) {
   });
 }
 
+// Empty for a plane that stays still.
+std::vector<double> shifts_of(const SeriesOf<PlaneSettings>& series, const Case& settings) {
+  if (series.what.normal == "x" || series.what.aligned) return {};
+  return series.of_instants(
+      [&](const Instant& at) { return settings.flow.frame_velocity * at.time; });
+}
+
+// Those that the file lacks. `datasets` has one for each variable.
+void write_new_records(JobResults& job, const SeriesOf<PlaneSettings>& series,
+                       const std::vector<hdf5::Dataset>& datasets) {
+  const std::array<Range, 2> axes = axes_of(series.what, job.settings().grid.cells());
+  Index written = std::ssize(series.kept);
+  DatasetSequence sources(job, series.datasets());
+  for (Index number = 0; const Stretch& stretch : series.stretches) {
+    read_plane(*sources.open(number++).arrays, stretch, {0, std::ssize(stretch.instants)},
+               job.settings(), [&](Index record, Index variable, std::span<const double> values) {
+                 datasets[variable].write(
+                     {{written + record, written + record + 1}, axes[0], axes[1]}, values.data());
+               });
+    written += std::ssize(stretch.instants);
+  }
+}
+
+// Whether the file needs only more records, and new values for attributes that it has.
+bool can_grow(const JobResults& job, const SeriesOf<PlaneSettings>& series) {
+  if (!series.earlier || series.has_departed) return false;
+  const hdf5::Reader& file = *series.earlier;
+  const auto grows = [&](const std::string& name) { return dataset_in(file, name).can_grow(); };
+  return has_own_contents(file) && has_breaks(file, breaks_in(job.status())) && grows("time") &&
+         std::ranges::all_of(series.what.variables, grows);
+}
+
+void append_records(JobResults& job, const SeriesOf<PlaneSettings>& series,
+                    const hdf5::Appender& file) {
+  const std::vector<double> times = series.of_instants(&Instant::time);
+  const Range added{std::ssize(series.kept), std::ssize(times)};
+  const auto lengthened = [&](const std::string& name) {
+    hdf5::Dataset dataset = file.dataset(name);
+    dataset.lengthen(added.end);
+    return dataset;
+  };
+  std::vector<hdf5::Dataset> variables;
+  for (const Variable variable : variables_of(series.what, job.settings()))
+    variables.push_back(lengthened(name_of(variable, job.settings())));
+  for (const auto& [name, values] : {std::pair("time", times),
+                                     {"step", series.of_instants(step_of)},
+                                     {"x_shift", shifts_of(series, job.settings())}})
+    if (!values.empty()) lengthened(name).write({added}, &values[added.begin]);
+  write_new_records(job, series, variables);
+  file.set("records", added.end);
+  name_origin(file, job);
+  file.close();
+}
+
+// False if the file must be written anew.
+bool grow_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const FolderLock& lock) {
+  if (!can_grow(job, series)) return false;
+  lock.require_held();
+  const std::shared_ptr<GrowingFile> file =
+      GrowingFile::try_open(series.path, series.earlier->size());
+  if (!file) return false;
+  std::optional<hdf5::Appender> appender;
+  try {
+    // Whoever takes the folder over from now on finds the file's note.
+    lock.require_held();
+    append_records(job, series, appender.emplace(series.path, file));
+    lock.require_held();
+    file->commit();
+  } catch (...) {
+    lock.is_held() ? file->abandon() : file->leave();
+    throw;
+  }
+  return true;
+}
+
 void write_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const FolderLock& lock) {
   const PlaneSettings& plane = series.what;
   const Case& settings = job.settings();
@@ -197,20 +270,20 @@ void write_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const F
   file.set("start_time", plane.start_time);
   file.set("single_precision", Index{plane.single_precision});
   file.set("aligned", Index{plane.aligned});
-  const hdf5::Dataset time = add_time_axis(file, series);
-  if (plane.normal != "x" && !plane.aligned)
-    file.add("x_shift", {time}, series.of_instants([&](const Instant& at) {
-      return settings.flow.frame_velocity * at.time;
-    }));
-  const auto datasets = create_plane_datasets(file, settings, plane, time);
-
   const std::array<Range, 2> axes = axes_of(plane, settings.grid.cells());
   const Index size = axes[0].size() * axes[1].size();
+  const Index bytes =
+      std::ssize(series.of_instants(step_of)) * plane.layers() * size * Index{sizeof(double)};
+  const hdf5::Dataset time = add_time_axis(file, series, bytes >= kLeastBytesToGrow);
+  if (const std::vector<double> shifts = shifts_of(series, settings); !shifts.empty())
+    file.add("x_shift", {time}, shifts);
+  const auto datasets = create_plane_datasets(file, settings, plane, time);
+
   const Index at_once = std::max<Index>(kRecordedValuesAtOnce / size, 1);
   const std::vector<Variable> variables = variables_of(plane, settings);
-  Index written = std::ssize(series.kept);
-  for (Index first = 0; first < written; first += at_once) {
-    const Range some{first, std::min(first + at_once, written)};
+  const Index kept = std::ssize(series.kept);
+  for (Index first = 0; first < kept; first += at_once) {
+    const Range some{first, std::min(first + at_once, kept)};
     std::vector<double> values(some.size() * size);
     for (std::size_t place = 0; place < variables.size(); ++place) {
       dataset_in(*series.earlier, name_of(variables[place], settings))
@@ -218,16 +291,9 @@ void write_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const F
       datasets[place].write({some, axes[0], axes[1]}, values.data());
     }
   }
-  DatasetSequence sources(job, series.datasets());
-  for (Index number = 0; const Stretch& stretch : series.stretches) {
-    read_plane(*sources.open(number++).arrays, stretch, {0, std::ssize(stretch.instants)}, settings,
-               [&](Index record, Index variable, std::span<const double> values) {
-                 datasets[variable].write(
-                     {{written + record, written + record + 1}, axes[0], axes[1]}, values.data());
-               });
-    written += std::ssize(stretch.instants);
-  }
+  write_new_records(job, series, datasets);
   commit(file, series, lock);
+  GrowingFile::remove_note(series.path);
 }
 
 // Fills `into`, whose axes are (variable, record, probe).
@@ -328,7 +394,7 @@ void write_probes(JobResults& job, const SeriesOf<Places>& series, const FolderL
       read_probes(*sources.open(number++).arrays, stretch, into);
     });
   lock.require_held();
-  table.commit();
+  table.commit(Additions(lock.results()));
   commit(file, series, lock);
 }
 
@@ -461,7 +527,8 @@ ProbeSets export_records(JobResults& job, const FolderLock& lock) {
     if (is_doubtful) compare_plane(job, series);
     series.join(job);
     name(series);
-    if (has_records(series, lock) && series.has_changed()) write_plane(job, series, lock);
+    if (has_records(series, lock) && series.has_changed() && !grow_plane(job, series, lock))
+      write_plane(job, series, lock);
   }
   // So that a set of probes has one number in every folder too.
   ProbeSets sets = job.archived_probes();

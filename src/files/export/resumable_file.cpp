@@ -49,7 +49,8 @@ ResumableFile::~ResumableFile() {
 }
 
 void ResumableFile::fill(Index parts, Index lanes,
-                         const std::function<void(Index part, File&)>& write) {
+                         const std::function<void(Index part, File&)>& write,
+                         const BeforeReplacing& before) {
   File file(partial_, O_WRONLY);
   lock_.require_held();
   note_due_ = monotonic_seconds() + kNoteSeconds;
@@ -60,6 +61,7 @@ void ResumableFile::fill(Index parts, Index lanes,
   file.sync();
   const Path folder = fs::absolute(path_).parent_path();
   create_folders(folder);
+  if (before) before(path_, partial_);
   lock_.require_held();
   fs::rename(partial_, path_);
   sync_folder(folder);

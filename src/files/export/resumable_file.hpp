@@ -8,6 +8,7 @@
 
 #include "base/file.hpp"
 #include "files/export/folder_lock.hpp"
+#include "files/pending_file.hpp"
 
 namespace millrace::inline files {
 
@@ -26,7 +27,8 @@ class ResumableFile {
   // Where it lies until `fill` has returned.
   const Path& partial_path() const { return partial_; }
   // Calls `write` for each part that is still missing, on `lanes` threads, and then renames it.
-  void fill(Index parts, Index lanes, const std::function<void(Index part, File&)>& write);
+  void fill(Index parts, Index lanes, const std::function<void(Index part, File&)>& write,
+            const BeforeReplacing& before = {});
 
  private:
   void on_written(Index part, File& file);

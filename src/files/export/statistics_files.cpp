@@ -15,6 +15,7 @@ struct Table {
   const Statistics& statistics;
   const Case& settings;
   bool wall_units;
+  Additions additions;
 
   std::string group() const { return wall_units ? "wall_units/" : ""; }
   Quantity scaled(const Quantity& quantity) const {
@@ -177,7 +178,7 @@ void write_csv(const Table& table, const std::vector<Abscissa>& abscissae, std::
     }
     file.end_row();
   }
-  file.commit();
+  file.commit(table.additions);
 }
 
 void add_attributes(const hdf5::Writer& file, const Statistics& statistics) {
@@ -209,7 +210,7 @@ void write_statistics(const JobResults& job, const Statistics& statistics, const
   file.label_with({});  // a statistic is labelled by its whole path and its dimension
   add_attributes(file, statistics);
 
-  const Table table{statistics, job.settings(), false};
+  const Table table{statistics, job.settings(), false, Additions(folder)};
   add_table(file, table);
   if (statistics.total().samples > 0) add_windows(file, table);
   write_csv(table, {Abscissa::y}, "", folder / "statistics.csv");
@@ -220,14 +221,14 @@ void write_statistics(const JobResults& job, const Statistics& statistics, const
   const Path whole = folder / "statistics_wall_units.csv",
              folded = folder / "statistics_folded.csv";
   if (statistics.has_wall_units()) {
-    const Table wall_table{statistics, job.settings(), true};
+    const Table wall_table{statistics, job.settings(), true, Additions(folder)};
     add_table(file, wall_table);
     write_csv(wall_table, {Abscissa::y}, "", whole);
     write_csv(wall_table, {Abscissa::lower_y}, "folded/", folded);
   } else {
     for (const Path& stale : {whole, folded}) std::filesystem::remove(stale);
   }
-  file.commit();
+  file.commit(table.additions);
 }
 
 }  // namespace millrace::inline files

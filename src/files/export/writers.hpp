@@ -6,6 +6,7 @@
 
 #include "analysis/statistics/statistics.hpp"
 #include "analysis/statistics/summary.hpp"
+#include "files/export/additions.hpp"
 #include "files/export/export.hpp"
 #include "files/export/resumable_file.hpp"
 #include "files/hdf5.hpp"
@@ -18,6 +19,8 @@ inline constexpr Index kFileFormat = 1;
 // The attributes that say what made a file: the format, the case, the build and the precision.
 // The flow's variables and coordinates then get their names and units as they are made.
 void describe(hdf5::Writer& file, const JobResults& job);
+// Those of them that can change as the job goes on: the case and the build.
+void name_origin(const hdf5::Object& file, const JobResults& job);
 
 ObservedSummary observed_in(const StoredDataset& save);
 
@@ -27,7 +30,7 @@ std::vector<double> centre_heights(const Grid& grid, Range cells, Index stride =
 
 // Writes `path`, and an XDMF file beside it.
 void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
-                 const ExportOptions& options, const FolderLock& lock);
+                 const ExportOptions& options, const FolderLock& lock, const Additions& additions);
 // Whether the file holds every cell of a field by itself.
 bool is_whole_field(const Path& path);
 // Whether it does, and they are known not to be those of that save.

@@ -1,0 +1,65 @@
+# Adding records to a plane's file
+
+## The problem
+
+Each export wrote a plane's whole file anew, and renamed it. That is safe, but an archive holds the only copy of a series
+that may be terabytes long. A model found that `archive` failed with 49 MB free for 0.3 MB of new records, because the file
+had 56 MB. From then on nothing left the workers' disks. The time grew with the square of the run's length too.
+
+HDF5 can lengthen a dataset, but it changes its indexes in place and in no safe order. A crash there can lose the file.
+
+## The options
+
+Only the last was built.
+
+| Option | Outcome |
+| --- | --- |
+| A new file for each addition, and a virtual dataset over them | `x_1.h5` could no longer be copied by itself, and a reader would need [a descriptor for each](missing-parts.md) |
+| Room reserved in a sparse file | A contiguous dataset cannot change its length, and not every copy keeps a file sparse |
+| HDF5's mode for a single writer and many readers | It survives a kill but not a power cut, and leaves a flag that stops readers until `h5clear` is run |
+| Copy the file's head, and put it back after a crash | Indexes also lie among the chunks, and the file is unreadable for the whole of the addition |
+| A driver of our own under the library, which holds back every change to old bytes | Chosen |
+
+## The choice
+
+New bytes go past the file's old end, where no reader looks. Once they are synced, the changes to old bytes are written to
+a hidden note, then made, and then the note is removed. The next export finishes any note that it finds.
+
+A user may never export again after a crash, so the file should be readable without the note too. The changes are ordered
+for that: the superblock, then the indexes from the back, then the datasets' headers. That needs an index that only gains
+entries. HDF5's B-tree moves at least one entry when a node splits, whatever its ratios, and a reader would get a fill value
+for it. The extensible array of 1.10 moves none, so these files need 1.10. Attributes are overwritten, never added, which
+leaves the root's header in one piece. A file that needs a new attribute is written anew.
+
+A rename cannot be harmed by a writer that was frozen and lost the folder's lock, but a write in place can. So a note that
+is left over allows growth only where a file lock shows that its writer is dead: on the same machine, with locks. Otherwise
+the file is written anew, and the frozen writer keeps a file that has no name.
+
+The library's cache of chunks is off, since it writes as a dataset closes, where a full disk's error is lost.
+
+Files under 16 MB are still written anew. That is quick, and keeps their bytes independent of earlier exports, which many
+tests compare.
+
+## Measured
+
+One plane of 128 x 128 points and 800 records, 420 MB, gained ten records three times. 0.3.0 and this build took turns, on
+one core of a busy machine. The times are those of the whole `archive --keep`.
+
+| Milliseconds | 0.3.0 | Now |
+| --- | --- | --- |
+| The first archive | 2,825 | 2,664 |
+| Ten more records | 1,097, 1,151, 1,533 | 380, 382, 421 |
+| The same, to a file that 0.3.0 wrote | | 1,256, then 363, 349 |
+| h5py reads all of u, from the page cache | 20, 17, 24 | 62, 60, 60 |
+| One point's series | 7.5, 7.5, 8.3 | 18, 19, 25 |
+| One record | 2.1, 0.8, 0.6 | 1.0, 0.7, 0.6 |
+
+So reading from memory is two to three times slower, as each chunk of 64 kB passes through the reader's cache. Larger chunks
+would make a point's series fetch far more. Their size was not tuned.
+
+`test_growing_planes.py` kills an archive at each of its writes, and tears some of the last. No real power cut was tried.
+
+## Left
+
+The probes' files are still written anew, `probes.csv` above all. A file of 0.3.0 is copied once more, as its first records
+are added.

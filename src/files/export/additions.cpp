@@ -1,0 +1,121 @@
+#include "files/export/additions.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <fstream>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "base/file_lock.hpp"
+#include "base/json.hpp"
+#include "files/export/writers.hpp"
+
+namespace millrace::inline files {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Names = std::set<std::string>;
+
+Path vacant_place_for(const Path& file, const Path& results) {
+  // A part's own name does not tell its field.
+  const Path folder = file.parent_path();
+  const Path into = results / "earlier" / (folder.extension() == ".parts" ? folder.filename() : "");
+  create_folders(into);
+  return first_vacant_path([&](Index number) {
+    return into / fmt::format("{}.{}{}", file.stem().string(), number, file.extension().string());
+  });
+}
+
+void copy_durably(const Path& file, const Path& place) {
+  PendingFile copy(place);
+  fs::copy_file(file, copy.temporary());
+  copy.commit();
+}
+
+std::string heading_of(const Path& table) {
+  std::string line;
+  std::ifstream text(table);
+  std::getline(text, line);
+  return line;
+}
+
+Names columns_in(std::string_view heading) {
+  Names names;
+  std::istringstream cells{std::string(heading.substr(0, heading.find_first_of("\r\n")))};
+  for (std::string name; std::getline(cells, name, ',');) names.insert(name);
+  return names;
+}
+
+Names members_of(const Path& file) {
+  Names names;
+  if (const Json object = Json::parse(read_file(file), nullptr, false); object.is_object())
+    for (const auto& member : object.items()) names.insert(member.key());
+  return names;
+}
+
+// Those that one export of a field or a record has, and the next may lack.
+bool is_own_at_times(const std::string& name) {
+  static const std::regex kOwn(
+      R"(@(parts?|breaks|realisations)|(velocity|pressure|component|z_y_x_\w+)(@.*)?|)"
+      R"((box_\d+|step_\d+_[0-9a-f]{14})([/@].*)?)");
+  constexpr std::size_t kLongest = 200;  // the library's patterns recurse for each character
+  return name.size() < kLongest && std::regex_match(name, kOwn);
+}
+
+bool has_added_objects(const Path& file, const Path& successor) {
+  // A program that has it open for writing may be adding to it now.
+  if (!try_lock(File(file, O_RDONLY), Lock::shared)) return true;
+  Names names;
+  try {
+    const hdf5::Reader old(file);
+    if (old.number(hdf5::kContentsAttribute)) return !has_own_contents(old);
+    names = old.contents();
+  } catch (const std::runtime_error&) {
+    return false;  // it is damaged, which is why it is written again
+  }
+  std::erase_if(names, is_own_at_times);
+  return !std::ranges::includes(hdf5::Reader(successor).contents(), names);
+}
+
+void tell(const Path& file, const Path& kept) {
+  fmt::print(stderr,
+             "Warning: {} is written anew, without what was added to it. The old file is now {}\n",
+             file.string(), kept.string());
+}
+
+}  // namespace
+
+Path keep_in_earlier(const Path& file, const Path& results) {
+  Path place = vacant_place_for(file, results);
+  std::error_code refused;  // by a file system without links, or between two
+  fs::create_hard_link(fs::canonical(file), place, refused);
+  refused ? copy_durably(file, place) : sync_folder(place.parent_path());
+  return place;
+}
+
+bool has_own_contents(const hdf5::Reader& file) {
+  return file.number(hdf5::kContentsAttribute) == static_cast<double>(file.checksum_of_contents());
+}
+
+void Additions::operator()(const Path& file, const Path& successor) const {
+  if (!fs::exists(file)) return;
+  if (file.extension() == ".csv") return keep_columns(file, heading_of(successor));
+  if (file.extension() == ".h5" ? has_added_objects(file, successor)
+                                : !std::ranges::includes(members_of(successor), members_of(file)))
+    tell(file, keep_in_earlier(file, results_));
+}
+
+void Additions::keep_columns(const Path& table, std::string_view heading) const {
+  // A crash may have cut the old heading short.
+  const std::string old = heading_of(table);
+  if (heading.starts_with(old) || std::ranges::includes(columns_in(heading), columns_in(old)))
+    return;
+  const Path kept = vacant_place_for(table, results_);
+  copy_durably(table, kept);
+  tell(table, kept);
+}
+
+}  // namespace millrace::inline files

@@ -1,0 +1,64 @@
+"""What a user adds to a result file is never dropped in silence."""
+
+import json
+
+import h5py
+import pytest
+
+from cluster import millrace
+
+OUTPUT = {"planes": [{"normal": "x", "position": 1.0, "every_steps": 2},
+                     {"normal": "y", "position": 0.0, "every_steps": 2}],
+          "probes": [[1.0, 0.0, 0.3]], "snapshot_times": [0.0]}
+ADDED = {"planes/x_1.h5": "mask", "planes/y_1.h5": "u@note", "probes.h5": "@note",
+         "statistics.h5": "wall_units/mine", "final.h5": "vorticity/x",
+         "snapshots/step_000000001.h5": "q"}
+TABLES = "diagnostics.csv", "probes.csv", "statistics.csv"
+
+
+@pytest.fixture
+def run(case, tmp_path):
+    path = case(output=OUTPUT, statistics={"every_steps": 1})
+    return lambda steps: millrace("run", path, "--out", tmp_path / "out", "--threads", 1,
+                                  "--set", f"time.steps={steps}").stderr
+
+
+def as_of_the_third_release(out):
+    for name in ADDED:
+        with h5py.File(out / name, "r+") as file:
+            del file.attrs["contents"]
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_file_with_additions_is_kept_when_it_is_written_anew(run, tmp_path, is_old):
+    out = tmp_path / "out"
+    run(10)
+    if is_old:
+        as_of_the_third_release(out)
+    for name, added in ADDED.items():
+        with h5py.File(out / name, "r+") as file:
+            owner, is_attribute, attribute = added.partition("@")
+            (file[owner or "/"].attrs if is_attribute else file)[attribute or owner] = 7
+    for name in TABLES:
+        (out / name).write_text((out / name).read_text().replace("\n", ",mine\n"))
+    summary = json.loads((out / "summary.json").read_text())
+    (out / "summary.json").write_text(json.dumps({**summary, "mine": 7}))
+    before = {out / name: (out / name).read_bytes() for name in (*ADDED, *TABLES, "summary.json")}
+
+    said = run(20)
+    for path, contents in before.items():
+        assert (out / "earlier" / f"{path.stem}.1{path.suffix}").read_bytes() == contents
+        assert f"{path} is written anew" in said
+    with h5py.File(out / "planes/x_1.h5") as file:
+        assert list(file["step"]) == list(range(2, 21, 2))
+    assert "written anew" not in run(30) and len(list((out / "earlier").iterdir())) == len(before)
+
+
+def test_what_only_an_earlier_export_had_is_no_addition(run, tmp_path):
+    run(30)
+    other = tmp_path / "other"
+    millrace("export", tmp_path / "out", "--out", other, "--aligned")
+    as_of_the_third_release(other)
+    for options in [], ["--part", "1/1"], ["--aligned"]:
+        millrace("export", tmp_path / "out", "--out", other, *options)
+    assert not (other / "earlier").exists()
