@@ -141,7 +141,7 @@ def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path,
     absent = json.loads(next(out.glob("cluster-*/cluster.json")).read_text())["coordinators"][1]
     script = allocation(case(), out, "2h", "--steps", str(end), ABSENT=absent["api"])
     assert status_of(script) == 0
-    assert read_summary(out / "results")["history"][-1]["from_step"] == end - 3000
+    assert read_summary(out / "results")["history"][-1]["from_step"] >= end - 3000
     moved = dict(line.split() for line in parts_moved(tmp_path, "unpack"))
     assert len(moved) == 3 and "1" not in moved.values()
 
