@@ -5,6 +5,7 @@ import re
 import shutil
 
 import pytest
+from selenium.webdriver import ActionChains
 
 from api import Api
 from browser import browser_for
@@ -230,3 +231,115 @@ def test_a_boundary_layers_report_has_its_figures_with_units(study, case, tmp_pa
     assert {"velocity (U)", "variance (U²)", "mean ([heat])", "flux ([heat] U)", "veer (degrees)",
             "Λ / h", "rate ν / (heatτ uτ)²", "kx E / uτ²", "kz E / uτ²"} <= set(labels)
     assert "Mean bulk velocity" in browser.text("dl")
+
+
+@pytest.fixture
+def running(start_cluster, open_browser, case):
+    """The page is open on job 1, which has finished. Job 2 is running."""
+    cluster = start_cluster(workers=1)
+    cluster.wait_for(cluster.submit(case(statistics={"start_time": 0})))
+    name = "a-sweep-of-the-stably-stratified-channel " * 2 + "flow.re_bulk=2800 seed=17"
+    cluster.wait_for(cluster.submit(case(name=name, **ENDLESS)), "running")
+    browser = open_browser(cluster)
+    browser.open(address(Api.leader(cluster), "?job=1"))
+    browser.wait_for("Mean velocity", "#plots")
+    return cluster, browser
+
+
+def refresh_until_changed(browser, selector):
+    before = browser.text(selector)
+
+    def has_changed():
+        browser.driver.execute_async_script("refresh().then(arguments[0])")
+        return browser.text(selector) != before
+
+    wait_until(has_changed)
+
+
+def test_a_click_the_focus_and_a_selection_outlast_a_refresh(running, case):
+    cluster, browser = running
+    browser.run("scrollTo(0, 0)")
+    link = browser.find("#queue a[href='?job=2']")
+    ActionChains(browser.driver).click_and_hold(link).perform()
+    refresh_until_changed(browser, "#queue")
+    ActionChains(browser.driver).release().perform()
+    wait_until(lambda: "Job 2" in browser.text("#job-title"), 10)
+
+    browser.run("getSelection().selectAllChildren([...document.querySelectorAll('dd')]"
+                ".find((item) => item.innerText === 'worker-1'))")
+    refresh_until_changed(browser, "#job-facts")
+    assert browser.run("return getSelection().toString()").strip() == "worker-1"
+
+    cluster.command("cancel", 2)
+    for job in "12":
+        browser.run(f"document.querySelector(\"#queue a[href='?job={job}']\").focus()")
+        newest = cluster.submit(case())
+        browser.wait_for(f"\n{newest}\t", "#queue")
+        assert browser.run("return document.activeElement.innerText") == job
+    assert [row.split("\t")[0] for row in browser.text("#queue table").splitlines()
+            if "\t" in row and row[0].isdigit()] == ["4", "3", "2", "1"]
+
+
+# Requests for plots wait in `held` until they are released, and skip(ms) moves the clock on.
+HOLD_PLOTS = """
+const plain = window.fetch, now = Date.now;
+let lead = 0;
+Date.now = () => now() + lead;
+window.skip = (ms) => { lead += ms; };
+window.held = [];
+window.fetch = async (path, options) => {
+  if (path.includes("/plots")) await new Promise((release) => window.held.push(release));
+  return plain(path, options);
+};
+"""
+
+
+def release_plots(browser):
+    wait_until(lambda: browser.run("return held.length"), 10)
+    browser.run("held.splice(0).forEach((release) => release())")
+
+
+def test_a_jobs_plots_return_though_anothers_never_came(running):
+    _, browser = running
+    browser.run(HOLD_PLOTS)
+    for job in "21":
+        browser.click(f"#queue a[href='?job={job}']")
+        browser.wait_for(f"Job {job}", "#job-title")
+    release_plots(browser)
+    wait_until(lambda: "Mean velocity" in browser.text("#plots"), 10)
+
+
+def test_one_slow_request_does_not_put_off_the_next_plots(running):
+    _, browser = running
+    browser.run(HOLD_PLOTS)
+    browser.click("#queue a[href='?job=2']")
+    wait_until(lambda: browser.run("return held.length"))
+    browser.run("skip(4000)")
+    release_plots(browser)
+    browser.wait_for("Curves in time", "#plots-age")
+    browser.run("skip(11000)")
+    release_plots(browser)
+
+
+@pytest.mark.parametrize("screen", [{}, PHONE], ids=["desk", "phone"])
+def test_long_names_are_whole_and_leave_the_states_in_sight(running, screen):
+    cluster, browser = running
+    browser.open(address(Api.leader(cluster)), **screen)
+    browser.wait_for("seed=17", "#queue")
+    assert browser.run("""
+      const isCut = (cell) => cell.scrollWidth > cell.clientWidth;
+      const isOutside = (item) => item.getBoundingClientRect().right >
+        item.closest(".table").getBoundingClientRect().right;
+      return [...[...document.querySelectorAll("td")].filter(isCut),
+              ...[...document.querySelectorAll("td [data-state]")].filter(isOutside)]
+        .map((item) => item.innerText)""") == []
+
+
+def test_the_page_names_its_user_and_a_jobs_and_signs_out(study):
+    _, browser, _, ada = study
+    browser.open(address(ada, "?job=3"))
+    browser.wait_for("Signed in as ada", "header")
+    browser.wait_for("User\nadmin", "#job-facts")
+    browser.click("#sign-out")
+    browser.wait_for("Your token")
+    assert browser.run("return sessionStorage.length") == 0 and "ada" not in browser.text()

@@ -8,8 +8,9 @@ const PATIENCE_MS = 5000;
 const PLOT_PATIENCE_MS = 60000;
 
 let chosenJob = null;
-let plotted = {}; // the job and its steps in the figures on show, their date, and when more are due
-let plotting = false;
+// Of the figures on show: their `job`, its `step` and `saved_step` in them, their `date`, when more
+// are `due`, the times that the last requests `took`, any `failure`, and whether one `is_asking`.
+let plotted = {};
 let origin = location.origin; // of the coordinator that is asked
 const failures = new Map(); // what each origin last said since all was well, the latest last
 
@@ -22,11 +23,35 @@ function element(tag, attributes, ...children) {
   return made;
 }
 
-// Leaves unchanged contents alone, so that a selection or the keyboard's focus survives.
+// Makes `node` like `wanted`, and keeps each descendant that has a counterpart there: one with the
+// same `data-key`, or else the next of its kind. A click, the focus or a selection ends with its node.
+function update(node, wanted) {
+  if (node.isEqualNode(wanted)) return;
+  if (node.nodeType === Node.TEXT_NODE) return void (node.data = wanted.data);
+  for (const name of node.getAttributeNames()) if (!wanted.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of wanted.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+
+  const keyOf = (child) => `${child.nodeName} ${child.dataset?.key ?? ""}`;
+  const unused = new Map([...node.childNodes].map((child) => [keyOf(child), []]));
+  for (const child of [...node.childNodes].reverse()) unused.get(keyOf(child)).push(child);
+  const children = [...wanted.childNodes].map((child) => {
+    const kept = unused.get(keyOf(child))?.pop();
+    if (kept) update(kept, child);
+    return kept ?? child;
+  });
+  for (const child of [...unused.values()].flat()) child.remove();
+  let place = node.firstChild;
+  for (const child of children) {
+    if (child.contains(document.activeElement) && child.parentNode === node) place = child; // moving it would blur it
+    if (child === place) place = place.nextSibling;
+    else node.insertBefore(child, place);
+  }
+}
+
 function fill(target, ...children) {
-  const next = target.cloneNode();
-  next.append(...children);
-  if (!next.isEqualNode(target)) target.replaceChildren(...next.childNodes);
+  const wanted = target.cloneNode();
+  wanted.append(...children);
+  update(target, wanted);
 }
 
 // Adds a table to `parent`, and gives the function that takes its items. If there are more than
@@ -41,7 +66,9 @@ function pagedTable(parent, pageRows, columns) {
   parent.append(pager, holder);
 
   const cellsOf = (item) => Object.values(columns).map((column) => column(item) ?? "");
-  const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
+  const names = Object.keys(columns);
+  const row = (tag, cells) => element("tr", { "data-key": cells[0].textContent ?? cells[0] },
+    ...cells.map((cell, index) => element(tag, { "data-column": names[index] }, cell)));
   function draw() {
     const words = search.value.toLowerCase().split(/\s+/).filter(Boolean);
     const textOf = (item) => cellsOf(item).map((cell) => cell.textContent ?? cell).join(" ").toLowerCase();
@@ -54,7 +81,7 @@ function pagedTable(parent, pageRows, columns) {
     place.textContent = shown.length ? `${first + 1} to ${first + shown.length} of ${found.length}` : "";
     fill(holder, shown.length === 0
       ? element("p", { class: "note" }, rows.length ? "Nothing matches." : "Nothing yet.")
-      : element("table", {}, row("th", Object.keys(columns)), ...shown.map((item) => row("td", cellsOf(item)))));
+      : element("table", {}, row("th", names), ...shown.map((item) => row("td", cellsOf(item)))));
   }
   const turnTo = (index) => { first = index; draw(); };
   search.addEventListener("input", () => turnTo(0));
@@ -103,8 +130,8 @@ function turnToNextCoordinator() {
 const fillQueue = pagedTable(byId("queue"), 10, {
   Job: (job) => jobLink(job.job),
   Name: (job) => job.name,
-  User: (job) => job.user,
   State: (job) => state(job.state),
+  User: (job) => job.user,
   Progress: (job) => element("progress", { value: job.progress }),
   Step: (job) => count(job.step),
   Saved: (job) => count(job.saved_step),
@@ -144,6 +171,7 @@ function showJob(job) {
   const facts = {
     State: element("span", {}, state(job.state), job.reason && `: ${job.reason}`),
     Next: outlookOf(job),
+    User: job.user,
     Progress: element("span", {}, element("progress", { value: job.progress }),
                       ` ${Math.floor(100 * job.progress)}%, at step ${count(job.step)}`),
     "Time left": timeLeft(job),
@@ -164,15 +192,15 @@ function showJob(job) {
   };
   fill(byId("job-title"), `Job ${job.job}: ${job.name}`);
   fill(byId("job-facts"), ...Object.entries(facts).filter(([, text]) => text)
-    .flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
+    .flatMap(([name, text]) => [element("dt", { "data-key": name }, name), element("dd", { "data-key": name }, text)]));
   const takeovers = job.takeovers.map(({ came, went, step, cause, ...rest }) => ({
     ...rest, from_step: step, cause: `${came.join(", ")} took over from ${went.join(", ")}: ${cause}` }));
   fillHistory([...job.history, ...takeovers].sort((a, b) => b.date - a.date));
 }
 
-function showAgeOfPlots({ job, step }) {
+function showAgeOfPlots({ step }) {
   const sentences = [];
-  if (plotted.job !== job) {
+  if (!plotted.date && !plotted.failure) {
     sentences.push("Drawing…");
   } else if (plotted.date) {
     const age = duration(Math.max(1, Math.round((Date.now() - plotted.date) / 1000)));
@@ -180,7 +208,7 @@ function showAgeOfPlots({ job, step }) {
     sentences.push(`Curves in time reach step ${count(plotted.step)}${rest}.`);
     if (plotted.step !== step) sentences.push(`They were drawn ${age} ago, and the job is now at step ${count(step)}.`);
   }
-  const failure = plotted.job === job && plotted.failure;
+  const { failure } = plotted;
   if (failure) sentences.push(`They cannot be brought up to date: ${failure}.`);
   byId("plots-age").className = failure ? "stale-plots" : "note";
   fill(byId("plots-age"), sentences.join(" "));
@@ -188,32 +216,35 @@ function showAgeOfPlots({ job, step }) {
 
 async function showPlots(status) {
   const { job, step, saved_step } = status;
+  if (plotted.job !== job) {
+    plotted = { job, took: [0] };
+    fill(byId("plots"));
+  }
   showAgeOfPlots(status);
-  const unchanged = plotted.step === step && plotted.saved_step === saved_step && !plotted.failure;
-  if (plotted.job !== job) fill(byId("plots"));
-  else if (unchanged || Date.now() < plotted.due) return;
-  if (plotting) return;
-  plotting = true;
+  const own = plotted;
+  const unchanged = own.step === step && own.saved_step === saved_step && !own.failure;
+  if (own.is_asking || unchanged || Date.now() < own.due) return;
+  own.is_asking = true;
   const began = Date.now();
   try {
     const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, PLOT_PATIENCE_MS);
-    if (job !== chosenJob) return;
+    if (own !== plotted) return;
     drawPlots(byId("plots"), plots);
-    const rest = Math.max(PLOT_REFRESH_MS, PLOT_REST_PER_WORK * (Date.now() - began));
-    plotted = { job, step, saved_step, date: began, due: Date.now() + rest };
+    // The least is the work that it takes. Any more was spent waiting, as for a frozen worker.
+    own.took = [...own.took, Date.now() - began].slice(-3);
+    const rest = Math.max(PLOT_REFRESH_MS, PLOT_REST_PER_WORK * Math.min(...own.took));
+    Object.assign(own, { step, saved_step, date: began, due: Date.now() + rest, failure: null });
   } catch (failure) {
-    plotted = { ...(plotted.job === job && plotted), job, due: Date.now() + PLOT_REFRESH_MS,
-                failure: failure.error ?? "the coordinator does not answer" };
-  } finally {
-    plotting = false;
+    Object.assign(own, { due: Date.now() + PLOT_REFRESH_MS, failure: failure.error ?? "the coordinator does not answer" });
   }
-  if (job === chosenJob) showAgeOfPlots(status);
+  own.is_asking = false;
+  if (own === plotted) showAgeOfPlots(status);
 }
 
 const fillMachines = pagedTable(byId("machines"), 20, {
   Name: (node) => node.name,
-  Role: (node) => (node.leader ? "coordinator, leading" : node.role),
   State: (node) => state(node.state),
+  Role: (node) => (node.leader ? "coordinator, leading" : node.role),
   Rack: (node) => node.rack,
   Job: (node) => jobLink(node.job),
   Build: (node) => node.build,
@@ -295,6 +326,7 @@ async function refresh() {
     try {
       const [jobs, nodes, users, self] =
         await Promise.all(["jobs", "nodes", "usage", "user"].map((path) => ask(path)));
+      fill(byId("user"), self.name);
       showQueue(jobs, self.name);
       showMachines(nodes);
       fillUsage(users);
@@ -309,6 +341,7 @@ async function refresh() {
   }
   main.classList.toggle("stale", !byId("notice").hidden);
   byId("summary").hidden = !byId("notice").hidden;
+  byId("signed-in").hidden = !sessionStorage.token || !byId("user").textContent;
   byId("sign-in").hidden = Boolean(sessionStorage.token);
 }
 
@@ -334,6 +367,10 @@ byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.token = encodeURIComponent(byId("token").value.trim());
   followAddress();
+});
+byId("sign-out").addEventListener("click", () => {
+  sessionStorage.clear();
+  location.reload();
 });
 document.querySelector("nav").addEventListener("click", ({ target }) => byId(target.value)?.scrollIntoView());
 document.querySelector("main").addEventListener("click", (event) => {
