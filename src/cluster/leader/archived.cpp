@@ -9,35 +9,66 @@ namespace {
 
 constexpr double kSilentSeconds = 3;  // a worker that has no leader calls more often
 
-// Only what can no longer be read goes, so files that have vanished from a few disks cost nothing.
-bool was_deleted(const DatasetRecord& record) {
-  return std::ranges::any_of(record.manifest.shards, [&](const ShardRecord& shard) {
-    return !is_readable(shard.placement,
-                        [&](const NodeName& node) { return !record.deleters.contains(node); });
-  });
-}
-
 }  // namespace
 
-// A worker's folder may be restored too, so its word holds only while that process goes on calling.
-void ArchivedSince::note_call(const Cluster& cluster, const WorkerInfo& info) {
-  const auto entry = heard_.find({info.name, info.disk_id});
-  if (entry == heard_.end()) return;
-  entry->second.date = cluster.date;
-  if (entry->second.boot_id == info.boot_id) return;
-  retract(info.name);
-  heard_.erase(entry);
+// Only what can no longer be read goes, so files that have vanished from a few disks cost nothing.
+bool ArchivedSince::was_deleted(const DatasetId& id, const DatasetRecord& record) const {
+  const std::set<NodeName>* const lacking = find(lacked_by_, id);
+  const auto may_have_it = [&](const NodeName& node) {
+    return !record.deleters.contains(node) || !lacking->contains(node);
+  };
+  return lacking != nullptr &&
+         std::ranges::any_of(record.manifest.shards, [&](const ShardRecord& shard) {
+           return !is_readable(shard.placement, may_have_it);
+         });
+}
+
+void ArchivedSince::note_call(Cluster& cluster, const Heartbeat& heartbeat) {
+  const WorkerInfo& info = heartbeat.info;
+  if (const auto entry = heard_.find({info.name, info.disk_id}); entry != heard_.end()) {
+    entry->second.date = cluster.date;
+    if (entry->second.boot_id != info.boot_id) {
+      retract(info.name);
+      heard_.erase(entry);
+    }
+  }
+  if (heartbeat.inventory) check_stored_words(cluster, heartbeat);
+}
+
+void ArchivedSince::check_stored_words(Cluster& cluster, const Heartbeat& heartbeat) {
+  if (!with_deleters_) {
+    with_deleters_.emplace();
+    for (const auto& [id, dataset] : cluster.datasets)
+      if (!dataset.next.deleters.empty()) with_deleters_->insert(id);
+  }
+  const WorkerInfo& info = heartbeat.info;
+  const Worker* const known = find(cluster.workers, info.name);
+  if (with_deleters_->empty() || known == nullptr || known->info().disk_id != info.disk_id) return;
+  const std::set<DatasetId> held(heartbeat.inventory->begin(), heartbeat.inventory->end());
+  for (const DatasetId& id : *with_deleters_) {
+    Dataset* const dataset = find(cluster.datasets, id);
+    if (dataset == nullptr || !dataset->next.deleters.contains(info.name)) continue;
+    if (held.contains(id)) {
+      dataset->next.deleters.erase(info.name);
+      cluster.touch(id);
+    } else {
+      heard_.try_emplace({info.name, info.disk_id}, Caller{info.boot_id, cluster.date});
+      has_news_ |= lacked_by_[id].insert(info.name).second;
+    }
+  }
 }
 
 void ArchivedSince::retract(const NodeName& name) {
   for (auto& [id, names] : deleted_by_) names.erase(name);
+  for (auto& [id, names] : lacked_by_) names.erase(name);
 }
 
 void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
   const NodeName& name = heartbeat.info.name;
-  const Caller caller{heartbeat.info.boot_id, cluster.date};
-  if (!heartbeat.inventory || !heard_.try_emplace({name, heartbeat.info.disk_id}, caller).second)
-    return;
+  if (!heartbeat.inventory) return;
+  const Caller first_call{heartbeat.info.boot_id, cluster.date};
+  Caller& caller = heard_.try_emplace({name, heartbeat.info.disk_id}, first_call).first->second;
+  if (std::exchange(caller.has_testified, true)) return;
   const std::set<DatasetId> held(heartbeat.inventory->begin(), heartbeat.inventory->end());
   const Worker* const known = find(cluster.workers, name);
   const bool has_its_disk = known != nullptr && known->info().disk_id == heartbeat.info.disk_id;
@@ -45,11 +76,12 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
     if (!dataset.next.kept) continue;
     const bool is_named = has_its_disk && dataset.nodes.contains(name);
     if (held.contains(id) && !is_named) has_news_ |= moved_.insert(id).second;
-    if (!held.contains(id) && is_named) has_news_ |= deleted_by_[id].insert(name).second;
+    if (held.contains(id) || !is_named) continue;
+    has_news_ |= deleted_by_[id].insert(name).second;
+    lacked_by_[id].insert(name);
   }
 }
 
-// A worker testifies only once, and the others may call a later leader.
 void ArchivedSince::store_deleters(Cluster& cluster, Index era) {
   std::erase_if(heard_, [&](const auto& entry) {
     const bool is_silent = cluster.date - entry.second.date > kSilentSeconds;
@@ -63,6 +95,7 @@ void ArchivedSince::store_deleters(Cluster& cluster, Index era) {
     if (moved_.contains(id) && std::exchange(dataset.next.moved_in_era, era) != era)
       cluster.touch(id);
     if (dataset.next.moved_in_era == era) deleters.clear();
+    if (!deleters.empty()) with_deleters_.value().insert(id);
     if (std::exchange(dataset.next.deleters, deleters) != deleters) cluster.touch(id);
   }
   deleted_by_.clear();
@@ -75,7 +108,7 @@ void ArchivedSince::give_up(Cluster& cluster, Index era) {
     for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records}) {
       for (const DatasetId& id : kept_datasets(cluster, job_id, kind)) {
         Dataset& dataset = cluster.datasets.at(id);
-        if (!was_deleted(dataset.next)) {
+        if (!was_deleted(id, dataset.next)) {
           if (kind == DatasetKind::records) break;  // or their series would have a gap
           continue;
         }

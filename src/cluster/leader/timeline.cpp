@@ -61,7 +61,7 @@ bool Timeline::has_passed(const Mark& mark) const {
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
   roll_call_.hear(heartbeat);
-  archived_.note_call(cluster_, heartbeat.info);
+  archived_.note_call(cluster_, heartbeat);
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < era_) {
@@ -69,8 +69,10 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
     if (!is_behind()) archived_.give_up(cluster_, era_);
     return Standing::abandoned;
   }
-  if (mark.era == era_ && heartbeat.term <= cluster_.term && has_passed(mark))
+  if (mark.era == era_ && heartbeat.term <= cluster_.term && has_passed(mark)) {
+    if (!is_behind()) archived_.give_up(cluster_, era_);
     return Standing::current;
+  }
 
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());

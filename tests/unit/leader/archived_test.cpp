@@ -98,6 +98,73 @@ TEST_P(ArchivedSinceAWholeBackup, IsKeptOnceTheWorkersHaveItAgain) {
 
 INSTANTIATE_TEST_SUITE_P(StartedFirstOrNot, ArchivedSinceAWholeBackup, testing::Bool());
 
+// Three workers lacked the first snapshot at a restore, and the records say so. The fourth has it.
+struct ArchivedSinceTwoRestores : ArchivedSince {
+  ArchivedSinceTwoRestores() {
+    for (auto& [name, machine] : world.machines.all) disks[name] = machine.disk;
+    world.machines.stop(world.machine(3));
+    world.replace_leader(1);
+    for (Index i = 0; i < 3; ++i) erase_the_first(world.machine(i));
+    restore();
+    for (Index i = 0; i < 3; ++i) world.machines.stop(world.machine(i));
+    world.run_for(5);
+    backup = world.store;
+  }
+  void start_with_its_files(Index number) {
+    Machine& machine = world.machine(number);
+    machine.disk = disks.at(machine.info.name);
+    world.machines.start(machine);
+  }
+
+  std::map<NodeName, decltype(Machine::disk)> disks;
+};
+
+TEST_F(ArchivedSinceTwoRestores, IsNotWhatWasRepairedBetweenThem) {
+  for (Index i = 0; i < 4; ++i) start_with_its_files(i);
+  world.run_for(100);
+  for (Index i = 0; i < 3; ++i) world.machines.stop(world.machine(i));
+  erase_the_first(world.machine(3));
+  restore();
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+TEST_F(ArchivedSinceTwoRestores, IsNotGivenUpOnAWordThatComesBeforeTheRecordsAreRefuted) {
+  for (Index i = 0; i < 3; ++i) start_with_its_files(i);
+  world.run_for(100);
+  for (Index i = 0; i < 3; ++i) world.machines.stop(world.machine(i));
+  erase_the_first(world.machine(3));
+  world.records = Records::copied;
+  world.replace_leader(1);
+  for (auto& [id, copies] : world.store.written) backup.written[id].merge(copies);
+  world.store = backup;
+  world.seen.clear();
+  world.machines.start(world.machine(3));
+  world.run_for(5);
+  for (Index i = 0; i < 3; ++i) world.machines.start(world.machine(i));
+  world.run_for(5);
+  world.ask("accept-loss", "");
+  world.run_for(5);
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+TEST_F(ArchivedSinceTwoRestores, IsNotWhatAWorkerHasBroughtBack) {
+  erase_the_first(world.machine(3));
+  world.machines.start(world.machine(3));
+  world.run_for(10);
+  start_with_its_files(0);
+  world.run_for(10);
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+TEST_F(ArchivedSinceTwoRestores, IsGivenUpOnceAllThatLackItAreCalling) {
+  erase_the_first(world.machine(3));
+  world.machines.start(world.machine(3));
+  world.run_for(10);
+  for (Index i = 0; i < 3; ++i) world.machines.start(world.machine(i));
+  world.run_for(10);
+  EXPECT_EQ(snapshots(), Json({20}));
+}
+
 TEST_F(ArchivedSince, IsNotWhatWentWithADisk) {
   world.replace_leader(1);
   for (Index i = 0; i < 3; ++i) erase_the_first(world.machine(i));
