@@ -14,11 +14,11 @@ administrator. The worker now says whether it has *lost* its note: the file is t
 which it makes after its first note, is there without it. Such a worker vouches for no copy. The ids of new jobs
 [leap after any copy](whole-restore-uses-job-ids-again.md).
 
-**Still open.** That worker is believed. It may know better if the cluster went on under 0.1.0, or if its note was deleted or
+**Left open then,** and [since closed](old-backup-believes-a-worker-without-a-note.md). That worker was believed. It may know better if the cluster went on under 0.1.0, or if its note was deleted or
 emptied before 0.3.0 had written one. Its folder is then one that those releases leave in ordinary use, so no rule can refuse the
 first and open the second.
 
-**Test.** `RollCallOfAnEarlierRelease` in `tests/unit/leader/roll_call_test.cpp`, whose `KnownIssue` is expected to fail, and
+**Test.** `RollCallOfAnEarlierRelease` in `tests/unit/leader/roll_call_test.cpp`, and
 `Witness.ANoteThatIsDamagedOrDeletedIsKnownToHaveBeenThere`.
 
 **Cost.** A copy of an earlier release's folder that lacks a worker's needs an `accept-loss`, which loses nothing.

@@ -78,8 +78,21 @@ def assert_same_results(new, old, count):
         assert read_summary(new)[key] == read_summary(old)[key]
 
 
-def start_as_ada(stored):
-    cluster = Cluster(stored / "run" / "cluster").up()
+def start(stored, is_copy=True):
+    """A copy may be a backup, which only a worker that has its note can vouch for."""
+    cluster = Cluster(stored / "run" / "cluster")
+    silent = [f"worker-{number}" for number in range(1, 5) if is_copy and not (
+        cluster.folder / "nodes" / f"worker-{number}" / "testimony.json").exists()]
+    up = millrace("cluster", "up", "--dir", cluster.folder)
+    awaited = (up.stdout + up.stderr).partition("waits to hear from")[2].partition(".")[0]
+    assert re.findall(r"worker-\d", awaited) == silent
+    if silent:
+        cluster.command("cluster", "accept-loss")
+    return cluster
+
+
+def start_as_ada(stored, is_copy=True):
+    cluster = start(stored, is_copy)
     for name in "ca.pem", "cluster.json":
         shutil.copy(cluster.folder / name, stored / "ada")
     return Cluster(stored / "ada")
@@ -92,11 +105,8 @@ def test_a_stored_job_exports_what_it_did(stored, lost_worker):
         shutil.rmtree(cluster.folder / "nodes" / "worker-2")
     if lost_worker == "in place":
         as_if_in_place(stored)
-    if lost_worker == "of a copy":  # which may be a backup that only this worker could refute
-        up = millrace("cluster", "up", "--dir", cluster.folder)
-        assert "hear from worker-2" in up.stdout + up.stderr
-        cluster.command("cluster", "accept-loss")
-    old, new = stored / "run", start_as_ada(stored).export(RUN, stored / "exported")
+    ada = start_as_ada(stored, is_copy=lost_worker != "in place")
+    old, new = stored / "run", ada.export(RUN, stored / "exported")
     assert_same_results(new, old, 7)
     viscous = [sum(datasets(folder / "statistics.h5")[f"budgets/k/{term}"]
                    for term in ("dissipation", "viscous_diffusion")) for folder in (new, old)]
@@ -119,7 +129,7 @@ def test_a_stored_job_is_packed_and_exported_by_parts(stored, start_cluster):
 
 def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
     before = read_rows(stored / "run")
-    cluster = Cluster(stored / "run" / "cluster").up()
+    cluster = start(stored)
     for job in CUT_OFF, QUEUED:
         cluster.command("cancel", job)
     millrace("run", stored / "long.toml", "--out", stored / "run")
@@ -141,6 +151,16 @@ def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
         "step_000000015.h5"]
 
 
+def test_a_copied_run_whose_workers_kept_no_notes_says_how_to_go_on(tmp_path):
+    stored = opened(STORED / "0.1.0.tar.xz", tmp_path)
+    export = "export", stored / "run", "--out", stored / "exported"
+    advice = millrace(*export, status=1).stderr.partition("For that")[2]
+    for command in re.findall("`millrace (.*?)`", advice):
+        millrace(*command.split())
+    millrace(*export)
+    assert_same_results(stored / "exported", stored / "run", 7)
+
+
 def assert_stranded(status, was):
     assert "--new-realisation" in status["reason"] and was["build"] in status["reason"]
     # Going back to that build is no cure, so nothing may advise it.
@@ -154,7 +174,7 @@ def test_stored_jobs_that_were_paused_running_or_queued_all_finish(stored, reque
     is_first_release = request.node.callspec.params["stored"].name.startswith("0.1.0")
     if not is_copy:
         as_if_in_place(stored)
-    ada = start_as_ada(stored)
+    ada = start_as_ada(stored, is_copy)
     was = {job["job"]: job for job in json.loads((stored / "queue.json").read_text())}
     assert [was[job]["state"] for job in (PAUSED, CUT_OFF, QUEUED)] == [
         "paused", "running", "queued"]

@@ -77,7 +77,15 @@ RunCluster::~RunCluster() {
 
 void RunCluster::start(const std::string& job) {
   has_started_ = true;
-  cluster_.start(job);
+  try {
+    cluster_.start(job);
+  } catch (const Behind& error) {
+    // The cluster stops with this command, and `accept-loss` needs it to be up.
+    fail(
+        "{0}. For that, run `millrace cluster up --dir {1}`, then `millrace cluster accept-loss "
+        "--cluster {1}`, and then this command again",
+        error.what(), cluster_.folder().path.string());
+  }
   doorway_->open();
 }
 

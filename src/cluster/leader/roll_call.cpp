@@ -10,12 +10,16 @@ constexpr double kPatienceSeconds = 10;
 // Workers that went down within this time of each other were stopped together.
 constexpr double kStoppingSeconds = 60;
 
+bool has_a_note(const Heartbeat& heartbeat) {
+  const std::optional<Testimony>& note = heartbeat.testimony;
+  return note && (note->mark != Mark{} || !note->ages.empty());
+}
+
 // Earlier workers kept no note, or could leave without having written their first.
-bool has_lost_its_note(const WorkerInfo& known, const Heartbeat& heartbeat) {
+bool may_never_have_had_a_note(const WorkerInfo& known, const Heartbeat& heartbeat) {
   constexpr Index kFirstStrictVersion = 4;
   const std::optional<Testimony>& note = heartbeat.testimony;
-  return note && note->mark == Mark{} && note->ages.empty() &&
-         (note->is_lost || known.assignment_version >= kFirstStrictVersion);
+  return !note || (!note->is_lost && known.assignment_version < kFirstStrictVersion);
 }
 
 }  // namespace
@@ -45,7 +49,10 @@ void RollCall::hear(const Heartbeat& heartbeat) {
   Witness& witness = entry->second;
   const WorkerInfo& known = witness.info;
   const bool has_its_disk = known.disk_id == info.disk_id;
-  if (!has_its_disk || has_lost_its_note(known, heartbeat)) {
+  // An upgrade in place must not need the administrator, but a copy is shown on nobody's silence.
+  const bool can_tell =
+      has_a_note(heartbeat) || (!is_of_a_copy() && may_never_have_had_a_note(known, heartbeat));
+  if (!has_its_disk || !can_tell) {
     witness.is_supplanted = true;
     const bool has_its_folder =
         known.data_dir == info.data_dir && known.storage.host == info.storage.host;
@@ -112,7 +119,7 @@ std::string RollCall::appeal() const {
       is_of_a_copy() ? " from a copy of their data" : "", list_of(names),
       supplanted.empty()
           ? ""
-          : fmt::format("What calls as {} has another disk or has lost its note, and cannot tell. ",
+          : fmt::format("What calls as {} has another disk or lacks its note, and cannot tell. ",
                         list_of(supplanted)));
 }
 

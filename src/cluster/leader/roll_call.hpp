@@ -5,7 +5,8 @@
 // worker's name, since machines that were made from one image share the disk's id. Those that the
 // records have as up are *expected*. The leader waits for all of those:
 //
-// - If the records are a known copy.
+// - If the records are a known copy. One without a note does not count, whichever release left it
+// so.
 // - Otherwise this may be an ordinary start, which must outlive some workers. A disk is given up if
 //   it has lost its note, or its own folder now holds another, and the rest once `are_enough` have
 //   called.

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/world.hpp"
 
@@ -146,12 +145,29 @@ TEST_F(RollCallOfAnEarlierRelease, ADiskThatHasLostItsNoteVouchesForNoCopy) {
 
 TEST_F(RollCallOfAnEarlierRelease, ACopyThatIsTakenOnTrustUsesNoIdAgain) {
   const JobId forgotten = restore_beside_a_worker_without_a_note();
+  world.ask("accept-loss", "");
   EXPECT_GT(std::stoi(world.submit(small_case(1, 10))), std::stoi(forgotten));
 }
 
-TEST_F(RollCallOfAnEarlierRelease, KnownIssueACopyTrustsAWorkerWithNoTraceOfANote) {
+TEST_F(RollCallOfAnEarlierRelease, AWorkerWithNoTraceOfANoteVouchesForNoCopy) {
   restore_beside_a_worker_without_a_note();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.leader().missing_witnesses()), "missing_witnesses");
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
+}
+
+TEST_F(RollCallOfAnEarlierRelease, NorDoesOneWhoseReleaseKeepsNoNotes) {
+  cut_power(Records::copied);
+  start({1, 2, 3});
+  world.run_for(2);
+  world.leader().on_heartbeat(world.now, {.info = world.machine(0).info});
+  world.run_for(100);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
+}
+
+TEST_F(RollCallOfAnEarlierRelease, AnUpgradeInPlaceNeedsNoNotes) {
+  cut_power(Records::maybe_old);
+  for (auto& [name, machine] : world.machines.all) machine.mark = {};
+  start({0, 1, 2, 3});
+  expect_the_wait_to_end();
 }
 
 TEST_F(RollCall, NamesakesElsewhereStandInForNobody) {
