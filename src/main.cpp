@@ -10,6 +10,8 @@
 #include <string>
 
 #include "base/error.hpp"
+#include "base/lean_memory.hpp"
+#include "base/machine.hpp"
 #include "base/printable.hpp"
 #include "base/vector_width.hpp"
 #include "cli/commands.hpp"
@@ -60,6 +62,7 @@ ExitStatus run(int count, const char* const* arguments) {
         std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
     raise_descriptor_limit();
     raise_thread_stacks();
+    if (address_space_limit()) reserve_little_address_space();
     apply_vector_width();
     run_command_line(all_commands(), count, arguments);
     if (std::fflush(stdout) != 0) fail_errno("cannot write the output");

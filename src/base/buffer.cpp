@@ -6,6 +6,7 @@
 #include <new>
 
 #include "base/error.hpp"
+#include "base/machine.hpp"
 
 namespace millrace::inline base {
 namespace {
@@ -22,7 +23,8 @@ Real* allocate(Index size) {
   if (void* const kept = reserve != nullptr ? reserve->take(bytes) : nullptr)
     return static_cast<Real*>(kept);
   void* data = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (data == MAP_FAILED) fail_errno("cannot allocate {} MB", bytes / 1000000);
+  if (data == MAP_FAILED)
+    fail_errno("cannot allocate {} MB{}", bytes / 1000000, under_address_space_limit());
   ::madvise(data, bytes, MADV_HUGEPAGE);
   return static_cast<Real*>(data);
 }

@@ -7,6 +7,8 @@ namespace millrace::inline base {
 
 void return_freed_blocks() { ::mallopt(M_MMAP_THRESHOLD, 128 << 10); }
 
+void reserve_little_address_space() { ::mallopt(M_ARENA_MAX, 1); }
+
 void run_in_small_pages(const std::function<void()>& work) {
   // Children inherit the setting, so it must be put back.
   struct Setting {

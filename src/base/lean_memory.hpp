@@ -9,6 +9,10 @@ namespace millrace::inline base {
 // keeps each thread's largest for good, and the peaks of saves, repairs and restores add up.
 void return_freed_blocks();
 
+// From now on, all threads allocate from one heap. Otherwise the C library reserves 64 MB of
+// addresses for each, which costs nothing unless the address space is limited.
+void reserve_little_address_space();
+
 // For work that touches a little of each of many large buffers. No other thread may be at work.
 void run_in_small_pages(const std::function<void()>& work);
 

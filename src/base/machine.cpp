@@ -1,6 +1,8 @@
 #include "base/machine.hpp"
 
+#include <fmt/format.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +10,7 @@
 #include <fstream>
 #include <string>
 #include <thread>
+#include <utility>
 
 namespace millrace::inline base {
 namespace {
@@ -53,6 +56,29 @@ int available_cores() {
                         ? CPU_COUNT(&allowed)
                         : static_cast<int>(std::thread::hardware_concurrency());
   return static_cast<int>(std::max(std::min<double>(cores, std::ceil(read_quota().cores)), 1.0));
+}
+
+std::optional<Index> address_space_limit() {
+  rlim_t least = RLIM_INFINITY;
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA})
+    if (rlimit limit{}; ::getrlimit(resource, &limit) == 0) least = std::min(least, limit.rlim_cur);
+  return std::in_range<Index>(least) ? std::optional<Index>(least) : std::nullopt;
+}
+
+// Each thread maps a stack and scratch, and touches little of them. That was measured at 80 MB with
+// 128 cells in y, and far less with few, so a small job is never kept out by the allowance.
+std::optional<Index> memory_for_a_process(Index threads) {
+  constexpr Index kBytesOfAThread = 128 << 20;
+  const std::optional<Index> limit = address_space_limit();
+  if (!limit) return std::nullopt;
+  return std::max(*limit - (threads + 1) * kBytesOfAThread, *limit / 8);
+}
+
+std::string under_address_space_limit() {
+  const std::optional<Index> limit = address_space_limit();
+  return limit ? fmt::format(" under a limit of {:.1f} GB on the address space (ulimit -v or -d)",
+                             static_cast<double>(*limit) / 1e9)
+               : "";
 }
 
 Index available_memory() {

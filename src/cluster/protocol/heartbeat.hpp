@@ -34,6 +34,8 @@ struct WorkerInfo {
   std::string fingerprint;  // of its arithmetic
   Index threads = 1;
   Index memory_bytes = 0;
+  std::optional<Index>
+      solver_memory_bytes;  // the most for one solver, under a limit on each process
   Index disk_bytes = 0;
   bool moves_ranks = false;  // it can give or take a rank of a running attempt, without a save
   Index assignment_version = 1;

@@ -74,6 +74,7 @@ class Worker {
               .fingerprint = options.fingerprint,
               .threads = options.threads,
               .memory_bytes = available_memory(),
+              .solver_memory_bytes = memory_for_a_process(options.threads),
               .moves_ranks = true,
               .assignment_version = kAssignmentVersion},
         keeper_(options.name, storage_, std::move(listeners.storage), key_),

@@ -8,12 +8,20 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/machine.hpp"
 #include "cluster/coordinator/credentials.hpp"
 
 namespace millrace::coordinator {
 namespace {
 
 constexpr std::uintmax_t kLargestLog = 4 << 20;
+constexpr Index kLeastAddressSpace = 2'000'000'000;  // with an empty database it maps 1.5 GB
+
+// At a quota etcd refuses the head too, so nobody could lead, or delete the jobs that fill it.
+// With none, it maps 10 GiB for its database at once, and as much again when it is sent another.
+// With one, it maps 1.1 times that. For the greatest the product wraps round, and it maps only what
+// the database takes, at the price of a short stall whenever that has doubled.
+Index no_quota() { return address_space_limit() ? std::numeric_limits<Index>::max() : -1; }
 
 Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start,
                double slowness) {
@@ -50,9 +58,7 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
       {"auto-compaction-retention", "10s"},
       {"snapshot-count", "2000"},
       {"max-wals", "2"},
-      // At a quota etcd refuses the head too, so nobody could lead, or delete the jobs that fill
-      // it.
-      {"quota-backend-bytes", "-1"},
+      {"quota-backend-bytes", std::to_string(no_quota())},
       {"max-txn-ops", "4096"},
       {"max-request-bytes", "10000000"},
       // The certificate is the proof. A machine with several interfaces may call from any of them.
@@ -109,6 +115,8 @@ EtcdVersion version_in(const std::string& text, const std::string& label, std::s
 }
 
 EtcdVersion require_safe_etcd(const Path& program) {
+  if (address_space_limit().value_or(kLeastAddressSpace) < kLeastAddressSpace)
+    fail("etcd cannot start{}", note_on_address_space());
   const Descriptor memory(::memfd_create("etcd-version", MFD_CLOEXEC));
   if (!memory) fail_errno("cannot ask {} for its version", program.string());
   const Path output = fmt::format("/proc/self/fd/{}", memory.get());
@@ -140,6 +148,12 @@ void forget_etcd_variables() {
     if (const std::string_view setting = *entry; setting.starts_with("ETCD_"))
       names.emplace_back(setting.substr(0, setting.find('=')));
   for (const std::string& name : names) ::unsetenv(name.c_str());
+}
+
+std::string note_on_address_space() {
+  if (!address_space_limit()) return "";
+  return fmt::format(". It runs{}, and needs {} GB and twice the size of its database",
+                     under_address_space_limit(), kLeastAddressSpace / 1'000'000'000);
 }
 
 Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }

@@ -29,6 +29,9 @@ std::optional<std::string> reason_not_to_mix(const EtcdVersion& own, const EtcdV
 void forget_etcd_variables();
 
 Path etcd_folder(const Site& site);
+// To follow a sentence about a failure of etcd. Empty unless its address space is limited.
+std::string note_on_address_space();
+
 Path etcd_log(const Site& site);
 
 enum class EtcdStart {

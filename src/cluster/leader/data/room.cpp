@@ -74,6 +74,7 @@ bool Room::take(const Worker& worker, const Estimate& need) {
   Index& taken = hosts_[worker.host()].memory;
   const Index* const held = find(*held_, worker.host());
   if ((held != nullptr ? *held : 0) + taken + need.memory_bytes > worker.info().memory_bytes ||
+      need.memory_bytes > worker.info().solver_memory_bytes.value_or(need.memory_bytes) ||
       !take_disk(worker, need))
     return false;
   taken += need.memory_bytes;
@@ -132,9 +133,14 @@ std::string Room::describe(std::span<Worker* const> workers, Index count,
   std::map<std::string_view, Index> sharing;
   for (const Worker* worker : workers) ++sharing[worker->host()];
   std::vector<Index> memory, disk;
+  bool is_limited = false;
   for (const Worker* worker : workers) {
     const Index share = std::min(sharing[worker->host()], count);
     memory.push_back(worker->info().memory_bytes / share);
+    if (const auto& most = worker->info().solver_memory_bytes; most && *most < memory.back()) {
+      memory.back() = *most;
+      is_limited = true;
+    }
     disk.push_back(disk_offered(*worker) / share);
   }
   const auto gibibytes = [](Index bytes) { return static_cast<double>(bytes) / kGibibyte; };
@@ -144,9 +150,10 @@ std::string Room::describe(std::span<Worker* const> workers, Index count,
   };
   return fmt::format(
       "on each of {} worker{} it needs {:.2f} GiB of memory and {:.2f} GiB of disk, and the "
-      "healthy ones have {:.2f} GiB and {:.2f} GiB each, beside other programs' files",
+      "healthy ones have {:.2f} GiB and {:.2f} GiB each, beside other programs' files{}",
       count, count == 1 ? "" : "s", gibibytes(need.memory_bytes),
-      gibibytes(disk_needed(*workers.front(), need)), offered(memory), offered(disk));
+      gibibytes(disk_needed(*workers.front(), need)), offered(memory), offered(disk),
+      is_limited ? "; their address space is limited, as by `ulimit -v` or `-d`" : "");
 }
 
 }  // namespace millrace::leader

@@ -1,0 +1,22 @@
+# Nothing started under `ulimit -v` of 10 GB
+
+**Found by.** A model that tried a batch system's limits.
+
+**How it showed.** `run` said that etcd keeps stopping, and its log had a panic. A worker offered the whole machine's memory.
+
+**Cause.** With no quota, etcd maps 10 GiB for its database. Its size was 11.8 GB with an empty one.
+
+**Fix.** Under any such limit, `-v` or `-d`, etcd is given the greatest 64-bit quota. It maps 1.1 times its quota, that product
+wraps round, and it then maps only what the database takes: 1.4 to 1.5 GB in all. A real quota also starts (1.3 GB with the
+least), but I turned it down: once reached, its alarm is stored and refuses every change, even after the limit is lifted. The
+wrap is no documented feature, and only 3.4.23 was run, so a test holds it. Under 2 GB the command refuses at once; left to
+etcd, 1 GB took 107 s to fail.
+
+millrace's own processes then use one heap, since the C library reserves 64 MB for each thread's. A solver still maps much that it
+never touches: for a pencil planned at 422 MB, 790 MB on 3 threads and 3,150 MB on 32, which is 80 MB a thread. So a worker
+offers each solver the limit less 128 MiB a thread. That is a separate figure from the machine's memory, which workers on one
+host share; capping that one would have refused jobs whose solvers each fit.
+
+**Test.** `tests/system/test_address_space.py`.
+
+**Cost.** None without a limit. The allowance is an estimate, and a solver that still cannot map an array names the limit.
