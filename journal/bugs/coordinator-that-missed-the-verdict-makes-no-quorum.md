@@ -17,4 +17,4 @@ Letting the running one prevail was turned down: it goes on witnessing ages with
 `test_one_that_missed_the_verdict_and_went_on_alone_gives_way` and `NewerDisks` guard the other side.
 
 **Cost.** `disk.json` has two more members, which earlier releases ignore. A disk that was stopped before another had greeted it in
-the quorum still waits, and now says that the running one must be started again.
+the quorum still waited, which [a later rule](../doubted-disks.md) ended.

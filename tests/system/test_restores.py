@@ -1,12 +1,13 @@
 """Backups, sole survivors and folders that are put back, as docs/coordinators.md has them."""
 
 import json
+import os
 import shutil
 import signal
 
 import pytest
 
-from cluster import holds_for, millrace, wait_until
+from cluster import holds_for, living_processes, millrace, wait_until
 from nodes import Nodes
 
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
@@ -48,7 +49,7 @@ def is_doubted(nodes, name):
     return json.loads((nodes.data(name) / "disk.json").read_text())["doubted"]
 
 
-def accept_a_loss_without_the_survivor(nodes, case):
+def accept_a_loss_without_the_survivor(nodes, case, stop=Nodes.kill):
     """Gives a job that has run since, and its rows."""
     *lost, survivor = nodes.coordinators
     wait_until(lambda: all(age(nodes, name) > 1 for name in nodes.coordinators))
@@ -63,7 +64,7 @@ def accept_a_loss_without_the_survivor(nodes, case):
                            for _, body in nodes.answers()))
     ages = {name: age(nodes, name) for name in nodes.coordinators}
     wait_until(lambda: all(age(nodes, name) > ages[name] + 2 for name in ages))
-    nodes.kill(survivor)
+    stop(nodes, survivor)
     nodes.wait_for_refusal("older than those seen")
     nodes.cluster.command("cluster", "accept-loss")
     wait_until(lambda: not any(is_doubted(nodes, name) for name in lost))
@@ -71,11 +72,31 @@ def accept_a_loss_without_the_survivor(nodes, case):
     return job, nodes.cluster.watch(job)
 
 
-def test_one_that_was_down_as_the_loss_was_accepted_makes_a_quorum(start_cluster, case):
+def stop_before_the_others_hear_of_its_start(nodes, name):
+    """Its etcd makes a quorum with theirs, while they themselves stand still."""
+    others = [node for node in nodes.coordinators if node != name]
+    nodes.kill(name)
+    log = nodes.cluster.folder / "logs" / f"{name}.log"
+    starts = log.read_text().count("etcd is running")
+    nodes.start(name)
+    wait_until(lambda: any("--name=" + name in words for _, words in living_processes()
+                           if str(nodes.data(name)) in words))
+    for group in nodes.groups(*others):
+        os.kill(group, signal.SIGSTOP)
+    wait_until(lambda: log.read_text().count("etcd is running") > starts)
+    began = age(nodes, name)
+    wait_until(lambda: age(nodes, name) > began)
+    nodes.kill(name)
+    nodes.signal(signal.SIGCONT, *others)
+
+
+@pytest.mark.parametrize("stop", [Nodes.kill, stop_before_the_others_hear_of_its_start],
+                         ids=["known to them", "just started"])
+def test_one_that_was_down_as_the_loss_was_accepted_makes_a_quorum(start_cluster, case, stop):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         first, _, absent = nodes.coordinators
-        job, rows = accept_a_loss_without_the_survivor(nodes, case)
+        job, rows = accept_a_loss_without_the_survivor(nodes, case, stop)
         nodes.kill(first)
         wait_until(lambda: all("no quorum" in str(body) for _, body in nodes.answers()))
         nodes.start(absent)
@@ -201,8 +222,14 @@ def test_a_sole_survivor_goes_on_though_both_lost_ones_have_new_addresses(
             shutil.rmtree(nodes.data(name))
         for name, address in moved.items():
             millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
+        logs = {path.name: path.read_bytes().rstrip(b"\0")
+                for path in nodes.data(survivor).glob("etcd/member/wal/*.wal")}
         nodes.start_from_sole_survivor(survivor, *nodes.workers)
         nodes.wait_for_all()
+        (copy,) = nodes.data(survivor).glob("set-aside/*")  # from before etcd rewrote them
+        assert logs and (copy / "disk.json").exists() and (copy / "etcd/member/snap/db").exists()
+        for name, before in logs.items():
+            assert (copy / "etcd/member/wal" / name).read_bytes().startswith(before)
         nodes.kill(survivor)
         assert cluster.watch(job) == rows
 

@@ -7,12 +7,13 @@ read still can, with the same bits, and all else is made again, or the job says 
 import contextlib
 import shutil
 import socket
+import subprocess
 
 import numpy as np
 import pytest
 
 from archives import INTERRUPTED, as_if_in_place, opened
-from cluster import PORT_CLAIMS, Cluster, millrace, read_rows, wait_until
+from cluster import PORT_CLAIMS, Cluster, background, millrace, read_rows, wait_until
 from interruptions import SAFE_STEP, SURVIVORS, WEAK_STEP, finish, is_doubted, submit
 from nodes import Nodes
 from test_stored_data import assert_holds
@@ -187,7 +188,14 @@ def test_doubted_disks_give_way_to_newer_ones_that_are_put_back(scene_of_three, 
 
 
 def test_a_doubted_disk_learns_that_its_loss_was_accepted(scene_of_three, tmp_path):
-    assert_goes_on_from_the_older_records(scene_of_three("verdict").up(), tmp_path)
+    cluster = scene_of_three("verdict")
+    with contextlib.ExitStack() as stack:
+        for name in "coordinator-2", "coordinator-3", "worker-1", "worker-2":
+            stack.enter_context(background(
+                name.partition("-")[0], "--data", cluster.folder / "nodes" / name, "--name", name,
+                "--cluster", cluster.folder, stderr=subprocess.DEVNULL))
+        wait_until(lambda: cluster.command("status", 1, status=None).returncode == 0)
+    assert_goes_on_from_the_older_records(cluster.up(), tmp_path)
 
 
 def test_half_done_transfers_are_finished(scene, tmp_path):

@@ -391,16 +391,6 @@ TEST(Seals, AStoreWithoutThemIsGivenThemEvenIfThatIsInterrupted) {
   }
 }
 
-TEST(NewerDisks, AreNotThoseThatWereVouchedForInTheSameDoubt) {
-  const auto has_missed = [](Index doubt, const DiskRecord& other) {
-    return has_missed_verdict("a", {{"a", {.doubted = true, .doubt = doubt}}, {"b", other}});
-  };
-  EXPECT_TRUE(has_missed(7, {.shared_doubts = {{"a", 7}}}));
-  EXPECT_FALSE(has_missed(8, {.shared_doubts = {{"a", 7}}}));
-  EXPECT_FALSE(has_missed(7, {.doubted = true, .shared_doubts = {{"a", 7}}}));
-  EXPECT_FALSE(has_missed(0, {}));
-}
-
 TEST(NewerDisks, AreThoseThatHaveSeenAllThatWasVouchedForOrAMajority) {
   const DiskRecord survivor{.age = 500, .doubted = true, .vouched_age = 100};
   const DiskRecord emptied{.age = 500, .doubted = true};

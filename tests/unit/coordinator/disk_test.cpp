@@ -32,5 +32,22 @@ TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) { expect_a_copy_to_be_
 
 TEST(Disk, SoIsOneThatIsPutBackBesideItsStamp) { expect_a_copy_to_be_known(true); }
 
+TEST(Disk, ACopyThatIsSetAsideIsAWholeDataFolderDespiteAnEarlierTry) {
+  const TemporaryFolder folder;
+  const Site site{.data_folder = folder.path()};
+  const Path log = "etcd/member/wal/0.wal", aside = folder.path() / "set-aside/000001";
+  for (const Path& file : {log, Path("files/rows"), Path("etcd.copy/member/half")}) {
+    create_folders((folder.path() / file).parent_path());
+    write_file_durably(folder.path() / file, bytes_of(file.string()));
+  }
+  write_disk_record(site, {.age = 7});
+  set_copy_aside(site);
+  File(folder.path() / log, O_WRONLY).write_at(0, bytes_of(std::string("rewritten")));
+  EXPECT_EQ(read_file(aside / log), log.string());
+  EXPECT_EQ(read_file(aside / "files/rows"), "files/rows");
+  EXPECT_EQ(read_disk_record({.data_folder = aside}).value().age, 7);
+  EXPECT_FALSE(std::filesystem::exists(aside / "etcd/member/half"));
+}
+
 }  // namespace
 }  // namespace millrace::coordinator

@@ -23,6 +23,7 @@ constexpr std::uintmax_t kEtcdLogBytes = 66'000'000;
 
 Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
 Path next_record_file(const Site& site) { return site.data_folder / "disk.json.next"; }
+Path unfinished_copy(const Site& site) { return site.data_folder / "etcd.copy"; }
 Path aside_folder(const Site& site) { return site.data_folder / "set-aside"; }
 
 std::string checksum_of(Json record) {
@@ -88,16 +89,43 @@ bool has_record_of_a_copy(const Site& site) {
   }
 }
 
+// In 0.3.0 a doubted disk had only its own name for the doubt, which the others stored.
+void turn_doubts_into_spells(DiskRecord& record) {
+  for (const auto& [name, doubt] : std::exchange(record.shared_doubts, {}))
+    record.spells.insert(doubt);
+  if (record.doubt == 0) return;
+  record.spells.insert(record.doubt);
+  record.shared_doubts[record.owner] = record.doubt;
+}
+
 // The oldest first.
 std::set<Path> folders_set_aside(const Site& site) {
   std::error_code absent;
   return {fs::directory_iterator(aside_folder(site), absent), fs::directory_iterator()};
 }
 
+void move_aside(const Site& site, const Path& etcd_data) {
+  const std::set<Path> earlier = folders_set_aside(site);
+  const Index last = earlier.empty() ? 0 : std::atoll(earlier.rbegin()->filename().c_str());
+  const Path aside = aside_folder(site) / fmt::format("{:06}", last + 1);
+  create_folders(aside / kFilesFolder);
+  write_file_durably(aside / record_file(site).filename(), bytes_of(read_file(record_file(site))));
+  for (const auto& file : fs::directory_iterator(site.data_folder / kFilesFolder)) {
+    const Path link = aside / kFilesFolder / file.path().filename();
+    std::error_code failed;
+    fs::create_hard_link(file, link, failed);
+    if (failed && fs::exists(file)) fs::copy_file(file, link);
+  }
+  sync_folder(aside / kFilesFolder);
+  fs::rename(etcd_data, aside / etcd_folder(site).filename());
+  for (const Path& folder : {aside, site.data_folder}) sync_folder(folder);
+  spdlog::warn("this coordinator's records have been set aside in {}", aside.string());
+}
+
 }  // namespace
 
-MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, shared_doubts,
-              vouched_age, stamp)
+MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
+              shared_doubts, vouched_age, stamp)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -111,6 +139,7 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
     fail<BadInput>("{} was written by a newer millrace", file.string());
   stored.emplace("vouched_age", stored.at("age"));
   auto record = stored.get<DiskRecord>();
+  if (!stored.contains("spells")) turn_doubts_into_spells(record);
   // Earlier releases made no stamp, and a copy of a running coordinator has the present one.
   if (is_younger_than_its_contents(file, stored.value("born", Index{0})))
     record.stamp = kStampOfACopy;
@@ -147,14 +176,6 @@ void remove_stamps_but(const Site& site, Index kept) {
   sync_folder(site.data_folder);
 }
 
-bool has_missed_verdict(const std::string& name, const std::map<std::string, DiskRecord>& disks) {
-  const DiskRecord& disk = disks.at(name);
-  return disk.doubted && disk.doubt != 0 && std::ranges::any_of(disks, [&](const auto& other) {
-           const auto& shared = other.second.shared_doubts;
-           return !other.second.doubted && shared.contains(name) && shared.at(name) == disk.doubt;
-         });
-}
-
 std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
                                      Index majority) {
   if (std::ranges::none_of(disks, [](const auto& disk) { return disk.second.doubted; })) return {};
@@ -185,22 +206,29 @@ std::optional<std::string> lack_of_room(const Site& site) {
 }
 
 void set_aside(const Site& site) {
-  if (!fs::exists(etcd_folder(site) / "member" / "wal")) return;
-  const std::set<Path> earlier = folders_set_aside(site);
-  const Index last = earlier.empty() ? 0 : std::atoll(earlier.rbegin()->filename().c_str());
-  const Path aside = aside_folder(site) / fmt::format("{:06}", last + 1);
-  create_folders(aside / kFilesFolder);
-  write_file_durably(aside / record_file(site).filename(), bytes_of(read_file(record_file(site))));
-  for (const auto& file : fs::directory_iterator(site.data_folder / kFilesFolder)) {
-    const Path link = aside / kFilesFolder / file.path().filename();
-    std::error_code failed;
-    fs::create_hard_link(file, link, failed);
-    if (failed && fs::exists(file)) fs::copy_file(file, link);
-  }
-  sync_folder(aside / kFilesFolder);
-  fs::rename(etcd_folder(site), aside / etcd_folder(site).filename());
-  for (const Path& folder : {aside, site.data_folder}) sync_folder(folder);
-  spdlog::warn("this coordinator's records have been set aside in {}", aside.string());
+  if (fs::exists(etcd_folder(site) / "member" / "wal")) move_aside(site, etcd_folder(site));
+}
+
+// It is moved aside only once it is whole, so that a crash leaves no part that passes for a copy.
+void set_copy_aside(const Site& site) {
+  const Path copy = unfinished_copy(site);
+  fs::remove_all(copy);
+  fs::copy(etcd_folder(site), copy, fs::copy_options::recursive);
+  for (const auto& entry : fs::recursive_directory_iterator(copy))
+    File(entry.path(), O_RDONLY).sync();
+  sync_folder(copy);
+  move_aside(site, copy);
+}
+
+std::optional<std::string> lack_of_room_for_copy(const Site& site) {
+  fs::remove_all(unfinished_copy(site));
+  std::uintmax_t needed = 2 * kEtcdLogBytes;  // its last log is written anew, and another begun
+  for (const auto& entry : fs::recursive_directory_iterator(etcd_folder(site)))
+    if (entry.is_regular_file()) needed += entry.file_size();
+  const std::uintmax_t room = fs::space(site.data_folder).available;
+  if (room >= needed) return std::nullopt;
+  return fmt::format("{} MB are free on its disk, and it needs {}", room / 1'000'000,
+                     needed / 1'000'000);
 }
 
 void thin_set_aside(const Site& site) {

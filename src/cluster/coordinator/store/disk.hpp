@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,9 +21,11 @@ struct DiskRecord {
   bool joining = false;  // its etcd data, if any, is of a learner that has not caught up
   // Its records are a sole survivor's, or workers have refuted them, and none has vouched since.
   bool doubted = false;
-  // Names one spell of doubt in one quorum, at random. 0 until it has been in that quorum.
+  // Its present spell, as doubts.hpp has it, by which others name a doubt that they share with it.
+  // 0 while the disk is empty.
   Index doubt = 0;
-  std::map<std::string, Index> shared_doubts;  // of the others, while it was doubted with them
+  std::set<Index> spells;                      // the latest that its records descend from
+  std::map<std::string, Index> shared_doubts;  // the others' spells; empty unless it is doubted
   Index vouched_age = 0;                       // its last age at which workers stood by its records
   Index stamp = 0;                             // of the folder in which they last did
   bool operator==(const DiskRecord&) const = default;
@@ -43,9 +46,6 @@ bool is_a_copy(const Site& site, const DiskRecord& record);
 Index add_stamp(const Site& site, Index beside);
 void remove_stamps_but(const Site& site, Index kept);
 
-// Whether the records that this disk is doubted for have since been vouched for on another.
-bool has_missed_verdict(const std::string& name, const std::map<std::string, DiskRecord>& disks);
-
 // Doubted disks go on ageing, so ages alone would take the newer folders for old ones when they are
 // put back. Of `disks`, by name, these are the ones that the doubted must give way to: a majority,
 // or else one that has seen all that was ever vouched for on the doubted. Empty if there are none.
@@ -57,6 +57,10 @@ std::optional<std::string> lack_of_room(const Site& site);
 
 // Moves the etcd data into a new folder under set-aside/, which is a whole data folder.
 void set_aside(const Site& site);
+// The same with a copy, for etcd data that is about to be rewritten. etcd must have stopped.
+void set_copy_aside(const Site& site);
+// Nothing if there is room for that copy, and for etcd to go on beside it.
+std::optional<std::string> lack_of_room_for_copy(const Site& site);
 // For when workers have vouched for other records. It keeps the newest one, if there is room.
 void thin_set_aside(const Site& site);
 

@@ -27,11 +27,10 @@ constexpr double kQuickeningSeconds = 2;
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
 
 // One that was down at the verdict merely lags, unless it is to go on by itself.
-std::map<std::string, DiskRecord> disks_after_verdicts(
-    const std::map<std::string, Greeting>& greetings) {
-  std::map<std::string, DiskRecord> stored;
+Disks disks_after_verdicts(const std::map<std::string, Greeting>& greetings) {
+  Disks stored;
   for (const auto& [name, greeting] : greetings) stored[name] = greeting.disk;
-  std::map<std::string, DiskRecord> disks = stored;
+  Disks disks = stored;
   for (const auto& [name, greeting] : greetings)
     if (!greeting.sole_survivor && has_missed_verdict(name, stored)) disks[name].doubted = false;
   return disks;
@@ -111,8 +110,9 @@ void EtcdMember::require_viable() const {
         "etcd needs file locks, and the file system of {} has none; use a folder on a local disk, "
         "and export to this one",
         site_.data_folder.string());
-  fail("etcd keeps stopping; {}",
-       lack_of_room(site_).value_or(fmt::format("{} says why", etcd_log(site_).string())));
+  fail("etcd keeps stopping; {}{}",
+       lack_of_room(site_).value_or(fmt::format("{} says why", etcd_log(site_).string())),
+       note_on_address_space());
 }
 
 // Neither being killed, nor a full disk, nor a port that is taken says anything against its data.
@@ -128,8 +128,8 @@ Seconds EtcdMember::note_exit(int status) {
     early_exits_ = 0;
     return Seconds(kHeldBackSeconds);
   }
-  set_obstacle(fmt::format("this coordinator's etcd stopped with status {}; see {}", status,
-                           etcd_log(site_).string()));
+  set_obstacle(fmt::format("this coordinator's etcd stopped with status {}; see {}{}", status,
+                           etcd_log(site_).string(), note_on_address_space()));
   const bool early = monotonic_seconds() - started_ < kEarlyExitSeconds && status != 128 + SIGKILL;
   early_exits_ = early ? early_exits_ + 1 : 0;
   suspect_exits_ = early && are_etcd_ports_free(site_) ? suspect_exits_ + 1 : 0;
@@ -265,6 +265,7 @@ void EtcdMember::finish_refilling() {
 void EtcdMember::start() {
   if (site_.alone()) return start_alone();
   const auto resume_or_found = [&] {
+    peers_.start_beside_others();
     process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found, slowness_);
     voting_ = false;
     set_obstacle(std::string(kNoQuorum));
@@ -326,7 +327,7 @@ bool EtcdMember::is_replaced() {
 bool EtcdMember::awaits_newer_disks() {
   std::map<std::string, Greeting> greetings = peers_.answering();
   greetings[site_.own.name] = peers_.own();
-  const std::map<std::string, DiskRecord> disks = disks_after_verdicts(greetings);
+  const Disks disks = disks_after_verdicts(greetings);
   const DiskRecord& own = disks.at(site_.own.name);
   if (peers_.own().disk.doubted && !own.doubted) peers_.lift_doubt();
   const std::vector<std::string> newer = newer_disks(disks, site_.majority());
@@ -426,8 +427,12 @@ void EtcdMember::drop_others_if_none_can_vote() {
   if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
       voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster), others))
     return;
+  if (const auto lack = lack_of_room_for_copy(site_))
+    return set_obstacle(
+        "the sole survivor waits for room to copy its records before it goes on alone: " + *lack);
   set_obstacle("the lost coordinators have moved, so the sole survivor begins a quorum by itself");
   process_.reset();
+  set_copy_aside(site_);  // the only records that are left are about to be rewritten
   commit_whole_wal(site_);
   peers_.set_doubted();
   started_ = monotonic_seconds();

@@ -21,12 +21,6 @@ constexpr double kUsualWriteSeconds = 0.4;
 // Never 0.
 Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12) + 1; }
 
-// For records that no longer go on from those that the disk shared with the others.
-void forget_doubts(DiskRecord& record) {
-  record.doubt = 0;
-  record.shared_doubts.clear();
-}
-
 }  // namespace
 
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
@@ -78,6 +72,11 @@ Peers::Peers(const Site& site)
     fail<BadInput>("{} belongs to {}, and this is {}; give it a folder of its own",
                    site.data_folder.string(), own_.disk.owner, owner);
   own_.is_copy = is_a_copy(site, own_.disk);
+  // Before anybody can ask. If the disk is full, the next write that succeeds stores it.
+  if (!site.alone() && own_.disk.age > 0) {
+    begin_spell(own_.disk);
+    try_disk();
+  }
 
   for (const auto& other : site.others()) {
     HttpsClient& client = clients_.emplace_back(other.api, site.cluster, peer_token(site.cluster));
@@ -184,6 +183,14 @@ bool Peers::needs_workers() const {
          !own().sole_survivor;
 }
 
+// A sole survivor's spells are of no account until it has broken with the disks that are lost.
+Disks Peers::disks_in_quorum() const {
+  Disks disks;
+  for (const auto& [name, other] : answering())
+    if (other.ready && !other.sole_survivor) disks[name] = other.disk;
+  return disks;
+}
+
 bool Peers::has_witnesses() const {
   Index workers = own().disk.workers;
   for (const auto& [name, greeting] : answering())
@@ -217,25 +224,34 @@ void Peers::grow_older() {
 void Peers::begin_joining() {
   DiskRecord record = own().disk;
   record.joining = true;
-  forget_doubts(record);
+  begin_first_spell(record);
   record.doubted = count([](const Greeting& other) {
                      return other.ready && (other.disk.doubted || other.sole_survivor);
                    }) > 0;
   if (record.doubted && count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
+  note_quorum(record, disks_in_quorum());
   store(std::move(record));
 }
 
 void Peers::set_doubted() {
   DiskRecord record = own().disk;
   record.doubted = true;
-  forget_doubts(record);
+  begin_first_spell(record);
+  store(std::move(record));
+}
+
+void Peers::start_beside_others() {
+  Disks others;
+  for (const auto& [name, other] : answering()) others[name] = other.disk;
+  DiskRecord record = own().disk;
+  note_start_beside(record, others);
   if (record != own().disk) store(std::move(record));
 }
 
 void Peers::lift_doubt() {
   DiskRecord record = own().disk;
   record.doubted = false;
-  record.doubt = 0;
+  record.shared_doubts.clear();
   store(std::move(record));
 }
 
@@ -244,6 +260,7 @@ void Peers::take_lost_place() {
   DiskRecord record = own().disk;
   record.doubted = true;
   record.age = age_witnessed() + kLeap;
+  begin_first_spell(record);
   if (count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
   store(std::move(record));
 }
@@ -253,18 +270,11 @@ void Peers::follow_verdict() {
   if (!self.ready) return;
   DiskRecord record = self.disk;
   record.doubted = self.refuted.value_or(record.doubted);
-  for (const auto& [name, other] : answering()) {
-    if (!other.ready) continue;
-    record.doubted = other.refuted.value_or(record.doubted);
-    if (self.disk.doubted && other.disk.doubt != 0) record.shared_doubts[name] = other.disk.doubt;
-  }
-  // Anew at each start, for it may be a backup that now goes another way.
-  if (!record.doubted)
-    record.doubt = 0;
-  else if (record.doubt == 0 || !has_named_doubt_)
-    record.doubt = random_name();
+  for (const auto& [name, other] : answering())
+    if (other.ready) record.doubted = other.refuted.value_or(record.doubted);
+  if (!site_.alone() && record.doubt == 0) begin_spell(record);  // of a new cluster
+  note_quorum(record, disks_in_quorum());
   if (record != self.disk) store(record);
-  has_named_doubt_ = true;
   if (self.unvouched || record.doubted || is_overwritten_) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.
   // Also once `chmod` or the like has touched it.

@@ -12,7 +12,7 @@
 
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/https_client.hpp"
-#include "cluster/coordinator/store/disk.hpp"
+#include "cluster/coordinator/store/doubts.hpp"
 #include "cluster/coordinator/store/witnesses.hpp"
 
 namespace millrace::coordinator {
@@ -103,6 +103,8 @@ class Peers {
   // Both this and take_lost_place make the disk a copy if it takes the doubted records of one.
   void begin_joining();
   void set_doubted();
+  // Just before its etcd starts with the records that it has.
+  void start_beside_others();
   // For a disk that has_missed_verdict.
   void lift_doubt();
   // For an empty disk that a sole survivor has called. Its age leaps beyond the lost disk's.
@@ -122,6 +124,7 @@ class Peers {
 
   Seconds greet(const std::string& name, HttpsClient& client);
   bool needs_workers() const;
+  Disks disks_in_quorum() const;
   // Gives the time, from which a disk that hangs is timed.
   double begin_writing();
   void store(DiskRecord record);
@@ -132,7 +135,6 @@ class Peers {
   std::array<double, 3> write_seconds_{};
   std::optional<double> writing_since_;
   bool has_stamped_ = false;
-  bool has_named_doubt_ = false;
   bool is_overwritten_ = false;  // its folder, by a copy, while this process was running
   std::map<std::string, Answer> heard_;
   Witnesses witnesses_;
