@@ -1,7 +1,7 @@
 #include "cluster/coordinator/store/doubts.hpp"
 
+#include <algorithm>
 #include <atomic>
-#include <ranges>
 
 #include "base/clock.hpp"
 
@@ -18,8 +18,9 @@ void forget_oldest_spells(DiskRecord& record) {
 }
 
 bool descends_from_its_quorum(const DiskRecord& other, const DiskRecord& doubted) {
-  return std::ranges::any_of(doubted.shared_doubts | std::views::values,
-                             [&](const Index spell) { return other.spells.contains(spell); });
+  return std::ranges::any_of(doubted.shared_doubts, [&](const auto& shared) {
+    return other.spells.contains(shared.second);
+  });
 }
 
 }  // namespace
@@ -56,9 +57,8 @@ void note_start_beside(DiskRecord& record, const Disks& others) {
 
 bool has_missed_verdict(const std::string& name, const Disks& disks) {
   const DiskRecord& disk = disks.at(name);
-  return disk.doubted &&
-         std::ranges::any_of(disks | std::views::values, [&](const DiskRecord& other) {
-           return !other.doubted && descends_from_its_quorum(other, disk);
+  return disk.doubted && std::ranges::any_of(disks, [&](const auto& other) {
+           return !other.second.doubted && descends_from_its_quorum(other.second, disk);
          });
 }
 
