@@ -10,7 +10,8 @@
 wraps round, and it then maps only what the database takes: 1.4 to 1.5 GB in all. A real quota also starts (1.3 GB with the
 least), but I turned it down: once reached, its alarm is stored and refuses every change, even after the limit is lifted. The
 wrap is no documented feature, and only 3.4.23 was run, so a test holds it. Under 2 GB the command refuses at once; left to
-etcd, 1 GB took 107 s to fail.
+etcd, 1 GB took 107 s to fail. That quick refusal showed another fault: a coordinator that ended before the workers were launched
+was reaped unseen, and `run` waited 180 s for it, in 4 tries of 6 on a busy machine. A process that is gone now counts as ended.
 
 millrace's own processes then use one heap, since the C library reserves 64 MB for each thread's. A solver still maps much that it
 never touches: for a pencil planned at 422 MB, 790 MB on 3 threads and 3,150 MB on 32, which is 80 MB a thread. So a worker

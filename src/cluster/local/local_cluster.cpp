@@ -250,7 +250,8 @@ void LocalCluster::await(std::vector<Starting>& started,
     check_();
     const double waited = monotonic_seconds() - start;
     for (Starting& node : started) {
-      if (::waitpid(node.pid, nullptr, WNOHANG) != node.pid) continue;
+      // One that ended at once may have been reaped already, with the nodes that were dying.
+      if (::waitpid(node.pid, nullptr, WNOHANG) == 0) continue;
       if (waited > kDyingSeconds)
         fail("{} stopped as it started. {} ends with: {}", node.name, node.launch.log.string(),
              last_line_of(node.launch.log));
