@@ -161,13 +161,15 @@ void Run::collect_rows() {
 void Run::verify_constants() const {
   const Profile::Phase phase(team_.profile, "checks");
   verify_tables();
-  if (observers_.settings() != settings_) throw WrongBits("the case's settings");
+  if (observers_.settings() != settings_ || simulation_.settings() != settings_)
+    throw WrongBits("the case's settings");
 }
 
 // A flip stays, so this also vouches for whatever has been computed or copied from the state.
 void Run::verify_everything() {
   const Profile::Phase phase(team_.profile, "checks");
   verify_constants();
+  simulation_.verify();
   observers_.verify();
 }
 

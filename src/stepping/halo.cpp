@@ -45,8 +45,12 @@ Halo<Real>::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
       in(halo, from, {x, z}, true) {}
 
 template <class Real>
-Halo<Real>::Halo(const Block& block, Index depth, const Case& settings)
-    : block_(block), settings_(settings), depth_(depth), kinds_(advanced_fields(settings)) {
+Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingSums<Real>& sums)
+    : block_(block),
+      settings_(settings),
+      all_sums_(sums),
+      depth_(depth),
+      kinds_(advanced_fields(settings)) {
   kinds_.insert(kinds_.begin() + kComponents, pressure_field(settings));
   roundings_ = ghost_roundings<Real>(settings, block.team.layout, kinds_);
   Team& team = block.team;
@@ -80,6 +84,14 @@ void Halo<Real>::set_inherited(bool inherited) {
       stream->plan = GhostPlan(stream->boxes, stream->side, roundings_, kVectorValues<Real>);
 }
 
+template <class Real>
+Box Halo<Real>::filled(std::optional<int> face) const {
+  const auto along = [&](Range own, int axis) {
+    return Range{own.begin - depth_, own.end + depth_ + (face == axis ? 1 : 0)};
+  };
+  return {block_.box.y, along(block_.box.z, kW), along(block_.box.x, kU)};
+}
+
 // The ghosts on one side, or else the cells that are ghosts of the neighbour there.
 template <class Real>
 std::vector<Box> Halo<Real>::boxes_towards(Index x, Index z, bool ghosts) const {
@@ -111,7 +123,8 @@ template <class Real>
 void Halo<Real>::add_plane(const HaloFields<Real>& fields, Index j, int thread) {
   const Spacing below = spacing_below(j);
   for (Neighbour& neighbour : neighbours_) neighbour.out.coders[thread].encode(fields, j, below);
-  for (Index field = 0; field < count(); ++field) wrap_uncut(fields, field, j, block_.box);
+  for (Index field = 0; field < count(); ++field)
+    sums_[field]->take_rims(j, wrap_uncut(fields, field, j, block_.box));
 }
 
 template <class Real>
@@ -184,7 +197,7 @@ void Halo<Real>::unpack(const HaloFields<Real>& fields, Index arrival, int threa
     for (Stream* stream : std::span(streams).first(together)) {
       stream->coders[thread].decode(fields, j, below);
       for (Index field = 0; field < count(); ++field)
-        wrap_uncut(fields, field, j, stream->boxes[field]);
+        sums_[field]->add_rims(j, wrap_uncut(fields, field, j, stream->boxes[field]));
     }
   }
 }
@@ -192,8 +205,7 @@ void Halo<Real>::unpack(const HaloFields<Real>& fields, Index arrival, int threa
 // Along an axis that is not cut, a block is its own neighbour, and may be thinner than its halo.
 // Each ghost is copied from one period nearer, which is a cell of the block or an earlier ghost.
 template <class Real>
-void Halo<Real>::wrap_uncut(const HaloFields<Real>& fields, Index field, Index j,
-                            Box filled) const {
+Box Halo<Real>::wrap_uncut(const HaloFields<Real>& fields, Index field, Index j, Box filled) const {
   const Layout& layout = block_.team.layout;
   const BasicView<Real>& view = fields[field];
   if (layout.in_x() == 1) {
@@ -206,13 +218,14 @@ void Halo<Real>::wrap_uncut(const HaloFields<Real>& fields, Index field, Index j
     }
     filled.x = {-depth_, nx + far};
   }
-  if (layout.in_z() > 1) return;
+  if (layout.in_z() > 1) return filled;
   const Index nz = block_.grid.nz;
   const auto copy_row = [&](Index from, Index to) {
     std::copy_n(&view(j, from, filled.x.begin), filled.x.size(), &view(j, to, filled.x.begin));
   };
   for (Index k = 1; k <= depth_; ++k) copy_row(nz - k, -k);
   for (Index k = 0; k < far_depth(field, kW); ++k) copy_row(k, nz + k);
+  return {filled.y, {-depth_, nz + far_depth(field, kW)}, filled.x};
 }
 
 MILLRACE_IN_BOTH_PRECISIONS(halo_fields);

@@ -6,7 +6,7 @@
 
 #include "kernels/coding/ghost_coding.hpp"
 #include "physics/fields.hpp"
-#include "stepping/block.hpp"
+#include "stepping/array_sums.hpp"
 
 namespace millrace::inline stepping {
 
@@ -19,15 +19,20 @@ HaloFields<Real> halo_fields(const FieldsOf<Real>& fields, const BasicView<Real>
 
 // A field gets `depth` layers of ghosts on every side, corners included, and one more on the far
 // side of the axis across which it sits on faces. Ghosts from another block are rounded, as
-// kernels/coding/ghost_coding.hpp says. Every rank makes the same calls.
+// kernels/coding/ghost_coding.hpp says. The rims of `sums` follow what it writes. Every rank makes
+// the same calls.
 template <class Real>
 class Halo {
  public:
-  Halo(const Block& block, Index depth, const Case& settings);
+  Halo(const Block& block, Index depth, const Case& settings, RestingSums<Real>& sums);
+
+  // The cells of a field that sits on these faces, with its ghosts in x and z.
+  Box filled(std::optional<int> face) const;
 
   // Calls prepare(j), from any thread, just before plane j is read, and so codes it from the cache.
   template <class Prepare>
   void send(const HaloFields<Real>& fields, const Prepare& prepare) {
+    for (Index field = 0; field < count(); ++field) sums_[field] = &all_sums_.of(fields[field]);
     for (Neighbour& neighbour : neighbours_) neighbour.planes_awaited = block_.box.y.size();
     block_.team.threads.for_each(chunks_, [&](Index chunk, int thread) {
       const Range y = block_.box.y.part(chunk, chunks_);
@@ -88,11 +93,14 @@ class Halo {
   void send_messages(Index chunk, int thread);
   void send_held();
   void unpack(const HaloFields<Real>& fields, Index arrival, int thread) const;
-  void wrap_uncut(const HaloFields<Real>& fields, Index field, Index j, Box filled) const;
+  // Returns `filled`, with what it has added.
+  Box wrap_uncut(const HaloFields<Real>& fields, Index field, Index j, Box filled) const;
   Spacing spacing_below(Index j) const { return {block_.grid, std::max<Index>(j - 1, 0)}; }
 
   const Block& block_;
   const Case& settings_;
+  RestingSums<Real>& all_sums_;
+  std::array<ArraySums<Real>*, std::tuple_size_v<HaloFields<Real>>> sums_{};  // of the last `send`
   Index depth_;
   Index chunks_;
   std::vector<FieldKind> kinds_;

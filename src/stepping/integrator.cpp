@@ -22,6 +22,37 @@ template <class Real>
 Integrator<Real>::Integrator(Case given, Team& team)
     : settings(std::move(given)), block(settings.grid, team) {
   rows_.reserve(8);
+  for (const SplitFields<Real>* level : {&now_, &other_, &third_, &fourth_})
+    for (std::size_t n = 0; n < kinds.size() && level->fluctuations[n].first != nullptr; ++n)
+      stepper_.keep_sums(level->fluctuations[n], kinds[n], false);
+  for (const BasicView<Real>& pressure : {pressures_.p, pressures_.p_before})
+    stepper_.keep_sums(pressure, pressure_field(settings), true);
+  seal();
+}
+
+template <class Real>
+std::uint64_t Integrator<Real>::digest() const {
+  std::uint64_t hash = hydrostatic_.digest(measured_ ? 1 : 0);
+  const auto add = [&](const auto& value) {
+    hash = checksum(bytes_of(std::span(&value, 1)), hash);
+  };
+  add(history_);
+  add(pressure_times_);
+  add(peaks_);
+  add(step_size_);
+  for (const auto& row : rows_) add(row);
+  return hash;
+}
+
+template <class Real>
+void Integrator<Real>::check_seal() const {
+  if (digest() != sealed_) throw WrongBits("the history of the steps");
+}
+
+template <class Real>
+void Integrator<Real>::verify() const {
+  check_seal();
+  if (history_.next_dt != 0) stepper_.verify(now_, pressures_);  // or else a start has failed
 }
 
 template <class Real>
@@ -39,6 +70,7 @@ SplitFields<Real> Integrator<Real>::new_fields(bool needed) {
 
 template <class Real>
 int Integrator<Real>::advance(int signal, std::optional<double> size, bool watched) {
+  check_seal();
   signal_out_ = signal;
   pressure_times_ = history_.pressure_times(block.team.layout.scheme);
   if (!shown_.of(history_.step + 1) && std::exchange(history_.inherited, 0) != 0)
@@ -53,6 +85,7 @@ int Integrator<Real>::advance(int signal, std::optional<double> size, bool watch
   history_.noise = dt * peaks_.divergence;
   measured_ = false;
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
+  seal();
   if (watched) stepper_.await_ghosts();
   return signal_in_;
 }
@@ -69,7 +102,7 @@ bool Integrator<Real>::step_one_solve(double dt) {
   const PressureGuess mean = pressure_times_.extrapolate(dt / 2);
   if (!predict(tasks, now_, now_, {other_, dt, mean}, dt)) return false;
 
-  history_.mean_force = history_.force_at(mean) + stepper_.correct();
+  history_.mean_force = history_.force_at(mean) + correct();
   take_pressure(history_.mean_force);
   std::swap(now_, other_);
   return true;
@@ -89,7 +122,7 @@ bool Integrator<Real>::step_rk3(double dt) {
       pressure_times_.older = pressure_times_.newer;  // those of a dropped step give no slope
       return false;
     }
-    take_pressure(task.force + stepper_.correct());
+    take_pressure(task.force + correct());
     pressure_times_ = {time, pressure_times_.newer};
     mean_force += task.stage.share * history_.force;
   }
@@ -105,20 +138,45 @@ void Integrator<Real>::take_pressure(double force) {
   history_.force_before = std::exchange(history_.force, force);
 }
 
+// A sweep that asks for a shorter step is made twice. If a passing fault had spoilt the first, a
+// shorter step would hide it, and go on with other bits.
 template <class Real>
 bool Integrator<Real>::predict(std::span<const StageTask> stages, const SplitFields<Real>& older,
                                const SplitFields<Real>& from, const Projection<Real>& projection,
                                double dt) {
-  const SweepPlan plan{stages, history_.time, !measured_ && !stages.empty()};
-  const SweepTotals& totals =
-      stepper_.predict(plan, older, from, pressures_, projection, dt, signal_out_);
-  signal_in_ = totals.signal;
-  if (plan.measures) take_measures(totals.measures);
-  peaks_ = totals.peaks;
-  if (stages.empty()) peaks_.divergence = 0;
-
   // The build that showed a step may have had wider limits.
-  return step_size_.accepts(peaks_, shown_.of(history_.step + 1) == dt ? dt / 2 : dt);
+  const double judged = shown_.of(history_.step + 1) == dt ? dt / 2 : dt;
+  const auto is_accepted = [&] {
+    const SweepPlan plan{stages, history_.time, !measured_ && !stages.empty()};
+    seal();
+    const SweepTotals& totals =
+        stepper_.predict(plan, older, from, pressures_, projection, dt, signal_out_);
+    check_seal();
+    signal_in_ = totals.signal;
+    if (plan.measures) take_measures(totals.measures);
+    peaks_ = totals.peaks;
+    if (stages.empty()) peaks_.divergence = 0;
+    return step_size_.accepts(peaks_, judged);
+  };
+  if (is_accepted()) return true;
+  if (stages.empty()) return false;
+
+  const DeliveredBits<Real> first = stepper_.delivered();
+  const bool was_finite = std::isfinite(peaks_.speed);
+  const bool accepted = is_accepted();
+  stepper_.verify(from, pressures_);
+  // The bits of values that are not finite depend on what lies beside the cells.
+  if (stepper_.delivered() != first && (was_finite || std::isfinite(peaks_.speed)))
+    throw WrongBits("a step that was made twice");
+  return accepted;
+}
+
+template <class Real>
+double Integrator<Real>::correct() {
+  seal();
+  const double force = stepper_.correct();
+  check_seal();
+  return force;
 }
 
 template <class Real>
@@ -129,7 +187,8 @@ void Integrator<Real>::take_measures(const Measures& measures) {
 }
 
 template <class Real>
-void Integrator<Real>::blow_up(std::string_view what) const {
+void Integrator<Real>::blow_up(std::string_view what) {
+  seal();
   const std::string cause =
       history_.next_dt == 0 ? "the start field holds values that are not finite, or huge"
       : settings.time.dt
@@ -188,16 +247,18 @@ void Integrator<Real>::start(const Start& fill) {
       if (field == kV) std::fill_n(whole.first, whole.stride_y, 0.0);
       if (field >= kComponents) require_range(settings.scalars[field - kComponents], whole);
       split(block, whole, now_.fluctuations[field], now_.means[field]);
+      stepper_.take_sums(now_.fluctuations[field]);
     }
   }
   // A projection would leave nothing of v's mean.
   std::ranges::fill(now_.means[kV].inside(), 0.0);
   for (double& u : now_.means[kU].inside()) u -= settings.flow.frame_velocity;
+  now_.means.seal();
   stepper_.fill_ghosts(now_, pressures_.p, history_.time, false);
   for (int pass = 0; pass < 2; ++pass) {
     predict({}, now_, now_, {other_, 1, kTakeP}, step_size_.longest());
     if (step_size_.is_runaway(peaks_.speed)) blow_up();
-    stepper_.correct();
+    correct();
     std::swap(now_, other_);
   }
   guard_scalars(0);
@@ -205,6 +266,7 @@ void Integrator<Real>::start(const Start& fill) {
   history_.next_dt = shown_.size_for(Step(1), step_size_.first(peaks_));
   find_first_pressure();
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
+  seal();
 }
 
 // From trials of the first stage, which leave the velocity alone. Without a band the first trial is
@@ -216,10 +278,11 @@ void Integrator<Real>::find_first_pressure() {
   for (int trial = 0; trial < kFirstTrials; ++trial) {
     const StageTask task{kStages[0], dt, history_.force, kTakeP, end_of(0, dt)};
     predict({&task, 1}, now_, now_, {other_, task.stage.rate * dt, kTakeP}, dt);
-    take_pressure(task.force + stepper_.correct());
+    take_pressure(task.force + correct());
+    stepper_.await_ghosts();  // the next trial delivers into the same arrays
   }
   history_.force_before = history_.force;
-  copy_overlap(pressures_.p, pressures_.p_before);
+  stepper_.copy(pressures_.p, pressures_.p_before);
   stepper_.fill_ghosts(now_, pressures_.p_before, history_.time);
 }
 
@@ -232,14 +295,20 @@ void Integrator<Real>::restore(ByteView scalars, ArraySource& arrays) {
   rows_taken_ = 0;
   stepper_.set_inherited(history_.inherited != 0);
   if (saved.is_split) {
+    const auto read = [&](std::string_view name, const BasicView<Real>& to, MeanProfile& profile) {
+      arrays.read_split(name, to, profile.inside());
+      stepper_.take_sums(to);
+    };
     for (Index field = 0; field < std::ssize(kinds); ++field)
-      arrays.read_split(kinds[field].name, now_.fluctuations[field], now_.means[field].inside());
-    arrays.read_split(kPressure, pressures_.p, hydrostatic_.inside());
-    arrays.read_split(kPressureBefore, pressures_.p_before, hydrostatic_.inside());
+      read(kinds[field].name, now_.fluctuations[field], now_.means[field]);
+    now_.means.seal();
+    read(kPressure, pressures_.p, hydrostatic_);
+    read(kPressureBefore, pressures_.p_before, hydrostatic_);
     hydrostatic_[settings.grid.ny()] = hydrostatic_[settings.grid.ny() - 1];
   } else {
     split_stored(arrays, saved.has_p_before);
   }
+  seal();
   stepper_.fill_ghosts(now_, pressures_.p, history_.time);
   stepper_.fill_ghosts(now_, pressures_.p_before, history_.time);
 }
@@ -252,41 +321,55 @@ void Integrator<Real>::split_stored(ArraySource& arrays, bool has_p_before) {
   for (Index field = 0; field < std::ssize(kinds); ++field) {
     arrays.read(kinds[field].name, whole);
     split(block, whole, now_.fluctuations[field], now_.means[field]);
+    stepper_.take_sums(now_.fluctuations[field]);
   }
   std::ranges::fill(now_.means[kV].inside(), 0.0);
+  now_.means.seal();
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
   arrays.read(kPressure, whole);
   subtract(block, whole, hydrostatic_, pressures_.p);
+  stepper_.take_sums(pressures_.p);
   if (has_p_before) arrays.read(kPressureBefore, whole);
   subtract(block, whole, hydrostatic_, pressures_.p_before);
+  stepper_.take_sums(pressures_.p_before);
 }
 
 template <class Real>
 void Integrator<Real>::repeat(const ShownSizes& shown) {
+  check_seal();
   shown_ = shown;
   if (history_.next_dt > 0) history_.next_dt = shown_.size_for(history_.step + 1, history_.next_dt);
+  seal();
 }
 
 template <class Real>
 void Integrator<Real>::renumber(Step step, double time) {
+  check_seal();
   history_.step = step;
   history_.time = time;
+  seal();
   stepper_.complete_at_walls(now_, time);
 }
 
 template <class Real>
 void Integrator<Real>::settle() {
-  if (!measured_) take_measures(stepper_.measure(now_, history_.time));
+  if (measured_) return;
+  const Measures measures = stepper_.measure(now_, history_.time);
+  check_seal();
+  take_measures(measures);
+  seal();
 }
 
 template <class Real>
 std::optional<Row> Integrator<Real>::take_row() {
   if (rows_.empty()) return std::nullopt;
+  check_seal();
   auto [row, measures] = rows_[rows_taken_++];
   add_columns(settings, measures, row);
   if (rows_taken_ == rows_.size()) {
     rows_.clear();
     rows_taken_ = 0;
+    seal();
   }
   return row;
 }
@@ -315,6 +398,7 @@ template <class Real>
 SimulationState Integrator<Real>::state() const {
   if (!measured_) throw std::logic_error("a simulation's state is whole only after settle");
   SimulationState state{encode({history_})};
+  check_seal();
   for (Index field = 0; field < std::ssize(kinds); ++field)
     state.arrays.push_back({kinds[field].name, now_.whole(field)});
   const Flow present = flow();

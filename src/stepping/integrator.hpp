@@ -22,6 +22,7 @@ class Integrator {
 
   int advance(int signal, std::optional<double> size, bool watched);
   void settle();
+  void verify() const;
 
   std::optional<Row> take_row();
   Flow flow() const;
@@ -39,14 +40,21 @@ class Integrator {
 
   bool predict(std::span<const StageTask> stages, const SplitFields<Real>& older,
                const SplitFields<Real>& from, const Projection<Real>& projection, double dt);
+  double correct();
   void take_pressure(double force);
   void take_measures(const Measures& measures);
-  [[noreturn]] void blow_up(std::string_view what = "the flow") const;
+  [[noreturn]] void blow_up(std::string_view what = "the flow");
   void require_range(const ScalarSettings& scalar, const ConstView& values) const;
   void guard_scalars(double dt);
   void complete_peaks(double time);
   void find_first_pressure();
   void split_stored(ArraySource& arrays, bool has_p_before);
+
+  // The numbers that carry the run on are sealed whenever it waits, or works on the arrays, and are
+  // checked before they change again.
+  std::uint64_t digest() const;
+  void seal() { sealed_ = digest(); }
+  void check_seal() const;
 
   BasicView<Real> new_array();
   SplitFields<Real> new_fields(bool needed = true);
@@ -78,6 +86,7 @@ class Integrator {
   int signal_in_ = 0;
   std::vector<std::pair<Row, Measures>> rows_;  // further columns allocate, so they are added later
   std::size_t rows_taken_ = 0;
+  std::uint64_t sealed_ = 0;
   mutable std::vector<Horizontal> stored_means_;  // for `state`
 };
 

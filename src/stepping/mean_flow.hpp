@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "base/bytes.hpp"
+#include "base/wrong_bits.hpp"
 #include "case/terms/term.hpp"
 #include "kernels/flow/measure.hpp"
 
@@ -17,6 +19,9 @@ class MeanProfile {
   double operator[](Index j) const { return values_[j + 1]; }
   const double* by_plane() const { return &values_[1]; }
   std::span<double> inside() { return std::span(values_).subspan(1, values_.size() - 2); }
+  std::uint64_t digest(std::uint64_t seed) const {
+    return checksum(bytes_of(std::span(values_)), seed);
+  }
 
  private:
   std::vector<double> values_;
@@ -40,8 +45,19 @@ class MeanFlow {
     return where;
   }
 
+  // After the last change, so that `verify` can throw WrongBits if there has been another.
+  void seal() { sealed_ = digest(); }
+  void verify() const {
+    if (digest() != sealed_) throw WrongBits("the planes' means");
+  }
+  std::uint64_t digest(std::uint64_t seed = 0) const {
+    for (const MeanProfile& profile : profiles_) seed = profile.digest(seed);
+    return seed;
+  }
+
  private:
   std::vector<MeanProfile> profiles_;
+  std::uint64_t sealed_ = 0;
 };
 
 // Those of one stage.

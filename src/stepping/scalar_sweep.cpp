@@ -66,10 +66,10 @@ void ScalarSweep<Real>::measure(int stage, const Tile& tile, Index j, const Spac
 }
 
 template <class Real>
-void ScalarSweep<Real>::deliver(int level, const Tile& tile, Index j, Patch own,
-                                const BasicView<Real>& to) {
-  deliver_scalar(levels_[level][j], own, to.sub({{j, j + 1}, tile.z, tile.x}),
-                 tables_.surveys.of(tile, j));
+BitSum<Real> ScalarSweep<Real>::deliver(int level, const Tile& tile, Index j, Patch own,
+                                        const BasicView<Real>& to) {
+  return deliver_scalar(levels_[level][j], own, to.sub({{j, j + 1}, tile.z, tile.x}),
+                        tables_.surveys.of(tile, j));
 }
 
 template class ScalarSweep<double>;

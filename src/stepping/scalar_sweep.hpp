@@ -24,7 +24,7 @@ class ScalarSweep {
   void fill_ghosts(int level, const Wall& wall, bool before_solve, Patch patch);
   // Once plane j of a step's second stage is final.
   void measure(int stage, const Tile& tile, Index j, const Spacing& spacing, Patch own);
-  void deliver(int level, const Tile& tile, Index j, Patch own, const BasicView<Real>& to);
+  BitSum<Real> deliver(int level, const Tile& tile, Index j, Patch own, const BasicView<Real>& to);
 
  private:
   const SheetQueue<Real>& older_of(int stage) const;

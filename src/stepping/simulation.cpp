@@ -112,6 +112,14 @@ std::optional<Row> Simulation::take_row() {
   return state_->with([](auto& s) { return s.take_row(); });
 }
 
+void Simulation::verify() const {
+  state_->with([](const auto& s) { s.verify(); });
+}
+
+const Case& Simulation::settings() const {
+  return *state_->with([](const auto& s) { return &s.settings; });
+}
+
 Flow Simulation::flow() const {
   return state_->with([](const auto& s) { return s.flow(); });
 }

@@ -47,7 +47,9 @@ struct SimulationState {
   std::vector<NamedArray> arrays;
 };
 
-// Unless it says otherwise, every rank calls each method that is not const at the same point.
+// Unless it says otherwise, every rank calls each method that is not const at the same point. Any
+// method may throw WrongBits, on the one rank whose memory has changed. A step finds every such
+// change to what it reads before it returns, but other ranks may have finished that step.
 class Simulation {
  public:
   Simulation(const Case& settings, Team& team);
@@ -79,6 +81,11 @@ class Simulation {
   // For rank 0 alone: the next finished row. Rows lag a step, until `settle`.
   std::optional<Row> take_row();
 
+  // Reads all that `flow` and `state` show, between any two steps. A bit that has flipped stays so,
+  // and so this also vouches for any copy that was made before it.
+  void verify() const;
+
+  const Case& settings() const;  // its own copy
   Flow flow() const;
   // Only straight after `settle`.
   SimulationState state() const;

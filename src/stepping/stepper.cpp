@@ -8,18 +8,64 @@ template <class Real>
 Stepper<Real>::Stepper(const Block& block, const Case& settings, const Band& band, Index depth)
     : block_(block),
       band_(band),
+      depth_(depth),
       tiling_(block.box, block.team.layout, block.team.threads.size(), kVectorValues<Real>),
       tables_(settings, band, tiling_, block.box.x),
+      check_(block.team.threads.size()),
       solver_(make_pressure_solver<Real>(block.grid, band.weight(), block.team)),
       totals_(block, settings),
-      halo_(block, depth, settings),
-      wall_layers_(block, settings) {
-  for (int thread = 0; thread < block.team.threads.size(); ++thread) sweeps_.emplace_back(tables_);
+      halo_(block, depth, settings, sums_),
+      wall_layers_(block, settings, sums_),
+      uncorrected_(block.grid.ny()) {
+  for (int thread = 0; thread < block.team.threads.size(); ++thread)
+    sweeps_.emplace_back(tables_, check_, thread);
 }
 
 template <class Real>
-void Stepper<Real>::run(const SweepFields<Real>& fields) {
+void Stepper<Real>::keep_sums(const BasicView<Real>& array, const FieldKind& kind,
+                              bool is_pressure) {
+  Box filled = halo_.filled(kind.face);
+  if (!is_pressure) filled.y = {-1, block_.grid.ny() + 1};
+  sums_.add(
+      {array, filled, tiling_, depth_, is_pressure ? "the pressure" : "the field " + kind.name});
+}
+
+template <class Real>
+void Stepper<Real>::take_sums(const BasicView<Real>& array) {
+  ArraySums<Real>& sums = sums_.of(array);
+  block_.team.threads.for_each(block_.grid.ny(), [&](Index j, int) { sums.take_cells(j); });
+}
+
+template <class Real>
+void Stepper<Real>::copy(const BasicView<Real>& from, const BasicView<Real>& to) {
+  copy_overlap(from, to);
+  for (Index j = 0; j < block_.grid.ny(); ++j) sums_.of(to).set_cells(j, sums_.of(from).cells(j));
+}
+
+template <class Real>
+void Stepper<Real>::verify(const SplitFields<Real>& fields,
+                           const Pressures<Real>& pressures) const {
+  ThreadPool& threads = block_.team.threads;
+  fields.means.verify();
+  for (Index field = 0; field < fields.means.fields(); ++field)
+    sums_.of(fields.fluctuations[field]).verify(!in_flight_, threads);
+  sums_.of(pressures.p).verify(!in_flight_, threads);
+  sums_.of(pressures.p_before).verify(!in_flight_, threads);
+}
+
+template <class Real>
+DeliveredBits<Real> Stepper<Real>::run(const SweepFields<Real>& fields) {
   const Profile::Phase phase(block_.team.profile, "stages");
+  const std::span<const StageTask> stages = tables_.plan.stages;
+  check_.begin();
+  for (Index field = 0; field < tables_.means[0].fields(); ++field) {
+    check_.add_field(sums_.of(fields.now[field]));
+    if (!stages.empty() && stages[0].has_older()) check_.add_field(sums_.of(fields.older[field]));
+  }
+  if (!stages.empty()) {
+    check_.add_pressure(sums_.of(fields.p));
+    check_.add_pressure(sums_.of(fields.p_before));
+  }
   for (const HaloPart part : kHaloParts) {
     const std::span<const Tile> tiles = tiling_.needing(part);
     if (!tiles.empty() || part == HaloPart::all) await_ghosts(part);
@@ -27,6 +73,7 @@ void Stepper<Real>::run(const SweepFields<Real>& fields) {
       sweeps_[thread].run(fields, tiles[tile]);
     });
   }
+  return check_.finish();
 }
 
 template <class Real>
@@ -50,21 +97,25 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
   const VelocityOf<Real> velocity = velocity_of(next_->fluctuations);
   plan.delivers = true;
   tables_.prepare(plan, older.means, now.means, block_.team.threads);
-  run({now.fluctuations,
-       older.fluctuations,
-       p,
-       p_before,
-       {velocity, phi, 1 / projection.step, kExplicitCflInY / dt, kShareOfVInLag},
-       next_->fluctuations});
+  now.means.verify();
+  older.means.verify();
+  delivered_ = run({now.fluctuations,
+                    older.fluctuations,
+                    p,
+                    p_before,
+                    {velocity, phi, 1 / projection.step, kExplicitCflInY / dt, kShareOfVInLag},
+                    next_->fluctuations});
 
   // Extrapolation would let the arbitrary constant in p grow without bound.
   const PressureGuess guess = projection.guess;
   totals_.start(tables_, signal, guess.newer * *p.first + guess.older * *p_before.first);
   {
     const Profile::Phase phase(block_.team.profile, "pressure");
-    solver_->solve();
+    of_phi_ = solver_->solve(delivered_.divergence);
   }
   predicted_ = &totals_.finish(tables_);
+  tables_.verify();
+  pressure_ = p;
   correction_ = {velocity, phi, projection.step, p, p_before, guess, -predicted_->corner_pressure};
   const Stage last = plan.stages.empty() ? Stage{} : plan.stages.back().stage;
   drift_time_ = last.rate * dt;
@@ -87,31 +138,57 @@ double Stepper<Real>::correct() {
   const double added = restore_momentum(tables_, *predicted_, drift_time_, means);
   restore_scalars(tables_, *predicted_, means);
   tables_.equations.fill_ghosts(means, next_time_);
+  means.seal();
 
   const FieldsOf<Real>& fields = next_->fluctuations;
+  std::array<ArraySums<Real>*, std::tuple_size_v<FieldsOf<Real>>> sums{};
+  for (Index field = 0; field < means.fields(); ++field) sums[field] = &sums_.of(fields[field]);
+  ArraySums<Real>& of_pressure = sums_.of(correction_.p_before);
+  const BitSum<Real> of_old_pressure = of_pressure.all_cells();
   halo_.send(halo_fields(fields, correction_.p_before), [&](Index j) {
     const Links link = band_.pressure_links(j);
-    correct_plane(correction_, j,
-                  {band_.weight()[j],
-                   {-moved(kU, j), -moved(kW, j)},
-                   implicit_time_ * link.below,
-                   implicit_time_ * link.above},
-                  tables_.spacings[j]);
-    for (Index field = kComponents; field < means.fields(); ++field)
-      shift_plane(fields[field], j, -moved(field, j));
+    CorrectionBits<Real> bits = correct_plane(correction_, j,
+                                              {band_.weight()[j],
+                                               {-moved(kU, j), -moved(kW, j)},
+                                               implicit_time_ * link.below,
+                                               implicit_time_ * link.above},
+                                              tables_.spacings[j]);
+    for (int c = 0; c < kComponents; ++c) sums[c]->set_cells(j, bits.velocity[c]);
+    of_pressure.set_cells(j, bits.p_before);
+    for (Index field = kComponents; field < means.fields(); ++field) {
+      const ShiftBits<Real> shifted = shift_plane(fields[field], j, -moved(field, j));
+      bits.read.fields += shifted.read;
+      sums[field]->set_cells(j, shifted.written);
+    }
+    uncorrected_[j] = bits.read;
     wall_layers_.clear(fields, j);
   });
   in_flight_ = {fields, correction_.p_before, next_time_};
+  check_correction(of_old_pressure);
   return added / correction_.step;
+}
+
+// `p_before` is the sum of the pressure that the correction has replaced.
+template <class Real>
+void Stepper<Real>::check_correction(BitSum<Real> p_before) const {
+  UncorrectedBits<Real> read;
+  for (const UncorrectedBits<Real>& plane : uncorrected_) read.add(plane);
+  if (read.p != sums_.of(pressure_).all_cells() || read.p_before != p_before)
+    sums_.of(pressure_).reject();
+  if (read.fields != delivered_.fields) throw WrongBits("the predicted flow");
+  if (read.phi != of_phi_) throw WrongBits("the solution of the pressure's equation");
 }
 
 template <class Real>
 Measures Stepper<Real>::measure(const SplitFields<Real>& fields, double time) {
   tables_.prepare({.time = time, .measures = true}, fields.means, fields.means,
                   block_.team.threads);
+  fields.means.verify();
   run({fields.fluctuations});
   totals_.start(tables_, 0, 0);
-  return totals_.finish(tables_).measures;
+  const Measures measures = totals_.finish(tables_).measures;
+  tables_.verify();
+  return measures;
 }
 
 template <class Real>
@@ -126,7 +203,9 @@ void Stepper<Real>::fill_ghosts(SplitFields<Real>& fields, const BasicView<Real>
 
 template <class Real>
 void Stepper<Real>::complete_at_walls(SplitFields<Real>& fields, double time, bool projected) {
+  fields.means.verify();
   tables_.equations.fill_ghosts(fields.means, time);
+  fields.means.seal();
   wall_layers_.complete(fields.fluctuations, time, projected);
 }
 

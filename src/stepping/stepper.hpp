@@ -36,12 +36,21 @@ struct Projection {
   PressureGuess guess;
 };
 
-// Every rank makes the same calls.
+// Every rank makes the same calls. Each that reads an array checks its sums, and throws WrongBits
+// on the rank where they differ.
 template <class Real>
 class Stepper {
  public:
   // `depth` is the most stages in a sweep.
   Stepper(const Block& block, const Case& settings, const Band& band, Index depth);
+
+  // For each array that it will be given, while that is all zeros.
+  void keep_sums(const BasicView<Real>& array, const FieldKind& kind, bool is_pressure);
+  // After anything else has written an array's cells. Its ghosts are then to be filled.
+  void take_sums(const BasicView<Real>& array);
+  void copy(const BasicView<Real>& from, const BasicView<Real>& to);
+  // Reads them all, with their ghosts unless those are on their way. Only this rank takes part.
+  void verify(const SplitFields<Real>& fields, const Pressures<Real>& pressures) const;
 
   // Sweeps into projection.next and solves for phi, and changes nothing else. So a step that has
   // gone wrong can be dropped. `dt` is the size of the whole step.
@@ -65,15 +74,20 @@ class Stepper {
   void complete_at_walls(SplitFields<Real>& fields, double time, bool projected = true);
 
   const SweepTotals& predicted() const { return *predicted_; }
+  DeliveredBits<Real> delivered() const { return delivered_; }
   const MeanEquations& mean_equations() const { return tables_.equations; }
 
  private:
-  void run(const SweepFields<Real>& fields);
+  DeliveredBits<Real> run(const SweepFields<Real>& fields);
+  void check_correction(BitSum<Real> p_before) const;
 
   const Block& block_;
   const Band& band_;
+  const Index depth_;
   const Tiling tiling_;
   SweepTables tables_;
+  RestingSums<Real> sums_;
+  SweepCheck<Real> check_;
   std::deque<TileSweep<Real>> sweeps_;  // for each thread
   std::unique_ptr<PressureSolver<Real>> solver_;
   Totals totals_;
@@ -87,7 +101,12 @@ class Stepper {
   };
   std::optional<InFlight> in_flight_;
 
+  std::vector<UncorrectedBits<Real>> uncorrected_;  // for each plane of the last correction
+
   // Of the last prediction.
+  DeliveredBits<Real> delivered_;
+  BitSum<Real> of_phi_ = 0;
+  BasicView<Real> pressure_;  // the newer one
   Correction<Real> correction_;
   SplitFields<Real>* next_ = nullptr;
   double next_time_ = 0;

@@ -52,8 +52,10 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
   means[0] = now;
   const Index stages = std::ssize(plan.stages);
   for (const StageTask& task : plan.stages)
-    if (task.relaxes() && std::exchange(lines_, task.lines) != task.lines)
+    if (task.relaxes() && std::exchange(lines_, task.lines) != task.lines) {
       fill_relaxation(settings_, task.lines, relaxation);
+      of_relaxation_ = checksum(bytes_of(std::span(relaxation)));
+    }
   threads.for_each(stages, [&](Index stage, int) {
     const StageTask& task = plan.stages[stage];
     weights[stage].prepare(task);
@@ -78,6 +80,32 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
       scalar.weights[stage].carry_by(of_stage.now, now);
     }
   }
+  prepared_ = digest();
+}
+
+void SweepTables::verify() const {
+  const bool relaxation_holds =
+      !lines_ || checksum(bytes_of(std::span(relaxation))) == of_relaxation_;
+  if (digest() != prepared_ || !relaxation_holds) throw WrongBits("the weights of a step");
+}
+
+std::uint64_t SweepTables::digest() const {
+  std::uint64_t hash = 0;
+  const auto add = [&](const auto& values) { hash = checksum(bytes_of(std::span(values)), hash); };
+  const auto add_weights = [&](const StageWeights& own) {
+    add(own.momentum);
+    add(own.implicit);
+    add(own.fastest_explicit_v);
+  };
+  for (std::size_t stage = 0; stage < plan.stages.size(); ++stage) {
+    add_weights(weights[stage]);
+    for (const ScalarTables& scalar : scalars) add_weights(scalar.weights[stage]);
+  }
+  for (const terms::Planes& planes : forces) add(planes.all());
+  for (const MeanFlow& level : means) hash = level.digest(hash);
+  add(mean_bends);
+  add(plan.stages);
+  return hash;
 }
 
 void SweepTables::prepare_forces(Index stage, double time) {

@@ -44,6 +44,9 @@ struct SweepTables {
   void prepare(const SweepPlan& given, const MeanFlow& older, const MeanFlow& now,
                ThreadPool& threads);
 
+  // Throws WrongBits if what that found has changed since.
+  void verify() const;
+
   // Whether the band of the velocity, or that of any scalar, joins planes j - 1 and j.
   bool joins(Index j) const;
   bool measures_work() const { return walls_move || equations.has_forces; }
@@ -82,11 +85,14 @@ struct SweepTables {
   GroupSums<CellSurvey> surveys;
 
  private:
+  std::uint64_t digest() const;
   void prepare_forces(Index stage, double time);
   void prepare_bends(const StageTask& second, const StageMeans& around);
 
   const Case& settings_;
-  std::optional<double> lines_;  // of `relaxation`
+  std::uint64_t prepared_ = 0;       // the digest
+  std::optional<double> lines_;      // of `relaxation`
+  std::uint64_t of_relaxation_ = 0;  // its checksum, if there are `lines_`
 };
 
 }  // namespace millrace::inline stepping

@@ -18,8 +18,10 @@ constexpr Index kMostSheetsAPlane = 4;
 }  // namespace
 
 template <class Real>
-TileSweep<Real>::TileSweep(SweepTables& tables)
+TileSweep<Real>::TileSweep(SweepTables& tables, SweepCheck<Real>& check, int thread)
     : tables_(tables),
+      check_(check),
+      thread_(thread),
       ny_(tables.grid.ny()),
       pool_(kMostSheetsAPlane * (ny_ + 2) + 4 * kLevels),
       levels_(kLevels, Level(pool_, ny_)),
@@ -48,6 +50,7 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     for (int level = 0; level < kLevels; ++level) scalar.level(level).restart_at(-1);
   pressure_.restart_at(0);
   relaxing_ = {};
+  checked_ = -1;
 
   while (levels_[stages()].used < ny_) {
     bool moved = try_delivery();
@@ -58,6 +61,7 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     else
       open_plane();
   }
+  check_inputs_below(ny_ + 1);
   finish_deliveries();
 }
 
@@ -347,10 +351,12 @@ bool TileSweep<Real>::try_delivery() {
     const Box box{{j, j + 1}, tile_.z, tile_.x};
     for (BasicView<Real>& field : delivery.velocity) field = field.sub(box);
     delivery.divergence = delivery.divergence.sub(box);
-    deliver_plane(last.sheets.around(j), tables_.last_means().at(j), tables_.mean_of_lag(j),
-                  tables_.spacings[j], own_, delivery, tables_.surveys.of(tile_, j));
+    DeliveredBits<Real> bits =
+        deliver_plane(last.sheets.around(j), tables_.last_means().at(j), tables_.mean_of_lag(j),
+                      tables_.spacings[j], own_, delivery, tables_.surveys.of(tile_, j));
     for (ScalarSweep<Real>& scalar : scalars_)
-      scalar.deliver(stages(), tile_, j, own_, fields_->next[scalar.tables().field]);
+      bits.fields += scalar.deliver(stages(), tile_, j, own_, fields_->next[scalar.tables().field]);
+    check_.after_delivery(bits, thread_);
   }
   ++last.used;
   return true;
@@ -370,6 +376,14 @@ void TileSweep<Real>::release_sheets() {
     for (ScalarSweep<Real>& scalar : scalars_) scalar.level(level).release_below(needed);
   }
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
+  // The second stage is the last to read main memory.
+  const Index done = stages() > 0 ? levels_[std::min(stages(), 2)].finished : levels_[0].used;
+  check_inputs_below(done - 1);
+}
+
+template <class Real>
+void TileSweep<Real>::check_inputs_below(Index end) {
+  while (checked_ < end) check_.after_reading(tile_, checked_++, thread_);
 }
 
 template class TileSweep<double>;

@@ -8,6 +8,7 @@
 
 #include "physics/fields.hpp"
 #include "stepping/scalar_sweep.hpp"
+#include "stepping/sweep_check.hpp"
 #include "stepping/term_kernels.hpp"
 
 namespace millrace::inline stepping {
@@ -28,7 +29,7 @@ struct SweepFields {
 template <class Real>
 class TileSweep {
  public:
-  explicit TileSweep(SweepTables& tables);
+  TileSweep(SweepTables& tables, SweepCheck<Real>& check, int thread);
 
   void run(const SweepFields<Real>& fields, const Tile& tile);
 
@@ -64,6 +65,7 @@ class TileSweep {
   // Before the implicit solve, they lack the part that follows from the cells inside.
   void fill_ghosts(int level, const Wall& wall, bool before_solve);
   void release_sheets();
+  void check_inputs_below(Index end);
   // A stage that has none gets its own input again.
   const SheetQueue<Real>& older_of(int stage) const;
   Patch patch_of(int level) const;
@@ -71,6 +73,8 @@ class TileSweep {
   int stages() const { return static_cast<int>(tables_.plan.stages.size()); }
 
   SweepTables& tables_;
+  SweepCheck<Real>& check_;
+  const int thread_;
   const Index ny_;
   SheetPool<Real> pool_;
   std::vector<Level> levels_;
@@ -85,6 +89,7 @@ class TileSweep {
   const SweepFields<Real>* fields_ = nullptr;
   Tile tile_;
   Patch own_;
+  Index checked_ = 0;  // the first of the inputs' planes that has not been checked
   Range relaxing_;  // planes whose system is not yet solved; those below have their final pressure
 };
 

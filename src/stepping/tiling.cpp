@@ -82,6 +82,7 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector
     }
   }
   std::ranges::stable_sort(tiles, {}, &Tile::needs);
+  for (Index n = 0; Tile & tile : tiles) tile.number = n++;
 }
 
 std::span<const Tile> Tiling::needing(HaloPart part) const {

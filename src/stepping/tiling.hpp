@@ -12,6 +12,7 @@ struct Tile {
   Index pitch = 0;        // of its scratch sheets
   Index first_group = 0;  // among the groups of rows of one of the block's planes
   HaloPart needs = HaloPart::all;
+  Index number = 0;  // its place among the block's
 };
 
 // The cuts in x depend on the block alone. Those in z depend on the threads too, but fall between

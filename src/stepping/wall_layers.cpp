@@ -3,10 +3,17 @@
 #include "case/scales.hpp"
 
 namespace millrace::inline stepping {
+namespace {
+
+// The face next to the wall's own.
+Index first_mended(const Wall& wall) { return wall.side() == kLowerWall ? 1 : wall.inside; }
+
+}  // namespace
 
 template <class Real>
-WallLayers<Real>::WallLayers(const Block& block, const Case& settings)
+WallLayers<Real>::WallLayers(const Block& block, const Case& settings, RestingSums<Real>& sums)
     : block_(block),
+      sums_(sums),
       walls_(walls_of(settings)),
       fields_(kComponents + std::ssize(settings.scalars)),
       conditions_(settings, with_margins(block.box.x)) {}
@@ -20,6 +27,19 @@ void WallLayers<Real>::complete(const FieldsOf<Real>& fields, double time, bool 
       if (projected && row + 1 < z.size()) take_v_from_continuity(fields, wall, z.begin + row);
       mirror(fields, wall, z.begin + row);
     }
+  });
+  take_sums(fields, projected);
+}
+
+template <class Real>
+void WallLayers<Real>::take_sums(const FieldsOf<Real>& fields, bool projected) {
+  block_.team.threads.for_each(std::ssize(walls_) * fields_, [&](Index task, int) {
+    const Wall& wall = walls_[task / fields_];
+    ArraySums<Real>& sums = sums_.of(fields[task % fields_]);
+    sums.take_plane(wall.beyond);
+    if (!projected || task % fields_ != kV) return;
+    for (Index face = first_mended(wall); mends(wall, face); face += wall.inside - wall.beyond)
+      sums.take_plane(face);
   });
 }
 
@@ -37,9 +57,10 @@ void WallLayers<Real>::mirror(const FieldsOf<Real>& fields, const Wall& wall, In
 
 template <class Real>
 void WallLayers<Real>::clear(const FieldsOf<Real>& fields, Index j) const {
-  if (!mends(walls_[0], j) && !mends(walls_[1], j)) return;
+  if (!mends(j)) return;
   for (Index k = block_.box.z.begin; k < block_.box.z.end; ++k)
     std::fill_n(fields[kV].line(j, k), block_.box.x.size(), Real{0});
+  sums_.of(fields[kV]).set_cells(j, 0);
 }
 
 // Near a wall v is tiny, and its correction is the difference of two nearly equal values of phi
@@ -58,8 +79,7 @@ void WallLayers<Real>::take_v_from_continuity(const FieldsOf<Real>& fields, cons
                                               Index k) const {
   const Grid& grid = block_.grid;
   const Index inwards = wall.inside - wall.beyond;
-  const Index first = std::max(wall.inside, wall.beyond);
-  for (Index face = first + inwards; mends(wall, face); face += inwards) {
+  for (Index face = first_mended(wall); mends(wall, face); face += inwards) {
     const Index j = std::min(face, face - inwards);
     const auto in_x = static_cast<Real>(static_cast<double>(inwards) * grid.dy(j) / grid.dx());
     const auto in_z = static_cast<Real>(static_cast<double>(inwards) * grid.dy(j) / grid.dz());

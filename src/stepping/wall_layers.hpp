@@ -4,14 +4,15 @@
 
 #include "physics/fields.hpp"
 #include "physics/walls.hpp"
-#include "stepping/block.hpp"
+#include "stepping/array_sums.hpp"
 
 namespace millrace::inline stepping {
 
 template <class Real>
 class WallLayers {
  public:
-  WallLayers(const Block& block, const Case& settings);
+  // `sums` follow what it writes.
+  WallLayers(const Block& block, const Case& settings, RestingSums<Real>& sums);
 
   // Fills the ghosts beyond the walls. If the velocity is `projected`, and float, it also mends v
   // on the first faces. A second call changes nothing.
@@ -22,10 +23,13 @@ class WallLayers {
 
  private:
   bool mends(const Wall& wall, Index face) const;
+  bool mends(Index face) const { return mends(walls_[0], face) || mends(walls_[1], face); }
+  void take_sums(const FieldsOf<Real>& fields, bool projected);
   void mirror(const FieldsOf<Real>& fields, const Wall& wall, Index k) const;
   void take_v_from_continuity(const FieldsOf<Real>& fields, const Wall& wall, Index k) const;
 
   const Block& block_;
+  RestingSums<Real>& sums_;
   const Walls walls_;
   const Index fields_;
   WallConditions conditions_;

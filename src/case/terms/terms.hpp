@@ -60,6 +60,7 @@ class Planes {
   std::span<const Plane> operator[](Index j) const {
     return std::span(planes_).subspan(firsts_[j], firsts_[j + 1] - firsts_[j]);
   }
+  std::span<const Plane> all() const { return planes_; }
   double on_mean(int field, Index j) const;
 
  private:

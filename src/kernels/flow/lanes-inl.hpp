@@ -10,6 +10,7 @@
 
 #include <numeric>
 
+#include "base/bit_sum-inl.hpp"
 #include "base/dispatch.hpp"
 #include "grid/shift.hpp"
 #include "kernels/flow/sheet.hpp"
@@ -28,6 +29,9 @@ template <class Real>
 using Triple = std::array<Vector<Real>, kComponents>;
 template <class Real>
 inline constexpr Index kLanes = hn::MaxLanes(LanesOf<Real>());
+
+template <class Real>
+using Bits = base::summing::HWY_NAMESPACE::LaneBitSums<LanesOf<Real>>;
 
 // Weights are doubles, which this rounds for every lane.
 template <class Real>

@@ -14,9 +14,10 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 using namespace flow;
 
 template <class Real>
-HWY_FLATTEN void deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
-                               Horizontal mean_of_lag, const Spacing& spacing, Patch own,
-                               const Delivery<Real>& delivery, CellSurvey* groups) {
+HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
+                                              Horizontal mean_of_lag, const Spacing& spacing,
+                                              Patch own, const Delivery<Real>& delivery,
+                                              CellSurvey* groups) {
   const Spread<Real> all;
   const Triple<Real> per_length = per_cell_length<Real>(spacing);
   const Triple<Real> per_two_lengths = per_cell_length<Real>(spacing, 0.5);
@@ -26,6 +27,8 @@ HWY_FLATTEN void deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
   const Vector<Real> share_of_v = all(delivery.share_of_v);
   const Stencil<Real> planes = velocity;
   const Index count = own.cells.size();
+  Bits<Real> of_fields;
+  Bits<Real> of_divergence;
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> u;
     LineSum<Real> w;
@@ -61,11 +64,15 @@ HWY_FLATTEN void deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
         largest_speed = hn::Max(largest_speed, inside(in_plane(mean) + in_y));
         largest_divergence = hn::Max(largest_divergence, hn::Abs(divergence));
 #pragma GCC unroll 3
-        for (int c = 0; c < kComponents; ++c) hn::Stream(value[c], LanesOf<Real>(), to[c] + i);
+        for (int c = 0; c < kComponents; ++c) {
+          of_fields.add(value[c]);
+          hn::Stream(value[c], LanesOf<Real>(), to[c] + i);
+        }
+        const Vector<Real> scaled = inside(scale * divergence);
+        of_divergence.add(scaled);
         if (i + kLanes<Real> <= count)
-          return hn::Stream(scale * divergence, LanesOf<Real>(), to_divergence + i);
-        hn::BlendedStore(scale * divergence,
-                         hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0)),
+          return hn::Stream(scaled, LanesOf<Real>(), to_divergence + i);
+        hn::BlendedStore(scaled, hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0)),
                          LanesOf<Real>(), to_divergence + i);
       });
     }
@@ -73,18 +80,23 @@ HWY_FLATTEN void deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
                      squared_lags.total(),        largest_lane(largest_lag),
                      largest_lane(largest_speed), largest_lane(largest_divergence)};
   });
+  return {of_fields.total(), of_divergence.total()};
 }
 
 template <class Real>
-HWY_FLATTEN void correct_plane(const Correction<Real>& correction, Index j,
-                               const PlaneCorrection& plane, const Spacing& spacing) {
+HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
+                                               const PlaneCorrection& plane,
+                                               const Spacing& spacing) {
   const Spread<Real> all;
   const Correction<Real> c = correction;
   const Box& box = c.phi.box;
-  const auto [weight, shift, to_below, to_above] = plane;
+  const Horizontal shift = plane.shift;
+  const double weight = plane.weight, to_below = plane.below, to_above = plane.above;
   const Vector<Real> in_x = all(c.step * weight * spacing.per_dx);
   const Vector<Real> in_y = all(c.step * spacing.per_gap);
   const Vector<Real> in_z = all(c.step * weight * spacing.per_dz);
+  Bits<Real> of_fields, of_phi, of_p, of_p_before;
+  Bits<Real> of_new_u, of_new_v, of_new_w, of_new_p;
   for (Index k = box.z.begin; k < box.z.end; ++k) {
     Real* u = c.velocity[kU].line(j, k);
     Real* v = c.velocity[kV].line(j, k);
@@ -95,18 +107,32 @@ HWY_FLATTEN void correct_plane(const Correction<Real>& correction, Index j,
     const Real* behind = c.phi.line(j, k - 1);
     const Real* p = c.p.line(j, k);
     Real* p_before = c.p_before.line(j, k);
-    for (Index i = 0; i < box.x.size(); i += kLanes<Real>) {
-      const Vector<Real> here = load(phi + i);
-      store(load(u + i) + multiply_add(in_x, load(phi + i - 1) - here, all(shift.u)), u + i);
-      store(multiply_add(in_y, load(below + i) - here, load(v + i)), v + i);
-      store(load(w + i) + multiply_add(in_z, load(behind + i) - here, all(shift.w)), w + i);
-      const Vector<Real> guess =
-          multiply_add(all(c.guess.older), load(p_before + i), all(c.guess.newer) * load(p + i));
+    along_line<Real>(box.x.size(), [&](Index i, auto inside) HWY_ATTR {
+      const auto take = [&](const Real* line, Bits<Real>& bits) HWY_ATTR {
+        const Vector<Real> value = load(line + i);
+        bits.add(inside(value));
+        return value;
+      };
+      const auto put = [&](Vector<Real> value, Real* line, Bits<Real>& bits) HWY_ATTR {
+        bits.add(inside(value));
+        store(value, line + i);
+      };
+      const Vector<Real> here = take(phi, of_phi);
+      put(take(u, of_fields) + multiply_add(in_x, load(phi + i - 1) - here, all(shift.u)), u,
+          of_new_u);
+      put(multiply_add(in_y, load(below + i) - here, take(v, of_fields)), v, of_new_v);
+      put(take(w, of_fields) + multiply_add(in_z, load(behind + i) - here, all(shift.w)), w,
+          of_new_w);
+      const Vector<Real> guess = multiply_add(all(c.guess.older), take(p_before, of_p_before),
+                                              all(c.guess.newer) * take(p, of_p));
       const Vector<Real> bend = multiply_add(all(to_below), load(below + i) - here,
                                              all(to_above) * (load(above + i) - here));
-      store(guess + ((here - bend) + all(c.constant)), p_before + i);
-    }
+      put(guess + ((here - bend) + all(c.constant)), p_before, of_new_p);
+    });
   }
+  return {{of_fields.total(), of_phi.total(), of_p.total(), of_p_before.total()},
+          {of_new_u.total(), of_new_v.total(), of_new_w.total()},
+          of_new_p.total()};
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -118,17 +144,18 @@ namespace millrace::inline kernels {
 void finish_deliveries() { hwy::FlushStream(); }
 
 template <class Real>
-void deliver_plane(const Stencil<Real>& velocity, Horizontal mean, Horizontal mean_of_lag,
-                   const Spacing& spacing, Patch own, const Delivery<Real>& delivery,
-                   CellSurvey* groups) {
-  MILLRACE_CHOSEN(deliver_plane<Real>)(velocity, mean, mean_of_lag, spacing, own, delivery, groups);
+DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
+                                  Horizontal mean_of_lag, const Spacing& spacing, Patch own,
+                                  const Delivery<Real>& delivery, CellSurvey* groups) {
+  return MILLRACE_CHOSEN(deliver_plane<Real>)(velocity, mean, mean_of_lag, spacing, own, delivery,
+                                              groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(deliver_plane);
 
 template <class Real>
-void correct_plane(const Correction<Real>& correction, Index j, const PlaneCorrection& plane,
-                   const Spacing& spacing) {
-  MILLRACE_CHOSEN(correct_plane<Real>)(correction, j, plane, spacing);
+CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
+                                   const PlaneCorrection& plane, const Spacing& spacing) {
+  return MILLRACE_CHOSEN(correct_plane<Real>)(correction, j, plane, spacing);
 }
 MILLRACE_IN_BOTH_PRECISIONS(correct_plane);
 

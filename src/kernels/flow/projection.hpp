@@ -1,6 +1,7 @@
 // The passes on either side of a pressure solve.
 #pragma once
 
+#include "base/bit_sum.hpp"
 #include "kernels/flow/measure.hpp"
 #include "kernels/flow/momentum.hpp"
 
@@ -40,11 +41,24 @@ struct Delivery {
   double share_of_v = 1;  // in the lag
 };
 
+// Of the cells that were stored.
+template <class Real>
+struct DeliveredBits {
+  BitSum<Real> fields = 0;  // all together
+  BitSum<Real> divergence = 0;
+
+  void add(const DeliveredBits& more) {
+    fields += more.fields;
+    divergence += more.divergence;
+  }
+  bool operator==(const DeliveredBits&) const = default;
+};
+
 // Stores a tile's velocity and divergence past the cache, and surveys each group of its rows.
 template <class Real>
-void deliver_plane(const Stencil<Real>& velocity, Horizontal mean, Horizontal mean_of_lag,
-                   const Spacing& spacing, Patch own, const Delivery<Real>& delivery,
-                   CellSurvey* groups);
+DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Horizontal mean,
+                                  Horizontal mean_of_lag, const Spacing& spacing, Patch own,
+                                  const Delivery<Real>& delivery, CellSurvey* groups);
 // Call it before another thread reads what this one has delivered.
 void finish_deliveries();
 
@@ -68,9 +82,33 @@ struct PlaneCorrection {
   double above = 0;
 };
 
+// Of the cells that a correction read.
+template <class Real>
+struct UncorrectedBits {
+  BitSum<Real> fields = 0;  // all together
+  BitSum<Real> phi = 0;
+  BitSum<Real> p = 0;
+  BitSum<Real> p_before = 0;
+
+  void add(const UncorrectedBits& more) {
+    fields += more.fields;
+    phi += more.phi;
+    p += more.p;
+    p_before += more.p_before;
+  }
+};
+
+template <class Real>
+struct CorrectionBits {
+  UncorrectedBits<Real> read;
+  // Of those that it wrote.
+  std::array<BitSum<Real>, kComponents> velocity{};
+  BitSum<Real> p_before = 0;
+};
+
 // A whole vector past the end of a line may be overwritten.
 template <class Real>
-void correct_plane(const Correction<Real>& correction, Index j, const PlaneCorrection& plane,
-                   const Spacing& spacing);
+CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
+                                   const PlaneCorrection& plane, const Spacing& spacing);
 
 }  // namespace millrace::inline kernels

@@ -106,8 +106,9 @@ HWY_FLATTEN void measure_bend(const BendSheets<Real>& given, const Spacing& spac
 }
 
 template <class Real>
-HWY_FLATTEN void deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
-                                ScalarSurvey* groups) {
+HWY_FLATTEN BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
+                                        ScalarSurvey* groups) {
+  Bits<Real> bits;
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> sum;
     LineSum<Real> squares;
@@ -118,22 +119,31 @@ HWY_FLATTEN void deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<R
         const Vector<Real> value = inside(load(from + i));
         sum.add(value);
         squares.add(value * value);
+        bits.add(value);
         hn::Stream(value, LanesOf<Real>(), line + i);
       });
     }
     groups[group] = {sum.total(), squares.total()};
   });
+  return bits.total();
 }
 
 template <class Real>
-HWY_FLATTEN void shift_plane(const BasicView<Real>& scalar, Index j, double shift) {
+HWY_FLATTEN ShiftBits<Real> shift_plane(const BasicView<Real>& scalar, Index j, double shift) {
   const Spread<Real> all;
   const Box box = scalar.box;
+  Bits<Real> read;
+  Bits<Real> written;
   for (Index k = box.z.begin; k < box.z.end; ++k) {
     Real* const line = scalar.line(j, k);
-    for (Index i = 0; i < box.x.size(); i += kLanes<Real>)
-      store(load(line + i) + all(shift), line + i);
+    along_line<Real>(box.x.size(), [&](Index i, auto inside) HWY_ATTR {
+      const Vector<Real> before = load(line + i), after = before + all(shift);
+      read.add(inside(before));
+      written.add(inside(after));
+      store(after, line + i);
+    });
   }
+  return {read.total(), written.total()};
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -157,15 +167,15 @@ void measure_bend(const BendSheets<Real>& sheets, const Spacing& spacing, Patch 
 MILLRACE_IN_BOTH_PRECISIONS(measure_bend);
 
 template <class Real>
-void deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
-                    ScalarSurvey* groups) {
-  MILLRACE_CHOSEN(deliver_scalar<Real>)(scalar, own, to, groups);
+BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
+                            ScalarSurvey* groups) {
+  return MILLRACE_CHOSEN(deliver_scalar<Real>)(scalar, own, to, groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(deliver_scalar);
 
 template <class Real>
-void shift_plane(const BasicView<Real>& scalar, Index j, double shift) {
-  MILLRACE_CHOSEN(shift_plane<Real>)(scalar, j, shift);
+ShiftBits<Real> shift_plane(const BasicView<Real>& scalar, Index j, double shift) {
+  return MILLRACE_CHOSEN(shift_plane<Real>)(scalar, j, shift);
 }
 MILLRACE_IN_BOTH_PRECISIONS(shift_plane);
 

@@ -2,6 +2,7 @@
 // cells' centres, in slot 0 of sheets of its own.
 #pragma once
 
+#include "base/bit_sum.hpp"
 #include "kernels/flow/momentum.hpp"
 
 namespace millrace::inline kernels {
@@ -65,10 +66,17 @@ struct ScalarSurvey {
 
 // As deliver_plane does. `to` begins at the tile's first cell.
 template <class Real>
-void deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to, ScalarSurvey* groups);
+BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
+                            ScalarSurvey* groups);
+
+template <class Real>
+struct ShiftBits {
+  BitSum<Real> read = 0;
+  BitSum<Real> written = 0;
+};
 
 // Adds `shift` to plane j. A whole vector past the end of a line may be overwritten.
 template <class Real>
-void shift_plane(const BasicView<Real>& scalar, Index j, double shift);
+ShiftBits<Real> shift_plane(const BasicView<Real>& scalar, Index j, double shift);
 
 }  // namespace millrace::inline kernels

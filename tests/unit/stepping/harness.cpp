@@ -71,8 +71,10 @@ Outcome simulate(const Case& settings, const Plan& plan) {
       else
         simulation.advance_unwatched(0);
       if (plan.settle_every > 0 && step % plan.settle_every == 0) simulation.settle();
+      if (step <= 3) simulation.verify();
     }
     simulation.settle();
+    simulation.verify();
 
     const std::lock_guard lock(mutex);
     const SimulationState state = simulation.state();

@@ -1,0 +1,16 @@
+// The sum of the bits in some parts of one plane of an array.
+#pragma once
+
+#include <span>
+
+#include "base/bit_sum.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline kernels {
+
+// Of plane j, within each of the boxes, whose heights do not count. They may hold ghosts. Reads a
+// whole vector past the end of a box's line.
+template <class Real>
+BitSum<Real> plane_bits(const BasicView<Real>& array, Index j, std::span<const Box> boxes);
+
+}  // namespace millrace::inline kernels

@@ -1,0 +1,39 @@
+#include "stepping/sweep_check.hpp"
+
+namespace millrace::inline stepping {
+
+template <class Real>
+void SweepCheck<Real>::begin() {
+  count_ = 0;
+  std::ranges::fill(tallies_, Tally{});
+}
+
+template <class Real>
+void SweepCheck<Real>::after_reading(const Tile& tile, Index j, int thread) {
+  Tally& tally = tallies_[thread];
+  for (std::size_t n = 0; n < count_; ++n) {
+    const ArraySums<Real>& sums = *inputs_[n].sums;
+    if (!sums.planes().contains(j)) continue;
+    if (inputs_[n].with_cells) tally.cells[n] += sums.read_cells(j, {{}, tile.z, tile.x});
+    if (!sums.rim_holds(j, tile.number)) tally.damaged = &sums;
+  }
+}
+
+template <class Real>
+DeliveredBits<Real> SweepCheck<Real>::finish() const {
+  Tally all;
+  for (const Tally& tally : tallies_) {
+    if (tally.damaged != nullptr) tally.damaged->reject();
+    for (std::size_t n = 0; n < count_; ++n) all.cells[n] += tally.cells[n];
+    all.delivered.add(tally.delivered);
+  }
+  for (std::size_t n = 0; n < count_; ++n)
+    if (inputs_[n].with_cells && all.cells[n] != inputs_[n].sums->all_cells())
+      inputs_[n].sums->reject();
+  return all.delivered;
+}
+
+template class SweepCheck<double>;
+template class SweepCheck<float>;
+
+}  // namespace millrace::inline stepping

@@ -1,0 +1,48 @@
+// Checks what one sweep reads against its sums, and sums what it delivers.
+#pragma once
+
+#include "kernels/flow/projection.hpp"
+#include "stepping/array_sums.hpp"
+
+namespace millrace::inline stepping {
+
+template <class Real>
+class SweepCheck {
+ public:
+  explicit SweepCheck(int threads) : tallies_(threads) {}
+
+  // Begins a sweep, whose inputs are then named. Of a pressure only the rims are checked, since the
+  // correction reads its cells later.
+  void begin();
+  void add_field(const ArraySums<Real>& sums) { inputs_.at(count_++) = {&sums, true}; }
+  void add_pressure(const ArraySums<Real>& sums) { inputs_.at(count_++) = {&sums, false}; }
+
+  // Once a tile has read plane j for the last time, for each j from -1 to ny.
+  void after_reading(const Tile& tile, Index j, int thread);
+  void after_delivery(DeliveredBits<Real> bits, int thread) {
+    tallies_[thread].delivered.add(bits);
+  }
+
+  // Throws WrongBits, unless every input was as it should be.
+  DeliveredBits<Real> finish() const;
+
+ private:
+  // The fields of two stages, and two pressures.
+  static constexpr std::size_t kMostInputs = 2 * std::tuple_size_v<FieldsOf<Real>> + 2;
+
+  struct Input {
+    const ArraySums<Real>* sums = nullptr;
+    bool with_cells = false;
+  };
+  struct alignas(64) Tally {
+    std::array<BitSum<Real>, kMostInputs> cells{};
+    const ArraySums<Real>* damaged = nullptr;
+    DeliveredBits<Real> delivered;
+  };
+
+  std::array<Input, kMostInputs> inputs_;
+  std::size_t count_ = 0;
+  std::vector<Tally> tallies_;  // for each thread
+};
+
+}  // namespace millrace::inline stepping
