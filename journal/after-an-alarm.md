@@ -52,6 +52,9 @@ These were reasoned about, and only the chosen ones were built, except where a n
 
 ## What it does not do
 
+- Two errors that each blow the flow up at the very same step pass for the flow's own blow-up. The simulation, with three
+  errors in 150 steps, met that in 8 of its first 2,900 schedules, and now keeps such errors a step apart. A row that is not
+  finite has no bits left to compare.
 - An error that no check sees, and that no replay happens to cover, is saved.
 - If the *save* is what went wrong, the replays agree and the shown rows were right. The break is marked, but the job goes
   on from the wrong side, and the crew that wrote the save is named.

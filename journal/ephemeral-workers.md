@@ -22,6 +22,17 @@ The worker has no limit of time, since leaving early gains nothing. Nor does a s
 that follows a notice sends one. It exits on the leader's word, which is the same test
 as `drained` in `nodes`. Repairs are paced to spare a job's steps, so a worker that rescues a copy is told to hurry.
 
+An idle worker held 83 MB of two saves, of 152 and 94 MB, while the five others stepped. All shared three cores of a busy
+machine. The two ways were timed in turn:
+
+| Until it could go | Seconds |
+| --- | --- |
+| `millrace drain`, whose repairs are paced | 3.6, 4.2, 4.0 |
+| SIGTERM with `--ephemeral` | 0.9, 1.0, 0.9 |
+
+One thing was tried on paper and dropped: keeping a job's previous save until the new one is whole without the leaving
+disks. It doubles what must be rescued within the notice, and the new save's fragments avoid those disks anyway.
+
 ## Ordinary workers
 
 Their disks return, so nothing is lost. But the save that they forced had its fragments on them, and with more than three

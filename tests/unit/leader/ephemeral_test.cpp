@@ -199,8 +199,10 @@ class NoticeSchedule {
     fleet_.require_all_whole();
     for (const Index number : numbers) world.machines.start(world.machine(number));
     fleet_.require_progress();
-    for (const Json& node : world.leader().workers())
-      require(!node.value("state", "").starts_with("drain"), "{} is still drained", node.dump());
+    const auto is_drained = [](const Json& node) {
+      return node.value("state", "").starts_with("drain");
+    };
+    world.run_until([&] { return std::ranges::none_of(world.leader().workers(), is_drained); }, 10);
   }
 
   std::string story() const { return fmt::to_string(fmt::join(fleet_.world.notes, "\n")); }

@@ -164,7 +164,7 @@ class Machines {
   bool waits_for_silence(Solver& solver, const DatasetId& id) const;
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
-  bool stops_for_wrong_numbers(Team& team, Row& row) const;
+  bool stops_for_wrong_numbers(Team& team, Row& row);
   bool has_converged(const Team& team) const;
   bool is_at_end(const Team& team) const;
   void save(Team& team, bool last);
@@ -178,6 +178,7 @@ class Machines {
   Store& store_;
   double now_ = 0;
   Index boots_ = 0;
+  std::set<Step> blown_up_by_errors_;
   std::map<AttemptId, std::shared_ptr<Team>> teams_;
 };
 

@@ -133,7 +133,7 @@ void Machines::save(Team& team, bool last) {
   for (Solver* const solver : team.ranks) write_shard(*solver, notice);
 }
 
-bool Machines::stops_for_wrong_numbers(Team& team, Row& row) const {
+bool Machines::stops_for_wrong_numbers(Team& team, Row& row) {
   const auto raise = [&](Solver& solver, const Alarm& alarm) {
     solver.report.status.alarm = alarm;
     set_phase(solver, SolverPhase::wrong_bits, "a check failed", solver.report.rank);
@@ -149,6 +149,8 @@ bool Machines::stops_for_wrong_numbers(Team& team, Row& row) const {
     Machine& machine = *solver->machine;
     const std::optional<Symptom> symptom = machine.errs;
     if (!symptom) continue;
+    // Nothing could tell two blow-ups at one step from the flow's own, so this one comes later.
+    if (symptom >= Symptom::blow_up && !blown_up_by_errors_.insert(row.step).second) continue;
     if (!machine.always_errs) machine.errs.reset();
     machine.erred_in.insert(solver->report.id);
     row.max_divergence += static_cast<double>(solver->report.id.attempt.value);
