@@ -50,6 +50,9 @@ These were reasoned about, and only the chosen ones were built, except where a n
   tables gave three finite, wrong rows and then a blow-up. The replays agreed with each other, and the job went on with a
   marked break. So the kinds do chain, which is why they share one list.
 
+The simulation ran 6,000 schedules of errors, false alarms, crashes, pauses and changes of leader. Each ended with an
+undisturbed job's rows, and no sound machine had a strike.
+
 ## What it does not do
 
 - Two errors that each blow the flow up at the very same step pass for the flow's own blow-up. The simulation, with three

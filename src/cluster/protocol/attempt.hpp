@@ -51,7 +51,7 @@ struct Assignment {
   Index joined = 0;
   std::optional<Address> predecessor;
   std::optional<Conversion> conversion;  // of `start`, if that is another job's save
-  Step excused_until;             // the solver ignores an inexact Alarm of a step up to this one
+  Step excused_until{-1};         // the solver ignores an inexact Alarm of a step up to this one
   bool needs_new_solver = false;  // a process that served an earlier attempt may be damaged
 };
 

@@ -154,6 +154,19 @@ TEST(WrongBits, AFlowThatRaisesAnAlarmAtEveryStepGetsOn) {
   EXPECT_THAT(strikes_in(run.world), IsEmpty());
 }
 
+TEST(WrongBits, AnAlarmThatOutlastsItsExcuseFailsTheJobAndDoesNotLoop) {
+  Stepping run(pinned(1), 0);
+  run.world.watchers.emplace_back([&](bool /*is_shown*/) {
+    for (Solver& solver : run.world.machine(0).solvers)
+      solver.team->assignment->excused_until = Step(0);
+  });
+  run.world.machines.flows_alarm = [](Step step) {
+    return step == Step(37) ? std::optional(Alarm{step, false, 5}) : std::nullopt;
+  };
+  run.world.run_until(run.job, "failed", 600);
+  EXPECT_THAT(strikes_in(run.world), IsEmpty());
+}
+
 TEST(WrongBits, AChecksumThatFailsOnEveryMachineIsNoMachinesFault) {
   for (const Index spares : {0, 5}) {
     Stepping run(pinned(2), spares);
@@ -255,7 +268,7 @@ TEST(WrongBits, ErrorsThatNeverRepeatAndNameNobodyEndInAFailureThatCanBeResumed)
   run.world.watchers.emplace_back(spoil);
   set_phase(run.rank(0).solvers.front(), SolverPhase::crashed);
   run.world.run_until(run.job, "failed", 600);
-  EXPECT_THAT(run.status().value("reason", ""), HasSubstr("no two the same"));
+  EXPECT_THAT(run.status().value("reason", ""), HasSubstr("a replay explained none"));
   run.world.ask("resume", run.job);
   run.expect_an_undisturbed_end();
 }

@@ -46,7 +46,7 @@ struct FirstShowing {
 struct Inquiry {
   std::vector<Finding> findings;       // that no later attempt has got past, the oldest first
   std::vector<FirstShowing> showings;  // of ended attempts with unsaved steps, the oldest first
-  Step excused_until;                  // as in Assignment
+  Step excused_until{-1};              // as in Assignment
   Index excused_steps = 0;             // the length of the latest excuse; 0 before the first
   bool operator==(const Inquiry&) const = default;
 };

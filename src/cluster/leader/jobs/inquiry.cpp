@@ -110,9 +110,10 @@ void go_back(Cluster& cluster, Job& job, const Finding& finding, const std::stri
   if (std::ssize(findings) < kMostFindings) return;
   forget_findings(cluster, job);
   halt(cluster, job, JobState::failed,
-       fmt::format("{} attempts in a row gave wrong numbers, and no two the same, so a machine may "
-                   "be faulty; in the last, {}",
-                   kMostFindings, cause));
+       fmt::format(
+           "{} attempts in a row gave wrong numbers, and a replay explained none, so a machine may "
+           "be faulty; in the last, {}",
+           kMostFindings, cause));
 }
 
 // The same checksum cannot keep failing by chance at one step, on one machine after another.
@@ -188,7 +189,8 @@ void take_alarm(Cluster& cluster, Job& job, const SolverStatus& status) {
       job, alarm.is_exact ? FindingKind::exact_alarm : FindingKind::inexact_alarm, alarm.step,
       status.reason, checksum(encode(Json::array({status.reason, alarm.measure}))), status.suspect);
   close_contradicted_findings(cluster, job, finding);
-  if (!alarm.is_exact && is_repeat(job, finding)) return excuse(cluster, job, finding);
+  const bool may_be_excused = !alarm.is_exact && alarm.step > inquiry_of(job).excused_until;
+  if (may_be_excused && is_repeat(job, finding)) return excuse(cluster, job, finding);
   if (alarm.is_exact && acquits_all(cluster, job, finding)) {
     forget_findings(cluster, job);
     return halt(
@@ -198,7 +200,8 @@ void take_alarm(Cluster& cluster, Job& job, const SolverStatus& status) {
                     alarm.step, finding.reason));
   }
   if (alarm.is_exact)
-    convict(cluster, job, finding.suspects, finding.attempt, alarm.step, finding.reason);
+    convict(cluster, job, finding.suspects, finding.attempt, alarm.step,
+            fmt::format("a checksum differs at step {}", alarm.step));
   go_back(cluster, job, finding,
           fmt::format("a check of step {} failed on {}: {}", alarm.step, finding.suspects.text,
                       finding.reason));
