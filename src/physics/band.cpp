@@ -40,33 +40,34 @@ Band::Band(const Case& settings, double longest_step, std::optional<Index> scala
     return (scalar ? wall.scalars[*scalar] : wall.ghosts[kU]).mirror;
   });
   const Index ny = grid_.ny();
-  for (Index j = 0; j <= ny; ++j) {
+  joins_ = tabulate(ny + 1, [&](Index j) -> std::uint8_t {
     const double length =
         std::min(grid_.dy(std::max<Index>(j - 1, 0)), grid_.dy(std::min(j, ny - 1)));
-    joins_.push_back(4 * viscosity_ * longest_step > kExplicitInY * length * length);
-  }
+    return 4 * viscosity_ * longest_step > kExplicitInY * length * length ? 1 : 0;
+  });
 
   // Thomas's algorithm for (1 - b h nu d2/dy2) W = 1.
   const double step = kStages.back().viscous.next * step_of_weight(settings, longest_step);
   std::vector<double> back(ny);
-  weight_.assign(ny, 1.0);
+  std::vector<double> weight(ny, 1.0);
   for (Index j = 0; j < ny; ++j) {
     const Links link = implicit_links(kU, j);
     double diagonal = 1 + step * (link.below + link.above + link_to_walls(kU, j));
     if (j > 0) {
       diagonal -= step * link.below * back[j - 1];
-      weight_[j] += step * link.below * weight_[j - 1];
+      weight[j] += step * link.below * weight[j - 1];
     }
-    weight_[j] /= diagonal;
+    weight[j] /= diagonal;
     back[j] = step * link.above / diagonal;
   }
-  for (Index j = ny - 2; j >= 0; --j) weight_[j] += back[j] * weight_[j + 1];
+  for (Index j = ny - 2; j >= 0; --j) weight[j] += back[j] * weight[j + 1];
 
   // The pressure solve halves its work if the two halves agree to the bit.
   const std::vector<double>& faces = grid_.y_faces;
   if (mirrors_[0] == mirrors_[1] && std::equal(faces.begin(), faces.end(), faces.rbegin(),
                                                [](double a, double b) { return a == -b; }))
-    std::reverse_copy(weight_.begin(), weight_.begin() + ny / 2, weight_.end() - ny / 2);
+    std::reverse_copy(weight.begin(), weight.begin() + ny / 2, weight.end() - ny / 2);
+  weight_ = std::move(weight);
 }
 
 Links Band::implicit_links(int component, Index j) const {

@@ -1,8 +1,7 @@
 // The band: the cells at each wall that are too thin for explicit viscosity in y.
 #pragma once
 
-#include <vector>
-
+#include "base/table.hpp"
 #include "physics/walls.hpp"
 
 namespace millrace::inline physics {
@@ -26,7 +25,7 @@ class Band {
   double viscosity() const { return viscosity_; }
 
   // Whether viscosity is implicit between planes j - 1 and j, for j in [0, ny].
-  bool joins(Index j) const { return joins_[j]; }
+  bool joins(Index j) const { return joins_[j] != 0; }
   // nu times the links that are implicit.
   Links implicit_links(int component, Index j) const;
   // Likewise for the pressure, which has no flux through the walls.
@@ -39,14 +38,14 @@ class Band {
   // W(y), the band's response to a uniform force at a long step: 1 outside the band, and
   // falling to 0 at a wall. Whatever is added to u and w after the implicit solve is weighted by
   // it, or it would be slip.
-  const std::vector<double>& weight() const { return weight_; }
+  const Table<double>& weight() const { return weight_; }
 
  private:
   const Grid& grid_;
   double viscosity_;
   std::array<double, 2> mirrors_{};  // of the walls' ghosts
-  std::vector<bool> joins_;
-  std::vector<double> weight_;
+  Table<std::uint8_t> joins_;
+  Table<double> weight_;
 };
 
 // Plane j's row of the relaxation's equation: own x - below x[j - 1] - above x[j + 1] = -div, where

@@ -3,7 +3,7 @@
 namespace millrace::inline stepping {
 namespace {
 
-double weighted_height(const Grid& grid, const std::vector<double>& weight) {
+double weighted_height(const Grid& grid, const Table<double>& weight) {
   double height = 0;
   for (Index j = 0; j < grid.ny(); ++j) height += grid.dy(j) * weight[j];
   return height;
@@ -14,7 +14,7 @@ double weighted_height(const Grid& grid, const std::vector<double>& weight) {
 double restore_momentum(const SweepTables& tables, const SweepTotals& totals, double drift_time,
                         MeanFlow& means) {
   const Grid& grid = tables.grid;
-  const std::vector<double>& weight = tables.band.weight();
+  const Table<double>& weight = tables.band.weight();
   for (const int c : {kU, kW})
     for (Index j = 0; j < grid.ny(); ++j)
       means[c][j] -= weight[j] * drift_time * totals.drift[j].of(c);
@@ -38,7 +38,7 @@ void restore_scalars(const SweepTables& tables, const SweepTotals& totals, MeanF
   for (const ScalarTables& scalar : tables.scalars) {
     const std::vector<ScalarPlane>& planes = totals.scalars[scalar.number];
     const MeanProfile& carried = tables.means[tables.plan.stages.size() - 1][scalar.field];
-    const std::vector<double>& weight = scalar.band.weight();
+    const Table<double>& weight = scalar.band.weight();
     double made_by_means = 0;
     for (Index j = 0; j < grid.ny(); ++j)
       made_by_means += grid.dy(j) * (planes[j].mean - planes[0].mean) * planes[j].drift.made_of_one;

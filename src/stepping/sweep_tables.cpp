@@ -22,6 +22,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       band(implicit_band),
       walls_move(has_moving_walls(settings)),
       cross_flow(has_cross_flow(settings)),
+      spacings(tabulate(grid.ny(), [&](Index j) { return Spacing(grid, j); })),
       equations(settings),
       relaxation(grid.ny()),
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
@@ -35,15 +36,14 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       drift(tiling, grid.ny()),
       surveys(tiling, grid.ny()),
       settings_(settings) {
-  for (Index j = 0; j < grid.ny(); ++j) spacings.emplace_back(grid, j);
   for (Index n = 0; n < std::ssize(settings.scalars); ++n)
     scalars.emplace_back(settings, n, StepSize(settings).longest(), tiling);
-  for (Index j = 0; j < grid.ny(); ++j) {
+  diffusion = tabulate(grid.ny(), [&](Index j) {
     double rate = std::max(band.explicit_rate(kU, j), band.explicit_rate(kV, j));
     for (const ScalarTables& scalar : scalars)
       rate = std::max(rate, scalar.band.explicit_rate(kU, j));
-    diffusion.push_back(rate);
-  }
+    return rate;
+  });
 }
 
 void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const MeanFlow& now,

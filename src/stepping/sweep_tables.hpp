@@ -59,8 +59,8 @@ struct SweepTables {
   const Band& band;
   const bool walls_move;
   const bool cross_flow;
-  std::vector<Spacing> spacings;
-  std::vector<double> diffusion;  // for each plane, the highest rate of explicit diffusion
+  const Table<Spacing> spacings;
+  Table<double> diffusion;  // for each plane, the highest rate of explicit diffusion
   MeanEquations equations;
 
   SweepPlan plan;

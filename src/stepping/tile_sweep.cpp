@@ -162,8 +162,11 @@ bool TileSweep<Real>::try_stage(int stage) {
   if (last) next.sheets.add();  // for the upper wall's ghosts
   if (joined && !last) return true;
   if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
-  if (weights.task.is_second())
-    for (Index plane = next.finished; plane <= j; ++plane) measure_bends(stage, plane);
+  for (Index plane = next.finished; plane <= j && weights.task.is_second(); ++plane) {
+    measure_bends(stage, plane);
+    // Those were the last to read this plane of main memory, and have left it in the cache.
+    if (stage > 0) check_inputs_below(plane + 1);
+  }
   finish_planes(stage + 1, j + 1);
   return true;
 }
@@ -376,9 +379,7 @@ void TileSweep<Real>::release_sheets() {
     for (ScalarSweep<Real>& scalar : scalars_) scalar.level(level).release_below(needed);
   }
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
-  // The second stage is the last to read main memory.
-  const Index done = stages() > 0 ? levels_[std::min(stages(), 2)].finished : levels_[0].used;
-  check_inputs_below(done - 1);
+  if (stages() <= 1) check_inputs_below(levels_[stages()].used - 1);
 }
 
 template <class Real>

@@ -69,6 +69,7 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector
                                  std::ssize(in_x) - outer, outer, threads);
   for (Index n = 0; n < count; ++n) in_z.push_back(middle.part(n, count));
 
+  std::vector<Tile> all_tiles;
   for (const Range part : in_z) {
     const Range z =
         Range{block.z.begin + part.begin * kRowsInGroup, block.z.begin + part.end * kRowsInGroup}
@@ -77,12 +78,13 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector
       const HaloPart needs = reaches_out(z, block.z, layout.in_z())             ? HaloPart::all
                              : reaches_out(in_x[place], block.x, layout.in_x()) ? HaloPart::across_x
                                                                                 : HaloPart::none;
-      tiles.push_back({z, in_x[place], pitch_of(in_x[place], block.x, vector),
-                       place * all.size() + part.begin, needs});
+      all_tiles.push_back({z, in_x[place], pitch_of(in_x[place], block.x, vector),
+                           place * all.size() + part.begin, needs});
     }
   }
-  std::ranges::stable_sort(tiles, {}, &Tile::needs);
-  for (Index n = 0; Tile & tile : tiles) tile.number = n++;
+  std::ranges::stable_sort(all_tiles, {}, &Tile::needs);
+  for (Index n = 0; Tile & tile : all_tiles) tile.number = n++;
+  tiles = std::move(all_tiles);
 }
 
 std::span<const Tile> Tiling::needing(HaloPart part) const {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/table.hpp"
 #include "stepping/block.hpp"
 
 namespace millrace::inline stepping {
@@ -24,8 +25,8 @@ struct Tiling {
   // Those that need this part of the halo, and no more.
   std::span<const Tile> needing(HaloPart part) const;
 
-  std::vector<Tile> tiles;  // in order of their needs
-  Index groups = 0;         // in a plane
+  Table<Tile> tiles;  // in order of their needs
+  Index groups = 0;   // in a plane
 };
 
 // A T for each group of rows in each plane of a block.

@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/portable_math.hpp"
+#include "base/table.hpp"
 #include "case/terms/term.hpp"
 
 namespace millrace::inline cases::terms {
@@ -67,8 +68,9 @@ class Sponge {
       const double sine = portable::sin(std::numbers::pi / 2 * inside / own.depth);
       return own.rate * sine * sine;
     };
-    for (Index j = 0; j < grid.ny(); ++j)
-      planes_.push_back({{}, rate_at(grid.y_faces[j]), rate_at(grid.y(j))});
+    planes_ = tabulate(grid.ny(), [&](Index j) {
+      return Plane{{}, rate_at(grid.y_faces[j]), rate_at(grid.y(j))};
+    });
   }
 
   void in_plane(const Where& where, const auto& keep) const {
@@ -78,7 +80,7 @@ class Sponge {
   PlaneRates rates(const Survey& plane) const { return {.damping = planes_[plane.j].at_centre}; }
 
  private:
-  std::vector<Plane> planes_;
+  Table<Plane> planes_;
 };
 
 }  // namespace millrace::inline cases::terms

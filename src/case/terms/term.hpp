@@ -7,7 +7,7 @@
 // * static Limits limits(const Case&)
 // * static KeyTable keys()                  its own table of the case file
 // * static constexpr Budget kBudget      needed if it acts on fluctuations
-//   a constructor from the Case, which outlives it
+//   a constructor from the Case, which outlives it. What it works out once goes in a Table
 //   struct Plane : PlaneDefaults         its formula in one plane at one time
 //   void in_plane(const Where&, keep)    calls keep(Plane) for each part that acts there, if any
 // * PlaneRates rates(const Survey&)      what it asks of the next step there

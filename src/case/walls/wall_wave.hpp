@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/portable_math.hpp"
+#include "base/table.hpp"
 #include "case/scales.hpp"
 #include "case/walls/condition.hpp"
 
@@ -59,11 +60,10 @@ class WallWave {
         values_(x.size()) {
     const Grid& grid = settings.grid;
     const Index waves = std::llround(oscillation_.wavenumber * grid.lx / (2 * std::numbers::pi));
-    for (Index i = x.begin; i < x.end && exists(); ++i) {
-      const Index angle = wrap(waves * (2 * i + 1), 2 * grid.nx);
-      sines_.push_back(portable::sin_pi(angle, grid.nx));
-      cosines_.push_back(portable::cos_pi(angle, grid.nx));
-    }
+    const Index count = exists() ? x.size() : 0;
+    const auto angle = [&](Index n) { return wrap(waves * (2 * (x.begin + n) + 1), 2 * grid.nx); };
+    sines_ = tabulate(count, [&](Index n) { return portable::sin_pi(angle(n), grid.nx); });
+    cosines_ = tabulate(count, [&](Index n) { return portable::cos_pi(angle(n), grid.nx); });
   }
 
   bool exists() const { return oscillation_.amplitude != 0; }
@@ -75,8 +75,7 @@ class WallWave {
     if (!exists()) return;
     const double sine = oscillation_.amplitude * portable::sin(frequency_ * time);
     const double cosine = oscillation_.amplitude * portable::cos(frequency_ * time);
-    for (std::size_t n = 0; n < values_.size(); ++n)
-      values_[n] = sine * cosines_[n] - cosine * sines_[n];
+    for (Index n = 0; n < x_.size(); ++n) values_[n] = sine * cosines_[n] - cosine * sines_[n];
   }
   // Under cell i of the computing frame.
   double at(Index i) const { return values_[i - x_.begin]; }
@@ -99,7 +98,8 @@ class WallWave {
   Oscillation oscillation_;
   double frequency_;
   Range x_;
-  std::vector<double> sines_, cosines_, values_;
+  Table<double> sines_, cosines_;
+  std::vector<double> values_;
 };
 
 }  // namespace millrace::inline cases

@@ -117,7 +117,7 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
                     ReferenceFlow& flow) {
   const WholeGrid op(settings);
   const Grid& grid = settings.grid;
-  const std::vector<double>& weight = band.weight();
+  const Table<double>& weight = band.weight();
   // A mean over a step stands at the step's middle.
   const auto extrapolated = [&](double last, double before, double time) {
     return flow.dt > 0 ? last + (flow.dt + 2 * time) / (flow.dt + flow.dt_before) * (last - before)
