@@ -59,6 +59,12 @@ double change_rate(const Polyline& line, double time) {
 
 }  // namespace
 
+double thinnest_cell(const Grid& grid) {
+  double thinnest = INFINITY;
+  for (Index j = 0; j < grid.ny(); ++j) thinnest = std::min(thinnest, grid.dy(j));
+  return thinnest;
+}
+
 bool has_moving_walls(const Case& settings) {
   const WallSettings& walls = settings.walls;
   return walls.bottom_velocity != InPlane{} || walls.top_velocity != InPlane{} || walls.oscillation;

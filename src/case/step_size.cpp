@@ -116,12 +116,6 @@ double scale_of(const Case& settings) {
   return settings.time.cfl.value_or(kDefaultCfl) / kDefaultCfl;
 }
 
-double thinnest_cell(const Grid& grid) {
-  double thinnest = INFINITY;
-  for (Index j = 0; j < grid.ny(); ++j) thinnest = std::min(thinnest, grid.dy(j));
-  return thinnest;
-}
-
 double cube(double x) { return x * x * x; }
 
 // A scalar that is finer than the velocity needs the short step on any grid.

@@ -181,6 +181,11 @@ double Integrator<Real>::correct() {
 
 template <class Real>
 void Integrator<Real>::take_measures(const Measures& measures) {
+  if (measures.has_max_divergence && history_.step > excused_until_) {
+    const double limit = divergence_limit_.after(history_.dt, peaks_, measures);
+    if (measures.max_divergence > limit)
+      throw TooDivergent(history_.step, measures.max_divergence, limit);
+  }
   const Row row = history_.record_measures(measures, settings, peaks_);
   measured_ = true;
   if (block.team.rank() == Rank(0) && row.step > Step(0)) rows_.emplace_back(row, measures);

@@ -1,6 +1,7 @@
 // A Simulation in one precision: the flow, and the schemes that step it.
 #pragma once
 
+#include "stepping/divergence_limit.hpp"
 #include "stepping/history.hpp"
 #include "stepping/simulation.hpp"
 #include "stepping/stepper.hpp"
@@ -18,6 +19,7 @@ class Integrator {
   void start(const Start& fill);
   void restore(ByteView scalars, ArraySource& arrays);
   void repeat(const ShownSizes& shown);
+  void excuse_until(Step step) { excused_until_ = step; }
   void renumber(Step step, double time);
 
   int advance(int signal, std::optional<double> size, bool watched);
@@ -65,6 +67,7 @@ class Integrator {
 
   const bool one_solve_ = block.team.layout.scheme == Scheme::rk3_one_solve;
   const StepSize step_size_{settings};
+  const DivergenceLimit divergence_limit_{settings};
   const Band band_{settings, step_size_.longest()};
 
   std::vector<Field<Real>> arrays_;
@@ -82,6 +85,7 @@ class Integrator {
   Stepper<Real> stepper_{block, settings, band_, one_solve_ ? std::ssize(kStages) : 1};
 
   bool measured_ = false;  // whether `history_` has taken in the present flow
+  Step excused_until_;
   int signal_out_ = 0;
   int signal_in_ = 0;
   std::vector<std::pair<Row, Measures>> rows_;  // further columns allocate, so they are added later

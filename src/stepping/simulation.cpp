@@ -35,6 +35,13 @@ void add_noise(const Case& settings, const Block& block, Index field, const View
 
 }  // namespace
 
+TooDivergent::TooDivergent(Step of_step, double largest, double limit)
+    : WrongBits(Evidence::inexact,
+                fmt::format("the divergence is {:.3g}, where round-off explains at most {:.3g}",
+                            largest, limit)),
+      step(of_step),
+      divergence(largest) {}
+
 struct Simulation::State {
   auto with(const auto& body) { return std::visit(body, integrator); }
 
@@ -90,6 +97,10 @@ void Simulation::restore(ByteView scalars, ArraySource& arrays) {
 
 void Simulation::repeat(const ShownSizes& shown) {
   state_->with([&](auto& s) { s.repeat(shown); });
+}
+
+void Simulation::excuse_until(Step step) {
+  state_->with([&](auto& s) { s.excuse_until(step); });
 }
 
 void Simulation::renumber(Step step, double time) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/wrong_bits.hpp"
 #include "case/case.hpp"
 #include "case/row.hpp"
 #include "case/shown_sizes.hpp"
@@ -20,6 +21,15 @@ namespace millrace::inline stepping {
 // The flow is no longer finite. The message gives the step and the likely cause.
 struct BlowUp : std::runtime_error {
   using std::runtime_error::runtime_error;
+};
+
+// A step left more divergence than round-off explains. The rank with the worst cell throws it,
+// before that step's row is made. If it is the flow's own, every replay throws the same.
+struct TooDivergent : WrongBits {
+  TooDivergent(Step of_step, double largest, double limit);
+
+  Step step;
+  double divergence;
 };
 
 // This rank's block after a step, in the computing frame. Every field has a layer of ghost cells
@@ -66,11 +76,14 @@ class Simulation {
   // Has those steps take those sizes. It may come before a start, and counts for its first step.
   void repeat(const ShownSizes& shown);
 
+  // No step up to this one throws TooDivergent. That changes no bit.
+  void excuse_until(Step step);
+
   // Gives the present flow another step number and time. Only straight after `settle`.
   void renumber(Step step, double time);
 
   // Takes one step, of its own choice unless a size is given, and halves it for as long as it goes
-  // wrong. Rank 0's `signal` is returned on every rank. Throws BlowUp, on every rank.
+  // wrong twice alike. Rank 0's `signal` is returned on every rank. Throws BlowUp, on every rank.
   int advance(int signal = 0, std::optional<double> size = std::nullopt);
   // Likewise, but the flow's ghosts are not valid until `settle`. They travel during the next step.
   int advance_unwatched(int signal);

@@ -122,6 +122,7 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
     for (Index n = 0; n < kJobValues; ++n)
       job[n] = n < kJobSums ? job[n] + plane[n] : std::max(job[n], plane[n]);
   }
+  own_divergence_ = job[kDivergenceOfFirst];
   if (block_.team.rank() == Rank(0)) {
     job[kSignal] = signal;
     job[kCornerPressure] = corner_pressure;
@@ -158,6 +159,7 @@ void Totals::finish_measures(const SweepTables& tables) {
                     .turbulent_energy = share * job[kSquaredDeparture] / 2,
                     .dissipation = share * flow_.viscosity * job[kSquaredGradient],
                     .max_divergence = job[kDivergenceOfFirst],
+                    .has_max_divergence = own_divergence_ == job[kDivergenceOfFirst],
                     .energy_of_v = share * job[kSquaredV] / 2,
                     .max_gradient = std::sqrt(job[kLargestSquaredGradient]),
                     .work = {share * job[kWorkOfForces],

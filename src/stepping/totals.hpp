@@ -22,6 +22,7 @@ struct Measures {
   long double kinetic_energy = 0;
   double dissipation = 0;
   double max_divergence = 0;
+  bool has_max_divergence = false;  // whether this rank has a cell with that much
   double energy_of_v = 0;
   double max_gradient = 0;             // the norm of the velocity's, in any cell
   double eddy_gradient = 0;            // the rms of that of its fluctuations
@@ -76,7 +77,8 @@ class Totals {
   std::vector<double> plane_values_;  // of this block, which threads fill
   Reduction reduction_;
   SweepTotals totals_;
-  double stirring_ = 0;  // the most that fluctuations add to a plane's broad speed
+  double own_divergence_ = 0;  // the largest in this block, of the sweep's first velocity
+  double stirring_ = 0;        // the most that fluctuations add to a plane's broad speed
 };
 
 // The doubles in each message.

@@ -20,8 +20,8 @@ Case heated_channel() {
   return settings;
 }
 
-// Takes two steps, has the last rank do the damage, and goes on with `then`. Returns what was
-// found.
+// Takes the plan's steps, has the last rank do the damage, and goes on with `then`. Returns what
+// was found.
 std::string finding(const Plan& plan, const Damage& damage,
                     const std::function<void(Simulation&)>& then) try {
   const Case settings = plan.scheme.for_case(heated_channel());
@@ -180,6 +180,7 @@ TEST(WrongBits, APassingFaultDoesNotShortenTheStep) {
         add_to_bits(u(12, 9, 9), -by << 52);
       };
       const int doublings = 8 - std::ilogb(u(12, 8, 8));
+      simulation.excuse_until(Step(1));
       scale(doublings);
       if (passes) after_next_sweep(team, [=] { scale(-doublings); });
     };
@@ -192,6 +193,47 @@ TEST(WrongBits, APassingFaultDoesNotShortenTheStep) {
     EXPECT_LT(simulation.flow().dt, tried);
   };
   EXPECT_EQ(finding({Scheme::rk3_one_solve}, spoil(false), is_shortened), "");
+}
+
+// As a fault in the correction would, it moves two cells of the last rank and keeps their sum.
+TEST_P(EachMethod, TooMuchDivergenceIsAnInexactAlarmThatRepeatsAndCanBeExcused) {
+  const Case settings = GetParam().for_case(heated_channel());
+  const Layout layout =
+      Layout::even(settings.grid, 2, 1, PressureMethod::surface, GetParam().scheme);
+  const auto alarm = [&](bool settles, Step excused) {
+    std::optional<TooDivergent> raised;
+    const auto run = [&](Team& team) {
+      Simulation simulation(settings, team);
+      simulation.excuse_until(excused);
+      simulation.start();
+      for (int n = 0; n < 2; ++n) simulation.advance();
+      const auto swap = [](const auto& u) {
+        using Real = std::remove_cvref_t<decltype(*u.first)>;
+        std::swap(const_cast<Real&>(u(12, 8, 14)), const_cast<Real&>(u(12, 9, 15)));
+      };
+      if (team.rank() == Rank(1)) std::visit(swap, simulation.flow().u.fluctuation);
+      try {
+        settles ? simulation.settle() : step(simulation);
+      } catch (const TooDivergent& found) {
+        EXPECT_EQ(team.rank(), Rank(1));
+        raised = found;
+        throw;
+      }
+    };
+    try {
+      run_in_process(layout, 1, run);
+    } catch (const TooDivergent& found) {
+      EXPECT_EQ(found.evidence, WrongBits::Evidence::inexact);
+    }
+    return raised;
+  };
+  const std::optional<TooDivergent> first = alarm(false, Step(0)), again = alarm(true, Step(1));
+  ASSERT_TRUE(first && again);
+  EXPECT_EQ(first->step, Step(2));
+  EXPECT_EQ(again->step, Step(2));
+  EXPECT_EQ(first->divergence, again->divergence);
+  EXPECT_STREQ(first->what(), again->what());
+  EXPECT_FALSE(alarm(false, Step(2)));
 }
 
 TEST_P(EachMethod, ABlowUpIsNotTakenForWrongBits) {
