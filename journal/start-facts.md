@@ -8,7 +8,7 @@ and so bred the next: false frames of 17 to 35%, then true ones left in, then ei
 
 ## The rule
 
-A field is changed only on what a file or a key states. Its values may confirm the default, or refuse. Where two
+A field is changed on what a file or a key states. Its values count only where they leave no doubt. Where two
 different inputs can have the same bytes, the refusal names the key that tells them apart.
 
 | Question | The fact | The key, where there is none |
@@ -22,9 +22,23 @@ different inputs can have the same bytes, the refusal names the key that tells t
 
 | Option | Outcome |
 | --- | --- |
-| Infer it on fine cells, refuse on coarse ones | Not taken. It changes the field by an estimate, which the tests could hold only to 0.1 u_tau. With the key the error is rounding |
-| Always demand it | Not taken. It refuses the commonest folder, a resolved channel between walls at rest, whose profile confirms that to 2% |
-| Take the case's frame if fine cells confirm it, and else refuse | Taken. Two thresholds are left, and both can only refuse. A frame under 2% stays in |
+| Always demand it | Not taken. It refuses the commonest folder, a resolved channel between walls at rest |
+| Take the case's frame if fine cells confirm it to 2%, and else refuse | Built first ("Take starts on stated facts, and say what is done to them"). It refused the fine field of CaNS's own example of a moving frame, which 0.3.0's manual allowed, and left in any frame under 2% |
+| On fine cells, take the case's frame within the continuation's own error, take a frame that is over 2% and beyond that error, and else refuse | Taken. The report says when the frame is an estimate |
+
+The files hold no ghost cells, so no fact shows a slow frame. But the continuation's error can be measured: in 15 kinds of
+flow, a parabola missed a wall at rest by at most 0.8 of its distance from a straight line's or a cubic's. Three times that
+distance is the limit. A scan had 77 random flows on 24 to 96 cells, at five frames each, as shares of the field's greatest speed:
+
+| Frame | With 2% as the limit: left in, taken out, refused | Now |
+| --- | --- | --- |
+| None | 60, 0, 17 | 59, 0, 18 |
+| 0.5% | 55, 0, 22 | 23, 3, 51 |
+| 1% | 52, 0, 25 | 19, 7, 51 |
+| 10% | 7, 0, 70 | 3, 52, 22 |
+| 80% | 3, 0, 74 | 1, 50, 26 |
+
+The worst estimate was out by 4% of the field's greatest speed, in a flow that had barely left rest. That was 0.2% of its case's speed.
 
 Under a flow rate the estimate is still taken out, and changes nothing: the flow rate sets the mean of u anyway. It lets the
 check of units pass a field in the frame of its bulk velocity. The test holds the result to 1e-6 in five frames.
@@ -46,4 +60,4 @@ A researcher who changes the drive wants either the new steady state soon, or th
 
 The solvers also scale a job's field down if it far exceeds a flow rate. The leader knows the bulk velocity of a job's last
 save, so it reports that exactly, by the same function. For an earlier snapshot of a job with no flow rate, or a mean profile
-that is turned, it does not, and the report states the rule in place of the number.
+that is turned, it does not, and the report states the rule, with a null `scale`.

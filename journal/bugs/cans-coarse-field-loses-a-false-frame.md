@@ -11,7 +11,7 @@ gap was taken for a frame.
 to 2% are seen, where the limit was 10%. If not, only a gap of the other sign is a frame, and it is refused where its
 size is unsure and no flow rate would correct it. A frame that is taken out is named in a warning.
 
-**Test.** `test_a_cans_frame_must_be_stated_unless_fine_cells_show_that_there_is_none` in `tests/system/test_cans_starts.py`.
+**Test.** `test_a_cans_frame_must_be_stated_unless_fine_cells_settle_it` in `tests/system/test_cans_starts.py`.
 
 **Cost.** Coarse fields in a moving frame, under a pressure gradient, are refused. On coarse cells a frame slower than
 the gap cannot be seen [without the run's input](cans-slow-frame-on-coarse-cells.md).

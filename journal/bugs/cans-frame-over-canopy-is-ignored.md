@@ -13,7 +13,7 @@ refusal met 4 of 158 sound rotating fields. But those cannot be told from the wr
 settle it. So without that file or a flow rate, a folder is refused if it veers and may hide a frame of over 2%, or leads
 past its wall by an unsure amount.
 
-**Test.** `test_a_cans_frame_over_a_canopy_is_noticed`, `test_a_cans_frame_under_a_coarse_ekman_layer_must_be_stated` and
-`test_a_cans_frame_must_be_stated_unless_fine_cells_show_that_there_is_none` in `tests/system/test_cans_starts.py`.
+**Test.** `test_a_cans_frame_over_a_canopy_is_taken_out`, `test_a_cans_frame_under_a_coarse_ekman_layer_must_be_stated` and
+`test_a_cans_frame_must_be_stated_unless_fine_cells_settle_it` in `tests/system/test_cans_starts.py`.
 
 **Cost.** A coarse Ekman layer needs `input.nml` even if it has no frame. A fast frame may take one more reading of u and w.

@@ -15,7 +15,7 @@ also serves the fast frames that were refused.
 `initial.wall_velocity` gives the frame, which may be 0. [Facts before guesses](../start-facts.md) has the reasons.
 
 **Test.** `test_the_input_of_a_cans_run_gives_the_frame_of_coarse_cells` and
-`test_a_cans_frame_must_be_stated_unless_fine_cells_show_that_there_is_none` in `tests/system/test_cans_starts.py`.
+`test_a_cans_frame_must_be_stated_unless_fine_cells_settle_it` in `tests/system/test_cans_starts.py`.
 
 **Cost.** A coarse field between walls at rest needs one more line, unless it has its `input.nml` or the case a flow rate.
 

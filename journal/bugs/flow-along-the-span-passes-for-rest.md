@@ -14,4 +14,4 @@ whether its author exchanged the axes or means a cross flow is not in the file.
 **Test.** `test_a_flow_along_the_span_is_refused` and `test_a_flow_in_the_frame_of_its_bulk_velocity_is_no_fluid_at_rest` in
 `tests/system/test_foreign_starts.py`.
 
-**Cost.** Under rotation about x or y the mean flow may point anywhere, so it is not checked there.
+**Cost.** Under rotation about x or y the mean flow may point anywhere, so it is checked there only against a wind or sliding walls.

@@ -145,16 +145,16 @@ StokesLayer stokes_layer_of(const Case& settings, double factor, double phase) {
 // a whole offer no such place, so the parent's Stokes layer is exchanged for the child's.
 void meet_walls_phase(const Case& parent, double time, double first_x, const Case& child,
                       Conversion& conversion) {
-  if (!parent.walls.oscillation || !child.walls.oscillation) return;
+  if (!phase_depends_on_time(parent, child)) return;
   const Oscillation &before = *parent.walls.oscillation, &after = *child.walls.oscillation;
   const double phase = kFullTurn * std::fmod(time, before.period) / before.period;
-  if (has_wall_wave(parent) && has_wall_wave(child)) {
+  if (has_wall_wave(parent)) {
     // A sine that runs the other way, or has the other sign, is the same half a wave further on.
     const bool opposed =
         (before.amplitude * before.wavenumber > 0) != (after.amplitude * after.wavenumber > 0);
     conversion.shift = shift_onto_wave(
         phase - before.wavenumber * first_x + (opposed ? std::numbers::pi : 0), before.wavenumber);
-  } else if (before.wavenumber == 0 && after.wavenumber == 0) {
+  } else {
     conversion.stokes_layers = {stokes_layer_of(parent, -conversion.factor, phase),
                                 stokes_layer_of(child, 1 / child.initial.scale.value_or(1), 0)};
   }
@@ -211,8 +211,13 @@ bool has_wall_wave(const Case& settings) {
   return wave && wave->wavenumber != 0 && wave->amplitude != 0;
 }
 
-bool depends_on_time(const Case& parent, const Case& child) {
-  if (parent.walls.oscillation && child.walls.oscillation) return true;
+bool phase_depends_on_time(const Case& parent, const Case& child) {
+  const auto &before = parent.walls.oscillation, &after = child.walls.oscillation;
+  return (has_wall_wave(parent) && has_wall_wave(child)) ||
+         (before && after && before->wavenumber == 0 && after->wavenumber == 0);
+}
+
+bool factor_depends_on_time(const Case& parent, const Case& child) {
   const bool goes_by_convection = !child.initial.scale &&
                                   drive_of(parent, child).strongest() == InPlane{} &&
                                   drive_of(child, parent).strongest() == InPlane{};

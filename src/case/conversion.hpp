@@ -57,8 +57,9 @@ std::optional<std::string> stored_name_of(const ScalarSettings& scalar, const Ca
 // Whether the walls' oscillation varies along x, which ties a flow to its place.
 bool has_wall_wave(const Case& settings);
 
-// Whether the conversion between the two can depend on the field's time.
-bool depends_on_time(const Case& parent, const Case& child);
+// The two ways in which the conversion between those cases can depend on the field's time.
+bool phase_depends_on_time(const Case& parent, const Case& child);
+bool factor_depends_on_time(const Case& parent, const Case& child);
 
 // A conversion goes by the speed that the parent's case expects, but a flow that has become laminar
 // is far faster. A flow rate would take the excess off evenly, and leave backflow at the walls. So

@@ -61,6 +61,9 @@ void tell_of_additions(const Conversion& c, const Case& child, Sentences& change
 }
 
 void tell_of_grid(const Grid& from, const Grid& to, Sentences& changes) {
+  if (height_of(from) > height_of(to)) changes.emplace_back("Only its lower half is taken");
+  if (height_of(from) < height_of(to))
+    changes.emplace_back("Its mirror image fills the upper half");
   if (from.cells() != to.cells() || from.y_faces != to.y_faces)
     changes.push_back(
         fmt::format("It is interpolated from {} x {} x {} cells", from.nx, from.ny(), from.nz));
@@ -103,6 +106,7 @@ StartReport report_on_branch(const Conversion& conversion, const Case& parent, c
     const double bulk = (conversion.factor + of_u) * (*bulk_velocity - conversion.walls_before[0]);
     return report_on(within_flow_rate(conversion, bulk, parent.grid, child), parent.grid, child);
   }
+  report.scale.reset();
   report.changes.emplace_back(
       "If it then exceeds the flow rate by over a quarter it is scaled down to that, and if it "
       "runs the other way a parabola makes up the difference");

@@ -6,7 +6,8 @@
 namespace millrace::inline cases {
 
 struct StartReport {
-  double scale = 1;                  // of the velocities, whether initial.scale gave it or not
+  // Of the velocities, whether initial.scale gave it or not. Nothing if only the solvers know it.
+  std::optional<double> scale = 1;
   std::vector<std::string> changes;  // sentences without a full stop; none if it is taken as it is
   bool is_converted = false;  // its velocities change by more than initial.scale and the grid ask
   bool operator==(const StartReport&) const = default;

@@ -110,6 +110,15 @@ def test_the_links_that_cans_makes_give_its_latest_checkpoint(turbulent, start, 
     assert error_of(start(), turbulent) < 1e-6
 
 
+def test_a_link_that_has_lost_its_checkpoint_does_not_give_an_older_one(turbulent, start, tmp_path):
+    folder = tmp_path / "start"
+    write_grid(folder, turbulent)
+    split(folder, turbulent, 100, "fld_0000100")
+    for name in cans_arrays(turbulent):
+        (folder / f"fld_{name}.bin").symlink_to(f"fld_0090000_{name}.bin")
+    assert "fld_u.bin, which cannot be read" in start(2)
+
+
 def of_another_step(folder):
     with h5py.File(folder / "fld_v.h5", "r+") as file:
         file["meta/istep"][0] = 99

@@ -59,11 +59,11 @@ def in_a_frame(tmp_path):
 
 
 @pytest.mark.parametrize("re_tau, stretch, frame, cause", [
-    (180, 2.2, 0, None), (180, 2.2, 15, "leads to -15"), (180, 2.2, 1.5, "leads to -1.5"),
+    (180, 2.2, 0, None), (180, 2.2, 0.2, "leads to -0."), (180, 2.2, -0.1, "leads to 0."),
     (180, 0, 0, "too coarse"), (2000, 0, 0, "too coarse"), (2000, 0, 15, "too coarse"),
     (180, 0, 0.8, "too coarse"), (395, 0, 15, "too coarse"), (395, 0, 5, "too coarse"),
     (395, 0, 1.5, "too coarse")])
-def test_a_cans_frame_must_be_stated_unless_fine_cells_show_that_there_is_none(
+def test_a_cans_frame_must_be_stated_unless_fine_cells_settle_it(
         start, in_a_frame, re_tau, stretch, frame, cause):
     tables, before = in_a_frame(re_tau, stretch, frame)
     if cause:
@@ -72,6 +72,50 @@ def test_a_cans_frame_must_be_stated_unless_fine_cells_show_that_there_is_none(
     after = start(**tables, initial={"wall_velocity": -frame} if cause else {})
     assert np.abs(after["u"] - before["u"]).max() < 1e-4
     assert (f"so {frame} is added to u" in after["said"]) == (frame != 0)
+
+
+@pytest.mark.parametrize("frame", [15, 1.5, -3])
+def test_fine_cells_give_a_frame_that_they_show_beyond_doubt(start, in_a_frame, frame):
+    tables, before = in_a_frame(180, 2.2, frame)
+    after = start(**tables)
+    assert np.abs(after["u"] - before["u"]).max() < 0.02
+    assert "as its mean profile shows" in after["said"]
+
+
+def test_a_uniform_flow_is_no_fluid_at_rest_in_a_frame(start, in_a_frame, tmp_path):
+    tables, before = in_a_frame(180, 2.2, 0)
+    level = {name: 0 * before[name] for name in "uvw"}
+    write_cans(tmp_path / "uniform", before | level, frame=-15)
+    assert "Set initial.wall_velocity" in start(2, path="uniform", **tables)
+
+
+@pytest.mark.parametrize("lines", [
+    "bcvel(0:1,1:3,1) = 4*0., 2*-1.5", "BCVEL = 4*0 -1.5 -1.5 12*0",
+    "bcvel(:,:,1) = 6*0.\nbcvel(0:1,3,1) = -1.5, -1.5"])
+def test_the_input_gives_a_frame_in_any_form_that_cans_reads(start, in_a_frame, tmp_path, lines):
+    tables, before = in_a_frame(395, 0, 1.5)
+    (tmp_path / "input.nml").write_text(f"&dns\nng = 2*16, 48\n{lines}\n/\n")
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-4
+
+
+@pytest.mark.parametrize("z_axis", ["y", "-y"])
+def test_a_frame_along_the_span_is_taken_out(turbulent, start, tmp_path, z_axis):
+    write_cans(tmp_path / "start", turbulent | {"w": turbulent["w"] - 0.3}, z_axis=z_axis)
+    (tmp_path / "input.nml").write_text("&dns\nng = 16, 16, 24\nbcvel(:,3,:) = 0, 0, 2*-0.3\n/\n")
+    after = start(grid=GRID)
+    sign = 1 if z_axis == "y" else -1
+    assert np.abs(after["w"].mean((1, 2)) - sign * turbulent["w"].mean((1, 2))).max() < 1e-6
+    assert f"{0.3 * sign} is added to w" in after["said"]
+
+
+@pytest.mark.parametrize("kinds, cause", [
+    ("PPDDDD", "not periodic along CaNS's y"), ("DNPPDD", "not periodic along CaNS's x"),
+    ("PPPPPP", "no walls normal"), ("PPPPDN", "half channel"), ("PPPPND", "wall at the top")])
+def test_a_run_that_was_no_such_channel_is_refused(turbulent, start, tmp_path, kinds, cause):
+    write_cans(tmp_path / "start", turbulent)
+    (tmp_path / "input.nml").write_text(
+        f"&dns\nng = 16, 16, 24\ncbcvel(0:1,1:3,1) = {','.join(map(repr, kinds))}\n/\n")
+    assert cause in start(2, grid=GRID)
 
 
 def test_an_input_that_fine_cells_contradict_is_refused_and_the_key_overrides_it(
@@ -113,8 +157,7 @@ def test_walls_that_slid_at_another_speed_are_no_frame(start, tmp_path, parent, 
     before = final_field(tmp_path / "parent", **parent, initial={"kind": "laminar"},
                          time={"steps": 2})
     write_cans(tmp_path / "start", before, frame=frame)
-    after = start(**child, initial={"wall_velocity": -frame} if frame else {})
-    assert np.abs(after["u"] - before["u"]).max() < 1e-6
+    assert np.abs(start(**child)["u"] - before["u"]).max() < (0.01 if frame else 1e-6)
 
 
 def test_a_wind_along_z_shows_no_frame_along_x(case, start, tmp_path):
@@ -204,15 +247,14 @@ def test_a_thin_layer_at_a_wall_is_no_frame(case, start, tmp_path, kind, walls):
     assert np.abs(start(**tables)["u"] - before["u"]).max() < 1e-6
 
 
-def test_a_cans_frame_over_a_canopy_is_noticed(start, tmp_path):
+def test_a_cans_frame_over_a_canopy_is_taken_out(start, tmp_path):
     tables = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [16, 64, 16], "stretch": 2.2},
               "flow": {"re_tau": 180}, "walls": {"top": "free-slip"},
               "canopy": {"height": 0.25, "drag": 2.0}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
                          time={"end_time": 6.0})
     write_cans(tmp_path / "start", before, frame=5.0)
-    assert "initial.wall_velocity" in start(2, **tables)
-    assert np.abs(start(**tables, initial={"wall_velocity": -5})["u"] - before["u"]).max() < 1e-4
+    assert np.abs(start(**tables)["u"] - before["u"]).max() < 0.1
 
 
 @pytest.mark.parametrize("frame", [0, 0.048, 0.216, 0.9])

@@ -31,12 +31,11 @@ def follow(cluster, tmp_path):
         with h5py.File(folder / "final.h5") as file:
             return job, {key: file[key][:] for key in file} | read_rows(folder)[-1]
 
-    def run(parent, child):
+    def run(parent, child, **initial):
         job, before = results("parent", **{"time": SOME_STEPS, **parent})
         common = {**parent, "time": ONE_STEP, "resources": {"layout": [2, 2]}, **child}
         starts = {"kind": "file", "path": "parent/final.h5"}, {"kind": "job", "job": job}
-        return before, [results(s["kind"], **{**common, "initial": s | {"turn_round": True}})[1]
-                        for s in starts]
+        return before, [results(s["kind"], **{**common, "initial": s | initial})[1] for s in starts]
 
     return run
 
@@ -52,7 +51,8 @@ def oscillating(**wave):
 def test_a_flow_keeps_its_place_on_the_walls_wave(follow, period, child):
     before, children = follow(
         {**oscillating(period=period, wavenumber=1.0), "flow": {"re_bulk": 100},
-         "initial": {"kind": "laminar"}, "time": {"steps": 150, "dt": 0.02}}, child)
+         "initial": {"kind": "laminar"}, "time": {"steps": 150, "dt": 0.02}}, child,
+        turn_round="flow" in child)
     for after in children:
         assert after["wall_power"] == pytest.approx(before["wall_power"], rel=2e-3)
 
@@ -121,7 +121,8 @@ def test_a_field_is_brought_to_the_new_drive(follow, change):
 
 
 def test_a_reversed_flow_is_turned_round_so_that_its_eddies_still_draw_on_it(follow):
-    before, children = follow({}, {"flow": {"viscosity": 1 / 2800, "bulk_velocity": -1.0}})
+    before, children = follow({}, {"flow": {"viscosity": 1 / 2800, "bulk_velocity": -1.0}},
+                              turn_round=True)
     turned = {name: before[name][:, ::-1, ::-1] for name in "uvw"}
     exact = {"u": -np.roll(turned["u"], 1, 2), "v": turned["v"], "w": -np.roll(turned["w"], 1, 1)}
     for after in children:

@@ -315,6 +315,48 @@ def test_a_flow_in_the_frame_of_its_bulk_velocity_is_no_fluid_at_rest(start, tmp
     assert "may be in a moving frame" in start(2, **tables)
 
 
+@pytest.mark.parametrize("change, cause", [
+    (lambda f: f | {"u": f["u"] - f["u"].mean((1, 2), keepdims=True)}, "hardly a mean flow"),
+    (lambda f: {name: f[name] / 100 for name in f}, "not at rest"),
+    (lambda f: {name: values / 100 for name, values in along_z(f).items()}, "not at rest"),
+    (lambda f: {name: -f[name] for name in f}, "runs against the drive")])
+def test_a_flow_with_little_bulk_velocity_is_no_fluid_at_rest(start, tmp_path, change, cause):
+    tables = {"grid": {**GRID, "size": [4.0, 2.0, 4.0]}, "flow": {"re_tau": 100}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    field = change({name: before[name] for name in "uvw"})
+    write_field(tmp_path / "start", field)
+    assert cause in start(2, **tables)
+    assert np.abs(start(**tables, initial={"scale": 1})["u"] - field["u"]).max() < 1e-4
+
+
+def windy(u, w):
+    return {"grid": GRID,
+            "flow": {"viscosity": 1e-3, "geostrophic_wind": [u, w], "rotation": [0, 0.05, 0]}}
+
+
+@pytest.mark.parametrize("parent, child, cause", [
+    (sliding(1), sliding(-1), "the other way"), (windy(1, 0), windy(-1, 0), "case's wind"),
+    (windy(0, 1), windy(1, 0), "case's wind"), (windy(0, -1), windy(1, 0), "case's wind")])
+def test_a_flow_that_opposes_the_walls_or_the_wind_is_refused(
+        start, tmp_path, parent, child, cause):
+    before = final_field(tmp_path / "parent", **parent, time={"steps": 2})
+    write_field(tmp_path / "start", {name: before[name] for name in "uvw"})
+    assert cause in start(2, **child)
+    assert np.abs(start(**child, initial={"scale": 1})["u"] - before["u"]).max() < 1e-4
+
+
+@pytest.mark.parametrize("name, speed", [("u", -0.005), ("w", 0.1)])
+def test_the_mean_flow_of_convection_may_outrun_a_weak_drive(start, tmp_path, name, speed):
+    tables = {"grid": GRID, "flow": {"viscosity": 1e-3, "pressure_gradient": 1e-5},
+              "scalars": [HEAT | {"buoyancy": -1.0, "noise": 0.01}]}
+    field = {"u": np.zeros((24, 16, 16)), "v": np.zeros((25, 16, 16)), "w": np.zeros((24, 16, 16))}
+    field["u"] += 1e-5
+    field[name] += speed * np.sin(np.linspace(0.1, np.pi - 0.1, 24))[:, None, None]
+    write_field(tmp_path / "start", field)
+    assert np.abs(start(**tables)[name] - field[name]).max() < 1e-6
+
+
 def test_a_hole_beside_a_round_region_of_zeros_is_refused(turbulent, start, tmp_path):
     y, x = turbulent["y"][:, None, None], np.linspace(-1, 1, 16)
     theta = np.where(np.hypot(x, y) < 0.4, 0, y) * np.ones((24, 16, 16))

@@ -43,8 +43,8 @@ def write_field(path, datasets, **options):
 def start(case, tmp_path):
     """Takes one tiny step from tmp_path/start, and gives the distance from the exact field."""
 
-    def run(status=0, **initial):
-        path = case(grid=GRID, time=ONE_STEP, initial={"kind": "file", "path": "start", **initial},
+    def run(status=0):
+        path = case(grid=GRID, time=ONE_STEP, initial={"kind": "file", "path": "start"},
                     flow={"viscosity": 1e-3, "pressure_gradient": 3e-3})
         done = millrace("run", path, "--out", tmp_path / "out", "--workers", 2, status=status)
         if status != 0:
@@ -85,7 +85,7 @@ def test_cans_restart_files_are_imported(start, tmp_path, with_geometry, joined,
     np.r_[np.zeros(3 * cells[1]), z_face[1:]].tofile(folder / "grid.bin")
     if with_geometry:
         (folder / "geometry.out").write_text("  25  19  37\n  3.0000000  1.5000000  1.0000000\n")
-    assert start(**{"wall_velocity": -frame} if frame else {}) < (2e-3 if with_geometry else 1e-8)
+    assert start() < (2e-3 if with_geometry else 1e-8)
 
 
 def with_nan(values):

@@ -71,6 +71,15 @@ def swinging(wavenumber):
             "walls": {"oscillation": {"amplitude": 0.5, "period": 3.0, "wavenumber": wavenumber}}}
 
 
+def test_a_job_that_waits_is_told_that_it_will_meet_the_walls_phase(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    for walls in swinging(0), swinging(np.pi):
+        parent = cluster.submit(case(**walls, time={"steps": 10**9}))
+        path = case(**walls, time=ONE_STEP, initial={"kind": "job", "job": parent})
+        said = millrace("submit", path, "--after", parent, "--cluster", tmp_path / "cluster").stderr
+        assert "converted: it is brought to the walls' phase" in said
+
+
 @pytest.mark.parametrize("parent, child, words", [
     (driven(1.0), driven(1.0), []), (wind(0.6, 0.8), wind(0.6, 0.8), []),
     (sliding(1), sliding(2), ["multiplied by 2,"]),

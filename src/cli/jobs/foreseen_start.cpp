@@ -17,12 +17,19 @@ Case parent_of(Client& client, const Case& child) {
 
 StartReport foresee_branch(const Case& parent, const Case& child) {
   const double time = parent.time.end_time.value_or(0);
-  const Conversion conversion =
-      conversion_between(parent, time, parent.flow.frame_velocity * time, child);
+  Conversion conversion = conversion_between(parent, time, 0, child);
   require_stated_turn(conversion, child);
+  conversion.shift = 0;
+  conversion.stokes_layers.clear();
   StartReport report = report_on_branch(conversion, parent, child);
-  if (depends_on_time(parent, child))
-    report.changes.push_back(fmt::format("That holds for its field at time {:g}", time));
+  if (phase_depends_on_time(parent, child)) {
+    report.changes.emplace_back("It is brought to the walls' phase at time 0");
+    report.is_converted = true;
+  }
+  if (factor_depends_on_time(parent, child))
+    report.changes.push_back(
+        fmt::format("Its factor depends on its time, and is {:.4g} at time {:g}",
+                    std::abs(conversion.factor), time));
   return report;
 }
 

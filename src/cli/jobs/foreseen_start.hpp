@@ -9,7 +9,7 @@ namespace millrace::inline cli {
 // The case of the job that `child` starts from. Throws as the client does.
 Case parent_of(Client& client, const Case& child);
 
-// As of the parent's end, which matters only if its walls change in time.
+// The field's time is not known yet. A factor that depends on it is that of the parent's end.
 StartReport foresee_branch(const Case& parent, const Case& child);
 
 }  // namespace millrace::inline cli

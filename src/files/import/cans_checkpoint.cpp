@@ -42,7 +42,7 @@ std::vector<CansCheckpoint> checkpoints_in(const Path& folder,
   std::vector<CansCheckpoint> all;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.path().filename();
-    if (std::smatch parts; std::regex_match(name, parts, form) && entry.exists())
+    if (std::smatch parts; std::regex_match(name, parts, form))
       all.push_back({folder, parts[1], parts[parts[2].matched ? 2 : 3], parts[2].matched});
   }
   std::ranges::sort(all, {}, [&](const CansCheckpoint& each) {

@@ -12,7 +12,13 @@ namespace millrace::inline files {
 namespace {
 
 // All are shares of the flow's speed.
-constexpr double kLargestMiss = 0.02, kExact = 1e-4, kFaintestCrossFlow = 0.01;
+constexpr double kLargestMiss = 0.02, kLeastMiss = 1e-3, kExact = 1e-4, kFaintestCrossFlow = 0.01;
+
+// On fine cells a parabola misses the wall by less than polynomials of other degrees differ from
+// it.
+constexpr double kMissOverSpread = 3;
+// Over the range of the mean profile. A nearly uniform flow does not lead to its walls at all.
+constexpr double kFastestFrame = 3;
 
 // In wall units. A parabola leads to the wall from a first centre this low.
 constexpr double kHighestFirstCentre = 4;
@@ -35,6 +41,7 @@ double imbalance(const FlatPlane& plane, Index nx) {
 struct Continued {
   double wall, doubt;
   double across;  // the speed at mid-height past that
+  double spread;  // to where a straight line and a cubic lead
 };
 
 Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool upper,
@@ -52,7 +59,8 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
   const double across = norm(less(mean(plane(grid.ny() / 2)), {wall, mean(plane(0))[1]}));
   const bool is_parabola = grid.ny() > 3 && std::abs(through(4) - wall) < kExact * across;
   double doubt = is_parabola ? 0 : std::abs(through(2) - wall);
-  if (settings.flow.rotation[1] == 0) return {wall, doubt, across};
+  const double spread = std::max(std::abs(through(2) - wall), std::abs(through(4) - wall));
+  if (settings.flow.rotation[1] == 0) return {wall, doubt, across, spread};
   // A layer that the cells do not resolve overshoots, and rotation turns its w into u. No frame
   // moves along z, so the miss in w shows by how much.
   const WallSettings& walls = settings.walls;
@@ -61,7 +69,7 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
                          settings.initial.scale.value_or(1);
   doubt = std::max(doubt, std::abs(through(2, 1) - through(3, 1)));
   if (!walls.oscillation) doubt = std::max(doubt, std::min(w, std::abs(w - along_z)));
-  return {wall, doubt, across};
+  return {wall, doubt, across, std::max(spread, doubt)};
 }
 
 // The greatest mean speed past the first plane's.
@@ -84,6 +92,7 @@ struct ShownWalls {
   double velocity;
   double tolerance;
   bool is_sure;  // to that tolerance, since the cells resolve the walls
+  double miss;   // if so, the most that it is likely to be out by, which may be far less
 };
 
 ShownWalls shown_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
@@ -94,32 +103,42 @@ ShownWalls shown_walls(const Grid& grid, const MeanOfPlane& mean, const Case& se
       sliding_velocity(settings)[0] == 0 ? std::abs(upper.wall - lower.wall) / 2 : 0;
   const double doubt = std::max(lower.doubt, upper.doubt);
   // Plumes and the walls' oscillation may be far faster than the mean flow at mid-height.
-  const double tolerance =
-      kLargestMiss * std::max({lower.across, upper.across,
-                               usual_speed(settings) / settings.initial.scale.value_or(1)});
+  const double speed = std::max(
+      {lower.across, upper.across, usual_speed(settings) / settings.initial.scale.value_or(1)});
+  const double tolerance = kLargestMiss * speed;
   const FlowSettings& flow = settings.flow;
   const bool is_in_sublayer =
       grid.dy(0) / 2 * flow.expected_friction_velocity <= kHighestFirstCentre * flow.viscosity;
   return {(lower.wall + upper.wall) / 2, tolerance,
-          std::max(doubt, discord) <= tolerance && (doubt == 0 || is_in_sublayer)};
+          std::max(doubt, discord) <= tolerance && (doubt == 0 || is_in_sublayer),
+          std::max(kMissOverSpread * std::max({lower.spread, upper.spread, discord}),
+                   kLeastMiss * speed)};
 }
 
 }  // namespace
 
-double frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
-                const Case& settings) {
+Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
+               const Case& settings) {
   const double wanted = mean_wall_velocity(settings)[0] / settings.initial.scale.value_or(1);
-  if (settings.initial.wall_velocity) return *settings.initial.wall_velocity - wanted;
+  if (settings.initial.wall_velocity) return {*settings.initial.wall_velocity - wanted};
   const double expected = in_input.value_or(wanted);
   const ShownWalls shown = shown_walls(grid, mean, settings);
-  const bool agrees = std::abs(shown.velocity - expected) <= shown.tolerance;
+  const double offset = shown.velocity - expected;
+  const bool agrees = std::abs(offset) <= shown.tolerance;
+  const Frame as_expected{expected - wanted}, as_shown{shown.velocity - wanted, false};
   // An imposed flow rate sets the mean of u whatever is taken out, so this serves only the checks
   // of the field's units. A coarse profile stops short of its wall, but never runs past it.
   if (settings.flow.bulk_velocity) {
-    const bool runs_past = !in_input && (shown.velocity - expected) * through_flow(settings)[0] < 0;
-    return (!agrees && (shown.is_sure || runs_past) ? shown.velocity : expected) - wanted;
+    const bool runs_past = !in_input && offset * through_flow(settings)[0] < 0;
+    return !agrees && (shown.is_sure || runs_past) ? as_shown : as_expected;
   }
-  if (shown.is_sure ? agrees : in_input.has_value()) return expected - wanted;
+  if (in_input && (agrees || !shown.is_sure)) return as_expected;
+  if (!in_input && shown.is_sure) {
+    const bool is_shown = std::abs(offset) > shown.miss;
+    if (agrees && !is_shown) return as_expected;
+    if (!agrees && is_shown && std::abs(offset) <= kFastestFrame * range_of(grid, mean))
+      return as_shown;
+  }
   const std::string cause =
       !shown.is_sure
           ? "CaNS may have run in a moving frame, and its cells are too coarse to show that"
@@ -128,7 +147,7 @@ double frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double>
   fail(
       "{}. Set initial.wall_velocity to the mean u of its walls in CaNS, which is 0 if they were "
       "at rest{}",
-      cause, in_input ? "" : ", or add its run's input.nml");
+      cause, in_input ? "" : ", or add its run's input.nml, whose ng must be the field's");
 }
 
 // A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.

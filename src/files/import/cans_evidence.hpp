@@ -11,11 +11,16 @@ namespace millrace::inline files {
 // Of the stored u and w over the plane j.
 using MeanOfPlane = std::function<InPlane(Index j)>;
 
-// The walls' velocity along x in the files, less that in the case. The former is
-// initial.wall_velocity, or else the one `in_input`. With neither, it is the case's if the mean
-// profile shows that. Throws the cause if it does not, or if it contradicts the input.
-double frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
-                const Case& settings);
+struct Frame {
+  double velocity = 0;    // of the walls along x in the files, less that in the case
+  bool is_stated = true;  // or else it is where the mean profile leads
+};
+
+// The walls' velocity in the files is initial.wall_velocity, or else the one `in_input`, or else
+// the one that the mean profile shows. Throws the cause if that leaves doubt, or if it contradicts
+// the input.
+Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
+               const Case& settings);
 
 // Whether the field and its mirror image are different starts for the case.
 bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings);

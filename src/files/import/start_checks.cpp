@@ -17,6 +17,13 @@ constexpr double kAtRest = 0.02;
 // From the first cell to the second, over the first's slip. A log law has this at 1,000 wall units.
 constexpr double kLeastRise = 0.12;
 
+double swing_of(const Case& settings) {
+  return std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
+}
+
+// The greatest mean flow that convection may make by itself, in any direction.
+double wind_of_convection(const Case& settings) { return convective_speed(settings) / 2; }
+
 // The ratios of the field's bulk velocity to the case's that pass for the same units. An imposed
 // flow rate makes up the difference in one step, but a pressure gradient may rightly have far to
 // go.
@@ -24,6 +31,7 @@ bool has_right_units(double ratio, const Case& settings) {
   const FlowSettings& flow = settings.flow;
   if (flow.bulk_velocity) return ratio > 0.3 && ratio < 1.95;
   if (settings.initial.scale || flow.viscosity == 0 || std::abs(ratio) < kAtRest) return true;
+  if (std::abs(ratio * flow.expected_bulk_velocity) < wind_of_convection(settings)) return true;
   const double laminar = flow.pressure_gradient.value_or(0) / (3 * flow.viscosity);
   return ratio > 0.2 && ratio < std::max(3.0, 2 * laminar / flow.expected_bulk_velocity);
 }
@@ -60,7 +68,7 @@ bool has_slow_u_at_the_top(const Survey& survey, const Case& settings) {
 // that is well under way, and far stronger than its eddies and its wall, must be fast at its lid.
 bool is_slow_at_the_top(const Survey& survey, const Case& settings) {
   const double driven = norm(through_flow(settings));
-  const double swing = std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
+  const double swing = swing_of(settings);
   double fastest = 0;
   for (std::size_t j = 0; j < survey.mean_u.size(); ++j)
     fastest = std::max(fastest, std::hypot(survey.mean_u[j], survey.mean_w[j]));
@@ -117,6 +125,71 @@ void require_same_units(const Survey& survey) {
         name, factor);
 }
 
+[[noreturn]] void refuse_unless_meant(const std::string& cause, const Case& settings) {
+  fail("{}{}", cause, settings.flow.bulk_velocity ? "" : "; if it is meant, set initial.scale = 1");
+}
+
+// Over the channel's height, of a function of the plane.
+double height_mean(const Grid& grid, const auto& value) {
+  double sum = 0;
+  for (Index j = 0; j < grid.ny(); ++j) sum += value(j) * grid.dy(j);
+  return sum / height_of(grid);
+}
+
+// From rest a flow swings round its wind, but never gets further from it than it began.
+void require_flow_with_wind(const Survey& survey, const Grid& grid, const Case& settings) {
+  const double scale = settings.initial.scale.value_or(1);
+  const InPlane wind = through_flow(settings);
+  const InPlane bulk{scale * survey.bulk_velocity,
+                     scale * height_mean(grid, [&](Index j) { return survey.mean_w[j]; })};
+  const InPlane past = less(bulk, mean_wall_velocity(settings));
+  if (std::min(norm(past), norm(bulk)) > norm(wind) / 2 + wind_of_convection(settings) &&
+      dot(past, wind) < 0.2 * norm(past) * norm(wind))
+    refuse_unless_meant(
+        fmt::format("its mean flow is (u, w) = ({:.3g}, {:.3g}), which runs across or against this "
+                    "case's wind of ({:g}, {:g}). Check its axes",
+                    bulk[0], bulk[1], (*settings.flow.geostrophic_wind)[0],
+                    (*settings.flow.geostrophic_wind)[1]),
+        settings);
+}
+
+// A flow through the channel, however strong, moves the cells beside two smooth walls nearly alike.
+void require_sliding_of_walls(const Survey& survey, const Case& settings) {
+  if (settings.walls.open || settings.canopy.drag != 0) return;
+  const InPlane walls = sliding_velocity(settings);
+  const double half = settings.initial.scale.value_or(1) / 2;
+  const InPlane cells{half * (survey.mean_u.back() - survey.mean_u.front()),
+                      half * (survey.mean_w.back() - survey.mean_w.front())};
+  if (dot(cells, walls) < -0.15 * dot(walls, walls) &&
+      norm(cells) >
+          0.1 * half * survey.rms_speed + wind_of_convection(settings) + swing_of(settings))
+    fail(
+        "its walls slid past each other the other way from this case's. Exchange "
+        "walls.bottom_velocity and walls.top_velocity; if it is meant, set initial.scale = 1");
+}
+
+// A bulk velocity near 0 lets a field pass for one at rest. So would that of a flow in far smaller
+// units, or of eddies without their mean flow. `mean_flow` is the profile's root mean square.
+void require_true_rest(const Survey& survey, double mean_flow, const Case& settings) {
+  const double expected = std::abs(settings.flow.expected_bulk_velocity), rest = kAtRest * expected;
+  if (settings.flow.bulk_velocity || settings.initial.scale || !bulk_tells_units(settings) ||
+      is_buoyant(settings) || settings.walls.oscillation || std::abs(survey.bulk_velocity) >= rest)
+    return;
+  const bool has_profile = mean_flow > survey.rms_speed / 2;
+  if (has_profile && mean_flow <= rest)
+    refuse_unless_meant(
+        fmt::format("it is not at rest, but its mean flow is only {:.3g}, and the case's is about "
+                    "{:.4g}. If it is in other units, set initial.scale = {:.4g}",
+                    mean_flow, expected, expected / mean_flow),
+        settings);
+  const bool is_noise = survey.projection_change > 0.1 * survey.rms_speed;
+  if (!has_profile && !is_noise && survey.rms_speed > rest)
+    refuse_unless_meant(fmt::format("it has eddies of {:.3g} in the root mean square, but hardly "
+                                    "a mean flow. A start needs that too",
+                                    survey.rms_speed),
+                        settings);
+}
+
 }  // namespace
 
 void require_right_units(double bulk_velocity, const Case& settings, double factor) {
@@ -127,44 +200,48 @@ void require_right_units(double bulk_velocity, const Case& settings, double fact
   const std::string remedy =
       std::abs(bulk_velocity) < 1e-3 * std::abs(expected)
           ? "A start needs the mean flow too, in the walls' frame"
+      : bulk_velocity * expected < 0
+          ? "It runs against the drive, or is in another frame"
           : fmt::format("If it is in other units, such as wall units, set initial.scale = {:.4g}",
                         factor * expected / bulk_velocity);
-  fail("its bulk velocity is {:.4g}{}, but the case's is {}{:.4g}. {}{}", scaled,
-       settings.initial.scale ? " after initial.scale" : "",
-       settings.flow.bulk_velocity ? "" : "about ", expected, remedy,
-       settings.flow.bulk_velocity ? "" : "; if it is meant, set initial.scale = 1");
+  refuse_unless_meant(fmt::format("its bulk velocity is {:.4g}{}, but the case's is {}{:.4g}. {}",
+                                  scaled, settings.initial.scale ? " after initial.scale" : "",
+                                  settings.flow.bulk_velocity ? "" : "about ", expected, remedy),
+                      settings);
 }
 
 // A flow across the drive has no bulk velocity along it, and nor has one in a frame that moves with
 // it. Neither is a fluid at rest.
 void require_flow_along_drive(const Survey& survey, const Grid& grid, const Case& settings) {
   const auto& rotation = settings.flow.rotation;
-  if (rotation[0] != 0 || rotation[1] != 0 || settings.initial.scale == 1.0) return;
+  if (settings.initial.scale == 1.0) return;
+  require_sliding_of_walls(survey, settings);
+  if (settings.flow.geostrophic_wind) require_flow_with_wind(survey, grid, settings);
+  if (rotation[0] != 0 || rotation[1] != 0) return;
   const double scale = settings.initial.scale.value_or(1);
   InPlane found{}, driven{};
   for (const int n : {0, 1}) {
     const std::vector<double>& mean = n == 0 ? survey.mean_u : survey.mean_w;
     const auto past = [&](double velocity) {
-      double sum = 0;
-      for (Index j = 0; j < grid.ny(); ++j)
-        sum += std::pow(scale * mean[j] - velocity, 2) * grid.dy(j);
-      return std::sqrt(sum / height_of(grid));
+      return std::sqrt(
+          height_mean(grid, [&](Index j) { return std::pow(scale * mean[j] - velocity, 2); }));
     };
     // The fluid may be carried along by its walls, or have yet to be.
     found[n] = std::min(past(mean_wall_velocity(settings)[n]), past(0));
     driven[n] = std::abs(through_flow(settings)[n]) + std::abs(sliding_velocity(settings)[n]);
   }
+  require_true_rest(survey, norm(found), settings);
   const bool is_at_rest = norm(found) <= kAtRest * usual_speed(settings);
   if (is_at_rest || driven == InPlane{} || norm(found) < scale * survey.rms_speed / 2) return;
   const int along = driven[0] >= driven[1] ? 0 : 1, across = 1 - along;
-  const double swing =
-      across == 1 ? std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude) : 0;
-  if (found[across] > std::max(found[along], 2 * driven[across] + swing))
-    fail(
-        "its mean flow is along {}, at {:.3g} in the root mean square, and this case is driven "
-        "along {}. Exchange its axes x and z, and u and w{}",
-        "xz"[across], found[across], "xz"[along],
-        settings.flow.bulk_velocity ? "" : "; if it is meant, set initial.scale = 1");
+  const double swing = across == 1 ? swing_of(settings) : 0;
+  if (found[across] >
+      std::max(found[along], 2 * driven[across] + swing + wind_of_convection(settings)))
+    refuse_unless_meant(
+        fmt::format("its mean flow is along {}, at {:.3g} in the root mean square, and this case "
+                    "is driven along {}. Exchange its axes x and z, and u and w",
+                    "xz"[across], found[across], "xz"[along]),
+        settings);
   if (!settings.flow.bulk_velocity && bulk_tells_units(settings) &&
       std::abs(scale * survey.bulk_velocity) < found[0] / 2 && found[0] > found[1] &&
       !is_buoyant(settings))

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "case/scales.hpp"
 #include "files/import/cans_arrays.hpp"
 #include "files/import/cans_evidence.hpp"
 #include "files/import/cans_grid.hpp"
@@ -43,8 +44,9 @@ class CansRestart : public StoredVelocity {
       return *means[j];
     };
     const Path& folder = checkpoint_.folder;
-    const double frame =
-        frame_of(grid_, mean, stated_wall_velocity(folder, stored_.grid), settings);
+    const StatedWalls walls = stated_walls(folder, stored_.grid);
+    walls_along_y_ = walls.v.value_or(0);
+    const Frame frame = frame_of(grid_, mean, walls.u, settings);
     const std::optional<bool> mirror = stated_mirror(folder);
     if (!mirror && has_a_hand(grid_, mean, settings))
       fail(
@@ -52,19 +54,25 @@ class CansRestart : public StoredVelocity {
           "that axis points. Add a file z_axis.txt that holds y to take z as CaNS's y, or -y to "
           "take it as CaNS's -y, which keeps the sense of a rotation about the walls' normal");
     is_mirrored_ = mirror.value_or(false);
-    frame_ = frame;
+    frame_ = frame.velocity;
+    if (walls_along_y_ != 0)
+      walls_along_z_ = mean_wall_velocity(settings)[1] / settings.initial.scale.value_or(1);
     const Part& u = parts_.at("u");
     std::vector<std::string> changes{
         fmt::format("It is CaNS's {:.40} of step {}, with CaNS's {} as z", u.file_name,
                     u.array->moment().step, is_mirrored_ ? "-y" : "y")};
     if (frame_ != 0 && !settings.flow.bulk_velocity)
-      changes.push_back(fmt::format("It is in a moving frame, so {:.4g} is added to u", -frame_));
+      changes.push_back(fmt::format("It is in a moving frame{}, so {:.4g} is added to u",
+                                    frame.is_stated ? "" : ", as its mean profile shows", -frame_));
     else if (frame_ != 0)
       changes.emplace_back("It is in a moving frame, which the flow rate makes up for");
+    if (added_to_w() != 0)
+      changes.push_back(
+          fmt::format("Its walls moved along CaNS's y, so {:.4g} is added to w", added_to_w()));
     return changes;
   }
 
-  double frame() const { return frame_; }
+  bool has_left_its_frame() const { return frame_ != 0 || added_to_w() != 0; }
   const Grid& grid() const { return grid_; }
   const std::vector<std::string>& scalars() const { return scalars_; }
 
@@ -87,6 +95,8 @@ class CansRestart : public StoredVelocity {
         }
         if (name == "w" && is_mirrored_)
           for (double& w : line_) w = -w;
+        if (const double added = added_to_w(); name == "w" && added != 0)
+          for (double& w : line_) w += added;
         if (nx == 1)
           std::fill_n(into.line(j, k), into.box.x.size(), line_.front());
         else
@@ -116,6 +126,10 @@ class CansRestart : public StoredVelocity {
     std::string file_name;
     std::unique_ptr<CansArray> array;
   };
+
+  double added_to_w() const {
+    return walls_along_z_ + (is_mirrored_ ? walls_along_y_ : -walls_along_y_);
+  }
 
   // `array` is CaNS's name for it.
   void open(const std::string& name, const std::string& array) {
@@ -156,6 +170,8 @@ class CansRestart : public StoredVelocity {
   std::vector<std::string> scalars_;
   std::vector<double> line_;  // as it is stored
   double frame_ = 0;
+  double walls_along_y_ = 0;  // their mean velocity in CaNS
+  double walls_along_z_ = 0;  // and in the case, if that is not 0
   bool is_mirrored_ = false;
 };
 
@@ -169,7 +185,7 @@ FoundField open_cans_restart(const CansCheckpoint& checkpoint, const Case& setti
           .arrays = restart,
           .scalars = restart->scalars(),
           .changes = restart->adapt_to(settings),
-          .has_left_its_frame = restart->frame() != 0};
+          .has_left_its_frame = restart->has_left_its_frame()};
 }
 
 }  // namespace millrace::inline files

@@ -148,7 +148,9 @@ class FieldFile : public StoredVelocity {
                            : centres ? centres->front() - spacing_of(*centres) / 2
                                      : 0;
     if (parent) {
-      const double time = depends_on_time(*parent, settings) ? own_time(settings) : 0;
+      const bool needs_time =
+          phase_depends_on_time(*parent, settings) || factor_depends_on_time(*parent, settings);
+      const double time = needs_time ? own_time(settings) : 0;
       if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
       return conversion_between(*parent, time, first_x, settings);
     }
