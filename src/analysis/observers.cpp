@@ -4,18 +4,46 @@
 #include "analysis/sampling/sampler.hpp"
 #include "analysis/statistics/convergence.hpp"
 #include "analysis/statistics/summary.hpp"
-#include "base/checksum_of.hpp"
 #include "base/json.hpp"
 #include "base/wrong_bits.hpp"
 
 namespace millrace::inline analysis {
 
+namespace {
+
+// Checks a Sampler or a Recorder between its changes, as far as its `checksum` goes. Each has its
+// own, since a flip during a change is not seen.
+template <class Part>
+class Watch {
+ public:
+  Watch(const Part& part, std::string_view name) : part_(part), name_(name) {}
+
+  void verify() const { require_same_sum(part_.checksum(), at_rest_, name_); }
+  template <class Body>
+  void change(const Body& body) {
+    verify();
+    body();
+    at_rest_ = part_.checksum();
+  }
+
+ private:
+  const Part& part_;
+  std::string_view name_;
+  std::uint64_t at_rest_ = part_.checksum();
+};
+
+}  // namespace
+
 struct Observers::State {
   State(Case wanted, Team& own_team) : settings(std::move(wanted)), team(own_team) {}
 
+  void finish_sample() {
+    sampler_watch.change([&] { sampler.finish(); });
+  }
+
   // The same on every rank.
   Convergence convergence() {
-    sampler.finish();
+    finish_sample();
     return judge(
         settings, sampler.windows(),
         [&](Statistic statistic) { return sampler.sums_of(statistic); },
@@ -28,29 +56,12 @@ struct Observers::State {
         });
   }
 
-  std::uint64_t checksum() const {
-    return checksum_of(sampler, recorder, was_rounded, records_given, ends_job);
-  }
-  void verify_small_parts() const {
-    require_same_sum(checksum(), at_rest, "a sample for the statistics, planes or probes");
-  }
-
-  // Whatever changes the members holds one of these.
-  class Change {
-   public:
-    explicit Change(State& state) : state_(state) { state.verify_small_parts(); }
-    Change(const Change&) = delete;
-    Change& operator=(const Change&) = delete;
-    ~Change() { state_.at_rest = state_.checksum(); }
-
-   private:
-    State& state_;
-  };
-
   const Case settings;
   Team& team;
   Sampler sampler{settings, team};
   Recorder recorder{settings, team};
+  Watch<Sampler> sampler_watch{sampler, "a sample for the statistics"};
+  Watch<Recorder> recorder_watch{recorder, "a sample for the planes and probes"};
   PressureMean pressure_mean{settings.grid, team};
   Reduction pressure_sum{team, Reduction::Over::job, Reduction::To::all, 1, 0};
   Reduction height_sum{team, Reduction::Over::job, Reduction::To::all,
@@ -58,7 +69,6 @@ struct Observers::State {
   bool was_rounded = true;
   bool records_given = false;
   bool ends_job = false;
-  std::uint64_t at_rest = checksum();  // valid while no Change lives
 };
 
 Observers::Observers(const Case& settings, Team& team)
@@ -67,10 +77,10 @@ Observers::Observers(const Case& settings, Team& team)
 Observers::~Observers() = default;
 
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
-  const State::Change change(*state_);
   ObservedSummary summary = ObservedSummary::decoded(scalars);
   state_->was_rounded = summary.was_rounded;
-  state_->sampler.restore(std::move(summary.windows), arrays);
+  state_->sampler_watch.change(
+      [&] { state_->sampler.restore(std::move(summary.windows), arrays); });
 }
 
 double Observers::output_until(const Flow& flow) const {
@@ -78,23 +88,23 @@ double Observers::output_until(const Flow& flow) const {
 }
 
 void Observers::begin(const Flow& flow) {
-  const State::Change change(*state_);
   state_->records_given = false;
-  state_->recorder.begin(flow, output_until(flow));
+  state_->recorder_watch.change([&] { state_->recorder.begin(flow, output_until(flow)); });
   state_->was_rounded = true;
 }
 
 void Observers::observe(const Flow& flow) {
   const Profile::Phase phase(state_->team.profile, "statistics");
-  const State::Change change(*state_);
   const Index windows = state_->sampler.windows().count();
-  state_->sampler.observe(flow);
+  state_->sampler_watch.change([&] { state_->sampler.observe(flow); });
   // Judged as each window opens, and not at saves, so that the last step is always the same.
   state_->ends_job = state_->settings.time.until_converged &&
                      state_->sampler.windows().count() != windows &&
                      state_->convergence().converged;
-  if (std::exchange(state_->records_given, false)) state_->recorder.clear();
-  state_->recorder.observe(flow);
+  state_->recorder_watch.change([&] {
+    if (std::exchange(state_->records_given, false)) state_->recorder.clear();
+    state_->recorder.observe(flow);
+  });
 }
 
 int Observers::step_and_observe(Simulation& simulation, int signal) {
@@ -111,7 +121,6 @@ bool Observers::needs_save() const { return !state_->records_given && state_->re
 bool Observers::end_job() const { return state_->ends_job; }
 
 ObservedState Observers::state(const Flow& flow) {
-  const State::Change change(*state_);
   // With the mean stored, a part of the field can be exported without reading all of p.
   std::array mean_pressure{state_->pressure_mean.own_part(flow.p)};
   state_->pressure_sum.start(mean_pressure);
@@ -122,30 +131,31 @@ ObservedState Observers::state(const Flow& flow) {
 
   if (state_->recorder.index().instants > 0) {
     observed.records_scalars = state_->recorder.index().encoded();
-    observed.records = state_->recorder.arrays();
+    state_->recorder_watch.change([&] { observed.records = state_->recorder.arrays(); });
   }
   state_->records_given = true;
   return observed;
 }
 
 ObservedState Observers::carry() {
-  const State::Change change(*state_);
-  state_->sampler.finish();
+  state_->finish_sample();
   ObservedState observed{.scalars = ObservedSummary{state_->sampler.windows()}.encoded(),
                          .arrays = state_->sampler.arrays()};
-  std::ranges::copy(state_->recorder.arrays(), std::back_inserter(observed.arrays));
+  state_->recorder_watch.change(
+      [&] { std::ranges::copy(state_->recorder.arrays(), std::back_inserter(observed.arrays)); });
   observed.records_scalars = encode(state_->recorder.counts());
   return observed;
 }
 
 void Observers::take_over(ByteView scalars, ByteView records_scalars, ArraySource& arrays) {
   restore(scalars, arrays);
-  const State::Change change(*state_);
-  state_->recorder.restore(decode<std::vector<Index>>(records_scalars), arrays);
+  state_->recorder_watch.change(
+      [&] { state_->recorder.restore(decode<std::vector<Index>>(records_scalars), arrays); });
 }
 
 void Observers::verify() {
-  state_->verify_small_parts();
+  state_->sampler_watch.verify();
+  state_->recorder_watch.verify();
   state_->sampler.verify_sums();
   state_->recorder.verify_records();
 }
