@@ -1,5 +1,7 @@
 #include "stepping/sweep_check.hpp"
 
+#include "base/wrong_bits.hpp"
+
 namespace millrace::inline stepping {
 
 template <class Real>
@@ -24,6 +26,7 @@ DeliveredBits<Real> SweepCheck<Real>::finish() const {
   Tally all;
   for (const Tally& tally : tallies_) {
     if (tally.damaged != nullptr) tally.damaged->reject();
+    if (tally.has_wrong_sheet) throw WrongBits("the results of a stage");
     for (std::size_t n = 0; n < count_; ++n) all.cells[n] += tally.cells[n];
     all.delivered.add(tally.delivered);
   }

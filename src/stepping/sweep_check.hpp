@@ -22,6 +22,7 @@ class SweepCheck {
   void after_delivery(DeliveredBits<Real> bits, int thread) {
     tallies_[thread].delivered.add(bits);
   }
+  void found_wrong_sheet(int thread) { tallies_[thread].has_wrong_sheet = true; }
 
   // Throws WrongBits, unless every input was as it should be.
   DeliveredBits<Real> finish() const;
@@ -37,6 +38,7 @@ class SweepCheck {
   struct alignas(64) Tally {
     std::array<BitSum<Real>, kMostInputs> cells{};
     const ArraySums<Real>* damaged = nullptr;
+    bool has_wrong_sheet = false;
     DeliveredBits<Real> delivered;
   };
 

@@ -39,8 +39,8 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
   fields_ = &fields;
   tile_ = tile;
   own_ = {{0, tile.z.size()}, {0, tile.x.size()}, tile.pitch};
-  pool_.set_pitch(tile.pitch);
-  scalar_pool_.set_pitch(tile.pitch);
+  pool_.set_shape(tile.pitch, tile.z.size());
+  scalar_pool_.set_shape(tile.pitch, tile.z.size());
   for (Level& level : levels_) {
     level.sheets.restart_at(-1);
     level.finished = level.used = 0;
@@ -63,6 +63,24 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
   }
   check_inputs_below(ny_ + 1);
   finish_deliveries();
+  for_each_queue([&](SheetQueue<Real>& sheets) {
+    sheets.release_below(ny_ + 1);
+    if (!sheets.is_sound()) check_.found_wrong_sheet(thread_);
+  });
+}
+
+template <class Real>
+template <class Body>
+void TileSweep<Real>::for_each_queue(int level, const Body& body) {
+  body(levels_[level].sheets);
+  for (ScalarSweep<Real>& scalar : scalars_) body(scalar.level(level));
+}
+
+template <class Real>
+template <class Body>
+void TileSweep<Real>::for_each_queue(const Body& body) {
+  for (int level = 1; level <= stages(); ++level) for_each_queue(level, body);
+  body(pressure_);
 }
 
 // The cells that a level must cover, for the last one to cover the tile and its far faces.
@@ -161,6 +179,9 @@ bool TileSweep<Real>::try_stage(int stage) {
   const bool joined = std::exchange(now.was_fast, fast) || fast || tables_.joins(j + 1);
   if (last) next.sheets.add();  // for the upper wall's ghosts
   if (joined && !last) return true;
+  for_each_queue(stage + 1, [&](SheetQueue<Real>& results) {
+    results.thaw_from(next.finished > 0 ? next.finished : -1);
+  });
   if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
   for (Index plane = next.finished; plane <= j && weights.task.is_second(); ++plane) {
     measure_bends(stage, plane);
@@ -323,21 +344,29 @@ bool TileSweep<Real>::try_relaxation(int stage) {
   const BandRow& row = rows[relaxing_.end++];
   Patch patch = patch_of(stage);
   --patch.rows.end;
+  constexpr int kSolution = kComponents - 1;
   const auto pressure = [&](Index plane) { return pressure_[plane].slots[stage - 1]; };
-  const auto solution = [&](Index plane) { return pressure_[plane].slots.back(); };
-  const auto eliminate = [&](Real* to, double weight, const Real* from) {
-    add_divergence(to, weight, from, -row.pivot * task.stage.relaxation / task.dt,
-                   levels_[stage].sheets.around(j), tables_.spacings[j], patch);
+  const auto solution = [&](Index plane) { return pressure_[plane].slots[kSolution]; };
+  const auto eliminate = [&](int slot, double weight, const Real* from) {
+    pressure_.change(j, slot, [&] {
+      add_divergence(pressure_[j].slots[slot], weight, from,
+                     -row.pivot * task.stage.relaxation / task.dt, levels_[stage].sheets.around(j),
+                     tables_.spacings[j], patch);
+    });
   };
 
   if (row.lower == 0 && row.upper == 0) {
-    eliminate(pressure(j), 1, pressure(j));
+    eliminate(stage - 1, 1, pressure(j));
   } else {
-    eliminate(solution(j), row.pivot * row.lower, row.lower != 0 ? solution(j - 1) : pressure(j));
+    eliminate(kSolution, row.pivot * row.lower, row.lower != 0 ? solution(j - 1) : pressure(j));
     if (row.upper != 0) return true;
     for (Index plane = j; plane >= relaxing_.begin; --plane)
-      substitute_and_add(solution(plane), rows[plane].back, solution(std::min(plane + 1, j)),
-                         pressure(plane), patch);
+      pressure_.change(plane, kSolution, [&] {
+        pressure_.change(plane, stage - 1, [&] {
+          substitute_and_add(solution(plane), rows[plane].back, solution(std::min(plane + 1, j)),
+                             pressure(plane), patch);
+        });
+      });
   }
   relaxing_.begin = j + 1;
   return true;
@@ -375,10 +404,10 @@ void TileSweep<Real>::release_sheets() {
   for (int level = 1; level <= stages(); ++level) {
     Index needed = (level < stages() ? levels_[level + 1].finished : levels_[level].used) - 1;
     if (level + 2 <= stages()) needed = std::min(needed, older_needed_from(level + 2));
-    levels_[level].sheets.release_below(needed);
-    for (ScalarSweep<Real>& scalar : scalars_) scalar.level(level).release_below(needed);
+    for_each_queue(level, [&](SheetQueue<Real>& sheets) { sheets.release_below(needed); });
   }
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
+  for_each_queue([](SheetQueue<Real>& sheets) { sheets.freeze_if_long(); });
   if (stages() <= 1) check_inputs_below(levels_[stages()].used - 1);
 }
 

@@ -65,6 +65,11 @@ class TileSweep {
   // Before the implicit solve, they lack the part that follows from the cells inside.
   void fill_ghosts(int level, const Wall& wall, bool before_solve);
   void release_sheets();
+  // The queues of scratch sheets: those of one level, or all.
+  template <class Body>
+  void for_each_queue(int level, const Body& body);
+  template <class Body>
+  void for_each_queue(const Body& body);
   void check_inputs_below(Index end);
   // A stage that has none gets its own input again.
   const SheetQueue<Real>& older_of(int stage) const;
