@@ -76,7 +76,9 @@ Run::Run(const SolverLaunch& launch, Team& team, WorkerLine& worker)
       handover_tags_(new_handover_tags(team.mesh)),
       simulation_(settings_, team),
       observers_(settings_, team),
-      verdict_(team, Reduction::Over::job, Reduction::To::all, 0, 1) {}
+      verdict_(team, Reduction::Over::job, Reduction::To::all, 0, 1) {
+  simulation_.excuse_until(launch.assignment.excused_until);
+}
 
 void Run::step_on(PeerLinks& links) try {
   // The row before a break is of the lost flow, so a job never ends with it.

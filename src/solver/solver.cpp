@@ -13,13 +13,18 @@ void play_and_report(RankPart& part, Rank rank, WorkerLine& worker, PageReserve&
     status.phase = phase;
     status.reason = error.what();
   };
+  const auto alarmed = [&](const WrongBits& error, Step step, double measure) {
+    failed(SolverPhase::wrong_bits, error);
+    status.suspect = rank;
+    status.alarm = {step, error.evidence == WrongBits::Evidence::exact, measure};
+  };
   try {
     part.play(pages);
     status.phase = SolverPhase::done;
+  } catch (const TooDivergent& error) {
+    alarmed(error, error.step, error.divergence);
   } catch (const WrongBits& error) {
-    failed(SolverPhase::wrong_bits, error);
-    status.suspect = rank;
-    status.alarm = {status.step, error.evidence == WrongBits::Evidence::exact};
+    alarmed(error, status.step, 0);
   } catch (const BlowUp& error) {
     failed(SolverPhase::blown_up, error);
   } catch (const Unreadable& error) {
