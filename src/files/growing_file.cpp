@@ -90,7 +90,28 @@ void GrowingFile::finish(const Path& path) {
 
 void GrowingFile::remove_note(const Path& path) { fs::remove(note_path(path)); }
 
-void GrowingFile::read_at(Index offset, std::span<std::uint8_t> into) const {
+void GrowingFile::read_at(Index offset, std::span<std::uint8_t> into) {
+  if (Bytes old(std::clamp<Index>(old_size_ - offset, 0, std::ssize(into))); !old.empty()) {
+    file_.read_at(offset, old);
+    read_.emplace_back(offset, std::move(old));
+  }
+  read_with_changes(offset, into);
+}
+
+bool GrowingFile::is_undisturbed() const {
+  if (witness_) {
+    std::uint8_t byte = 0;
+    read_with_changes(*witness_, {&byte, 1});
+    if (byte == 0) return false;
+  }
+  return std::ranges::all_of(read_, [&](const auto& old) {
+    Bytes now(old.second.size());
+    file_.read_at(old.first, now);
+    return now == old.second;
+  });
+}
+
+void GrowingFile::read_with_changes(Index offset, std::span<std::uint8_t> into) const {
   std::ranges::fill(into, 0);
   file_.read_at(offset, into.first(std::clamp<Index>(file_.size() - offset, 0, std::ssize(into))));
   for (const Change& change : changes_) {
@@ -105,7 +126,13 @@ void GrowingFile::write_at(Index offset, ByteView bytes, int turn) {
   if (has_ended_) return;
   const ByteView old = bytes.first(std::clamp<Index>(old_size_ - offset, 0, std::ssize(bytes)));
   if (!old.empty()) changes_.push_back({turn, offset, {old.begin(), old.end()}});
-  file_.write_at(offset + std::ssize(old), bytes.subspan(old.size()));
+  const ByteView added = bytes.subspan(old.size());
+  const Index first = offset + std::ssize(old);
+  file_.write_at(first, added);
+  if (!witness_ || (*witness_ >= first && *witness_ < first + std::ssize(added))) {
+    const auto found = std::ranges::find_if(added, std::identity());
+    witness_ = found == added.end() ? std::nullopt : std::optional(first + (found - added.begin()));
+  }
   size_ = std::max(size_, offset + std::ssize(bytes));
 }
 
@@ -117,11 +144,17 @@ void GrowingFile::commit() {
   for (auto& [turn, offset, after] : ordered) {
     Bytes before(after.size());
     file_.read_at(offset, before);
-    read_at(offset, after);
+    read_with_changes(offset, after);
     if (before != after)
       changes.push_back(
           {{"offset", offset}, {"before", Json::binary(before)}, {"after", Json::binary(after)}});
   }
+  file_.sync();
+  if (!is_undisturbed())
+    fail(
+        "another program changed {} while records were added to it, and what it wrote may be "
+        "damaged. No record is lost; close the file there, and run this command again",
+        file_.path().string());
   cut_at(file_, size_);
   file_.sync();
   write_note(file_.path(), size_, changes);
@@ -132,7 +165,7 @@ void GrowingFile::commit() {
 
 void GrowingFile::abandon() {
   if (std::exchange(has_ended_, true)) return;
-  cut_at(file_, old_size_);
+  if (is_undisturbed()) cut_at(file_, old_size_);
   remove_note(file_.path());
 }
 

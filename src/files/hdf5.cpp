@@ -331,6 +331,18 @@ void Dataset::lengthen(Index length) const {
   checked(H5Dset_extent(id(), sizes.data()));
 }
 
+// The library marks the superblock for as long as it may write, and offers no way to read the mark.
+bool may_be_open_for_writing(const Path& path) {
+  constexpr std::size_t kVersion = 8, kFlagsBeforeVersion2 = 20, kFlags = 11;
+  const File file(path, O_RDONLY);
+  if (!try_lock(file, Lock::shared)) return true;
+  std::array<std::uint8_t, kFlagsBeforeVersion2 + 1> head{};
+  if (file.size() < std::ssize(head)) return false;
+  file.read_at(0, head);
+  return text_of(head).starts_with("\211HDF") &&
+         (head[head[kVersion] < 2 ? kFlagsBeforeVersion2 : kFlags] & 1) != 0;
+}
+
 Reader::Reader(const Path& path) : Object(open_file(path)) {}
 
 std::optional<Dataset> Reader::find(const std::string& name) const {

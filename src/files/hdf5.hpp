@@ -65,6 +65,9 @@ class Dataset : public Object {
   void lengthen(Index length) const;
 };
 
+// Whether a program has that HDF5 file open for writing, with locks or without, or died so.
+bool may_be_open_for_writing(const Path& path);
+
 class Reader : public Object {
  public:
   explicit Reader(const Path& path);

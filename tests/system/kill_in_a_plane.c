@@ -1,5 +1,5 @@
 // Preloaded, it kills the process at its KILL_AT'th write to x_1.h5 or sync of it. With TEAR set,
-// half of that write is made first.
+// half of that write is made first. With FREEZE set, the process only stops there.
 #define _GNU_SOURCE
 #include <signal.h>
 #include <stdio.h>
@@ -13,7 +13,8 @@ static int is_fatal(int descriptor) {
   char link[64], path[4096] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
   const char* name = readlink(link, path, sizeof path - 1) > 0 ? strrchr(path, '/') : NULL;
-  return name != NULL && strcmp(name, "/x_1.h5") == 0 && ++count == atoi(getenv("KILL_AT"));
+  if (name == NULL || strcmp(name, "/x_1.h5") != 0 || ++count != atoi(getenv("KILL_AT"))) return 0;
+  return getenv("FREEZE") == NULL || raise(SIGSTOP) != 0;
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {

@@ -1,14 +1,11 @@
 #include "files/export/additions.hpp"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <fstream>
 #include <regex>
 #include <set>
 #include <sstream>
 
-#include "base/file_lock.hpp"
 #include "base/json.hpp"
 #include "files/export/writers.hpp"
 
@@ -67,7 +64,7 @@ bool is_own_at_times(const std::string& name) {
 
 bool has_added_objects(const Path& file, const Path& successor) {
   // A program that has it open for writing may be adding to it now.
-  if (!try_lock(File(file, O_RDONLY), Lock::shared)) return true;
+  if (hdf5::may_be_open_for_writing(file)) return true;
   Names names;
   try {
     const hdf5::Reader old(file);

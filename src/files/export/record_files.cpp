@@ -47,6 +47,15 @@ hdf5::Dataset add_time_axis(const hdf5::Writer& file, const Series& series, bool
   return time;
 }
 
+// A user can shorten a dataset that grows. Lengthening it again would fill the gap with zeros.
+void require_every_record(const Series& series) {
+  if (!has_own_contents(*series.earlier)) return;  // it will not grow
+  for (const std::string& name : series.earlier->contents())
+    if (const auto own = series.earlier->find(name);
+        own && own->can_grow() && own->shape().at(0) < std::ssize(series.kept))
+      fail("its {} has {} of the {} records", name, own->shape()[0], series.kept.size());
+}
+
 // Adds the file's series to the list, where `what_in` says what it records.
 template <class What, class WhatIn>
 void add_earlier(std::vector<SeriesOf<What>>& all, const Path& path, const WhatIn& what_in) {
@@ -55,6 +64,7 @@ void add_earlier(std::vector<SeriesOf<What>>& all, const Path& path, const WhatI
     Series series;
     if (!series.begin_with(path)) return;
     What what = what_in(*series.earlier);
+    require_every_record(series);
     all.push_back({std::move(series), std::move(what)});
   } catch (const std::exception& error) {
     fail<BadInput>("cannot add to {}: {}. It may be the only copy, so move it away yourself",
@@ -75,9 +85,12 @@ bool are_alike(std::span<const double> values, std::span<const double> kept, dou
 
 void commit(hdf5::Writer& file, const Series& series, const FolderLock& lock) {
   lock.require_held();
-  if (!series.has_departed) return file.commit(Additions(lock.results()));
-  // The records that the job has given up may have no other copy.
-  file.commit([&](const Path& old, const Path&) { keep_in_earlier(old, lock.results()); });
+  file.commit([&](const Path& old, const Path& successor) {
+    series.require_unchanged();
+    // The records that the job has given up may have no other copy.
+    if (series.has_departed) return void(keep_in_earlier(old, lock.results()));
+    Additions{lock.results()}(old, successor);
+  });
 }
 
 // Whether the series has any record. If the job has given up all of its file's, that goes.
@@ -211,7 +224,8 @@ bool can_grow(const JobResults& job, const SeriesOf<PlaneSettings>& series) {
   if (!series.earlier || series.has_departed) return false;
   const hdf5::Reader& file = *series.earlier;
   const auto grows = [&](const std::string& name) { return dataset_in(file, name).can_grow(); };
-  return has_own_contents(file) && has_breaks(file, breaks_in(job.status())) && grows("time") &&
+  return !hdf5::may_be_open_for_writing(series.path) && has_own_contents(file) &&
+         has_breaks(file, breaks_in(job.status())) && grows("time") &&
          std::ranges::all_of(series.what.variables, grows);
 }
 
@@ -244,6 +258,7 @@ bool grow_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const Fo
   const std::shared_ptr<GrowingFile> file =
       GrowingFile::try_open(series.path, series.earlier->size());
   if (!file) return false;
+  series.require_unchanged();
   std::optional<hdf5::Appender> appender;
   try {
     // Whoever takes the folder over from now on finds the file's note.

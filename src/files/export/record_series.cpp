@@ -11,6 +11,10 @@ bool follows(const Instant& later, const Instant& earlier) {
   return later.step > earlier.step && later.time > earlier.time;
 }
 
+auto size_and_date_of(const Path& file) {
+  return std::pair(std::filesystem::file_size(file), std::filesystem::last_write_time(file));
+}
+
 void read_instants(JobResults& job, Stretch& stretch) {
   stretch.choose(instants_of(*stretch.index, *job.open(stretch.dataset).arrays));
 }
@@ -56,6 +60,7 @@ void Stretch::choose(std::span<const Instant> all) {
 }
 
 bool Series::begin_with(const Path& file) {
+  size_and_date = size_and_date_of(file);
   const hdf5::Reader reader(file);
   if (!reader.number("records")) return false;
   const std::vector<double> times = dataset_in(reader, "time").read_all();
@@ -64,6 +69,12 @@ bool Series::begin_with(const Path& file) {
   path = file;
   earlier = reader;
   return true;
+}
+
+void Series::require_unchanged() const {
+  if (earlier && size_and_date_of(path) != size_and_date)
+    fail("another program changed {} during this export. Nothing is lost; run this command again",
+         path.string());
 }
 
 void Series::add(Stretch stretch, const std::function<std::span<const Instant>()>& instants) {

@@ -36,14 +36,17 @@ struct Stretch {
 struct Series {
   Path path;
   std::optional<hdf5::Reader> earlier;  // the file as it is in the folder
-  std::vector<Instant> kept;            // its records
-  std::vector<Stretch> stretches;       // that follow them
-  std::vector<Stretch> covered;         // that do not, and whose instants have not been read
-  bool has_departed = false;            // the file has records that the job has since given up
+  std::pair<std::uintmax_t, std::filesystem::file_time_type> size_and_date;  // as it was opened
+  std::vector<Instant> kept;                                                 // its records
+  std::vector<Stretch> stretches;                                            // that follow them
+  std::vector<Stretch> covered;  // that do not, and whose instants have not been read
+  bool has_departed = false;     // the file has records that the job has since given up
 
   // Reads the file's instants. False for one of version 0.1.0, all of whose records are still on
   // the cluster.
   bool begin_with(const Path& file);
+  // Throws if the file has changed since. The library would still show it as it was.
+  void require_unchanged() const;
   // `instants` gives those of the stretch's dataset, and is called only if any may be new.
   void add(Stretch stretch, const std::function<std::span<const Instant>()>& instants);
 
