@@ -88,6 +88,7 @@ class Judge {
     measure_errors();
     found_.stress_balance_error = stress_balance_error();
     decide();
+    if (may_keep_a_pattern_of_rolls(settings_)) found_.friction_error.reset();
     return found_;
   }
 

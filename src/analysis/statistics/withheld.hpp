@@ -12,10 +12,11 @@ namespace millrace::inline analysis {
 bool counts_wave_as_turbulence(const Case& settings);
 
 // Convection without shear forms rolls that may lie along x or z, and keep that direction for
-// longer than any run. Its batches then agree far better than its seeds do.
-bool has_rolls_of_any_direction(const Case& settings);
+// longer than any run. Its batches then agree far better than its seeds do. If it is weak or
+// confined, the rolls keep their number and shape too, and then no error can be known.
+bool may_keep_a_pattern_of_rolls(const Case& settings);
 
-// Blanks whichever of its values and errors either of those spoils.
+// Blanks whichever of its values and errors a wave or the rolls spoil.
 void withhold(Quantity& quantity, const Case& settings);
 
 // Sentences for the verdict, each after a space. Empty if nothing is withheld.
