@@ -35,7 +35,7 @@ definition is true. The report and Python label it for what it is.
 ## Convection's rolls
 
 Rolls keep their direction for longer than any run, so the error of `uu` covered the mean of the seeds 12% of the time.
-Errors are now given only for a list of quantities that a turn about y leaves alone, and `moments/uu_plus_ww` is new.
+Errors were first kept for a list of quantities that a turn about y leaves alone, and `moments/uu_plus_ww` is new.
 
 The guess was that this would leave only honest errors. That was partly wrong. Twelve seeds were run at each of two
 Rayleigh numbers, with 16^3 cells in 4 x 2 x 4, to time 1000. This is how often the mean of the seeds lay within two errors,
@@ -49,9 +49,41 @@ over all heights:
 | The scalar's variance | 96% | 25% | 5.9% |
 | The Nusselt number | 100% | 46% | 0.6% |
 
-At 50,000, three seeds kept a pattern with `uu` near `ww`, and the others rolls with a direction. No run can know that
-another pattern exists, and withholding every error would deny honest ones to all stronger convection. So the verdict says
-that they hold for the run's own pattern, and a test that is expected to fail keeps the case.
+At 50,000, three seeds kept a pattern with `uu` near `ww`, and the others rolls with a direction.
+
+### A least Rayleigh number, which lost
+
+Withholding every error seemed to deny honest ones to all stronger convection. So more flows were run, each to time 1000
+on 16 cells in y and 3 to 7 for each unit of length. The first eleven had 6 seeds, and the last five 7 or 8.
+
+| Rayleigh | Prandtl | Box in x and z | Nusselt | `vv` | The scalar's variance | `pp` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | 1 | 4 x 4 | 17% | 17% | 27% | 33% |
+| 50,000 | 1 | 4 x 4 | 50% | 50% | 17% | 26% |
+| 100,000 | 1 | 4 x 4 | 100% | 96% | 94% | 80% |
+| 100,000 | 1 | 6 x 3 | 100% | 89% | 95% | 100% |
+| 100,000 | 1 | 8 x 8 | 100% | 98% | 89% | 90% |
+| 200,000 | 1 | 4 x 4 | 100% | 97% | 96% | 99% |
+| 200,000 | 1 | 8 x 0.3, flat | 0% | 4% | 10% | 6% |
+| 300,000 | 1 | 2 x 2 | 83% | 98% | 94% | 92% |
+| 1,000,000 | 1 | 4 x 2 | 100% | 100% | 97% | 100% |
+| 200,000 | 7 | 4 x 4 | 100% | 90% | 83% | 94% |
+| 400,000 | 7 | 4 x 4 | 67% | 90% | 83% | 69% |
+| 700,000 | 7 | 4 x 4 | 44% | 74% | 67% | 57% |
+| 100,000 | 0.1 | 4 x 4 | 100% | 97% | 100% | 91% |
+| 100,000 | 0.71 | 3 x 3 | 79% | 82% | 98% | 77% |
+| 100,000 | 1 | 2 x 2 | 71% | 88% | 79% | 77% |
+| 200,000 | 1 | 6 x 1 | 71% | 76% | 71% | 62% |
+
+The first eleven suggested a rule: give errors where the Rayleigh and Grashof numbers both reach 100,000, in a box as wide as
+it is high, but never for the pressure. It was built ("Try a least Rayleigh number for convection's errors"). The last five were
+run to test it. It admits four of them, and three of those fail. At a Prandtl number of 7 the cover even falls as the Rayleigh
+number rises. These grids are coarse, which may be why, but a user's may be too.
+
+So every quantity fails somewhere, the Nusselt number included, and nothing in the case says where. All errors are
+withheld. That loses those that would have been honest, and several seeds give them back. The verdict still tests the
+batches' error of the Nusselt number, which tells that a run has settled in its own pattern. Convection under a weak shear
+keeps its errors, and was not measured.
 
 ## The bulk velocity under a fixed gradient
 

@@ -6,7 +6,7 @@
 
 **Cause.** A run's batches all have the same direction.
 
-**Fix.** Those errors are [withheld](../withheld-statistics.md#convections-rolls). The others still cannot tell of
-another pattern of rolls.
+**Fix.** Seeds can differ in the whole pattern of their rolls, so every error is
+[withheld](../withheld-statistics.md#convections-rolls).
 
-**Test.** `test_what_depends_on_the_rolls_direction_has_no_error`.
+**Test.** `test_convection_whose_seeds_disagree_gives_no_error`.

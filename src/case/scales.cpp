@@ -157,12 +157,6 @@ double convective_speed(const Case& settings) {
   return kShareOfFreeFall * std::sqrt(fall * height_of(settings.grid));
 }
 
-double grashof_number(const Case& settings) {
-  const double reynolds = convective_speed(settings) / kShareOfFreeFall * height_of(settings.grid) /
-                          settings.flow.viscosity;
-  return reynolds * reynolds;
-}
-
 double driven_convection(Case settings, double from, double to) {
   for (ScalarSettings& scalar : settings.scalars) {
     scalar = scalar.within(from, to);

@@ -47,10 +47,8 @@ double wall_change_rate(const Case& settings, double time);
 double scalar_spread(const Case& settings, const ScalarSettings& scalar);
 // The speed of the convection that the scalars may drive; 0 if they are all passive or stable.
 double convective_speed(const Case& settings);
-// The square of the Reynolds number of free fall over the whole height, by the same guess.
-double grashof_number(const Case& settings);
-// The part of the convective speed that the walls and sources drive between those times, without
-// the scalars' start.
+// The part of that which the walls and sources drive between those times, without the scalars'
+// start.
 double driven_convection(Case settings, double from, double to);
 // And that which anything up to `time` may have driven.
 double convection_until(Case settings, double time);

@@ -112,48 +112,28 @@ def test_a_stratified_flow_whose_turbulence_dies_says_so_and_is_not_converged(tm
     assert "relaminarising" in summary["warnings"][0]
 
 
-def convect(folder, viscosity, seed=1, cells=(16, 16, 16), end_time=1000.0):
-    path = write_case(folder / "case.toml",
-                      grid={"size": [4.0, 2.0, cells[2] / 4], "cells": cells, "stretch": 1.0},
-                      flow={"viscosity": viscosity}, initial={"kind": "rest", "seed": seed},
-                      time={"end_time": end_time},
-                      scalars=[{"name": "b", "buoyancy": 1.0, "noise": 0.01,
-                                "bottom_value": 0.5, "top_value": -0.5}])
-    millrace("run", path, "--out", folder / str(seed), "--threads", 1, "--workers", 1)
-    return h5py.File(folder / str(seed) / "statistics.h5")
-
-
-BLIND_TO_DIRECTION = "moments/uu_plus_ww", "vv", "budgets/k/dissipation", "scalars/b/nusselt"
-
-
-def test_seeds_of_convection_agree_within_the_errors_that_are_given(tmp_path):
-    """At a Rayleigh number of 100,000, the least at which any is."""
-    files = [convect(tmp_path, 0.00894, seed) for seed in (1, 2, 3)]
-    along_z = [file["ww"][8] for file in files]
-    assert max(along_z) > 1.2 * min(along_z)
-    file = files[0]
-    assert "rolls' direction" in file["errors/ww"].attrs["withheld"] in file.attrs["verdict"]
-    for name in ("uu", "ww", "spectra/x/vv", "budgets/uu/dissipation", "scalars/b/flux_x",
-                 "moments/pp"):
-        assert np.isfinite(file[name]).all() and np.isnan(file["errors"][name]).all()
-    assert np.array_equal(file["moments/uu_plus_ww"], file["uu"][:] + file["ww"][:])
-    for name in BLIND_TO_DIRECTION:
-        means, errors = (np.array([own[group + name][len(own[name]) // 2] for own in files])
-                         for group in ("", "errors/"))
-        assert min(errors) > 0 and np.ptp(means) < 4 * max(errors), name
-
-
-@pytest.mark.parametrize("viscosity, across", [(0.0126, 16), (0.00632, 2)])
-def test_weak_or_narrow_convection_has_no_errors(tmp_path, viscosity, across):
-    """Seeds of both differ by many of the errors that their batches give."""
-    with convect(tmp_path, viscosity, cells=(16, 16, across), end_time=600.0) as file:
-        assert file.attrs["batches"] > 0
-        for name in "uu", *BLIND_TO_DIRECTION:
-            assert np.isfinite(file[name]).all() and np.isnan(file["errors"][name]).all()
-            assert "pattern" in file["errors"][name].attrs["withheld"] in file.attrs["verdict"]
-    summary = read_summary(tmp_path / "1")
-    assert summary["statistics"]["friction_error"] is None
-    assert summary["scalars"]["b"]["nusselt_error"] == [None, None]
+def test_convection_whose_seeds_disagree_gives_no_error(case, tmp_path):
+    sums = []
+    for seed in 1, 2, 3:
+        path = case(grid={"size": [4.0, 2.0, 4.0], "cells": [16, 16, 16], "stretch": 1.0},
+                    flow={"viscosity": 0.0126}, initial={"kind": "rest", "seed": seed},
+                    time={"end_time": 1000.0},
+                    scalars=[{"name": "b", "buoyancy": 1.0, "noise": 0.01, "bottom_value": 0.5,
+                              "top_value": -0.5}])
+        out = tmp_path / str(seed)
+        millrace("run", path, "--out", out, "--threads", 1, "--workers", 1)
+        with h5py.File(out / "statistics.h5") as file:
+            assert file.attrs["batches"] > 0 and file.attrs["converged"]
+            for name in ("uu", "ww", "vv", "moments/uu_plus_ww", "spectra/x/vv", "moments/pp",
+                         "budgets/k/dissipation", "scalars/b/variance", "scalars/b/nusselt"):
+                assert np.isfinite(file[name]).all() and np.isnan(file["errors"][name]).all()
+                assert "rolls" in file["errors"][name].attrs["withheld"] in file.attrs["verdict"]
+            assert np.array_equal(file["moments/uu_plus_ww"], file["uu"][:] + file["ww"][:])
+            sums.append(file["moments/uu_plus_ww"][8])
+        summary = read_summary(out)
+        assert summary["statistics"]["friction_error"] is None
+        assert summary["scalars"]["b"]["nusselt_error"] == [None, None]
+    assert np.ptp(sums) > 0.02 * max(sums)
 
 
 def test_a_free_mean_flow_has_the_error_of_its_ratio_to_the_friction(tmp_path):

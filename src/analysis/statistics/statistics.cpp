@@ -88,7 +88,7 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
   if (convergence_.batches > 0) estimate_errors();
   if (convergence_.bulk_error) widen_errors_of_free_mean();
   withhold_spoilt(quantities_);
-  if (!is_sheared(settings)) bulk_velocity_error_ = kUnknown;
+  if (may_keep_a_pattern_of_rolls(settings)) bulk_velocity_error_ = kUnknown;
 }
 
 void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {

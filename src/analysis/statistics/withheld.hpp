@@ -11,9 +11,8 @@ namespace millrace::inline analysis {
 // count it as turbulence.
 bool counts_wave_as_turbulence(const Case& settings);
 
-// Convection without shear forms rolls that may lie along x or z, and keep that direction for
-// longer than any run. Its batches then agree far better than its seeds do. If it is weak or
-// confined, the rolls keep their number and shape too, and then no error can be known.
+// Convection without shear forms rolls that can keep their direction, number and shape for longer
+// than any run. Its batches then agree far better than its seeds do, and one run cannot tell when.
 bool may_keep_a_pattern_of_rolls(const Case& settings);
 
 // Blanks whichever of its values and errors a wave or the rolls spoil.

@@ -9,6 +9,7 @@
 #include "analysis/observers.hpp"
 #include "analysis/statistics/statistics.hpp"
 #include "analysis/statistics/summary.hpp"
+#include "analysis/statistics/withheld.hpp"
 #include "base/error.hpp"
 #include "case/case_file.hpp"
 #include "grid/split_array.hpp"
@@ -71,7 +72,8 @@ struct MemorySave {
   Statistics statistics(const Case& settings, std::optional<double> from = {},
                         std::optional<double> to = {}) const {
     Statistics found(settings, ObservedSummary::decoded(observers).windows, *arrays, {from, to},
-                     Statistics::Spoilt::kept);
+                     counts_wave_as_turbulence(settings) ? Statistics::Spoilt::kept
+                                                         : Statistics::Spoilt::withheld);
     found.add_bulky(*arrays);
     return found;
   }
