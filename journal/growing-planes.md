@@ -54,10 +54,29 @@ one core of a busy machine. The times are those of the whole `archive --keep`.
 | One point's series | 7.5, 7.5, 8.3 | 18, 19, 25 |
 | One record | 2.1, 0.8, 0.6 | 1.0, 0.7, 0.6 |
 
-So reading from memory is two to three times slower, as each chunk of 64 kB passes through the reader's cache. Larger chunks
-would make a point's series fetch far more. Their size was not tuned.
+So reading from memory is two to three times slower, as each chunk of 64 kB passes through the reader's cache. Other shapes
+were then tried with h5py and HDF5 1.10.8, on 800 records of 128 x 128 doubles. These are the least and greatest of three times
+on a busy core, from the page cache:
+
+| Chunk, in milliseconds | All | A point's series | One record |
+| --- | --- | --- | --- |
+| None | 100 to 106 | 9.5 to 9.7 | 0.4 to 0.9 |
+| 1 x 64 x 128, as built | 134 to 177 | 18 | 0.2 to 0.6 |
+| The same, with the reader's cache off | 127 to 167 | 3.8 to 4.5 | 0.3 to 0.8 |
+| 1 x 16 x 128 | 178 to 220 | 8.6 to 11.5 | 0.2 to 0.5 |
+| 2 x 128 x 128 | 118 to 123 | 14 to 22 | 0.3 to 0.6 |
+| 8 x 32 x 32 | 139 to 180 | 3.1 to 3.5 | 0.5 to 0.9 |
+| 9 x 128 x 128 | 77 to 110 | 2.4 to 2.6 | 0.2 to 0.6 |
+
+The last wins it all back, but only because it is larger than that library's cache of 1 MB, and so bypasses it. A reader with a
+larger cache would fetch the whole file for one point. Chunks that span records made one record of 512 x 512 three times
+slower than as built. So the shape stays, and the manual says how to turn the cache off.
 
 `test_growing_planes.py` kills an archive at each of its writes, and tears some of the last. No real power cut was tried.
+
+## Other programs
+
+Growth first assumed that nobody else writes to the file. [That lost data in four ways](bugs/growth-beside-another-writer.md).
 
 ## Left
 

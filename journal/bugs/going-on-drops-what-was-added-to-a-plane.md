@@ -12,4 +12,7 @@ there are any. Copying the additions across was rejected: one along `time` would
 refuse the whole file. Comparing the old names with the new is not enough for HDF5, since a shorter span has fewer
 statistics. So each file bears a checksum of its own names, and only those of 0.3.0 and before are compared.
 
+The same loss was later found in an edited `.xdmf` file, in a part whose count had changed, and in `earlier/final.h5` when a second
+field was set aside. An `.xdmf` file now ends with a checksum, and one of an earlier release is compared line by line without its numbers.
+
 **Test.** `test_additions.py`.

@@ -62,3 +62,50 @@ def test_what_only_an_earlier_export_had_is_no_addition(run, tmp_path):
     for options in [], ["--part", "1/1"], ["--aligned"]:
         millrace("export", tmp_path / "out", "--out", other, *options)
     assert not (other / "earlier").exists()
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_an_edited_xdmf_file_is_kept(run, tmp_path, is_old):
+    def export(steps):
+        run(steps)
+        return millrace("export", tmp_path / "out", "--out", other, "--aligned").stderr
+
+    def rewrite(change):
+        for path in paths:
+            text = path.read_text()
+            path.write_text(change(text[:text.index("</Xdmf>\n") + 8] if is_old else text))
+
+    other = tmp_path / "other"
+    paths = other / "final.xdmf", other / "series.xdmf", other / "snapshots/step_000000001.xdmf"
+    export(10)
+    rewrite(str)
+    assert "written anew" not in export(20)
+    rewrite(lambda text: text.replace('Name="p"', 'Name="mine"'))
+    assert export(30).count("written anew") == len(paths)
+    for path in paths:
+        assert "mine" in (other / "earlier" / f"{path.stem}.1.xdmf").read_text()
+
+
+def test_additions_outlast_another_count_of_parts_and_a_second_field_set_aside(run, tmp_path):
+    def export(*options):
+        millrace("export", tmp_path / "out", "--out", other, *options)
+
+    def add(path):
+        with h5py.File(path, "r+") as file:
+            file["mine"] = 7
+
+    other = tmp_path / "other"
+    run(10)
+    export("--part", "1/1")
+    add(*other.glob("final.parts/*.h5"))
+    export()
+    add(other / "final.h5")
+    for steps in 20, 30:
+        run(steps)
+        export("--no-fields")
+        export()
+    kept = [*other.glob("earlier/final.parts/*.h5"), other / "earlier/final.1.h5"]
+    assert len(kept) == 2
+    for path in kept:
+        with h5py.File(path) as file:
+            assert "mine" in file

@@ -1,6 +1,7 @@
 #include "files/export/additions.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <fstream>
 #include <regex>
 #include <set>
@@ -77,6 +78,32 @@ bool has_added_objects(const Path& file, const Path& successor) {
   return !std::ranges::includes(hdf5::Reader(successor).contents(), names);
 }
 
+constexpr std::string_view kChecksumComment = "<!-- checksum ";
+
+Names lines_without_numbers(const std::string& xml) {
+  Names lines;
+  std::istringstream text(xml);
+  for (std::string line; std::getline(text, line); lines.insert(line))
+    std::erase_if(line,
+                  [](char own) { return std::strchr("0123456789abcdef.+-", own) != nullptr; });
+  return lines;
+}
+
+// Up to 0.3.0 there was no checksum.
+bool is_edited_xml(const Path& file, const Path& successor) {
+  const std::string text = read_file(file);
+  if (const std::size_t end = text.rfind(kChecksumComment); end != std::string::npos)
+    return text != with_checksum(text.substr(0, end));
+  return !std::ranges::includes(lines_without_numbers(read_file(successor)),
+                                lines_without_numbers(text));
+}
+
+bool has_additions(const Path& file, const Path& successor) {
+  if (file.extension() == ".h5") return has_added_objects(file, successor);
+  if (file.extension() == ".xdmf") return is_edited_xml(file, successor);
+  return !std::ranges::includes(members_of(successor), members_of(file));
+}
+
 void tell(const Path& file, const Path& kept) {
   fmt::print(stderr,
              "Warning: {} is written anew, without what was added to it. The old file is now {}\n",
@@ -97,12 +124,14 @@ bool has_own_contents(const hdf5::Reader& file) {
   return file.number(hdf5::kContentsAttribute) == static_cast<double>(file.checksum_of_contents());
 }
 
+std::string with_checksum(const std::string& xml) {
+  return fmt::format("{}{}{:016x} -->\n", xml, kChecksumComment, checksum(bytes_of(xml)));
+}
+
 void Additions::operator()(const Path& file, const Path& successor) const {
   if (!fs::exists(file)) return;
   if (file.extension() == ".csv") return keep_columns(file, heading_of(successor));
-  if (file.extension() == ".h5" ? has_added_objects(file, successor)
-                                : !std::ranges::includes(members_of(successor), members_of(file)))
-    tell(file, keep_in_earlier(file, results_));
+  if (has_additions(file, successor)) tell(file, keep_in_earlier(file, results_));
 }
 
 void Additions::keep_columns(const Path& table, std::string_view heading) const {

@@ -16,12 +16,15 @@ Path keep_in_earlier(const Path& file, const Path& results);
 // False if it is of 0.3.0 or before, which kept no note of them.
 bool has_own_contents(const hdf5::Reader& file);
 
+// Ends the text of an XDMF file with a comment that holds its checksum, by which an edit is known.
+std::string with_checksum(const std::string& xml);
+
 // Keeps files that have any, in that folder of results, and prints a warning for each.
 class Additions {
  public:
   explicit Additions(Path results) : results_(std::move(results)) {}
 
-  // Call it just before `successor` replaces `file`, which is HDF5, CSV or JSON, and need not
+  // Call it just before `successor` replaces `file`, which is HDF5, XDMF, CSV or JSON, and need not
   // exist.
   void operator()(const Path& file, const Path& successor) const;
   // For a table that is about to be overwritten where it lies, under that heading.

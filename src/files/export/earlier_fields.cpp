@@ -93,7 +93,14 @@ Path first_vacant_path(const std::function<Path(Index)>& path_of) {
 void set_final_field_aside(const Path& folder, std::optional<Step> step) {
   const Path field = folder / "final.h5";
   if (step && attribute_of(field, "step") == static_cast<double>(step->value)) return;
-  if (fs::exists(field)) move_field(field, folder / "earlier");
+  if (!fs::exists(field)) return;
+  // It takes the place of any that was set aside before.
+  const Path earlier = folder / "earlier";
+  const Additions additions(folder);
+  additions(earlier / field.filename(), field);
+  if (const Path xdmf = folder / "final.xdmf"; fs::exists(xdmf))
+    additions(earlier / xdmf.filename(), xdmf);
+  move_field(field, earlier);
 }
 
 void set_lost_snapshots_aside(JobResults& job, const Path& folder) {

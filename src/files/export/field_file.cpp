@@ -145,8 +145,9 @@ class FieldExport {
     const Path written = lock.unfinished() / xdmf.filename();
     write_file_durably(written,
                        bytes_of(xdmf_of(path_, selection_.written(), field_.time, aligned_)));
+    additions(xdmf, written);
     move_into_place(written, xdmf);
-    FieldParts::remove_others(path_, part_ ? part_->count : 0);
+    FieldParts::remove_others(path_, part_ ? part_->count : 0, additions);
   }
 
   // It depends on no date or job number, so that the same results give the same bytes. A double

@@ -6,15 +6,21 @@ namespace millrace::inline files {
 
 namespace fs = std::filesystem;
 
-void FieldParts::remove_others(const Path& index, Index count) {
+void FieldParts::remove_others(const Path& index, Index count, const BeforeReplacing& before) {
   std::error_code ignored;
   for (const auto& [folder, ending] :
        {std::pair(folder_of(index), ".h5"), {stamps_of(index), ""}}) {
     for (const auto& entry : fs::directory_iterator(folder, ignored)) {
       const std::string name = entry.path().filename();
       if (name.find("-of-") != std::string::npos && name.ends_with(ending) &&
-          !Part{1, count}.is_named_in(name))
+          !Part{1, count}.is_named_in(name)) {
+        try {
+          if (name.ends_with(".h5")) before(entry.path(), index);
+        } catch (const std::system_error&) {
+          if (fs::exists(entry.path())) throw;  // or else another part has just removed it
+        }
         fs::remove(entry.path(), ignored);
+      }
     }
     if (count == 0) fs::remove(folder, ignored);
   }

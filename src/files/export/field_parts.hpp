@@ -19,7 +19,8 @@ class FieldParts {
 
   static Path folder_of(const Path& index) { return Path(index).replace_extension(".parts"); }
   // Removes the parts of an earlier export that had another count; with 0, all of them.
-  static void remove_others(const Path& index, Index count);
+  // `before` is called with each, and with the index, which has taken their place.
+  static void remove_others(const Path& index, Index count, const BeforeReplacing& before);
   // The group of a part's file that holds its region with that number.
   static std::string group_of(Index region) { return fmt::format("box_{}/", region); }
 

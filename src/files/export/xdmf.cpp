@@ -1,5 +1,6 @@
 #include "files/export/xdmf.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <iterator>
@@ -8,6 +9,7 @@
 #include <sstream>
 
 #include "analysis/variables.hpp"
+#include "files/export/additions.hpp"
 #include "files/hdf5.hpp"
 
 namespace millrace::inline files {
@@ -98,7 +100,7 @@ std::string staggered_meshes(const FieldFile& file, const Box& cells) {
 }
 
 std::string collection_of(std::string_view kind, const std::string& contents) {
-  return fmt::format(R"(<?xml version="1.0"?>
+  return with_checksum(fmt::format(R"(<?xml version="1.0"?>
 <Xdmf Version="3.0">
   <Domain>
     <Grid Name="channel" GridType="Collection" CollectionType="{}">
@@ -106,7 +108,7 @@ std::string collection_of(std::string_view kind, const std::string& contents) {
   </Domain>
 </Xdmf>
 )",
-                     kind, contents);
+                                   kind, contents));
 }
 
 }  // namespace
@@ -141,10 +143,13 @@ void write_series(const Path& folder) {
   }
   std::string contents;
   for (const auto& [time, mesh] : meshes) contents += mesh;
-  if (meshes.empty())
-    fs::remove(folder / "series.xdmf");
-  else
-    write_file_durably(folder / "series.xdmf", bytes_of(collection_of("Temporal", contents)));
+  const Path path = folder / "series.xdmf";
+  if (meshes.empty() && !fs::exists(path)) return;
+  PendingFile series(path);
+  File(series.temporary(), O_WRONLY | O_CREAT)
+      .write_at(0, bytes_of(collection_of("Temporal", contents)));
+  series.commit(Additions(folder));
+  if (meshes.empty()) fs::remove(path);
 }
 
 }  // namespace millrace::inline files
