@@ -72,7 +72,8 @@ The last wins it all back, but only because it is larger than that library's cac
 larger cache would fetch the whole file for one point. Chunks that span records made one record of 512 x 512 three times
 slower than as built. So the shape stays, and the manual says how to turn the cache off.
 
-`test_growing_planes.py` kills an archive at each of its writes, and tears some of the last. No real power cut was tried.
+`test_growing_planes.py` kills an archive at each of its writes, and tears some of the last. A power cut was imitated
+by copying the image of a loop device with ext4, during growth and just after an archive had ended. No record was lost.
 
 ## Other programs
 

@@ -21,4 +21,4 @@ must be unchanged, and one new byte that is not zero must still be there. A shor
 A writer without a lock that opens the file between that last check and the superblock's change is still not seen. Nor is one on
 another machine whose changes the file system has not yet passed on.
 
-**Test.** `test_changed_planes.py`.
+**Test.** `test_growing_planes.py`.
