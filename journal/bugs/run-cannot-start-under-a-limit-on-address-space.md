@@ -6,10 +6,8 @@
 
 **Cause.** With no quota, etcd maps 10 GiB for its database. Its size was 11.8 GB with an empty one.
 
-**Fix.** Under any such limit, `-v` or `-d`, etcd is given the greatest 64-bit quota. It maps 1.1 times its quota, that product
-wraps round, and it then maps only what the database takes: 1.4 to 1.5 GB in all. A real quota also starts (1.3 GB with the
-least), but I turned it down: once reached, its alarm is stored and refuses every change, even after the limit is lifted. The
-wrap is no documented feature, and only 3.4.23 was run, so a test holds it. Under 2 GB the command refuses at once; left to
+**Fix.** Under any such limit, `-v` or `-d`, etcd is given [a quota whose map fits](../etcd-under-a-limit.md).
+Under 2 GB the command refuses at once; left to
 etcd, 1 GB took 107 s to fail. That quick refusal showed another fault: a coordinator that ended before the workers were launched
 was reaped unseen, and `run` waited 180 s for it, in 4 tries of 6 on a busy machine. A process that is gone now counts as ended.
 

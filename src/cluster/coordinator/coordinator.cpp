@@ -62,6 +62,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   const StopSignals stop_signals;
   Site site = site_of(options);
   forget_etcd_variables();
+  if (const auto lack = lack_of_address_space(site)) fail("{}", *lack);
   require_safe_etcd(find_etcd());
   const File lock = lock_data_folder(site.data_folder);
   site.cluster = with_certificates_in(site.data_folder / "certificates", site.cluster);

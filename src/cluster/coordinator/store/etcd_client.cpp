@@ -73,8 +73,20 @@ Json EtcdClient::call(const std::string& method, const Json& request, Seconds pa
     response = post();
   Json answer = Json::parse(response.body, nullptr, false);
   if (response.status == 200 && answer.is_object()) return answer;
+  if (method == "kv/txn" && response.body.find("database space exceeded") != std::string::npos)
+    disarm_quota_alarms();
   fail<Unavailable>("etcd answered {} with {}", method,
                     answer.is_object() ? answer.value("message", response.body) : response.body);
+}
+
+// Such an alarm is stored, and outlasts its cause. The member that raised it stops by itself.
+void EtcdClient::disarm_quota_alarms() {
+  Json raised = call("maintenance/alarm", {{"action", "GET"}}, kMemberPatience);
+  for (Json& alarm : raised["alarms"]) {
+    if (alarm.value("alarm", "") != "NOSPACE") continue;
+    alarm["action"] = "DEACTIVATE";
+    call("maintenance/alarm", alarm, kMemberPatience);
+  }
 }
 
 LookedUp EtcdClient::look_up(const std::string& key, Seconds patience) {

@@ -83,6 +83,7 @@ class EtcdClient {
 
  private:
   Json call(const std::string& method, const Json& request, Seconds patience);
+  void disarm_quota_alarms();
   void read_pages(Json request, Index page_keys, const Visit& visit);
 
   HttpsClient https_;

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <bit>
 #include <regex>
 #include <sstream>
 
@@ -15,13 +16,20 @@ namespace millrace::coordinator {
 namespace {
 
 constexpr std::uintmax_t kLargestLog = 4 << 20;
-constexpr Index kLeastAddressSpace = 2'000'000'000;  // with an empty database it maps 1.5 GB
+constexpr Index kLeastAddressSpace = 2'000'000'000;
 
-// At a quota etcd refuses the head too, so nobody could lead, or delete the jobs that fill it.
-// With none, it maps 10 GiB for its database at once, and as much again when it is sent another.
-// With one, it maps 1.1 times that. For the greatest the product wraps round, and it maps only what
-// the database takes, at the price of a short stall whenever that has doubled.
-Index no_quota() { return address_space_limit() ? std::numeric_limits<Index>::max() : -1; }
+// etcd maps 1.1 times its quota as it starts, or 10 GiB if it has none. It is given one only where
+// the address space cannot hold that. Beside 1.5 GB of its own, it needs room for three such maps:
+// its database, another that it is sent, and what it makes of them in memory.
+std::optional<Index> database_quota() {
+  constexpr Index kOwnBytes = 1'500'000'000, kMapWithNoQuota = Index{10} << 30;
+  const std::optional<Index> limit = address_space_limit();
+  if (!limit) return std::nullopt;
+  const Index room = (std::max(*limit, kLeastAddressSpace) - kOwnBytes) / 3;
+  if (room >= kMapWithNoQuota) return std::nullopt;
+  // It rounds a map up to a power of two.
+  return static_cast<Index>(std::bit_floor(static_cast<std::uint64_t>(room))) / 11 * 10;
+}
 
 Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start,
                double slowness) {
@@ -58,7 +66,7 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
       {"auto-compaction-retention", "10s"},
       {"snapshot-count", "2000"},
       {"max-wals", "2"},
-      {"quota-backend-bytes", std::to_string(no_quota())},
+      {"quota-backend-bytes", std::to_string(database_quota().value_or(-1))},
       {"max-txn-ops", "4096"},
       {"max-request-bytes", "10000000"},
       // The certificate is the proof. A machine with several interfaces may call from any of them.
@@ -115,8 +123,6 @@ EtcdVersion version_in(const std::string& text, const std::string& label, std::s
 }
 
 EtcdVersion require_safe_etcd(const Path& program) {
-  if (address_space_limit().value_or(kLeastAddressSpace) < kLeastAddressSpace)
-    fail("etcd cannot start{}", note_on_address_space());
   const Descriptor memory(::memfd_create("etcd-version", MFD_CLOEXEC));
   if (!memory) fail_errno("cannot ask {} for its version", program.string());
   const Path output = fmt::format("/proc/self/fd/{}", memory.get());
@@ -150,10 +156,21 @@ void forget_etcd_variables() {
   for (const std::string& name : names) ::unsetenv(name.c_str());
 }
 
-std::string note_on_address_space() {
-  if (!address_space_limit()) return "";
-  return fmt::format(". It runs{}, and needs {} GB and twice the size of its database",
-                     under_address_space_limit(), kLeastAddressSpace / 1'000'000'000);
+// One member that reaches its quota makes all of them refuse every change, so it stops well before.
+std::optional<std::string> lack_of_address_space(const Site& site) {
+  const std::optional<Index> quota = database_quota();
+  if (!quota) return std::nullopt;
+  if (address_space_limit() < kLeastAddressSpace)
+    return fmt::format("etcd cannot start{}; it needs {} GB", under_address_space_limit(),
+                       kLeastAddressSpace / 1'000'000'000);
+  const auto most = static_cast<std::uintmax_t>(*quota / 4 * 3);
+  std::error_code absent;
+  const auto bytes = std::filesystem::file_size(etcd_folder(site) / "member/snap/db", absent);
+  if (absent || bytes <= most) return std::nullopt;
+  return fmt::format(
+      "the database of {} takes {} MB, and can have only {} MB{}. Nothing is lost: raise that "
+      "limit, and start it again",
+      site.own.name, bytes / 1'000'000, most / 1'000'000, under_address_space_limit());
 }
 
 Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }

@@ -28,10 +28,10 @@ std::optional<std::string> reason_not_to_mix(const EtcdVersion& own, const EtcdV
 // starting any thread.
 void forget_etcd_variables();
 
-Path etcd_folder(const Site& site);
-// To follow a sentence about a failure of etcd. Empty unless its address space is limited.
-std::string note_on_address_space();
+// Why etcd must not run under this process's limit on its address space, if it must not.
+std::optional<std::string> lack_of_address_space(const Site& site);
 
+Path etcd_folder(const Site& site);
 Path etcd_log(const Site& site);
 
 enum class EtcdStart {

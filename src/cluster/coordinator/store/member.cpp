@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/file_lock.hpp"
+#include "base/machine.hpp"
 #include "cluster/coordinator/store/entries.hpp"
 #include "cluster/coordinator/store/etcd_wal.hpp"
 
@@ -110,9 +111,8 @@ void EtcdMember::require_viable() const {
         "etcd needs file locks, and the file system of {} has none; use a folder on a local disk, "
         "and export to this one",
         site_.data_folder.string());
-  fail("etcd keeps stopping; {}{}",
-       lack_of_room(site_).value_or(fmt::format("{} says why", etcd_log(site_).string())),
-       note_on_address_space());
+  fail("etcd keeps stopping{}; {}", under_address_space_limit(),
+       lack_of_room(site_).value_or(fmt::format("{} says why", etcd_log(site_).string())));
 }
 
 // Neither being killed, nor a full disk, nor a port that is taken says anything against its data.
@@ -128,8 +128,8 @@ Seconds EtcdMember::note_exit(int status) {
     early_exits_ = 0;
     return Seconds(kHeldBackSeconds);
   }
-  set_obstacle(fmt::format("this coordinator's etcd stopped with status {}; see {}{}", status,
-                           etcd_log(site_).string(), note_on_address_space()));
+  set_obstacle(fmt::format("this coordinator's etcd stopped with status {}{}; see {}", status,
+                           under_address_space_limit(), etcd_log(site_).string()));
   const bool early = monotonic_seconds() - started_ < kEarlyExitSeconds && status != 128 + SIGKILL;
   early_exits_ = early ? early_exits_ + 1 : 0;
   suspect_exits_ = early && are_etcd_ports_free(site_) ? suspect_exits_ + 1 : 0;
@@ -137,7 +137,14 @@ Seconds EtcdMember::note_exit(int status) {
 }
 
 Seconds EtcdMember::supervise() {
-  peers_.set(&Greeting::lack_of_room, lack_of_room(site_).value_or(""));
+  const std::optional<std::string> outgrown = lack_of_address_space(site_);
+  peers_.set(&Greeting::lack_of_room,
+             lack_of_room(site_).value_or(site_.alone() ? "" : outgrown.value_or("")));
+  if (outgrown) {
+    set_obstacle(*outgrown);
+    process_.reset();
+    return Seconds(kHeldBackSeconds);
+  }
   has_been_in_a_quorum_ = has_been_in_a_quorum_ || peers_.own().ready;
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);
