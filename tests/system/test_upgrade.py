@@ -9,6 +9,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 import cluster as driver
 from api import Api
 from cluster import is_first_release, living_processes, wait_until
@@ -76,6 +78,19 @@ def test_the_new_program_pauses_a_job_of_the_old_cluster(
     cluster.command("pause", job)
     status = cluster.status(job)
     assert (status["state"], status["saved_step"]) == ("paused", status["step"])
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_an_upgrade_of_a_stopped_cluster_needs_no_administrator(
+    start_cluster, case, other_build, monkeypatch, coordinators
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(driver, "BINARY", Path(os.environ.get("MILLRACE_EARLIER", other_build)))
+        cluster = start_cluster(workers=2, coordinators=coordinators)
+        rows = cluster.watch(cluster.submit(case()))
+        cluster.down()
+    assert cluster.up().watch("1") == rows
+    assert cluster.submit(case()) == "2"  # in a copy, the ids would leap
 
 
 def test_a_crash_at_each_stage_of_an_upgrade_loses_nothing(
