@@ -33,6 +33,7 @@
 | A doubted disk waits for an undoubted one that keeps running | [Fixed](../bugs/coordinator-that-missed-the-verdict-makes-no-quorum.md) where it only missed the verdict. Otherwise the running one must be started again, as the message says |
 | `sole-survivor`, made on a running survivor within 3 s of losing both others, left no quorum for 90 s | Seen once, and not settled. `supervise` probably takes the file while the old quorum still seems ready |
 | Three coordinators that all move at once, with their folders, get no quorum and no useful message | Seen once, and not changed. The manual moves one at a time, but a restore onto new machines needs this |
-| Just after `accept-loss`, `protection` counted workers that were long gone, and `export` exited 1 | Seen again, with workers that had restarted on other ports. Until each has been recalled and has called again, the records have it as up at its old address. Not fixed |
+| Just after `accept-loss`, `protection` counted workers that were long gone, and `export` exited 1 | Seen again, with workers that had restarted on other ports. [`export` now waits](../bugs/export-fails-just-after-accept-loss.md) for them. `protection` still counts a worker until it is overdue, as under any new leader |
 | `deleters` outlasts a repair, and could add up across restores | Reproduced, and [fixed](../bugs/deleters-add-up-across-restores.md) |
 | A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading only |
+| A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | By reading only. Nothing is lost: `export` waits, and `forget` ends that |

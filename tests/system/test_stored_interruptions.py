@@ -156,8 +156,6 @@ def wait_until_vouched_for(cluster):
     with Nodes(cluster) as nodes:
         nodes.wait_for_all()
         wait_until(lambda: not any(is_doubted(nodes, name) for name in nodes.coordinators))
-        wait_until(lambda: {node["pid"] for node in cluster.nodes(role="worker")}
-                   == nodes.groups(*nodes.workers))
 
 
 def assert_goes_on_from_the_older_records(cluster, folder):

@@ -65,17 +65,22 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < era_) {
+    expect_back(cluster_, heartbeat.info);
     archived_.hear(cluster_, heartbeat);
     if (!is_behind()) archived_.give_up(cluster_, era_);
     return Standing::abandoned;
   }
   if (mark.era == era_ && heartbeat.term <= cluster_.term && has_passed(mark)) {
-    if (!is_behind()) archived_.give_up(cluster_, era_);
+    if (is_behind())
+      expect_back(cluster_, heartbeat.info);
+    else
+      archived_.give_up(cluster_, era_);
     return Standing::current;
   }
 
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
+  expect_back(cluster_, heartbeat.info);
   archived_.hear(cluster_, heartbeat);
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);

@@ -186,6 +186,8 @@ HttpResponse read_box(const Call& call) {
   const std::string array = body.at("array");
   const auto box = body.at("box").get<Box>();
   require_transferable(box);
+  // Before the addresses are taken, since a worker may call at any moment.
+  const Directory unheard = call.leadership.view(std::mem_fn(&Leader::unheard));
   const DatasetAccess access = access_to(call, dataset_in(body));
   Manifest part = part_with(*access.manifest, array, box);
   require_stored(part, array, box);
@@ -205,8 +207,12 @@ HttpResponse read_box(const Call& call) {
       reader.read(array, View::packed(reinterpret_cast<double*>(values.data()), box));
     }
   } catch (const Unreadable& error) {
-    if (reader.damage().empty()) return temporary_failure(error);
     report_damage();
+    // A worker that has yet to call this leader may have another address than the stored one.
+    if (std::ranges::any_of(unheard,
+                            [&](auto& one) { return access.directory.contains(one.first); }))
+      return json_response({{"error", error.what()}, {"postponed", true}}, 503);
+    if (reader.damage().empty()) return temporary_failure(error);
     throw;
   }
   report_damage();

@@ -110,6 +110,17 @@ Worker& greet(Cluster& cluster, const WorkerInfo& info) {
   return worker;
 }
 
+void expect_back(Cluster& cluster, const WorkerInfo& info) {
+  Worker* const worker = find(cluster.workers, info.name);
+  if (worker == nullptr || worker->info().disk_id != info.disk_id) return;
+  const bool was_down_before_this_term = worker->record.down && worker->down_at == kLongAgo;
+  if (!was_down_before_this_term) return;
+  worker->record.down = false;
+  worker->heard_at = cluster.now;
+  cluster.touch(Singleton::roster);
+  note_change(cluster);
+}
+
 void mark_down(Cluster& cluster, Worker& worker, const std::string& why) {
   if (worker.record.down) return;
   worker.record.down = true;

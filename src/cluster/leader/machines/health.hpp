@@ -18,6 +18,9 @@ const Worker* namesake_of(const Cluster& cluster, const WorkerInfo& info);
 
 // Notes a heartbeat's sender, which may be new, restarted or back from the dead.
 Worker& greet(Cluster& cluster, const WorkerInfo& info);
+// For a worker that calls, and cannot be greeted until it has been recalled to older records. If
+// those have it as down, it is awaited like any other that this leader has yet to hear.
+void expect_back(Cluster& cluster, const WorkerInfo& info);
 
 void mark_down(Cluster& cluster, Worker& worker, const std::string& why);
 // Marks them down, and returns them.
