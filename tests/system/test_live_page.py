@@ -343,3 +343,17 @@ def test_the_page_names_its_user_and_a_jobs_and_signs_out(study):
     browser.click("#sign-out")
     browser.wait_for("Your token")
     assert browser.run("return sessionStorage.length") == 0 and "ada" not in browser.text()
+
+
+@pytest.mark.parametrize("promise", [
+    "none yet|once the job has saved",
+    pytest.param("next save", marks=pytest.mark.xfail(strict=True, reason="its verdict does")),
+])
+def test_a_job_that_has_ended_promises_no_save(start_cluster, case, open_browser, promise):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(), "--after", cluster.submit(case(**ENDLESS)))
+    cluster.command("cancel", job)
+    browser = open_browser(cluster)
+    browser.open(address(Api.leader(cluster), f"?job={job}"))
+    browser.wait_for("Profiles and slices")
+    assert not re.search(promise, browser.text("#job"))

@@ -99,7 +99,7 @@ std::string about_walls(const Statistics& statistics, const Case& settings) {
 }
 
 std::string note_on(const Statistics* statistics, const Case& settings) {
-  if (statistics == nullptr) return "Profiles and slices appear once the job has saved.";
+  if (statistics == nullptr) return "Profiles and slices need a save, and the job has none.";
   if (statistics->total().samples == 0)
     return fmt::format(
         "There are no statistics yet: they start at t = {:g}, with a sample every {} steps.",

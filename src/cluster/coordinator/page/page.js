@@ -185,7 +185,7 @@ function showJob(job) {
     Spares: job.spares.join(", "),
     "A step takes": duration(job.seconds_per_step),
     "Last save": save ? `step ${count(save.step)} at ${date(save.date)}, ` +
-                        `${size(save.bytes)} in ${duration(save.seconds)}` : "none yet",
+                        `${size(save.bytes)} in ${duration(save.seconds)}` : job.ended === null ? "none yet" : "none",
     Protection: job.protection?.text,
     Stragglers: slow.join("; "),
     Warnings: job.warnings.join("; "),
