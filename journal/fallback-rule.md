@@ -1,5 +1,7 @@
 # One rule for fallbacks
 
+This describes 0.3.0. The rule for what is kept stands, and [rebuilds](rebuilds.md) have replaced the rest.
+
 Four models in a row tested the fallback save, and each found lost data. Every loss had the same form: the job changed
 which save it went on from, and something was deleted as a part of that change. Each fix had added a condition on when
 the change was allowed, and the conditions then kept jobs from saves that were whole.

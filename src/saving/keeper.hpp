@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <vector>
 
 #include "grid/view.hpp"
@@ -12,9 +13,16 @@
 
 namespace millrace::inline saving {
 
+// A shard that was computed again is not the one that was committed under its id.
+struct OtherContents : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // For the solver process: copies `arrays` into a shard under the worker's storage `folder`,
-// without waiting for the disk. The record has no placement yet.
-ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays);
+// without waiting for the disk. The record has no placement yet. If the shard's checksum is not the
+// one that is `expected`, it leaves no file, and throws OtherContents.
+ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
+                        std::optional<std::uint64_t> expected = {});
 
 // Makes every copy that `record.placement` names durable. It runs on that placement's owner, which
 // first rebuilds its own copy from the places in `source` if that is missing or damaged. It serves

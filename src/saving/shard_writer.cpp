@@ -105,7 +105,8 @@ ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
 
 }  // namespace
 
-ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays) {
+ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
+                        std::optional<std::uint64_t> expected) {
   ShardRecord record = describe(id.rank, arrays);
   const Copy copy = Copy::whole(id.dataset, record);
   const double start = monotonic_seconds();
@@ -125,6 +126,8 @@ ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const N
       file.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);
     });
     require_same_sum(sealed, copied, "a copy for a save");
+    if (record.checksum != expected.value_or(record.checksum))
+      fail<OtherContents>("{} came out with other bits than it had", id.dataset.text());
     file.write_at(0, Copy::whole(id.dataset, record).header());
   } catch (...) {
     ::unlink(file.path().c_str());

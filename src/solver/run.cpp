@@ -418,14 +418,21 @@ void Run::save(SaveNotice notice) {
 std::optional<WrittenShard> Run::write(DatasetKind kind, std::span<const NamedArray> arrays,
                                        bool required) {
   const AttemptId& attempt = launch_.assignment.id;
-  const DatasetId dataset{attempt.job, attempt.attempt, status().step, kind};
+  DatasetId dataset{attempt.job, attempt.attempt, status().step, kind};
+  std::optional<std::uint64_t> expected;
+  for (const LostShard& lost : launch_.assignment.lost_shards)
+    if (lost.dataset.step == dataset.step && lost.dataset.kind == kind)
+      std::tie(dataset, expected) = std::tie(lost.dataset, lost.checksum);
   for (;;) {
     try {
-      ShardRecord record = write_shard(launch_.storage_folder, {dataset, team_.rank()}, arrays);
+      ShardRecord record =
+          write_shard(launch_.storage_folder, {dataset, team_.rank()}, arrays, expected);
       status().save_error.clear();
       status().save_error_step = {};
       return WrittenShard{dataset, std::move(record)};
     } catch (const WrongBits&) {
+      throw;
+    } catch (const OtherContents&) {
       throw;
     } catch (const std::runtime_error& error) {
       status().save_error = error.what();

@@ -2,6 +2,7 @@
 
 #include "base/wrong_bits.hpp"
 #include "saving/dataset_reader.hpp"
+#include "saving/keeper.hpp"
 #include "solver/part.hpp"
 
 namespace millrace::inline solver {
@@ -26,6 +27,8 @@ void play_and_report(RankPart& part, Rank rank, WorkerLine& worker, PageReserve&
   } catch (const WrongBits& error) {
     alarmed(error, status.step, 0);
   } catch (const BlowUp& error) {
+    failed(SolverPhase::blown_up, error);
+  } catch (const OtherContents& error) {
     failed(SolverPhase::blown_up, error);
   } catch (const Unreadable& error) {
     failed(SolverPhase::unreadable, error);

@@ -1,10 +1,11 @@
-"""Another build computes shown steps again, and must make several saves on the way."""
+"""Another build computes steps again: those of lost saves, and those that were only shown."""
 
 import cluster as driver
 from test_lost_saves import destroy
+from test_weak_saves import await_rebuild
 
 
-def test_a_trial_gets_past_its_snapshots_and_keeps_them(
+def test_another_build_with_the_same_bits_rebuilds_lost_saves_and_snapshots(
     start_cluster, case, other_build, monkeypatch, tmp_path
 ):
     cluster = start_cluster(workers=5)
@@ -24,15 +25,10 @@ def test_a_trial_gets_past_its_snapshots_and_keeps_them(
     destroy(cluster, [last])
     monkeypatch.setattr(driver, "BINARY", other_build)
     cluster.up()
-
-    def is_over(status):
-        assert status["departed_step"] is None, status["reason"]
-        return status["state"] == "finished" and status["attempt"] > weak["attempt"]
-
-    assert cluster.wait_for(job, is_over)["snapshots"] == weak["snapshots"] != []
+    assert await_rebuild(cluster, job)["snapshots"] == weak["snapshots"] != []
     again = cluster.export(job, tmp_path / "again")
-    for name in "diagnostics.csv", "probes.csv":
-        assert (again / name).read_bytes() == (first / name).read_bytes(), name
+    for path in first / "probes.csv", *first.rglob("*.h5"):
+        assert (again / path.relative_to(first)).read_bytes() == path.read_bytes(), path
 
 
 def test_a_trial_goes_past_the_step_where_a_later_until_converged_is_met(

@@ -20,6 +20,11 @@ def is_safe(status):
     return status["saved_step"] > 0 and (status["protection"] or {}).get("workers") == 3
 
 
+def await_rebuild(cluster, job):
+    wait_until(lambda: "has been made again" in cluster.command("logs", job).stdout, timeout=120)
+    return cluster.wait_for(job, is_safe)
+
+
 def test_an_orderly_shutdown_leaves_a_fully_protected_save(start_cluster, case):
     cluster = start_cluster(workers=6)
     job = cluster.submit(case(**CASE))
@@ -112,7 +117,7 @@ def test_a_job_comes_back_though_its_parent_went_on_from_its_lost_start(start_cl
     reach(parent, 300)
     destroy(cluster, [survivor])
     cluster.up()
-    cluster.wait_for(parent, lambda status: is_safe(status) and status["attempt"] > 3)
+    assert await_rebuild(cluster, parent)["attempt"] == 3
     cluster.wait_for(child, is_safe, 60)
 
 
@@ -147,9 +152,48 @@ def test_a_cancelled_job_has_the_same_results_after_changes_of_layout_and_output
     attempt = cluster.status(job)["attempt"]
     destroy(cluster, [first, second])
     cluster.up()
-    cluster.wait_for(job, lambda status: is_safe(status) and status["attempt"] > attempt)
+    assert await_rebuild(cluster, job)["attempt"] == attempt
     after = cluster.export(job, tmp_path / "after")
     names = [path.relative_to(before) for path in (*before.rglob("*.h5"), *before.rglob("*.csv"))]
     assert len(names) > 5
     for name in names:
+        assert (after / name).read_bytes() == (before / name).read_bytes(), name
+
+
+def test_a_rebuild_that_gives_other_bits_stores_none_and_the_job_offers_a_branch(
+    start_cluster, case, library, monkeypatch, tmp_path
+):
+    cluster = start_cluster(workers=5)
+    settings = {
+        "time": {"steps": 20, "until_converged": 1e-4}, "solver": {"precision": "mixed"},
+        "resources": {"workers": 1}, "checkpoint": {"every_seconds": 0.05},
+        "statistics": {"every_steps": 3, "start_time": 0.0},
+        "scalars": [{"name": "dye", "initial": [[-1, 0], [1, 1]]}],
+    }
+    job = cluster.submit(case(**settings))
+    cluster.wait_for(job, lambda now: now["state"] == "finished" and is_safe(now))
+    first, second, *others = cluster.nodes(role="worker")
+    for node in others:
+        cluster.kill(node)
+    wait_until(lambda: len(cluster.nodes(role="worker", state="down")) == 3)
+    cluster.command("extend", job, "--steps", 1000)
+    [member] = cluster.wait_for(job, lambda now: now["step"] > 20)["nodes"]
+    cluster.command("drain", member)
+    cluster.wait_for(job, lambda now: (now["state"], now["saved_step"]) == ("finished", 1000))
+    cluster.command("drain", member, "--undo")
+    before = cluster.export(job, tmp_path / "before")
+    destroy(cluster, [first, second])
+
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", library("other_round_off"))
+        cluster.up()
+    status = cluster.wait_for(job, "paused")
+    assert f"job = {job} and step = 20" in status["reason"] and status["saved_step"] == 1000
+    assert not list(cluster.folder.glob(f"nodes/*/storage/save-{job}-*-1000/*"))
+
+    cluster.down()
+    cluster.up().command("resume", job)
+    cluster.wait_for(job, lambda now: now["state"] == "finished" and is_safe(now))
+    after = cluster.export(job, tmp_path / "after")
+    for name in "final.h5", "statistics.h5", "diagnostics.csv":
         assert (after / name).read_bytes() == (before / name).read_bytes(), name

@@ -180,6 +180,15 @@ struct TransferLease {
   std::map<std::string, double> at_work;  // by hold, also for earlier transfers of this name
 };
 
+// What was last found of a job's datasets that are lost and have a fallback. All empty if none is.
+struct Loss {
+  std::optional<double> since;
+  std::optional<double> of_last_save_since;  // only while no attempt is stepping on from that
+  bool can_be_rebuilt = false;               // some of it, by the workers that are healthy
+  bool holds_up_exports = false;
+  std::string warning;
+};
+
 struct Job {
   JobId id;
   JobRecord next;
@@ -203,12 +212,9 @@ struct Job {
   // In how many of its setbacks each machine may have been the one at fault.
   std::map<NodeName, Index> suspicions;
   double seconds_per_step = 0;
-  std::optional<double> held_up_since;     // its saves have failed, or been too weak to commit
-  std::optional<double> unreadable_since;  // its last save or output, while it has a fallback
-  std::optional<double> saveless_since;    // its last save, while it does not run
-  std::optional<double> cramped_since;     // it has had a fallback, and no room for a further save
-  double went_at = kLongAgo;               // from one of its saves to another
-  bool was_held_up = false;                // then
+  std::optional<double> held_up_since;  // its saves have failed, or been too weak to commit
+  std::optional<double> cramped_since;  // it has had a fallback, and no room for a further save
+  Loss loss;
   std::set<NodeName> damaged_on;
   KeptBytes kept;
   std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name
@@ -224,6 +230,9 @@ struct Job {
   double capacity_at = 0;
 
   const JobSpec& spec() const { return *next.spec; }
+  bool is_rebuild() const { return spec().rebuild.has_value(); }
+  // By which users know it. For a rebuild, that of the job that it serves.
+  const JobId& shown_id() const { return is_rebuild() ? spec().rebuild->job : id; }
   Progress& progress() { return next.progress; }
   const Progress& progress() const { return next.progress; }
   const std::vector<Member>& members() const { return next.attempt->members; }

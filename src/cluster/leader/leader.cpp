@@ -3,7 +3,6 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/fallback.hpp"
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_places.hpp"
@@ -24,6 +23,7 @@
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 #include "cluster/leader/orders.hpp"
+#include "cluster/leader/rebuilds/rebuild.hpp"
 #include "cluster/leader/store.hpp"
 #include "cluster/leader/views.hpp"
 
@@ -101,8 +101,8 @@ struct Leader::State {
       if (job.run) measure_speeds(cluster, job);
       if (job.run) tell_pause(cluster, job);
       tend_fallbacks(cluster, job);
-      choose_save(cluster, job);
     }
+    tend_rebuilds(cluster);
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);
     tend_uploads(cluster);
@@ -150,7 +150,7 @@ struct Leader::State {
 
   const Job* shown(const JobId& id) const {
     const Job* const job = find(cluster.jobs, id);
-    return job != nullptr && job->durable ? job : nullptr;
+    return job != nullptr && job->durable && !job->is_rebuild() ? job : nullptr;
   }
 };
 

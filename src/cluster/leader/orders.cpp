@@ -9,7 +9,6 @@
 #include "cluster/leader/jobs/failure_rate.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/machines/takeover.hpp"
 #include "grid/kept_heights.hpp"
@@ -31,7 +30,7 @@ void omit_silent_owners(const Cluster& cluster, const Manifest& manifest, Direct
 }
 
 // Without its beginning.
-Assignment bare_assignment(const Job& job, const Worker& worker, Rank rank) {
+Assignment bare_assignment(const Job& job, Rank rank) {
   const JobRecord& record = *job.durable;
   const AttemptRecord& attempt = *record.attempt;
   Assignment assignment{.id = {job.id, record.progress.attempt},
@@ -40,7 +39,9 @@ Assignment bare_assignment(const Job& job, const Worker& worker, Rank rank) {
                         .layout = attempt.layout,
                         .shown = attempt.replay_to,
                         .on_trial = attempt.shown_by.has_value(),
-                        .shown_sizes = sizes_to_repeat(job)};
+                        .shown_sizes = record.spec->rebuild
+                                           ? record.spec->rebuild->sizes
+                                           : sizes_to_repeat(attempt, record.progress, job.log)};
   assignment.excused_until = record.progress.inquiry.excused_until;
   assignment.needs_new_solver = !record.progress.inquiry.findings.empty();
   if (attempt.shown_with) assignment.settings.output = attempt.shown_with->output;
@@ -55,25 +56,28 @@ Assignment bare_assignment(const Job& job, const Worker& worker, Rank rank) {
     time.end_time.reset();
   }
   if (!attempt.until) return assignment;
-  const auto leg = std::ranges::lower_bound(attempt.legs, *attempt.until, {}, &Leg::until);
-  if (leg != attempt.legs.end()) assignment.settings.output = leg->settings.output;
   time.steps = attempt.until;
   time.end_time.reset();
-  if (attempt.until < attempt.replay_to || (attempt.shown_by && may_end_trial_early(job, worker)))
-    time.until_converged.reset();
+  time.until_converged.reset();
   return assignment;
 }
 
 // Nothing once the records have moved on, for every rank must be given the same beginning.
-std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
-                                         const Worker& worker, Rank rank) {
+std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job, Rank rank) {
   const JobRecord& record = *job.durable;
   const AttemptRecord& attempt = *record.attempt;
   if (record.progress.saved() != attempt.from || record.spec->revision != attempt.revision ||
       attempt.takeovers > 0)
     return std::nullopt;
-  Assignment assignment = bare_assignment(job, worker, rank);
+  Assignment assignment = bare_assignment(job, rank);
   assignment.gap = record.progress.gap();
+  if (record.spec->rebuild)
+    for (const DatasetId& id : record.spec->rebuild->datasets) {
+      const Dataset* const lost = find(cluster.datasets, id);
+      const ShardRecord* const shard = lost ? find_shard(lost->durable->manifest, rank) : nullptr;
+      if (shard == nullptr) return std::nullopt;
+      assignment.lost_shards.push_back({id, shard->checksum});
+    }
   if (const std::optional<DatasetId>& id = beginning(record)) {
     const Dataset* const dataset = find(cluster.datasets, *id);
     if (dataset == nullptr) return std::nullopt;
@@ -101,10 +105,10 @@ Takeover takeover_of(const AttemptRecord& attempt) {
   return takeover;
 }
 
-std::optional<Assignment> successors_assignment(const Job& job, const Worker& worker, Rank rank) {
+std::optional<Assignment> successors_assignment(const Job& job, Rank rank) {
   const AttemptRecord& attempt = *job.durable->attempt;
   if (job.durable->spec->revision != attempt.revision) return std::nullopt;
-  Assignment assignment = bare_assignment(job, worker, rank);
+  Assignment assignment = bare_assignment(job, rank);
   assignment.joined = attempt.takeovers;
   assignment.predecessor = attempt.members[rank.value].mesh;
   for (const auto& [peer, address] : takeover_of(attempt).successors)
@@ -155,8 +159,8 @@ std::vector<Duty> duties_of(const Cluster& cluster, const Worker& worker) {
     Duty& duty = duties.emplace_back(bare_duty(cluster, job, worker, rank));
     duty.joined = member.joined;
     if (worker.running != id || !worker.reported.contains({rank, member.joined}))
-      duty.assignment = succeeds ? successors_assignment(job, worker, rank)
-                                 : assignment_for(cluster, job, worker, rank);
+      duty.assignment =
+          succeeds ? successors_assignment(job, rank) : assignment_for(cluster, job, rank);
   }
   return duties;
 }

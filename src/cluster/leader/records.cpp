@@ -8,14 +8,15 @@
 
 namespace millrace::leader {
 
-constexpr Index kFormat = 3;
+constexpr Index kFormat = 4;
 
 MILLRACE_JSON(TakenOrders, done, refused, last_status, last_refusal, turn)
-MILLRACE_JSON(JobSpec, request_terms, request_mark, user, request_id, request_sum, file_name,
-              case_text, settings, wanted, fewest, start, submitted, revision, left_over, after,
-              conversion, start_report, all_planes, archived_probes)
 MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
+MILLRACE_JSON(RebuildTask, job, author, sizes, datasets)
+MILLRACE_JSON(JobSpec, rebuild, request_terms, request_mark, user, request_id, request_sum,
+              file_name, case_text, settings, wanted, fewest, start, submitted, revision, left_over,
+              after, conversion, start_report, all_planes, archived_probes)
 MILLRACE_JSON(Member, name, boot_id, mesh, joined)
 MILLRACE_JSON(PlannedTakeover, successors, cause, ordered, is_for_speed, then_saves)
 MILLRACE_JSON(TakeoverSummary, attempt, date, step, came, went, cause, seconds)
@@ -23,10 +24,10 @@ MILLRACE_JSON(Event, date, step, kind, text)
 MILLRACE_JSON(Lineage, lineage, first_step, layout_id, build)
 MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, lineage, cause)
 MILLRACE_JSON(End, end_time, steps, until_converged)
-MILLRACE_JSON(Leg, after, until, author, settings)
-MILLRACE_JSON(AttemptRecord, has_other_start, agreed, last_trial, legs, until, shown_with, end,
-              began, layout, members, arithmetic, revision, from, replay_to, passed, lineages,
-              history, takeovers, takeover, past_takeovers, shown_by, refuted)
+MILLRACE_JSON(Recipe, after, author, settings, sizes)
+MILLRACE_JSON(AttemptRecord, agreed, recipes, until, shown_with, end, began, layout, members,
+              arithmetic, revision, from, replay_to, passed, lineages, history, takeovers, takeover,
+              past_takeovers, shown_by, refuted)
 MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
                    {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
                    {JobState::finished, "finished"}, {JobState::failed, "failed"},
@@ -37,15 +38,14 @@ MILLRACE_JSON(PartlyFilled, folder, save, parts)
 MILLRACE_JSON(PartAtWork, hold, place, folder, save)
 MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, done, lapsed, user,
               repeated)
-MILLRACE_JSON(Detour, attempt, step, last)
-MILLRACE_JSON(SavePoint, save, row, met_error, protection, detours)
-MILLRACE_JSON(Progress, inquiry, horizon, is_called_off, saved_protection, detours, orders,
-              fallbacks, lost, unannounced, transfers, state, reason, cause, active, blown_up,
-              attempt, live, stop, verified, abandoned, save, saved_row, saved_date, save_seconds,
-              seconds_per_step, started, ended, departed, may_break, breaks, met_error, overtaken,
-              asked_again, was_queued, waits_after, pauses_repaid, shrank_at, awaits_replay)
-MILLRACE_JSON(DatasetRecord, manifest, kept, user, bad, checked, release, deleters, moved_in_era,
-              former_holders, lists_former_holders)
+MILLRACE_JSON(SavePoint, save, row, protection)
+MILLRACE_JSON(Progress, inquiry, saved_protection, orders, fallbacks, failed_rebuilds, unannounced,
+              transfers, state, reason, cause, active, blown_up, attempt, live, stop, verified,
+              abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step, started,
+              ended, departed, may_break, breaks, met_error, overtaken, asked_again, was_queued,
+              waits_after, pauses_repaid, shrank_at)
+MILLRACE_JSON(DatasetRecord, follows, manifest, kept, user, bad, checked, release, deleters,
+              moved_in_era, former_holders, lists_former_holders)
 MILLRACE_JSON(Strike, attempt, step)
 MILLRACE_JSON_ENUM(DrainCause, {DrainCause::administrator, "administrator"},
                    {DrainCause::wrong_bits, "wrong_bits"}, {DrainCause::notice, "notice"})
@@ -102,9 +102,9 @@ Index format_of(const T& record) {
     const std::vector<ShardRecord>& shards = record.manifest.shards;
     if (!shards.empty() && shards.back().rank.value >= std::ssize(shards)) return 2;
   }
-  // A leader that passed over these would show an older save, or some output twice.
-  if constexpr (std::is_same_v<T, Progress>)
-    if (record.lost || !record.detours.empty()) return 3;
+  // A leader that passed over this would run a rebuild as a user's job.
+  if constexpr (std::is_same_v<T, JobSpec>)
+    if (record.rebuild) return 4;
   return 1;
 }
 
@@ -119,6 +119,9 @@ Bytes pack(const T& record) {
   Json stored;
   stored["format"] = format_of(record);
   stored["record"] = record;
+  // This tells a leader of 0.3.0 that the rows since the fallbacks have not been kept.
+  if constexpr (std::is_same_v<T, Progress>)
+    if (!record.fallbacks.empty()) stored["record"]["horizon"] = record.saved_row;
   stored["sum"] = Json::binary(Bytes(kSumBytes));
   Bytes packed = Json::to_cbor(stored);
   std::ranges::copy(sum_for(packed), packed.end() - kSumBytes);

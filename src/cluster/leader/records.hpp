@@ -35,7 +35,29 @@ struct TakenOrders {
 // What else a job was submitted with. A repeat must agree in each term that both have.
 using RequestTerms = std::map<std::string, std::string>;
 
-// What the user asked for.
+// Machines with the same arithmetic give the same bits.
+struct Arithmetic {
+  std::string build;
+  std::string fingerprint;
+  auto operator<=>(const Arithmetic&) const = default;
+};
+
+// All that the bits of a job's steps depend on, besides its case.
+struct Author {
+  Layout layout;
+  Arithmetic arithmetic;
+  bool operator==(const Author&) const = default;
+};
+
+// What the next attempt of a rebuild is to do. It ends with a save at `time.steps` of its settings.
+struct RebuildTask {
+  JobId job;  // whose data is lost
+  Author author;
+  ShownSizes sizes;
+  std::vector<DatasetId> datasets;  // lost, and all of that last step; there may be none
+};
+
+// What the user asked for, or the leader if this is a rebuild.
 struct JobSpec {
   std::string user;
   std::string request_id;
@@ -59,23 +81,10 @@ struct JobSpec {
   std::vector<PlaneSettings> all_planes;
   // Likewise, checksums of the sets of probes that had been recorded when `archive` last took any.
   std::vector<std::uint64_t> archived_probes;
+  std::optional<RebuildTask> rebuild;  // only in a rebuild, which users do not see as a job
 
   // It only holds the job's place: the case is lost, or its unpacking has not finished.
   bool is_placeholder() const { return wanted == 0; }
-};
-
-// Machines with the same arithmetic give the same bits.
-struct Arithmetic {
-  std::string build;
-  std::string fingerprint;
-  auto operator<=>(const Arithmetic&) const = default;
-};
-
-// All that the bits of a job's steps depend on, besides its case.
-struct Author {
-  Layout layout;
-  Arithmetic arithmetic;
-  bool operator==(const Author&) const = default;
 };
 
 struct Member {
@@ -132,12 +141,12 @@ struct End {
 // lapses once that job has had another.
 using Passed = std::map<JobId, Attempt>;
 
-// The steps since the leg before, which all had one [output].
-struct Leg {
-  Step after;  // those up to here were not computed by `author` alone
-  Step until;
+// How a job computed its steps, from one of its saves up to the next recipe.
+struct Recipe {
+  Step after;  // the step of that save, or 0 for the job's start
   Author author;
   Case settings;
+  ShownSizes sizes;  // of steps that another author had shown first
 };
 
 // A job's latest attempt, running or not, with a bounded account of those before it.
@@ -159,11 +168,9 @@ struct AttemptRecord {
   std::optional<Arithmetic> refuted;
   // The settings before [output] was amended, until every step that they showed has been saved.
   std::optional<Case> shown_with;
-  std::vector<Leg> legs;  // since its earliest fallback; later steps may not be in one yet
-  Attempt last_trial;     // whose work was kept, so that the same steps may since have other bits
-  bool has_other_start = false;  // with other bits than the one that its first steps followed
-  std::optional<Step> until;     // where it saves and stops, as at the end of a leg
-  Index takeovers = 0;           // planned so far; the number of the latest
+  std::vector<Recipe> recipes;  // by step, since its earliest fallback when the attempt began
+  std::optional<Step> until;    // where a trial saves and stops, if its solvers might stop earlier
+  Index takeovers = 0;          // planned so far; the number of the latest
   std::optional<PlannedTakeover> takeover;
   std::vector<TakeoverSummary> past_takeovers;  // of every attempt
 
@@ -217,28 +224,11 @@ struct SharedTransfer {
   bool operator==(const SharedTransfer&) const = default;
 };
 
-// All that a job saved after one save, up to the end of an attempt, before it went back there.
-struct Detour {
-  Attempt attempt;
-  Step step;
-  Attempt last;
-  bool operator==(const Detour&) const = default;
-};
-
-bool is_on_a_detour(const DatasetId& id, std::span<const Detour> detours);
-
-// A point from which a job can go on.
+// A point from which a job can go on, or be rebuilt.
 struct SavePoint {
   std::optional<DatasetId> save;  // nothing for the job's start
   Row row;
-  std::optional<double> met_error;       // the `until_converged` that ended the job there
   std::optional<Protection> protection;  // the most that it has had, if that is known
-  std::vector<Detour> detours;           // that did not lead to it
-
-  // Whether that was saved on the way to it.
-  bool goes_with(const DatasetId& id) const;
-  // As the job goes on from it once more.
-  void leave_out_attempts_to(Attempt last);
   bool operator==(const SavePoint&) const = default;
 };
 
@@ -268,20 +258,14 @@ struct Progress {
   std::vector<Break> breaks;
   Inquiry inquiry;
 
-  // These five are its last SavePoint.
+  // A rebuild's save is wherever its next attempt begins, which may be a save of the other job.
   std::optional<DatasetId> save;
   Row saved_row;
-  std::optional<double> met_error;
-  std::optional<Protection> saved_protection;
-  std::vector<Detour> detours;
-  std::vector<SavePoint> fallbacks;  // all the others that it keeps, by step
-  // The row and `met_error` of a later one that was shown as saved, and is being computed again.
-  std::optional<SavePoint> lost;
-  bool is_called_off = false;  // it was cancelled in that, and goes back only once it is resumed
-  // Though it is paused, it goes on with that whenever it can. Halting it ends this.
-  bool awaits_replay = false;
-  // The rows and legs up to this one have been let go, though a fallback may be earlier.
-  std::optional<Row> horizon;
+  std::optional<double> met_error;  // the `until_converged` that ended the job at that save
+  std::optional<Protection> saved_protection;  // as in SavePoint
+  std::vector<SavePoint> fallbacks;            // the earlier saves that it keeps, by step
+  // One entry for each rebuild that has given other bits, or failed, since data was last lost.
+  std::vector<Arithmetic> failed_rebuilds;
   double saved_date = 0;
   double save_seconds = 0;
   double seconds_per_step = 0;  // at that save
@@ -295,24 +279,18 @@ struct Progress {
   TakenOrders orders;
 
   Step saved() const { return saved_row.step; }
-  // Users never see it go back.
-  const Row& shown_saved_row() const { return lost ? lost->row : saved_row; }
-  // The rows after this one may have to be computed again.
-  const Row& earliest_row() const;
-  SavePoint last_save() const { return {save, saved_row, met_error, saved_protection, detours}; }
+  SavePoint last_save() const { return {save, saved_row, saved_protection}; }
   std::vector<SavePoint> save_points() const;
-  // The last save until now becomes a fallback.
-  void go_on_from(SavePoint point);
+  // The step of its earliest fallback, or else of its last save.
+  Step earliest() const { return fallbacks.empty() ? saved() : fallbacks.front().row.step; }
 
-  // The break that follows the last save, if one does.
-  std::optional<Break> gap() const;
+  // The break that follows a save of that step, if one does.
+  std::optional<Break> break_after(Step step) const;
+  std::optional<Break> gap() const { return break_after(saved()); }
   // The first row of an attempt from a save of that step follows this one.
   Step goes_on_after(Step step) const;
   Step resumes_after() const { return goes_on_after(saved()); }
-  // Whether the steps that follow a save of that step could be checked, if they were repeated.
-  bool remembers_after(Step step) const;
-  bool has_given_up(Step step) const;
-  // Its state never changes again. It is active only while it computes a lost save again.
+  // Its state never changes again.
   bool is_final() const {
     return state == JobState::cancelled || (state == JobState::failed && blown_up);
   }
@@ -331,14 +309,19 @@ struct JobRecord {
   std::shared_ptr<const JobSpec> spec;
   std::shared_ptr<const AttemptRecord> attempt;  // null before the first
   Progress progress;
+
+  // The row that its log in memory begins with. A rebuild logs none.
+  Row first_row() const { return spec && spec->rebuild ? Row{} : progress.saved_row; }
 };
 
 using ShardCopy = std::pair<Rank, NodeName>;
 
 struct DatasetRecord {
-  Manifest manifest;        // in the order of rank, with gaps while it is being uploaded
-  bool kept = false;        // for as long as its job exists: a snapshot, or records
-  std::string user;         // of an upload
+  Manifest manifest;  // in the order of rank, with gaps while it is being uploaded
+  bool kept = false;  // for as long as its job exists: a snapshot, or records
+  std::string user;   // of an upload
+  // Of records: the step of the save before them. Those of a pack or of 0.3.0 may lack it.
+  std::optional<Step> follows;
   std::set<ShardCopy> bad;  // missing or damaged, and not yet rebuilt
   // Workers that may have copies besides those that the manifest names. Each stays here until it
   // reports that it has none, or its disk is gone.
@@ -449,6 +432,8 @@ T unpack(ByteView bytes);
 // Whether a packed record passes its checksum.
 bool is_sound(ByteView bytes);
 
+MILLRACE_HAS_JSON(Author);
+MILLRACE_HAS_JSON(SavePoint);
 MILLRACE_HAS_JSON(JobState);
 MILLRACE_HAS_JSON(Event);
 MILLRACE_HAS_JSON(TakeoverSummary);

@@ -10,6 +10,7 @@
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/rebuilds/earlier_replays.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -57,11 +58,12 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, JobR
   Job& job = cluster.jobs[id];
   job.id = id;
   job.next = std::move(record);
+  const bool had_gone_back = convert_earlier_replay(cluster, stored, job);
   job.has_lost_attempt = stored.lost.contains(key(kAttemptPrefix, id));
   if (const auto events = load_file<std::vector<Event>>(stored, key(kEventsPrefix, id)))
     job.events = *events;
   const std::vector<Row>* rows = find(stored.unsaved_rows, id);
-  job.log = Log(job.progress().earliest_row(), rows ? std::span(*rows) : std::span<const Row>());
+  job.log = Log(job.next.first_row(), rows ? std::span(*rows) : std::span<const Row>());
 
   if (!job.next.attempt && job.progress().live) {
     job.progress().live = false;
@@ -77,6 +79,7 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, JobR
   if (!job.spec().request_id.empty())
     cluster.submissions[{job.spec().user, job.spec().request_id}] = id;
   adopt(cluster, job);
+  if (had_gone_back) end_earlier_replay(cluster, job);
 }
 
 // Such dates decide whether a worker restarted before a save or after it, so order matters most.
@@ -176,7 +179,7 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
   const JobRecord before = job->durable.value_or(JobRecord{});
   // A save, or the job's end, must never be durable before the rows that lead up to it.
   const bool whole = logged == job->log.end();
-  if (whole) note_event(job->progress(), before.progress);
+  if (whole) note_event(job->next, before.progress);
   const JobRecord& after = whole ? job->next : before;
 
   if (after.spec != before.spec) batch.files[key(kSpecPrefix, id)] = pack(*after.spec);
@@ -187,16 +190,14 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
   }
   if (after.progress != before.progress)
     batch.records[key(kProgressPrefix, id)] = pack(after.progress);
-  if (const Step earliest = after.progress.earliest_row().step;
-      earliest != before.progress.earliest_row().step)
-    change.saved = earliest;
+  if (after.first_row().step != before.first_row().step) change.saved = after.first_row().step;
   if (change.saved || !change.append.empty()) batch.logs.push_back(std::move(change));
   if (whole)
     for (const DatasetId& dataset : std::exchange(job->new_datasets, {})) write(dataset, batch);
 
   effects_.emplace_back([this, job, before, after, logged] {
     job->durable = after;
-    job->log.on_durable(logged, after.progress.earliest_row().step);
+    job->log.on_durable(logged, after.first_row().step);
     tell_changes(cluster_, *job, before);
     on_durable(cluster_, *job, before);
     commit_ready_save(cluster_, *job);

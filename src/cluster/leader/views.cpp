@@ -5,7 +5,6 @@
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/saves.hpp"
@@ -35,7 +34,7 @@ double fraction_done(const TimeSettings& end, const Row& row) {
 
 // Its rows arrive before the save that they lead to.
 Row saved_row_of(const JobRecord& record) {
-  return lacks_parts(*record.spec) ? Row{} : record.progress.shown_saved_row();
+  return lacks_parts(*record.spec) ? Row{} : record.progress.saved_row;
 }
 
 Json summary_view(const Job& job) {
@@ -123,7 +122,15 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
         "value; raise the Reynolds number or enlarge the box");
   if (job.run)
     if (const auto delay = save_delay(cluster, job)) warnings.push_back(*delay);
-  if (const auto weak = fallback_warning(cluster, job)) warnings.push_back(*weak);
+  const auto& fallbacks = record.progress.fallbacks;
+  if (!job.loss.warning.empty())
+    warnings.push_back(job.loss.warning);
+  else if (const auto kept =
+               std::ranges::find_if(fallbacks, [](auto& point) { return point.save.has_value(); });
+           kept != fallbacks.end())
+    warnings.push_back(fmt::format(
+        "what was saved up to step {} is not all fully protected, so {} is kept meanwhile",
+        record.progress.saved(), name_of(*kept)));
   if (record.progress.live &&
       record.attempt->machines() < record.spec->wanted - record.spec->left_over)
     warnings.push_back(fmt::format("it has {} of the {} workers that it wants",
@@ -152,11 +159,11 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
 
 // The least over all that the job keeps, since older datasets can be rebuilt later than its save.
 std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
-  if (awaits_lost_save(job.durable->progress)) return Protection{-1, false};
   const std::optional<DatasetId>& latest = beginning(*job.durable);
   if (!latest) return std::nullopt;
-  std::vector<DatasetId> ids = counted_output(cluster, job, DatasetKind::save);
-  for (const DatasetId& id : counted_output(cluster, job, DatasetKind::records)) ids.push_back(id);
+  std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
+    ids.push_back(id);
   ids.push_back(*latest);
   Protection weakest{std::numeric_limits<Index>::max(), true};
   for (const DatasetId& id : ids) {
@@ -169,9 +176,11 @@ std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& 
 
 void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
   view["last_save"] = nullptr;
-  view["statistics"] = {{"converged", false}, {"verdict", "Not judged until the next save."}};
+  view["statistics"] = {
+      {"converged", false},
+      {"verdict", progress.ended ? "Not judged." : "Not judged until the next save."}};
   const Dataset* const save = progress.save ? find(cluster.datasets, *progress.save) : nullptr;
-  if (save == nullptr || progress.lost) return;
+  if (save == nullptr) return;
   if (const Bytes* const verdict =
           find(save->durable->manifest.header.scalars, std::string("convergence")))
     view["statistics"] = parse_cbor(*verdict);
@@ -261,7 +270,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["step_breakdown"] = breakdown_view(job);
   Json& snapshots = view["snapshots"] = Json::array();
   if (!lacks_parts(*job.durable->spec))
-    for (const DatasetId& id : counted_output(cluster, job, DatasetKind::save))
+    for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))
       snapshots.push_back(id.step);
   Json& stragglers = view["stragglers"] = Json::array();
   if (job.run)
@@ -274,7 +283,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
 Json queue_view(const Cluster& cluster) {
   Json view = Json::array();
   for (const auto& [id, job] : cluster.jobs)
-    if (job.durable) view.push_back(summary_view(job));
+    if (job.durable && !job.is_rebuild()) view.push_back(summary_view(job));
   return view;
 }
 
@@ -289,7 +298,7 @@ Json workers_view(const Cluster& cluster) {
     entry["role"] = "worker";
     entry["state"] = state_of(cluster, worker);
     entry["rack"] = info.rack;
-    entry["job"] = claim ? Json(claim->id.job) : Json();
+    entry["job"] = claim ? Json(cluster.jobs.at(claim->id.job).shown_id()) : Json();
     entry["rank"] = claim ? Json(*claim->ranks.begin()) : Json();
     add_load(cluster, worker, claim, entry);
     entry["pid"] = info.pid;
@@ -326,8 +335,9 @@ Json usage_view(const Cluster& cluster) {
     if (!job.durable) continue;
     const auto& [spec, attempt, progress] = *job.durable;
     Counts& counts = users[spec->user];
-    ++counts.jobs;
     if (progress.live) counts.workers += attempt->machines();
+    if (job.is_rebuild()) continue;
+    ++counts.jobs;
     if (progress.live) ++counts.running;
     if (progress.state == JobState::queued) ++counts.queued;
   }

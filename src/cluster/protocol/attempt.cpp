@@ -6,8 +6,9 @@ namespace millrace::inline protocol {
 
 MILLRACE_JSON(AttemptId, job, attempt)
 MILLRACE_JSON(Break, saved_step, saved_time, step, time)
-MILLRACE_JSON(Assignment, id, rank, settings, layout, peers, save, start, directory, gap, shown,
-              on_trial, shown_sizes, joined, predecessor, conversion, excused_until,
+MILLRACE_JSON(LostShard, dataset, checksum)
+MILLRACE_JSON(Assignment, lost_shards, id, rank, settings, layout, peers, save, start, directory,
+              gap, shown, on_trial, shown_sizes, joined, predecessor, conversion, excused_until,
               needs_new_solver)
 MILLRACE_JSON(Takeover, number, successors, then_saves)
 MILLRACE_JSON(Rehearsal, job, settings, layout)

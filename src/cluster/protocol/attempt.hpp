@@ -32,6 +32,12 @@ struct Break {
   bool operator==(const Break&) const = default;
 };
 
+// A committed shard that a rebuild computes again.
+struct LostShard {
+  DatasetId dataset;
+  std::uint64_t checksum = 0;
+};
+
 // One rank's part in one attempt. It never changes.
 struct Assignment {
   AttemptId id;
@@ -51,6 +57,8 @@ struct Assignment {
   Index joined = 0;
   std::optional<Address> predecessor;
   std::optional<Conversion> conversion;  // of `start`, if that is another job's save
+  // Written under these ids in place of the attempt's own, and only with these checksums.
+  std::vector<LostShard> lost_shards;
   Step excused_until{-1};         // the solver ignores an inexact Alarm of a step up to this one
   bool needs_new_solver = false;  // a process that served an earlier attempt may be damaged
 };
@@ -104,7 +112,7 @@ enum class SolverPhase {
   starting,
   stepping,
   done,        // has written its last save
-  blown_up,    // the job's own fault, if it repeats from the save
+  blown_up,    // or gave a lost shard other bits: the job's own fault, if it repeats from the save
   wrong_bits,  // a check of its state has failed, as SolverStatus::alarm tells
   unreadable,  // its beginning cannot be made whole
   broken,      // lost a peer

@@ -32,9 +32,9 @@ void read_list(const Json& json, const char* first, std::vector<T>& list) {
     read_list(json, first, value.list);                                         \
   }
 
-MILLRACE_JSON(WorkerInfo, gives_verdicts, name, rack, boot_id, disk_id, storage, mesh, pid,
-              data_dir, build, fingerprint, threads, memory_bytes, solver_memory_bytes, disk_bytes,
-              moves_ranks, assignment_version, is_ephemeral)
+MILLRACE_JSON(WorkerInfo, rebuilds, gives_verdicts, name, rack, boot_id, disk_id, storage, mesh,
+              pid, data_dir, build, fingerprint, threads, memory_bytes, solver_memory_bytes,
+              disk_bytes, moves_ranks, assignment_version, is_ephemeral)
 MILLRACE_JSON(AttemptReport, id, rank, seconds, status, rows, notices, shards, joined)
 MILLRACE_JSON(Repair, id, task)
 MILLRACE_JSON(RepairReport, id, result)

@@ -41,6 +41,7 @@ struct WorkerInfo {
   Index assignment_version = 1;
   bool gives_verdicts = false;  // on each copy of a repair; and it can check another's shard
   bool is_ephemeral = false;    // it loses its disk when it stops
+  bool rebuilds = false;        // its solvers heed Assignment::lost_shards
   bool operator==(const WorkerInfo&) const = default;
 };
 

@@ -86,6 +86,7 @@ class Worker {
         ranks_({{}, info_.name, storage_, key_.secret, options.threads, info_.mesh},
                {inbox_, network_, keeper_, port_, has_news_}) {
     info_.gives_verdicts = true;
+    info_.rebuilds = true;
     info_.is_ephemeral = options.is_ephemeral;
     info_.disk_id = keeper_.disk_id();
     info_.disk_bytes = keeper_.total_bytes();

@@ -96,10 +96,14 @@ void Series::join(JobResults& job) {
   if (has_departed) {
     for (Stretch& stretch : covered) read_instants(job, stretch);
     stretches.insert(stretches.begin(), covered.begin(), covered.end());
-  } else if (!kept.empty()) {
-    for (Stretch& stretch : stretches)
-      stretch.first = static_cast<Index>(std::erase_if(
-          stretch.instants, [&](const Instant& at) { return !follows(at, kept.back()); }));
+  }
+  // Two datasets can overlap in a job that 0.3.0 had sent back to an earlier save.
+  std::optional<Instant> last;
+  if (!has_departed && !kept.empty()) last = kept.back();
+  for (Stretch& stretch : stretches) {
+    stretch.first = static_cast<Index>(std::erase_if(
+        stretch.instants, [&](const Instant& at) { return last && !follows(at, *last); }));
+    if (!stretch.instants.empty()) last = stretch.instants.back();
   }
   std::erase_if(stretches, [](const Stretch& stretch) { return stretch.instants.empty(); });
   if (has_departed && !stretches.empty())

@@ -86,6 +86,21 @@ TEST(RecordFiles, KnownIssuePlanesThatOnlyChangedPlacesBeforeTheListKeepTheirNum
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, (Positions{1, 2, 3})), "found");
 }
 
+TEST(RecordFiles, AStepThatTwoDatasetsHaveIsExportedOnce) {
+  struct Overlapping : JobWithPlanes {
+    using JobWithPlanes::JobWithPlanes;
+    std::vector<DatasetId> records() const override {
+      std::vector<DatasetId> ids = JobWithPlanes::records();
+      ids.insert(ids.begin() + 1, {"1", Attempt(2), Step(2)});
+      return ids;
+    }
+  } job({{1}, {1}, {1}}, {1});
+  const TemporaryFolder folder;
+  export_records(job, FolderLock(folder.path(), {}));
+  const hdf5::Reader file(plane_files(folder.path(), "x").at(0));
+  EXPECT_EQ(file.find("step")->read_all(), (std::vector<double>{1, 2, 3}));
+}
+
 TEST(RecordFiles, TheJobsListNumbersPlanesWhoseFirstRecordsAreGone) {
   EXPECT_EQ(exported({{{2, 1}}, {1, 2}}), (Positions{1, 2}));
 }

@@ -17,21 +17,22 @@ TEST_F(WeakSaves, ANewJobCanStartFromTheFallbackOfACancelledOne) {
   world_.run_until(world_.submit(settings), "finished", 30);
 }
 
-TEST_P(WeakSavesEitherWay, AJobThatStartedFromOneThatIsLostTakesTheNewOne) {
+TEST_P(WeakSavesEitherWay, AJobThatStartedFromOneThatIsLostGetsItsStartAndItsOwnSaveBack) {
   finish_alone(small_case(1, 105));
   const JobId parent = turn_to_branch(small_case(1, 20));
   world_.run_until(job_, "finished", 30);
   if (GetParam()) world_.ask("extend", parent, {{"steps", 200}});
   world_.run_for(40);
   swap_own_disk_for_others();
-  await_replay();
-  world_.run_until(job_, "finished", 30);
-  EXPECT_EQ(protection(), 3);
+  const DatasetId start = start_of(world_.store, job_)->id;
+  world_.run_until([&] { return world_.machines.exists(*world_.store.manifest(start)); }, 150);
+  world_.run_until([&] { return protection() == 3; }, 60);
+  EXPECT_EQ(status()["state"], "finished");
 }
 
 TEST_F(WeakSaves, AJobThatWaitsForOneThatIsComputedAgainStartsOnceThatHasFinished) {
   finish_alone(with_output(400));
-  begin_replay();
+  begin_rebuild();
   Json body = world_.submission(branch(small_case(1, 20)), "ada").body;
   body["after"] = job_;
   world_.run_until(world_.ask("submit", "", body).body.at("job"), "finished", 200);
@@ -45,39 +46,15 @@ TEST_F(WeakSaves, AStartThatMayReturnIsNotReplacedByOneWithOtherBits) {
   const DatasetId start = start_of(world_.store, child)->id;
   swap_own_build_for_a_new_one();
   world_.ask("resume", job_, {{"new_realisation", true}});
-  await_replay();
-  world_.run_until(job_, "finished", 100);
-  world_.run_for(100);
+  await_rebuild();
+  world_.run_for(400);
+  EXPECT_FALSE(world_.machines.exists(*world_.store.manifest(start), true));
+  EXPECT_THAT(world_.status(child).value("reason", ""),
+              testing::HasSubstr("job = 1 and step = 20"));
   EXPECT_EQ(start_of(world_.store, child)->id, start);
   world_.machines.start(world_.machine(0));
   world_.run_until([&, shown = world_.seen[child].step] { return world_.seen[child].step > shown; },
                    60);
-}
-
-TEST_P(WeakSavesEitherWay, ABranchFollowsAParentThatCameBackOnTrial) {
-  const bool is_removed = GetParam();
-  world_.machines.spread = 1e-12;
-  finish_alone(small_case(1, 105));
-  // The branch's own build stays, so only its start keeps it from the same bits.
-  Machine& own = world_.machine(0);
-  own.info.build = "b";
-  world_.machines.start(own);
-  const JobId parent = turn_to_branch(small_case(1, 40));
-  world_.run_until(job_, "finished", 60);
-  lose_own_disk();
-  give_others_a_new_build();
-  start_others();
-  world_.run_for(20);
-  if (is_removed) {
-    ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
-  } else {
-    for (const JobId& job : {parent, job_}) world_.ask("resume", job, {{"new_realisation", true}});
-  }
-  world_.run_for(200);
-  EXPECT_EQ(status()["state"], "finished");
-  EXPECT_EQ(protection(), 3);
-  EXPECT_EQ(status()["breaks"], Json::array());
-  EXPECT_EQ(status()["lineage"], 2) << "it was a trial";
 }
 
 TEST_F(WeakSaves, ASaveThatARepairLeftOnAWorkerThatIsOffIsAwaitedAndKeepsItsBits) {
@@ -108,66 +85,14 @@ TEST_F(WeakSaves, ASaveThatARepairLeftOnAWorkerThatIsOffIsAwaitedAndKeepsItsBits
   EXPECT_EQ(results().first, field);
 }
 
-// The parent's lost saves are of steps 105, where the branch starts, and 130.
-class BranchOfAnExtendedParent : public WeakSaves {
- protected:
-  void lose_both() {
-    world_.machines.spread = 1e-12;
-    finish_alone(small_case(1, 105));
-    parent_ = turn_to_branch(small_case(1, 40));
-    world_.run_until(job_, "finished", 60);
-    world_.ask("extend", parent_, {{"steps", 130}});
-    world_.run_for(100);
-    lose_own_build();
-    world_.run_for(400);
-  }
-  void expect_branch_whole() {
-    EXPECT_EQ(status()["state"], "finished");
-    EXPECT_EQ(protection(), 3);
-    EXPECT_EQ(status()["breaks"], Json::array());
-    EXPECT_EQ(exported().at("save").at("step"), 40);
-  }
-
-  JobId parent_;
-};
-
-TEST_F(BranchOfAnExtendedParent, ComesBackWithItOnTrial) {
-  lose_both();
-  EXPECT_EQ(world_.status(parent_)["state"], "finished");
-  EXPECT_EQ(world_.status(parent_)["protection"]["workers"], 3);
-  expect_branch_whole();
-}
-
-TEST_F(BranchOfAnExtendedParent, ComesBackOnlyOnceTheParentsLaterStepsAreGivenUpIfThoseDiffer) {
-  world_.machines.drifts_after = Step(115);
-  lose_both();
-  EXPECT_EQ(progress_of(world_.store, parent_)->saved(), Step(20)) << "the old build may return";
-  give_steps_up(parent_);
-  world_.run_for(400);
-  EXPECT_EQ(world_.status(parent_)["breaks"].at(0).at("saved_step"), 105);
-  expect_branch_whole();
-}
-
-TEST_F(WeakSaves, NoJobStartsFromAnOlderOneWhileTheLatestIsComputedAgain) {
+TEST_F(WeakSaves, AJobThatStartsFromOneThatIsBeingComputedAgainWaitsForThatVeryOne) {
   save_alone();
+  pause();
   swap_own_disk_for_others();
-  world_.run_until([&] { return status()["attempt"] > 1; }, 40);
-  const Case child = branch(small_case(1, 10));
-  EXPECT_EQ(world_.ask("submit", "", world_.submission(child, "ada").body).status, 503);
-}
-
-TEST_F(WeakSaves, ABranchThatHasNeverSavedCanBeToldToTakeAStartWithOtherBits) {
-  world_.machines.spread = 1e-12;
-  finish_alone(small_case(1, 105));
-  const JobId parent = turn_to_branch(small_case(1, 200, 1000));
-  world_.run_for(10);
-  swap_own_build_for_a_new_one();
-  give_steps_up(parent);
-  world_.run_for(200);
-  ASSERT_EQ(status()["state"], "paused");
-  EXPECT_THAT(status()["warnings"].dump(), testing::HasSubstr("--new-realisation"));
-  give_steps_up(job_);
-  world_.run_until(job_, "finished", 200);
+  await_rebuild();
+  const JobId child = world_.submit(branch(small_case(1, 10)));
+  EXPECT_EQ(world_.status(child)["parent"]["step"], saved());
+  world_.run_until(child, "finished", 100);
 }
 
 }  // namespace

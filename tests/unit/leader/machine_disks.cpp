@@ -6,12 +6,13 @@ namespace {
 
 constexpr double kHolderTimeoutSeconds = 20;
 
-ShardRecord shard_of(const Solver& solver) {
+ShardRecord shard_of(const Solver& solver, const DatasetId& id) {
   const Assignment& assignment = *solver.team->assignment;
   const Rank rank = solver.report.rank;
   return {.rank = rank,
           .pieces = {{"u", assignment.layout.block(rank, assignment.settings.grid)}},
           .bytes = 1000,
+          .checksum = solver.checksums.at(id),
           .placement = solver.duty.placement};
 }
 
@@ -133,7 +134,7 @@ void Machines::tend(Solver& solver) {
       ++shard;
       continue;
     }
-    const ProtectResult result = protect(machine, {shard->first, shard_of(solver)});
+    const ProtectResult result = protect(machine, {shard->first, shard_of(solver, shard->first)});
     std::erase_if(solver.report.shards, [&](auto& old) { return old.dataset == result.dataset; });
     solver.report.shards.push_back(result);
     std::ranges::sort(solver.report.shards, {}, &ProtectResult::dataset);
@@ -175,10 +176,21 @@ void Machines::write_shard(Solver& solver, SaveNotice notice) const {
     if (notice.required()) solver.unwritten = std::move(notice);
     return;
   }
-  DatasetId id{solver.report.id.job, solver.report.id.attempt, notice.step};
-  solver.unprotected[id] = now_ + solver.machine->protect_seconds;
-  id.kind = DatasetKind::records;
-  if (notice.records) solver.unprotected[id] = now_ + 2 * solver.machine->protect_seconds;
+  const auto write = [&](DatasetKind kind, const DatasetHeader& header, double seconds) {
+    DatasetId id{solver.report.id.job, solver.report.id.attempt, notice.step, kind};
+    std::uint64_t sum = checksum(header.scalars.at("field"));
+    if (kind == DatasetKind::records) sum = checksum(header.scalars.at("records"), sum);
+    for (const LostShard& lost : solver.lost_shards) {
+      if (lost.dataset.step != id.step || lost.dataset.kind != kind) continue;
+      if (lost.checksum != sum) return set_phase(solver, SolverPhase::blown_up, "other bits");
+      id = lost.dataset;
+    }
+    solver.checksums[id] = sum;
+    solver.unprotected[id] = now_ + seconds;
+  };
+  write(DatasetKind::save, notice.header, solver.machine->protect_seconds);
+  if (notice.records)
+    write(DatasetKind::records, *notice.records, 2 * solver.machine->protect_seconds);
 }
 
 }  // namespace millrace::model

@@ -12,7 +12,7 @@ Recorded recorded_in(const Manifest& records) {
 }
 
 std::uint64_t hash_of(const Layout& layout, const std::string& build) {
-  return checksum(bytes_of(layout.id() + build));
+  return checksum(bytes_of(layout.id() + build.substr(0, build.find(','))));
 }
 
 Row Field::advance(std::uint64_t layout, double spread) {
@@ -52,7 +52,7 @@ Machine& Machines::add(const std::string& rack) {
                   .disk_bytes = 16 * kGibibyte,
                   .moves_ranks = true};
   machine.info.assignment_version = kAssignmentVersion;
-  machine.info.gives_verdicts = true;
+  machine.info.gives_verdicts = machine.info.rebuilds = true;
   wipe(machine);
   start(machine);
   return machine;

@@ -46,10 +46,13 @@ struct Solver {
   AttemptReport report;
   Duty duty;
   double began = 0;
-  std::map<DatasetId, double> unprotected;  // when to try each shard
-  std::optional<SaveNotice> unwritten;      // a required save, for which every rank waits
+  std::map<DatasetId, double> unprotected;       // when to try each shard
+  std::map<DatasetId, std::uint64_t> checksums;  // of all that it has written
+  std::optional<SaveNotice> unwritten;           // a required save, for which every rank waits
   std::set<Step> failed_saves;
   std::map<DatasetId, double> gives_up_at;  // on holders that are silent
+
+  std::vector<LostShard> lost_shards;
 
   bool serves(const Duty& given) const {
     return given.id == report.id && given.rank == report.rank && given.joined == report.joined;
@@ -129,9 +132,7 @@ class Machines {
   std::optional<Step> converges_at;                       // for a case that asks for that
   bool saves_each_snapshot = false;  // and not only those that fall on some other save
   bool rounds_times = true;          // as 0.2.0 did not
-  Index snapshot_lead = 0;           // in steps, as a build that rounds its times has
   double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
-  std::optional<Step> drifts_after;  // from where the spread is beyond any tolerance
 
   Machine& add(const std::string& rack = "");
   void stop(Machine& machine);
@@ -182,6 +183,7 @@ class Machines {
   std::map<AttemptId, std::shared_ptr<Team>> teams_;
 };
 
+// Builds whose names differ only after a comma give the same bits.
 std::uint64_t hash_of(const Layout& layout, const std::string& build);
 
 }  // namespace millrace::model

@@ -128,7 +128,7 @@ void Machines::save(Team& team, bool last) {
     notice.records = notice.header;
     notice.records->scalars["records"] = encode(Json(Recorded{after, probes[0][0]}));
   }
-  notice.snapshot = is_snapshot(assignment, step + snapshot_lead);
+  notice.snapshot = is_snapshot(assignment, step);
   team.ranks[0]->report.notices.push_back(notice);
   for (Solver* const solver : team.ranks) write_shard(*solver, notice);
 }
@@ -178,8 +178,7 @@ void Machines::step(Team& team) {
     if (std::exchange(solver->machine->flips_a_bit, false)) team.field.bits ^= 1;
     if (solver->machine->miscomputes) team.field.bits += solver->report.rank.value + 1;
   }
-  Row row = team.field.advance(team.layout,
-                               drifts_after && team.field.step >= drifts_after ? 0.1 : spread);
+  Row row = team.field.advance(team.layout, spread);
   if (stops_for_wrong_numbers(team, row)) return void(team.done = true);
   first.report.rows.push_back(row);
   first.machine->has_news = true;
@@ -187,8 +186,7 @@ void Machines::step(Team& team) {
   const bool last = is_at_end(team) || first.duty.directive.save_and_stop;
   const Index every = assignment.settings.checkpoint.every_steps.value_or(1'000'000);
   const std::optional<Takeover>& takeover = first.duty.directive.takeover;
-  const bool required =
-      last || (saves_each_snapshot && is_snapshot(assignment, row.step + snapshot_lead));
+  const bool required = last || (saves_each_snapshot && is_snapshot(assignment, row.step));
   if (!required && takeover && takeover->number > team.takeovers && first.report.notices.empty())
     begin_handover(team, *takeover);
   if (!team.handover &&

@@ -79,7 +79,7 @@ void OutputOracle::watch() {
     if (is_output) ways.output.push_back(manifest.id);
   }
   if (const Ways before = std::exchange(ways_, ways); before != ways)
-    check_what_is_left(before, progress->shown_saved_row().step);
+    check_what_is_left(before, progress->saved());
   // Only now, since a repair in this batch may have ended after a way had been let go.
   for (const auto& [key, manifest] : store.manifests)
     if (manifest.id.job == job_) note_named_copies(manifest);

@@ -23,7 +23,7 @@ class OutputSchedule {
   }
 
   std::string story() const { return fmt::format("{}", fmt::join(world_.notes, "\n")); }
-  bool has_gone_back() const { return story().find("computed again from") != std::string::npos; }
+  bool has_rebuilt() const { return story().find("computed again from") != std::string::npos; }
 
   void run() {
     settings_ = small_case(1 + world_.pick(2), 40 + world_.pick(160), 8 + world_.pick(12));
@@ -157,8 +157,7 @@ class OutputSchedule {
     const auto is_at_rest = [&] {
       const Json status = world_.status(job);
       return !status["ended"].is_null() && progress_of(world_.store, job)->fallbacks.empty() &&
-             (status["protection"].is_null() || status["protection"]["workers"] == 3) &&
-             progress_of(world_.store, job)->detours.empty();
+             (status["protection"].is_null() || status["protection"]["workers"] == 3);
     };
     for (const double limit = world_.now + 2000; !is_at_rest(); world_.run_for(20)) {
       require(world_.now < limit, "job {} never comes to rest: {}", job, world_.status(job).dump());
@@ -170,7 +169,7 @@ class OutputSchedule {
     await_rest(job_);
     // One that has let go of its start had a fully protected save, and is owed only what that gave.
     for (const JobId& child : children_)
-      if (progress_of(world_.store, child)->earliest_row().step == Step(0)) await_rest(child);
+      if (progress_of(world_.store, child)->earliest() == Step(0)) await_rest(child);
     await_rest(job_);
     output_.front().check_export(world_.ask("hold", job_).body);
   }
@@ -202,12 +201,12 @@ class OutputSchedule {
 class OutputSchedules : public testing::TestWithParam<Index> {};
 
 TEST_P(OutputSchedules, KeepTheSafestWayToAllThatWasShownAndBringItBack) {
-  Index gone_back = 0;
+  Index rebuilt = 0;
   const Index count = play<OutputSchedule>(GetParam(), 10, [&](OutputSchedule& schedule) {
     schedule.run();
-    gone_back += schedule.has_gone_back() ? 1 : 0;
+    rebuilt += schedule.has_rebuilt() ? 1 : 0;
   });
-  EXPECT_GE(gone_back, count / 20);
+  EXPECT_GE(rebuilt, count / 20);
 }
 
 // A save's workers stop as those of some records return, and a fallback goes as its repair ends.

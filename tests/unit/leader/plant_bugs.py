@@ -1,7 +1,9 @@
 #!/usr/bin/python3
 """Plants one bug at a time in the leader, and shows that the seeded schedules catch each.
 
-    plant_bugs.py [BUILD_FOLDER]      after building leader_tests with Ninja; changes no source
+    plant_bugs.py [BUILD_FOLDER [FILE...]]
+
+Build leader_tests with Ninja first. It changes no source. With files, it plants only their bugs.
 """
 
 import json
@@ -62,7 +64,7 @@ BUGS = [
     ("a weaker save costs the safer one", "fallback.cpp",
      "return gives(dataset, wanted);", "return dataset != nullptr;"),
     ("a fallback goes before the output is safe", "fallback.cpp",
-     "needed = output_with(cluster_, job_, later);", "needed;"),
+     "needed = output_;", "needed;"),
     ("room is made on a disk that a lost rack would leave", "cover.cpp",
      "fatal_racks_.size() == fatal_racks_.count(rack_of(worker))", "true"),
     ("room is made on a disk that lost workers would leave", "cover.cpp",
@@ -71,24 +73,30 @@ BUGS = [
      "if (dataset_of(cluster, job, point) == &dataset)", "if (point.save == dataset.id())"),
     ("a save that stands in for a fallback goes like any other", "fallback.cpp",
      "if (had) had = strongest(*had, Scales(cluster, job).wanted_of(fallback));", ""),
-    ("the records of a save that was left are let go", "fallback.cpp",
-     "return point.goes_with(records);", "return false;"),
-    ("records that were made twice both count", "save_points.cpp",
-     "return is_on_a_detour(id, detours); });", "return false; });"),
-    ("a lost save is not computed again", "going_back.cpp",
-     "if (point != nullptr && may_go &&", "if (false &&"),
-    ("steps are repeated with a later output", "orders.cpp",
-     "output = leg->settings.output;", "output = record.spec->settings.output;"),
-    ("a trial makes no save where a branch began", "going_back.cpp",
-     "first_lost_start(cluster, job, *kept)", "*kept"),
-    ("a part of a trial is kept unasked", "going_back.cpp",
-     "!progress.may_break || !has_lost_steps(progress)", "!has_lost_steps(progress)"),
-    ("a break costs saved steps that agreed", "going_back.cpp",
-     "!progress.may_break || !has_lost_steps(progress)", "true"),
+    ("lost data is not computed again", "rebuild.cpp",
+     "if (obstacle == nullptr && has_waited_enough(", "if (false && has_waited_enough("),
+    ("a branch's lost start is not computed again", "save_points.cpp",
+     "starts.insert(*start);", "continue;"),
+    ("a recipe hides a change of output", "recipes.cpp",
+     "recipes.back().settings.output != recipe.settings.output ||", ""),
+    ("a recipe hides a change of layout", "recipes.cpp",
+     "recipes.back().author != recipe.author ||", ""),
+    ("a recipe goes while a fallback needs it", "recipes.cpp",
+     "upper_bound(recipes, progress.earliest(),", "upper_bound(recipes, progress.saved(),"),
+    ("a rebuild cuts records at other steps", "plan.cpp",
+     "plan.settings.checkpoint = {.every_steps = until.value};",
+     "plan.settings.checkpoint = {.every_steps = 3};"),
+    ("a rebuild does not learn the checksums", "orders.cpp",
+     "assignment.lost_shards.push_back({id, shard->checksum});", ""),
+    ("a build that gives other bits is tried for ever", "rebuild.cpp",
+     "job.progress().failed_rebuilds.push_back(rebuild.spec().rebuild->author.arithmetic);", ""),
+    ("a rebuild outlives its job", "rebuild.cpp",
+     "!rebuilds.emplace(served->id, &job).second) { end_rebuild(cluster, job);",
+     "!rebuilds.emplace(served->id, &job).second) { continue;"),
     ("protection leaves out planes and probes", "views.cpp",
      "DatasetKind::records)) ids.push_back(id);", "DatasetKind::records)) continue;"),
     ("protection leaves out snapshots", "views.cpp",
-     "ids = counted_output(cluster, job, DatasetKind::save);", "ids;"),
+     "ids = kept_datasets(cluster, job.id, DatasetKind::save);", "ids;"),
     ("protection always claims a rack", "views.cpp",
      '{"rack", protection.rack}', '{"rack", count > 0}'),
     ("protection counts workers that are down", "repair.cpp",
@@ -126,8 +134,9 @@ def main():
     build = Path(sys.argv[1] if len(sys.argv) > 1 else "build").resolve()
     commands = subprocess.check_output(["ninja", "-t", "commands", "leader_tests"], cwd=build)
     link = commands.decode().splitlines()[-1]
+    bugs = [bug for bug in BUGS if bug[1] in sys.argv[2:] or not sys.argv[2:]]
     with ThreadPoolExecutor(min(os.cpu_count(), 4)) as pool:
-        outcomes = list(pool.map(lambda bug: try_bug(build, link, *bug), BUGS))
+        outcomes = list(pool.map(lambda bug: try_bug(build, link, *bug), bugs))
     print(*(line for _, line in outcomes), sep="\n")
     sys.exit(not all(caught for caught, _ in outcomes))
 

@@ -41,7 +41,6 @@ ProtectionAudit::ProtectionAudit(World& world) : world_(world) {
     for (const auto& [job, seen] : world_.seen) {
       const std::optional<Json> status = world_.leader().status(job);
       if (!status || status->at("protection").is_null()) continue;
-      follow_last_save(job, *status);
       if (had_heard && had_heard_) check(job, *status);
     }
   });
@@ -69,19 +68,6 @@ bool ProtectionAudit::has_heard_of_every_restart() {
   });
 }
 
-// Another save of the same step may still be stored, for a hold or as another job's start. The
-// store can be a batch ahead of what the leader shows.
-void ProtectionAudit::follow_last_save(const JobId& job, const Json& status) {
-  const Step saved = status.at("saved_step");
-  const std::optional<leader::Progress> progress = progress_of(world_.store, job);
-  // A job that has ended for good goes on showing a save that it has given up.
-  if (status.at("protection").at("workers") < 0)
-    last_saves_.erase(job);
-  else if (progress &&
-           (progress->saved() == saved || (progress->is_final() && progress->has_given_up(saved))))
-    last_saves_[job] = progress->last_save();
-}
-
 void ProtectionAudit::check(const JobId& job, const Json& status) {
   const Protection claimed{status.at("protection").at("workers"),
                            status.at("protection").at("rack")};
@@ -93,24 +79,12 @@ void ProtectionAudit::check(const JobId& job, const Json& status) {
 
   const Step saved = status.at("saved_step");
   const Store& store = world_.store;
-  if (!last_saves_.contains(job)) return;
-  const leader::SavePoint& last = last_saves_.at(job);
   std::vector<DatasetId> kept;
-  std::map<Step, DatasetId> snapshots;  // of each step, one that bears the claim out if any does
-  for (const auto& [key, manifest] : store.manifests) {
-    const DatasetId& id = manifest.id;
-    if (id.job != job || id.step > saved) continue;
-    if (id == last.save) kept.push_back(id);
-    if (!store.kept.contains(id)) continue;
-    if (id.kind == DatasetKind::records) {
-      if (!leader::is_on_a_detour(id, last.detours)) kept.push_back(id);
-    } else if (const auto twin = world_.leader().dataset(id);
-               snapshots.try_emplace(id.step, id).second ||
-               (twin && survived_by(*twin->manifest) >= claimed)) {
-      snapshots[id.step] = id;
-    }
-  }
-  for (const auto& [step, id] : snapshots) kept.push_back(id);
+  for (const auto& [key, manifest] : store.manifests)
+    if (const DatasetId& id = manifest.id;
+        id.job == job && id.step <= saved &&
+        (store.kept.contains(id) || (id.step == saved && id.kind == DatasetKind::save)))
+      kept.push_back(id);
   if (saved == Step(0))
     if (const Manifest* const start = start_of(world_.store, job)) starts_[job] = start->id;
   if (saved == Step(0) && starts_.contains(job)) kept.push_back(starts_.at(job));

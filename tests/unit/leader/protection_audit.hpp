@@ -32,14 +32,12 @@ class ProtectionAudit {
 
   void look_at_disks(bool is_watched);
   bool has_heard_of_every_restart();
-  void follow_last_save(const JobId& job, const Json& status);
   void check(const JobId& job, const Json& status);
   Protection survived_by(const Manifest& manifest) const;
 
   World& world_;
   std::map<NodeName, Disk> disks_;
   std::map<JobId, DatasetId> starts_;
-  std::map<JobId, leader::SavePoint> last_saves_;
   std::map<JobId, double> zero_since_;
   bool had_heard_ = false;
   Index term_ = 0;  // of the leader that had

@@ -25,9 +25,9 @@ TEST(Records, NoFlippedBitChangesWhatIsRead) {
 
 TEST(Records, ANewerFormatIsRefused) {
   StoredState stored;
-  stored.records["ledger"] = Json::to_cbor({{"format", 4}, {"record", Json::object()}});
+  stored.records["ledger"] = Json::to_cbor({{"format", 5}, {"record", Json::object()}});
   EXPECT_THAT([&] { Leader(1, stored, {}, 0, 0); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr("format 4")));
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("format 5")));
 }
 
 TEST(Records, ALostManifestPausesItsJobAndDeletesNothing) {

@@ -32,7 +32,7 @@ void check_commit(const Store& store, const Manifest& manifest, bool is_new, boo
   require(is_uploaded ? cells <= points : cells == points, "{} has {} of {} cells", id.text(),
           cells, points);
   const auto log = store.logs.find(id.job);
-  require(!is_new || is_uploaded ||
+  require(!is_new || is_uploaded || store.rebuilds.contains(id.job) ||
               (log != store.logs.end() && id.step.value <= std::ssize(log->second)),
           "{} committed before its rows", id.text());
 }
@@ -71,6 +71,10 @@ void Store::apply(const Batch& batch) {
     }
   }
   require(rows * sizeof(Row) < 1'000'000, "a batch has too many rows");
+  for (const auto& [key, value] : batch.files)
+    if (value && key.starts_with(leader::kSpecPrefix))
+      if (const auto task = leader::unpack<leader::JobSpec>(*value).rebuild)
+        rebuilds[key.substr(leader::kSpecPrefix.size())] = task->job;
   put(state.records, batch.records);
   put(state.files, batch.files);
   for (const auto& [key, value] : batch.files) {
@@ -79,6 +83,11 @@ void Store::apply(const Batch& batch) {
     if (old) kept.erase(old.mapped().id);
     if (!value) continue;
     const auto record = leader::unpack<leader::DatasetRecord>(*value);
+    if (old && record.user.empty())
+      require(record.manifest.header.scalars == old.mapped().header.scalars &&
+                  std::ranges::equal(record.manifest.shards, old.mapped().shards, {},
+                                     &ShardRecord::checksum, &ShardRecord::checksum),
+              "{} has got other contents", record.manifest.id.text());
     if (record.kept) kept.insert(record.manifest.id);
     check_commit(*this, manifests[key] = record.manifest, old.empty(), !record.user.empty());
   }

@@ -39,6 +39,7 @@ struct Store {
   std::map<DatasetId, std::set<std::pair<NodeName, CopyId>>>
       written;  // to a disk, and not yet declared dead
   std::set<DatasetId> declared_dead;
+  std::map<JobId, JobId> rebuilds;  // all that there have been, with the job that each served
   Index batches = 0;
 
   void apply(const Batch& batch);

@@ -81,9 +81,22 @@ class WeakSaves : public testing::Test {
     const Index later = world_.seen[job_].step + 20;
     world_.run_until([&] { return saved() > later; }, limit);
   }
-  void await_replay() {
-    const Json attempt = status()["attempt"];
-    world_.run_until([&] { return status()["attempt"] != attempt; }, 150);
+  std::string warnings() { return status()["warnings"].dump(); }
+  // Of all rebuilds so far.
+  Index rebuild_attempts() const {
+    return std::ranges::count_if(world_.notes, [](const std::string& note) {
+      return note.find("rebuild: attempt") != std::string::npos &&
+             note.find("starts from") != std::string::npos;
+    });
+  }
+  bool has_rebuild() const {
+    return std::ranges::any_of(world_.store.rebuilds, [&](const auto& entry) {
+      return progress_of(world_.store, entry.first).has_value();
+    });
+  }
+  void await_rebuild() {
+    const Index before = rebuild_attempts();
+    world_.run_until([&] { return rebuild_attempts() > before; }, 150);
   }
   void finish_alone(const Case& settings) {
     start(settings);
@@ -101,10 +114,10 @@ class WeakSaves : public testing::Test {
     lose_copies(DatasetKind::records, lost);
     start_others();
   }
-  // The last save, of step 400, is sound, and the job has gone back for its probes.
-  void begin_replay_for_records() {
+  // The last save, of step 400, is sound, and some probes are being made again.
+  void begin_rebuild_for_records() {
     finish_and_lose_records(400, Step(300));
-    await_replay();
+    await_rebuild();
     world_.run_for(10);
   }
   Case branch(Case settings) const {
@@ -116,10 +129,10 @@ class WeakSaves : public testing::Test {
     return std::exchange(job_, world_.submit(branch(settings)));
   }
   // The job's worker is off, and the others have made a quarter of its steps again.
-  void begin_replay() {
+  void begin_rebuild() {
     world_.crash(world_.machine(0));
     start_others();
-    await_replay();
+    await_rebuild();
     world_.run_for(25);
   }
   // Gives the job time to come to rest with all that `with_output` asks for, once each.
@@ -131,6 +144,7 @@ class WeakSaves : public testing::Test {
     EXPECT_EQ(status()["breaks"], Json::array());
     const Json held = exported();
     EXPECT_TRUE(progress_of(world_.store, job_)->fallbacks.empty());
+    EXPECT_FALSE(has_rebuild());
     EXPECT_EQ(world_.store.kept.size(), held.at("records").size() + 1);
     Step reached;
     for (const DatasetId id : held.at("records"))
@@ -164,18 +178,12 @@ class WeakSaves : public testing::Test {
     world_.run_for(15);
     ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
   }
-  void give_steps_up(const JobId& job) {
-    ASSERT_EQ(world_.ask("resume", job, {{"new_realisation", true}}).status, 200);
-  }
-  void expect_to_go_on_after_trial(bool has_drifted) {
-    const Index shown = world_.seen[job_].step;
-    world_.run_for(200);
-    if (has_drifted) {
-      EXPECT_THAT(status().value("reason", ""), testing::HasSubstr("--new-realisation"));
-      world_.ask("resume", job_, {{"new_realisation", true}});
-    }
-    world_.run_until([&] { return saved() > shown + 20; }, 30);
-    EXPECT_EQ(status()["breaks"].size(), has_drifted ? 1 : 0);
+  // It must have said how to branch from that step, and the branch must run.
+  void expect_offer_of_branch(Index step) {
+    EXPECT_THAT(warnings(), testing::HasSubstr(fmt::format("job = {} and step = {}", job_, step)));
+    Case settings = branch(small_case(1, 20));
+    settings.initial.step = Step(step);
+    world_.run_until(world_.submit(settings), "finished", 60);
   }
 
   World world_{6, 1};

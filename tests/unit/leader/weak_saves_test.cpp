@@ -42,11 +42,12 @@ TEST_F(WeakSaves, AWorkerWhoseSaveHasAFallbackCanBeRemoved) {
   EXPECT_EQ(world_.ask("remove", "w0000").status, 200);
 }
 
-TEST_P(WeakSavesEitherWay, ASnapshotThatWasMadeAgainIsNotGivenUpForTheLostOne) {
-  finish_alone(with_output(600));
+TEST_P(WeakSavesEitherWay, ALostSnapshotIsMadeAgainThoughTheJobIsCancelledOrItsWorkersStop) {
+  save_alone(with_output(GetParam() ? kEndless : 600));
+  world_.run_for(150);
   lose_copies(DatasetKind::save, Step(70));
   start_others();
-  world_.run_until([&] { return world_.store.kept.contains({job_, Attempt(2), Step(70)}); }, 300);
+  world_.run_until([&] { return rebuild_attempts() > 0; }, 300);
   if (GetParam()) {
     world_.ask("cancel", job_);
   } else {
@@ -54,12 +55,12 @@ TEST_P(WeakSavesEitherWay, ASnapshotThatWasMadeAgainIsNotGivenUpForTheLostOne) {
     world_.run_for(20);
     start_others();
   }
-  expect_whole(status()["state"] == "cancelled" ? "cancelled" : "finished");
+  expect_whole(GetParam() ? "cancelled" : "finished");
 }
 
 TEST_F(WeakSaves, AWorkerThatReturnsForAMomentCostsNothingThatWasMadeAgain) {
   finish_alone(with_output(400));
-  begin_replay();
+  begin_rebuild();
   // Nothing of it can be repaired while it is back.
   fill_others(12);
   world_.machines.start(world_.machine(0));
@@ -75,11 +76,10 @@ TEST_F(WeakSaves, OutputThatWasMadeAgainAsWeaklyDoesNotCostTheOld) {
   // A third worker makes it all again by itself, and is then lost with the fallback.
   for (const Index number : {0, 1}) world_.crash(world_.machine(number));
   for (const Index number : {2, 3, 4}) world_.machines.start(world_.machine(number));
-  await_replay();
+  await_rebuild();
   world_.run_for(1);
   for (const Index number : {3, 4}) world_.crash(world_.machine(number));
-  world_.run_until(job_, "finished", 100);
-  world_.run_for(100);
+  world_.run_for(200);
   for (Index number = 2; number < 6; ++number) world_.machines.wipe(world_.machine(number));
   lose_copies(DatasetKind::save, Step(20));
   start_others(0);
@@ -201,30 +201,7 @@ TEST_F(WeakSaves, AFinishedJobKeepsTheWayToLostOutputHoweverLongItLacksRoom) {
   expect_whole();
 }
 
-TEST_F(WeakSaves, ACancelledJobCanBeToldToGoBackAMillionSteps) {
-  start(small_case(1, 20));
-  world_.run_until(job_, "finished", 10);
-  stop_others();
-  world_.machines.seconds_per_cell /= 2000;
-  world_.ask("amend", job_, {{"settings", small_case(1, 5'000'000, 100'000)}});
-  world_.run_until([&] { return saved() > 1'000'020; }, 1000);
-  world_.ask("cancel", job_);
-  world_.run_for(5);
-  swap_own_disk_for_others();
-  world_.run_for(300);
-  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
-  const Json attempt = status()["attempt"];
-  give_steps_up(job_);
-  world_.run_for(30);
-  EXPECT_EQ(status()["state"], "cancelled");
-  EXPECT_EQ(status()["attempt"], attempt);
-  EXPECT_EQ(status()["breaks"].size(), 1);
-  EXPECT_EQ(exported().at("save").at("step"), 20);
-  EXPECT_EQ(protection(), 3);
-}
-
-TEST_P(WeakSavesEitherWay, TheSafeOneOutlastsAMillionStepsAndOnlyAUserMakesTheJobGoBackSoFar) {
-  const bool returns = GetParam();
+TEST_F(WeakSaves, TheSafeOneServesAfterAMillionStepsWhoseRowsTheLeaderNoLongerHolds) {
   start(small_case(1, 20));
   world_.run_until(job_, "finished", 10);
   stop_others();
@@ -233,27 +210,15 @@ TEST_P(WeakSavesEitherWay, TheSafeOneOutlastsAMillionStepsAndOnlyAUserMakesTheJo
             200);
   world_.run_until(job_, "finished", 1000);
   world_.run_for(5);
-  ASSERT_TRUE(world_.store.manifest({job_, Attempt(1), Step(20)}));
+  const auto before = results();
   EXPECT_TRUE(world_.store.state.unsaved_rows[job_].empty());
-  world_.crash(world_.machine(0));
+  lose_own_disk();
   world_.replace_leader(1);
   start_others();
-  world_.run_for(300);
-  EXPECT_EQ(status()["attempt"], 2);
-  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("--new-realisation"));
-  EXPECT_EQ(world_.ask("remove", "w0000").status, 400);
-  world_.ask("extend", job_, {{"steps", 1'100'000}});
-  if (returns)
-    world_.machines.start(world_.machine(0));
-  else
-    world_.ask("resume", job_, {{"new_realisation", true}});
-  world_.run_for(20);
-  world_.replace_leader(1);
-  world_.run_for(100);
-  EXPECT_EQ(status()["state"], "finished");
-  EXPECT_EQ(protection(), 3);
-  EXPECT_EQ(status()["breaks"].size(), returns ? 0 : 1);
-  EXPECT_TRUE(progress_of(world_.store, job_)->fallbacks.empty());
+  world_.run_until([&] { return rebuild_attempts() > 0 && protection() == 3 && !has_rebuild(); },
+                   300);
+  EXPECT_EQ(results(), before);
+  EXPECT_EQ(status()["breaks"], Json::array());
 }
 
 TEST_F(WeakSaves, AJobThatIsAmendedWithoutEndHasABoundedRecordAndKeepsTheSafeOne) {
@@ -265,13 +230,11 @@ TEST_F(WeakSaves, AJobThatIsAmendedWithoutEndHasABoundedRecordAndKeepsTheSafeOne
     world_.run_for(2);
   }
   const Bytes& record = world_.store.state.files.at(std::string(leader::kAttemptPrefix) + job_);
-  EXPECT_LT(leader::unpack<leader::AttemptRecord>(record).legs.size(), 205);
+  EXPECT_LT(leader::unpack<leader::AttemptRecord>(record).recipes.size(), 205);
   swap_own_disk_for_others();
   world_.run_for(30);
-  world_.ask("resume", job_, {{"new_realisation", true}});
-  await_a_new_save(60);
-  ASSERT_EQ(status()["breaks"].size(), 1);
-  EXPECT_EQ(status()["breaks"][0]["saved_step"], 20);
+  EXPECT_EQ(status()["state"], "paused");
+  expect_offer_of_branch(20);
 }
 
 TEST(Room, WhatAWorkerHoldsOfAJobsLastSaveCountsThoughItHadNoRank) {
@@ -326,15 +289,18 @@ TEST_F(WeakSaves, AFirstSaveDoesNotCostTheStart) {
   await_a_new_save(60);
 }
 
-TEST_F(WeakSaves, TheRecordOfAJobThatHasGoneBackHasAFormatThatEarlierReleasesRefuse) {
+TEST_F(WeakSaves, OnlyTheRecordOfARebuildHasAFormatThatEarlierReleasesRefuse) {
   const auto format = [&] {
-    const std::string key = std::string(leader::kProgressPrefix) + job_;
-    return parse_cbor(world_.store.state.records.at(key)).at("format").get<Index>();
+    Index highest = 0;
+    for (const auto* entries : {&world_.store.state.records, &world_.store.state.files})
+      for (const auto& [key, bytes] : *entries)
+        highest = std::max(highest, parse_cbor(bytes).at("format").get<Index>());
+    return highest;
   };
   finish_alone(with_output(400));
   EXPECT_EQ(format(), 1);
-  begin_replay();
-  EXPECT_EQ(format(), 3);
+  begin_rebuild();
+  EXPECT_EQ(format(), 4);
   world_.machines.start(world_.machine(0));
   expect_whole();
   EXPECT_EQ(format(), 1);
@@ -354,12 +320,11 @@ TEST_F(WeakSaves, TheMachineOfOneIsAwaitedThoughOutputHasBeenMissedForLonger) {
   world_.machine(0).isolated_until = kForEver;
   start_others();
   world_.run_for(20);
-  const auto has_gone_back = [&] { return progress_of(world_.store, job_)->lost.has_value(); };
   world_.crash(world_.machine(0));
-  EXPECT_GE(world_.run_until(has_gone_back, 60), 15);
+  EXPECT_GE(world_.run_until([&] { return has_rebuild(); }, 60), 15);
 }
 
-TEST_F(WeakSaves, VainTriesToReadOneDoNotPutOffGoingBack) {
+TEST_F(WeakSaves, VainTriesToReadOneDoNotPutOffItsRebuild) {
   start();
   stop_others(2);
   world_.run_until([&] { return saved() > 600; }, 200);
@@ -369,7 +334,7 @@ TEST_F(WeakSaves, VainTriesToReadOneDoNotPutOffGoingBack) {
   world_.machines.start(world_.machine(0));
   start_others(2);
   world_.run_for(100);
-  EXPECT_TRUE(progress_of(world_.store, job_)->lost.has_value());
+  EXPECT_TRUE(has_rebuild());
 }
 
 TEST_P(WeakSavesEitherWay, ANeededOneCommitsIfOnlyItsOwnShardsFitAndTheSafeOneIsKept) {

@@ -163,7 +163,8 @@ void World::take_output(Seat& seat) {
     if (weighs_orders) largest_orders = std::max(largest_orders, std::ssize(encode(orders)));
     for (const Duty& duty : orders.duties) {
       if (seat.term != term_) break;
-      require(duty.directive.logged.value <= std::ssize(store.logs[duty.id.job]),
+      require(store.rebuilds.contains(duty.id.job) ||
+                  duty.directive.logged.value <= std::ssize(store.logs[duty.id.job]),
               "row {} was acknowledged before it was durable", duty.directive.logged);
       if (duty.assignment) check_assignment(*duty.assignment);
     }
@@ -187,20 +188,14 @@ void World::check_assignment(const Assignment& assignment) {
   if (assignment.predecessor) return;
   const JobId& job = assignment.id.job;
   const Index from = assignment.save ? assignment.save->id.step.value : 0;
-  const Index saved = seen[job].saved_step;
-  // A job that rightly went back may go on from the saves that it has made on the way.
-  const bool goes_on = assignment.save && replays_[{job, assignment.save->id.attempt}] == saved;
-  constexpr double kNoticeSeconds = 30;  // for a leader to learn that a start is back
-  const bool remakes_a_start =
-      replays_.contains(assignment.id) || std::ranges::any_of(lost_starts_, [&](const auto& lost) {
-        return lost.first.job == job && from < lost.first.step.value &&
-               now - lost.second < kNoticeSeconds;
-      });
-  require(from >= saved || from < lost_saves_[job] || goes_on || remakes_a_start,
-          "job {} resumes from step {}, but step {} was saved", job, from, saved);
-  if (from < saved) replays_.insert_or_assign(assignment.id, saved);
   require(!assignment.save || store.manifest(assignment.save->id) != nullptr,
           "job {} resumes from a save that is not committed", job);
+  if (const auto served = store.rebuilds.find(job); served != store.rebuilds.end())
+    return require(from < lost_saves_[served->second],
+                   "job {} is rebuilt from step {}, though nothing later was lost", served->second,
+                   from);
+  require(from >= seen[job].saved_step, "job {} resumes from step {}, but step {} was saved", job,
+          from, seen[job].saved_step);
   const std::vector<Row>& log = store.logs[job];
   // An assignment can be sent again once the attempt has added to the log.
   require(!assigned_.insert(assignment.id).second || assignment.shown.value == std::ssize(log),
@@ -223,8 +218,8 @@ void World::look_for_lost_saves() {
     const auto starts_there = [&, &save = manifest](const auto& job) {
       return start_of(store, job.first) == &save;
     };
-    if (std::ranges::any_of(seen, starts_there)) lost_starts_[manifest.id] = now;
-    if (step == last->second.saved_step || store.kept.contains(manifest.id))
+    if (step == last->second.saved_step || store.kept.contains(manifest.id) ||
+        std::ranges::any_of(seen, starts_there))
       lost_saves_[last->first] = std::max(lost_saves_[last->first], step);
   }
 }

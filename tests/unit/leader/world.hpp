@@ -112,11 +112,9 @@ class World {
   std::map<Index, Sent> requests_;
   std::set<JobId> deletable_;
   std::set<AttemptId> assigned_;
-  // The latest step of a job whose last save, or output, could not be read. Only for that may it
-  // use an older save.
+  // The latest step at which a job's last save, its output or another's start could not be read.
+  // Only for that may it be rebuilt.
   std::map<JobId, Index> lost_saves_;
-  std::map<DatasetId, double> lost_starts_;  // of other jobs; when each was last unreadable
-  std::map<AttemptId, Index> replays_;       // the saved step that each was to compute again
   double looked_at_ = 0;
   Index requests_sent_ = 0;
   Index polled_batches_ = -1;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "saving/rebuilding.hpp"
 
@@ -205,10 +204,10 @@ void collect_garbage(Cluster& cluster) {
 
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset) {
   const DatasetId& id = dataset.next.manifest.id;
-  return (!dataset.next.kept || is_spare_output(cluster, dataset)) &&
-         is_needed(cluster, id, dataset) &&
-         std::ranges::none_of(cluster.jobs,
-                              [&](const auto& job) { return beginning(job.second.next) == id; });
+  return !dataset.next.kept && is_needed(cluster, id, dataset) &&
+         std::ranges::none_of(cluster.jobs, [&](const auto& job) {
+           return !job.second.is_rebuild() && beginning(job.second.next) == id;
+         });
 }
 
 bool is_unclaimed_upload(const Cluster& cluster, const Dataset& dataset) {
@@ -270,6 +269,16 @@ void put_shard(Cluster& cluster, Dataset& dataset, const ShardRecord& shard) {
   if (const std::set<NodeName>* const doubted = find(dataset.unverified, shard.rank))
     for (const NodeName& node : std::set(*doubted))
       clear_doubt(cluster, dataset, {shard.rank, node});
+}
+
+void take_new_copies(Cluster& cluster, Dataset& dataset, const DatasetRecord& made) {
+  const std::set<NodeName> holders = holders_of(cluster, dataset);
+  dataset.next.former_holders.insert(holders.begin(), holders.end());
+  for (const ShardRecord& shard : made.manifest.shards) put_shard(cluster, dataset, shard);
+  dataset.next.bad = made.bad;
+  dataset.care.clear();
+  dataset.strays = {};
+  dataset.set_aside_as_of = -1;
 }
 
 bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRecord& shard) {

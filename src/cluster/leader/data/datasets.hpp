@@ -24,7 +24,7 @@ void forget(Cluster& cluster, const DatasetId& id);
 
 // Committed and not being deleted, or null.
 Dataset* find_committed(Cluster& cluster, const DatasetId& id);
-// A job's committed snapshots or records, by step, with any that it has twice.
+// A job's committed snapshots or records, by step.
 std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, DatasetKind kind);
 
 // What an attempt of `record` would begin at, if not the case's built-in start.
@@ -33,7 +33,7 @@ const std::optional<DatasetId>& beginning(const JobRecord& record);
 // Whether it is that, or what one of its fallbacks would begin at.
 bool may_begin_at(const JobRecord& record, const DatasetId& id);
 
-// It is a snapshot, or records that count, no longer.
+// It is a snapshot or records no longer.
 void stop_keeping(Cluster& cluster, const DatasetId& id);
 
 // Deletes the manifests of datasets that no job or hold needs.
@@ -54,6 +54,9 @@ auto* find_shard(SomeManifest& manifest, Rank rank) {
 // Adds an uploaded shard, or puts it in the place of a lost one. The caller sees that it is
 // written.
 void put_shard(Cluster& cluster, Dataset& dataset, const ShardRecord& shard);
+// Names the copies of `made`, whose every shard has the same contents, in place of the dataset's.
+// The caller sees that it is written.
+void take_new_copies(Cluster& cluster, Dataset& dataset, const DatasetRecord& made);
 // Whether too few of its copies are sound, and on workers that are not down, to read it.
 bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRecord& shard);
 // Whether the shard's copies are other than those that the durable record names.
@@ -80,7 +83,7 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
 
-// A job's fallback, or output that it has twice, that nothing else needs.
+// A job's fallback that nothing else needs.
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset);
 
 // An upload that no job has, and that no client is reading.

@@ -2,12 +2,10 @@
 
 #include "cluster/leader/data/cover.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
-#include "cluster/leader/jobs/legs.hpp"
-#include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/staffing.hpp"
 
@@ -39,87 +37,65 @@ class Scales {
         job_(job),
         up_(up_nodes(cluster)),
         listed_(listed_nodes(cluster)),
+        output_(output_of(cluster, job)),
         best_(best_for(cluster, job)) {}
 
   // A repair leaves the copies of absent workers out of the manifest, and finds them again if they
-  // are needed. So a dataset may be as safe as it ever was.
-  Protection at_most(const Dataset* dataset, const std::optional<Protection>& had = {}) const {
-    const Protection once = weakest(had.value_or(best_), best_);
+  // are needed. So a fallback may be as safe as it ever was.
+  Protection wanted_of(const SavePoint& fallback) const {
+    const Protection once = weakest(fallback.protection.value_or(best_), best_);
+    const Dataset* const dataset = dataset_of(cluster_, job_, fallback);
     return dataset != nullptr ? strongest(once, protection_on(dataset->next, listed_)) : once;
   }
 
+  bool is_needless(const SavePoint& fallback) const {
+    const Protection wanted = wanted_of(fallback);
+    return std::ranges::any_of(job_.progress().save_points(), [&](const SavePoint& later) {
+      return later.save && later.save != fallback.save && later.row.step >= fallback.row.step &&
+             std::ranges::all_of(successors(later, fallback),
+                                 [&](const Dataset* dataset) { return gives(dataset, wanted); });
+    });
+  }
+
+  // The workers whose copies of `fallback` this job can do without.
+  Cover cover_of(const SavePoint& fallback, bool despite_lost_output = false) const {
+    Cover cover(cluster_, wanted_of(fallback));
+    for (const Dataset* dataset : successors(job_.progress().last_save(), fallback))
+      if (!despite_lost_output || dataset == nullptr || !is_lost_and_only_output(*dataset))
+        cover.add(dataset);
+    return cover;
+  }
+
+ private:
   // Copies on a worker that has restarted count once they are checked.
   bool gives(const Dataset* dataset, const Protection& wanted) const {
     return dataset != nullptr && dataset->protection.value_or(wanted) >= wanted &&
            protection_on(dataset->next, up_) >= wanted;
   }
 
-  // What the job needs in place of `fallback`, if it goes on from `later`.
+  // What the job needs in place of `fallback`, if it keeps `later`.
   std::vector<const Dataset*> successors(const SavePoint& later, const SavePoint& fallback) const {
-    std::vector<const Dataset*> needed = output_with(cluster_, job_, later);
+    std::vector<const Dataset*> needed = output_;
     std::erase_if(needed, [&](const Dataset* output) {
-      const DatasetId& id = output->id();
-      return id.kind == DatasetKind::save ? id.step <= fallback.row.step : fallback.goes_with(id);
+      return output->id().step <= fallback.row.step || output->id().step > later.row.step;
     });
-    needed.push_back(later.row.step >= fallback.row.step ? dataset_of(cluster_, job_, later)
-                                                         : nullptr);
+    needed.push_back(dataset_of(cluster_, job_, later));
     return needed;
   }
 
-  bool can_replace(const SavePoint& later, const SavePoint& fallback,
-                   const Protection& wanted) const {
-    return std::ranges::all_of(successors(later, fallback),
-                               [&](const Dataset* dataset) { return gives(dataset, wanted); });
-  }
-
-  Protection wanted_of(const SavePoint& fallback) const {
-    return at_most(dataset_of(cluster_, job_, fallback), fallback.protection);
-  }
-
-  // The workers whose copies of `fallback` this job can do without.
-  Cover cover_of(const SavePoint& fallback, bool despite_losses = false) const {
-    Cover cover(cluster_, wanted_of(fallback));
-    const Dataset* const last = dataset_of(cluster_, job_, job_.progress().last_save());
-    for (const Dataset* dataset : successors(job_.progress().last_save(), fallback))
-      if (!despite_losses || dataset == nullptr || dataset == last ||
-          !is_lost_and_only_its_own(*dataset))
-        cover.add(dataset);
-    if (is_awaited(fallback)) cover.add(nullptr);
-    return cover;
-  }
-
-  bool is_needless(const SavePoint& fallback) const {
-    const Progress& progress = job_.progress();
-    const SavePoint last = progress.last_save();
-    const bool leads_on = !fallback.save || last.goes_with(*fallback.save);
-    // One that the job has left may have records of its own, which are safer than it is.
-    const Protection wanted = at_most(dataset_of(cluster_, job_, fallback),
-                                      leads_on ? fallback.protection : std::nullopt);
-    const auto replaces_it = [&](const SavePoint& later) {
-      return later.save && later.save != fallback.save && last.goes_with(*later.save) &&
-             can_replace(later, fallback, wanted);
-    };
-    return std::ranges::any_of(progress.save_points(), replaces_it) && !is_awaited(fallback);
-  }
-
- private:
-  bool is_lost_and_only_its_own(const Dataset& output) const {
-    return is_unreadable(output) &&
-           std::ranges::count(starts_of_others(cluster_, job_), &output) == 0;
-  }
-
-  // By a job whose start it has been made to replace.
-  bool is_awaited(const SavePoint& point) const {
-    return std::ranges::any_of(starts_of_others(cluster_, job_), [&](const Dataset* start) {
-      return is_unreadable(*start) && point.save && start->id() != *point.save &&
-             start->id().step == point.row.step;
-    });
+  bool is_lost_and_only_output(const Dataset& dataset) const {
+    return is_unreadable(dataset) && std::ranges::none_of(cluster_.jobs, [&](const auto& entry) {
+             const JobRecord& record = entry.second.next;
+             return beginning(record) == dataset.id() ||
+                    (record.spec->start == dataset.id() && may_begin_at(record, dataset.id()));
+           });
   }
 
   const Cluster& cluster_;
   const Job& job_;
   std::vector<StorageNode> up_;
   std::vector<StorageNode> listed_;
+  std::vector<const Dataset*> output_;
   Protection best_;
 };
 
@@ -142,52 +118,6 @@ void drop_needless_fallbacks(Cluster& cluster, Job& job) {
   drop_fallbacks(cluster, job, [&](const SavePoint& each) { return scales.is_needless(each); });
 }
 
-bool has_a_use_for(const Progress& progress, const DatasetId& records) {
-  return !is_on_a_detour(records, progress.detours) ||
-         std::ranges::any_of(progress.fallbacks,
-                             [&](const SavePoint& point) { return point.goes_with(records); });
-}
-
-// Another build, on trial, may have found the snapshot's time reached a step sooner.
-const Dataset* stand_in_for(const Job& job, const Dataset& snapshot,
-                            const std::map<Step, const Dataset*>& counted) {
-  const DatasetId& id = snapshot.id();
-  const Dataset* const own = counted.at(id.step);
-  const Dataset* const* const before = find(counted, id.step - 1);
-  if (own != &snapshot || before == nullptr || !is_unreadable(snapshot) || !job.next.attempt)
-    return own;
-  const Attempt trial = job.next.attempt->last_trial;
-  const Progress& progress = job.durable->progress;
-  const bool was_passed_over = id.attempt < trial && trial <= (*before)->id().attempt &&
-                               progress.last_save().goes_with((*before)->id()) &&
-                               id.step <= progress.saved();
-  return was_passed_over ? *before : own;
-}
-
-// Returns whether the job has each of its snapshots and records only once, durably so.
-bool drop_spare_output(Cluster& cluster, const Job& job) {
-  const Progress& progress = job.progress();
-  for (const Dataset* records : all_output(cluster, job, DatasetKind::records))
-    if (!has_a_use_for(progress, records->id()) &&
-        !has_a_use_for(job.durable->progress, records->id()))
-      stop_keeping(cluster, records->id());
-
-  const Scales scales(cluster, job);
-  std::map<Step, const Dataset*> counted;
-  for (const DatasetId& id : counted_output(cluster, job, DatasetKind::save))
-    counted[id.step] = &cluster.datasets.at(id);
-  const std::vector<DatasetId> snapshots = kept_datasets(cluster, job.id, DatasetKind::save);
-  for (const DatasetId& id : snapshots)
-    if (const Dataset* const twin = stand_in_for(job, cluster.datasets.at(id), counted);
-        twin->id() != id && twin->next.kept &&
-        scales.gives(twin, scales.at_most(&cluster.datasets.at(id))))
-      stop_keeping(cluster, id);
-
-  return snapshots.size() == counted.size() &&
-         std::ranges::none_of(kept_datasets(cluster, job.id, DatasetKind::records),
-                              [&](auto& id) { return is_on_a_detour(id, progress.detours); });
-}
-
 void note_protection(Cluster& cluster, const Job& job, const std::optional<DatasetId>& save,
                      std::optional<Protection>& had) {
   const Dataset* const dataset = save ? find(cluster.datasets, *save) : nullptr;
@@ -198,30 +128,6 @@ void note_protection(Cluster& cluster, const Job& job, const std::optional<Datas
 
 bool is_held(const Cluster& cluster, const Dataset& dataset) {
   return std::ranges::any_of(dataset.holds, [&](auto& hold) { return hold.second >= cluster.now; });
-}
-
-// A job that started from a save which is lost takes the one that has been made in its place. One
-// with other bits will do only once its own cannot return, or on its user's word.
-void renew_start(Cluster& cluster, Job& job) {
-  const Dataset* const start = dataset_of(cluster, job, {});
-  if (start == nullptr || !is_unreadable(*start) || (job.run && !job.progress().save)) return;
-  const Job* const parent = find(cluster.jobs, start->id().job);
-  if (parent == nullptr || parent == &job || parent->deleted || !parent->durable) return;
-  const Dataset* const remade = replacement_for(cluster, *parent, *start);
-  if (remade == nullptr || !remade->durable) return;
-  const bool has_same_bits =
-      parent->next.attempt && parent->next.attempt->last_trial <= start->id().attempt;
-  const bool is_ordered = job.progress().may_break && job.unreadable_since;
-  if (!has_same_bits && !is_ordered && may_return(cluster, job, {})) return;
-  if (!has_same_bits && job.next.attempt && job.log.end() > Step(0)) {
-    AttemptRecord attempt = *job.next.attempt;
-    attempt.has_other_start = true;
-    job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
-  }
-  JobSpec spec = job.spec();
-  spec.start = remade->id();
-  job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
-  cluster.touch(job.id);
 }
 
 // For a job that has had an attempt.
@@ -240,10 +146,10 @@ void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback) {
 
 // Whether the job can do without every copy of its fallback.
 bool is_covered_everywhere(const Cluster& cluster, const Job& job, const SavePoint& fallback,
-                           bool despite_losses) {
+                           bool despite_lost_output) {
   const Dataset* const dataset = fallback.save ? dataset_of(cluster, job, fallback) : nullptr;
   if (dataset == nullptr) return false;
-  const Cover cover = Scales(cluster, job).cover_of(fallback, despite_losses);
+  const Cover cover = Scales(cluster, job).cover_of(fallback, despite_lost_output);
   const std::set<NodeName> holders = holders_of(cluster, *dataset);
   return !holders.empty() && std::ranges::all_of(holders, [&](const NodeName& node) {
     return cover.includes(cluster.workers.at(node));
@@ -304,27 +210,10 @@ void watch_room(Cluster& cluster, Job& job) {
   if (!job.run && has_long_been_cramped(cluster, job)) make_room_for_saves(cluster, job);
 }
 
-// Whether a job's start is another's save, which that has made again or can.
-bool can_renew_start(const Cluster& cluster, const Job& job) {
-  const Dataset* const start = dataset_of(cluster, job, {});
-  const Job* const parent = start != nullptr ? find(cluster.jobs, start->id().job) : nullptr;
-  return parent != nullptr && parent != &job && !parent->deleted &&
-         (replacement_for(cluster, *parent, *start) != nullptr ||
-          has_fallback(cluster, start->id()));
-}
-
-// Nothing is made in the place of the output of steps that a user has given up.
-void drop_what_was_given_up(Cluster& cluster, const Job& job) {
-  for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
-    for (const Dataset* output : all_output(cluster, job, kind))
-      if (is_unreadable(*output) && output->id().step > job.progress().saved())
-        stop_keeping(cluster, output->id());
-}
-
 }  // namespace
 
 bool would_weaken(const Cluster& cluster, const Job& job) {
-  if (!beginning(job.next)) return false;
+  if (!beginning(job.next) || job.is_rebuild()) return false;
   const auto present = nodes_where(cluster, [&](const Worker& worker) {
     return !worker.record.down || cluster.now - worker.down_at < kBriefWaitSeconds;
   });
@@ -332,35 +221,31 @@ bool would_weaken(const Cluster& cluster, const Job& job) {
            protection_of(cluster, job, job.progress().last_save(), present));
 }
 
-void advance_save(Cluster& cluster, Job& job, SavePoint save) {
+void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& row) {
   Progress& progress = job.progress();
-  if (is_on_trial(job)) keep_trial(job);
-  if (progress.lost && progress.lost->row.step == save.row.step)
-    save.met_error = progress.lost->met_error;
-  if (progress.lost && !has_lost_steps(progress)) drop_what_was_given_up(cluster, job);
-  save.detours = progress.detours;
-  save.protection = protection_of(cluster, job, save, listed_nodes(cluster));
-  progress.go_on_from(std::move(save));
-  note_catching_up(job);
+  progress.fallbacks.push_back(progress.last_save());
+  progress.save = save;
+  progress.saved_row = row;
+  progress.saved_protection =
+      protection_of(cluster, job, progress.last_save(), listed_nodes(cluster));
   drop_needless_fallbacks(cluster, job);
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     const bool goes = is_covered_everywhere(cluster, job, fallback, false);
     if (goes) stand_in(cluster, job, fallback);
     return goes;
   });
-  job.held_up_since.reset();
 }
 
 void make_room_for_saves(Cluster& cluster, Job& job) {
   const Index bytes = disk_bytes_of_a_save(cluster, job);
-  const bool despite_losses = !job.progress().lost && has_long_been_cramped(cluster, job);
+  const bool despite_lost_output = has_long_been_cramped(cluster, job);
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
     if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset))
       return false;
     const std::vector<Worker*> cramped = cramped_by(cluster, *dataset, bytes);
     if (cramped.empty()) return false;
-    if (is_covered_everywhere(cluster, job, fallback, despite_losses)) {
+    if (is_covered_everywhere(cluster, job, fallback, despite_lost_output)) {
       stand_in(cluster, job, fallback);
       tell(cluster, job, "save",
            fmt::format("{} is let go, since saves lack room", name_of(fallback)));
@@ -377,20 +262,12 @@ void make_room_for_saves(Cluster& cluster, Job& job) {
 
 void tend_fallbacks(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
-  if (job.deleted || !job.durable || !job.new_datasets.empty()) return;
+  if (job.deleted || job.is_rebuild() || !job.durable || !job.new_datasets.empty()) return;
   note_protection(cluster, job, progress.save, progress.saved_protection);
   for (SavePoint& point : progress.fallbacks)
     note_protection(cluster, job, point.save, point.protection);
-  renew_start(cluster, job);
-  if (progress.lost && !awaits_lost_save(progress)) drop_what_was_given_up(cluster, job);
   drop_needless_fallbacks(cluster, job);
-  move_horizon(cluster, job);
   watch_room(cluster, job);
-  if (progress.detours.empty() || !drop_spare_output(cluster, job) || !progress.fallbacks.empty() ||
-      progress.lost)
-    return;
-  progress.detours.clear();
-  cluster.touch(job.id);
 }
 
 Protection most_that_is_asked(const Cluster& cluster) { return best_without(cluster, nullptr); }
@@ -400,7 +277,7 @@ bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const 
   if (rest >= best) return false;
   for (const auto& [id, job] : cluster.jobs)
     for (const SavePoint& point : job.progress().save_points())
-      if (dataset_of(cluster, job, point) != nullptr &&
+      if (!job.is_rebuild() && dataset_of(cluster, job, point) != nullptr &&
           !(rest >= weakest(point.protection.value_or(best), best)))
         return true;
   return false;
@@ -409,11 +286,11 @@ bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const 
 bool has_fallback(const Cluster& cluster, const DatasetId& id) {
   const Job* const job = find(cluster.jobs, id.job);
   return job != nullptr &&
-         std::ranges::any_of(job->progress().save_points(), [&](const SavePoint& point) {
-           return ((point.row.step < id.step && job->progress().remembers_after(point.row.step)) ||
-                   (point.row.step == id.step && id.kind == DatasetKind::save)) &&
-                  (is_readable_on(cluster, *job, point, up_nodes(cluster)) ||
-                   (!point.save && can_renew_start(cluster, *job)));
+         std::ranges::any_of(job->progress().fallbacks, [&](const SavePoint& point) {
+           const std::optional<DatasetId>& start = job->spec().start;
+           return point.row.step < id.step &&
+                  (protection_of(cluster, *job, point, up_nodes(cluster)).workers >= 0 ||
+                   (!point.save && start && start->job != id.job && has_fallback(cluster, *start)));
          });
 }
 

@@ -1,6 +1,6 @@
 // What a job keeps besides its last save, and when that goes. There is one rule: a save stays, as a
-// *fallback*, until a save of the same or a later step, and all the output on the way to that, are
-// as safe as it has been. The same holds for output that has been made twice.
+// *fallback*, until a later save, and all the output on the way to that, are
+// as safe as it has been.
 #pragma once
 
 #include "cluster/leader/cluster.hpp"
@@ -11,7 +11,7 @@ namespace millrace::leader {
 bool would_weaken(const Cluster& cluster, const Job& job);
 
 // Makes a save that has just been added to the datasets the job's last.
-void advance_save(Cluster& cluster, Job& job, SavePoint save);
+void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& row);
 
 // For a job whose save has found no room. It was admitted with room for two. So a fallback is
 // deleted from the disks that lack room, but only from those that the last save covers. One that is
@@ -28,8 +28,8 @@ Protection most_that_is_asked(const Cluster& cluster);
 // way to a weaker one if this worker left the list. `best` is `most_that_is_asked`.
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best);
 
-// Whether the dataset's job has an earlier save that the workers which are up can read, or its
-// parent can make again.
+// Whether the dataset's job has an earlier save or start that the workers which are up can read, or
+// which has such a fallback itself.
 bool has_fallback(const Cluster& cluster, const DatasetId& id);
 
 }  // namespace millrace::leader

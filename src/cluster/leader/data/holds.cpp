@@ -1,8 +1,6 @@
 #include "cluster/leader/data/holds.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/going_back.hpp"
-#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/transfers.hpp"
 #include "cluster/leader/jobs/job_orders.hpp"
 #include "cluster/leader/jobs/once.hpp"
@@ -30,6 +28,7 @@ std::vector<DatasetId> stored(Cluster& cluster, const JobId& job, DatasetKind ki
     if (entry->first.kind == kind && find_committed(cluster, entry->first) != nullptr &&
         passes(entry->first, entry->second))
       ids.push_back(entry->first);
+  std::ranges::stable_sort(ids, {}, &DatasetId::step);
   return ids;
 }
 
@@ -65,7 +64,8 @@ class Holding {
                                     : fmt::format("{}-{}", cluster_.term, ++cluster_.serial);
     if (part_ && part_->has_ended(ending))
       throw BadInput("this request has made a hold already, which has been released since");
-    require_latest_save(cluster_, job_);
+    if (job_.loss.holds_up_exports)
+      throw Rejection(503, fmt::format("job {}: {}", job_.id, job_.loss.warning));
     require_nothing_lost(cluster_, job_);
     const Json records = is_set("pack") ? records_to_pack(job_) : Json();
     const Contents contents = contents_for_a_new_hold();
@@ -113,13 +113,10 @@ class Holding {
 
   // With the snapshots and records that have been archived since `holder` began to keep them.
   Contents contents_at(const std::optional<DatasetId>& save, const std::string& holder) const {
-    std::set<DatasetId> counted;
-    for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
-      for (const DatasetId& id : counted_output(cluster_, job_, kind)) counted.insert(id);
     const auto is_listed = [&](const DatasetId& id, const Dataset& dataset) {
       const double* const until = find(dataset.holds, listing(holder));
       return save && id.step <= save->step &&
-             (counted.contains(id) || (until != nullptr && *until >= cluster_.now));
+             (dataset.durable->kept || (until != nullptr && *until >= cluster_.now));
     };
     return {save, !save && is_set("pack") ? job_.spec().start : std::nullopt,
             stored(cluster_, job_.id, DatasetKind::save, is_listed),

@@ -382,7 +382,7 @@ std::optional<std::string> why_unreadable(const Cluster& cluster, const Dataset&
   const auto [down, unchecked] = unseen_holders(cluster, dataset);
   if (!unchecked.empty()) return fmt::format("is being looked for on {}", list_of(unchecked));
   missing.insert(down.begin(), down.end());
-  if (missing.empty()) return std::nullopt;
+  if (missing.empty()) return "cannot be made whole: too few of its copies are left";
   return fmt::format("cannot be made whole until more of these machines return: {}",
                      list_of(missing));
 }

@@ -46,7 +46,7 @@ class Repairer {
 };
 
 // What keeps a dataset from being read, as the end of a sentence about it. Nothing if a try might
-// succeed, or if there is nothing to wait for.
+// succeed.
 std::optional<std::string> why_unreadable(const Cluster& cluster, const Dataset& dataset);
 
 }  // namespace millrace::leader

@@ -101,7 +101,7 @@ Index Room::disk_needed(const Worker& worker, const Estimate& need) const {
   const bool is_member = !as_if_alone_ && members_.contains(worker.name());
   if (is_member && job_.run) return 0;  // a save in flight may have taken it
   const Progress& progress = job_.progress();
-  if ((!progress.save && !progress.lost) || !job_.durable) return need.disk_bytes;
+  if ((!progress.save && !job_.is_rebuild()) || !job_.durable) return need.disk_bytes;
   if (is_member) return need.save_disk_bytes;
   const Host* const host = find(hosts_, worker.host());
   const bool lacks_credit =

@@ -11,6 +11,7 @@
 #include "cluster/leader/machines/placing.hpp"
 #include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/rebuilds/rebuild.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -36,8 +37,10 @@ PendingSave* pending(const Cluster& cluster, Job& job, Step step) {
 
 void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& result) {
   const DatasetId& id = result.dataset;
-  if (id.job != job.id || id.attempt != job.progress().attempt || result.record.rank != rank)
-    return;
+  const bool is_expected =
+      (id.job == job.id && id.attempt == job.progress().attempt) ||
+      (job.is_rebuild() && std::ranges::count(job.spec().rebuild->datasets, id) > 0);
+  if (!is_expected || result.record.rank != rank) return;
   PendingSave* const save = pending(cluster, job, id.step);
   // An earlier placement may protect less, or name a machine that has been lost.
   if (save == nullptr || result.record.placement != job.placements[rank.value]) return;
@@ -63,7 +66,7 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
 bool is_ready(const Job& job, Step step, const PendingSave& save) {
   const std::size_t ranks = job.members().size();
   // Until every row has agreed, the old save is the only one known to lead to them.
-  const Step needed = is_in_doubt(job) ? std::max(step, end_of_trial(job)) : step;
+  const Step needed = is_in_doubt(job) ? std::max(step, job.log.end()) : step;
   return save.notice && save.shards.size() == ranks &&
          (!save.notice->records || save.records.size() == ranks) &&
          needed <= computed(job.next, job.log.end());
@@ -78,20 +81,21 @@ std::optional<Step> newest_ready_save(const Job& job) {
   return newest;
 }
 
-void add_to_job(Cluster& cluster, Job& job, const PendingSave& save, DatasetKind kind) {
+DatasetRecord record_of(const Cluster& cluster, const Job& job, const PendingSave& save,
+                        DatasetKind kind) {
   const bool is_save = kind == DatasetKind::save;
   const SaveNotice& notice = *save.notice;
   DatasetRecord record{.manifest = {{job.id, job.progress().attempt, notice.step, kind},
                                     is_save ? notice.header : *notice.records},
                        .kept = !is_save || notice.snapshot,
                        .release = release_of(job.run->members.front()->info())};
+  if (!is_save) record.follows = job.progress().saved();
   for (const auto& [rank, shard] : is_save ? save.shards : save.records)
     record.manifest.shards.push_back(shard);
   // A fragment that was durable when it was reported may have gone with its disk since.
   for (const auto& [name, worker] : cluster.workers)
     if (worker.record.restarted > save.begun_after) mark_copies_bad(record, name);
-  job.new_datasets.push_back(record.manifest.id);
-  add_dataset(cluster, std::move(record));
+  return record;
 }
 
 void commit(Cluster& cluster, Job& job, Step step) {
@@ -110,21 +114,26 @@ void commit(Cluster& cluster, Job& job, Step step) {
                     "{:.1f} s, and its last, on {}, after {:.1f} s",
                     job.id, step, cluster.now - save.since, save.first_safe_at - save.since,
                     job.members()[save.last_safe.value].name, save.last_safe_at - save.since));
-  add_to_job(cluster, job, save, DatasetKind::save);
-  if (save.notice->records) add_to_job(cluster, job, save, DatasetKind::records);
+  std::vector<DatasetRecord> made{record_of(cluster, job, save, DatasetKind::save)};
+  if (save.notice->records) made.push_back(record_of(cluster, job, save, DatasetKind::records));
+  run.committed = {run.committed[1], cluster.steady_date()};
+  job.held_up_since.reset();
+  cluster.touch(job.id);
+  if (job.is_rebuild()) return take_rebuilt(cluster, job, std::move(made), save.notice->last);
+
+  for (DatasetRecord& record : made)
+    job.new_datasets.push_back(add_dataset(cluster, std::move(record)).id());
   const Row& row = job.log.at(step);
-  // A solver takes the end of a leg for the job's.
+  advance_save(cluster, job, job.new_datasets.front(), row);
+  // A solver takes the end of a trial for the job's.
   const bool has_ended =
       save.notice->converged || (save.notice->finished && !job.next.attempt->until);
-  advance_save(cluster, job,
-               {job.new_datasets.front(), row, has_ended ? error_met_at(job, row) : std::nullopt});
   Progress& progress = job.progress();
+  progress.met_error = has_ended ? error_met_at(job, row) : std::nullopt;
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
-  run.committed = {run.committed[1], cluster.steady_date()};
-  cluster.touch(job.id);
   if (save.notice->last || is_complete(cluster, job))
     end_attempt(cluster, job, progress.stop == Stop::none ? "it reached its end" : progress.cause);
 }

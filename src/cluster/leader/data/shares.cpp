@@ -74,14 +74,10 @@ double coming_bytes(const Job& job, double save_bytes) {
   if (settings.time.steps) ahead = std::min<double>(ahead, *settings.time.steps - last.step);
   if (settings.time.end_time && last.dt > 0)
     ahead = std::min(ahead, (*settings.time.end_time - last.time) / last.dt);
-  // A job that has gone back saves on its way, and soon lets go of a snapshot that it has twice.
-  const bool has_gone_back = job.progress().lost.has_value();
-  const double steps =
-      (has_gone_back ? 0 : static_cast<double>(last.step - job.progress().saved())) + ahead;
+  const double steps = static_cast<double>(last.step - job.progress().saved()) + ahead;
   const double snapshots =
-      std::min(has_gone_back ? 1 : steps,
-               count_snapshot_times(settings.output, job.progress().saved_row.time,
-                                    last.time + ahead * last.dt));
+      std::min(steps, count_snapshot_times(settings.output, job.progress().saved_row.time,
+                                           last.time + ahead * last.dt));
   return steps * recorded_bytes_per_step(settings, settings.grid.cells(),
                                          last.time + ahead * last.dt, last.dt) +
          snapshots * save_bytes;
@@ -151,7 +147,8 @@ std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job&
 
 std::optional<std::string> outgrown_share(Cluster& cluster, Job& job) {
   KeptBytes& kept = job.kept;
-  if (!job.next.attempt) return std::nullopt;  // admission has judged it by its plan
+  // Admission has judged a new job by its plan, and a rebuild adds nothing to what is kept.
+  if (!job.next.attempt || job.is_rebuild()) return std::nullopt;
   if (cluster.now < kept.looked_at + kSecondsBetweenLooks) return kept.complaint;
   update_count(cluster, job.id, kept);
   kept.looked_at = cluster.now;

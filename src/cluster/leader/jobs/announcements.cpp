@@ -10,8 +10,10 @@ constexpr std::size_t kMostOrphans = 1000;
 
 }  // namespace
 
-void note_event(Progress& progress, const Progress& before) {
-  if (progress.state == before.state || (progress.state != JobState::paused && !progress.ended))
+void note_event(JobRecord& record, const Progress& before) {
+  Progress& progress = record.progress;
+  if (record.spec->rebuild || progress.state == before.state ||
+      (progress.state != JobState::paused && !progress.ended))
     return;
   std::vector<JobEvent>& waiting = progress.unannounced;
   const Index number = waiting.empty() ? 1 : waiting.back().number + 1;
@@ -20,10 +22,10 @@ void note_event(Progress& progress, const Progress& before) {
 }
 
 void keep_unannounced(Ledger& ledger, const Job& job) {
-  Progress last = job.next.progress;
+  JobRecord last = job.next;
   note_event(last, job.durable ? job.durable->progress : Progress{});
   std::vector<OrphanedEvent>& waiting = ledger.unannounced;
-  for (const JobEvent& event : last.unannounced) {
+  for (const JobEvent& event : last.progress.unannounced) {
     if (waiting.size() == kMostOrphans) waiting.erase(waiting.begin());
     waiting.push_back({job.id, job.spec().user, job.spec().settings.name, event});
   }

@@ -7,7 +7,7 @@
 namespace millrace::leader {
 
 // For a record that is about to replace `before`, so that the two commit together.
-void note_event(Progress& progress, const Progress& before);
+void note_event(JobRecord& record, const Progress& before);
 
 // For a job whose records are about to be erased. The ledger must commit with the erasure.
 void keep_unannounced(Ledger& ledger, const Job& job);

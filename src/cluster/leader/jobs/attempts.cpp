@@ -4,15 +4,14 @@
 
 #include "analysis/statistics/summary.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
 #include "cluster/leader/jobs/inquiry.hpp"
-#include "cluster/leader/jobs/legs.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/placing.hpp"
 #include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/takeover.hpp"
+#include "cluster/leader/rebuilds/recipes.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -74,13 +73,6 @@ void release_members(Cluster& cluster, const Job& job, const JobRecord& ended) {
   }
 }
 
-// For a trial that has reached its end.
-bool has_skipped_saves(const Cluster& cluster, const Job& job) {
-  const Step end = end_of_trial(job);
-  return job.progress().abandoned > Step() ||
-         end_of_next_trial(cluster, job, end).value_or(end) < end;
-}
-
 // An earlier release did not allow for rounding. If its save falls just short of the end, the
 // output that is due there has yet to be made.
 bool has_saved_its_end(const Cluster& cluster, const Job& job) {
@@ -113,7 +105,6 @@ void show(Cluster& cluster, Job& job, JobState state, const std::string& reason)
 
 void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) {
   Progress& progress = job.progress();
-  if (job.next.attempt && !has_unsaved_steps(job)) close_leg(job);
   AttemptRecord attempt = job.next.attempt ? *job.next.attempt : AttemptRecord{};
   const Arithmetic arithmetic = crew.workers.front()->arithmetic();
   const Author author{crew.layout, arithmetic};
@@ -126,13 +117,9 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   }
   attempt.agreed =
       author == Author{attempt.layout, attempt.arithmetic} ? agreed_on_trial(job) : Step();
-  const bool follows_break =
-      progress.gap() && progress.gap()->step >= attempt.lineages.back().first_step;
-  // The last attempt may have repeated a leg of an earlier lineage.
-  const bool is_misnamed = job.next.attempt && !has_unsaved_steps(job) &&
-                           (attempt.lineages.back().layout_id != crew.layout.id() ||
-                            attempt.lineages.back().build != arithmetic.build);
-  if (author != before || follows_break || is_misnamed) {
+  const bool follows_break = progress.gap() && !attempt.lineages.empty() &&
+                             progress.gap()->step >= attempt.lineages.back().first_step;
+  if (author != before || follows_break) {
     const Index number = attempt.lineages.empty() ? 1 : attempt.lineages.back().lineage + 1;
     append_bounded(attempt.lineages,
                    {number, job.log.end() + 1, crew.layout.id(), arithmetic.build}, kMostLineages);
@@ -141,10 +128,9 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   attempt.shown_by =
       author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;
   if (!has_unsaved_steps(job)) attempt.shown_with.reset();
-  attempt.until = attempt.shown_by ? end_of_next_trial(cluster, job, attempt.agreed)
-                                   : end_of_replay(cluster, job);
-  if (attempt.shown_by && may_end_trial_early(job, *crew.workers.front()))
-    attempt.until = attempt.until.value_or(job.log.end());
+  attempt.until = attempt.shown_by && may_end_trial_early(job, *crew.workers.front())
+                      ? std::optional(job.log.end())
+                      : std::nullopt;
   const bool only_catches_up = crew.only_catches_up || attempt.until || attempt.shown_with;
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};
@@ -162,6 +148,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   attempt.passed = std::move(passed);
   attempt.takeovers = 0;
   attempt.takeover.reset();
+  if (!job.is_rebuild()) add_recipe(attempt, job, sizes_to_repeat(attempt, progress, job.log));
 
   if (crew.only_catches_up && crew.layout.ranks() < job.spec().fewest) {
     progress.waits_after = last_turn(job);
@@ -231,7 +218,9 @@ void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& caus
   progress.cause = cause;
   cluster.touch(job.id);
   const Step reached = computed(job.next, job.log.end());
+  // A further save would cut the records that a rebuild is making at another step.
   const bool has_nothing_to_keep =
+      job.is_rebuild() ||
       (progress.saved() == job.next.attempt->from && reached == progress.resumes_after()) ||
       (is_on_trial(job) && reached < job.log.end());
   if (has_nothing_to_keep && is_due_to_stop(job.next)) return end_attempt(cluster, job, cause);
@@ -292,7 +281,6 @@ void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason)
   job.progress().overtaken.reset();
   job.progress().waits_after.reset();
   if (job.progress().live) end_attempt(cluster, job, reason);
-  job.progress().awaits_replay = false;
   cluster.touch(job.id);
   show(cluster, job, state, reason);
 }
@@ -340,11 +328,13 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
   Step reached = before;
   for (const Row& row : rows) {
     if (row.step != reached + 1) continue;
-    if (row.step <= job.log.end()) {
+    if (job.is_rebuild()) {
+      job.progress().verified = row.step;  // its checksums will tell whether that was right
+    } else if (row.step <= job.log.end()) {
       if (is_finite(row)) job.log.restore(row);
       if (!agrees_with_log(job, row)) return take_departure(cluster, job, row);
       job.progress().verified = row.step;
-      if (row.step == end_of_trial(job) && is_in_doubt(job) && has_skipped_saves(cluster, job))
+      if (row.step == job.log.end() && is_in_doubt(job) && job.progress().abandoned > Step())
         return end_attempt(cluster, job, "its trial has passed, and is repeated with its saves");
     } else if (job.spec().revision != job.next.attempt->revision &&
                job.spec().settings.time.reached(reached, job.log.last().time)) {

@@ -13,6 +13,7 @@ constexpr double kStoreAfterSeconds = 5;
 constexpr double kStoreSavesAfterSeconds = 120;
 
 void add(const Cluster& cluster, Job& job, std::string kind, std::string_view text) {
+  if (job.is_rebuild()) return;
   std::vector<Event>& events = job.events;
   const bool is_save = kind == "save";
   if (is_save && std::ranges::count(events, kind, &Event::kind) >= kMostSaves)
@@ -34,8 +35,10 @@ std::string start_text(const JobRecord& record) {
 }  // namespace
 
 void tell(Cluster& cluster, Job& job, std::string kind, std::string text) {
-  cluster.notes.push_back(fmt::format("job {}: {}", job.id, text));
-  add(cluster, job, std::move(kind), text);
+  if (job.is_rebuild()) text = "rebuild: " + text;
+  cluster.notes.push_back(fmt::format("job {}: {}", job.shown_id(), text));
+  if (Job* const shown = find(cluster.jobs, job.shown_id()))
+    add(cluster, *shown, std::move(kind), text);
 }
 
 void tell_changes(Cluster& cluster, Job& job, const JobRecord& before) {
@@ -45,7 +48,7 @@ void tell_changes(Cluster& cluster, Job& job, const JobRecord& before) {
   if (const auto& report = after.spec->start_report;
       report && !(before.spec && before.spec->start_report))
     add(cluster, job, "state", "its start: " + text_of(*report));
-  if (is.save != was.save && !is.lost)
+  if (is.save != was.save)
     add(cluster, job, "save",
         fmt::format("saved step {} in {:.2g} s; a step takes {:.3g} s", is.saved(), is.save_seconds,
                     is.seconds_per_step));

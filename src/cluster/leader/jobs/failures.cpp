@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/inquiry.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
@@ -176,8 +175,6 @@ void lose_member(Cluster& cluster, const Worker& worker, const std::string& how)
   Job* const job = job_of(cluster, worker);
   if (job == nullptr) return;
   job->fruitless = 0;
-  // A paused job gives up after a few setbacks, but a lost save is worth any number of these.
-  if (!job->progress().active && has_lost_steps(job->progress())) job->setbacks = 0;
   fail_attempt(cluster, *job, fmt::format("it lost {}: {}", worker.name(), how));
 }
 

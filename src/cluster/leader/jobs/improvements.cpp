@@ -58,6 +58,10 @@ void grow(Round& round, Job& job, const Workers& idle) {
 
 // Moves a running job's ranks, or grows it back.
 void improve(Round& round, Job& job, const Workers& idle, Room room) {
+  if (job.is_rebuild()) {
+    if (must_move(job)) stop_at_save(round.cluster, job, Stop::restart, "a worker is leaving");
+    return;
+  }
   const bool is_stopping = job.progress().stop != Stop::none;
   if (const auto why = is_stopping ? std::nullopt : outgrown_share(round.cluster, job))
     return stop_at_save(round.cluster, job, Stop::restart, *why);

@@ -1,7 +1,6 @@
 #include "cluster/leader/jobs/inquiry.hpp"
 
 #include "base/json.hpp"
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
@@ -152,11 +151,10 @@ void judge_blow_up(Cluster& cluster, Job& job, Step step, const std::string& rea
   halt(cluster, job, JobState::failed, reason);
 }
 
-// Steps that were saved, or that another layout or build showed, only a user may give up.
+// Steps that another layout or build showed, only a user may give up.
 bool may_break_unasked(const Job& job, Step departed) {
   const Progress& progress = job.progress();
-  return departed >= job.next.attempt->lineages.back().first_step && !has_lost_steps(progress) &&
-         !progress.is_final() &&
+  return departed >= job.next.attempt->lineages.back().first_step &&
          std::ranges::count(progress.breaks, progress.saved(), &Break::saved_step) <
              kMostBreaksFromOneSave;
 }

@@ -25,14 +25,15 @@ void check_phase(Invariants& all, const Job& job) {
                          progress.state == JobState::failed ||
                          progress.state == JobState::cancelled;
   all.require(progress.ended.has_value() == has_ended, "only a job that has ended has that date");
-  all.require(!has_ended || progress.is_final() || (!progress.active && !progress.live),
+  all.require(!has_ended || (!progress.active && !progress.live),
               "a job that has ended does not run");
   if (!progress.live) return;
   all.require(attempt && std::ssize(attempt->members) == attempt->layout.ranks(),
               "a live attempt has a machine for each rank");
   all.require(attempt && attempt->from <= progress.saved(),
               "an attempt saves only steps after its beginning");
-  all.require(progress.verified <= job.log.end(), "only steps in the log are checked against it");
+  all.require(job.is_rebuild() || progress.verified <= job.log.end(),
+              "only steps in the log are checked against it");
 }
 
 void check_change(Invariants& all, const Progress& before, const Progress& after) {
@@ -41,10 +42,15 @@ void check_change(Invariants& all, const Progress& before, const Progress& after
     all.require(before.live || !after.live, "an attempt that has ended is never live again");
     all.require(after.abandoned >= before.abandoned, "an abandoned save stays so");
   }
-  all.require(after.shown_saved_row().step >= before.shown_saved_row().step,
-              "the saved step never falls");
   all.require(!before.is_final() || after.state == before.state,
               "a job that was cancelled, or blew up, stays so");
+}
+
+void check_line(Invariants& all, const Progress& before, const Progress& after) {
+  all.require(after.saved() >= before.saved(), "the saved step never falls");
+  all.require(after.save == before.save || after.saved() > before.saved() || !before.save,
+              "a saved step never gets another save");
+  all.require(after.breaks.size() >= before.breaks.size(), "a break is never taken back");
 }
 
 // These are asked only as the saves change, so a record that was stored broken can still be halted,
@@ -54,6 +60,8 @@ void check_saves(Invariants& all, const Cluster& cluster, const Job& job) {
   all.require(std::ranges::is_sorted(progress.fallbacks, {},
                                      [](const SavePoint& point) { return point.row.step; }),
               "fallbacks are in the order of their steps");
+  all.require(progress.fallbacks.empty() || progress.fallbacks.back().row.step <= progress.saved(),
+              "no fallback is later than the last save");
   all.require(std::ranges::count(progress.fallbacks, progress.save, &SavePoint::save) == 0,
               "the last save is no fallback");
   if (!progress.save || (job.durable && job.durable->progress.save == progress.save)) return;
@@ -78,6 +86,8 @@ void revert(Cluster& cluster, Job& job) {
   for (const DatasetId& id : std::exchange(job.new_datasets, {}))
     if (const Dataset* const dataset = find(cluster.datasets, id); dataset && !dataset->durable)
       cluster.datasets.erase(id);
+    else
+      cluster.touch(id);
   job.log.drop_unwritten();
   job.run.reset();
   job.next.attempt = before.attempt;
@@ -94,6 +104,12 @@ std::optional<std::string_view> broken_invariant(const Cluster& cluster, const J
   const Progress& before = job.durable ? job.durable->progress : nothing;
   check_phase(all, job);
   check_change(all, before, job.progress());
+  if (job.is_rebuild()) {
+    all.require(job.log.end() == Step(0) && job.progress().fallbacks.empty(),
+                "a rebuild has no rows and no fallbacks");
+    return all.broken;
+  }
+  check_line(all, before, job.progress());
   if (before.save != job.progress().save || before.fallbacks != job.progress().fallbacks)
     check_saves(all, cluster, job);
   return all.broken;
@@ -105,7 +121,7 @@ void halt_if_broken(Cluster& cluster, Job& job) {
   const std::string reason = fmt::format(
       "millrace halted it on finding a bug of its own, against the rule that {}. What was saved "
       "is intact. Please report this; `millrace resume {}` tries again",
-      *invariant, job.id);
+      *invariant, job.shown_id());
   cluster.broken_invariants.push_back(fmt::format("job {}: {}", job.id, *invariant));
   revert(cluster, job);
   job.progress().live = false;

@@ -3,7 +3,6 @@
 #include "case/case_file.hpp"
 #include "case/idle_keys.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/jobs/once.hpp"
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/jobs/requests.hpp"
@@ -53,30 +52,21 @@ void pause(Cluster& cluster, Job& job, const Request& request) {
 
 void resume(Cluster& cluster, Job& job, const Request& request) {
   const bool may_break = field<bool>(request.body, "new_realisation").value_or(false);
-  if (job.progress().is_final() && has_lost_steps(job.progress())) {
-    job.progress().is_called_off = false;
-    enqueue(cluster, job, "it computes its lost save again");
-    if (may_break) allow_new_realisation(cluster, job);
-    return;
-  }
-  const bool was_called_off = std::exchange(job.progress().is_called_off, false);
-  if (was_called_off || (may_break && job.progress().is_final() && job.unreadable_since)) {
-    if (may_break) allow_new_realisation(cluster, job);
-    return cluster.touch(job.id);
-  }
+  const bool retries_rebuild = !std::exchange(job.progress().failed_rebuilds, {}).empty();
+  if (retries_rebuild) cluster.touch(job.id);
+  if (retries_rebuild && job.progress().is_final()) return;
   require_resumable(job);
-  if (!job.progress().active && job.progress().state != JobState::finished)
-    require_place_in_queue(cluster, job.spec().user);
+  const bool is_stopped = !job.progress().active && job.progress().state != JobState::finished &&
+                          !is_complete(cluster, job);
+  if (is_stopped) require_place_in_queue(cluster, job.spec().user);
   job.retry_at = kLongAgo;
-  if (!job.progress().active && job.progress().state != JobState::finished)
-    enqueue(cluster, job, "it was resumed");
+  if (is_stopped) enqueue(cluster, job, "it was resumed");
   if (may_break) allow_new_realisation(cluster, job);
 }
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {
   if (std::exchange(job.progress().may_break, false)) cluster.touch(job.id);
-  if (job.progress().ended && !job.progress().active) return;
-  job.progress().is_called_off = has_lost_steps(job.progress());
+  if (job.progress().ended) return;
   halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
 }
 
@@ -204,8 +194,7 @@ void extend(Cluster& cluster, Job& job, const Request& request) {
     fail<BadInput>("steps must be a positive number, from 1 to {}", kMostSteps);
   JobSpec spec = job.spec();
   // Having converged, it would otherwise never go on.
-  const Progress& progress = job.progress();
-  if (progress.lost ? progress.lost->met_error : progress.met_error) {
+  if (job.progress().met_error) {
     spec.settings.time.until_converged.reset();
     spec.case_text = without_key(spec.case_text, "case", "time", "until_converged");
   }

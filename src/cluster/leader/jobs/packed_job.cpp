@@ -66,6 +66,7 @@ JobSpec spec_in(const Cluster& cluster, const Request& request) {
   spec.submitted = cluster.date;
   spec.revision = 0;
   spec.after = {};
+  spec.rebuild.reset();
   if (const Index workers = field<Index>(request.body, "workers").value_or(spec.wanted);
       workers != spec.wanted) {
     override_workers(spec.settings, workers);
@@ -117,6 +118,7 @@ Json records_to_pack(const Job& job) {
   if (attempt) {
     AttemptRecord without_machines = *attempt;
     without_machines.members.clear();
+    without_machines.recipes.clear();
     records["attempt"] = pack(without_machines);
   }
   return records;

@@ -3,8 +3,6 @@
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/going_back.hpp"
-#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/losses.hpp"
 #include "grid/start_grid.hpp"
@@ -14,7 +12,7 @@ namespace {
 
 const Job* existing_job(Cluster& cluster, const JobId& id) {
   const Job* const job = find(cluster.jobs, id);
-  return job != nullptr && job->durable && !job->deleted ? job : nullptr;
+  return job != nullptr && job->durable && !job->deleted && !job->is_rebuild() ? job : nullptr;
 }
 
 // The save that a finished job ended with must be durable too.
@@ -30,10 +28,8 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
     fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
   const Progress& progress = parent->durable->progress;
   for (const SavePoint& point : progress.fallbacks)
-    if (point.save && initial.step == point.row.step && point.row.step < progress.saved() &&
-        progress.last_save().goes_with(*point.save))
+    if (point.save && initial.step == point.row.step && point.row.step < progress.saved())
       return *point.save;
-  if (!initial.step || *initial.step > progress.saved()) require_latest_save(cluster, *parent);
   const std::optional<DatasetId>& latest = progress.save;
   if (!latest) fail<BadInput>("job {} has not saved yet, so none can start from it", initial.job);
   if (shared && !initial.step && Step(*shared) < latest->step)
@@ -43,7 +39,7 @@ DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
         return id;
   if (initial.step.value_or(latest->step) == latest->step) return *latest;
   std::string steps;
-  for (const DatasetId& snapshot : counted_output(cluster, *parent, DatasetKind::save)) {
+  for (const DatasetId& snapshot : kept_datasets(cluster, parent->id, DatasetKind::save)) {
     if (snapshot.step == *initial.step) return snapshot;
     if (snapshot != *latest) steps += fmt::format("{}, ", snapshot.step);
   }
@@ -90,7 +86,7 @@ void convert_earlier_branches(Cluster& cluster) {
   for (auto& [id, job] : cluster.jobs) {
     const JobSpec& spec = job.spec();
     if (spec.settings.initial.kind != StartKind::job || !spec.start || spec.conversion || job.run ||
-        job.log.end() > Step(0) || spec.start->job != spec.settings.initial.job)
+        job.is_rebuild() || job.log.end() > Step(0) || spec.start->job != spec.settings.initial.job)
       continue;
     const Job* const parent = existing_job(cluster, spec.start->job);
     if (!parent || has_lost_case(*parent) || !cluster.datasets.contains(*spec.start)) continue;

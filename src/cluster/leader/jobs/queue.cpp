@@ -25,12 +25,13 @@ double seconds_since_asking(const Round& round, const Job& job) {
   return round.cluster.date - job.progress().asked_again.value_or(job.spec().submitted);
 }
 
-// Lower goes first: jobs that lost their machines, those that were overtaken, then fair share.
+// Lower goes first: rebuilds and jobs that lost their machines, those that were overtaken, then
+// fair share.
 std::tuple<bool, double, double> priority(Round& round, const Job& job) {
   const Usage* const usage = find(round.cluster.ledger.usage, job.spec().user);
   const double used = (usage ? usage->recent_seconds : 0) +
                       kHeldSeconds * static_cast<double>(round.held[job.spec().user]);
-  return {!is_displaced(job), job.progress().overtaken.value_or(INFINITY),
+  return {!is_displaced(job) && !job.is_rebuild(), job.progress().overtaken.value_or(INFINITY),
           used / static_cast<double>(round.cluster.workers.size() + 1) -
               kAgeingRate * seconds_since_asking(round, job)};
 }
@@ -111,7 +112,8 @@ bool make_way(Round& round, Job& head, Index least, Workers expected) {
   });
   mark_overtaken(round.cluster, head);
   for (Job* job : overtakers)
-    stop_at_save(round.cluster, *job, Stop::yield, fmt::format("making way for job {}", head.id));
+    stop_at_save(round.cluster, *job, Stop::yield,
+                 fmt::format("making way for job {}", head.shown_id()));
   return true;
 }
 
@@ -135,7 +137,7 @@ void serve_queue(Round& round) {
   }
   sort_queue(round, queue);
   for (Index place = 0; Job * job : queue)
-    if (!round.unready.contains(job)) job->place = ++place;
+    if (!round.unready.contains(job)) job->place = job->is_rebuild() ? place + 1 : ++place;
   Job* head = nullptr;
   Index measured = 0;
   // Those before `next` have had their turn, and go on waiting.

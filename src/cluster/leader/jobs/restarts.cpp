@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/going_back.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/shares.hpp"
@@ -11,6 +10,7 @@
 #include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/rebuilds/rebuild.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -28,17 +28,6 @@ bool has_rivals(const Round& round, const Job& job) {
                              [&](const Job* other) { return other != &job && !other->run; });
 }
 
-// Nothing if it could start now, or only has to await workers that are busy.
-std::optional<std::string> why_no_crew(Round& round, Job& job) {
-  const Index fewest = job.spec().fewest;
-  const Workers open = round.open_to(job, round.free);
-  const bool may_have_one = std::ssize(open) < fewest
-                                ? std::ssize(healthy_workers(round.cluster)) >= fewest
-                                : choose_crew(round.cluster, job, open, fewest).has_value();
-  if (may_have_one) return std::nullopt;
-  return what_it_waits_for(round.cluster, job, open, fewest);
-}
-
 }  // namespace
 
 Crew without_others_workers(Round& round, Job& job, Crew crew) {
@@ -52,6 +41,7 @@ Crew without_others_workers(Round& round, Job& job, Crew crew) {
 
 bool can_begin(Round& round, Job& job) {
   if (job.retry_at > round.cluster.now) return false;
+  if (job.is_rebuild() && !take_next_task(round.cluster, job)) return false;
   if (const auto why = outgrown_share(round.cluster, job)) {
     show(round.cluster, job, JobState::paused, *why);
     return false;
@@ -72,7 +62,8 @@ bool can_begin(Round& round, Job& job) {
   }
   const std::optional<std::string> why = why_unreadable(round.cluster, *dataset);
   if (why && !round.still_searching())
-    show(round.cluster, job, JobState::paused, fmt::format("{} {}", what, *why));
+    show(round.cluster, job, JobState::paused,
+         fmt::format("{} {}{}", what, *why, prospect_of(round.cluster, *id)));
   return !why;
 }
 
@@ -112,13 +103,8 @@ bool restart(Round& round, Job& job) {
 void catch_up_to_pause(Round& round, Job& job) {
   Cluster& cluster = round.cluster;
   if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
-  const bool awaits = has_lost_steps(job.progress());
-  const bool is_ready = can_begin(round, job);
-  const auto lack = is_ready && awaits ? why_no_crew(round, job) : std::nullopt;
-  if (is_ready && awaits && !lack && !is_restarting(job)) pause_once_saved(cluster, job);
-  if (is_ready ? restart(round, job) : is_restarting(job)) return;
-  if (!awaits) pause_at_once(cluster, job);
-  if (lack) show(cluster, job, JobState::paused, *lack);
+  if (can_begin(round, job) ? restart(round, job) : is_restarting(job)) return;
+  pause_at_once(cluster, job);
 }
 
 }  // namespace millrace::leader

@@ -50,7 +50,7 @@ Round::Round(Cluster& whole) : cluster(whole) {
     if (job.run) running.push_back(&job);
     if (job.waiting() && job.spec().after.empty()) waiting.push_back(&job);
     if (is_catching_up(job)) catching_up.insert(&job);
-    if (is_to_catch_up(job.progress()) && job.has_let_go() && !job.deleted) pausing.push_back(&job);
+    if (is_pausing(job.progress()) && job.has_let_go() && !job.deleted) pausing.push_back(&job);
   }
   for (const Job* job : running) held[job->spec().user] += job->next.attempt->machines();
 }

@@ -20,7 +20,7 @@ inline constexpr double kMixedRowTolerance = 1e-4;
 
 bool has_unsaved_steps(const Job& job);
 
-// What computed those steps, or else what the last attempt used.
+// What computed those steps, or else what the last attempt used. For a rebuild, what is to.
 Author author_of(const Job& job);
 
 // Whether the last attempt had another layout or build than those steps, and none of its work has
@@ -30,12 +30,10 @@ bool is_on_trial(const Job& job);
 bool is_in_doubt(const Job& job);
 // The last row that the trial, or an earlier one like it, has given. 0 unless it is on trial.
 Step agreed_on_trial(const Job& job);
-// The last row that the trial must give.
-Step end_of_trial(const Job& job);
 // Lets a trial go past the saves that it would wait for. It is then repeated once it has passed.
 void watch_trial(Cluster& cluster, Job& job);
 // Of the unsaved steps that were shown before the present lineage began.
-ShownSizes sizes_to_repeat(const Job& job);
+ShownSizes sizes_to_repeat(const AttemptRecord& attempt, const Progress& progress, const Log& log);
 
 // The crew to start with, given the one that the job would take if all its steps were saved.
 // `candidates` are all the workers that it may use. Nothing if it has to wait for others.
@@ -49,12 +47,6 @@ std::string what_shown_steps_need(const Job& job, std::span<Worker* const> worke
 // Why `job` could not go on even if it had every healthy machine, and what would cure that.
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job);
 
-// Whether the healthy machines could compute every step after that save as it first was.
-bool can_repeat_steps_after(Cluster& cluster, Job& job, Step save);
-// Makes `point` the last save of a job that has closed its legs, and has no attempt. Every step
-// after it is then one that was shown but not saved.
-void resume_from(Cluster& cluster, Job& job, SavePoint point);
-
 // Before [output] is changed: any steps that must be computed again still get the present one.
 void keep_output_for_shown_steps(Job& job);
 
@@ -66,8 +58,6 @@ void depart_from_log(Cluster& cluster, Job& job, Step step);
 
 // Whether its user has paused it, but it has yet to save the steps that were shown.
 bool is_pausing(const Progress& progress);
-// The same, or it has paused meanwhile, and will compute its lost save again once it can.
-bool is_to_catch_up(const Progress& progress);
 
 // For a job that is to pause, and has no attempt. If it has such steps, the queue gives it one more
 // attempt, which only catches up and saves.

@@ -113,7 +113,8 @@ void require_room(Cluster& cluster, Job& job) {
 void require_place_in_queue(const Cluster& cluster, const std::string& user, Index behind) {
   const Index active =
       std::count_if(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
-        return entry.second.progress().active && entry.second.spec().user == user;
+        const Job& job = entry.second;
+        return job.progress().active && job.spec().user == user && !job.is_rebuild();
       });
   if (active + behind >= kMostActiveJobs)
     fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);

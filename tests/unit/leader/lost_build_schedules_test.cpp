@@ -1,6 +1,6 @@
-// Seeded schedules in which weak saves are lost together with their build. The flow may have
-// drifted on the way, so that a trial agrees only up to some step. Branches start from the lost
-// saves, and faults and orders go on while all this is put right.
+// Seeded schedules in which weak saves are lost together with their build. Branches start from the
+// lost saves, and faults and orders go on. Nothing that was saved may change, whatever other builds
+// and users try, and it must all come back once a build that gives the same bits is there.
 #include <gtest/gtest.h>
 
 #include "leader/protection_audit.hpp"
@@ -9,20 +9,19 @@
 namespace millrace::model {
 namespace {
 
-class TrialSchedule {
+class LostBuildSchedule {
  public:
-  explicit TrialSchedule(std::uint64_t seed) : world_(6 + static_cast<Index>(seed % 3), seed) {
+  explicit LostBuildSchedule(std::uint64_t seed) : world_(6 + static_cast<Index>(seed % 3), seed) {
     world_.tick_seconds = 0.5;
     world_.machines.seconds_per_cell *= 2;
     world_.machines.saves_each_snapshot = true;
     world_.longest_commit_seconds = world_.uniform(0, 1);
     world_.longest_message_seconds = world_.uniform(0, 0.5);
-    if (world_.pick(3) > 0) world_.machines.drifts_after = Step(20 + world_.pick(100));
     world_.run_for(15);
   }
 
   std::string story() const { return fmt::format("{}", fmt::join(world_.notes, "\n")); }
-  bool has_kept_a_part() const { return has_kept_a_part_; }
+  bool has_tried_in_vain() const { return story().find("it has failed") != std::string::npos; }
 
   void run() {
     make_weak_saves();
@@ -32,10 +31,11 @@ class TrialSchedule {
       disturb();
     }
     world_.run_until([&] { return world_.has_leader() && !world_.has_requests(); }, 60);
+    if (!has_returned_) check_offer();
+    upgrade("a, patched");
     await_rest(job_);
-    check_parent();
-    for (const auto& [branch, start] : branches_)
-      if (!progress().has_given_up(start)) await_rest(branch);
+    for (const auto& [branch, start] : branches_) await_rest(branch);
+    check_results();
   }
 
  private:
@@ -83,18 +83,21 @@ class TrialSchedule {
     world_.crash(own);
     world_.run_for(5);
     note("the loss");
-    saved_ = {progress().saved()};
-    shown_ = Step(world_.seen[job_].step);
-    for (const DatasetId& id : world_.store.kept) saved_.insert(id.step);
-    for (const auto& [branch, start] : branches_) saved_.insert(start);
+    for (const auto& [key, manifest] : world_.store.manifests)
+      fields_[manifest.id] = field_of(manifest);
+    for (const auto& [branch, start] : branches_)
+      saves_[branch] = *progress_of(world_.store, branch)->save;
+    kept_ = world_.store.kept;
+    saved_ = progress().saved();
     world_.watchers.emplace_back([this](bool /*is_shown*/) { watch(); });
     if (world_.pick(3) > 0) world_.machines.wipe(own);
     upgrade();
   }
 
-  void upgrade() {
-    note("a new build");
-    const std::string build = std::to_string(world_.random());
+  void upgrade() { upgrade(std::to_string(world_.random())); }
+
+  void upgrade(const std::string& build) {
+    note("the build " + build);
     for (auto& [name, machine] : world_.machines.all) {
       world_.crash(machine);
       if (name == own_) continue;
@@ -103,18 +106,14 @@ class TrialSchedule {
     }
   }
 
-  void give_steps_up() {
-    is_ordered_ = true;
-    send("resume", {{"new_realisation", true}});
-  }
-
   void disturb() {
     Machine& any = world_.machine(world_.pick(std::ssize(world_.machines.all)));
     switch (world_.pick(13)) {
       case 0:
         return upgrade();
       case 1:
-        return give_steps_up();
+        is_ordered_ = true;
+        return send("resume", {{"new_realisation", true}});
       case 2:
         return send("pause", {{"at_once", world_.pick(2) == 0}});
       case 3:
@@ -145,20 +144,35 @@ class TrialSchedule {
     }
   }
 
-  // Whether a trial differs before it has all the steps that the job has a use for.
-  bool is_refuted() const {
-    const std::optional<Step>& drift = world_.machines.drifts_after;
-    return drift && *drift + 1 < (progress().is_final() ? *saved_.rbegin() : shown_);
+  static const Bytes& field_of(const Manifest& manifest) {
+    return manifest.header.scalars.at("field");
   }
 
-  // Without its user's word a job gives up no step, nor the chance to repeat one exactly.
+  // Only steps that were never saved may be given up, and only on a user's word.
   void watch() {
-    if (std::exchange(batches_, world_.store.batches) == world_.store.batches || is_ordered_)
-      return;
-    const leader::Progress now = progress();
-    require(now.breaks.empty(), "there is a break that nobody has asked for");
-    require(has_returned_ || !now.lost || now.saved() <= kSafeSave || !is_refuted(),
-            "step {} was kept of a trial that cannot pass", now.saved());
+    if (std::exchange(batches_, world_.store.batches) == world_.store.batches) return;
+    for (const Break& gap : progress().breaks)
+      require(is_ordered_ && gap.saved_step >= saved_, "there is a break after step {}",
+              gap.saved_step);
+    for (const auto& [branch, save] : saves_)
+      require(progress_of(world_.store, branch)->save == save, "job {} has another save", branch);
+    for (const DatasetId& id : kept_)
+      require(world_.store.kept.contains(id), "{} was let go", id.text());
+    for (const auto& [key, manifest] : world_.store.manifests)
+      for (const auto& [id, field] : fields_)
+        require(
+            id.job != manifest.id.job || id.step != manifest.id.step || field == field_of(manifest),
+            "{} has other bits", manifest.id.text());
+  }
+
+  void check_offer() {
+    world_.run_until(
+        [&] {
+          return world_.status(job_)["warnings"].dump().find("step = 20") != std::string::npos &&
+                 world_.seen[job_].state != "finished";
+        },
+        2000);
+    require(progress().saved() == saved_, "it has saved step {}", progress().saved());
   }
 
   void await_rest(const JobId& job) {
@@ -172,27 +186,17 @@ class TrialSchedule {
       require(world_.now < limit, "job {} never comes to rest: {}", job, world_.status(job).dump());
       world_.ask("remove", own_);
       world_.ask("resume", job);
-      if (job == job_ && progress().departed) give_steps_up();
     }
   }
 
-  // A break gives up no save that a trial could make again.
-  void check_parent() {
-    const Step drift = world_.machines.drifts_after.value_or(shown_);
-    Step owed = kSafeSave;
-    for (const Step step : saved_)
-      if (step <= drift) owed = std::max(owed, step);
+  void check_results() {
     const leader::Progress now = progress();
-    require(now.saved() >= owed, "the job is left at step {}, not {}", now.saved(), owed);
-    for (const Break& gap : now.breaks) {
-      require(gap.saved_step >= owed, "the break is at step {}, not {}", gap.saved_step, owed);
-      has_kept_a_part_ = owed > kSafeSave;
-    }
     const Json held = world_.ask("hold", job_).body;
     Step reached;
     for (const DatasetId id : held.at("records")) {
       const Step after = recorded_in(*world_.store.manifest(id)).first;
       require(after == now.goes_on_after(reached), "{} does not join on", id.text());
+      require(world_.machines.exists(*world_.store.manifest(id)), "{} is lost", id.text());
       reached = id.step;
     }
     require(reached == Step(0) || reached == now.saved(), "the records end at step {}", reached);
@@ -203,26 +207,28 @@ class TrialSchedule {
   JobId job_;
   NodeName own_;  // the worker that has the weak saves
   std::vector<std::pair<JobId, Step>> branches_;
-  std::set<Step> saved_;  // the steps of which something was stored at the loss
-  Step shown_;
+  // These four are as of the loss.
+  std::map<DatasetId, Bytes> fields_;
+  std::map<JobId, DatasetId> saves_;  // of the branches
+  std::set<DatasetId> kept_;
+  Step saved_;
   Index batches_ = 0;
   bool is_ordered_ = false;
   bool has_returned_ = false;
-  bool has_kept_a_part_ = false;
 };
 
-class TrialSchedules : public testing::TestWithParam<Index> {};
+class LostBuildSchedules : public testing::TestWithParam<Index> {};
 
-TEST_P(TrialSchedules, GiveUpNothingUnaskedAndThenOnlyWhatCannotBeRepeated) {
-  Index kept_a_part = 0;
-  const Index count = play<TrialSchedule>(GetParam(), 20, [&](TrialSchedule& schedule) {
+TEST_P(LostBuildSchedules, ChangeNothingThatWasSavedAndBringItAllBackWithTheSameBits) {
+  Index tried_in_vain = 0;
+  const Index count = play<LostBuildSchedule>(GetParam(), 20, [&](LostBuildSchedule& schedule) {
     schedule.run();
-    kept_a_part += schedule.has_kept_a_part() ? 1 : 0;
+    tried_in_vain += schedule.has_tried_in_vain() ? 1 : 0;
   });
-  EXPECT_GE(kept_a_part, count / 20);
+  EXPECT_GE(tried_in_vain, count / 20);
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, TrialSchedules, testing::Range<Index>(0, kShards));
+INSTANTIATE_TEST_SUITE_P(Faults, LostBuildSchedules, testing::Range<Index>(0, kShards));
 
 }  // namespace
 }  // namespace millrace::model

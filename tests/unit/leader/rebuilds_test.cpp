@@ -1,4 +1,5 @@
-// Lost saves and output are computed again, bit for bit.
+// Lost saves and output are computed again, bit for bit, while the record of their job stays as it
+// is.
 #include "leader/weak_saves.hpp"
 
 namespace millrace::model {
@@ -11,7 +12,10 @@ TEST_F(WeakSaves, OneThatIsLostIsComputedAgainFromTheSafeOneAndNoOlderIsShown) {
   lose_own_disk();
   world_.replace_leader(1);
   start_others();
-  world_.run_until([&] { return world_.has_leader() && status()["attempt"] > 1; }, 40);
+  await_rebuild();
+  world_.run_for(1);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_THAT(status().value("reason", ""), HasSubstr("meanwhile it is computed again"));
   EXPECT_EQ(world_.ask("hold", job_).status, 503);
   EXPECT_TRUE(world_.ask("hold", job_, {{"case_only", true}}).body.contains("edition"));
   world_.replace_leader(1);
@@ -27,10 +31,87 @@ TEST_F(WeakSaves, AFinishedJobGetsItsLastSaveSnapshotsAndRecordsBack) {
   world_.run_until(job_, "finished", 39);
   ASSERT_EQ(protection(), 0);
   const auto before = results();
+  const Json held = exported();
+  world_.watchers.emplace_back([&](bool) { ASSERT_EQ(world_.seen[job_].state, "finished"); });
   lose_own_disk();
   world_.machines.start(world_.machine(0));
   expect_whole();
   EXPECT_EQ(results(), before);
+  for (const char* key : {"save", "snapshots", "records"}) EXPECT_EQ(exported().at(key), held[key]);
+  EXPECT_EQ(status()["attempt"], 1);
+}
+
+TEST_F(WeakSaves, ARebuildIsNoJobToUsersButItsWorkersAndEventsAreShownAsTheJobs) {
+  finish_alone(small_case(1, 400));
+  begin_rebuild();
+  const JobId rebuild = world_.store.rebuilds.begin()->first;
+  EXPECT_EQ(world_.leader().queue().size(), 1);
+  EXPECT_FALSE(world_.leader().status(rebuild));
+  EXPECT_EQ(world_.ask("cancel", rebuild).status, 404);
+  EXPECT_TRUE(world_.store.logs[rebuild].empty());
+  const Json workers = world_.leader().workers();
+  EXPECT_EQ(std::ranges::count_if(workers, [&](auto& each) { return each["job"] == job_; }), 1);
+  EXPECT_THAT(warnings(), HasSubstr("has reached step"));
+  EXPECT_THAT(world_.leader().logs(job_)->dump(), HasSubstr("rebuild: attempt 1 starts"));
+  world_.run_for(200);
+  for (auto event = world_.leader().next_announcement(); event;
+       event = world_.leader().next_announcement()) {
+    EXPECT_EQ(event->job, job_);
+    world_.ask("announced", event->job, event->number);
+  }
+}
+
+TEST_F(WeakSaves, ARebuildGoesOnFromItsOwnCheckpointAfterLossesAndUnderANewLeader) {
+  finish_alone(small_case(1, 400));
+  begin_rebuild();
+  world_.replace_leader(1);
+  world_.run_for(10);
+  EXPECT_EQ(rebuild_attempts(), 1);
+  for (auto& [name, machine] : world_.machines.all)
+    if (!machine.solvers.empty()) world_.crash(machine);
+  await_rebuild();
+  EXPECT_GT(progress_of(world_.store, world_.store.rebuilds.begin()->first)->saved(), Step(100));
+  world_.run_until([&] { return protection() == 3; }, 100);
+}
+
+TEST_F(WeakSaves, AWrongBitInARebuildCostsOnlyTime) {
+  finish_alone(small_case(1, 400));
+  const auto before = results();
+  begin_rebuild();
+  for (auto& [name, machine] : world_.machines.all) machine.flips_a_bit = !machine.solvers.empty();
+  world_.run_for(400);
+  EXPECT_EQ(world_.store.rebuilds.size(), 2);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(results(), before);
+}
+
+TEST_F(WeakSaves, StepsThatWereAcceptedOnTrialComeBackWithTheSizesThatTheyWereGiven) {
+  world_.machines.spread = 1e-12;
+  save_alone(small_case(1, kEndless, 50));
+  world_.run_until([&] { return world_.seen[job_].step == saved() + 20; }, 60);
+  give_others_a_new_build();
+  world_.machine(0).info.build = "b";
+  world_.machines.start(world_.machine(0));
+  world_.run_until([&] { return status()["lineage"] == 2; }, 60);
+  await_a_new_save(60);
+  pause();
+  const Bytes& record = world_.store.state.files.at(std::string(leader::kAttemptPrefix) + job_);
+  EXPECT_FALSE(leader::unpack<leader::AttemptRecord>(record).recipes.at(1).sizes.packed.empty());
+  const auto before = results();
+  world_.machine(1).info.build = "a";
+  swap_own_disk_for_others();
+  world_.run_for(300);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(results(), before);
+}
+
+TEST_F(WeakSaves, AJobRunsOnWhileItsLostOutputIsMadeAgain) {
+  save_alone(with_output(kEndless));
+  lose_copies(DatasetKind::records, Step(70));
+  start_others();
+  world_.run_until([&] { return rebuild_attempts() > 0 && protection() == 3; }, 200);
+  EXPECT_EQ(status()["attempt"], 1);
+  EXPECT_EQ(status()["state"], "running");
 }
 
 TEST_P(WeakSavesEitherWay, OutputThatIsLostIsComputedAgainThoughTheLastSaveIsSound) {
@@ -77,43 +158,33 @@ TEST_F(WeakSaves, ACancelledJobGetsItsResultsBackAndGoesNoFurther) {
   EXPECT_EQ(world_.ask("resume", job_).status, 400);
 }
 
-TEST_F(WeakSaves, ACancelStopsTheMakingOfLostOutputAndLeavesTheLastSaveWithinReach) {
-  begin_replay_for_records();
-  world_.ask("cancel", job_);
-  const Json attempt = status()["attempt"];
-  world_.run_for(300);
-  EXPECT_EQ(status()["attempt"], attempt);
-  EXPECT_EQ(exported().at("save").at("step"), 400);
-  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("`millrace resume`"));
-  world_.ask("resume", job_);
-  expect_whole("cancelled");
-}
-
-TEST_F(WeakSaves, AReplayThatIsHeldUpLeavesTheLastSaveWithinReachForAWhile) {
-  begin_replay_for_records();
-  world_.ask("pause", job_, {{"at_once", true}});
-  world_.run_for(5);
-  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("probes before step 300"));
-  for (Index minute = 0; minute < 9; ++minute, world_.run_for(60))
-    ASSERT_EQ(exported().at("save").at("step"), 400);
-  expect_whole();
+TEST_P(WeakSavesEitherWay, ARebuildEndsWhenWhatItMakesIsGivenUp) {
+  begin_rebuild_for_records();
+  const Reply reply =
+      GetParam() ? world_.ask("delete", job_) : world_.ask("forget", job_, {{"records_to", 300}});
+  ASSERT_EQ(reply.status, 200);
+  world_.run_until([&] { return !has_rebuild(); }, 10);
+  world_.run_for(70);
+  for (const auto& [name, machine] : world_.machines.all) {
+    EXPECT_TRUE(machine.solvers.empty());
+    for (const CopyId& copy : machine.disk) EXPECT_TRUE(!GetParam() && copy.dataset.job == job_);
+  }
 }
 
 TEST_P(WeakSavesEitherWay, OneThatReturnsCountsWithAllItsRecordsThoughSomeWereMadeAgain) {
   finish_alone(with_output(400));
   const Json before = exported();
-  begin_replay();
-  if (GetParam()) world_.ask("cancel", job_);
-  world_.replace_leader(1);
+  begin_rebuild();
+  if (GetParam()) world_.replace_leader(1);
   world_.machines.start(world_.machine(0));
-  expect_whole(GetParam() ? "cancelled" : "finished");
+  expect_whole();
   EXPECT_EQ(exported().at("save"), before["save"]);
   EXPECT_EQ(exported().at("records"), before["records"]);
 }
 
 TEST_P(WeakSavesEitherWay, AJobThatHadConvergedEndsWhereItDid) {
   finish_alone(converging_at_400());
-  begin_replay();
+  begin_rebuild();
   if (GetParam()) world_.machines.start(world_.machine(0));
   expect_whole();
   EXPECT_EQ(status()["step"], 400);
@@ -131,13 +202,13 @@ TEST_F(WeakSaves, AJobThatHadShownItsConvergedStepWithoutSavingItEndsThere) {
 
 TEST_F(WeakSaves, AJobThatHadConvergedCanBeExtendedWhileItIsComputedAgain) {
   finish_alone(converging_at_400());
-  begin_replay();
+  begin_rebuild();
   world_.ask("extend", job_, {{"steps", 500}});
   expect_whole();
   EXPECT_EQ(status()["step"], 500);
 }
 
-TEST_F(WeakSaves, AReplayWaitsForBusyWorkersRatherThanGiveOtherBits) {
+TEST_F(WeakSaves, ARebuildWaitsForBusyWorkersRatherThanGiveOtherBits) {
   world_.machines.spread = 1e-12;
   const Case settings = with_output(200, 2);
   // Each machine has the memory for only one pencil.
@@ -158,7 +229,7 @@ TEST_F(WeakSaves, AReplayWaitsForBusyWorkersRatherThanGiveOtherBits) {
   EXPECT_EQ(results(), before);
 }
 
-TEST_F(WeakSaves, AReplayThatGetsNoWorkersLeavesTheLastSaveWithinReach) {
+TEST_F(WeakSaves, ARebuildThatGetsNoWorkersLeavesTheLastSaveWithinReach) {
   finish_and_lose_records(200, Step(100));
   world_.run_for(2);
   for (Index number = 0; number < 6; ++number) world_.submit(small_case(1, kEndless));
@@ -169,7 +240,7 @@ TEST_F(WeakSaves, AReplayThatGetsNoWorkersLeavesTheLastSaveWithinReach) {
 
 TEST_F(WeakSaves, AJobWithoutItsWorkersTakesASaveThatHasReturnedAndKeepsWhatTheyMade) {
   finish_alone(with_output(400));
-  begin_replay();
+  begin_rebuild();
   stop_others();
   world_.machines.start(world_.machine(0));
   world_.run_for(30);
@@ -177,7 +248,11 @@ TEST_F(WeakSaves, AJobWithoutItsWorkersTakesASaveThatHasReturnedAndKeepsWhatThey
   EXPECT_EQ(exported().at("save").at("step"), 400);
   swap_own_disk_for_others();
   expect_whole();
-  EXPECT_GT(status()["history"].back()["from_step"], 70);
+  EXPECT_EQ(std::ranges::count_if(world_.notes,
+                                  [](const std::string& note) {
+                                    return note.find("starts from step 20 ") != std::string::npos;
+                                  }),
+            1);
 }
 
 TEST_P(WeakSavesEitherWay, APausedJobOutwaitsABusyClusterAndItsReasonStaysTrue) {
@@ -203,7 +278,7 @@ TEST_P(WeakSavesEitherWay, APausedJobOutwaitsABusyClusterAndItsReasonStaysTrue) 
   EXPECT_EQ(results(), before);
 }
 
-TEST_F(WeakSaves, AReplayFromTheStartNeedsRoomOnlyForItsSaves) {
+TEST_F(WeakSaves, ARebuildFromTheStartNeedsRoomOnlyForItsSaves) {
   stop_others();
   Case settings = small_case(1, 10'000);
   settings.output.snapshot_interval = 10;
@@ -219,14 +294,14 @@ TEST_F(WeakSaves, AReplayFromTheStartNeedsRoomOnlyForItsSaves) {
   EXPECT_EQ(world_.ask("hold", job_).status, 200);
 }
 
-TEST_F(WeakSaves, APausedJobIsPausedAgainOnceItsSaveIsBack) {
+TEST_F(WeakSaves, APausedJobStaysPausedAndGetsItsSaveBack) {
   save_alone();
   pause();
   swap_own_disk_for_others();
-  world_.run_until([&] { return status()["attempt"] > 1; }, 30);
-  world_.run_until(job_, "paused", 60);
+  world_.watchers.emplace_back([&](bool) { ASSERT_EQ(world_.seen[job_].state, "paused"); });
+  await_rebuild();
+  world_.run_until([&] { return protection() == 3; }, 60);
   EXPECT_EQ(status()["saved_step"], status()["step"]);
-  EXPECT_EQ(protection(), 3);
 }
 
 TEST_F(WeakSaves, OneWhoseMachineReturnsIsTakenUpAgain) {
@@ -236,24 +311,29 @@ TEST_F(WeakSaves, OneWhoseMachineReturnsIsTakenUpAgain) {
   world_.crash(world_.machine(0));
   start_others();
   world_.run_for(60);
-  EXPECT_EQ(status()["attempt"], 1) << "it is worth waiting for";
-  world_.run_until([&] { return status()["attempt"] > 1; }, 60);
+  EXPECT_EQ(rebuild_attempts(), 0) << "it is worth waiting for";
+  world_.run_until([&] { return rebuild_attempts() > 0; }, 60);
   world_.machines.start(world_.machine(0));
   await_a_new_save(30);
+  EXPECT_FALSE(has_rebuild());
 }
 
-TEST_F(WeakSaves, APausedJobWhoseSolversKeepCrashingGivesItsReplayUpAndStaysPaused) {
+TEST_F(WeakSaves, RebuildsWhoseSolversKeepCrashingAreGivenUpUntilTheJobIsResumed) {
   save_alone();
   pause();
   for (auto& [name, machine] : world_.machines.all) machine.crashes_solvers = true;
   swap_own_disk_for_others();
-  world_.run_for(300);
-  EXPECT_EQ(status()["attempt"], 4);
+  world_.run_for(900);
+  EXPECT_EQ(rebuild_attempts(), 3 * 8);
+  EXPECT_FALSE(has_rebuild());
   EXPECT_EQ(status()["state"], "paused");
-  EXPECT_THAT(status()["warnings"].dump(), HasSubstr("when the job is resumed"));
+  EXPECT_THAT(warnings(), HasSubstr("`millrace resume 1` tries again"));
+  for (auto& [name, machine] : world_.machines.all) machine.crashes_solvers = false;
+  world_.ask("resume", job_);
+  await_a_new_save(100);
 }
 
-TEST_P(WeakSavesEitherWay, APausedJobSaysThatItsReplayLacksRoomAndMakesItOnceThereIsSome) {
+TEST_P(WeakSavesEitherWay, APausedJobSaysThatItsRebuildLacksRoomAndMakesItOnceThereIsSome) {
   save_alone();
   pause();
   for (Index number = 1; number < 6; ++number) {
@@ -267,41 +347,39 @@ TEST_P(WeakSavesEitherWay, APausedJobSaysThatItsReplayLacksRoomAndMakesItOnceThe
   ASSERT_EQ(world_.ask("remove", "w0000").status, 200);
   world_.run_for(200);
   EXPECT_EQ(status()["state"], "paused");
-  EXPECT_THAT(status().value("reason", ""), HasSubstr("waiting for room"));
+  EXPECT_THAT(warnings(),
+              testing::ContainsRegex("waiting for (room|machines with the memory and disk)"));
   for (auto& [name, machine] : world_.machines.all) machine.full_until = machine.foreign_bytes = 0;
   world_.run_for(400);
   EXPECT_EQ(status()["reason"], "paused on request");
   EXPECT_EQ(protection(), 3);
 }
 
-TEST_P(WeakSavesEitherWay, TheReplayOfAPausedJobOutlastsARestartOfAllWorkersUnlessItIsStopped) {
-  const bool is_stopped = GetParam();
+TEST_F(WeakSaves, ARebuildOutlastsLossesAndARestartOfAllWorkers) {
   start();
   stop_others();
   world_.run_for(100);
   pause();
   swap_own_disk_for_others();
-  // They go one by one, and each of the first three costs it an attempt.
+  await_rebuild();
   for (Index loss = 0; loss < 3; ++loss) {
-    world_.run_until([&] { return !status()["nodes"].empty(); }, 150);
-    Machine& member = world_.machines.all.at(status()["nodes"][0]);
+    world_.run_for(2);
+    Machine& member = std::ranges::find_if(world_.machines.all, [](const auto& entry) {
+                        return !entry.second.solvers.empty();
+                      })->second;
     world_.crash(member);
-    await_replay();
+    await_rebuild();
     world_.machines.start(member);
   }
   stop_others();
   world_.run_for(60);
-  EXPECT_THAT(status().value("reason", ""), HasSubstr("more of these machines return"));
-  EXPECT_GT(status().value("unsaved_steps", 0), 0);
-  if (is_stopped) world_.ask("pause", job_, {{"at_once", true}});
+  EXPECT_THAT(warnings(), HasSubstr("cannot be made whole"));
   world_.replace_leader(1);
   start_others();
   world_.run_for(400);
   EXPECT_EQ(status()["state"], "paused");
   EXPECT_EQ(status()["waits"], false);
-  EXPECT_EQ(world_.ask("hold", job_).status, is_stopped ? 503 : 200);
-  if (is_stopped) world_.ask("pause", job_);
-  world_.run_for(400);
+  EXPECT_EQ(world_.ask("hold", job_).status, 200);
   EXPECT_EQ(protection(), 3);
 }
 

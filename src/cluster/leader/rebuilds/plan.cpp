@@ -1,0 +1,182 @@
+#include "cluster/leader/rebuilds/plan.hpp"
+
+#include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/rebuilds/recipes.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// With one arithmetic. A second try starts afresh, in case a wrong bit went into a checkpoint. The
+// last is only for the latest of what is lost, since the fault may lie in the output on the way.
+constexpr Index kTriesOfAll = 2;
+constexpr Index kMostTries = 3;
+
+bool can_be_read(const Cluster& cluster, const Job& job, const SavePoint& point) {
+  const Dataset* const dataset = dataset_of(cluster, job, point);
+  return dataset != nullptr ? dataset->durable && !is_unreadable(*dataset)
+                            : !point.save && !job.spec().start;
+}
+
+class Planner {
+ public:
+  Planner(const Cluster& cluster, const Job& job, std::span<const Dataset* const> lost,
+          const std::optional<SavePoint>& checkpoint)
+      : cluster_(cluster), job_(job), lost_(lost), checkpoint_(checkpoint) {
+    for (const auto& [name, worker] : cluster.workers) {
+      if (!worker.is_healthy()) continue;
+      ++healthy_;
+      if (worker.info().rebuilds) ++able_[worker.arithmetic()];
+    }
+  }
+
+  std::variant<Plan, std::string> plan() {
+    for (const Dataset* target : lost_) {
+      if (std::optional<Plan> plan = plan_for(*target)) return std::move(*plan);
+      if (++misses_ == kMostMisses) break;
+    }
+    if (misses_ < std::ssize(lost_))
+      if (std::optional<Plan> plan = plan_for(*lost_.back())) return std::move(*plan);
+    return obstacle_;
+  }
+
+ private:
+  // Each takes time in proportion to the job's output.
+  static constexpr Index kMostMisses = 16;
+
+  // Records hold all that was recorded since the save before them, so there must be a save there.
+  Step latest_beginning(const Dataset& target) const {
+    if (target.id().kind == DatasetKind::save) return target.id().step - 1;
+    Step before = job_.progress().earliest();
+    if (target.next.follows) return std::max(before, *target.next.follows);
+    for (const Dataset* other : output_of(cluster_, job_))
+      if (other->id().step < target.id().step) before = std::max(before, other->id().step);
+    return before;
+  }
+
+  std::optional<SavePoint> source_by(Step step) const {
+    const std::optional<SavePoint> source = latest_source(cluster_, job_, step + 1);
+    const bool is_nearer = checkpoint_ && checkpoint_->row.step <= step &&
+                           (!source || checkpoint_->row.step > source->row.step) &&
+                           can_be_read(cluster_, job_, *checkpoint_);
+    return is_nearer ? checkpoint_ : source;
+  }
+
+  // Another build with the same fingerprint most likely gives the same bits, and the checksums
+  // will tell. While too few workers are there to judge by, the recipe's own is awaited.
+  std::optional<Arithmetic> arithmetic_for(const Recipe& recipe, Index most_tries) {
+    const Arithmetic& own = recipe.author.arithmetic;
+    const Index fewest = std::min(job_.spec().fewest, recipe.author.layout.ranks());
+    const auto is_untried = [&](const Arithmetic& kind) {
+      return std::ranges::count(job_.progress().failed_rebuilds, kind) < most_tries;
+    };
+    const Index* const alike = find(able_, own);
+    if ((healthy_ < fewest || (alike != nullptr && *alike >= fewest)) && is_untried(own))
+      return own;
+    for (const auto& [kind, count] : able_)
+      if (kind.fingerprint == own.fingerprint && count >= fewest && is_untried(kind)) return kind;
+    if (!is_untried(own))
+      obstacle_ = fmt::format(
+          "every try has failed or given other bits; `millrace resume {}` tries again", job_.id);
+    else
+      obstacle_ = fmt::format(
+          "that takes {} worker{} with the arithmetic of build {}, and none of 0.3.0 or earlier",
+          fewest, fewest == 1 ? "" : "s", own.build);
+    return std::nullopt;
+  }
+
+  std::optional<Plan> plan_for(const Dataset& target) {
+    const DatasetId& id = target.id();
+    const Step begin_by = latest_beginning(target);
+    const std::optional<SavePoint> source = source_by(begin_by);
+    if (!source) {
+      obstacle_ = "no earlier save can be read either";
+      return std::nullopt;
+    }
+    std::optional<Plan> plan;
+    for (Step from = source->row.step; from < id.step;) {
+      const std::optional<Stretch> stretch = stretch_after(job_, from);
+      if (!stretch || stretch->until <= from) {
+        obstacle_ = "the leader no longer knows how those steps were computed";
+        return std::nullopt;
+      }
+      const std::optional<Arithmetic> arithmetic =
+          arithmetic_for(*stretch->recipe, &target == lost_.back() ? kMostTries : kTriesOfAll);
+      if (!arithmetic) return std::nullopt;
+      const bool cuts_records = id.kind == DatasetKind::records && from < begin_by;
+      if (!plan)
+        plan = attempt_of(*source, std::min(stretch->until, cuts_records ? begin_by : id.step),
+                          *stretch->recipe, *arithmetic, target);
+      from = stretch->until;
+    }
+    return plan;
+  }
+
+  Plan attempt_of(const SavePoint& source, Step until, const Recipe& recipe,
+                  const Arithmetic& arithmetic, const Dataset& target) const {
+    Plan plan{source, recipe.settings, {job_.id, {recipe.author.layout, arithmetic}, recipe.sizes}};
+    plan.settings.time.steps = until;
+    plan.settings.time.end_time.reset();
+    plan.settings.time.until_converged.reset();
+    plan.settings.resources = {};
+    if (until != target.id().step) return plan;
+    for (const Dataset* each : lost_)
+      if (each == &target || (each->id().step == until && each->id().kind == DatasetKind::save &&
+                              target.id().kind == DatasetKind::records))
+        plan.task.datasets.push_back(each->id());
+    if (target.id().kind == DatasetKind::records)
+      plan.settings.checkpoint = {.every_steps = until.value};
+    return plan;
+  }
+
+  const Cluster& cluster_;
+  const Job& job_;
+  std::span<const Dataset* const> lost_;
+  const std::optional<SavePoint>& checkpoint_;
+  Index healthy_ = 0;
+  std::map<Arithmetic, Index> able_;  // the healthy workers that can take a rebuild
+  Index misses_ = 0;
+  std::string obstacle_;  // of the last dataset that had no plan
+};
+
+}  // namespace
+
+std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& cluster,
+                                                            const Job& job) {
+  const Progress& progress = job.progress();
+  std::vector<const Dataset*> lost;
+  if (progress.fallbacks.empty() || job.deleted) return lost;
+  std::vector<const Dataset*> needed = output_of(cluster, job);
+  // A job that is stepping will soon have another.
+  const Dataset* const last = dataset_of(cluster, job, progress.last_save());
+  if (last != nullptr && !(job.run && job.run->first_row_at) &&
+      std::ranges::count(needed, last) == 0)
+    needed.push_back(last);
+  for (const Dataset* dataset : needed) {
+    if (dataset->id().step <= progress.earliest() || dataset->id().step > progress.saved())
+      continue;
+    if (dataset->durable && !dataset->protection) return std::nullopt;
+    if (is_unreadable(*dataset)) lost.push_back(dataset);
+  }
+  return lost;
+}
+
+std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, Step step) {
+  std::vector<SavePoint> points = job.progress().fallbacks;
+  for (const Dataset* output : output_of(cluster, job))
+    if (const DatasetId& id = output->id();
+        id.kind == DatasetKind::save && id.step > job.progress().earliest())
+      points.push_back({id, {.step = id.step}});
+  std::erase_if(points, [&](const SavePoint& point) {
+    return point.row.step >= step || !can_be_read(cluster, job, point);
+  });
+  if (points.empty()) return std::nullopt;
+  return *std::ranges::max_element(points, {}, [](const SavePoint& each) { return each.row.step; });
+}
+
+std::variant<Plan, std::string> plan_rebuild(const Cluster& cluster, const Job& job,
+                                             std::span<const Dataset* const> lost,
+                                             const std::optional<SavePoint>& checkpoint) {
+  return Planner(cluster, job, lost, checkpoint).plan();
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,28 @@
+// Which of a job's datasets are lost, and the next attempt on the way to making them again.
+#pragma once
+
+#include "cluster/leader/cluster.hpp"
+
+namespace millrace::leader {
+
+// The last save and the output that follow the job's earliest fallback and cannot be read, by step.
+// Nothing while that is not known of them all.
+std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& cluster, const Job& job);
+
+// The latest of the job's saves before `step`, or its start, that can be read and is not older than
+// its earliest fallback.
+std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, Step step);
+
+struct Plan {
+  SavePoint source;
+  Case settings;  // with the step at which the attempt saves and ends
+  RebuildTask task;
+};
+
+// For the earliest of `lost` that the healthy workers could make again. Failing that, why not, as a
+// clause. `checkpoint` is a rebuild's own latest save.
+std::variant<Plan, std::string> plan_rebuild(const Cluster& cluster, const Job& job,
+                                             std::span<const Dataset* const> lost,
+                                             const std::optional<SavePoint>& checkpoint);
+
+}  // namespace millrace::leader

@@ -1,0 +1,275 @@
+#include "cluster/leader/rebuilds/rebuild.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/strays.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/rebuilds/plan.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// Machines that are down are awaited for this share of the time that a rebuild would take.
+constexpr double kShareAwaited = 0.5;
+// Copies on workers that have just restarted may have to be checked first, by repairs that begin
+// 10 s after a loss.
+constexpr double kLeastWaitForSaveSeconds = 15;
+constexpr double kLeastWaitForOutputSeconds = 30;
+
+using Datasets = std::vector<const Dataset*>;
+
+std::optional<SavePoint> checkpoint_of(const Job* rebuild) {
+  if (rebuild == nullptr || !rebuild->progress().save) return std::nullopt;
+  return rebuild->progress().last_save();
+}
+
+bool may_return(const Cluster& cluster, const Dataset& dataset) {
+  const auto [down, unchecked] = unseen_holders(cluster, dataset);
+  return !down.empty() || !unchecked.empty() ||
+         protection_on(dataset.next, listed_nodes(cluster)).workers >= 0;
+}
+
+bool has_waited_enough(const Cluster& cluster, const Job& job, const Datasets& lost,
+                       const Plan& plan) {
+  const Loss& loss = job.loss;
+  const double waited = cluster.now - loss.of_last_save_since.value_or(*loss.since);
+  const auto steps = static_cast<double>(lost.back()->id().step - plan.source.row.step);
+  return waited >=
+             (loss.of_last_save_since ? kLeastWaitForSaveSeconds : kLeastWaitForOutputSeconds) &&
+         (waited >= kShareAwaited * job.seconds_per_step * steps ||
+          !may_return(cluster, *lost.back()));
+}
+
+void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
+  const Index ranks = plan.task.author.layout.ranks();
+  rebuild.next.spec =
+      std::make_shared<const JobSpec>(JobSpec{.user = job.spec().user,
+                                              .settings = std::move(plan.settings),
+                                              .wanted = ranks,
+                                              .fewest = std::min(job.spec().fewest, ranks),
+                                              .start = job.spec().start,
+                                              .submitted = job.spec().submitted,
+                                              .conversion = job.spec().conversion,
+                                              .rebuild = std::move(plan.task)});
+  Progress& progress = rebuild.progress();
+  progress.save = plan.source.save;
+  progress.saved_row = {.step = plan.source.row.step};
+  progress.breaks.clear();
+  if (const auto gap = job.progress().break_after(progress.saved()))
+    progress.breaks.push_back(*gap);
+  rebuild.layouts.clear();
+  rebuild.capacity_as_of = -1;
+  cluster.touch(rebuild.id);
+}
+
+bool is_assigned(const Job& rebuild, const Plan& plan) {
+  const JobSpec& spec = rebuild.spec();
+  return rebuild.progress().save == plan.source.save && spec.settings == plan.settings &&
+         spec.rebuild->author == plan.task.author && spec.rebuild->datasets == plan.task.datasets;
+}
+
+Job& start_rebuild(Cluster& cluster, Job& job, Plan plan) {
+  tell(cluster, job, "save",
+       fmt::format("what was saved up to step {} cannot all be made whole, so it is computed again "
+                   "from {}",
+                   job.progress().saved(), name_of(plan.source)));
+  const JobId id = std::to_string(cluster.ledger.next_job++);
+  cluster.touch(Singleton::ledger);
+  Job& rebuild = cluster.jobs[id];
+  rebuild.id = id;
+  rebuild.progress().reason = "waiting to be placed";
+  assign(cluster, rebuild, job, std::move(plan));
+  return rebuild;
+}
+
+// It takes two calls, since a job is deleted only once its end is durable.
+void end_rebuild(Cluster& cluster, Job& rebuild) {
+  if (rebuild.progress().active)
+    halt(cluster, rebuild, JobState::cancelled, "nothing is left to compute again");
+  else if (rebuild.has_let_go() && !std::exchange(rebuild.deleted, true))
+    cluster.touch(rebuild.id);
+}
+
+// The job's record is written first, so a new leader may count a failure twice, but never miss one.
+void note_failure(Cluster& cluster, Job& job, Job& rebuild) {
+  if (!rebuild.has_let_go()) return;
+  job.progress().failed_rebuilds.push_back(rebuild.spec().rebuild->author.arithmetic);
+  cluster.touch(job.id);
+  tell(cluster, rebuild, "save", "it has failed: " + rebuild.progress().reason);
+  end_rebuild(cluster, rebuild);
+}
+
+std::string name_of(const Job& job, const Dataset& lost) {
+  const DatasetId& id = lost.id();
+  return fmt::format("{} step {}",
+                     id.kind == DatasetKind::records               ? "its planes and probes before"
+                     : lost.next.kept && job.progress().save != id ? "its snapshot of"
+                                                                   : "its save of",
+                     id.step);
+}
+
+std::string how_to_branch(const Cluster& cluster, const Job& job, Step before) {
+  std::optional<SavePoint> source = latest_source(cluster, job, before);
+  if (!source) return "";
+  if (!source->save) return "; it has no earlier save to branch from, so submit its case again";
+  return fmt::format(
+      "; to branch from what is kept, submit a case with kind = \"job\", job = {} and step = {} in "
+      "[initial]",
+      job.id, source->row.step);
+}
+
+std::string how_to_forget(const DatasetId& id) {
+  const bool is_field = id.kind == DatasetKind::save;
+  return fmt::format("; to give it up, send {{\"{}\": {}}} to /v1/jobs/{}/forget{}",
+                     is_field ? "step" : "records_to", id.step, id.job,
+                     is_field ? "" : ", which gives up all earlier ones too");
+}
+
+std::string warning_of(const Cluster& cluster, const Job& job, const Job* rebuild,
+                       const Dataset& lost, const std::string* obstacle) {
+  std::string text = name_of(job, lost) + " cannot be made whole, and ";
+  if (rebuild != nullptr && rebuild->run)
+    return text + fmt::format("a rebuild that computes it again has reached step {}",
+                              rebuild->progress().verified);
+  if (obstacle != nullptr)
+    text += "cannot be computed again, since " + *obstacle;
+  else if (rebuild == nullptr)
+    text += "will be computed again unless its machines return soon";
+  else
+    text +=
+        "is computed again by a rebuild, which has no workers now: " + rebuild->progress().reason;
+  if (lost.next.kept && job.progress().save != lost.id()) return text + how_to_forget(lost.id());
+  return text + how_to_branch(cluster, job, lost.id().step);
+}
+
+// A finished job whose results cannot be had needs its user as much as one that cannot go on.
+void show_if_stranded(Cluster& cluster, Job& job, bool is_stranded) {
+  const JobState state = job.progress().state;
+  if (job.progress().active || !job.has_let_go() || job.deleted ||
+      (state != JobState::finished && state != JobState::paused) || !is_complete(cluster, job))
+    return;
+  if (is_stranded)
+    show(cluster, job, JobState::paused, job.loss.warning);
+  else if (!job.loss.of_last_save_since)
+    show(cluster, job, JobState::finished, reason_for_finish(job));
+  else if (state == JobState::paused && job.loss.can_be_rebuilt)
+    show(cluster, job, JobState::paused,
+         "it has finished, and its last save is being computed again");
+}
+
+void tend(Cluster& cluster, Job& job, Job* rebuild) {
+  const std::optional<Datasets> lost = lost_datasets_of(cluster, job);
+  if (!lost) return;
+  Loss& loss = job.loss;
+  if (lost->empty()) {
+    if (rebuild != nullptr) end_rebuild(cluster, *rebuild);
+    if (!std::exchange(job.progress().failed_rebuilds, {}).empty()) cluster.touch(job.id);
+    loss = {};
+    if (job.progress().state == JobState::paused) show_if_stranded(cluster, job, false);
+    return;
+  }
+  loss.since = loss.since.value_or(cluster.now);
+  const bool lacks_save = lost->back()->id() == job.progress().save;
+  loss.of_last_save_since =
+      lacks_save ? std::optional(loss.of_last_save_since.value_or(cluster.now)) : std::nullopt;
+
+  auto plan = plan_rebuild(cluster, job, *lost, checkpoint_of(rebuild));
+  const std::string* const obstacle = std::get_if<std::string>(&plan);
+  if (rebuild == nullptr) {
+    if (obstacle == nullptr && has_waited_enough(cluster, job, *lost, std::get<Plan>(plan)))
+      rebuild = &start_rebuild(cluster, job, std::move(std::get<Plan>(plan)));
+  } else if (rebuild->progress().state == JobState::failed) {
+    note_failure(cluster, job, *rebuild);
+  } else if (!rebuild->progress().active) {
+    end_rebuild(cluster, *rebuild);
+  } else if (rebuild->run && std::ranges::any_of(rebuild->spec().rebuild->datasets, [&](auto& id) {
+               return find_committed(cluster, id) == nullptr;
+             })) {
+    end_attempt(cluster, *rebuild, "what it was to make has been given up");
+  }
+  loss.can_be_rebuilt = obstacle == nullptr || (rebuild != nullptr && rebuild->run);
+  loss.holds_up_exports =
+      rebuild != nullptr && loss.can_be_rebuilt && (lacks_save || is_restarting(*rebuild));
+  loss.warning = warning_of(cluster, job, rebuild, *lost->back(), obstacle);
+  show_if_stranded(cluster, job,
+                   lacks_save && !loss.can_be_rebuilt &&
+                       cluster.now - *loss.of_last_save_since >= kLeastWaitForSaveSeconds &&
+                       latest_source(cluster, job, job.progress().saved()));
+}
+
+// Whether those are the shards that the manifest describes, wherever they lie.
+bool has_same_contents(const Manifest& made, const Manifest& committed) {
+  return std::ranges::equal(
+      made.shards, committed.shards, [](const ShardRecord& one, const ShardRecord& other) {
+        return one.rank == other.rank && one.bytes == other.bytes && one.checksum == other.checksum;
+      });
+}
+
+}  // namespace
+
+void tend_rebuilds(Cluster& cluster) {
+  std::map<JobId, Job*> rebuilds;  // by the job that each serves
+  std::vector<Job*> jobs;
+  for (auto& [id, job] : cluster.jobs) {
+    if (job.deleted) continue;
+    const Job* const served = find(cluster.jobs, job.shown_id());
+    if (!job.is_rebuild()) {
+      if (job.durable) jobs.push_back(&job);
+    } else if (served == nullptr || served->deleted || !rebuilds.emplace(served->id, &job).second) {
+      end_rebuild(cluster, job);
+    }
+  }
+  for (Job* const job : jobs) {
+    Job* const* const rebuild = find(rebuilds, job->id);
+    tend(cluster, *job, rebuild != nullptr ? *rebuild : nullptr);
+  }
+}
+
+bool take_next_task(Cluster& cluster, Job& rebuild) {
+  const Job* const job = find(cluster.jobs, rebuild.shown_id());
+  const std::optional<Datasets> lost = job ? lost_datasets_of(cluster, *job) : std::nullopt;
+  if (!lost || lost->empty()) return false;
+  auto plan = plan_rebuild(cluster, *job, *lost, checkpoint_of(&rebuild));
+  if (const std::string* const obstacle = std::get_if<std::string>(&plan)) {
+    show(cluster, rebuild, JobState::paused, *obstacle);
+    return false;
+  }
+  if (!is_assigned(rebuild, std::get<Plan>(plan)))
+    assign(cluster, rebuild, *job, std::move(std::get<Plan>(plan)));
+  return true;
+}
+
+void take_rebuilt(Cluster& cluster, Job& rebuild, std::vector<DatasetRecord> made, bool is_last) {
+  DatasetId save = made.front().manifest.id;
+  for (const DatasetId& id : rebuild.spec().rebuild->datasets) {
+    if (id.step != save.step) continue;
+    Dataset* const lost = find_committed(cluster, id);
+    if (lost == nullptr) return end_attempt(cluster, rebuild, "what it made has been given up");
+    const auto twin =
+        std::ranges::find(made, id.kind, [](auto& one) { return one.manifest.id.kind; });
+    if (twin == made.end() || !has_same_contents(twin->manifest, lost->next.manifest))
+      return halt(cluster, rebuild, JobState::failed, id.text() + " came out with other contents");
+    take_new_copies(cluster, *lost, *twin);
+    rebuild.new_datasets.push_back(id);
+    tell(cluster, rebuild, "save", fmt::format("{} has been made again", id.text()));
+    if (id.kind == DatasetKind::save) save = id;
+  }
+  if (save.job == rebuild.id) {
+    made.front().kept = false;
+    rebuild.new_datasets.push_back(add_dataset(cluster, std::move(made.front())).id());
+  }
+  rebuild.progress().save = save;
+  rebuild.progress().saved_row = {.step = save.step};
+  if (is_last) end_attempt(cluster, rebuild, fmt::format("it has reached step {}", save.step));
+}
+
+std::string prospect_of(const Cluster& cluster, const DatasetId& save) {
+  const Job* const job = find(cluster.jobs, save.job);
+  if (job == nullptr || !job->loss.since || save.step <= job->progress().earliest()) return "";
+  if (job->loss.can_be_rebuilt) return "; meanwhile it is computed again from an earlier save";
+  return how_to_branch(cluster, *job, save.step);
+}
+
+}  // namespace millrace::leader
