@@ -25,12 +25,12 @@ So the script may never hear of the notice, and when it does, it may be unable t
 - **The script's work is in a subshell that ignores SIGTERM**, so no `mv` or `millrace pause` is cut short by it.
 - **A pack counts only if it has every part, all of one save.** The last must also be of the job's last saved step.
 - **It does not requeue a job that Slurm is ending**, which could bring a cancelled one back.
+- **If no pack gets written,** the next allocation [packs what was left](bugs/saves-left-on-slurm-nodes-are-deleted.md).
 
 | Not built | Why |
 | --- | --- |
 | Orders through `srun`'s standard input | The nodes would still wait for a script that has had no signal |
 | Nodes that poll the shared folder for orders | Thousands of requests a second for weeks, and NFS may hide a new file for longer than `KillWait` |
-| Starting the last cluster again from saves left on the nodes | It needs the same nodes, with a scratch folder that the site has not wiped |
 
 ## What went wrong
 

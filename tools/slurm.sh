@@ -29,6 +29,8 @@ end_processes() {
   done
 }
 
+name_if_there() { [ ! -e "$1" ] || echo "$1"; }
+
 # take_parts ROUND COUNT WORDS... runs `millrace WORDS --part K/COUNT`, first for this node's own
 # part and then for those that follow it, until it comes to one that another has taken. So the parts
 # of absent nodes are done too. A file in the folder ROUND tells that a part is taken, or has ended.
@@ -96,6 +98,8 @@ data=${TMPDIR:-/tmp}/millrace-$SLURM_JOB_ID  # must be on each node's own disk
 task=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
 export MILLRACE_CLUSTER=$out/cluster-$task.${SLURM_RESTART_COUNT:-0}
 rounds=$MILLRACE_CLUSTER/rounds
+# It exists while the nodes may have a later save than the pack has, and says where that is.
+left=$out/saves-on-nodes
 
 on_nodes=(env MILLRACE_SLURM_NODE=1 srun --overlap --whole --cpu-bind=none --no-kill
   --kill-on-bad-exit=0 --wait=0 --export=ALL)
@@ -171,6 +175,13 @@ is_whole_pack() {
     (($(count_of "$1"/part-*."${files[0]##*-of-"$2".}") == $2))
 }
 
+pack_name() { (cd "$out" && echo pack/*.data | cksum); }
+
+note_saves() {
+  printf '%s\n' "$out" "$(pack_name)" "${MILLRACE_CLUSTER##*/}" "$data" "$job" "${heads[*]}" \
+    "$nodelist" > "$left.new" && sync "$left.new" && mv -T "$left.new" "$left"
+}
+
 # write_pack ROUND COUNT
 write_pack() {
   local folder=$out/pack.partial/$1
@@ -179,7 +190,8 @@ write_pack() {
     return 1
   fi
   settle_pack && mv -T "$folder" "$out/pack.whole" && sync "$out" && settle_pack &&
-    has_packed=1 packed_at=$SECONDS packed_step=$(grep -o '[0-9]*$' "$rounds/$1/1.said")
+    has_packed=1 packed_at=$SECONDS packed_step=$(grep -o '[0-9]*$' "$rounds/$1/1.said") &&
+    note_saves
 }
 
 # The cluster gives the same save to all unfinished packs that have as many parts. So these have one
@@ -203,11 +215,11 @@ write_last_pack() {
     sleep $((tries < 30 ? tries : 30))
     round=last-$tries
   done
+  rm "$left"
 }
 
 # Begins anew only in a folder that has no trace of a pack.
 find_pack() {
-  settle_pack
   pack=$out/pack
   [ ! -e "$pack" ] || return 0
   # The script that the manual once printed named them so, and linked `pack` to the good one. But so
@@ -234,24 +246,30 @@ unpack() {
   fi
 }
 
+# start_nodes NUMBERS... starts every worker, and the coordinators on those of `heads`.
+start_nodes() {
+  local i
+  rm -rf "$out/pack.partial" "$rounds" "$MILLRACE_CLUSTER/notices"
+  mkdir "$MILLRACE_CLUSTER/notices"
+  trap stop_cluster EXIT
+  for i in "$@"; do
+    "${on_nodes[@]}" --nodes=1 --ntasks=1 --nodelist="${heads[i]}" \
+      "$self" coordinator --data "$data/coordinator" --name "coordinator-$((i + 1))" &
+  done
+  "${on_nodes[@]}" "$self" worker --data "$data/worker" &
+}
+
 start_cluster() {
-  local heads i
+  local i patience=$((SECONDS + 600))
   mapfile -t heads < <(scontrol show hostnames | head -n 3)
   for i in "$out"/cluster-*; do
     [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json ]] || rm -rf "$i"
   done
-  rm -rf "$out/pack.partial"
   "${on_nodes[@]}" rm -rf "$data"
   millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")"
-  mkdir "$MILLRACE_CLUSTER/notices"
-  trap stop_cluster EXIT
-  for i in 1 2 3; do
-    "${on_nodes[@]}" --nodes=1 --ntasks=1 --nodelist="${heads[i - 1]}" \
-      "$self" coordinator --data "$data/coordinator" --name "coordinator-$i" &
-  done
-  "${on_nodes[@]}" "$self" worker --data "$data/worker" &
+  start_nodes 0 1 2
   until [ "$(millrace nodes --json 2> /dev/null | grep -c '"idle"')" -ge "$workers" ]; do
-    ((SECONDS < 600)) || { echo "too few workers have started" >&2 && exit 1; }
+    ((SECONDS < patience)) || { echo "too few workers have started" >&2 && exit 1; }
     sleep 1
   done
 }
@@ -260,12 +278,60 @@ stop_cluster() {
   trap - EXIT
   on_living_nodes "$self" end_processes "$data"
   { jobs -p | xargs -r kill -KILL || true; wait || true; } 2> /dev/null
-  if ((has_newer_saves)); then
-    echo "millrace-slurm: no pack has the last save, so it is left in $data on the nodes" >&2
+  if [ -e "$left" ]; then
+    echo "millrace-slurm: no pack has the last save, so it is left in $data on $nodelist." \
+      "An allocation of those nodes goes on from it, unless you remove $left" >&2
   else
     on_living_nodes rm -rf "$data"
     rm -rf "$out/pack.partial"
   fi
+}
+
+# Starts the last allocation's cluster again from its folders, if a quorum of them is here.
+restart_cluster() {
+  local i here found=() patience=$((SECONDS + 600))
+  here=$(scontrol show hostnames)
+  for i in 0 1 2; do
+    grep -qxF -- "${heads[i]}" <<< "$here" || continue
+    [ -z "$("${on_nodes[@]}" --nodes=1 --ntasks=1 --nodelist="${heads[i]}" \
+      "$self" name_if_there "$data/coordinator")" ] || found+=("$i")
+  done
+  ((${#found[@]} >= 2)) && [ -e "$MILLRACE_CLUSTER/cluster.json" ] || return 1
+  on_living_nodes "$self" end_processes "$data"
+  start_nodes "${found[@]}"
+  until millrace status "$job" > /dev/null 2>&1; do
+    ((SECONDS < patience)) || return 1
+    sleep 1
+  done
+}
+
+# Packs the save that the last allocation has left on the nodes, because its own pack failed or it
+# was killed. It ends the script if that save can be read but not packed.
+pack_what_was_left() {
+  local folder packed cluster data job heads nodelist
+  { read -r folder; read -r packed; read -r cluster; read -r data; read -r job; read -ra heads
+    read -r nodelist; } < "$left" || refuse "$left is damaged; remove it to go on from the last pack"
+  if [ -e "$folder" ] && [ ! "$folder" -ef "$out" ]; then
+    rm "$left"  # this folder is a copy, and the saves are the original's
+    return
+  fi
+  local -x MILLRACE_CLUSTER=$out/$cluster
+  local rounds=$out/$cluster/rounds packed_at=$SECONDS notice_step=
+  local outcome="the save that was left on $nodelist cannot be read from these nodes"
+  if [ "$packed" != "$(pack_name)" ]; then
+    outcome="the pack has been changed since a save was left on $nodelist"
+  elif restart_cluster; then
+    millrace pause "$job" > /dev/null 2>&1 || true
+    if write_last_pack; then
+      outcome="step $packed_step, which was left on the nodes, is now packed"
+    elif is_save_readable; then
+      stop_cluster
+      exit 1
+    fi
+  fi
+  echo "millrace-slurm: $outcome, so the job goes on from its last pack" >&2
+  rm -f "$left"
+  stop_cluster
 }
 
 # If so, no machine is to blame for a lack of progress, and the next allocation would get no further.
@@ -304,18 +370,20 @@ follow_job() {
 
 run_allocation() {
   claim_folder
+  settle_pack
+  [ ! -e "$left" ] || pack_what_was_left
   find_pack
-  has_newer_saves=0 has_packed=0
+  has_packed=0 nodelist=${SLURM_JOB_NODELIST:-its nodes}
   start_cluster
   if [ -e "$pack" ]; then unpack; else job=$(millrace submit "$case" --workers "$workers"); fi
   ((${#extension[@]} == 0)) || millrace extend "$job" "${extension[@]}"
-  has_newer_saves=1 packed_at=$SECONDS
+  note_saves
+  packed_at=$SECONDS
   began_at=$(saved_step)
   follow_job
 
   ((status <= 3)) || millrace pause "$job" || true
   if write_last_pack; then
-    has_newer_saves=0
     rm -rf "$out/results"
     if ((status <= 3)); then
       millrace export "$job" --out "$out/results"

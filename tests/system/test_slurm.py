@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from cluster import BINARY, PATIENCE, ROOT, Cluster, free_ports, read_rows, read_summary
-from cluster import wait_until
+from cluster import family_of, wait_until
 
 STAND_INS = {
     # A node is a folder under TMPDIR. Its name is an address, which tells the coordinators apart.
@@ -157,6 +157,63 @@ def test_a_pack_that_fails_replaces_none_and_the_saves_stay(allocation, case, tm
         "part-1-of-2.index", "part-2-of-2.index"]
     assert list(tmp_path.glob("scratch/**/*.shard"))
     assert "no pack has the last save" in (tmp_path / "log").read_text()
+
+
+def leave_a_save(allocation, case, tmp_path, ending="its pack fails"):
+    """Gives the step of a save that is only on the nodes."""
+    script = allocation(case(**ENDLESS), tmp_path / "out")
+    cluster = stepping_cluster(tmp_path / "out")
+    cluster.command("pause", 1)
+    step = cluster.status("1")["saved_step"]
+    if ending == "it is killed":
+        cluster.command("resume", 1)
+        for pid in family_of(script.pid):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+    else:
+        (tmp_path / "full").touch()
+        script.terminate()
+    assert status_of(script) != 0 and step > 0 and not (tmp_path / "out" / "pack").exists()
+    return step
+
+
+def end_with_a_notice(script, out, name):
+    """Gives the step from which that allocation began."""
+    wait_until(lambda: (out / name).exists() or script.poll() is not None)
+    stepping_cluster(out)
+    script.terminate()
+    assert status_of(script) > 3
+    return read_summary(out / "results")["history"][-1]["from_step"]
+
+
+def test_a_save_that_no_pack_has_is_kept_until_it_can_be_packed(allocation, case, tmp_path):
+    step, out = leave_a_save(allocation, case, tmp_path), tmp_path / "out"
+    assert status_of(allocation(case(), out)) == 1
+    (tmp_path / "full").unlink()
+    assert end_with_a_notice(allocation(case(), out, SLURM_JOB_ID="8"), out, "cluster-8.2") == step
+    assert not list(tmp_path.glob("scratch/*/millrace-*"))
+
+
+def test_a_killed_allocations_save_is_used_although_a_node_is_wiped(allocation, case, tmp_path):
+    step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
+    shutil.rmtree(min((tmp_path / "scratch").iterdir()))
+    assert end_with_a_notice(allocation(case(), out), out, "cluster-7.1") >= step
+
+
+@pytest.mark.parametrize("lost", ["*/millrace-*", "*/millrace-*/worker/**/save-*"])
+def test_a_job_goes_on_without_a_save_that_is_gone(allocation, case, tmp_path, lost):
+    leave_a_save(allocation, case, tmp_path, "it is killed")
+    for folder in list((tmp_path / "scratch").glob(lost)):
+        shutil.rmtree(folder)
+    assert status_of(allocation(case(), tmp_path / "out")) == 0
+    assert "cannot be read from these nodes" in (tmp_path / "log").read_text()
+
+
+def test_a_copy_of_the_folder_leaves_the_originals_saves_alone(allocation, case, tmp_path):
+    leave_a_save(allocation, case, tmp_path, "it is killed")
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    assert status_of(allocation(case(), tmp_path / "copy", SLURM_JOB_ID="8")) == 0
+    assert list(tmp_path.glob("scratch/*/millrace-7/**/*.shard"))
 
 
 def test_a_job_goes_on_from_a_copy_of_its_folder_and_requeues_only_itself(
