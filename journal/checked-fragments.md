@@ -36,11 +36,14 @@ parity is searched: at most 10 choices for 16 + 5.
   input too, and replace the check that was made on reading it.
 - **In checks and repairs.** I had not planned this, but a repair needs it. A reader reports the wrong fragment, the
   repair asks its holder, and the holder finds it sound. So holders now answer with a digest of their seals, and the
-  owner computes what it should be. That also finds wrong parity that an earlier release has stored. A check that
-  another worker runs, because the owner is out of reach, cannot do this.
+  owner computes what it should be. That also finds wrong parity that an earlier release has stored. A worker that
+  lacks the shard [fetches it first](bugs/second-opinion-vouches-for-wrong-parity.md).
 
 The first version did not look at the parity's seal again after decoding it. A test flipped the parity in that call, and
 the holder refused it as damaged on its way. That was safe, but blamed the wrong machine.
+
+A slip that a retry mends is a strike against its machine, once for each step of a job. A chunk that the disk failed to
+give also fails the first try, but comes as zeros, and so is told apart.
 
 ## Packs
 

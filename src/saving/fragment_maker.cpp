@@ -14,14 +14,22 @@ namespace {
 
 constexpr int kMostTries = 3;
 
+// A disk's error gives zeros, and is no fault of the memory or the core.
+bool has_unread_chunk(ByteView chunks) {
+  for (Index i = 0; i < chunk_count(chunks); ++i)
+    if (stored_sum(chunks_at(chunks, i)) == 0) return true;
+  return false;
+}
+
 }  // namespace
 
 FragmentMaker::FragmentMaker(const Copy& whole, Index data_fragments, std::span<const Index> wanted,
-                             Read read)
+                             Read read, std::function<void()> on_slip)
     : whole_(whole),
       shape_(whole.fragment_copy(data_fragments, 0)),
       shard_seal_(whole),
       read_(std::move(read)),
+      on_slip_(std::move(on_slip)),
       input_(std::min(kChunksInFrame, shape_.stripes()) * data_fragments * kChunkBytes) {
   if (data_fragments == 1) return;
   std::vector<Index> data(data_fragments);
@@ -76,9 +84,11 @@ void FragmentMaker::read_stripes(Range stripes) {
 void FragmentMaker::make_stripe(Index stripe) {
   const Index first = stripe * shape_.data_fragments;
   for (int tries = 1; !try_stripe(stripe); ++tries) {
+    const bool was_unread = has_unread_chunk(input_of(stripe));
     read_stripes({stripe, stripe + 1});
     if (!shard_seal_.holds(first, input_of(stripe)))
       fail<BadCopy>("{} fails its checksum", whole_.name());
+    if (!was_unread) on_slip_();
     if (tries == kMostTries) fail("it keeps computing wrong fragments of {}", whole_.name());
     spdlog::warn("this machine computed a wrong fragment of {}, and is trying again",
                  whole_.name());
@@ -126,8 +136,9 @@ void FragmentMaker::make_list() {
       const ByteView part = listed(number);
       std::fill(std::ranges::copy(part, chunk.begin()).out, chunk.end(), 0);
       output.seal.apply(number, chunk);
-      if (!std::ranges::equal(part, chunk.first(part.size())))
-        fail("it computed a wrong fragment of {}", whole_.name());
+      if (std::ranges::equal(part, chunk.first(part.size()))) continue;
+      on_slip_();
+      fail("it computed a wrong fragment of {}", whole_.name());
     }
   }
   if (!are_sums_of(whole_, sums_)) fail<BadCopy>("{} does not have its checksum", whole_.name());

@@ -16,7 +16,9 @@ class FragmentMaker {
   using Read = std::function<void(Index first, Chunks into)>;
 
   // It makes all the data fragments, and any parity fragments among those that are `wanted`.
-  FragmentMaker(const Copy& whole, Index data_fragments, std::span<const Index> wanted, Read read);
+  // It calls `on_slip` whenever this machine has made a wrong stripe of a sound shard.
+  FragmentMaker(const Copy& whole, Index data_fragments, std::span<const Index> wanted, Read read,
+                std::function<void()> on_slip);
 
   // Makes the next few chunks of each fragment, unless all have been made. Throws BadCopy if the
   // shard is damaged, and another error if this machine keeps computing wrongly.
@@ -44,6 +46,7 @@ class FragmentMaker {
   Copy shape_;  // any one of the fragments
   Seal shard_seal_;
   Read read_;
+  std::function<void()> on_slip_;
   Bytes input_;
   Bytes decoded_ = Bytes(kChunkBytes);
   std::map<Index, Output, std::greater<>> outputs_;  // by fragment, the parity first

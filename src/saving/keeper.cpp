@@ -179,6 +179,6 @@ std::optional<Index> Keeper::stored_bytes() const { return state_->store.stored_
 
 MILLRACE_JSON(ProtectTask, dataset, record, source, directory, only_checks)
 MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage, sound,
-              failed)
+              failed, has_slipped)
 
 }  // namespace millrace::inline saving

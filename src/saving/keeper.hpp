@@ -46,6 +46,7 @@ struct ProtectResult {
   std::vector<Damage> damage;    // as it was found, even if it has been written again
   std::vector<NodeName> sound;   // checked, or written durably
   std::vector<NodeName> failed;  // out of reach, or damaged or missing and not written again
+  bool has_slipped = false;      // this machine computed a wrong fragment, which went nowhere
 };
 
 // What the job on this machine needs of its link and core. Tasks on large shards make way for it.

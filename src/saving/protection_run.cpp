@@ -10,6 +10,8 @@
 #include "saving/dataset_reader.hpp"
 #include "saving/fragment_maker.hpp"
 #include "saving/pace.hpp"
+#include "saving/placement.hpp"
+#include "saving/rebuilding.hpp"
 #include "saving/shard_fetcher.hpp"
 
 namespace millrace::inline saving::storage {
@@ -85,9 +87,15 @@ class ProtectionRun {
     if (!placement_.owner.empty()) holders_.push_back({placement_.owner, whole_});
     offer();
     move_on();
-    if (placement_.owner == home_.name && holders_.back().is_sound)
-      for (Party* const holder : find_wrong_fragments({final_path(home_.folder, whole_), whole_}))
-        holder->error = wrong_contents(holder->copy);
+    std::vector<Party*> wrong;
+    if (placement_.owner == home_.name && holders_.back().is_sound) {
+      const CopyReader shard(final_path(home_.folder, whole_), whole_);
+      wrong = find_wrong_fragments(reading(shard));
+    } else if (const Placement sound = sound_places();
+               is_readable(sound, std::not_fn(&NodeName::empty))) {
+      with_fetched_shard(sound, [&](const Read& read) { wrong = find_wrong_fragments(read); });
+    }
+    for (Party* const holder : wrong) holder->error = wrong_contents(holder->copy);
     report();
   }
 
@@ -131,6 +139,8 @@ class ProtectionRun {
   double seconds_paused() const { return paused_ + yielded_; }
 
  private:
+  using Read = FragmentMaker::Read;
+
   // Begins the next piece of work, which should end within `seconds`.
   void move_on(double seconds = kDiskPatienceSeconds) {
     if (stop_.stop_requested()) fail("stopped");
@@ -195,35 +205,54 @@ class ProtectionRun {
     }
   }
 
-  void rebuild_own_copy() {
+  // Gives `use` a way to read the shard from the copies in those places.
+  void with_fetched_shard(const Placement& places, const std::function<void(const Read&)>& use) {
     ShardFetcher fetcher(CopySource(task_.directory, home_.key, home_.name, home_.folder, stop_));
     const auto add_fetchers_damage = [&] {
       for (const Damage& damage : fetcher.damage()) add_damage(damage.node, damage.what);
     };
-    CopyWriter writer(home_.folder, whole_);
     const Seal seal(whole_);
     Pace pace(whole_.shard_bytes, whole_.file_bytes(), monotonic_seconds());
-    std::uint64_t sum = 0;
     try {
-      for (Index first = 0; first < whole_.chunks(); first += ShardFetcher::kBatchChunks) {
-        std::vector<Index> numbers(std::min(ShardFetcher::kBatchChunks, whole_.chunks() - first));
+      use([&](Index first, Chunks into) {
+        std::vector<Index> numbers(chunk_count(into));
         std::iota(numbers.begin(), numbers.end(), first);
         move_on(kFetchPatienceSeconds);
-        const Chunks chunks = fetcher.fetch(whole_, task_.source.value_or(placement_), numbers);
-        move_on();
-        seal.apply(first, chunks);
-        sum = add_to_digest(sum, chunks);
-        writer.append(chunks);
-        keep_pace(pace, std::ssize(chunks));
-      }
+        std::ranges::copy(fetcher.fetch(whole_, places, numbers), into.begin());
+        seal.apply(first, into);
+        keep_pace(pace, std::ssize(into));
+      });
     } catch (const std::exception&) {
       add_fetchers_damage();
       throw;
     }
     add_fetchers_damage();
+  }
+
+  void rebuild_own_copy() {
+    CopyWriter writer(home_.folder, whole_);
+    std::uint64_t sum = 0;
+    with_fetched_shard(task_.source.value_or(placement_), [&](const Read& read) {
+      const Index most = std::min(ShardFetcher::kBatchChunks, whole_.chunks());
+      Bytes buffer(most * kChunkBytes);
+      for (Index first = 0; first < whole_.chunks(); first += most) {
+        const Chunks chunks = chunks_at(Chunks(buffer), 0, std::min(most, whole_.chunks() - first));
+        read(first, chunks);
+        sum = add_to_digest(sum, chunks);
+        writer.append(chunks);
+      }
+    });
     if (sum != whole_.shard_checksum)
       fail<Unreadable>("the rebuilt {} does not have its checksum", whole_.name());
     writer.finish();
+  }
+
+  // Of the copies that have passed their holders' own checks.
+  Placement sound_places() const {
+    return only_where(placement_, [&](const NodeName& node) {
+      return std::ranges::any_of(
+          holders_, [&](const Party& holder) { return holder.node == node && holder.is_sound; });
+    });
   }
 
   // A holder that wants chunks hangs up if the others take long to check theirs.
@@ -289,16 +318,21 @@ class ProtectionRun {
     if (holder.is_sound) holder.link.reset();
   }
 
-  FragmentMaker maker_for(std::span<Party* const> parties, const CopyReader& shard) {
+  Read reading(const CopyReader& shard) {
+    return [this, &shard](Index first, Chunks into) {
+      owner_.attempt([&] {
+        shard.read(first, into);
+        shard.begin_sync(first, chunk_count(into));
+      });
+    };
+  }
+
+  FragmentMaker maker_for(std::span<Party* const> parties, Read read) {
     std::vector<Index> fragments;
     fragments.reserve(parties.size());
     for (const Party* const holder : parties) fragments.push_back(holder->copy.fragment);
-    return {whole_, placement_.data_fragments, fragments, [&](Index first, Chunks into) {
-              owner_.attempt([&] {
-                shard.read(first, into);
-                shard.begin_sync(first, chunk_count(into));
-              });
-            }};
+    return {whole_, placement_.data_fragments, fragments, std::move(read),
+            [this] { result_.has_slipped = true; }};
   }
 
   std::vector<Party*> holders_that(const std::function<bool(const Party&)>& qualify) {
@@ -316,7 +350,7 @@ class ProtectionRun {
     if (takers.empty()) return false;
     Pace pace(whole_.shard_bytes,
               std::ssize(holders_) * holders_.front().copy.chunks() * kChunkBytes, called_at);
-    for (FragmentMaker maker = maker_for(takers, shard); maker.advance();) {
+    for (FragmentMaker maker = maker_for(takers, reading(shard)); maker.advance();) {
       for (Party* const holder : takers) {
         if (!holder->link || maker.first() >= holder->chunks) continue;
         const ByteView frame = maker.chunks_of(holder->copy.fragment);
@@ -340,12 +374,12 @@ class ProtectionRun {
 
   // A holder can tell only that its fragment is as it was made. Whether it was made rightly shows
   // by making it again.
-  std::vector<Party*> find_wrong_fragments(const CopyReader& shard) {
+  std::vector<Party*> find_wrong_fragments(const Read& read) {
     std::vector<Party*> parties = holders_that(
         [](const Party& holder) { return holder.digest && holder.copy.data_fragments > 1; });
     if (parties.empty()) return {};
     std::map<const Party*, std::uint64_t> digests;
-    for (FragmentMaker maker = maker_for(parties, shard); maker.advance(); yield_if_repair())
+    for (FragmentMaker maker = maker_for(parties, read); maker.advance(); yield_if_repair())
       for (const Party* const holder : parties)
         if (maker.first() < holder->chunks)
           digests[holder] = add_to_digest(digests[holder], maker.chunks_of(holder->copy.fragment));
@@ -359,7 +393,7 @@ class ProtectionRun {
 
   void replace_wrong_fragments(const CopyReader& shard) {
     move_on();
-    const std::vector<Party*> wrong = find_wrong_fragments(shard);
+    const std::vector<Party*> wrong = find_wrong_fragments(reading(shard));
     move_on(kNoDeadline);
     ask(wrong, true);
     move_on();

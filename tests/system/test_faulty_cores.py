@@ -5,6 +5,7 @@ import os
 import pytest
 
 from api import Api
+from cluster import wait_until
 from test_lost_saves import copies, destroy, holders, results
 from test_uploaded_fields import GRID, N, planes
 
@@ -39,6 +40,21 @@ def test_a_slip_of_the_encoder_costs_no_protection(start_cluster, case, fault, t
     destroy(cluster, [node for node in holders(cluster, job)
                       if any(copies(node, job, pattern) for pattern in lost)])
     assert results(cluster, job, tmp_path / "after") == before
+
+
+def test_a_slip_in_a_repair_is_a_strike(start_cluster, case, fault, tmp_path):
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in fault("encode").items():
+            patch.setenv(name, value)
+        (tmp_path / "mark").unlink()
+        cluster = start_cluster(workers=6)
+    job = finished_job(cluster, case)
+    nodes = holders(cluster, job)
+    [owner] = [node for node in nodes if copies(node, job, "*.shard")]
+    (tmp_path / "mark").touch()
+    next(path for node in nodes for path in copies(node, job, "*.fragment-*")).unlink()
+    assert [node["name"] for node in wait_until(lambda: cluster.nodes(strikes=1), 30)] == [
+        owner["name"]]
 
 
 def test_a_pack_is_fetched_again_after_a_flip(start_cluster, case, fault, tmp_path):

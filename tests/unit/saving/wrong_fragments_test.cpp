@@ -5,16 +5,21 @@
 #include <atomic>
 #include <random>
 
+#include "saving/fragment_maker.hpp"
 #include "saving/storage_cluster.hpp"
 
 namespace millrace::inline saving::storage {
 namespace {
 
+using testing::AllOf;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::Field;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::IsSubsetOf;
+using testing::Not;
+using testing::SizeIs;
 
 // While it lives, some calls of the Reed-Solomon routine go wrong.
 struct FaultyCore {
@@ -72,10 +77,10 @@ struct Saved {
     for (const Damage& damage : reader.damage()) blamed.push_back(damage.node);
     return blamed;
   }
-  ProtectResult repair(bool only_checks = false) {
+  ProtectResult repair(bool only_checks = false, const NodeName& runner = "node00") {
     const ShardRecord& shard = manifest.shards.front();
     std::promise<ProtectResult> done;
-    cluster.keeper("node00").protect(
+    cluster.keeper(runner).protect(
         {manifest.id, shard, shard.placement, cluster.directory, only_checks},
         [&](ProtectResult outcome) { done.set_value(std::move(outcome)); });
     return done.get_future().get();
@@ -99,10 +104,26 @@ TEST(WrongFragments, NoSlipWhileEncodingIsStored) {
       ASSERT_GT(core->calls, call);
       core.reset();
       ASSERT_EQ(saved.result.error, "");
+      EXPECT_TRUE(saved.result.has_slipped);
+      EXPECT_FALSE(saved.repair().has_slipped);
       EXPECT_THAT(saved.read_without({}), IsEmpty());
       EXPECT_THAT(saved.read_without({0, 1}), IsEmpty());
     }
   }
+}
+
+TEST(WrongFragments, AReadThatFailsOnceIsNoSlip) {
+  const Saved saved(6);
+  const Copy& whole = saved.copies[0].second;
+  const CopyReader shard(saved.cluster.path_of("node00", whole), whole);
+  Index reads = 0;
+  const auto read = [&](Index first, Chunks into) {
+    shard.read(first, into);
+    if (reads++ == 0) std::ranges::fill(chunks_at(into, 1), 0);
+  };
+  FragmentMaker maker(whole, 3, {}, read, [] { ADD_FAILURE(); });
+  EXPECT_TRUE(maker.advance());
+  EXPECT_EQ(reads, 2);
 }
 
 TEST(WrongFragments, ACoreThatAlwaysErrsFailsItsSaveAndIsNamed) {
@@ -159,6 +180,43 @@ TEST_P(WrongFragmentsOfFormat, ACheckFindsAWrongOneAndARepairReplacesIt) {
     EXPECT_THAT(repair.damage, ElementsAre(is_on(saved->holder(wrong))));
     EXPECT_EQ(repair.sound.size(), 6);
     EXPECT_THAT(saved->read_without({0, 2}), IsEmpty());
+  }
+}
+
+TEST_P(WrongFragmentsOfFormat, NoCheckVouchesForAWrongOneWhoeverRunsIt) {
+  for (const Index wrong : {1, 4}) {
+    const auto saved = save();
+    saved->spoil_and_seal(wrong, 1);
+    const auto expect_it_is_found_by = [&](const NodeName& runner, std::size_t sound) {
+      const ProtectResult check = saved->repair(true, runner);
+      EXPECT_THAT(check.damage, Contains(is_on(saved->holder(wrong))));
+      EXPECT_THAT(check.sound, AllOf(SizeIs(sound), Not(Contains(saved->holder(wrong)))));
+    };
+    expect_it_is_found_by(saved->holder(0), 5);
+    flip_byte(saved->cluster.path_of("node00", saved->copies[0].second), kCopyHeaderBytes + 9);
+    expect_it_is_found_by("node00", 4);
+    saved->cluster.stop("node00");
+    expect_it_is_found_by(saved->holder(wrong), 4);
+  }
+}
+
+TEST_P(WrongFragmentsOfFormat, ACheckVouchesForNoneIfOneIsWrongAndItCannotTellWhich) {
+  const auto saved = save();
+  saved->spoil_and_seal(4, 1);
+  for (const NodeName& node : {NodeName("node00"), saved->holder(0), saved->holder(1)})
+    saved->cluster.stop(node);
+  const ProtectResult check = saved->repair(true, saved->holder(2));
+  EXPECT_THAT(check.sound, IsEmpty());
+  EXPECT_THAT(check.damage, IsEmpty());
+}
+
+TEST_P(WrongFragmentsOfFormat, AFaultyCheckerCondemnsNobody) {
+  for (const Range wrong : {Range{0, 1}, Range{3, 4}, Range{9, 10}, kAlways}) {
+    const auto saved = save();
+    saved->cluster.stop("node00");
+    saved->cluster.stop(saved->holder(0));
+    const FaultyCore core(FaultyCore::Flips::output, wrong);
+    EXPECT_THAT(saved->repair(true, saved->holder(1)).damage, IsEmpty());
   }
 }
 

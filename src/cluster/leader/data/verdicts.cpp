@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/strikes.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -213,6 +214,7 @@ bool is_within_reach(const Cluster& cluster, const Placement& placement) {
 void take_verdicts(Cluster& cluster, Worker& runner, const RepairReport& report,
                    const Sites& sites) {
   Outcome(cluster, runner, runner.repairs.at(report.id).task, report.result).take(sites);
+  take_slip(cluster, runner, report.result);
 }
 
 }  // namespace millrace::leader

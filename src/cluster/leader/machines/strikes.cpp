@@ -13,20 +13,45 @@ std::string way_back(const Worker& worker) {
                      worker.name());
 }
 
+// Returns whether that drains it.
+bool record_strike(Cluster& cluster, Worker& worker, const Strike& strike) {
+  worker.record.strikes.push_back(strike);
+  cluster.touch(Singleton::roster);
+  if (std::ssize(worker.record.strikes) < kStrikesToDrain) return false;
+  begin_drain(cluster, worker, DrainCause::wrong_bits);
+  return true;
+}
+
+void tell_of_drain(Cluster& cluster, Job& job, const Worker& worker) {
+  tell(cluster, job, "machine",
+       fmt::format("{} is drained, since it has given wrong bits before; {}", worker.name(),
+                   way_back(worker)));
+}
+
 }  // namespace
 
 void add_strike(Cluster& cluster, Job& job, const NodeName& name, const Strike& strike) {
   Worker* const worker = find(cluster.workers, name);
   if (worker == nullptr) return;
-  std::vector<Strike>& strikes = worker->record.strikes;
-  if (std::ranges::count(strikes, strike.attempt, &Strike::attempt) > 0) return;
-  strikes.push_back(strike);
-  cluster.touch(Singleton::roster);
-  if (std::ssize(strikes) < kStrikesToDrain) return;
-  begin_drain(cluster, *worker, DrainCause::wrong_bits);
-  tell(cluster, job, "machine",
-       fmt::format("{} is drained, since it has given wrong bits before; {}", name,
-                   way_back(*worker)));
+  if (std::ranges::count(worker->record.strikes, strike.attempt, &Strike::attempt) > 0) return;
+  if (record_strike(cluster, *worker, strike)) tell_of_drain(cluster, job, *worker);
+}
+
+void take_slip(Cluster& cluster, Worker& worker, const ProtectResult& result) {
+  if (!result.has_slipped) return;
+  // It names no attempt, so a solver's strike neither hides it nor takes it along when withdrawn.
+  const Strike strike{{result.dataset.job, Attempt(0)}, result.dataset.step};
+  const auto is_same = [&](const Strike& earlier) {
+    return earlier.attempt == strike.attempt && earlier.step == strike.step;
+  };
+  if (std::ranges::any_of(worker.record.strikes, is_same)) return;
+  const bool is_drained = record_strike(cluster, worker, strike);
+  Job* const job = find(cluster.jobs, result.dataset.job);
+  if (job == nullptr) return;
+  tell(cluster, *job, "machine",
+       fmt::format("{} gave wrong bits: it computed a wrong fragment of {}, which was not stored",
+                   worker.name(), result.dataset.text()));
+  if (is_drained) tell_of_drain(cluster, *job, worker);
 }
 
 void withdraw_strike(Cluster& cluster, const NodeName& name, const AttemptId& attempt) {
