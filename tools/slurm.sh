@@ -56,9 +56,9 @@ take_parts() {
 have_nodes_had_notice() { (($(count_of "$MILLRACE_CLUSTER"/notices/*) >= 2)); }
 
 # A pre-emption may signal only the steps, and Slurm starts no new step in a job that it is ending.
-# So this one runs from the start.
+# So this one runs from the start. If there is no job yet, it leaves the rest to the script.
 await_notice() {
-  local data=$1 job=$2 has_notice=0
+  local data=$1 round=$2 count=$3 folder=$4 job has_notice=0
   trap 'has_notice=1' TERM
   note_pid "$data" notice
   until ((has_notice)); do
@@ -68,8 +68,10 @@ await_notice() {
   trap '' TERM
   : > "$MILLRACE_CLUSTER/notices/$HOSTNAME.$$"
   have_nodes_had_notice || { sleep 1 && have_nodes_had_notice; } || return 0
+  [ -s "$MILLRACE_CLUSTER/job" ] || return 0
+  job=$(< "$MILLRACE_CLUSTER/job")
   millrace pause "$job" > /dev/null || true
-  take_parts "${@:3}"
+  take_parts "$round" "$count" pack "$job" --out "$folder"
 }
 
 if [ -n "${MILLRACE_SLURM_NODE:-}" ]; then
@@ -182,6 +184,17 @@ note_saves() {
     "$nodelist" > "$left.new" && sync "$left.new" && mv -T "$left.new" "$left"
 }
 
+adopt_pack() { settle_pack && mv -T "$1" "$out/pack.whole" && sync "$out" && settle_pack && note_saves; }
+
+# The nodes may have finished one while the script was waiting for a hung node, or was already dead.
+adopt_finished_pack() {
+  local first
+  for first in "$out"/pack.partial/last*/part-1-of-*.index; do
+    [[ $first =~ ([0-9]+)\.index$ ]]
+    ! is_whole_pack "${first%/*}" "${BASH_REMATCH[1]}" || adopt_pack "${first%/*}"
+  done
+}
+
 # write_pack ROUND COUNT
 write_pack() {
   local folder=$out/pack.partial/$1
@@ -189,9 +202,8 @@ write_pack() {
     rm -rf "$folder"
     return 1
   fi
-  settle_pack && mv -T "$folder" "$out/pack.whole" && sync "$out" && settle_pack &&
-    has_packed=1 packed_at=$SECONDS packed_step=$(grep -o '[0-9]*$' "$rounds/$1/1.said") &&
-    note_saves
+  adopt_pack "$folder" &&
+    has_packed=1 packed_at=$SECONDS packed_step=$(grep -o '[0-9]*$' "$rounds/$1/1.said")
 }
 
 # The cluster gives the same save to all unfinished packs that have as many parts. So these have one
@@ -268,6 +280,9 @@ start_cluster() {
   "${on_nodes[@]}" rm -rf "$data"
   millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")"
   start_nodes 0 1 2
+  (trap - TERM && exec "${on_nodes[@]}" "$self" await_notice "$data" \
+    "$rounds/last" "$parts" "$out/pack.partial/last") &
+  notice_step=$!
   until [ "$(millrace nodes --json 2> /dev/null | grep -c '"idle"')" -ge "$workers" ]; do
     ((SECONDS < patience)) || { echo "too few workers have started" >&2 && exit 1; }
     sleep 1
@@ -320,7 +335,7 @@ pack_what_was_left() {
   local outcome="the save that was left on $nodelist cannot be read from these nodes"
   if [ "$packed" != "$(pack_name)" ]; then
     outcome="the pack has been changed since a save was left on $nodelist"
-  elif restart_cluster; then
+  elif adopt_finished_pack && restart_cluster; then
     millrace pause "$job" > /dev/null 2>&1 || true
     if write_last_pack; then
       outcome="step $packed_step, which was left on the nodes, is now packed"
@@ -352,9 +367,6 @@ follow_job() {
   local watcher timer=
   millrace watch "$job" > /dev/null &
   watcher=$!
-  (trap - TERM && exec "${on_nodes[@]}" "$self" await_notice "$data" "$job" \
-    "$rounds/last" "$parts" pack "$job" --out "$out/pack.partial/last") &
-  notice_step=$!
   while is_alive "$watcher" && is_alive "$notice_step" && [ -z "$notice" ] &&
     ! have_nodes_had_notice; do
     if ! is_alive "$timer"; then
@@ -378,6 +390,7 @@ run_allocation() {
   if [ -e "$pack" ]; then unpack; else job=$(millrace submit "$case" --workers "$workers"); fi
   ((${#extension[@]} == 0)) || millrace extend "$job" "${extension[@]}"
   note_saves
+  echo "$job" > "$MILLRACE_CLUSTER/job"
   packed_at=$SECONDS
   began_at=$(saved_step)
   follow_job

@@ -15,6 +15,11 @@ run for a day on two coordinators.
 The file names the pack that it follows and the folder that it was written in. Otherwise a pack that a
 user had put back would be replaced, and a job in a copy of the folder would remove the original's saves.
 
+Two more of the kind turned up. A hung node kept the script waiting in `srun` while the others wrote every
+part, and the next allocation removed that whole pack; it now takes it. And a notice that came only to the
+steps during an unpack was missed, since the step that waits for it had not begun; it now begins with the
+cluster.
+
 **Test.** `tests/system/test_slurm.py`, from `leave_a_save` on.
 
 **Cost.** After such an ending, one more start of a cluster and one more pack.

@@ -28,6 +28,7 @@ export SLURM_STEP_NUM_TASKS=$(wc -w <<< "$nodes") SLURM_PROCID=-1
 for node in $nodes; do
   ((++SLURM_PROCID))
   [[ $node != "${ABSENT:-}" || $2 != take_parts ]] || continue
+  [[ $SLURM_PROCID != "${HUNG:-}" || $2 != take_parts ]] || { sleep inf & continue; }
   own=()
   [[ $2 != worker ]] || own=(--name "node-${node#*:}" --threads 1)
   "${@/#$TMPDIR/$TMPDIR/$node}" "${own[@]}" &
@@ -41,9 +42,11 @@ if [[ $1 == show ]]; then printf '%s\\n' $NODES; else echo "$*" >> "$STATE/reque
 if [[ $* == *%B* ]]; then echo "${ITS_FIRST:-${NODES%% *}} all"; else printf '%s\\n' $LIVING; fi""",
 }
 # It notes which task moves each part, and cannot pack part 2 while there is a file named `full`.
+# It does not begin to unpack while there is one named `slow`.
 MILLRACE = f"""#!/bin/bash
 [[ $* != *--part* ]] || echo "$1 ${{*: -1}} $SLURM_PROCID" >> "$STATE/parts"
 [[ $1 != pack || ${{*: -1}} != 2/* || ! -e $STATE/full ]] || exit 1
+while [[ $1 == unpack && -e $STATE/slow ]]; do sleep 0.1; done
 exec "{BINARY}" "$@"
 """
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 10**7}}
@@ -146,6 +149,19 @@ def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path,
     assert len(moved) == 3 and "1" not in moved.values()
 
 
+def test_a_notice_to_the_steps_while_it_unpacks_is_heeded(allocation, case, tmp_path):
+    out = tmp_path / "out"
+    assert status_of(allocation(case(), out)) == 0
+    (tmp_path / "slow").touch()
+    script = allocation(case(), out, "2h", "--steps", str(10**8))
+    wait_until(lambda: len(parts_moved(tmp_path, "unpack")) == 3)
+    signal_steps(script)
+    (tmp_path / "slow").unlink()
+    assert status_of(script) > 3
+    assert (tmp_path / "requests").read_text() == "requeue 7\n"
+    assert len(read_rows(out / "results")) >= 40
+
+
 def test_a_pack_that_fails_replaces_none_and_the_saves_stay(allocation, case, tmp_path):
     out = tmp_path / "out"
     script = allocation(case(time={"steps": 10**8}, checkpoint={"every_steps": 20}), out, "3s")
@@ -159,6 +175,12 @@ def test_a_pack_that_fails_replaces_none_and_the_saves_stay(allocation, case, tm
     assert "no pack has the last save" in (tmp_path / "log").read_text()
 
 
+def kill_all(script):
+    for pid in family_of(script.pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+
+
 def leave_a_save(allocation, case, tmp_path, ending="its pack fails"):
     """Gives the step of a save that is only on the nodes."""
     script = allocation(case(**ENDLESS), tmp_path / "out")
@@ -167,9 +189,7 @@ def leave_a_save(allocation, case, tmp_path, ending="its pack fails"):
     step = cluster.status("1")["saved_step"]
     if ending == "it is killed":
         cluster.command("resume", 1)
-        for pid in family_of(script.pid):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+        kill_all(script)
     else:
         (tmp_path / "full").touch()
         script.terminate()
@@ -198,6 +218,19 @@ def test_a_killed_allocations_save_is_used_although_a_node_is_wiped(allocation, 
     step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
     shutil.rmtree(min((tmp_path / "scratch").iterdir()))
     assert end_with_a_notice(allocation(case(), out), out, "cluster-7.1") >= step
+
+
+def test_a_whole_pack_is_used_although_a_hung_node_kept_the_script_waiting(
+        allocation, case, tmp_path):
+    out = tmp_path / "out"
+    script = allocation(case(**ENDLESS), out, HUNG="2")
+    shown = stepping_cluster(out).status("1")["step"]
+    script.terminate()
+    wait_until(lambda: len(list(out.glob("pack*/**/*.index"))) == 3)
+    kill_all(script)
+    script.wait()
+    shutil.rmtree(tmp_path / "scratch")
+    assert end_with_a_notice(allocation(case(**ENDLESS), out), out, "cluster-7.1") >= shown
 
 
 @pytest.mark.parametrize("lost", ["*/millrace-*", "*/millrace-*/worker/**/save-*"])
