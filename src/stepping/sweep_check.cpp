@@ -11,14 +11,12 @@ void SweepCheck<Real>::begin() {
 }
 
 template <class Real>
-void SweepCheck<Real>::after_reading(const Tile& tile, Index j, int thread,
-                                     std::span<const BitSum<Real>> summed) {
+void SweepCheck<Real>::after_reading(const Tile& tile, Index j, int thread) {
   Tally& tally = tallies_[thread];
   for (std::size_t n = 0; n < count_; ++n) {
     const ArraySums<Real>& sums = *inputs_[n].sums;
     if (!sums.planes().contains(j)) continue;
-    if (inputs_[n].with_cells)
-      tally.cells[n] += n < summed.size() ? summed[n] : sums.read_cells(j, {{}, tile.z, tile.x});
+    if (inputs_[n].with_cells) tally.cells[n] += sums.read_cells(j, {{}, tile.z, tile.x});
     if (!sums.rim_holds(j, tile.number)) tally.damaged = &sums;
   }
 }

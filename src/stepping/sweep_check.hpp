@@ -17,10 +17,8 @@ class SweepCheck {
   void add_field(const ArraySums<Real>& sums) { inputs_.at(count_++) = {&sums, true}; }
   void add_pressure(const ArraySums<Real>& sums) { inputs_.at(count_++) = {&sums, false}; }
 
-  // Once a tile has read plane j for the last time, for each j from -1 to ny. `summed` has the sums
-  // of the tile's own cells in the first few inputs, if a kernel has made those as it read them.
-  void after_reading(const Tile& tile, Index j, int thread,
-                     std::span<const BitSum<Real>> summed = {});
+  // Once a tile has read plane j for the last time, for each j from -1 to ny.
+  void after_reading(const Tile& tile, Index j, int thread);
   void after_delivery(DeliveredBits<Real> bits, int thread) {
     tallies_[thread].delivered.add(bits);
   }

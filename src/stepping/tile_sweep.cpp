@@ -184,11 +184,9 @@ bool TileSweep<Real>::try_stage(int stage) {
   });
   if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
   for (Index plane = next.finished; plane <= j && weights.task.is_second(); ++plane) {
-    const VelocityBits<Real> bits = measure_bends(stage, plane);
+    measure_bends(stage, plane);
     // Those were the last to read this plane of main memory, and have left it in the cache.
-    if (stage == 0) continue;
-    check_inputs_below(plane);
-    check_.after_reading(tile_, checked_++, thread_, bits);
+    if (stage > 0) check_inputs_below(plane + 1);
   }
   finish_planes(stage + 1, j + 1);
   return true;
@@ -237,16 +235,15 @@ void TileSweep<Real>::measure(Index j) {
 
 // After the second stage.
 template <class Real>
-VelocityBits<Real> TileSweep<Real>::measure_bends(int stage, Index j) {
+void TileSweep<Real>::measure_bends(int stage, Index j) {
   for (ScalarSweep<Real>& scalar : scalars_)
     scalar.measure(stage, tile_, j, tables_.spacings[j], own_);
   const std::array pressures{fields_->p, fields_->p_before};
-  return sum_bends<Real>({older_of(stage)[j], levels_[stage].sheets[j],
-                          levels_[stage + 1].sheets[j], kBendOnFirst, kBendOnThird},
-                         tables_.mean_bends[j],
-                         {in_memory(pressures, std::max<Index>(j - 1, 0)), in_memory(pressures, j)},
-                         tables_.pressure_scale, tables_.spacings[j], own_,
-                         tables_.bends.of(tile_, j));
+  sum_bends<Real>({older_of(stage)[j], levels_[stage].sheets[j], levels_[stage + 1].sheets[j],
+                   kBendOnFirst, kBendOnThird},
+                  tables_.mean_bends[j],
+                  {in_memory(pressures, std::max<Index>(j - 1, 0)), in_memory(pressures, j)},
+                  tables_.pressure_scale, tables_.spacings[j], own_, tables_.bends.of(tile_, j));
 }
 
 template <class Real>

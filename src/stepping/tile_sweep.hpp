@@ -58,7 +58,7 @@ class TileSweep {
   void keep_means(int stage, Index j);
   void measure(Index j);
   void measure_work(Index j);
-  VelocityBits<Real> measure_bends(int stage, Index j);
+  void measure_bends(int stage, Index j);
   TermSheets<Real> term_sheets(int level, Index j);
   void solve_system(int stage, Range planes);
   void finish_planes(int level, Index end);

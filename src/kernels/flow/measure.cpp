@@ -82,9 +82,9 @@ void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, cons
 }
 
 template <class Real>
-HWY_FLATTEN VelocityBits<Real> sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
-                                         const Stencil<Real>& pressures, double scale,
-                                         const Spacing& spacing, Patch own, CellBends* groups) {
+HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
+                           const Stencil<Real>& pressures, double scale, const Spacing& spacing,
+                           Patch own, CellBends* groups) {
   const Spread<Real> all;
   const BendSheets<Real> sheets = velocity;
   const Stencil<Real> planes = pressures;
@@ -95,7 +95,6 @@ HWY_FLATTEN VelocityBits<Real> sum_bends(const BendSheets<Real>& velocity, Horiz
     const Vector<Real> v = of(kV);
     return multiply_add(v_height * v, v, squares(of(kU), of(kW)));
   };
-  Bits<Real> of_u, of_v, of_w;
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> of_velocity;
     LineSum<Real> of_pressure;
@@ -103,11 +102,6 @@ HWY_FLATTEN VelocityBits<Real> sum_bends(const BendSheets<Real>& velocity, Horiz
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Cells<Real> cells{planes, row, i};
         const auto change = [&](Shift at) HWY_ATTR { return cells.at(0, at) - cells.at(1, at); };
-        const auto first = [&](int c)
-                               HWY_ATTR { return inside(load(sheets.first.line(c, row) + i)); };
-        of_u.add(first(kU));
-        of_v.add(first(kV));
-        of_w.add(first(kW));
         of_velocity.add(inside(squared(
             [&](int c) HWY_ATTR { return bend_at(sheets, c, row, i) + all(of_mean.of(c)); })));
         of_pressure.add(inside(squared(
@@ -116,7 +110,6 @@ HWY_FLATTEN VelocityBits<Real> sum_bends(const BendSheets<Real>& velocity, Horiz
     }
     groups[group] = {of_velocity.total() / spacing.per_dy, of_pressure.total() / spacing.per_dy};
   });
-  return {of_u.total(), of_v.total(), of_w.total()};
 }
 
 template <class Real>
@@ -155,11 +148,9 @@ void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, cons
 MILLRACE_IN_BOTH_PRECISIONS(measure_plane);
 
 template <class Real>
-VelocityBits<Real> sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
-                             const Stencil<Real>& pressures, double scale, const Spacing& spacing,
-                             Patch own, CellBends* groups) {
-  return MILLRACE_CHOSEN(sum_bends<Real>)(velocity, of_mean, pressures, scale, spacing, own,
-                                          groups);
+void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean, const Stencil<Real>& pressures,
+               double scale, const Spacing& spacing, Patch own, CellBends* groups) {
+  MILLRACE_CHOSEN(sum_bends<Real>)(velocity, of_mean, pressures, scale, spacing, own, groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(sum_bends);
 

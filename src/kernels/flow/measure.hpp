@@ -1,7 +1,6 @@
 // Sums and maxima over a tile's own cells. Each kernel fills one entry for each group of rows.
 #pragma once
 
-#include "base/bit_sum.hpp"
 #include "kernels/flow/sheet.hpp"
 
 namespace millrace::inline kernels {
@@ -47,16 +46,11 @@ struct CellBends {
   }
 };
 
-template <class Real>
-using VelocityBits = std::array<BitSum<Real>, kComponents>;
-
 // `pressures` has p and p_before in two slots, and is read one cell back each way. The pressure's
-// bend is `scale` times the gradient of their difference. Returns the sums of the cells of
-// `velocity.first`, which nothing reads after it.
+// bend is `scale` times the gradient of their difference.
 template <class Real>
-VelocityBits<Real> sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
-                             const Stencil<Real>& pressures, double scale, const Spacing& spacing,
-                             Patch own, CellBends* groups);
+void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean, const Stencil<Real>& pressures,
+               double scale, const Spacing& spacing, Patch own, CellBends* groups);
 
 // Sums the divergence times the velocity at the cells' centres: the momentum that advection makes
 // out of nothing while the velocity has a divergence. It takes scratch sheets.

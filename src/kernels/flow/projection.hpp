@@ -102,7 +102,7 @@ template <class Real>
 struct CorrectionBits {
   UncorrectedBits<Real> read;
   // Of those that it wrote.
-  VelocityBits<Real> velocity{};
+  std::array<BitSum<Real>, kComponents> velocity{};
   BitSum<Real> p_before = 0;
 };
 
