@@ -41,7 +41,6 @@ other files read them.
 
 A template that is defined outside Highway's per-target region is compiled for the plainest processor. Times are those
 of the forces' kernels over the unchanged momentum kernel's, from `perf` on one core with 96 x 64 x 64 cells in double.
-The machine's load was 70 on 32 cores, so whole steps could not be compared then.
 
 | | Canopy: stages, work | Rotation, buoyancy and sponge: stages, work |
 | --- | --- | --- |
@@ -53,6 +52,10 @@ The machine's load was 70 on 32 cores, so whole steps could not be compared then
 I had guessed that `flatten` would reach through the formula. GCC 12 left the wrapper's operators as calls: right, and
 five times as slow. A formula's helper that lacks `MILLRACE_FORMULA` will do the same. Choosing each term inside the
 loop over vectors cost 2.5% of a step.
+
+Whole steps were timed with both builds on one core at once, three times, since the machine's load was over 100 and
+runs in turn differed by 30%. Over 0.3.0's processor time, in either precision, a plain channel took 0.96 to 1.03, the
+canopy 0.98 to 1.02, and the three other forces 0.99 to 1.02.
 
 Including each term's file once for each target was the other way. It puts Highway's guards in every term, and was not
 built.
