@@ -95,7 +95,7 @@ Where the reader's pass goes mattered. On 96 x 256 x 90, with the stages' kernel
 | Just after the bends | 3.4 | 1.9 |
 
 Summing inside the bends' kernel then saved 0 to 0.8% of a step, since most of what is left is the rims' misses in
-the cache. It was taken out again: see the commit "Try summing the velocity's bits in the kernel of the bends".
+the cache. It was taken out again: see 6852b13b, "Try summing the velocity's bits in the kernel of the bends".
 
 ## Not covered here
 
