@@ -345,15 +345,11 @@ def test_the_page_names_its_user_and_a_jobs_and_signs_out(study):
     assert browser.run("return sessionStorage.length") == 0 and "ada" not in browser.text()
 
 
-@pytest.mark.parametrize("promise", [
-    "none yet|once the job has saved",
-    pytest.param("next save", marks=pytest.mark.xfail(strict=True, reason="its verdict does")),
-])
-def test_a_job_that_has_ended_promises_no_save(start_cluster, case, open_browser, promise):
+def test_a_job_that_has_ended_promises_no_save(start_cluster, case, open_browser):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(), "--after", cluster.submit(case(**ENDLESS)))
     cluster.command("cancel", job)
     browser = open_browser(cluster)
     browser.open(address(Api.leader(cluster), f"?job={job}"))
     browser.wait_for("Profiles and slices")
-    assert not re.search(promise, browser.text("#job"))
+    assert not re.search("none yet|once the job has saved|next save", browser.text("#job"))
