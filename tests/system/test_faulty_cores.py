@@ -29,12 +29,16 @@ def finished_job(cluster, case):
     return job
 
 
-def test_a_slip_of_the_encoder_costs_no_protection(start_cluster, case, fault, tmp_path):
+def test_a_slip_of_the_encoder_is_a_strike_and_costs_no_protection(
+        start_cluster, case, fault, tmp_path):
     with pytest.MonkeyPatch.context() as patch:
         for name, value in fault("encode").items():
             patch.setenv(name, value)
         cluster = start_cluster(workers=6)
     job = finished_job(cluster, case)
+    [struck] = cluster.nodes(strikes=1)
+    assert copies(struck, job, "*.shard")
+    wait_until(lambda: f"{struck['name']} gave wrong bits" in cluster.command("logs", job).stdout)
     before = results(cluster, job, tmp_path / "before")
     lost = "*.shard", "*.fragment-3-0", "*.fragment-3-1"
     destroy(cluster, [node for node in holders(cluster, job)

@@ -11,6 +11,7 @@
 #include "cluster/leader/machines/placing.hpp"
 #include "cluster/leader/machines/releases.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/machines/strikes.hpp"
 #include "cluster/leader/rebuilds/rebuild.hpp"
 
 namespace millrace::leader {
@@ -240,7 +241,10 @@ void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
     for (const SaveNotice& notice : report.notices)
       if (PendingSave* const save = pending(cluster, job, notice.step); save && !save->notice)
         save->notice = notice;
-  for (const ProtectResult& result : report.shards) take_result(cluster, job, report.rank, result);
+  for (const ProtectResult& result : report.shards) {
+    take_result(cluster, job, report.rank, result);
+    take_slip(cluster, *job.run->members[report.rank.value], result);
+  }
   if (report.status.save_error.empty()) {
     if (job.run->statuses[report.rank.value].save_error.empty()) return;
     // It has written a shard again.
