@@ -143,6 +143,25 @@ So I ran its 300 cells in y, and got 7.63 +- 0.04. Of the 4.1% that is then miss
 at the centre in the reference, 27% in that run, and 26% on 64 x 96 x 56 cells. An error in the scalar's terms, or in the wall's, would show in the other layers too. What
 carries the rest across the centre is internal waves and their breaking, which depend on the box and on dx and dz. The reference's files give neither, and I could not tell them apart.
 
+**The finer run does not close it, and CaNS misses it too.** The lead said that the finest cells in a large box would tell. I ran 320 x 300 x 280 cells in a box of 2 pi by pi
+(dx+ 7.8, dz+ 4.4, and the reference's cells in y) at 689df3fb, in mixed precision. To save the 600 time units of settling, and to favour the reference, it began from a settled coarse field whose mean
+temperature I had replaced by the reference's own, which has 7.32. It left that at once: in windows of 50 it read 7.47, 7.54, 7.68, 7.67 and 7.73. Five busy cores gave no more than those
+250 time units in 70 minutes, so 7.7 may still be low. It is where the earlier runs pointed. I had hoped that it would stay.
+
+A run of millrace cannot tell a fault of millrace from a difference between the two cases, however fine it is. A second code can, and on the coarsest grid that costs a hundredth as much. I gave CaNS
+(98df3db), which has the same differences but its own scalar, buoyancy, time scheme and pressure solve, the 64 x 96 x 56 cells of the shipped box, with the same faces.
+
+| Both with the grid moving at the bulk velocity | Time averaged | Nusselt number | Conduction's share of the flux at the centre |
+| --- | --- | --- | --- |
+| CaNS, from a uniform scalar and a vortex pair, after t = 700 | 1,267 | 7.87 +- 0.03 | 26%, for both runs |
+| CaNS, from that run at t = 1,019, with another CFL number | 1,076 | 7.87 +- 0.04 | |
+| millrace, mixed, after t = 700 | 4,900 | 7.93 +- 0.02 | 26% in the earlier run, with the default frame |
+| The reference | | 7.32 | 31% |
+
+Errors are from eight blocks. The codes differ by 0.7%, which is under two standard errors, and each is 8% from the reference on this grid. So it is no bug of millrace's. What is left unexplained is
+the reference's case: its box, how long it settled, and its variable density. Its files have no turbulent heat flux, so I could not test whether its centre was steady. That its two walls agree shows nothing,
+since they do by symmetry.
+
 ## Figures that left the manual
 
 - `heated180` over 48 turnovers at a3991cb had a peak rms temperature of 2.286 and a peak flux of 0.681. A second seed of Patel's case on the finer grid, over 13 turnovers, had all five figures within 2.3%.

@@ -7,7 +7,7 @@
 | Two layouts agree for only 100 steps | No fix is possible while they round differently at all: turbulence doubles any difference in some tens of steps. A job that sets `layout` keeps its bits |
 | The tolerance is 1e-4 in mixed precision | It is a float's rounding, so magnified. It did not hold, and now does in every scan: see [the energy's limit](../bugs/mixed-layouts-part-in-a-rotating-channel.md) and [the scalars'](../bugs/faint-scalars-let-round-off-set-the-step.md). That is measured and not proved. Of 3,800 harsh cases the worst was 5.1e-5 |
 | On the validation grids the wall's skewness and flatness of v, some budgets and rms p are out | The error of second-order differences on that grid, which [falls as it is refined](../validation.md#the-low-pressure-and-the-skewness-of-v). The user chooses the grid, and no scheme is exact on every one. The shipped grids were not made finer |
-| `stratified395` misses its Nusselt number by 5.3% | **Open.** Half is the grid. [The rest](../flows.md) arises at the centre, and no fault of the code was found |
+| `stratified395` misses its Nusselt number by 5.3% | No bug. Half is the grid. [The rest](../flows.md) arises at the centre, and CaNS has it too |
 | Oscillating walls, rotation and the canopy miss their references | The first is the grid, since the miss falls to 1.2% on a finer one. The second is the reference's grid, on which millrace is within 2%. The third is the drag model, and does not move with the grid |
 | The open channel and the Ekman layer have no published check | No data were found. Both are held to exact solutions, and the open channel to CaNS |
 | The default step biases gradients by more than 2% on fine grids, or in a dipole | Fixed: see [the leads](solver.md) and [the dipole](../bugs/mixed-dipole-has-wrong-gradients.md). The 2% itself is the price of a finite step |

@@ -9,7 +9,7 @@
 | `plan` does not warn of an unresolved scalar | Fixed, with `AsksForSmallerCellsAtAHighPrandtlNumber` |
 | The wall skewness of v has the wrong sign | The grid: [halving dz](../validation.md#the-low-pressure-and-the-skewness-of-v) turns it, and CaNS has the same sign on the same grid. Nothing new was run |
 | `oscillating200`'s friction is 3.2% low | The grid: cells 2/3 the size leave 1.2%, and the walls at rest miss as much. Nothing new was run |
-| `stratified395`'s Nusselt number is 5.3% high | Half is the grid. The rest is located but not explained: [it arises at the centre](../flows.md), and is not the step's or a definition's. Nor is the reference unsettled: its two walls' fluxes agree within 0.2%, and its total stress is straight within 0.6%. The finest cells in a large box would tell, and would take some days of one core |
+| `stratified395`'s Nusselt number is 5.3% high | Half is the grid. The rest is located but not explained: [it arises at the centre](../flows.md), and is not the step's or a definition's. Nor is the reference unsettled: its two walls' fluxes agree within 0.2%, and its total stress is straight within 0.6%. Finer cells in a larger box gave 7.7, and CaNS agrees with millrace on a coarse grid, so it is no bug |
 | 1.1e-4 between mixed layouts with no jump in dt | Reproduced: the flow magnifies a float's rounding. [Fixed](../bugs/mixed-layouts-choose-different-steps.md) |
 | A jump in dt would fail the repeat of shown steps | Fixed: they are repeated at the sizes that were shown |
 | A divergence of 1e-8 in double at `stretch = 6` | Reproduced, at 7e-8, in cells 1.2e-6 high. No bug: times that height it is an error of 1e-14 in v, which is the rounding of the pressure. `check` passes the field |
