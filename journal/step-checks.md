@@ -41,7 +41,7 @@ ghosts' coding.
 
 Comparing it with the last rows would be tighter. But those would have to be saved, or a false alarm would not repeat, and a
 sound machine would get a strike. So the limit is a multiple of a scale that one step gives. These are the largest
-divergences in 140,000 to 239,000 steps of the unit tests and of four shipped grids, in roundings of each scale:
+divergences in 176,000 to 239,000 steps of the unit tests and of four shipped grids, in roundings of each scale:
 
 | Scale | Double | Mixed |
 | --- | --- | --- |
