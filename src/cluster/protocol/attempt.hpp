@@ -153,7 +153,7 @@ struct SolverStatus {
   // When broken, the peer that it lost. After wrong bits or a blow-up, the rank in whose pencil
   // they were found, if that is known.
   std::optional<Rank> suspect;
-  std::optional<Alarm> alarm;  // in the phase `wrong_bits`
+  std::optional<Alarm> alarm;  // in the phase `wrong_bits`, which a worker reports as `crashed`
   Step step;
   bool is_ready = false;           // a successor has set itself up, and has its connections
   std::optional<Step> first_step;  // since its beginning or the last takeover, once it steps

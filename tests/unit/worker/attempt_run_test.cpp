@@ -26,6 +26,7 @@ void play_solver(const SolverLaunch& launch, Link& worker) {
   if (launch.assignment.predecessor) update.status = {.is_ready = true};
   if (id.job == "blows-up" || id.job == "errs") {
     update.status.phase = id.job == "errs" ? SolverPhase::wrong_bits : SolverPhase::blown_up;
+    if (id.job == "errs") update.status.alarm.emplace();
     for (Index step = 1; step <= kManyRows; ++step) update.rows.push_back({.step = Step(step)});
   }
   if (id.job == "saves") {
@@ -111,7 +112,13 @@ TEST_F(AttemptRunTest, RepeatsRowsUntilTheyAreLoggedAndTellsOfABlowUpOnlyWithThe
 TEST_F(AttemptRunTest, TellsOfWrongBitsAtOnceSinceTheLeaderTakesNoRowWithThem) {
   start("errs");
   ASSERT_TRUE(await([&] { return !report.rows.empty(); }));
-  EXPECT_EQ(report.status.phase, SolverPhase::wrong_bits);
+  EXPECT_TRUE(report.status.alarm);
+}
+
+TEST_F(AttemptRunTest, TellsOfWrongBitsInAPhaseThatEveryLeaderKnows) {
+  start("errs");
+  ASSERT_TRUE(await([&] { return report.status.alarm.has_value(); }));
+  EXPECT_EQ(report.status.phase, SolverPhase::crashed);
 }
 
 TEST_F(AttemptRunTest, RetriesAShardUntilItsHolderIsFoundAndForgetsItOnceSaved) {

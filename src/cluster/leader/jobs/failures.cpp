@@ -186,6 +186,7 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
       (status.phase == SolverPhase::starting && status.step > known.step))
     run.advanced_at = cluster.now;
   known = status;
+  if (status.alarm) return take_alarm(cluster, job, status);
 
   switch (status.phase) {
     case SolverPhase::starting:
@@ -200,8 +201,6 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
     case SolverPhase::blown_up:
       if (rank == Rank(0)) return take_blow_up(cluster, job, status);
       break;
-    case SolverPhase::wrong_bits:
-      return take_alarm(cluster, job, status);
     default:
       break;
   }
