@@ -49,6 +49,8 @@ These were reasoned about, and only the chosen ones were built, except where a n
 - A wrong guess: that a flipped exponent always gives a row that is not finite. Before the solver had checks, flips in its
   tables gave three finite, wrong rows and then a blow-up. The replays agreed with each other, and the job went on with a
   marked break. So the kinds do chain, which is why they share one list.
+- A model that tested this found that [a machine could second itself](bugs/machine-outvotes-sound-rows-by-itself.md). The
+  test of that had stopped one attempt too soon.
 
 The simulation ran 6,000 schedules of errors, false alarms, crashes, pauses and changes of leader. Each ended with an
 undisturbed job's rows, and no sound machine had a strike.
@@ -58,6 +60,9 @@ undisturbed job's rows, and no sound machine had a strike.
 - Two errors that each blow the flow up at the very same step pass for the flow's own blow-up. The simulation, with three
   errors in 150 steps, met that in 8 of its first 2,900 schedules, and now keeps such errors a step apart. A row that is not
   finite has no bits left to compare.
+- Two sets of machines outvote one. If both differ from the first in a way that the fingerprint misses, the job breaks
+  although the first could have repeated its rows. Seating the first again would settle it, but needs its list of members
+  stored with each showing, and fails just when a faulty machine has died.
 - An error that no check sees, and that no replay happens to cover, is saved.
 - If the *save* is what went wrong, the replays agree and the shown rows were right. The break is marked, but the job goes
   on from the wrong side, and the crew that wrote the save is named.

@@ -235,10 +235,47 @@ TEST(WrongBits, AMachineThatAlwaysErrsTheSameWayDoesNotOutvoteTheShownRows) {
     Stepping run(pinned(2), spares);
     run.rank(1).miscomputes = true;
     set_phase(run.rank(0).solvers.front(), SolverPhase::crashed);
-    run.await_attempt(3);
-    EXPECT_THAT(run.status()["breaks"], IsEmpty());
-    if (spares > 0) run.expect_an_undisturbed_end();
+    if (spares == 0) {
+      run.world.run_until(
+          [&] { return run.status()["state"] == "paused" && run.status()["waits"] == false; }, 60);
+      for (auto& [name, machine] : run.world.machines.all) machine.miscomputes = false;
+      run.world.ask("resume", run.job);
+    }
+    run.expect_an_undisturbed_end();
   }
+}
+
+TEST(WrongBits, AMachineThatOnlyAgreesWithItselfDoesNotOutvoteOneThatIsAway) {
+  Stepping run(pinned(1), 1);
+  Machine& sound = run.rank(0);
+  run.world.machine(1).miscomputes = true;
+  run.world.crash(sound);
+  run.world.run_until(run.job, "paused", 60);
+  EXPECT_THAT(run.status().value("reason", ""), HasSubstr("came out differently"));
+  EXPECT_EQ(run.status()["waits"], false);
+  run.world.machines.start(sound);
+  run.world.run_for(20);
+  run.world.ask("resume", run.job);
+  run.expect_an_undisturbed_end();
+  EXPECT_THAT(strikes_in(run.world), ElementsAre(Pair("w0001", 1)));
+}
+
+TEST(WrongBits, ASuspectGivesItsPencilToAMachineThatHasJustCrashed) {
+  Stepping run(pinned(1), 1);
+  run.world.machine(1).miscomputes = true;
+  set_phase(run.rank(0).solvers.front(), SolverPhase::crashed);
+  run.expect_an_undisturbed_end();
+  EXPECT_THAT(strikes_in(run.world), ElementsAre(Pair("w0001", 1)));
+}
+
+TEST(WrongBits, AMachineThatIsAloneOutvotesOnlyItself) {
+  Stepping run(pinned(1, kSteps, kEndless), 0);
+  run.rank(0).flips_a_bit = true;
+  run.run_to(35);
+  set_phase(run.rank(0).solvers.front(), SolverPhase::crashed);
+  run.world.run_until(run.job, "finished", 120);
+  EXPECT_EQ(run.status()["breaks"].size(), 1);
+  EXPECT_THAT(strikes_in(run.world), ElementsAre(Pair("w0000", 1)));
 }
 
 TEST(WrongBits, ReplaysThatAgreeGoOnPastRowsThatWereWrongAndMarkTheBreak) {

@@ -31,6 +31,7 @@ struct Finding {
   std::string reason;
   std::uint64_t evidence = 0;  // a checksum of what was found
   std::uint64_t recipe = 0;    // a checksum of all else that the attempt's bits depended on
+  std::uint64_t seating = 0;   // a checksum of which machine had each rank
   Suspects suspects;
   bool operator==(const Finding&) const = default;
 };

@@ -32,6 +32,12 @@ std::uint64_t recipe_of(const Job& job) {
                    attempt.lineages.back().lineage, attempt.revision, job.progress().breaks})));
 }
 
+std::uint64_t seating_of(const Job& job) {
+  Json names;
+  for (const Member& member : job.members()) names.push_back(member.name);
+  return checksum(encode(names));
+}
+
 // With those that have given their ranks away since the last save.
 Suspects whole_crew(const Job& job) {
   std::set<NodeName> names;
@@ -45,8 +51,9 @@ Suspects whole_crew(const Job& job) {
 
 Finding finding_of(const Job& job, FindingKind kind, Step step, const std::string& reason,
                    std::uint64_t evidence, std::optional<Rank> suspect = {}) {
-  Finding finding{kind,     job.progress().attempt, step, reason.substr(0, kLongestReason),
-                  evidence, recipe_of(job)};
+  Finding finding{
+      kind,     job.progress().attempt, step,           reason.substr(0, kLongestReason),
+      evidence, recipe_of(job),         seating_of(job)};
   if (suspect && Range{0, std::ssize(job.members())}.contains(suspect->value)) {
     const NodeName& name = job.members()[suspect->value].name;
     finding.suspects = {name, name};
@@ -159,16 +166,24 @@ bool may_break_unasked(const Job& job, Step departed) {
              kMostBreaksFromOneSave;
 }
 
-void convict_who_showed(Cluster& cluster, Job& job, Step step) {
-  const std::vector<FirstShowing>& showings = inquiry_of(job).showings;
+FirstShowing first_showing_of(const Job& job, Step step) {
+  const std::vector<FirstShowing>& showings = job.progress().inquiry.showings;
   const auto found = std::ranges::lower_bound(showings, step, {}, &FirstShowing::last_step);
   FirstShowing showing =
       found != showings.end() ? *found : FirstShowing{.machines = {.text = "a machine"}};
   // The error may have grown until a check saw it, and told where.
-  for (const Finding& finding : inquiry_of(job).findings)
+  for (const Finding& finding : job.progress().inquiry.findings)
     if (finding.attempt == showing.attempt) showing.machines = finding.suspects;
-  convict(cluster, job, showing.machines, showing.attempt, step,
-          fmt::format("step {} has twice come out the same, and not as it was shown", step));
+  return showing;
+}
+
+// A machine that always errs the same way agrees with itself, so that counts only against rows that
+// it alone has shown.
+bool is_outvoted(const Job& job, const FirstShowing& showing, const Finding& repeat) {
+  if (!repeat.suspects.name.empty() && repeat.suspects == showing.machines) return true;
+  return std::ranges::any_of(job.progress().inquiry.findings, [&](const Finding& earlier) {
+    return are_alike(earlier, repeat) && earlier.seating != repeat.seating;
+  });
 }
 
 // Of the job's last attempt, while it has no other.
@@ -182,7 +197,7 @@ const Finding* last_finding(const Job& job) {
 }  // namespace
 
 void take_alarm(Cluster& cluster, Job& job, const SolverStatus& status) {
-  const Alarm alarm = status.alarm.value_or(Alarm{.step = status.step});
+  const Alarm alarm = status.alarm.value();
   const Finding finding = finding_of(
       job, alarm.is_exact ? FindingKind::exact_alarm : FindingKind::inexact_alarm, alarm.step,
       status.reason, checksum(encode(Json::array({status.reason, alarm.measure}))), status.suspect);
@@ -230,8 +245,10 @@ void take_departure(Cluster& cluster, Job& job, const Row& row) {
     return go_back(
         cluster, job, finding,
         fmt::format("step {} came out differently, and is computed once more", row.step));
-  if (may_break_unasked(job, row.step)) {
-    convict_who_showed(cluster, job, row.step);
+  const FirstShowing showing = first_showing_of(job, row.step);
+  if (is_outvoted(job, showing, finding) && may_break_unasked(job, row.step)) {
+    convict(cluster, job, showing.machines, showing.attempt, row.step,
+            fmt::format("step {} has twice come out the same, and not as it was shown", row.step));
     job.progress().may_break = true;
   }
   forget_findings(cluster, job);

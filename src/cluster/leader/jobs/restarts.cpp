@@ -8,6 +8,7 @@
 #include "cluster/leader/data/shares.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/jobs/inquiry.hpp"
 #include "cluster/leader/jobs/shown_steps.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/rebuilds/rebuild.hpp"
@@ -20,6 +21,12 @@ Workers without_offenders(const Round& round, const Job& job, Workers workers) {
   if (job.setbacks >= 2)
     std::erase_if(workers,
                   [&](Worker* worker) { return is_repeat_offender(round.cluster, *worker); });
+  return workers;
+}
+
+// A machine that has only crashed is a better choice than one whose numbers are in question.
+Workers without_suspects(const Job& job, Workers workers) {
+  std::erase_if(workers, [&](Worker* worker) { return is_suspect(job, worker->name(), false); });
   return workers;
 }
 
@@ -90,7 +97,9 @@ bool restart(Round& round, Job& job) {
       patient && std::ranges::count_if(members, has_room) == job.next.attempt->machines();
   const Workers open = round.open_to(job, round.free);
   auto crew = job.move ? crew_as_planned(job, *job.move, open) : std::nullopt;
-  if (!crew) crew = choose_crew(round.cluster, job, round.only_sound(open), as_before);
+  if (!crew)
+    crew =
+        choose_crew(round.cluster, job, without_suspects(job, round.only_sound(open)), as_before);
   Workers pool = without_offenders(round, job, open);
   if (!crew) crew = choose_crew(round.cluster, job, pool, may_return ? as_before : spec.fewest);
   if (!crew && !patient) crew = choose_crew(round.cluster, job, pool = open, spec.fewest);
