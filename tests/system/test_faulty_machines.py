@@ -90,6 +90,18 @@ def test_run_survives_an_error_stops_at_the_second_and_goes_on_when_asked(case, 
     assert read_rows(out) == read_rows(tmp_path / "calm")
 
 
+def test_run_tells_of_an_error_that_it_survived(case, tmp_path):
+    out = tmp_path / "out"
+    cluster = Cluster(out / "cluster")
+    arguments = ("run", case(**ENDLESS), "--out", out, "--threads", 1)
+    with background(*arguments, stderr=subprocess.PIPE) as run:
+        wait_until(lambda: (out / "diagnostics.csv").exists())
+        worker = strike(cluster, "1")
+        wait_until(lambda: cluster.nodes(name=worker, strikes=1))
+        run.send_signal(signal.SIGINT)
+        assert "this machine has given wrong bits" in run.communicate(timeout=120)[1]
+
+
 def test_replays_that_agree_go_on_past_rows_that_a_faulty_core_showed(
     start_cluster, case, library, monkeypatch, tmp_path
 ):

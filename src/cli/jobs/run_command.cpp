@@ -68,6 +68,7 @@ class Run {
     // An export that began before this must not replace the diagnostics once they are open.
     FolderLock(options_.out, user).require_held();
     follow(client, own);
+    warn_of_strikes(client);
     write_results(client, FolderLock(options_.out, user));
   }
 
@@ -221,6 +222,14 @@ class Run {
           node.at("state").get<std::string>().starts_with("drain"))
         names.push_back(node.at("name"));
     return names;
+  }
+
+  static void warn_of_strikes(Client& client) {
+    if (std::ranges::any_of(client.get("/v1/nodes"),
+                            [](const Json& node) { return node.value("strikes", Json()) > 0; }))
+      remark(
+          "Warning: this machine has given wrong bits in this run. They were caught, and those "
+          "steps computed again, but test its memory and processor");
   }
 
   void require_way_on(Client& client) const {
