@@ -85,7 +85,25 @@ One figure can fall: the `saved_step` of a job whose lost save had been given up
 A leader of 0.3.0 would take the rows since a fallback to be stored. So a record with fallbacks also has its `horizon`,
 which says that they are not.
 
+## What it came to
+
+The leader lost 1,225 lines and gained 1,152, of which 195 only open the records of 0.3.0. The estimate had been 1,100 out and
+400 in. It left out that conversion, the messages, and the hooks that hide the rebuild. The gain is in what can no longer be
+written: ten stored fields about a job's past have gone, and `recipes`, `failed_rebuilds`, `follows` and a rebuild's task have come.
+
+With real solvers, rebuilt shards had their first checksums at the first try: across changes of layout and `[output]`, a drain,
+mixed precision, a scalar, a branch, and another build. A break, an uploaded start and a trial's step sizes have not been
+rebuilt with real solvers. The simulation has the first and the last.
+
 ## Next
 
-- A copy kept outside the cluster is one more source in `latest_source`.
-- A job's goal and phase can now be written down, since a job that has ended never runs.
+- **A copy kept outside the cluster** is one more source in `latest_source`, and one more place for a rank to read its beginning.
+- **A job's goal and phase.** A job that has ended never runs now, so this is a mapping of fields:
+  1. Add `Goal {run, pause, cancel}`, which only `job_orders.cpp` writes. `active` is then "the goal is to run, and it has not
+     ended or been halted". `halt` also clears `active` for faults, so a halt needs its own phase.
+  2. Add `Phase = Waiting{cause} | Running{stop} | Halted{how}`. `Waiting` must tell apart what `is_restarting`, `is_pausing`,
+     `awaits_turn` and `is_displaced` now read from `state` and `was_queued`: it keeps its workers, it has lost them, or it is in the queue.
+  3. Make `start_attempt`, `stop_at_save`, `end_attempt`, `halt` and `enqueue` the only writers, and derive `state` in one function.
+     `show_if_stranded`, which pauses a finished job, then becomes a case of that function.
+  4. Go on storing `state`, `active` and `live` as derived values while leaders of 0.3.0 may read them, and map them back at load.
+     Most of `check_phase` in `invariants.cpp` then cannot fail, and can go.

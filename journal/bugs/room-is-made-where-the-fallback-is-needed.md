@@ -21,6 +21,7 @@ weak, on other workers, would replace it, and the two that were left would no lo
 needed. Never making room: a job that was admitted with room for two saves would not save again.
 
 **Test.** `RoomSchedules`, whose oracle tries every loss against all of a job's saves together. The earlier schedules
-never had a disk that copies had filled, so they never made room. `plant_bugs.py` has four bugs for it.
+never had a disk that copies had filled, so they never made room. `plant_bugs.py` has four bugs for it. The schedules missed two of
+those, the branch and the inheritance, so `MakingRoom.*` has a plain test of each.
 
 **Cost.** A save waits if the disks that lack room are not covered.

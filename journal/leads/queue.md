@@ -9,7 +9,7 @@
 | `trouble_since` is never cleared | [Fixed](../bugs/passed-trouble-hides-a-stall.md) |
 | A trial that needs two required saves is reported as having come out differently | [Fixed](../bugs/trial-is-falsely-refuted-at-its-second-save.md) |
 | A job grows past the head if a machine stays down over ten minutes | [Fixed](../bugs/job-grows-past-the-head-while-a-machine-is-down.md) |
-| A job goes back to a save from before an amendment of `[output]` that it had acted on | No bug now. Each leg of the way is repeated with the output that it first had (`jobs/legs.cpp`), and a trial is not made across such a change. `StepsComeBackWithEachOutputAndLayoutThatTheyHad` shows it |
+| A job goes back to a save from before an amendment of `[output]` that it had acted on | No bug now. Each leg of the way is repeated with the output that it first had (now by a [rebuild](../rebuilds.md)), and a trial is not made across such a change. `StepsComeBackWithEachOutputAndLayoutThatTheyHad` shows it |
 | A successor is lost silently after its takeover is ordered, with a save in flight | No bug. The ranks stop only once that save has settled, and a successor stores no shard until it is a member. So the takeover is called off, or the job goes back to its last save. `ASuccessorThatVanishesDuringASaveCostsNoSaveAndNoBits` tries each half second in the simulation. In four runs on real processes, with the successor frozen, the takeover was called off and the bits were those of an undisturbed job |
 | `delete` costs datasets times jobs under the lock, 0.7 s at 5,000 jobs | Not changed. It is a cost, and stays far below any time limit at that size |
 | A worker sends its whole inventory at each save with planes or probes | True, and not changed. It is about 40 bytes a dataset, and is how the leader finds files that have gone. It [slows the leader](../bugs/heartbeats-overrun-a-small-leader.md) and loses nothing. That unchanged ones kept a leader behind is [fixed](../bugs/inventories-keep-a-leader-behind.md) |

@@ -64,6 +64,8 @@ behind it. A smaller cluster is still reckoned without any draining worker, thou
 
 ## Fallbacks
 
+These are of 0.3.0, whose jobs went back themselves. [Rebuilds](../rebuilds.md) have replaced that, and trials of lost saves.
+
 | Lead | Outcome |
 | --- | --- |
 | A snapshot that was made again replaces one whose holders are off | [A bug](../bugs/remade-output-replaces-the-safer.md) |

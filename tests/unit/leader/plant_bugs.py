@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plants one bug at a time in the leader, and shows that the seeded schedules catch each.
+"""Plants one bug at a time in the leader, and shows that the simulation catches each.
 
     plant_bugs.py [BUILD_FOLDER [FILE...]]
 
@@ -123,9 +123,9 @@ def try_bug(build, link, name, file, old, new):
         # An object that is named first takes the place of the library's own.
         linker = link.replace("-o leader_tests", f"{scratch}/bug.o -o {scratch}/tests")
         subprocess.run(linker, shell=True, cwd=build, check=True)
-        done = subprocess.run([f"{scratch}/tests", "--gtest_filter=*Schedules*",
+        done = subprocess.run([f"{scratch}/tests", "--gtest_filter=*Schedules*:MakingRoom.*",
                                "--gtest_fail_fast"], capture_output=True, text=True)
-    found = re.search(r"seed \d+: .{0,70}", done.stdout)
+    found = re.search(r"seed \d+: .{0,70}|FAILED  \] MakingRoom\S+", done.stdout)
     outcome = "MISSED" if done.returncode == 0 else found[0] if found else "the test crashed"
     return done.returncode != 0, f"{name}: {outcome}"
 
