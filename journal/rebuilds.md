@@ -92,8 +92,9 @@ The leader lost 1,225 lines and gained 1,152, of which 195 only open the records
 written: ten stored fields about a job's past have gone, and `recipes`, `failed_rebuilds`, `follows` and a rebuild's task have come.
 
 With real solvers, rebuilt shards had their first checksums at the first try: across changes of layout and `[output]`, a drain,
-mixed precision, a scalar, a branch, and another build. A break, an uploaded start and a trial's step sizes have not been
-rebuilt with real solvers. The simulation has the first and the last.
+mixed precision, a scalar, a branch, and another build. Another model then ran about 80 stories on real processes, with rebuilds
+across a break and a trial, and of saves of 0.3.0. It found one fault: `archive` failed in the 30 s before a rebuild began,
+where it now waits.
 
 ## Next
 

@@ -105,6 +105,18 @@ TEST_F(WeakSaves, StepsThatWereAcceptedOnTrialComeBackWithTheSizesThatTheyWereGi
   EXPECT_EQ(results(), before);
 }
 
+TEST_F(WeakSaves, AnExportIsToldToWaitFromTheLossOfOutputUntilThatIsBack) {
+  finish_and_lose_records(200, Step(100));
+  world_.run_until([&] { return warnings().find("cannot be made whole") != std::string::npos; },
+                   30);
+  while (protection() < 0) {
+    const Reply reply = world_.ask("hold", job_);
+    ASSERT_TRUE(reply.status == 503 || protection() >= 0) << world_.now;
+    ASSERT_LT(world_.now, 300);
+  }
+  expect_whole();
+}
+
 TEST_F(WeakSaves, AJobRunsOnWhileItsLostOutputIsMadeAgain) {
   save_alone(with_output(kEndless));
   lose_copies(DatasetKind::records, Step(70));

@@ -17,6 +17,7 @@ constexpr double kShareAwaited = 0.5;
 // 10 s after a loss.
 constexpr double kLeastWaitForSaveSeconds = 15;
 constexpr double kLeastWaitForOutputSeconds = 30;
+constexpr double kStartSeconds = 5;  // for a rebuild to get workers that are free
 
 using Datasets = std::vector<const Dataset*>;
 
@@ -190,8 +191,12 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
     end_attempt(cluster, *rebuild, "what it was to make has been given up");
   }
   loss.can_be_rebuilt = obstacle == nullptr || (rebuild != nullptr && rebuild->run);
+  // An export does not wait long for machines or for free workers, while it could have the last
+  // save.
+  const bool is_imminent = cluster.now - *loss.since < kLeastWaitForOutputSeconds + kStartSeconds;
   loss.holds_up_exports =
-      rebuild != nullptr && loss.can_be_rebuilt && (lacks_save || is_restarting(*rebuild));
+      loss.can_be_rebuilt &&
+      (is_imminent || (rebuild != nullptr && (lacks_save || is_restarting(*rebuild))));
   loss.warning = warning_of(cluster, job, rebuild, *lost->back(), obstacle);
   show_if_stranded(cluster, job,
                    lacks_save && !loss.can_be_rebuilt &&
