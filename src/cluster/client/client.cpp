@@ -173,7 +173,7 @@ std::string Client::send(const HttpRequest& request) {
 
     const double waited = monotonic_seconds() - start;
     if (tries >= count && waited >= (ever_heard_ ? patience_ : std::min(patience_, kDownSeconds))) {
-      if (!postponement.empty()) throw Unreachable(postponement);
+      if (!postponement.empty()) throw Postponed(postponement);
       const std::string why =
           fmt::format("{} ({})",
                       heard ? "the cluster has no leader, which needs a quorum of coordinators"

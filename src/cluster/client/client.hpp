@@ -22,6 +22,11 @@ struct Unanswered : Unreachable {
   using Unreachable::Unreachable;
 };
 
+// The leader answers, but has asked for the request again later. The message says why.
+struct Postponed : Unreachable {
+  using Unreachable::Unreachable;
+};
+
 // The leader's records are older than some worker has seen, and it waits for an administrator.
 struct Behind : Unreachable {
   using Unreachable::Unreachable;

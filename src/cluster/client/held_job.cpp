@@ -28,13 +28,19 @@ Json request_for(const std::optional<Part>& part, HeldFor purpose, Try turn) {
 }
 
 // A part that is too late for one transfer may only be the first to arrive of the next.
+// Lost data is awaited for as long as the leader is rebuilding it.
 Json first_hold(const Client& model, const std::string& job, const Json& request) {
   Client client = model.another();
-  for (const double began = monotonic_seconds();; std::this_thread::sleep_for(kGatheringPause)) {
+  bool has_waited = false;
+  for (double began = monotonic_seconds();; std::this_thread::sleep_for(kGatheringPause)) {
     try {
       return client.post(job_path(job) + "/hold", request);
     } catch (const Refused&) {
       if (monotonic_seconds() - began > kGatheringSeconds) throw;
+    } catch (const Postponed& rebuild) {
+      if (!std::exchange(has_waited, true))
+        client.announce(fmt::format("Waiting: {}", rebuild.what()));
+      began = monotonic_seconds();
     }
   }
 }

@@ -185,7 +185,7 @@ struct Loss {
   std::optional<double> since;
   std::optional<double> of_last_save_since;  // only while no attempt is stepping on from that
   bool can_be_rebuilt = false;               // some of it, by the workers that are healthy
-  bool holds_up_exports = false;
+  bool is_worth_waiting_for = false;         // its rebuild is under way, or is about to be
   std::string warning;
 };
 

@@ -117,6 +117,17 @@ TEST_F(WeakSaves, AnExportIsToldToWaitFromTheLossOfOutputUntilThatIsBack) {
   expect_whole();
 }
 
+TEST_F(WeakSaves, APauseWaitsForTheRebuildAndThenSavesTheStepsThatWereShown) {
+  save_alone();
+  world_.run_until([&] { return world_.seen[job_].step == saved() + 5; }, 10);
+  swap_own_disk_for_others();
+  await_rebuild();
+  world_.ask("pause", job_);
+  world_.run_until([&] { return status()["pausing"] == false; }, 100);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_EQ(status()["saved_step"], status()["step"]);
+}
+
 TEST_F(WeakSaves, AJobRunsOnWhileItsLostOutputIsMadeAgain) {
   save_alone(with_output(kEndless));
   lose_copies(DatasetKind::records, Step(70));

@@ -93,6 +93,18 @@ TEST_F(WeakSaves, ATrialGetsPastSnapshotsThatWereNeverCommittedAndIsRepeatedToKe
   EXPECT_EQ(status()["breaks"], Json::array());
 }
 
+TEST_F(WeakSaves, ASavedJobThatIsResizedBeyondTheWorkersOfItsBuildTakesAnother) {
+  start();
+  pause();
+  give_others_a_new_build();
+  start_others();
+  world_.run_for(15);
+  ASSERT_EQ(world_.ask("resize", job_, {{"workers", 2}, {"min_workers", 2}}).status, 200);
+  world_.ask("resume", job_);
+  await_a_new_save(30);
+  EXPECT_EQ(status()["build"], "b");
+}
+
 class ShownOnTwoOfFour : public WeakSavesEitherWay {
  protected:
   // Leaves every worker stopped. Returns the layout of the unsaved steps.

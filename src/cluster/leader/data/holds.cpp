@@ -64,7 +64,7 @@ class Holding {
                                     : fmt::format("{}-{}", cluster_.term, ++cluster_.serial);
     if (part_ && part_->has_ended(ending))
       throw BadInput("this request has made a hold already, which has been released since");
-    if (job_.loss.holds_up_exports)
+    if (job_.loss.is_worth_waiting_for)
       throw Rejection(503, fmt::format("job {}: {}", job_.id, job_.loss.warning));
     require_nothing_lost(cluster_, job_);
     const Json records = is_set("pack") ? records_to_pack(job_) : Json();

@@ -112,6 +112,10 @@ bool restart(Round& round, Job& job) {
 void catch_up_to_pause(Round& round, Job& job) {
   Cluster& cluster = round.cluster;
   if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
+  if (job.loss.of_last_save_since && job.loss.is_worth_waiting_for) {
+    job.stopped_at = cluster.now;  // its brief wait for workers begins once the save is back
+    return;
+  }
   if (can_begin(round, job) ? restart(round, job) : is_restarting(job)) return;
   pause_at_once(cluster, job);
 }

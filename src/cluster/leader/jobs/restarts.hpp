@@ -15,7 +15,8 @@ bool can_begin(Round& round, Job& job);
 // false if it must queue.
 bool restart(Round& round, Job& job);
 
-// It waits for machines no longer than any job that has lost one, and never in the queue.
+// It waits for machines no longer than any job that has lost one, and never in the queue. It
+// does wait for a rebuild of its save.
 void catch_up_to_pause(Round& round, Job& job);
 
 }  // namespace millrace::leader

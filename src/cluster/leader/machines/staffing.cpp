@@ -30,7 +30,7 @@ Arithmetic chosen_arithmetic(const Cluster& cluster, const Job& job) {
   const bool is_saved = job.log.end() == job.progress().saved();
   for (const auto& [kind, count] : kinds)
     if (job.next.attempt && kind == job.next.attempt->arithmetic &&
-        count >= (is_saved ? job.next.attempt->layout.ranks() : job.spec().fewest))
+        count >= std::max(is_saved ? job.next.attempt->layout.ranks() : 0, job.spec().fewest))
       return kind;
   return kinds.empty() ? Arithmetic{} : kinds.front().first;
 }

@@ -191,12 +191,13 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
     end_attempt(cluster, *rebuild, "what it was to make has been given up");
   }
   loss.can_be_rebuilt = obstacle == nullptr || (rebuild != nullptr && rebuild->run);
-  // An export does not wait long for machines or for free workers, while it could have the last
-  // save.
+  // Nobody waits long for machines, nor for free workers while the last save can be had.
   const bool is_imminent = cluster.now - *loss.since < kLeastWaitForOutputSeconds + kStartSeconds;
-  loss.holds_up_exports =
-      loss.can_be_rebuilt &&
-      (is_imminent || (rebuild != nullptr && (lacks_save || is_restarting(*rebuild))));
+  const bool is_under_way =
+      rebuild != nullptr &&
+      (is_restarting(*rebuild) ||
+       (lacks_save && rebuild->capacity > 0 && rebuild->progress().state == JobState::queued));
+  loss.is_worth_waiting_for = loss.can_be_rebuilt && (is_imminent || is_under_way);
   loss.warning = warning_of(cluster, job, rebuild, *lost->back(), obstacle);
   show_if_stranded(cluster, job,
                    lacks_save && !loss.can_be_rebuilt &&
