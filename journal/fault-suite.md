@@ -292,3 +292,51 @@ Seed 9116 of a later campaign (13 workers in three racks) lost a committed save.
 three was in that rack and owned a shard. A full worker is left off the list of nodes that take fragments, and that list was also where `place_shards` found the
 owner's rack. So the owner seemed to have none, and three of its ten holders were its own rack's, where two is the most that the code survives. Repair would have moved one, but
 the rack went first. The same held for an owner that was drained, or had failed as a holder. The owners' racks are now passed in beside the list.
+
+## The runs for 0.4.0
+
+A model that wrote none of the code added four faults, and one check: that only a machine with a flipped bit gets a strike.
+All runs shared seven cores, on a machine with a load average of 100 to 220, so their times mean little.
+
+| New fault | Why it can fail | Seen to fail |
+| --- | --- | --- |
+| `bit_flips_in_a_solver` | Bits flip until a machine gets a strike, and every job must keep its bits | On 0.3.0: no strike, and rows and files that differ |
+| `files_are_purged` | 15 s after three workers lose their files, three more disks go | On 0.3.0: saves are lost |
+| `ephemeral_workers_get_notice` | Five to eight disks go once their workers have exited, and then three more | Without `--ephemeral`: saves are lost |
+| `weak_saves_are_lost` | The only disks with a job's latest saves go | Below |
+
+The load's jobs save so often that they would hide an unnoticed purge. So that fault and the notice also keep an uploaded field at rest.
+Most flips land in numbers that are never read again: one in eight got a strike.
+
+| Campaign | Rounds | Faults | Wrong answers or lost data | Other promises |
+| --- | --- | --- | --- | --- |
+| Long, seeds 8101 and 8102, before rebuilds | 2 | 20 | None | Kept |
+| Flips, purges and notices, 8201 and 8202, before rebuilds | 2 | 10 | None | Kept |
+| Lost weak saves, 8301 and 8302 | 2 | 8 | None, in 64 datasets that were made again | `commands_fail_only_during_faults`, five times |
+| Study, 8401 | 1 | 8 | None | Kept |
+| Storage, 8501 | 1 | 6 | None | Kept |
+| Unsaved, 8601 | 1 | 2 | None | Kept |
+
+Of those five failures, three were exports that did not wait for a rebuild: two before it had begun, and one that gave up after 15 s of it.
+The others were a `pause` that asked for machines, when only a rebuild was awaited.
+
+`weak_saves_are_lost` is not among the fixed rounds of `test_faults.py`, because it failed its one run there, and the cause is open. An export
+was waiting within a field for eight holders that were down. It gave up when another came back empty, as those eight were returning
+(`interrupted_exports_wait_and_leave_whole_files`). Run it with `--only weak_saves_are_lost --recipes frequent,records,elastic`.
+
+Seed 8501 first lost a save, and the suite was at fault. `sick_disk.c` took the first `/storage/` in a path for the worker's, and the campaign's
+own folder had that name. So no disk died, and six sound ones were wiped. It now takes the last.
+
+### Random stories about fallbacks and rebuilds
+
+These were throwaway scripts on real clusters. None found a wrong bit, lost data or a halted job.
+
+| Stories | Count | Checked by |
+| --- | --- | --- |
+| Workers go off and return, disks fill, and jobs are branched, with nine shapes of racks to draw from | 25 | The files alone, twice a second: any three disks or any rack could go. On 0.3.0 one of three such stories failed |
+| Weak saves and output are wiped or purged after random orders, and more orders and crashes come during the rebuild | 67 | Every dataset of an export before and after, the rows, and what is left on the disks. At least 12 also had an undisturbed twin |
+| A long rebuild meets drains, notices, freezes, full disks and changes of leader | 12 | The same files, no failed try, and no strike for a sound machine |
+| A rebuild crosses a break, a trial or an upgrade from 0.3.0, or meets `delete` or `archive` | 9 | The same results, or nothing left |
+| Random orders to a job whose save no build can make again, until one returns | 18 | The same field. One job then waited for ever, as below |
+
+That job had been resized from one worker to two, and only one worker had its arithmetic. It did not take the five that had another.

@@ -74,13 +74,18 @@ class Arrivals:
                 raise Stuck(f"after {self.cluster.note}, one pack made jobs {job} and {other}")
         return job
 
-    def test_the_claim_and_pack(self, job: str) -> None:
-        """`pack` reads every shard, and checks it against its checksum."""
+    def put_to_rest(self, job: str) -> str:
+        """Gives it back once it is cancelled, and `status` claims its full protection."""
         self._command("cancel", job)
         self.cluster.until(
             lambda: self.cluster.is_whole() and self._losses_survived(job) == 3,
             f"job {job} did not get its full protection",
         )
+        return job
+
+    def test_the_claim_and_pack(self, job: str) -> None:
+        """`pack` reads every shard, and checks it against its checksum."""
+        self.put_to_rest(job)
         self._lose_disks(3)
         shutil.rmtree(self.pack, ignore_errors=True)
         for part in "1/2", "2/2":

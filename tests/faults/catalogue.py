@@ -6,7 +6,6 @@ on who leads and who computes at that moment.
 
 import contextlib
 import shutil
-import signal
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -215,6 +214,53 @@ def saves_are_damaged(cluster: Injector) -> None:
         pass
 
 
+@fault(1, loses_data=True)
+def files_are_purged(cluster: Injector) -> None:
+    """Nothing reads a cancelled job's start, so its workers must miss those files by themselves."""
+    arrivals = Arrivals(cluster)
+    job = arrivals.put_to_rest(arrivals.upload())
+    with cluster.logged("other", victims := cluster.busy(3)):
+        for path in (path for victim in victims for path in victim.find("storage/*-*-*/*")):
+            path.unlink(missing_ok=True)
+        time.sleep(15)  # far less than the background check takes
+    arrivals.test_the_claim_and_pack(job)
+
+
+@fault(1, loses_data=True)
+def ephemeral_workers_get_notice(cluster: Injector) -> None:
+    """More go at once than a save survives."""
+    arrivals = Arrivals(cluster)
+    job = arrivals.upload()
+    with cluster.crashed(going := cluster.busy(cluster.chance.randint(5, 8))):
+        cluster.hosts.start(going, "--ephemeral")
+    arrivals.put_to_rest(job)
+    cluster.until(cluster.is_stepping, "jobs did not run again")
+    cluster.stop_in_order(going)
+    with cluster.crashed(going, wipe=True):
+        cluster.sleep(0, 5)
+    arrivals.test_the_claim_and_pack(job)
+
+
+@fault(3)
+def bit_flips_in_a_solver(cluster: Injector) -> None:
+    """A flip in a number that is never read again does nothing, so they come until one is found."""
+    flipped: set[str] = set()
+
+    def blamed() -> set[str]:
+        return flipped & {node["name"] for node in cluster.ask("nodes") if node.get("strikes")}
+
+    def is_found() -> bool:
+        cluster.await_running()
+        flipped.add(cluster.flip_a_resting_bit().name)
+        cluster.sleep(3, 4)
+        return bool(blamed())
+
+    # One flip in eight is found, and this is time for a hundred.
+    cluster.until(is_found, "no machine got a strike for its flipped bits", 600)
+    for name in flipped:
+        cluster.order("drain", name, "--undo")
+
+
 @fault(2, loses_data=True)
 def coordinator_is_damaged(cluster: Injector) -> None:
     (victim,) = cluster.some(cluster.hosts.coordinators)
@@ -248,6 +294,25 @@ def workers_dwindle(cluster: Injector) -> None:
 def no_spare_is_left(cluster: Injector) -> None:
     with cluster.crashed(cluster.some(cluster.hosts.workers, len(cluster.hosts.workers) - 3)):
         cluster.sleep(12, 18)
+
+
+@fault(2, loses_data=True)
+def weak_saves_are_lost(cluster: Injector) -> None:
+    """A job on three workers or fewer saves while all others are off. Then it loses those disks."""
+    job = cluster.await_running(most_workers=3)
+    team = [worker for worker in cluster.hosts.workers if worker.name in job["nodes"]]
+
+    def has_saved_or_stopped() -> bool:
+        status = cluster.ask("status", job["job"])
+        if not status or status["state"] != "running":
+            return True
+        return bool(status["protection"] and 0 <= status["protection"]["workers"] < 3)
+
+    with cluster.crashed([worker for worker in cluster.hosts.workers if worker not in team]):
+        cluster.sleep(12, 16)  # for the first 10 s, a routine save that is weaker is dropped
+        cluster.until(has_saved_or_stopped, f"job {job['job']} made no weak save")
+        with cluster.crashed(team, wipe=True):
+            cluster.sleep(0, 3)
 
 
 @fault(2, isolated=True)
@@ -536,11 +601,7 @@ def job_must_shrink_far_from_its_save(cluster: Injector) -> None:
 @fault(1, unsaved=True)
 def workers_are_stopped_and_upgraded(cluster: Injector) -> None:
     def strike(_: Status) -> None:
-        workers = cluster.hosts.workers
-        with cluster.logged("other", workers):
-            for worker in workers:
-                worker.signal(signal.SIGTERM)
-            cluster.until(lambda: not any(any(w.members()) for w in workers), "workers did not end")
+        cluster.stop_in_order(workers := cluster.hosts.workers)
         with cluster.crashed(workers):
             cluster.hosts.upgrade()
 

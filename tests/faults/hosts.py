@@ -72,12 +72,14 @@ class Node:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self.process.pid, number)
 
+    def children(self) -> list[int]:
+        """A worker's solver, or a coordinator's etcd."""
+        return [member for member in self.members() if self.process and member != self.process.pid]
+
     def kill_children(self) -> None:
-        """Kills a worker's solver, or a coordinator's etcd."""
-        for member in list(self.members()):
-            if self.process and member != self.process.pid:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(member, signal.SIGKILL)
+        for child in self.children():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(child, signal.SIGKILL)
 
     def find(self, pattern: str) -> list[Path]:
         """Unlike Path.glob, this allows the node to remove folders meanwhile."""
@@ -123,12 +125,12 @@ class Hosts:
             size = "256m" if node.role == "worker" else "640m"
             run("mount", "-t", "tmpfs", "-o", f"size={size}", node.name, node.data)
 
-    def start(self, nodes: Iterable[Node]) -> None:
+    def start(self, nodes: Iterable[Node], *options: str) -> None:
         for node in nodes:
             if node.process:
                 continue
             line = [*node.enter, self.binary, node.role, "--cluster", self.cluster]
-            line += ["--data", node.data, "--name", node.name]
+            line += ["--data", node.data, "--name", node.name, *options]
             if node.role == "worker":
                 line += ["--rack", node.rack, "--host", node.address, "--threads", "1"]
             with (self.folder / "logs" / f"{node.name}.log").open("a") as log:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import random
 import re
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from hosts import SLOW_LINK, WORKER_LINK, Hosts, Node
+from memory import flip_a_number
 from network import run
 from load import ENDED, Load
 from promises import NOTICE_SECONDS
@@ -77,13 +79,13 @@ class Injector:
         team = running[-1]["nodes"] if running else []
         return self.some([w for w in self.hosts.workers if w.name in team] or self.busy())
 
-    def await_running(self, unsaved_steps: int = 0) -> Status:
+    def await_running(self, unsaved_steps: int = 0, most_workers: float = math.inf) -> Status:
         """Gives the status of a running job that has shown more steps than that since its save."""
         found: Status = {}
 
         def probe() -> bool:
             for status in [seen.copy() for seen in list(self.load.statuses.values())]:
-                if status.get("state") == "running" and status["nodes"]:
+                if status.get("state") == "running" and 0 < len(status["nodes"]) <= most_workers:
                     if status["step"] - status["saved_step"] > unsaved_steps:
                         found.update(status)
             return bool(found)
@@ -244,6 +246,23 @@ class Injector:
                 for offset in range(place % 8192, size, 8192):
                     (byte,) = os.pread(file.fileno(), 1, offset)
                     os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+
+    def flip_a_resting_bit(self) -> Node:
+        """Gives the victim. Its peers are frozen first, so that it is waiting for them."""
+        victim, *peers = self.busy(4)
+        with self.frozen(peers):
+            time.sleep(0.3)
+            with self.logged("flip", [victim]), self.frozen([victim]):
+                for solver in victim.children():
+                    with contextlib.suppress(OSError):  # it was ending
+                        flip_a_number(solver, self.chance)
+        return victim
+
+    def stop_in_order(self, workers: list[Node]) -> None:
+        with self.logged("other", workers):
+            for worker in workers:
+                worker.signal(signal.SIGTERM)
+            self.until(lambda: not any(any(w.members()) for w in workers), "workers did not end")
 
     def catch_a_save(self) -> Node:
         """Gives a worker that has just begun a save, or any busy one if none comes soon."""

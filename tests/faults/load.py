@@ -208,7 +208,10 @@ class Load:
             if turn % 5 == 0 and (nodes := coordinator.get("/v1/nodes")):
                 workers = {n["name"]: n["state"] for n in nodes if n["role"] == "worker"}
                 racks = {node["name"]: node["rack"] for node in nodes if node["rack"]}
-                self.recorder.write("nodes", begin, via=name, workers=workers, racks=racks)
+                blamed = [node["name"] for node in nodes if node.get("strikes")]
+                self.recorder.write(
+                    "nodes", begin, via=name, workers=workers, racks=racks, blamed=blamed
+                )
 
     def _measure_lag(self) -> None:
         """Leaves evidence of when this machine itself was too busy to keep time."""

@@ -338,6 +338,13 @@ def a_job_goes_on_or_says_why_not(history: History, notice: float = NOTICE_SECON
                 yield f"{label}, though it could have had {', '.join(sorted(sound))}"
 
 
+def only_faulty_machines_get_strikes(history: History) -> Findings:
+    for listing in history.events["nodes"]:
+        flips = (f for f in history.faults if f.kind == "flip" and f.start <= listing["end"])
+        for name in set(listing.get("blamed", [])).difference(*(flip.nodes for flip in flips)):
+            yield f"{name} got a strike, though it had given no wrong bit"
+
+
 def every_job_finishes(history: History) -> Findings:
     if not history.jobs or not history.events["finish"]:
         yield "the record has no job, or no end"
@@ -372,5 +379,6 @@ CHECKS: tuple[Callable[[History], Findings], ...] = (
     submissions_run_exactly_once,
     nothing_is_shown_without_a_quorum,
     a_job_goes_on_or_says_why_not,
+    only_faulty_machines_get_strikes,
     every_job_finishes,
 )

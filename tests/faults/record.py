@@ -22,6 +22,7 @@ FAULT_KINDS = {
     "silence": "the nodes lose power, are destroyed or are cut off from all others",
     "pause": "the nodes are frozen, and wake at the end",
     "solver": "the workers' solver processes are killed",
+    "flip": "a bit of the workers' memory is changed",
     "slow": "the nodes or their links are slow, and lose nothing",
     "full": "the nodes' disks are full",
     "other": "anything else on these nodes: a partial partition, a damaged file",

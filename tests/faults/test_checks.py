@@ -19,6 +19,10 @@ def shortage_seen(story):
     story.more.append(event("nodes", 431, via="c1", workers=workers))
 
 
+def strike_seen(story):
+    story.more.append(event("nodes", 30, workers={"w1": "idle"}, blamed=["w1"]))
+
+
 def token_tried(story, code, *later):
     for at, verb in enumerate(["add", *later], 30):
         story.order(at, "user", verb, "ada")
@@ -127,6 +131,11 @@ DOCTORINGS = {
         lambda s: stands_still(s, ["w2", "w3"], []),
         lambda s: stands_still(s, ["w2"], ["the disk is full"]),
     ],
+    "only_faulty_machines_get_strikes": [
+        lambda s: strike_seen(s),
+        lambda s: (strike_seen(s), s.befall(20, 21, "flip", "w2")),
+        lambda s: (strike_seen(s), s.befall(40, 41, "flip", "w1")),
+    ],
     "every_job_finishes": [
         lambda s: s.statuses[-1].update(state="failed"),
         lambda s: s.exports[-1].update(exit=1),
@@ -227,6 +236,13 @@ def test_a_sound_change_of_layout_and_a_due_refusal_pass():
 def test_a_job_may_wait_for_room_that_no_machine_has_if_it_says_so():
     story = Story()
     stands_still(story, ["w2", "w3"], ["the disk is full"])
+    assert findings(story) == {}
+
+
+def test_a_machine_that_erred_may_get_a_strike():
+    story = Story()
+    story.befall(20, 21, "flip", "w1")
+    strike_seen(story)
     assert findings(story) == {}
 
 

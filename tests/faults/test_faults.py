@@ -29,6 +29,8 @@ STORAGE = [
     "disks_die_under_living_workers copies_are_damaged_on_a_full_disk",
     "disks_turn_read_only pairs_of_workers_are_cut",
     "disk_hangs",
+    "bit_flips_in_a_solver",
+    "files_are_purged ephemeral_workers_get_notice",
 ]
 STUDIES = [
     "worker_crashes certificates_are_renewed drained_workers_are_turned_off leader_crashes"

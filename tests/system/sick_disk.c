@@ -13,7 +13,9 @@ static int suffers(int descriptor, const char* fault) {
   char name[32], path[PATH_MAX + 32] = {0};
   const int before = errno;
   snprintf(name, sizeof name, "/proc/self/fd/%d", descriptor);
-  char* const storage = readlink(name, path, PATH_MAX) > 0 ? strstr(path, "/storage/") : NULL;
+  char* storage = NULL;  // the last, since a folder above the worker's may have that name too
+  if (readlink(name, path, PATH_MAX) > 0)
+    for (char* found = path; (found = strstr(found, "/storage/")) != NULL; ++found) storage = found;
   if (storage != NULL) strcpy(storage + 1, fault);
   const int found = storage != NULL && access(path, F_OK) == 0;
   errno = before;
