@@ -318,7 +318,8 @@ Most flips land in numbers that are never read again: one in eight got a strike.
 | Unsaved, 8601 | 1 | 2 | None | Kept |
 
 Of those five failures, three were exports that did not wait for a rebuild: two before it had begun, and one that gave up after 15 s of it.
-The others were a `pause` that asked for machines, when only a rebuild was awaited.
+The others were a `pause` that asked for machines, when only a rebuild was awaited. "Wait for a rebuild in export, archive, pack and pause"
+mended both. The same seeds, with three of the four faults each, then kept every promise.
 
 `weak_saves_are_lost` is not among the fixed rounds of `test_faults.py`, because it failed its one run there, and the cause is open. An export
 was waiting within a field for eight holders that were down. It gave up when another came back empty, as those eight were returning
@@ -340,3 +341,4 @@ These were throwaway scripts on real clusters. None found a wrong bit, lost data
 | Random orders to a job whose save no build can make again, until one returns | 18 | The same field. One job then waited for ever, as below |
 
 That job had been resized from one worker to two, and only one worker had its arithmetic. It did not take the five that had another.
+The same commit mended that.
