@@ -16,6 +16,11 @@ struct Unreadable : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Some machine with a copy of that shard did not answer, so it may be readable later.
+struct HoldersSilent : Unreadable {
+  using Unreadable::Unreadable;
+};
+
 // Checks everything that it reads, falls back from an owner to the fragments, and writes nothing.
 // Its memory does not grow with the dataset. For one thread.
 class DatasetReader : public ArraySource {

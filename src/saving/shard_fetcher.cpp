@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::inline saving::storage {
 namespace {
@@ -279,8 +280,11 @@ void ShardFetcher::give_up(const Batch& batch, const Placement& placement) const
     explain(placement.holders[i], batch.whole.fragment_copy(placement.data_fragments, i));
   if (batch.has_failed_a_check)
     reasons.emplace_back("what the other fragments give fails the shard's checksum");
-  fail<Unreadable>("too few sound copies of {} can be reached ({})", batch.whole.name(),
-                   fmt::join(reasons, "; "));
+  const std::string why = fmt::format("too few sound copies of {} can be reached ({})",
+                                      batch.whole.name(), fmt::join(reasons, "; "));
+  if (std::ranges::any_of(nodes_of(placement), [&](auto& node) { return silent_.contains(node); }))
+    throw HoldersSilent(why);
+  throw Unreadable(why);
 }
 
 }  // namespace millrace::inline saving::storage

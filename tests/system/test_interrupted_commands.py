@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -78,6 +79,25 @@ def test_an_export_waits_for_machines_that_are_down(cluster, job, relay, tmp_pat
             stderr=subprocess.PIPE) as export:
         assert "out of reach" in export.stderr.readline()
         assert export.stderr.readline().startswith("Waiting: ")
+        cluster.up()
+        assert export.wait() == 0, export.stderr.read()
+    assert files_in(tmp_path / "out") == calm
+
+
+def test_an_export_waits_for_them_though_another_has_lost_its_copies(cluster, job, relay, tmp_path):
+    calm = files_in(cluster.export(job, tmp_path / "calm"))
+    emptied, *others = cluster.nodes(role="worker")
+
+    def leave_no_copy_in_reach():
+        for node in others:
+            cluster.kill(node)
+        for shard in list(Path(emptied["data_dir"]).rglob("*.shard")):
+            shard.unlink()
+
+    with relay(at_read(12, leave_no_copy_in_reach)) as user, background(
+            "export", job, "--out", tmp_path / "out", "--cluster", user.folder,
+            stderr=subprocess.PIPE) as export:
+        assert any(line.startswith("Waiting: ") and "is missing" in line for line in export.stderr)
         cluster.up()
         assert export.wait() == 0, export.stderr.read()
     assert files_in(tmp_path / "out") == calm

@@ -212,7 +212,8 @@ HttpResponse read_box(const Call& call) {
     if (std::ranges::any_of(unheard,
                             [&](auto& one) { return access.directory.contains(one.first); }))
       return json_response({{"error", error.what()}, {"postponed", true}}, 503);
-    if (reader.damage().empty()) return temporary_failure(error);
+    if (reader.damage().empty() || dynamic_cast<const HoldersSilent*>(&error) != nullptr)
+      return temporary_failure(error);
     throw;
   }
   report_damage();
