@@ -1,5 +1,6 @@
 // Seeded schedules of faults and commands. World and Store check the promises at every step; this
 // file checks what must hold once the faults are over.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <regex>
@@ -35,6 +36,8 @@ class Schedule {
     couriers_.emplace(world_);
     audit_.emplace(world_);
   }
+  // Otherwise workers list only their datasets, as those of 0.3.0 do.
+  void report_vanished_files() { reports_vanished_files_ = true; }
   Index claims() const { return audit_->claims(); }
   std::string story() const { return fmt::format("{}", fmt::join(world_.notes, "\n")); }
   Index handovers() const { return world_.machines.handovers; }
@@ -207,6 +210,11 @@ class Schedule {
       default:
         if (machine.disk.empty()) return;
         const DatasetId lost = machine.disk.begin()->dataset;
+        for (const CopyId& copy : machine.disk)
+          if (reports_vanished_files_ && copy.dataset == lost)
+            machine.losses.push_back({++losses_,
+                                      {lost, copy.rank},
+                                      {std::max<Index>(copy.data_fragments, 1), copy.fragment}});
         std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == lost; });
         if (world_.store.manifest(lost) == nullptr) hidden_losses_.emplace(lost, &machine);
     }
@@ -427,6 +435,8 @@ class Schedule {
   std::map<NodeName, std::set<CopyId>> old_disks_;
   std::multimap<DatasetId, const Machine*> hidden_losses_;
   std::size_t deleted_ = 0;
+  bool reports_vanished_files_ = false;
+  Index losses_ = 0;
   bool favours_takeovers_ = false;
   std::optional<Couriers> couriers_;
   std::optional<ProtectionAudit> audit_;
@@ -478,6 +488,25 @@ TEST(Schedule, AWeakShardIsReconsidered) {
   Schedule schedule(300636);
   schedule.favour_takeovers();
   EXPECT_NO_THROW(schedule.run());
+}
+
+// A worker loses all its files of a dataset, and a second later a repair sends it another, so that
+// its inventory never lacks the dataset.
+void hide_a_loss_behind_a_repair(bool is_reported) {
+  play_one<Schedule>(50425, [&](Schedule& schedule) {
+    schedule.favour_takeovers();
+    if (is_reported) schedule.report_vanished_files();
+    schedule.run();
+  });
+}
+
+TEST(Schedule, ALossThatARepairHidesFromTheInventoryIsMendedOnceReported) {
+  hide_a_loss_behind_a_repair(true);
+}
+
+// Expected to fail. A worker of 0.3.0 reports no file that vanishes.
+TEST(Schedule, KnownIssueOnAnOldWorkerItAwaitsTheBackgroundCheck) {
+  EXPECT_NONFATAL_FAILURE(hide_a_loss_behind_a_repair(false), "lacks a copy");
 }
 
 // In two, the steps alone take over 1,500 s, on machines that cannot be left. In the last, a job
