@@ -47,7 +47,7 @@ void ScalarSweep<Real>::solve(int stage, ImplicitSystem<Real> system, Patch patc
   system.older = older_of(stage).by_plane();
   system.next = levels_[stage + 1].by_plane();
   system.rows = tables_.weights[stage].implicit.data();
-  solve_implicit(system, centres_of(patch));
+  levels_[stage + 1].solve(system, centres_of(patch));
 }
 
 template <class Real>

@@ -1,10 +1,11 @@
 // One thread's scratch sheets.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "base/bit_sum.hpp"
-#include "kernels/flow/sheet.hpp"
+#include "kernels/flow/implicit.hpp"
 #include "physics/band.hpp"
 
 namespace millrace::inline stepping {
@@ -35,11 +36,11 @@ class SheetPool {
     used_ = std::min(kSlotValues<Real>, first_cell(pitch) + (rows + kMargin) * pitch);
   }
 
-  // Of the first `slots` from that one on, margins included.
-  BitSum<Real> bits_of(Sheet<Real> sheet, int slot, Index slots) const {
-    return bit_sum(sheet.slots[slot] - first_cell(pitch_), used_, slots, kSlotValues<Real>);
+  Index slots() const { return slots_; }
+  // Margins included.
+  BitSum<Real> bits_of(Sheet<Real> sheet, int slot) const {
+    return bit_sum(sheet.slots[slot] - first_cell(pitch_), used_);
   }
-  BitSum<Real> bits_of(Sheet<Real> sheet) const { return bits_of(sheet, 0, slots_); }
 
  private:
   Index first_cell(Index pitch) const {
@@ -57,11 +58,12 @@ class SheetPool {
 // The sheets of consecutive planes, which are added at the top and released from the bottom.
 //
 // Where many planes are joined, their sheets wait for each other, and can be a tenth of a solver's
-// memory. So a long queue *freezes* them: it sums their bits then, and again when it lets them go.
+// memory. So a long queue *freezes* them: it sums their bits then, and again after their last use.
+// Only *live* slots count, which are those that will be read again.
 template <class Real>
 class SheetQueue {
  public:
-  SheetQueue(SheetPool<Real>& pool, Index ny) : pool_(pool), sheets_(ny + 2) {}
+  SheetQueue(SheetPool<Real>& pool, Index ny) : pool_(pool), sheets_(ny + 2), states_(ny + 2) {}
 
   // Plane -1 and plane ny are the walls' ghosts.
   void restart_at(Index j) {
@@ -69,30 +71,47 @@ class SheetQueue {
     held_ = {j, j};
     frozen_end_ = j;
   }
-  Sheet<Real> add() { return sheets_[++held_.end] = pool_.take(); }
+  // Its first `slots` are live, or else all.
+  Sheet<Real> add(Index slots = kComponents) {
+    states_[++held_.end] = {.is_held = true};
+    std::fill_n(states_[held_.end].live.begin(), std::min(slots, pool_.slots()), true);
+    return sheets_[held_.end] = pool_.take();
+  }
+  // Out of turn. It does nothing if the sheet has been released.
+  void release(Index j) {
+    if (!std::exchange(states_[j + 1].is_held, false)) return;
+    set_live(j, false);
+    pool_.give_back((*this)[j]);
+  }
   void release_below(Index j) {
-    for (; held_.begin < std::min(j, held_.end); ++held_.begin) {
-      if (held_.begin < frozen_end_) balance_ -= pool_.bits_of((*this)[held_.begin]);
-      pool_.give_back((*this)[held_.begin]);
-    }
+    for (; held_.begin < std::min(j, held_.end); ++held_.begin) release(held_.begin);
   }
 
-  // After this, a sheet may be written only by way of `thaw_from` or `change`.
+  // After this, a live slot may be written only by way of `change` or `solve`.
   void freeze_if_long() {
-    if (held_.size() <= kMostUnfrozen) return;
-    for (frozen_end_ = std::max(frozen_end_, held_.begin); frozen_end_ < held_.end; ++frozen_end_)
-      balance_ += pool_.bits_of((*this)[frozen_end_]);
+    if (held_.size() > kMostUnfrozen) freeze();
   }
-  void thaw_from(Index j) {
-    while (frozen_end_ > std::max(j, held_.begin))
-      balance_ -= pool_.bits_of((*this)[--frozen_end_]);
+  void set_live(Index j, int slot, bool live) {
+    if (std::exchange(states_[j + 1].live[slot], live) == live || j >= frozen_end_) return;
+    const BitSum<Real> bits = pool_.bits_of((*this)[j], slot);
+    balance_ += live ? bits : -bits;
+  }
+  void set_live(Index j, bool live) {
+    for (int slot = 0; slot < pool_.slots(); ++slot) set_live(j, slot, live);
   }
   // `body` writes that slot of plane j.
   template <class Body>
   void change(Index j, int slot, const Body& body) {
-    if (j < frozen_end_) balance_ -= pool_.bits_of((*this)[j], slot, 1);
+    set_live(j, slot, false);
     body();
-    if (j < frozen_end_) balance_ += pool_.bits_of((*this)[j], slot, 1);
+    set_live(j, slot, true);
+  }
+  // Solves a system whose `next` is this queue.
+  void solve(const ImplicitSystem<Real>& system, Patch patch) {
+    const bool is_frozen = system.planes.begin < frozen_end_;
+    if (is_frozen) freeze();
+    const BitSum<Real> growth = solve_implicit(system, patch);
+    if (is_frozen) balance_ += growth;
   }
   // While the queue is empty: false if a frozen sheet has ever changed.
   bool is_sound() const { return balance_ == 0; }
@@ -113,12 +132,24 @@ class SheetQueue {
   // More than a sweep holds where planes are not joined, or only three at a time.
   static constexpr Index kMostUnfrozen = 7;
 
+  struct State {
+    bool is_held = false;
+    std::array<bool, kComponents> live{};
+  };
+
+  void freeze() {
+    for (frozen_end_ = std::max(frozen_end_, held_.begin); frozen_end_ < held_.end; ++frozen_end_)
+      for (int slot = 0; slot < kComponents; ++slot)
+        if (states_[frozen_end_ + 1].live[slot])
+          balance_ += pool_.bits_of((*this)[frozen_end_], slot);
+  }
+
   SheetPool<Real>& pool_;
   std::vector<Sheet<Real>> sheets_;
-  Range held_;
-  Index frozen_end_ = 0;  // the held sheets below this plane are frozen
-  BitSum<Real> balance_ =
-      0;  // the bits of all that were frozen, less those of all that were let go
+  std::vector<State> states_;
+  Range held_;                // but for those that were released out of turn
+  Index frozen_end_ = 0;      // the held sheets below this plane are frozen
+  BitSum<Real> balance_ = 0;  // the bits that the frozen live slots should have
 };
 
 }  // namespace millrace::inline stepping

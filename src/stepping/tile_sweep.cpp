@@ -44,7 +44,7 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
   for (Level& level : levels_) {
     level.sheets.restart_at(-1);
     level.finished = level.used = 0;
-    level.was_fast = false;
+    level.last_fast = kNoFace;
   }
   for (ScalarSweep<Real>& scalar : scalars_)
     for (int level = 0; level < kLevels; ++level) scalar.level(level).restart_at(-1);
@@ -134,7 +134,7 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
   if (stage == 0) {
     const std::array pressures{fields_->p, fields_->p_before};
     sheets.pressure = {in_memory(pressures, below), in_memory(pressures, j)};
-    sheets.guessed = pressure_.add();
+    sheets.guessed = pressure_.add(stages() - 1);
     for (int n = 0; n < stages(); ++n) sheets.guesses[n] = tables_.plan.stages[n].pressure;
   } else {
     const auto guess = [&](Index plane) {
@@ -158,6 +158,7 @@ bool TileSweep<Real>::try_stage(int stage) {
 
   const MomentumSheets<Real> sheets = begin_plane(stage, j);
   advance_momentum(sheets, weights.momentum[j], patch);
+  if (stage > 0 && j > 0) pressure_.set_live(j - 1, stage - 1, false);
   for (ScalarSweep<Real>& scalar : scalars_) scalar.advance(stage, tile_, j, sheets.now, patch);
   const double step = weights.task.stage.rate * weights.task.dt;
   if (tables_.equations.has_forces) add_terms(stage, j, patch);
@@ -176,12 +177,13 @@ bool TileSweep<Real>::try_stage(int stage) {
   const bool last = now.used == ny_;
   const bool fast = !last && flag_fast_cells(now.sheets[j + 1], weights.fastest_explicit_v[j + 1],
                                              patch, now.fast()[j + 1]);
-  const bool joined = std::exchange(now.was_fast, fast) || fast || tables_.joins(j + 1);
+  const bool joined = now.last_fast == j || fast || tables_.joins(j + 1);
+  if (fast) now.last_fast = j + 1;
   if (last) next.sheets.add();  // for the upper wall's ghosts
-  if (joined && !last) return true;
-  for_each_queue(stage + 1, [&](SheetQueue<Real>& results) {
-    results.thaw_from(next.finished > 0 ? next.finished : -1);
-  });
+  if (joined && !last) {
+    release_before_solve(stage, j - 1);
+    return true;
+  }
   if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
   for (Index plane = next.finished; plane <= j && weights.task.is_second(); ++plane) {
     measure_bends(stage, plane);
@@ -301,7 +303,7 @@ void TileSweep<Real>::solve_system(int stage, Range planes) {
                                     now.fast(),
                                     implicit_scratch_.data(),
                                     own_pivots_.data()};
-  solve_implicit(system, patch_of(stage + 1));
+  levels_[stage + 1].sheets.solve(system, patch_of(stage + 1));
   for (ScalarSweep<Real>& scalar : scalars_) scalar.solve(stage, system, patch_of(stage + 1));
 }
 
@@ -316,11 +318,19 @@ template <class Real>
 void TileSweep<Real>::fill_ghosts(int level, const Wall& wall, bool before_solve) {
   const SheetQueue<Real>& sheets = levels_[level].sheets;
   const Patch patch = patch_of(level);
+  for_each_queue(level, [&](SheetQueue<Real>& queue) { queue.set_live(wall.beyond, false); });
   for (int c = 0; c < kComponents; ++c)
     mirror_slot(sheets[wall.beyond].line(c, 0), before_solve ? 0 : wall.ghosts[c].mirror,
                 sheets[wall.inside].line(c, 0), patch);
   for (ScalarSweep<Real>& scalar : scalars_) scalar.fill_ghosts(level, wall, before_solve, patch);
+  add_wall_patterns(level, wall);
+  for_each_queue(level, [&](SheetQueue<Real>& queue) { queue.set_live(wall.beyond, true); });
+}
 
+template <class Real>
+void TileSweep<Real>::add_wall_patterns(int level, const Wall& wall) {
+  const SheetQueue<Real>& sheets = levels_[level].sheets;
+  const Patch patch = patch_of(level);
   const WallConditions& conditions = tables_.walls[level - 1];
   if (!conditions.has_patterns()) return;
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
@@ -409,6 +419,17 @@ void TileSweep<Real>::release_sheets() {
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
   for_each_queue([](SheetQueue<Real>& sheets) { sheets.freeze_if_long(); });
   if (stages() <= 1) check_inputs_below(levels_[stages()].used - 1);
+}
+
+// For a plane j that the stage's explicit part has just read for the last time. The solve reads its
+// inputs only within two planes of a fast face. So the last stage can let the others go, and check
+// them, while they are in the cache.
+template <class Real>
+void TileSweep<Real>::release_before_solve(int stage, Index j) {
+  const bool has_bends = tables_.weights[stage].task.is_second();
+  if (stage + 1 < stages() || has_bends || levels_[stage].last_fast >= j - 2) return;
+  for (int level = std::max(stage - 1, 1); level <= stage; ++level)
+    for_each_queue(level, [&](SheetQueue<Real>& sheets) { sheets.release(j); });
 }
 
 template <class Real>

@@ -34,6 +34,8 @@ class TileSweep {
   void run(const SweepFields<Real>& fields, const Tile& tile);
 
  private:
+  static constexpr Index kNoFace = -8;  // too far below the wall to reach any sheet
+
   // The velocity that goes into a stage, or comes out of the last.
   struct Level {
     Level(SheetPool<Real>& pool, Index ny) : sheets(pool, ny), flags(ny + 2) {}
@@ -44,7 +46,7 @@ class TileSweep {
     Index finished = 0;  // planes below this are final; ny + 1 once the upper ghosts are
     Index used = 0;      // the stage that it goes into has been through the planes below this
     std::vector<CellFlags> flags;
-    bool was_fast = false;  // the last face that was flagged
+    Index last_fast = kNoFace;  // the highest face that has been flagged as fast
   };
 
   // Each does its work on one more plane, or returns false if that is not ready.
@@ -64,7 +66,9 @@ class TileSweep {
   void finish_planes(int level, Index end);
   // Before the implicit solve, they lack the part that follows from the cells inside.
   void fill_ghosts(int level, const Wall& wall, bool before_solve);
+  void add_wall_patterns(int level, const Wall& wall);
   void release_sheets();
+  void release_before_solve(int stage, Index j);
   // The queues of scratch sheets: those of one level, or all.
   template <class Body>
   void for_each_queue(int level, const Body& body);

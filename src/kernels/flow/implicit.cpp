@@ -50,6 +50,23 @@ HWY_FLATTEN bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch
   return any;
 }
 
+// Writes over values, and keeps count of how that changes the sum of their bits.
+template <class Real>
+class Overwriter {
+ public:
+  HWY_INLINE Overwriter() {}  // NOLINT(modernize-use-equals-default): that would have no target
+
+  HWY_INLINE void replace(Vector<Real> old, Vector<Real> value, Real* at) {
+    lost_.add(old);
+    gained_.add(value);
+    store(value, at);
+  }
+  HWY_INLINE BitSum<Real> growth() const { return gained_.total() - lost_.total(); }
+
+ private:
+  Bits<Real> lost_, gained_;
+};
+
 // The vertical lines through one row of a system. A line with an excess needs pivots of its own,
 // from there for as long as its cells stay joined. All others use the band's, or are left alone.
 template <class Real, bool kScalar>
@@ -58,8 +75,13 @@ class ImplicitLines {
   static constexpr int kSlots = kScalar ? 1 : kComponents;
 
  public:
-  HWY_INLINE ImplicitLines(const ImplicitSystem<Real>& system, Patch patch, Index row)
-      : s_(system), row_(row), pitch_(patch.pitch), shared_(bit_of<Real>(patch.pitch - 1)) {
+  HWY_INLINE ImplicitLines(const ImplicitSystem<Real>& system, Patch patch, Index row,
+                           Overwriter<Real>& writer)
+      : s_(system),
+        writer_(writer),
+        row_(row),
+        pitch_(patch.pitch),
+        shared_(bit_of<Real>(patch.pitch - 1)) {
     const bool gives_last = patch.cells.begin < 0 && row + 1 < patch.rows.end;
     const Index last = std::min(bit_of<Real>(patch.cells.end - 1), shared_ - (gives_last ? 1 : 0));
     every_ = (std::uint64_t{2} << last) - (std::uint64_t{1} << bit_of<Real>(patch.cells.begin));
@@ -122,7 +144,9 @@ class ImplicitLines {
       const BandRow& band = s_.rows[j][c].template band_in<Real>();
       Real* x = next(j, c, i);
       fetch(x + pitch_);
-      store(all(band.pivot) * multiply_add(all(band.lower), solved_below(j, c, i), load(x)), x);
+      const Vector<Real> r = load(x);
+      writer_.replace(r, all(band.pivot) * multiply_add(all(band.lower), solved_below(j, c, i), r),
+                      x);
     }
   }
 
@@ -134,7 +158,8 @@ class ImplicitLines {
       const ImplicitRow& row = s_.rows[j][c];
       Vector<Real> lower = all(row.band.lower);
       Vector<Real> upper = all(row.band.upper);
-      Vector<Real> r = load(next(j, c, i));
+      const Vector<Real> old = load(next(j, c, i));
+      Vector<Real> r = old;
       Vector<Real> own = all(row.band.own);
       if constexpr (kExcess) {
         const Cells<Real> now{{s_.now[j - 1], s_.now[j], s_.now[j + 1]}, row_, i};
@@ -170,7 +195,7 @@ class ImplicitLines {
                                           : all(0);
       const Vector<Real> pivot =
           all(1) / negated_multiply_add(lower, back_below, own + (lower + upper));
-      store(pivot * multiply_add(lower, solved_below(j, c, i), r), next(j, c, i));
+      writer_.replace(old, pivot * multiply_add(lower, solved_below(j, c, i), r), next(j, c, i));
       store(pivot * upper, back(j, c, i));
     }
   }
@@ -181,11 +206,13 @@ class ImplicitLines {
     for (int c = 0; c < kSlots; ++c) {
       const Vector<Real> weight =
           kOwn ? load(back(j, c, i)) : all(s_.rows[j][c].template band_in<Real>().back);
-      store(multiply_add(weight, load(next(j + 1, c, i)), load(next(j, c, i))), next(j, c, i));
+      const Vector<Real> old = load(next(j, c, i));
+      writer_.replace(old, multiply_add(weight, load(next(j + 1, c, i)), old), next(j, c, i));
     }
   }
 
   const ImplicitSystem<Real> s_;
+  Overwriter<Real>& writer_;
   const Index row_;
   const Index pitch_;
   const Index shared_;  // the bit of a row's last vector
@@ -193,14 +220,17 @@ class ImplicitLines {
 };
 
 template <class Real, bool kScalar>
-HWY_FLATTEN void solve_rows(const ImplicitSystem<Real>& system, Patch patch) {
+HWY_FLATTEN BitSum<Real> solve_rows(const ImplicitSystem<Real>& system, Patch patch) {
+  Overwriter<Real> writer;
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-    ImplicitLines<Real, kScalar>(system, patch, row).solve();
+    ImplicitLines<Real, kScalar>(system, patch, row, writer).solve();
+  return writer.growth();
 }
 
 template <class Real>
-void solve_implicit(const ImplicitSystem<Real>& system, Patch patch) {
-  (system.carrier != nullptr ? solve_rows<Real, true> : solve_rows<Real, false>)(system, patch);
+BitSum<Real> solve_implicit(const ImplicitSystem<Real>& system, Patch patch) {
+  return (system.carrier != nullptr ? solve_rows<Real, true> : solve_rows<Real, false>)(system,
+                                                                                        patch);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -226,8 +256,8 @@ bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch, CellFlags&
 MILLRACE_IN_BOTH_PRECISIONS(flag_fast_cells);
 
 template <class Real>
-void solve_implicit(const ImplicitSystem<Real>& system, Patch patch) {
-  MILLRACE_CHOSEN(solve_implicit<Real>)(system, patch);
+BitSum<Real> solve_implicit(const ImplicitSystem<Real>& system, Patch patch) {
+  return MILLRACE_CHOSEN(solve_implicit<Real>)(system, patch);
 }
 MILLRACE_IN_BOTH_PRECISIONS(solve_implicit);
 

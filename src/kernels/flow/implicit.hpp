@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/bit_sum.hpp"
 #include "kernels/flow/momentum.hpp"
 
 namespace millrace::inline kernels {
@@ -76,8 +77,9 @@ struct ImplicitSystem {
 template <class Real>
 inline constexpr Index kImplicitScratch = kVectorValues<Real>*(kLongestRow + 1) * kComponents;
 
-// Replaces r, in `next`, by the solution.
+// Replaces r, in `next`, by the solution. Returns the bits of all that it wrote, less those of all
+// that it wrote over.
 template <class Real>
-void solve_implicit(const ImplicitSystem<Real>& system, Patch patch);
+BitSum<Real> solve_implicit(const ImplicitSystem<Real>& system, Patch patch);
 
 }  // namespace millrace::inline kernels

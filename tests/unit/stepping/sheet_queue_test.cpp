@@ -25,6 +25,22 @@ class LongSheetQueue : public testing::Test {
     return queue_.is_sound();
   }
 
+  // All planes but the outer two, as one system of a band.
+  void solve() {
+    ImplicitRow row;
+    row.band_in_float = {.lower = 1, .upper = 1, .pivot = 0.4, .back = 0.4};
+    const std::vector<ImplicitRows> rows(kPlanes, {row, row, row});
+    const std::vector<CellFlags> fast(kPlanes);
+    std::vector<std::uint64_t> own_pivots(kPlanes);
+    queue_.solve(
+        {.planes = {1, kPlanes - 1},
+         .next = queue_.by_plane(),
+         .rows = rows.data(),
+         .fast = fast.data(),
+         .own_pivots = own_pivots.data()},
+        {with_margins({0, kRows}, kMargin - 1), with_margins({0, kCells}, kMargin - 1), 32});
+  }
+
   SheetPool<float> pool_{kPlanes};
   SheetQueue<float> queue_{pool_, kPlanes};
 };
@@ -41,17 +57,42 @@ TEST_F(LongSheetQueue, AFlipInTheLastCellOfItsMarginIsFound) {
 
 TEST_F(LongSheetQueue, WritesThatItIsToldOfAreNoFlips) {
   queue_.change(3, 1, [&] { queue_[3].line(1, 2)[3] *= 3; });
-  queue_.thaw_from(8);
+  queue_.set_live(9, false);
   queue_[9].line(0, 0)[0] = 5;
-  queue_.freeze_if_long();
+  queue_.set_live(9, true);
+  solve();
   EXPECT_TRUE(ends_sound());
 }
 
 TEST_F(LongSheetQueue, ALaterWriteDoesNotHideAFlip) {
   const FlippedBit flipped(queue_[3].line(1, 2)[3]);
   queue_.change(3, 1, [&] { queue_[3].line(1, 2)[3] = 0; });
-  queue_.thaw_from(0);
   EXPECT_FALSE(ends_sound());
+}
+
+TEST_F(LongSheetQueue, ASolveDoesNotHideAFlip) {
+  const FlippedBit flipped(queue_[3].line(1, 2)[3]);
+  solve();
+  EXPECT_FALSE(ends_sound());
+}
+
+TEST_F(LongSheetQueue, AFlipInTheSolutionIsFound) {
+  solve();
+  const FlippedBit flipped(queue_[3].line(1, 2)[3]);
+  EXPECT_FALSE(ends_sound());
+}
+
+TEST_F(LongSheetQueue, ASheetThatGoesOutOfTurnIsCheckedThen) {
+  const FlippedBit flipped(queue_[3].line(1, 2)[3]);
+  queue_.release(3);
+  EXPECT_FALSE(ends_sound());
+}
+
+TEST_F(LongSheetQueue, ASheetThatWentOutOfTurnIsFreeForOthers) {
+  queue_.release(3);
+  queue_.release(3);
+  pool_.take().line(1, 2)[3] = 0;
+  EXPECT_TRUE(ends_sound());
 }
 
 }  // namespace
