@@ -29,45 +29,39 @@ class SheetPool {
     free_.pop_back();
     return sheet;
   }
-  void give_back(Sheet<Real> sheet) { free_.push_back(sheet.slots[0] - first_cell(sheet.pitch)); }
-  // Of the sheets that are taken from now on, with so many rows of their own. None may be out.
-  void set_shape(Index pitch, Index rows) {
-    pitch_ = pitch;
-    used_ = std::min(kSlotValues<Real>, first_cell(pitch) + (rows + kMargin) * pitch);
+  void give_back(Sheet<Real> sheet) {
+    free_.push_back(sheet.slots[0] -
+                    (scratch_sheet(buffer_.data(), sheet.pitch).slots[0] - buffer_.data()));
   }
-
+  // Of the sheets that are taken from now on.
+  void set_pitch(Index pitch) { pitch_ = pitch; }
   Index slots() const { return slots_; }
-  // Margins included.
-  BitSum<Real> bits_of(Sheet<Real> sheet, int slot) const {
-    return bit_sum(sheet.slots[slot] - first_cell(pitch_), used_);
-  }
 
  private:
-  Index first_cell(Index pitch) const {
-    Real* const space = const_cast<Real*>(buffer_.data());
-    return scratch_sheet(space, pitch).slots[0] - space;
-  }
-
   BufferOf<Real> buffer_;
   Index slots_;
   std::vector<Real*> free_;
   Index pitch_ = 0;
-  Index used_ = 0;  // values of each slot
 };
 
 // The sheets of consecutive planes, which are added at the top and released from the bottom.
 //
 // Where many planes are joined, their sheets wait for each other, and can be a tenth of a solver's
 // memory. So a long queue *freezes* them: it sums their bits then, and again after their last use.
-// Only *live* slots count, which are those that will be read again.
+// Only *live* slots count, which are those that will be read again. Where a call takes KnownBits,
+// they are those of just the slots that it freezes or lets go, and save it from reading them.
 template <class Real>
 class SheetQueue {
  public:
   SheetQueue(SheetPool<Real>& pool, Index ny) : pool_(pool), sheets_(ny + 2), states_(ny + 2) {}
 
   // Plane -1 and plane ny are the walls' ghosts.
-  void restart_at(Index j) {
+  // The sheets will hold nothing of use outside that patch.
+  void restart_at(Index j, Patch patch) {
     release_below(held_.end);
+    constexpr Index kVector = kVectorValues<Real>;
+    places_ = {patch.place(patch.rows.begin, patch.cells.begin < 0 ? -kVector : 0),
+               patch.place(patch.rows.end - 1, round_up(patch.cells.end, kVector))};
     held_ = {j, j};
     frozen_end_ = j;
   }
@@ -78,9 +72,9 @@ class SheetQueue {
     return sheets_[held_.end] = pool_.take();
   }
   // Out of turn. It does nothing if the sheet has been released.
-  void release(Index j) {
+  void release(Index j, KnownBits<Real> known = {}) {
     if (!std::exchange(states_[j + 1].is_held, false)) return;
-    set_live(j, false);
+    if (j < frozen_end_) balance_ -= live_bits(j, known);
     pool_.give_back((*this)[j]);
   }
   void release_below(Index j) {
@@ -88,12 +82,13 @@ class SheetQueue {
   }
 
   // After this, a live slot may be written only by way of `change` or `solve`.
-  void freeze_if_long() {
-    if (held_.size() > kMostUnfrozen) freeze();
+  void freeze_if_long(KnownBits<Real> of_newest = {}) {
+    if (is_long()) freeze(of_newest);
   }
-  void set_live(Index j, int slot, bool live) {
+  bool is_long() const { return held_.size() > kMostUnfrozen; }
+  void set_live(Index j, int slot, bool live, KnownBits<Real> known = {}) {
     if (std::exchange(states_[j + 1].live[slot], live) == live || j >= frozen_end_) return;
-    const BitSum<Real> bits = pool_.bits_of((*this)[j], slot);
+    const BitSum<Real> bits = known.sum + bits_beside(known.places, j, slot);
     balance_ += live ? bits : -bits;
   }
   void set_live(Index j, bool live) {
@@ -109,7 +104,7 @@ class SheetQueue {
   // Solves a system whose `next` is this queue.
   void solve(const ImplicitSystem<Real>& system, Patch patch) {
     const bool is_frozen = system.planes.begin < frozen_end_;
-    if (is_frozen) freeze();
+    if (is_frozen) freeze({});
     const BitSum<Real> growth = solve_implicit(system, patch);
     if (is_frozen) balance_ += growth;
   }
@@ -137,16 +132,29 @@ class SheetQueue {
     std::array<bool, kComponents> live{};
   };
 
-  void freeze() {
+  BitSum<Real> bits_beside(Range known, Index j, int slot) const {
+    const auto of = [&](Range run) {
+      return bit_sum((*this)[j].slots[slot] + run.begin, run.size());
+    };
+    return known.empty() ? of(places_)
+                         : of({places_.begin, known.begin}) + of({known.end, places_.end});
+  }
+  BitSum<Real> live_bits(Index j, KnownBits<Real> known) const {
+    for (int slot = 0; slot < kComponents; ++slot)
+      if (states_[j + 1].live[slot]) known.sum += bits_beside(known.places, j, slot);
+    return known.sum;
+  }
+  void freeze(KnownBits<Real> of_newest) {
     for (frozen_end_ = std::max(frozen_end_, held_.begin); frozen_end_ < held_.end; ++frozen_end_)
-      for (int slot = 0; slot < kComponents; ++slot)
-        if (states_[frozen_end_ + 1].live[slot])
-          balance_ += pool_.bits_of((*this)[frozen_end_], slot);
+      if (states_[frozen_end_ + 1].is_held)
+        balance_ +=
+            live_bits(frozen_end_, frozen_end_ + 1 == held_.end ? of_newest : KnownBits<Real>{});
   }
 
   SheetPool<Real>& pool_;
   std::vector<Sheet<Real>> sheets_;
   std::vector<State> states_;
+  Range places_;              // of each slot, which are summed
   Range held_;                // but for those that were released out of turn
   Index frozen_end_ = 0;      // the held sheets below this plane are frozen
   BitSum<Real> balance_ = 0;  // the bits that the frozen live slots should have

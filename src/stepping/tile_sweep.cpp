@@ -39,16 +39,14 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
   fields_ = &fields;
   tile_ = tile;
   own_ = {{0, tile.z.size()}, {0, tile.x.size()}, tile.pitch};
-  pool_.set_shape(tile.pitch, tile.z.size());
-  scalar_pool_.set_shape(tile.pitch, tile.z.size());
-  for (Level& level : levels_) {
-    level.sheets.restart_at(-1);
-    level.finished = level.used = 0;
-    level.last_fast = kNoFace;
+  pool_.set_pitch(tile.pitch);
+  scalar_pool_.set_pitch(tile.pitch);
+  for (int n = 0; n < kLevels; ++n) {
+    for_each_queue(n, [&](SheetQueue<Real>& sheets) { sheets.restart_at(-1, patch_of(n)); });
+    levels_[n].finished = levels_[n].used = 0;
+    levels_[n].last_fast = kNoFace;
   }
-  for (ScalarSweep<Real>& scalar : scalars_)
-    for (int level = 0; level < kLevels; ++level) scalar.level(level).restart_at(-1);
-  pressure_.restart_at(0);
+  pressure_.restart_at(0, patch_of(1));
   relaxing_ = {};
   checked_ = -1;
 
@@ -134,7 +132,7 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
   if (stage == 0) {
     const std::array pressures{fields_->p, fields_->p_before};
     sheets.pressure = {in_memory(pressures, below), in_memory(pressures, j)};
-    sheets.guessed = pressure_.add(stages() - 1);
+    sheets.guessed = pressure_.add(stages() > 1 ? kMostStages - 1 : 0);
     for (int n = 0; n < stages(); ++n) sheets.guesses[n] = tables_.plan.stages[n].pressure;
   } else {
     const auto guess = [&](Index plane) {
@@ -147,6 +145,33 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
   return sheets;
 }
 
+// The explicit part of a stage in plane j.
+template <class Real>
+MomentumBits<Real> TileSweep<Real>::advance(int stage, Index j,
+                                            const MomentumSheets<Real>& sheets) {
+  const StageWeights& weights = tables_.weights[stage];
+  const Patch patch = patch_of(stage + 1);
+  SheetQueue<Real>& next = levels_[stage + 1].sheets;
+  const Summed summed = !next.is_long() && !pressure_.is_long() ? Summed::nothing
+                        : may_release_early(stage, j - 1) && tables_.band.joins(j)
+                            ? Summed::inputs_too
+                            : Summed::results_and_pressure;
+  const MomentumBits<Real> bits = advance_momentum(sheets, weights.momentum[j], patch, summed);
+  if (stage == 0 && stages() > 1) pressure_.freeze_if_long(bits.pressure);
+  if (stage > 0 && j > 0) pressure_.set_live(j - 1, stage - 1, false, bits.pressure);
+  for (ScalarSweep<Real>& scalar : scalars_) scalar.advance(stage, tile_, j, sheets.now, patch);
+
+  const bool has_terms = tables_.equations.has_forces && !tables_.forces[stage][j].empty();
+  const bool carries_w = tables_.cross_flow && weights.task.divergent;
+  const double step = weights.task.stage.rate * weights.task.dt;
+  if (has_terms) add_terms(stage, j, patch);
+  if (carries_w)
+    add_divergence_to_w(sheets.next.slots[kW], step * kMeanFlowShare * tables_.means[0][kW][j] / 2,
+                        sheets.now, tables_.spacings[j], patch);
+  next.freeze_if_long(has_terms || carries_w ? KnownBits<Real>{} : bits.next);
+  return bits;
+}
+
 template <class Real>
 bool TileSweep<Real>::try_stage(int stage) {
   const StageWeights& weights = tables_.weights[stage];
@@ -157,14 +182,7 @@ bool TileSweep<Real>::try_stage(int stage) {
   const Patch patch = patch_of(stage + 1);
 
   const MomentumSheets<Real> sheets = begin_plane(stage, j);
-  advance_momentum(sheets, weights.momentum[j], patch);
-  if (stage > 0 && j > 0) pressure_.set_live(j - 1, stage - 1, false);
-  for (ScalarSweep<Real>& scalar : scalars_) scalar.advance(stage, tile_, j, sheets.now, patch);
-  const double step = weights.task.stage.rate * weights.task.dt;
-  if (tables_.equations.has_forces) add_terms(stage, j, patch);
-  if (tables_.cross_flow && weights.task.divergent)
-    add_divergence_to_w(sheets.next.slots[kW], step * kMeanFlowShare * tables_.means[0][kW][j] / 2,
-                        sheets.now, tables_.spacings[j], patch);
+  const MomentumBits<Real> bits = advance(stage, j, sheets);
   if (stage == 0) measure(j);
   if (weights.task.drifts()) {
     sum_drift(sheets.now, tables_.means[stage].at(j), tables_.spacings[j], own_,
@@ -181,7 +199,7 @@ bool TileSweep<Real>::try_stage(int stage) {
   if (fast) now.last_fast = j + 1;
   if (last) next.sheets.add();  // for the upper wall's ghosts
   if (joined && !last) {
-    release_before_solve(stage, j - 1);
+    if (may_release_early(stage, j - 1)) release_early(stage, j - 1, bits);
     return true;
   }
   if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
@@ -197,7 +215,6 @@ bool TileSweep<Real>::try_stage(int stage) {
 template <class Real>
 void TileSweep<Real>::add_terms(int stage, Index j, Patch patch) {
   const std::span<const terms::Plane> planes = tables_.forces[stage][j];
-  if (planes.empty()) return;
   const StageTask& task = tables_.weights[stage].task;
   const TermSheets<Real> sheets = term_sheets(stage, j);
   TermResults<Real> next{levels_[stage + 1].sheets[j].slots[0]};
@@ -421,15 +438,19 @@ void TileSweep<Real>::release_sheets() {
   if (stages() <= 1) check_inputs_below(levels_[stages()].used - 1);
 }
 
-// For a plane j that the stage's explicit part has just read for the last time. The solve reads its
-// inputs only within two planes of a fast face. So the last stage can let the others go, and check
-// them, while they are in the cache.
+// A solve reads its stage's inputs only within two planes of a fast face. So the last stage can let
+// the others go, and check them, as soon as its explicit part has read them for the last time.
 template <class Real>
-void TileSweep<Real>::release_before_solve(int stage, Index j) {
-  const bool has_bends = tables_.weights[stage].task.is_second();
-  if (stage + 1 < stages() || has_bends || levels_[stage].last_fast >= j - 2) return;
-  for (int level = std::max(stage - 1, 1); level <= stage; ++level)
-    for_each_queue(level, [&](SheetQueue<Real>& sheets) { sheets.release(j); });
+bool TileSweep<Real>::may_release_early(int stage, Index j) const {
+  return stage + 1 == kMostStages && levels_[stage].last_fast < j - 2;
+}
+
+template <class Real>
+void TileSweep<Real>::release_early(int stage, Index j, const MomentumBits<Real>& bits) {
+  levels_[stage].sheets.release(j, bits.now_below);
+  levels_[stage - 1].sheets.release(j, bits.older_below);
+  for (ScalarSweep<Real>& scalar : scalars_)
+    for (const int level : {stage - 1, stage}) scalar.level(level).release(j);
 }
 
 template <class Real>

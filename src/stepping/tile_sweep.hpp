@@ -56,6 +56,7 @@ class TileSweep {
   void open_plane();
 
   MomentumSheets<Real> begin_plane(int stage, Index j);
+  MomentumBits<Real> advance(int stage, Index j, const MomentumSheets<Real>& sheets);
   void add_terms(int stage, Index j, Patch patch);
   void keep_means(int stage, Index j);
   void measure(Index j);
@@ -68,7 +69,8 @@ class TileSweep {
   void fill_ghosts(int level, const Wall& wall, bool before_solve);
   void add_wall_patterns(int level, const Wall& wall);
   void release_sheets();
-  void release_before_solve(int stage, Index j);
+  bool may_release_early(int stage, Index j) const;
+  void release_early(int stage, Index j, const MomentumBits<Real>& bits);
   // The queues of scratch sheets: those of one level, or all.
   template <class Body>
   void for_each_queue(int level, const Body& body);

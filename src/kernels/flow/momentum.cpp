@@ -98,9 +98,11 @@ HWY_INLINE void fetch_inputs(const Stencil<Real>& now, const Sheet<Real>& pressu
 }
 
 // Inlined into a loop over rows, it is a few percent slower.
-template <class Real, bool kInScratch, bool kHasOlder, bool kInBand>
-HWY_NOINLINE HWY_FLATTEN void advance_row(const MomentumSheets<Real>& sheets,
-                                          const MomentumWeights& weights, Index row, Range cells) {
+template <class Real, bool kInScratch, bool kHasOlder, bool kInBand,
+          Summed kSummed = Summed::nothing>
+HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Real>& sheets,
+                                                        const MomentumWeights& weights, Index row,
+                                                        Range cells) {
   const Spread<Real> all;
   const MomentumWeights w = weights;
   const std::array guesses = sheets.guesses;
@@ -111,6 +113,8 @@ HWY_NOINLINE HWY_FLATTEN void advance_row(const MomentumSheets<Real>& sheets,
   Real* const next = sheets.next.line(0, row);
   Real* const guessed = kHasOlder ? nullptr : sheets.guessed.line(0, row);
   const Index ahead = rows_ahead(sheets) * now_planes.here.pitch;
+  constexpr bool kSums = kSummed != Summed::nothing;
+  Bits<Real> of_next, of_pressure, of_now, of_older;
   for (Index i = cells.begin; i < cells.end; i += kLanes<Real>) {
     const Cells<Real, kInScratch> now{now_planes, 0, i};
     const Cells<Real> older{older_planes, 0, i};
@@ -138,31 +142,60 @@ HWY_NOINLINE HWY_FLATTEN void advance_row(const MomentumSheets<Real>& sheets,
         change = multiply_add(all(in_y.ahead), older.at(c, along(kV)) - older.at(c), change);
       }
       result[c] = now.at(c) + change;
+      if constexpr (kSums) of_next.add(result[c]);
+      if constexpr (kSummed == Summed::inputs_too) {
+        of_now.add(now.at(c, -along(kV)));
+        of_older.add(older.at(c, -along(kV)));
+      }
     }
+    if constexpr (kSums && kInScratch) of_pressure.add(q(-along(kV)));
     if constexpr (!kHasOlder) {
       const Vector<Real> newer = pressure.at(0);
       const Vector<Real> older_p = pressure.at(1);
 #pragma GCC unroll 2
-      for (int later = 1; later < kMostStages; ++later)
-        store(multiply_add(all(guesses[later].older), older_p, all(guesses[later].newer) * newer),
-              guessed + i + (later - 1) * kSlotValues<Real>);
+      for (int later = 1; later < kMostStages; ++later) {
+        const Vector<Real> guess =
+            multiply_add(all(guesses[later].older), older_p, all(guesses[later].newer) * newer);
+        if constexpr (kSums) of_pressure.add(guess);
+        store(guess, guessed + i + (later - 1) * kSlotValues<Real>);
+      }
     }
 #pragma GCC unroll 3
     for (int c = 0; c < kComponents; ++c) store(result[c], next + i + c * kSlotValues<Real>);
   }
+  if constexpr (!kSums) return {};
+  const Index first = row * sheets.next.pitch;
+  const Range places{first + cells.begin, first + round_up(cells.end, kLanes<Real>)};
+  MomentumBits<Real> bits{{places, of_next.total()}, {places, of_pressure.total()}};
+  if constexpr (kSummed == Summed::inputs_too) {
+    bits.now_below = {places, of_now.total()};
+    bits.older_below = {places, of_older.total()};
+  }
+  return bits;
 }
 
 template <class Real>
-void advance_momentum(const MomentumSheets<Real>& sheets, const MomentumWeights& weights,
-                      Patch patch) {
+auto choose_row(const MomentumSheets<Real>& sheets, Summed summed) {
+  using enum Summed;
+  if (sheets.older.here.empty())
+    return summed == nothing ? advance_row<Real, false, false, false>
+                             : advance_row<Real, false, false, false, results_and_pressure>;
+  if (sheets.older.below.empty())
+    return sheets.in_scratch ? advance_row<Real, true, true, false>
+                             : advance_row<Real, false, true, false>;
+  if (!sheets.in_scratch) return advance_row<Real, false, true, true>;
+  return summed == nothing      ? advance_row<Real, true, true, true>
+         : summed == inputs_too ? advance_row<Real, true, true, true, inputs_too>
+                                : advance_row<Real, true, true, true, results_and_pressure>;
+}
+
+template <class Real>
+MomentumBits<Real> advance_momentum(const MomentumSheets<Real>& sheets,
+                                    const MomentumWeights& weights, Patch patch, Summed summed) {
   const bool in_scratch = sheets.in_scratch;
-  const auto advance = sheets.older.here.empty() ? advance_row<Real, false, false, false>
-                       : sheets.older.below.empty()
-                           ? (in_scratch ? advance_row<Real, true, true, false>
-                                         : advance_row<Real, false, true, false>)
-                           : (in_scratch ? advance_row<Real, true, true, true>
-                                         : advance_row<Real, false, true, true>);
   const Patch joined = patch.joined_for(sheets.now.here, sheets.older.here);
+  const auto advance = choose_row(sheets, joined.rows.size() == 1 ? summed : Summed::nothing);
+  MomentumBits<Real> bits;
   // advance_row fetches neither the cells beside its row, nor the next plane's first rows.
   const Stencil<Real>& now = sheets.now;
   const Index ahead = rows_ahead(sheets);
@@ -170,13 +203,14 @@ void advance_momentum(const MomentumSheets<Real>& sheets, const MomentumWeights&
     const Range cells = vectors_of<Real>(joined, row);
     for (const Index i : {cells.begin - 1, round_up(cells.end, kLanes<Real>)})
       if (!in_scratch) fetch_inputs(now, sheets.pressure.here, (row + ahead) * now.here.pitch + i);
-    advance(sheets, weights, row, cells);
+    bits = advance(sheets, weights, row, cells);
   }
-  if (in_scratch) return;
+  if (in_scratch) return bits;
   const Index up = now.above.slots[0] - now.here.slots[0];
   for (Index row = patch.rows.begin - 1; row < patch.rows.begin + ahead; ++row)
     for (Index i = -kVectorValues<Real>; i <= patch.cells.end; i += kVectorValues<Real>)
       fetch_inputs(now, sheets.pressure.here, up + row * now.here.pitch + i);
+  return bits;
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -186,9 +220,9 @@ HWY_AFTER_NAMESPACE();
 namespace millrace::inline kernels {
 
 template <class Real>
-void advance_momentum(const MomentumSheets<Real>& sheets, const MomentumWeights& weights,
-                      Patch patch) {
-  MILLRACE_CHOSEN(advance_momentum<Real>)(sheets, weights, patch);
+MomentumBits<Real> advance_momentum(const MomentumSheets<Real>& sheets,
+                                    const MomentumWeights& weights, Patch patch, Summed summed) {
+  return MILLRACE_CHOSEN(advance_momentum<Real>)(sheets, weights, patch, summed);
 }
 MILLRACE_IN_BOTH_PRECISIONS(advance_momentum);
 

@@ -64,9 +64,20 @@ struct MomentumSheets {
   bool in_scratch = false;
 };
 
+// What advance_momentum is asked to sum. It may know less: it sums only in a sweep's first stage
+// and in the band, and only where all sheets have one pitch.
+enum class Summed : std::uint8_t { nothing, results_and_pressure, inputs_too };
+
+template <class Real>
+struct MomentumBits {
+  KnownBits<Real> next;
+  KnownBits<Real> pressure;  // `guessed`, or in a later stage `pressure.below`
+  KnownBits<Real> now_below, older_below;
+};
+
 // Reads `now` one cell each way, and on the edges between two of them.
 template <class Real>
-void advance_momentum(const MomentumSheets<Real>& sheets, const MomentumWeights& weights,
-                      Patch patch);
+MomentumBits<Real> advance_momentum(const MomentumSheets<Real>& sheets,
+                                    const MomentumWeights& weights, Patch patch, Summed summed);
 
 }  // namespace millrace::inline kernels

@@ -6,6 +6,7 @@
 // patch that they are given may be read, and may be left holding anything.
 #pragma once
 
+#include "base/bit_sum.hpp"
 #include "base/buffer.hpp"
 #include "grid/horizontal.hpp"
 
@@ -57,6 +58,13 @@ struct Patch {
 
   Range rows, cells;
   Index pitch = 0;
+};
+
+// The bits of the same run of places in some slots of a scratch sheet, which a kernel had at hand.
+template <class Real>
+struct KnownBits {
+  Range places;  // empty if none are known
+  BitSum<Real> sum = 0;
 };
 
 inline constexpr Index kMostStages = 3;  // in a sweep

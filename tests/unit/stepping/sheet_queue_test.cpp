@@ -10,10 +10,12 @@ namespace {
 class LongSheetQueue : public testing::Test {
  protected:
   static constexpr Index kPlanes = 12, kRows = 6, kCells = 20;
+  static constexpr Patch kPatch{with_margins({0, kRows}, kMargin - 1),
+                                with_margins({0, kCells}, kMargin - 1), 32};
 
   LongSheetQueue() {
-    pool_.set_shape(32, kRows);
-    queue_.restart_at(0);
+    pool_.set_pitch(kPatch.pitch);
+    queue_.restart_at(0, kPatch);
     for (Index j = 0; j < kPlanes; ++j) {
       queue_.add().line(1, 2)[3] = 1.0F + static_cast<float>(j);
       queue_.freeze_if_long();
@@ -32,13 +34,12 @@ class LongSheetQueue : public testing::Test {
     const std::vector<ImplicitRows> rows(kPlanes, {row, row, row});
     const std::vector<CellFlags> fast(kPlanes);
     std::vector<std::uint64_t> own_pivots(kPlanes);
-    queue_.solve(
-        {.planes = {1, kPlanes - 1},
-         .next = queue_.by_plane(),
-         .rows = rows.data(),
-         .fast = fast.data(),
-         .own_pivots = own_pivots.data()},
-        {with_margins({0, kRows}, kMargin - 1), with_margins({0, kCells}, kMargin - 1), 32});
+    queue_.solve({.planes = {1, kPlanes - 1},
+                  .next = queue_.by_plane(),
+                  .rows = rows.data(),
+                  .fast = fast.data(),
+                  .own_pivots = own_pivots.data()},
+                 kPatch);
   }
 
   SheetPool<float> pool_{kPlanes};
@@ -93,6 +94,17 @@ TEST_F(LongSheetQueue, ASheetThatWentOutOfTurnIsFreeForOthers) {
   queue_.release(3);
   pool_.take().line(1, 2)[3] = 0;
   EXPECT_TRUE(ends_sound());
+}
+
+TEST_F(LongSheetQueue, AFlipBesideWhatAKernelHasSummedIsFound) {
+  const auto release = [&](Index j) {
+    queue_.release(j,
+                   {{32, 96}, bit_sum(queue_[j].line(0, 1), 64, kComponents, kSlotValues<float>)});
+  };
+  release(2);
+  const FlippedBit flipped(queue_[3].line(2, 3)[0]);
+  release(3);
+  EXPECT_FALSE(ends_sound());
 }
 
 }  // namespace
