@@ -49,6 +49,16 @@ TEST_P(EachMethod, EveryFlowKeepsItsBitsOnAnyThreadsAndVectors) {
             GetParam().either(1e-11, 3e-6));
 }
 
+// The kernels sum a part of the sheets that wait there, and which part depends on the width.
+TEST_P(EachMethod, ADeepBandRaisesNoAlarmAtAnyVectorWidth) {
+  const Case settings = channel({4, 2, 21, 10, tanh_faces(96, 3)}, 1e-2);
+  const Outcome widest = simulate(settings, {GetParam(), 4});
+  for (const int bits : {64, 128, 256, 512}) {
+    limit_vector_width(bits);
+    EXPECT_TRUE(same_bits(widest, simulate(settings, {GetParam(), 4}))) << bits;
+  }
+}
+
 TEST(Fingerprint, IsTheSameForAnyVectorWidth) {
   const std::string widest = arithmetic_fingerprint();
   for (const int bits : {64, 128, 256, 512}) {
