@@ -63,10 +63,15 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
   barrier(team);
   costs.set_up_seconds = monotonic_seconds() - launched;
 
+  // After each step, as in a job: rows that wait are checked again in every step.
+  const auto take_rows = [&] {
+    while (const std::optional<Row> row = simulation.take_row()) costs.last_row = *row;
+  };
   const auto step = [&](bool time_is_up) {
     const Profile::Phase phase(team.profile, "other");
     const bool stop = observers.step_and_observe(simulation, time_is_up ? 1 : 0) != 0;
     if (observers.needs_save()) observers.state(simulation.flow());
+    take_rows();
     const Profile::Phase checking(team.profile, "checks");
     verify_tables();
     return stop;
@@ -75,8 +80,7 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
     const Profile::Phase phase(team.profile, "other");
     simulation.settle();
     barrier(team);
-    if (team.rank() != Rank(0)) return;
-    while (const std::optional<Row> row = simulation.take_row()) costs.last_row = *row;
+    take_rows();
   };
   for (Index count = 0; count < length.warm_up_steps; ++count) step(false);
   finish_together();
