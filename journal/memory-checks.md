@@ -80,9 +80,10 @@ most planes need, pay nothing. To look for false alarms the limit was set to 0, 
 the step and the small case in both precisions.
 
 It is dear where half of the planes are joined, since the passes before and after an implicit solve miss the cache. It was kept,
-because the limit on flips comes before that on cost. Not tried:
+because the limit on flips comes before that on cost. [Sums in the kernels](step-checks.md#making-the-sheets-sums-cheaper) later removed
+most of those passes. Not tried:
 
-- Sums inside the implicit solve and the relaxation's kernels, which would remove the cold passes and cover the solve itself.
+- Sums inside the relaxation's kernels.
 - Leaving out the last level, the wait before a solve, and the relaxation's own slot. By a count of passes that halves the
   cost, and by a guess it lets 1% through.
 - Shallower tiles where systems are long. They would hold less, and might be faster.

@@ -97,6 +97,44 @@ Where the reader's pass goes mattered. On 96 x 256 x 90, with the stages' kernel
 Summing inside the bends' kernel then saved 0 to 0.8% of a step, since most of what is left is the rims' misses in
 the cache. It was taken out again: see 6852b13b, "Try summing the velocity's bits in the kernel of the bends".
 
+## Making the sheets' sums cheaper
+
+Each slot of a waiting sheet was read four times for its sum: once written, before the implicit solve, after it, and on release.
+The last three mostly came after it had left the cache. Two changes were made, in this order.
+
+1. "Sum the waiting sheets' changes in the solve's registers". The solve returns the bits that it stored, less those that it
+   overwrote, so the passes before and after it go. A flip stays in the balance, so the solve's own time is now covered too. Dead
+   slots are not summed. The last stage lets its inputs go just after their last use, unless a fast face is within two planes. These
+   three parts were not timed apart.
+2. "Sum the waiting sheets in the registers of the stages' kernel". It sums what it writes, and the planes below it that it reads
+   last. The queue reads only the margins that are left. This also cut the summed region to each level's patch.
+
+| Processor time over 0.3.0's, side by side, in three or six runs | Before | After 1 | After 2 |
+| --- | --- | --- | --- |
+| 96 x 256 x 90 at `re_bulk` 2820, double | 1.20 to 1.44 | 1.08 to 1.20 | 1.07 to 1.15 |
+| The same, mixed | 1.26 to 1.34 | 1.09 to 1.17 | 1.05 to 1.10 |
+| 96 x 512 x 90 with the cells of `retau1000`, mixed | 1.03 to 1.11 | 1.02 to 1.13 | 1.01 to 1.13 |
+| The same with a tanh stretch of 2.42, so a first cell of 0.3 wall units | 1.09 to 1.22 | 1.03 to 1.15 | 1.07 to 1.11 |
+| `sum_bits` in a profile of the first, as a part of all samples | 18% | 8.8% | 5.5% |
+
+The load was 90 to 170, and the ratios repeat only to about 5%. In each run that had both, 2 beat 1 on the deep bands, by 1 to 7
+points. On the cells of `retau1000` neither change shows. There the passes that sum are 3.3% of a profile. The flows were only a few
+steps old. Developed turbulence has more fast faces, which keep the last stage's inputs until they are cold; that was not timed.
+
+To look for false alarms, a build that freezes every sheet ran 20 tests of the step, at every vector width, and gave 0.3.0's bits
+in 20 runs.
+
+The aim of 4% is still missed on deep bands. Passes remain for the last level after its delivery, around the relaxation, for
+scalars, for planes with a force, and in the first two stages of tiles that are cut in x. None was tried in registers.
+
+### Small pencils: part of the cost was the benchmark's
+
+XXH3 was 5.7 to 7.2% of a profile on 32 x 64 x 48 in mixed precision. I guessed the tables. A call graph showed the rows that wait:
+`millrace bench` left them all until its end, and each step checked them again. A job takes them after each step. Once the
+benchmark did so too, XXH3 was 2.3%. Side by side, where each build makes far fewer steps, the gain was within the noise: 1.06 to 1.11
+in double and 1.12 to 1.17 in mixed precision are left. The passes over planes and rims are 3.0% of that profile, and `sum_bits` 2.7%.
+Nothing was done about those.
+
 ## Not covered here
 
 - Changes that cancel in a sum, and errors in the stages' arithmetic that leave the step acceptable.
