@@ -27,7 +27,7 @@ def test_another_build_with_the_same_bits_rebuilds_lost_saves_and_snapshots(
     cluster.up()
     assert await_rebuild(cluster, job)["snapshots"] == weak["snapshots"] != []
     again = cluster.export(job, tmp_path / "again")
-    for path in first / "probes.csv", *first.rglob("*.h5"):
+    for path in first / "diagnostics.csv", first / "probes.csv", *first.rglob("*.h5"):
         assert (again / path.relative_to(first)).read_bytes() == path.read_bytes(), path
 
 

@@ -181,6 +181,21 @@ TEST_F(WeakSaves, ACancelledJobGetsItsResultsBackAndGoesNoFurther) {
   EXPECT_EQ(world_.ask("resume", job_).status, 400);
 }
 
+TEST_F(WeakSaves, AJobThatBlewUpGetsItsResultsBackAndStaysFailed) {
+  world_.machines.blow_up_at = Step(108);
+  start(with_output(kEndless));
+  stop_others();
+  world_.run_until(job_, "failed", 100);
+  ASSERT_EQ(protection(), 0);
+  const Json before = status();
+  const auto made = results();
+  swap_own_disk_for_others();
+  world_.run_until([&] { return rebuild_attempts() > 0 && protection() == 3; }, 200);
+  EXPECT_EQ(results(), made);
+  for (const char* key : {"state", "step", "saved_step", "snapshots", "attempt"})
+    EXPECT_EQ(status()[key], before[key]) << key;
+}
+
 TEST_P(WeakSavesEitherWay, ARebuildEndsWhenWhatItMakesIsGivenUp) {
   begin_rebuild_for_records();
   const Reply reply =
