@@ -30,11 +30,19 @@ def test_a_block_whose_heading_does_not_fit_is_refused(tmp_path, heading):
     assert "line 7 begins another block" in compare(tmp_path, tmp_path / "table", status=2)
 
 
-@pytest.mark.parametrize("heading", ["% y+ R_uu (wall units)\n% -----", "# Y+ UU\n#",
+@pytest.mark.parametrize("heading", ["% y+ R_uu (wall units)\n% -----", "# YP UU\n#",
                                      "# Reynolds stress in the streamwise direction"])
 def test_a_block_under_any_other_comments_is_refused(tmp_path, heading):
     (tmp_path / "table").write_text(f"{MEANS}{heading}\n2 0.25\n6 4.0\n")
     assert "begins another block" in compare(tmp_path, tmp_path / "table", status=2)
+
+
+def test_a_block_of_unknown_columns_is_named_and_joins_no_other(tmp_path):
+    (tmp_path / "table").write_text(f"{MEANS}# Y+ UU\n#\n2 0.25\n6 4.0\n")
+    done = millrace("compare", tmp_path / "table", "--out", tmp_path / "page.html")
+    assert "not drawn: UU" in done.stderr
+    [curve] = figures_in(tmp_path / "page.html")["Mean velocity"]["series"]
+    assert (curve["x"], curve["y"]) == ([1, 5, 15], [1.0, 4.8, 10.9])
 
 
 @pytest.mark.parametrize("table", [
