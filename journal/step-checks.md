@@ -122,7 +122,8 @@ points. On the cells of `retau1000` neither change shows. There the passes that 
 steps old. Developed turbulence has more fast faces, which keep the last stage's inputs until they are cold; that was not timed.
 
 To look for false alarms, a build that freezes every sheet ran 20 tests of the step, at every vector width, and gave 0.3.0's bits
-in 20 runs.
+in 20 runs. Of 223 random flips on the large pencil (89 in double, 134 in mixed precision), none got through: 137 had no effect, 1 crashed
+the solver, and 85 were caught, 3 of them in these sheets.
 
 The aim of 4% is still missed on deep bands. Passes remain for the last level after its delivery, around the relaxation, for
 scalars, for planes with a force, and in the first two stages of tiles that are cut in x. None was tried in registers.
