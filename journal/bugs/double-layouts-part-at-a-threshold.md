@@ -53,11 +53,11 @@ It passes the threshold's test, the stable layer near rest, and a resume to the 
 the stepping state. Mixed precision and flows without scalars kept 0.3.0's rows to the bit, in 13 small cases of 60 steps.
 
 It was taken out for what any change of bits costs. One fingerprint covers every kind of job, so the build can then rebuild no lost save of 0.3.0,
-even of a job without a scalar. Two tests in `tests/system/test_stored_interruptions.py` then failed, since the way out that is left does not hold:
+even of a job without a scalar. Two tests in `tests/system/test_stored_interruptions.py` then failed, since the way out that is left did not hold:
 
 - `test_a_fallback_still_serves_when_the_weak_save_is_lost`: a branch at step 20 stays `finished`, with a save that cannot be made whole and no `reason`.
 - `test_a_job_in_a_replay_ends_it_or_says_how_if_the_workers_never_return`: a branch from the fallback's step 20 is refused, as "no snapshot at step 20".
 
-Once those hold with another fingerprint, the cure should go in with the next change of bits.
+Both have been [mended](branch-with-a-lost-start-stays-finished.md), so the cure should go in with the next change of bits.
 
 **Test.** `OneSolve.KnownIssueLayoutsPartAtAThresholdOfTheScalarsLimit` is expected to fail.

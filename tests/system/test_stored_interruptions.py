@@ -5,6 +5,7 @@ read still can, with the same bits, and all else is made again, or the job says 
 """
 
 import contextlib
+import re
 import shutil
 import socket
 import subprocess
@@ -31,6 +32,13 @@ def scene(request, tmp_path):
         return Cluster(tmp_path / "run" / "cluster")
 
     return unpack
+
+
+@pytest.fixture(params=["own_round_off", "other_round_off"])
+def any_arithmetic(request, library, monkeypatch):
+    """Workers with other round-off cannot make a lost save again, whatever their build."""
+    if request.param == "other_round_off":
+        monkeypatch.setenv("LD_PRELOAD", library(request.param))
 
 
 @pytest.fixture
@@ -87,16 +95,22 @@ def says_how_to_go_on(status):
         way in status["reason"] for way in ("--new-realisation", "branch"))
 
 
+def offered_step(status):
+    return int(re.search(r"job = 1 and step = (\d+) in", status["reason"])[1])
+
+
 def assert_is_made_again_or_says_how(cluster, folder):
     status = cluster.wait_for("1", lambda now: is_safe(now) or says_how_to_go_on(now))
     assert (status["step"], status["saved_step"], status["breaks"]) == (WEAK_STEP, WEAK_STEP, [])
     if is_safe(status):
         assert_exports(cluster, "1", folder, tolerance=OTHER_BUILD)
         return assert_goes_on(cluster, "1")
-    # What is left of it, which is the fallback, leads to the same flow.
+    # What is left of it, the fallback or a later save of its replay, leads to the same flow.
+    step = offered_step(status)
+    assert SAFE_STEP <= step < WEAK_STEP
     again = submit(cluster, folder / "again.toml",
-                   initial={"kind": "job", "job": "1", "step": SAFE_STEP})
-    rows, old_rows = cluster.watch(again), read_rows(folder / "exported" / "1")[SAFE_STEP:]
+                   initial={"kind": "job", "job": "1", "step": step})
+    rows, old_rows = cluster.watch(again), read_rows(folder / "exported" / "1")[step:]
     for name in "wall_stress", "turbulent_energy", "dissipation":
         assert rows[0][name] == pytest.approx(old_rows[0][name], rel=1e-4), name
 
@@ -120,14 +134,18 @@ def test_a_weak_save_and_its_branches_keep_their_bits_and_become_safe(scene, tmp
         assert_goes_on(cluster, job)
 
 
+@pytest.mark.usefixtures("any_arithmetic")
 def test_a_fallback_still_serves_when_the_weak_save_is_lost(scene, tmp_path):
     cluster = scene("fallback")
     lose_disks(cluster, SURVIVORS)
     cluster.up().command("cluster", "accept-loss")  # only those two could vouch for the records
     assert_is_made_again_or_says_how(cluster, tmp_path)
     for job in "23":
-        if is_safe(cluster.wait_for(job, lambda now: is_safe(now) or says_how_to_go_on(now))):
+        status = cluster.wait_for(job, lambda now: is_safe(now) or says_how_to_go_on(now))
+        if is_safe(status):
             assert_exports(cluster, job, tmp_path, tolerance=OTHER_BUILD)
+        elif job == "2":  # its start was the weak save
+            assert offered_step(status) == SAFE_STEP
 
 
 def test_a_job_in_a_replay_has_its_old_bits_once_the_workers_return(scene, tmp_path):
@@ -137,6 +155,7 @@ def test_a_job_in_a_replay_has_its_old_bits_once_the_workers_return(scene, tmp_p
     assert_goes_on(cluster, "1")
 
 
+@pytest.mark.usefixtures("any_arithmetic")
 def test_a_job_in_a_replay_ends_it_or_says_how_if_the_workers_never_return(scene, tmp_path):
     cluster = scene("replay")
     lose_disks(cluster, SURVIVORS)

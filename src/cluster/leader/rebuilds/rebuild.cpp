@@ -121,6 +121,19 @@ std::string how_to_branch(const Cluster& cluster, const Job& job, Step before) {
       job.id, source->row.step);
 }
 
+// Empty if nothing that leads to that step can be read, as when all the machines are off. A branch
+// that has lost its start too is referred to its parent, unless that will make the start again.
+std::string way_out(const Cluster& cluster, const Job& job, Step before) {
+  std::string own = how_to_branch(cluster, job, before);
+  const std::optional<DatasetId>& start = job.spec().start;
+  if (!own.empty() || !start || job.progress().earliest() > Step(0)) return own;
+  const Job* const parent = find(cluster.jobs, start->job);
+  if (parent == nullptr || parent->deleted || !parent->loss.since || parent->loss.can_be_rebuilt)
+    return "";
+  const std::string way = how_to_branch(cluster, *parent, start->step);
+  return way.empty() ? "" : fmt::format("; its start is lost with job {}{}", parent->id, way);
+}
+
 std::string how_to_forget(const DatasetId& id) {
   const bool is_field = id.kind == DatasetKind::save;
   return fmt::format("; to give it up, send {{\"{}\": {}}} to /v1/jobs/{}/forget{}",
@@ -142,7 +155,7 @@ std::string warning_of(const Cluster& cluster, const Job& job, const Job* rebuil
     text +=
         "is computed again by a rebuild, which has no workers now: " + rebuild->progress().reason;
   if (lost.next.kept && job.progress().save != lost.id()) return text + how_to_forget(lost.id());
-  return text + how_to_branch(cluster, job, lost.id().step);
+  return text + way_out(cluster, job, lost.id().step);
 }
 
 // A finished job whose results cannot be had needs its user as much as one that cannot go on.
@@ -202,7 +215,7 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
   show_if_stranded(cluster, job,
                    lacks_save && !loss.can_be_rebuilt &&
                        cluster.now - *loss.of_last_save_since >= kLeastWaitForSaveSeconds &&
-                       latest_source(cluster, job, job.progress().saved()));
+                       !way_out(cluster, job, job.progress().saved()).empty());
 }
 
 // Whether those are the shards that the manifest describes, wherever they lie.
