@@ -136,6 +136,13 @@ benchmark did so too, XXH3 was 2.3%. Side by side, where each build makes far fe
 in double and 1.12 to 1.17 in mixed precision are left. The passes over planes and rims are 3.0% of that profile, and `sum_bits` 2.7%.
 Nothing was done about those.
 
+### On a quiet machine
+
+All the figures above are from a busy one. [The manual](../docs/wrong-bits.md#the-cost) has 689df3fb and e7719115 in turn on a quiet one, with 15 steps
+after 8 (200 on the small pencil). They include the terms, which cost nothing by themselves. Only the natural grid in mixed precision meets the aim of 4%.
+Double costs more than the shared core had suggested, and four ranks in mixed precision read 22%, though one old run was slower than every new one. The
+main job has cuts on all sides, so time that again, with more runs, before anything else is made cheaper.
+
 ## Not covered here
 
 - Changes that cancel in a sum, and errors in the stages' arithmetic that leave the step acceptable.
