@@ -11,7 +11,7 @@ rounding: a wall's cell at a high Prandtl number, or a scalar that had just begu
 rounds by 6e-14, which showed since that limit had been made continuous. No release had that part.
 
 **Fix.** A step may always change a plane's variance by 1e-7. A plane counts less while its variance is under ten times
-what the velocity's fluctuations could stir up there in a step. In double the limit is rounded to six bits again. The worst
+what the velocity's fluctuations could stir up there in a step. In double the limit was rounded to six bits again. The worst
 of the 2,000 is now 5.1e-5 in mixed precision, and under 1e-11 in double.
 
 I first excused a part of that stirring instead. The limit on internal waves then became the noisy one, and one case
@@ -21,6 +21,5 @@ speed now has a floor. A floor under the bend of 1e-7 to 1e-6 of the variance ga
 **Test.** `LayoutsAgreeWhereAFaintScalarSetsTheStep` in `tests/unit/stepping/rounding_test.cpp`.
 
 **Cost.** None in accuracy that I could measure: the worst gradient is 0.8% out at Pr 7, and 0.2% at Pr 50. What is left
-of the noise moves dt by up to 5e-4, at a high Prandtl number on planes of a few hundred cells. In double, two layouts can
-[cross a threshold of the six bits apart](double-layouts-part-at-a-threshold.md). For a scalar whose mean is thousands of times its fluctuations I estimate once
-in 100,000 changes of layout, and for others once in 1e10.
+of the noise moves dt by up to 5e-4, at a high Prandtl number on planes of a few hundred cells. In double, two layouts could
+[cross a threshold of the six bits apart](double-layouts-part-at-a-threshold.md), until that rounding was done away with.

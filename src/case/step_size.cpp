@@ -110,8 +110,6 @@ double longest_step(const Case& settings, double scale) {
   return rate > 0 ? 1 / rate : kLongestOfAll;
 }
 
-bool is_mixed(const Case& settings) { return settings.solver.precision == Precision::mixed; }
-
 double scale_of(const Case& settings) {
   return settings.time.cfl.value_or(kDefaultCfl) / kDefaultCfl;
 }
@@ -127,12 +125,6 @@ double most_shear(const Case& settings) {
 double rate_for_shear(Peaks peaks, double most) {
   return std::clamp(peaks.mean_speed / kMeanCflOfCoarseGrid, peaks.shear / most,
                     peaks.shear / kMostShear);
-}
-
-double rounded_up_to_six_bits(double x) {
-  int exponent = 0;
-  const double fraction = std::frexp(x, &exponent);
-  return std::ldexp(std::ceil(64 * fraction), exponent - 6);
 }
 
 }  // namespace
@@ -151,7 +143,6 @@ double stiffest_rate(const Case& settings) {
 
 StepSize::StepSize(const Case& settings)
     : fixed_(settings.time.dt.has_value()),
-      mixed_(is_mixed(settings)),
       scale_(scale_of(settings)),
       most_energy_error_(most_energy_error(settings)),
       most_scalar_error_(most_scalar_error(settings)),
@@ -165,7 +156,7 @@ StepSize::StepSize(const Case& settings)
   const double height =
       std::max(thinnest_cell(grid), std::sqrt(settings.flow.viscosity * longest_));
   shortest_side_ = std::min({grid.dx(), grid.dz(), kSidesInHeight * height});
-  if (mixed_)
+  if (settings.solver.precision == Precision::mixed)
     least_rate_ = std::max(stiffest_ / kMostStiffnessInFloat,
                            usual_speed(settings) / (kMostSidesInFloat * shortest_side_));
 }
@@ -188,13 +179,10 @@ double StepSize::accurate_rate(Peaks peaks) const {
                    peaks.eddies / kMostEddyTurn, peaks.frequency / kMostTurn});
 }
 
-// A scalar's mean may be far larger than its changes, and the mean's rounding then moves its error
-// by up to 1e-8. Six bits hide that. A float's rounding would cross such a threshold every few
-// thousand steps, so there the rate is continuous, as all the others are.
 double StepSize::rate_for_errors(Peaks peaks) const {
-  const double of_scalar = portable::pow(peaks.scalar_error / most_scalar_error_, 1.0 / 3);
-  return std::max(portable::pow(peaks.energy_error / most_energy_error_, 1.0 / 3),
-                  mixed_ ? of_scalar : rounded_up_to_six_bits(of_scalar));
+  return portable::pow(
+      std::max(peaks.energy_error / most_energy_error_, peaks.scalar_error / most_scalar_error_),
+      1.0 / 3);
 }
 
 double StepSize::choose(Peaks peaks, double previous) const {

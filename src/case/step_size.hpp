@@ -84,7 +84,6 @@ class StepSize {
   double rate_for_errors(Peaks peaks) const;
 
   bool fixed_;
-  bool mixed_;
   double scale_;  // of every limit: the case's cfl over the default
   double most_energy_error_;
   double most_scalar_error_;

@@ -9,7 +9,9 @@
 namespace millrace::inline stepping {
 namespace {
 
-constexpr Index kFormat = 5;
+constexpr Index kFormat = 6;
+// Format 6 is this one, followed by the remainders. It is written only if there are any.
+constexpr Index kFormatWithoutRemainders = 5;
 // A step may always change the energy by these parts of the fluctuations' energy, and of
 // the whole flow's. They are far enough above round-off for that to hardly move it.
 constexpr double kExcusedOfFluctuations = 1e-8;
@@ -116,9 +118,13 @@ Row History::record_measures(const Measures& measures, const Case& settings, con
 }
 
 Bytes encode(const SavedHistory& saved) {
-  const Stored stored{kFormat, saved.has_p_before ? 1 : 0, saved.history};
-  const ByteView bytes = bytes_of(std::span(&stored, 1));
-  return {bytes.begin(), bytes.end()};
+  const Stored stored{saved.remainders.empty() ? kFormatWithoutRemainders : kFormat,
+                      saved.has_p_before ? 1 : 0, saved.history};
+  const ByteView remainders = bytes_of(std::span(saved.remainders));
+  Bytes bytes(sizeof stored + remainders.size());
+  std::ranges::copy(remainders,
+                    std::ranges::copy(bytes_of(std::span(&stored, 1)), bytes.begin()).out);
+  return bytes;
 }
 
 SavedHistory decode_history(ByteView bytes) {
@@ -128,11 +134,15 @@ SavedHistory decode_history(ByteView bytes) {
   if (stored.format > kFormat)
     fail("the save's stepping state has format {}, and this millrace reads up to {}: upgrade it",
          stored.format, kFormat);
-  const std::size_t expected = bytes_of_format(stored.format);
+  const std::size_t fixed = bytes_of_format(stored.format);
+  const bool has_remainders = stored.format > kFormatWithoutRemainders && bytes.size() > fixed;
+  std::vector<double> remainders(has_remainders ? (bytes.size() - fixed) / sizeof(double) : 0);
+  const std::size_t expected = fixed + std::span(remainders).size_bytes();
   if (bytes.size() != expected)
     fail("the save's stepping state has {} bytes, where {} are expected", bytes.size(), expected);
   if (stored.format < 5) stored.history.inherited = 1;
-  return {stored.history, stored.has_p_before != 0, stored.format >= 4};
+  std::ranges::copy(bytes.subspan(fixed), writable_bytes_of(std::span(remainders)).begin());
+  return {stored.history, stored.has_p_before != 0, stored.format >= 4, std::move(remainders)};
 }
 
 }  // namespace millrace::inline stepping

@@ -59,6 +59,9 @@ struct SavedHistory {
   History history;
   bool has_p_before = true;  // among the arrays; 0.1.0's rk3 kept none
   bool is_split = true;      // into means and fluctuations, as from format 4 on
+  // Those of each scalar's planes in turn, as in MeanFlow. There are none in mixed precision, or
+  // before format 6.
+  std::vector<double> remainders;
 };
 
 Bytes encode(const SavedHistory& saved);

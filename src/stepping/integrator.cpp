@@ -299,6 +299,7 @@ void Integrator<Real>::restore(ByteView scalars, ArraySource& arrays) {
   rows_.clear();
   rows_taken_ = 0;
   stepper_.set_inherited(history_.inherited != 0);
+  now_.means.set_remainders(saved.remainders);
   if (saved.is_split) {
     const auto read = [&](std::string_view name, const BasicView<Real>& to, MeanProfile& profile) {
       arrays.read_split(name, to, profile.inside());
@@ -402,7 +403,9 @@ Flow Integrator<Real>::flow() const {
 template <class Real>
 SimulationState Integrator<Real>::state() const {
   if (!measured_) throw std::logic_error("a simulation's state is whole only after settle");
-  SimulationState state{encode({history_})};
+  SavedHistory saved{history_};
+  if (std::is_same_v<Real, double>) saved.remainders = now_.means.remainders();
+  SimulationState state{encode(saved)};
   check_seal();
   for (Index field = 0; field < std::ssize(kinds); ++field)
     state.arrays.push_back({kinds[field].name, now_.whole(field)});

@@ -3,8 +3,9 @@
 namespace millrace::inline stepping {
 namespace {
 
-double exchange(Sides weights, const MeanProfile& mean, Index j) {
-  return weights.behind * (mean[j - 1] - mean[j]) + weights.ahead * (mean[j + 1] - mean[j]);
+double exchange(Sides weights, const MeanProfile& origin, const MeanProfile& mean, Index j) {
+  return weights.behind * rise_of(origin, mean, j, j - 1) +
+         weights.ahead * rise_of(origin, mean, j, j + 1);
 }
 
 }  // namespace
@@ -18,16 +19,19 @@ MeanEquations::MeanEquations(const Case& settings)
 
 // The unknown is the change, so that a steady mean stays as it is to the last bit or two.
 void MeanEquations::advance(const StageWeights& weights, const terms::Planes& forces,
-                            const WallConditions& at_end, Index field, const MeanFlow& older,
-                            const MeanFlow& now, MeanFlow& next) const {
+                            const WallConditions& at_end, Index field, const StageMeans& means,
+                            MeanFlow& next) const {
   const StageTask& task = weights.task;
-  const MeanProfile &before = older[field], &mean = now[field];
+  const MeanProfile &origin = means.origins[field], &before = means.older[field],
+                    &mean = means.now[field];
   MeanProfile& change = next[field];
   const Index ny = settings_.grid.ny();
-  const std::array ghosts{at_end.of_mean(kLowerWall, field), at_end.of_mean(kUpperWall, field)};
-  for (std::size_t side = 0; side < walls.size(); ++side)
-    change[walls[side].beyond] =
-        ghosts[side].of(mean[walls[side].inside]) - mean[walls[side].beyond];
+  std::array ghosts{at_end.of_mean(kLowerWall, field), at_end.of_mean(kUpperWall, field)};
+  for (std::size_t side = 0; side < walls.size(); ++side) {
+    const Wall& wall = walls[side];
+    ghosts[side].offset -= origin[wall.beyond] - ghosts[side].mirror * origin[wall.inside];
+    change[wall.beyond] = ghosts[side].of(mean[wall.inside]) - mean[wall.beyond];
+  }
 
   for (Index j = 0; j < ny; ++j) {
     const MomentumWeights::AtHeight& w = weights.momentum[j].centre;
@@ -35,8 +39,8 @@ void MeanEquations::advance(const StageWeights& weights, const terms::Planes& fo
     const double force =
         (field == kU ? task.force : 0) + forces.on_mean(static_cast<int>(field), j);
     const Sides all{w.linear[kV].behind + band.lower, w.linear[kV].ahead + band.upper};
-    const double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, mean, j) +
-                     exchange(w.older, before, j) + task.stage.rate * task.dt * force;
+    const double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, origin, mean, j) +
+                     exchange(w.older, origin, before, j) + task.stage.rate * task.dt * force;
     change[j] = band.pivot * (r + band.lower * change[j - 1]);
   }
   for (Index j = ny - 1; j >= 0; --j)
@@ -51,9 +55,15 @@ void MeanEquations::advance(const StageWeights& weights, const terms::Planes& fo
 void MeanEquations::fill_ghosts(MeanFlow& means, double time) {
   conditions_.set_time(time);
   for (const Wall& wall : walls)
-    for (Index field = 0; field < means.fields(); ++field)
-      means[field][wall.beyond] =
-          conditions_.of_mean(wall.side(), field).of(means[field][wall.inside]);
+    for (Index field = 0; field < means.fields(); ++field) {
+      const Ghost ghost = conditions_.of_mean(wall.side(), field);
+      MeanProfile& mean = means[field];
+      mean[wall.beyond] = ghost.of(mean[wall.inside]);
+      if (field < kComponents) continue;
+      MeanProfile& remainder = means.remainder(field);
+      remainder[wall.beyond] = remainder_of_sum(ghost.offset, ghost.mirror * mean[wall.inside]) +
+                               ghost.mirror * remainder[wall.inside];
+    }
 }
 
 void MeanEquations::find_hydrostatic(const MeanFlow& means, double time,

@@ -15,10 +15,10 @@ class MeanEquations {
   explicit MeanEquations(const Case& settings);
 
   // One stage of one field, with its ghosts. `weights` are that field's, and `forces` those of
-  // `now`.
+  // `means.now`. `next` is that of `means`.
   void advance(const StageWeights& weights, const terms::Planes& forces,
-               const WallConditions& at_end, Index field, const MeanFlow& older,
-               const MeanFlow& now, MeanFlow& next) const;
+               const WallConditions& at_end, Index field, const StageMeans& means,
+               MeanFlow& next) const;
   void fill_ghosts(MeanFlow& means, double time);
   // The pressure that balances their forces on v. The stages leave out both.
   void find_hydrostatic(const MeanFlow& means, double time, MeanProfile& pressure) const;

@@ -45,10 +45,18 @@ void restore_scalars(const SweepTables& tables, const SweepTotals& totals, MeanF
     const double spread = made_by_means / weighted_height(grid, weight);
     for (Index j = 0; j < grid.ny(); ++j) {
       const ScalarDrift drift = planes[j].drift;
-      means[scalar.field][j] +=
-          (planes[j].mean - carried[j]) * drift.made_of_one - drift.made - weight[j] * spread;
+      means[scalar.field][j] += (planes[j].from_origin - carried[j]) * drift.made_of_one -
+                                drift.made - weight[j] * spread;
     }
   }
+}
+
+void add_origins(const SweepTables& tables, MeanFlow& means) {
+  for (Index field = kComponents; field < means.fields(); ++field)
+    for (Index j = 0; j < tables.grid.ny(); ++j) {
+      means.remainder(field)[j] = remainder_of_sum(tables.origins[field][j], means[field][j]);
+      means[field][j] += tables.origins[field][j];
+    }
 }
 
 }  // namespace millrace::inline stepping

@@ -13,4 +13,7 @@ double restore_momentum(const SweepTables& tables, const SweepTotals& totals, do
 // Takes back what that stage made of each scalar.
 void restore_scalars(const SweepTables& tables, const SweepTotals& totals, MeanFlow& means);
 
+// Turns means that count from the sweep's origins into whole ones, with their remainders.
+void add_origins(const SweepTables& tables, MeanFlow& means);
+
 }  // namespace millrace::inline stepping

@@ -36,10 +36,12 @@ void StageWeights::prepare(const StageTask& given) {
 void StageWeights::carry_profile(const StageMeans& means, Index field) {
   const bool scalar = field >= kComponents;
   const Index slot = scalar ? kU : field;
-  const MeanProfile &older = means.older[field], &now = means.now[field], &next = means.next[field];
+  const MeanProfile &origin = means.origins[field], &older = means.older[field],
+                    &now = means.now[field], &next = means.next[field];
   for (Index j = 0; j < grid_.ny(); ++j) {
     const double advect = momentum[j].centre.advect_y;
-    momentum[j].shear[slot] = {advect * (now[j - 1] - now[j]), advect * (now[j + 1] - now[j])};
+    momentum[j].shear[slot] = {advect * rise_of(origin, now, j, j - 1),
+                               advect * rise_of(origin, now, j, j + 1)};
     ImplicitRow& row = implicit[j][slot];
     const auto change = [&](Index plane) {
       return row.on_older * (older[plane] - now[plane]) + row.on_next * (next[plane] - now[plane]);

@@ -137,6 +137,7 @@ double Stepper<Real>::correct() {
     for (Index j = 0; j < block_.grid.ny(); ++j) means[field][j] += moved(field, j);
   const double added = restore_momentum(tables_, *predicted_, drift_time_, means);
   restore_scalars(tables_, *predicted_, means);
+  add_origins(tables_, means);
   tables_.equations.fill_ghosts(means, next_time_);
   means.seal();
 

@@ -26,6 +26,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       equations(settings),
       relaxation(grid.ny()),
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
+      origins(means[0]),
       weights(kStages.size(), StageWeights(grid, band)),
       walls(kStages.size(), WallConditions(settings, with_margins(x))),
       forces(kStages.size(), terms::Planes(equations.terms, grid)),
@@ -35,7 +36,9 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       bends(tiling, grid.ny()),
       drift(tiling, grid.ny()),
       surveys(tiling, grid.ny()),
-      settings_(settings) {
+      settings_(settings),
+      older_(origins),
+      whole_(origins) {
   for (Index n = 0; n < std::ssize(settings.scalars); ++n)
     scalars.emplace_back(settings, n, StepSize(settings).longest(), tiling);
   diffusion = tabulate(grid.ny(), [&](Index j) {
@@ -49,7 +52,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
 void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const MeanFlow& now,
                           ThreadPool& threads) {
   plan = given;
-  means[0] = now;
+  take_means(older, now);
   const Index stages = std::ssize(plan.stages);
   for (const StageTask& task : plan.stages)
     if (task.relaxes() && std::exchange(lines_, task.lines) != task.lines) {
@@ -65,10 +68,10 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
   if (stages == 0) prepare_forces(0, plan.time);
   for (Index stage = 0; stage < stages; ++stage) {
     prepare_forces(stage, plan.time + plan.stages[stage].stage.node * plan.stages[stage].dt);
-    const StageMeans of_stage{stage > 0 ? means[stage - 1] : older, means[stage], means[stage + 1]};
+    const StageMeans of_stage{origins, stage > 0 ? means[stage - 1] : older_, means[stage],
+                              means[stage + 1]};
     const auto advance = [&](StageWeights& own, Index field) {
-      equations.advance(own, forces[stage], walls[stage], field, of_stage.older, of_stage.now,
-                        means[stage + 1]);
+      equations.advance(own, forces[stage], walls[stage], field, of_stage, means[stage + 1]);
       own.carry_profile(of_stage, field);
     };
     advance(weights[stage], kU);
@@ -103,13 +106,30 @@ std::uint64_t SweepTables::digest() const {
   }
   for (const terms::Planes& planes : forces) add(planes.all());
   for (const MeanFlow& level : means) hash = level.digest(hash);
+  for (const ScalarTables& scalar : scalars) hash = origins[scalar.field].digest(hash);
   add(mean_bends);
   add(plan.stages);
   return hash;
 }
 
+void SweepTables::take_means(const MeanFlow& older, const MeanFlow& now) {
+  means[0] = now;
+  older_ = older;
+  if (settings_.solver.precision == Precision::mixed) return;
+  for (const ScalarTables& scalar : scalars) {
+    const Index field = scalar.field;
+    origins[field] = now[field];
+    means[0][field] = now.remainder(field);
+    for (Index j = -1; j <= grid.ny(); ++j)
+      older_[field][j] = (older[field][j] - now[field][j]) + older.remainder(field)[j];
+  }
+}
+
 void SweepTables::prepare_forces(Index stage, double time) {
-  forces[stage].prepare(means[stage].where(grid, time));
+  whole_ = means[stage];
+  for (const ScalarTables& scalar : scalars)
+    for (Index j = -1; j <= grid.ny(); ++j) whole_[scalar.field][j] += origins[scalar.field][j];
+  forces[stage].prepare(whole_.where(grid, time));
   travelled[stage] = terms::distance_travelled(settings_, time);
 }
 

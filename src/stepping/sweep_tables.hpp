@@ -66,6 +66,9 @@ struct SweepTables {
   SweepPlan plan;
   std::vector<BandRow> relaxation;
   std::vector<MeanFlow> means;  // that go into each stage, and that come out of the last
+  // What those count from. In double, a scalar's origin is its profile as the sweep begins, so
+  // that the stages round only its change. All other origins are zero.
+  MeanFlow origins;
   // For each stage.
   std::vector<StageWeights> weights;
   std::vector<WallConditions> walls;  // at its end
@@ -86,10 +89,13 @@ struct SweepTables {
 
  private:
   std::uint64_t digest() const;
+  void take_means(const MeanFlow& older, const MeanFlow& now);
   void prepare_forces(Index stage, double time);
   void prepare_bends(const StageTask& second, const StageMeans& around);
 
   const Case& settings_;
+  MeanFlow older_;                   // the means before the first stage's, from `origins`
+  MeanFlow whole_;                   // scratch for the forces, which read whole means
   std::uint64_t prepared_ = 0;       // the digest
   std::optional<double> lines_;      // of `relaxation`
   std::uint64_t of_relaxation_ = 0;  // its checksum, if there are `lines_`

@@ -181,7 +181,8 @@ void Totals::finish_measures(const SweepTables& tables) {
   measures.eddy_gradient = std::sqrt(std::max(of_eddies, 0.0));
   for (std::size_t n = 0; n < settings_.scalars.size(); ++n)
     for (Index j = 0; j < grid.ny(); ++j)
-      measures.scalars[n].mean += grid.dy(j) / height * means[kComponents + n][j];
+      measures.scalars[n].mean +=
+          grid.dy(j) / height * (tables.origins[kComponents + n][j] + means[kComponents + n][j]);
   measure_walls(tables, measures);
   totals_.measures = measures;
 }
@@ -192,7 +193,7 @@ void Totals::measure_walls(const SweepTables& tables, Measures& measures) {
   for (std::size_t side = 0; side < 2; ++side) {
     const Wall& wall = tables.equations.walls[side];
     const auto flux_in = [&](Index field, double diffusivity) {
-      return diffusivity * (means[field][wall.beyond] - means[field][wall.inside]) /
+      return diffusivity * rise_of(tables.origins[field], means[field], wall.inside, wall.beyond) /
              grid.dy(wall.inside);
     };
     for (const ScalarTables& scalar : tables.scalars)
@@ -238,13 +239,20 @@ void Totals::finish_planes(const SweepTables& tables) {
     for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
       const double* own = sums + kPlaneSums + kScalarSums * n;
       const double level = share * own[kSum];
+      const MeanProfile& origin = tables.origins[kComponents + n];
+      const double from_origin = means[kComponents + n][j] + level;
+      const double rise = j > 0 ? (from_origin - totals_.scalars[n][j - 1].from_origin) +
+                                      (origin[j] - origin[j - 1])
+                                : 0;
       totals_.scalars[n][j] = {level,
-                               means[kComponents + n][j] + level,
+                               origin[j] + from_origin,
                                std::max(share * own[kSquares] - level * level, 0.0),
-                               {share * own[kMade], share * own[kMadeOfOne]}};
+                               {share * own[kMade], share * own[kMadeOfOne]},
+                               from_origin,
+                               rise};
       all_speeds += 0 * level;  // NaN if the scalar is not finite
       const std::vector<ScalarPlane>& planes = totals_.scalars[n];
-      survey.scalars[n] = {j > 0 ? planes[j].mean - planes[j - 1].mean : 0, planes[j].variance};
+      survey.scalars[n] = {rise, planes[j].variance};
     }
     const terms::PlaneRates rates = tables.equations.terms.rates(survey);
     const double damping = tables.diffusion[j] + rates.damping + rates.drag;
@@ -275,8 +283,8 @@ double Totals::worst_scalar_error(double dt) const {
     const std::vector<ScalarPlane>& planes = totals_.scalars[n];
     const ScalarSettings& scalar = settings_.scalars[n];
     const auto squared_stirring = [&](Index face) {
-      if (face == 0 || face == grid.ny()) return 0.0;
-      const double stirred = dt * stirring * (planes[face].mean - planes[face - 1].mean);
+      if (face == grid.ny()) return 0.0;
+      const double stirred = dt * stirring * planes[face].rise;
       return stirred * stirred;
     };
     double faint = mixed ? kFaintInFloat : 0;
@@ -292,8 +300,7 @@ double Totals::worst_scalar_error(double dt) const {
       const double squared_bend = share * sums[kSquaredBend] - mean * mean;
       const double variance = planes[j].variance;
       if (!(squared_bend > 0 && variance > 0)) continue;
-      const double stability =
-          j > 0 ? scalar.buoyancy * (planes[j].mean - planes[j - 1].mean) / grid.gap(j) : 0;
+      const double stability = scalar.buoyancy * planes[j].rise / grid.gap(j);
       const auto error_of = [&](double bend) {
         return bend / 12 + dt * dt * std::max(stability, 0.0) * std::sqrt(bend * variance);
       };

@@ -37,6 +37,9 @@ struct ScalarPlane {
   double mean = 0;      // the whole
   double variance = 0;
   ScalarDrift drift;
+  // These have more digits than a difference of means.
+  double from_origin = 0;  // the mean, less the sweep's origin
+  double rise = 0;         // from the plane below; 0 in the first
 };
 
 struct SweepTotals {

@@ -1,6 +1,5 @@
 // Round-off, above all a float's, must not choose the step or the flow.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -24,10 +23,15 @@ Case canopy(int seed) {
 
 TEST_P(EachMethod, TheStepHasNoJumpAsAnErrorGrows) {
   const StepSize rule(GetParam().for_case(canopy(1)));
-  for (double error = 100; error < 1000; error *= 1.0001)
-    ASSERT_NEAR(
-        rule.choose({.energy_error = 1.0001 * error}, 0) / rule.choose({.energy_error = error}, 0),
-        1, 1e-4);
+  for (const auto which : {&Peaks::energy_error, &Peaks::scalar_error}) {
+    const auto step = [&](double error) {
+      Peaks peaks;
+      peaks.*which = error;
+      return rule.choose(peaks, 0);
+    };
+    for (double error = 100; error < 1000; error *= 1.0001)
+      ASSERT_NEAR(step(1.0001 * error) / step(error), 1, 1e-4);
+  }
 }
 
 TEST(Mixed, LayoutsAgreeOverADenseCanopy) {
@@ -99,9 +103,8 @@ TEST_P(EachMethod, LayoutsAgreeWhereAFaintScalarSetsTheStep) {
   EXPECT_LT(gap(heated_ekman_layer()), tolerance);
 }
 
-// Expected to fail. In double the scalar's limit is rounded to six bits. This looks for the rare
-// case in which the two layouts lie on either side of such a threshold.
-TEST(OneSolve, KnownIssueLayoutsPartAtAThresholdOfTheScalarsLimit) {
+// If the limit had a threshold, the halvings would end with the two layouts on either side of it.
+TEST(OneSolve, NoThresholdOfTheScalarsLimitPartsTwoLayouts) {
   Case settings = heated_ekman_layer();
   const auto run = [&](double cfl, Index pencils) {
     settings.time.cfl = cfl;
@@ -116,7 +119,54 @@ TEST(OneSolve, KnownIssueLayoutsPartAtAThresholdOfTheScalarsLimit) {
     (whole.rows.back().dt == step ? low : high) = cfl;
     gap = distance(whole.arrays, run(cfl, 2).arrays);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, 1e-10), "gap");
+  EXPECT_LT(gap, 1e-10);
+}
+
+// A fluid at rest between a wall at `bottom` and one that is `rise` warmer.
+Case conduction(double bottom, double rise, double noise) {
+  return case_of("size = [4, 2, 2]\ncells = [15, 16, 16]\nstretch = 1.5",
+                 fmt::format("[flow]\nviscosity = 0.003\n[initial]\nkind = 'rest'\n[[scalars]]\n"
+                             "name = 't'\nbottom_value = {}\ntop_value = {}\ninitial = {}\n"
+                             "buoyancy = 1\nnoise = {}",
+                             bottom, bottom + rise, bottom + rise / 2, noise));
+}
+
+TEST_P(EachScheme, TheRoundingOfAMeanDoesNotSetTheStepNearRest) {
+  for (const double noise : {1e-13, 1e-12, 1e-10}) {
+    const Outcome whole = simulate(conduction(300, 1, noise), {GetParam(), 100});
+    const Outcome cut = simulate(conduction(300, 1, noise), {GetParam(), 100, 1, 2});
+    const Outcome at_rest = simulate(conduction(300, 1, 0), {GetParam(), 100});
+    EXPECT_LT(distance(whole.arrays, cut.arrays), 1e-12) << noise;
+    EXPECT_GT(whole.rows.back().time, 0.95 * at_rest.rows.back().time) << noise;
+  }
+}
+
+// Any fluctuation would grow.
+TEST_P(EachScheme, TheRoundingOfAMeanDoesNotStartConvection) {
+  const Outcome outcome = simulate(conduction(301, -1, 0), {GetParam(), 20, 2});
+  EXPECT_THAT(outcome.arrays.values().at("v"), testing::Each(0.0));
+}
+
+TEST_P(EachScheme, ASaveKeepsTheRemaindersOfAScalarsMeans) {
+  const Case settings = heated_ekman_layer();
+  const Outcome unbroken = simulate(settings, {GetParam(), 20});
+  Outcome saved = simulate(settings, {GetParam(), 10});
+  const auto resumed = [&] {
+    return simulate(settings, {.scheme = GetParam(), .steps = 10, .saved = &saved}).arrays;
+  };
+  EXPECT_EQ(distance(resumed(), unbroken.arrays), 0);
+
+  SavedHistory past = decode_history(saved.scalars);
+  past.remainders.pop_back();
+  saved.scalars = encode(past);
+  EXPECT_THAT(resumed, testing::ThrowsMessage<std::exception>(testing::HasSubstr("15 remainders")));
+
+  // As 0.3.0 saved it.
+  past.remainders.clear();
+  saved.scalars = encode(past);
+  const double gap = distance(resumed(), unbroken.arrays);
+  EXPECT_GT(gap, 0);
+  EXPECT_LT(gap, 1e-8);
 }
 
 TEST(OneSolve, TheFlowHasNoJumpAsItsNoiseGrows) {
