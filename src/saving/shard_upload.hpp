@@ -1,15 +1,12 @@
-// Storing a shard that comes from outside the cluster. Each function throws if it fails.
+// Storing a shard that comes from outside the cluster. Its payload is the bytes of its arrays. Each
+// function throws if it fails.
 #pragma once
 
-#include <functional>
-
 #include "messages/link.hpp"
+#include "places/place.hpp"
 #include "saving/copy.hpp"
 
 namespace millrace::inline saving {
-
-// Gives the bytes of a shard's arrays to `add`, in order and in runs of any length.
-using Payload = std::function<void(const std::function<void(ByteView)>& add)>;
 
 // ShardRecord::checksum, which depends on the shard's name.
 std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payload);

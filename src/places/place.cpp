@@ -1,0 +1,34 @@
+#include "places/place.hpp"
+
+#include "places/folder_place.hpp"
+#include "places/s3_place.hpp"
+
+namespace millrace::inline places {
+
+std::unique_ptr<Place> Place::open(const PlaceAccess& access, const PlaceOptions& options) {
+  return is_in_s3(access.address) ? open_s3_place(access, options)
+                                  : open_folder_place(access.address, options);
+}
+
+void Place::write_whole(const std::string& name, ByteView contents) const {
+  write(name, std::ssize(contents), [&](const auto& add) { add(contents); });
+}
+
+Bytes Place::read_whole(const std::string& name) const {
+  Bytes whole;
+  payload(name)([&](ByteView run) { whole.insert(whole.end(), run.begin(), run.end()); });
+  return whole;
+}
+
+Payload Place::payload(std::string name) const {
+  return [this, name = std::move(name)](const auto& add) {
+    constexpr Index kRunBytes = 8 << 20;
+    for (Index offset = 0;; offset += kRunBytes) {
+      const Bytes run = read(name, offset, kRunBytes);
+      add(run);
+      if (std::ssize(run) < kRunBytes) return;
+    }
+  };
+}
+
+}  // namespace millrace::inline places

@@ -1,0 +1,124 @@
+#include "places/s3_place.hpp"
+
+#include "places/parts.hpp"
+#include "places/s3_bucket.hpp"
+#include "places/s3_xml.hpp"
+
+namespace millrace::inline places {
+namespace {
+
+constexpr std::size_t kBucketBegins = std::string_view("s3://").size();
+
+std::string_view advice_for(const S3Response& response) {
+  if (response.error == "ExpiredToken") return "; AWS_SESSION_TOKEN has expired";
+  if (response.error == "RequestTimeTooSkewed") return "; set this machine's clock";
+  if (response.status == 301 || response.error == "AuthorizationHeaderMalformed")
+    return "; set AWS_REGION to the bucket's region";
+  return response.status == 403 ? "; access is denied, so check the keys and their rights" : "";
+}
+
+class S3Place final : public Place {
+ public:
+  S3Place(const PlaceAccess& access, const PlaceOptions& options)
+      : address_(access.address + "/"),
+        prefix_(address_.substr(address_.find('/', kBucketBegins) + 1)),
+        bucket_(address_.substr(kBucketBegins, address_.find('/', kBucketBegins) - kBucketBegins),
+                access.s3, options) {}
+
+  void create() const override {}
+
+  void write(const std::string& name, Index bytes, const Payload& contents) const override {
+    if (bytes <= s3_part_bytes(bytes))
+      return for_each_part(contents, bytes, s3_part_bytes(bytes), [&](const Bytes& whole) {
+        require("write", name, {.method = "PUT", .key = prefix_ + name, .body = whole});
+      });
+    const S3Response begun =
+        require("write", name, {"POST", prefix_ + name, {{"uploads", ""}}, ByteView()});
+    const auto upload =
+        parse_xml(begun.body).get<std::string>("InitiateMultipartUploadResult.UploadId");
+    try {
+      write_parts(name, upload, bytes, contents);
+    } catch (...) {
+      bucket_.send({"DELETE", prefix_ + name, {{"uploadId", upload}}});
+      throw;
+    }
+  }
+
+  Bytes read(const std::string& name, Index offset, Index bytes) const override {
+    S3Response response = bucket_.send(
+        {.key = prefix_ + name, .range = fmt::format("{}-{}", offset, offset + bytes - 1)});
+    if (response.status == 416) return {};  // the file ends before `offset`
+    if (response.error == "NoSuchKey") fail<NoSuchFile>("{}{} is missing", address_, name);
+    if (response.status == 200 && offset > 0) response.error = "the server ignores ranges";
+    require_success("read", name, response);
+    return std::move(response.body);
+  }
+
+  FileSizes list() const override {
+    FileSizes files;
+    for (S3Request request{.query = {{"list-type", "2"}, {"prefix", prefix_}}};;) {
+      const XmlTree answer = parse_xml(require("list", "", request).body);
+      const auto page = answer.get_child_optional("ListBucketResult");
+      if (!page) fail("cannot list {}: the answer is not an S3 server's", address_);
+      for (const auto& [tag, entry] : *page)
+        if (const std::string key = entry.get("Key", "");
+            tag == "Contents" && key.starts_with(prefix_) && !key.ends_with('/'))
+          files[key.substr(prefix_.size())] = entry.get<Index>("Size");
+      if (!page->get("IsTruncated", false)) return files;
+      request.query["continuation-token"] = page->get<std::string>("NextContinuationToken");
+    }
+  }
+
+  void remove(const std::string& name) const override {
+    const S3Response response = bucket_.send({"DELETE", prefix_ + name});
+    if (response.error != "NoSuchKey") require_success("remove", name, response);
+  }
+
+ private:
+  void write_parts(const std::string& name, const std::string& upload, Index bytes,
+                   const Payload& contents) const {
+    XmlTree list;
+    Index parts = 0;
+    for_each_part(contents, bytes, s3_part_bytes(bytes), [&](const Bytes& part) {
+      const std::string number = std::to_string(++parts);
+      const S3Response stored =
+          require("write", name,
+                  {"PUT", prefix_ + name, {{"partNumber", number}, {"uploadId", upload}}, part});
+      XmlTree& entry = list.add_child("CompleteMultipartUpload.Part", {});
+      entry.put("PartNumber", number);
+      entry.put("ETag", stored.etag);
+    });
+    std::ostringstream text;
+    boost::property_tree::write_xml(text, list);
+    require("write", name, {"POST", prefix_ + name, {{"uploadId", upload}}, bytes_of(text.view())});
+  }
+
+  S3Response require(const char* verb, const std::string& name, const S3Request& request) const {
+    S3Response response = bucket_.send(request);
+    require_success(verb, name, response);
+    return response;
+  }
+
+  void require_success(const char* verb, const std::string& name,
+                       const S3Response& response) const {
+    if (!response.error.empty())
+      fail("cannot {} {}{}: {}{}", verb, address_, name, response.error, advice_for(response));
+  }
+
+  std::string address_;  // with a final slash
+  std::string prefix_;   // of every key; empty, or with a final slash
+  S3Bucket bucket_;
+};
+
+}  // namespace
+
+std::unique_ptr<Place> open_s3_place(const PlaceAccess& access, const PlaceOptions& options) {
+  return std::make_unique<S3Place>(access, options);
+}
+
+Index s3_part_bytes(Index file_bytes) {
+  constexpr Index kUsualBytes = 8 << 20, kMostParts = 10'000;
+  return std::max(kUsualBytes, ceil_div(file_bytes, kMostParts));
+}
+
+}  // namespace millrace::inline places
