@@ -2,16 +2,21 @@
 
 A file may include only the layers that its own depends on, and must be in its layer's namespace. No
 two files may define one name in one namespace: the linker would silently keep one of the two.
+The leader's folders are layers too, and its modules, each a .cpp with its .hpp, form no cycle.
 The sources are read as clang-format lays them out, which takes a moment and needs no build.
 """
 
 import re
 import sys
 from collections.abc import Iterator
+from graphlib import CycleError, TopologicalSorter
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 NAMESPACE_OF = {"case": "cases"}  # where the folder's name is a keyword
+LEADER = "cluster/leader"
+# From the bottom up. The last stands for the files that are in no folder.
+LEADER_LAYERS = "state machines data crews jobs rebuilds runs queue requests .".split()
 OPENING = re.compile(r"namespace ?([\w: ]*?) ?\{$")
 DEFINITION = re.compile(
     r"(?:struct|class|union|enum(?: class)?) (\w+)(?: final)?(?: :[^:].*| \{.*)$"
@@ -62,6 +67,26 @@ def faults_of(sources: dict[str, dict[str, str]], visible: dict[str, set[str]]) 
                         yield f"{name} and {defined[full_name]} both define {full_name}"
 
 
+def leader_faults(files: dict[str, str]) -> Iterator[str]:
+    """`files` holds the leader's texts, by name."""
+    uses: dict[str, set[str]] = {}
+    for name, text in files.items():
+        module = Path(name).relative_to(f"src/{LEADER}").with_suffix("")
+        if (layer := str(module.parent)) not in LEADER_LAYERS:
+            yield f"{name} is in none of the leader's layers"
+            continue
+        visible = LEADER_LAYERS[: LEADER_LAYERS.index(layer) + 1]
+        for included in re.findall(rf'^#include "{LEADER}/(.*)\.hpp"', text, re.M):
+            if str(Path(included).parent) not in visible:
+                yield f"{name} includes {included}.hpp, which is in a higher layer"
+            if included != str(module):
+                uses.setdefault(str(module), set()).add(included)
+    try:
+        TopologicalSorter(uses).prepare()
+    except CycleError as error:
+        yield "the leader's includes form a cycle: " + " -> ".join(reversed(error.args[1]))
+
+
 def main() -> int:
     visible = visible_layers()
     sources = {
@@ -71,7 +96,7 @@ def main() -> int:
         }
         for layer in visible
     }
-    faults = list(faults_of(sources, visible))
+    faults = [*faults_of(sources, visible), *leader_faults(sources[LEADER])]
     for fault in faults:
         print(fault, file=sys.stderr)
     return 1 if faults else 0

@@ -6,7 +6,8 @@ import pytest
 
 from cluster import ROOT
 
-faults_of = runpy.run_path(ROOT / "scripts" / "check_layers.py")["faults_of"]
+script = runpy.run_path(ROOT / "scripts" / "check_layers.py")
+faults_of = script["faults_of"]
 
 
 def faults(*texts):
@@ -33,3 +34,19 @@ def test_a_file_outside_its_layer_is_caught():
     assert "opens millrace," in faults(within("millrace", ""))[0]
     assert "opens millrace::cli," in faults(within("millrace::inline cli", ""))[0]
     assert "includes cli/" in faults('#include "cli/text.hpp"')[0]
+
+
+def leader_faults(includes):
+    files = {
+        f"src/cluster/leader/{name}": f'#include "cluster/leader/{included}.hpp"'
+        for name, included in includes.items()
+    }
+    return list(script["leader_faults"](files))
+
+
+def test_the_leaders_includes_run_only_downwards():
+    assert not leader_faults({"jobs/a.cpp": "jobs/a", "jobs/a.hpp": "data/b", "c.cpp": "jobs/a"})
+    assert "higher layer" in leader_faults({"data/b.cpp": "jobs/a"})[0]
+    assert "higher layer" in leader_faults({"requests/b.cpp": "leader"})[0]
+    assert "cycle" in leader_faults({"data/a.cpp": "data/b", "data/b.hpp": "data/a"})[0]
+    assert "none of the leader's layers" in leader_faults({"other/a.cpp": "data/b"})[0]

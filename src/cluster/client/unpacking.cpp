@@ -1,4 +1,4 @@
-// The client's side of leader/jobs/unpacking.hpp.
+// The client's side of leader/requests/unpacking.hpp.
 #include <fcntl.h>
 
 #include <set>

@@ -1,7 +1,7 @@
 #include "cluster/leader/archived.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/state/events.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {

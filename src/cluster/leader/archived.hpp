@@ -2,7 +2,7 @@
 // workers have deleted those, so whatever read them would wait in vain.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -1,16 +1,16 @@
 #include "cluster/leader/orders.hpp"
 
 #include "analysis/converted.hpp"
+#include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
-#include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
-#include "cluster/leader/jobs/shown_steps.hpp"
+#include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
-#include "cluster/leader/machines/takeover.hpp"
+#include "cluster/leader/runs/saves.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::leader {

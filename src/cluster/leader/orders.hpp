@@ -1,7 +1,7 @@
 // What a worker should be doing, by the durable records.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

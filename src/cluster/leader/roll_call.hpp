@@ -14,8 +14,8 @@
 // If fewer than half have called by then, the other witnesses get a few seconds more.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
-#include "cluster/leader/leader.hpp"
+#include "cluster/leader/state/boundary.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -2,15 +2,15 @@
 
 #include "base/lanes.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/saves.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
-#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/jobs/invariants.hpp"
+#include "cluster/leader/jobs/losses.hpp"
 #include "cluster/leader/jobs/predecessors.hpp"
-#include "cluster/leader/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/rebuilds/earlier_replays.hpp"
+#include "cluster/leader/runs/saves.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 #include "cluster/leader/timeline.hpp"
 
 namespace millrace::leader {

@@ -3,9 +3,9 @@
 #pragma once
 
 #include "cluster/leader/archived.hpp"
-#include "cluster/leader/cluster.hpp"
-#include "cluster/leader/leader.hpp"
 #include "cluster/leader/roll_call.hpp"
+#include "cluster/leader/state/boundary.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -6,8 +6,8 @@
 #include <random>
 
 #include "cluster/coordinator/store/seals.hpp"
-#include "cluster/leader/jobs/log.hpp"
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/log.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "coordinator/test_cluster.hpp"
 
 namespace millrace::coordinator {

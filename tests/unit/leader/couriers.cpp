@@ -1,7 +1,7 @@
 #include "leader/couriers.hpp"
 
 #include "case/packed_rows.hpp"
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 
 namespace millrace::model {
 namespace {

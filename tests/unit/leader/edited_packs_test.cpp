@@ -1,7 +1,7 @@
 // A pack's stored settings are checked before the leader or a solver computes with them.
 #include <gmock/gmock.h>
 
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "leader/couriers.hpp"
 
 namespace millrace::model {

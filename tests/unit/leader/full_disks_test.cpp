@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "cluster/leader/machines/staffing.hpp"
+#include "cluster/leader/crews/staffing.hpp"
 #include "leader/running_job.hpp"
 
 namespace millrace::model {

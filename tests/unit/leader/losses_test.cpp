@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "cluster/leader/jobs/log.hpp"
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/log.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {

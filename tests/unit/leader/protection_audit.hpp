@@ -4,7 +4,7 @@
 // disk.
 #pragma once
 
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {

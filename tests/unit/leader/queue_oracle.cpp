@@ -1,6 +1,6 @@
 #include "leader/queue_oracle.hpp"
 
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 
 namespace millrace::model {
 namespace {

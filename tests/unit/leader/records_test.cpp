@@ -1,4 +1,4 @@
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {

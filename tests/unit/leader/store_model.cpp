@@ -1,8 +1,8 @@
 #include "leader/store_model.hpp"
 
 #include "case/packed_rows.hpp"
-#include "cluster/leader/jobs/log.hpp"
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/log.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::model {

@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "leader/timed_job.hpp"
 
 namespace millrace::model {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 #include "leader/timed_job.hpp"
 
 namespace millrace::model {

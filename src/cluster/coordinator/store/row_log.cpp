@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "case/packed_rows.hpp"
-#include "cluster/leader/jobs/log.hpp"
+#include "cluster/leader/state/log.hpp"
 
 namespace millrace::coordinator {
 namespace {

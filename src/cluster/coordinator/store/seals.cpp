@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/leader/records.hpp"
+#include "cluster/leader/state/records.hpp"
 
 namespace millrace::coordinator {
 namespace {

@@ -1,7 +1,7 @@
 // Which workers' copies of a fallback add nothing to a job's later datasets.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {

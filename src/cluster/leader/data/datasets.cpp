@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "cluster/leader/data/strays.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -94,6 +93,12 @@ void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const s
 
 void cancel_repairs(Cluster& cluster, Dataset& dataset) {
   while (!dataset.repairs.empty()) cancel_repair(cluster, dataset, dataset.repairs.begin()->first);
+}
+
+void forget_strays_on(Dataset& dataset, const NodeName& node) {
+  dataset.strays.listed_by.erase(node);
+  for (auto& [rank, copies] : dataset.strays.copies)
+    std::erase_if(copies, [&](const auto& copy) { return copy.first == node; });
 }
 
 }  // namespace
@@ -449,6 +454,12 @@ std::vector<Placement> sound_placements(const DatasetRecord& record) {
 
 Protection protection_on(const DatasetRecord& record, std::span<const StorageNode> nodes) {
   return protection_of(sound_placements(record), nodes);
+}
+
+bool has_slab(const Cluster& cluster, const Dataset* dataset, Rank slab) {
+  if (dataset == nullptr) return false;
+  const ShardRecord* const shard = find_shard(dataset->next.manifest, slab);
+  return shard != nullptr && !is_lost(cluster, dataset->next, *shard);
 }
 
 }  // namespace millrace::leader

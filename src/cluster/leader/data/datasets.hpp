@@ -1,7 +1,7 @@
 // Which datasets are kept, which of their copies are sound, and which are dead.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 
@@ -104,5 +104,8 @@ bool is_set_aside(const Cluster& cluster, const Dataset& dataset);
 std::vector<Placement> sound_placements(const DatasetRecord& record);
 // What its copies on `nodes` give, apart from those that are bad.
 Protection protection_on(const DatasetRecord& record, std::span<const StorageNode> nodes);
+
+// Whether the dataset has that slab, and has not lost it. It may be null.
+bool has_slab(const Cluster& cluster, const Dataset* dataset, Rank slab);
 
 }  // namespace millrace::leader

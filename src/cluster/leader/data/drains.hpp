@@ -1,16 +1,10 @@
-// Why a worker is drained, and when it can be turned off.
+// When a worker that is drained can be turned off.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 
-// It stays drained until each cause has ended.
-void begin_drain(Cluster& cluster, Worker& worker, DrainCause cause);
-void end_drain(Cluster& cluster, Worker& worker, DrainCause cause);
-
-// Takes in whether it has been told to end. For an ephemeral worker that is a drain.
-void take_notice(Cluster& cluster, Worker& worker, bool is_leaving);
 // Whether one of its repairs takes a copy off a disk that is about to go.
 bool has_copies_to_rescue(const Cluster& cluster, const Worker& worker);
 

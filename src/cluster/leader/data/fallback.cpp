@@ -2,12 +2,10 @@
 
 #include "cluster/leader/data/cover.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/jobs/attempts.hpp"
-#include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "cluster/leader/machines/staffing.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/error.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/room.hpp"
+#include "cluster/leader/machines/disks.hpp"
 
 namespace millrace::leader {
 namespace {

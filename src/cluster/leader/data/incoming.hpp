@@ -1,7 +1,7 @@
 // Whether the workers' disks can take data that a client is about to send.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

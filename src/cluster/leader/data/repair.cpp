@@ -1,9 +1,9 @@
 #include "cluster/leader/data/repair.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/data/verdicts.hpp"
+#include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {

@@ -1,8 +1,8 @@
 // Keeping every committed dataset as well protected as the cluster allows.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
 #include "cluster/leader/data/scrub.hpp"
+#include "cluster/leader/state/cluster.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {

@@ -1,25 +1,12 @@
-// Which workers have the memory and the disk for a rank, and which disks are full.
+// Which workers have the memory and the disk for a rank.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 
 // Takes in what a heartbeat says of its sender's disk.
 void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbeat);
-
-// The room for copies on its disk, if that many bytes were freed.
-Index usable_bytes(const Worker& worker, Index freed = 0);
-
-// It has no room for a copy, or cannot write one. It gets neither ranks nor fragments.
-bool is_full(const Worker& worker);
-
-// It lacks room for `bytes` more, and copies are what took it: they leave a reserve, which other
-// programs do not.
-bool is_filled_by_copies(const Worker& worker, Index bytes);
-
-// It has only just filled, or gained room. Disks that fill or empty together say so one by one.
-bool has_disk_just_changed(const Cluster& cluster, const Worker& worker);
 
 // The memory that running ranks hold, by host, apart from those of `except`.
 using MemoryHeld = std::map<std::string_view, Index>;

@@ -1,7 +1,7 @@
 #include "cluster/leader/data/save_places.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/room.hpp"
+#include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {

@@ -1,7 +1,7 @@
 // Deciding where a running job's shards go.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

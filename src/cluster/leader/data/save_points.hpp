@@ -1,7 +1,7 @@
 // The saves and the output that a job keeps, and how safe they are.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -2,7 +2,7 @@
 // each leader goes on where the last one stopped.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -4,7 +4,7 @@
 
 #include "case/snapshot_times.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/room.hpp"
+#include "cluster/leader/machines/disks.hpp"
 #include "planning/kept_data.hpp"
 #include "saving/copy.hpp"
 

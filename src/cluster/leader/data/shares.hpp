@@ -1,7 +1,7 @@
 // Keeps one job's snapshots, planes and probes from filling the disks that all jobs save on.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -36,12 +36,6 @@ std::vector<DatasetId> datasets_to_list(const Worker& worker) {
   return {first, std::next(first, std::min(worker.to_list.size(), kMostListingsAtOnce))};
 }
 
-void forget_strays_on(Dataset& dataset, const NodeName& node) {
-  dataset.strays.listed_by.erase(node);
-  for (auto& [rank, copies] : dataset.strays.copies)
-    std::erase_if(copies, [&](const auto& copy) { return copy.first == node; });
-}
-
 UnseenHolders unseen_holders(const Cluster& cluster, const Dataset& dataset) {
   UnseenHolders unseen;
   const bool is_being_checked = !dataset.repairs.empty() || dataset.mended ||

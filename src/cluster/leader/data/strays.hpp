@@ -2,7 +2,7 @@
 // backup of the records. The disks are the record of them, so none is ever forgotten.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -11,8 +11,6 @@ namespace millrace::leader {
 void look_for_strays(Cluster& cluster, Dataset& dataset);
 void take_listings(Cluster& cluster, Worker& worker, std::span<const Listing> listings);
 std::vector<DatasetId> datasets_to_list(const Worker& worker);
-// Once what it has listed may no longer be true.
-void forget_strays_on(Dataset& dataset, const NodeName& node);
 
 // Former holders whose copies could make the dataset whole: those that are down, or else those
 // whose files have yet to be listed and checked.

@@ -1,7 +1,7 @@
 // What repairs and checks have found out about each copy, and which copies therefore count.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {

@@ -1,8 +1,8 @@
 // Ends, failures and pauses of jobs that the administrator's hook has yet to be told of.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
-#include "cluster/leader/leader.hpp"
+#include "cluster/leader/state/boundary.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

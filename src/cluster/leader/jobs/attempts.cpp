@@ -3,15 +3,15 @@
 #include <cmath>
 
 #include "analysis/statistics/summary.hpp"
+#include "cluster/leader/crews/releases.hpp"
+#include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/save_places.hpp"
+#include "cluster/leader/jobs/convictions.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
-#include "cluster/leader/jobs/inquiry.hpp"
-#include "cluster/leader/jobs/shown_steps.hpp"
-#include "cluster/leader/machines/placing.hpp"
-#include "cluster/leader/machines/releases.hpp"
-#include "cluster/leader/machines/takeover.hpp"
-#include "cluster/leader/rebuilds/recipes.hpp"
+#include "cluster/leader/jobs/recipes.hpp"
+#include "cluster/leader/machines/claims.hpp"
+#include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -194,14 +194,6 @@ bool is_restarting(const Job& job) {
   return state == JobState::running || state == JobState::recovering;
 }
 
-void claim(Worker& worker, const AttemptId& id, Rank rank) {
-  if (!worker.claim || worker.claim->id != id) {
-    worker.claim = Claim{id};
-    worker.times.clear();
-  }
-  worker.claim->ranks.insert(rank);
-}
-
 void adopt(Cluster& cluster, Job& job) {
   if (job.progress().live) {
     open_run(cluster, job);
@@ -312,52 +304,6 @@ std::string reason_for_finish(const Job& job) {
              : "its statistics converged before its end, as until_converged asks";
 }
 
-Step computed(const JobRecord& record, Step end) {
-  return end > record.attempt->replay_to ? end : record.progress.verified;
-}
-
-Job* job_of(Cluster& cluster, const Worker& worker) {
-  Job* const job = worker.claim ? find(cluster.jobs, worker.claim->id.job) : nullptr;
-  return job != nullptr && job->run && job->progress().attempt == worker.claim->id.attempt
-             ? job
-             : nullptr;
-}
-
-void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
-  const Step before = computed(job.next, job.log.end());
-  Step reached = before;
-  for (const Row& row : rows) {
-    if (row.step != reached + 1) continue;
-    if (job.is_rebuild()) {
-      job.progress().verified = row.step;  // its checksums will tell whether that was right
-    } else if (row.step <= job.log.end()) {
-      if (is_finite(row)) job.log.restore(row);
-      if (!agrees_with_log(job, row)) return take_departure(cluster, job, row);
-      job.progress().verified = row.step;
-      if (row.step == job.log.end() && is_in_doubt(job) && job.progress().abandoned > Step())
-        return end_attempt(cluster, job, "its trial has passed, and is repeated with its saves");
-    } else if (job.spec().revision != job.next.attempt->revision &&
-               job.spec().settings.time.reached(reached, job.log.last().time)) {
-      // The solver was ahead of the log when the end was moved.
-      return end_attempt(cluster, job, "it went past its new end, and goes back to stop there");
-    } else if (is_finite(row)) {
-      job.log.append(row);
-      job.fruitless = 0;
-      job.progress().may_break = false;  // the steps that it was about have all come out again
-    } else {
-      return take_blow_up(cluster, job, row);
-    }
-    reached = row.step;
-  }
-  if (reached == before) return;
-  job.run->advanced_at = job.run->last_row_at = cluster.now;
-  if (!job.run->first_row_at) job.run->first_row_at = cluster.now;
-  if (const auto since = std::exchange(job.unpaid_since, std::nullopt))
-    charge_pause(cluster, job, cluster.now - *since);
-  cluster.touch(job.id);
-  if (job.progress().state != JobState::running) show(cluster, job, JobState::running, "");
-}
-
 void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
   const JobRecord& after = *job.durable;
   const bool same_attempt = after.progress.attempt == before.progress.attempt;
@@ -377,6 +323,25 @@ void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
     if (const std::optional<DatasetId>& old = point.save ? point.save : before.spec->start;
         old && !may_begin_at(after, *old))
       cluster.loose.insert(*old);
+}
+
+bool is_pausing(const Progress& progress) {
+  return !progress.active &&
+         (progress.state == JobState::running || progress.state == JobState::recovering);
+}
+
+void pause_once_saved(Cluster& cluster, Job& job) {
+  if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
+  job.retry_at = kLongAgo;
+  show(cluster, job, JobState::recovering, "it pauses once the steps that were shown are saved");
+}
+
+void pause_at_once(Cluster& cluster, Job& job) {
+  std::string reason = "paused on request";
+  if (has_unsaved_steps(job))
+    reason += fmt::format(", with steps {} to {} shown but not saved",
+                          job.progress().resumes_after() + 1, job.log.end());
+  halt(cluster, job, JobState::paused, reason);
 }
 
 }  // namespace millrace::leader

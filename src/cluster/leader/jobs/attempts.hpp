@@ -1,18 +1,9 @@
 // The life of an attempt: its start, its rows, and each way in which it ends.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/crews/staffing.hpp"
 
 namespace millrace::leader {
-
-// How long a job that has lost a machine keeps the others, hoping to keep its layout too.
-inline constexpr double kBriefWaitSeconds = 10;
-
-struct Crew {
-  Layout layout;
-  std::vector<Worker*> workers;  // by rank
-  bool only_catches_up = false;  // it stops as soon as every step shown is saved
-};
 
 void show(Cluster& cluster, Job& job, JobState state, const std::string& reason);
 
@@ -23,9 +14,6 @@ Attempt last_turn(const Job& job);
 
 // Whether it has its workers, or is about to have them again.
 bool is_restarting(const Job& job);
-
-// Adds `rank` to what `worker` holds in the attempt `id`.
-void claim(Worker& worker, const AttemptId& id, Rank rank);
 
 // Takes over whatever an earlier leader left `job` doing.
 void adopt(Cluster& cluster, Job& job);
@@ -54,16 +42,15 @@ std::optional<double> error_met_at(const Job& job, const Row& row);
 // Of a job that is complete. It is empty if the job simply reached its end.
 std::string reason_for_finish(const Job& job);
 
-// How far `record`'s attempt has logged or recomputed a log that ends at `end`.
-Step computed(const JobRecord& record, Step end);
-
-// The live job that `worker` has a rank in, or null.
-Job* job_of(Cluster& cluster, const Worker& worker);
-
-// Takes in the next rows of rank 0. It may end the attempt.
-void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows);
-
 // Tells workers of a record that has replaced `before`, and frees those of an ended attempt.
 void on_durable(Cluster& cluster, Job& job, const JobRecord& before);
+
+// Whether its user has paused it, but it has yet to save the steps that were shown.
+bool is_pausing(const Progress& progress);
+// For a job that is to pause, and has no attempt. If it has such steps, the queue gives it one more
+// attempt, which only catches up and saves.
+void pause_once_saved(Cluster& cluster, Job& job);
+// Pauses it as it is. The reason names any steps that are left unsaved.
+void pause_at_once(Cluster& cluster, Job& job);
 
 }  // namespace millrace::leader

@@ -1,7 +1,7 @@
 // How often this cluster's machines cost a job its unsaved steps.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -1,7 +1,7 @@
 #include "cluster/leader/jobs/invariants.hpp"
 
 #include "cluster/leader/jobs/attempts.hpp"
-#include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {

@@ -2,7 +2,7 @@
 // proportion to the cluster, nor to the job's ranks.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -4,7 +4,7 @@
 #include "case/idle_keys.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
-#include "cluster/leader/losses.hpp"
+#include "cluster/leader/jobs/losses.hpp"
 #include "grid/start_grid.hpp"
 
 namespace millrace::leader {

@@ -1,7 +1,7 @@
 // Jobs that depend on another: they start from its save, or wait until it has finished.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

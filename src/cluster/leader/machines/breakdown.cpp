@@ -4,8 +4,8 @@
 
 #include "base/json.hpp"
 #include "base/quantile.hpp"
-#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {

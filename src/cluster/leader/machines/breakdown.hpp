@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/json_fwd.hpp"
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -3,11 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/drains.hpp"
-#include "cluster/leader/data/fallback.hpp"
-#include "cluster/leader/data/room.hpp"
-#include "cluster/leader/machines/takeover.hpp"
+#include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/machines/drain_causes.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -28,8 +25,6 @@ constexpr double kBlameDemerits = 1.5;
 constexpr double kRepeatDemerits = 2.5;  // three losses, or two blames
 constexpr double kDoubtSeconds = 4;      // doubled by each demerit
 constexpr double kLongestDoubtSeconds = 600;
-constexpr double kForgetAfterSeconds = 7 * 24 * 3600;
-constexpr double kForgetDoomedAfterSeconds = 600;
 constexpr double kUnfitSeconds = 60;
 constexpr double kPresumedStorageSeconds = 5;
 constexpr std::size_t kMostStoppingForEachThatStays = 3;
@@ -49,23 +44,6 @@ void note_change(Cluster& cluster) {
 bool is_saving(const Cluster& cluster, const Worker& worker) {
   const Job* const job = worker.claim ? find(cluster.jobs, worker.claim->id.job) : nullptr;
   return job != nullptr && job->run && !job->run->saves.empty();
-}
-
-// There is nothing to wait for once the others can do no better.
-bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
-  const bool is_unreadable = dataset.protection && dataset.protection->workers < 0;
-  const bool may_have_some =
-      dataset.nodes.contains(node) || (is_unreadable && dataset.next.former_holders.contains(node));
-  if (!may_have_some || is_only_in_reserve(cluster, dataset) ||
-      (is_unreadable && has_fallback(cluster, dataset.id())))
-    return false;
-  const std::vector<StorageNode> rest = nodes_where(
-      cluster, [](const Worker& other) { return !other.record.down && !other.record.drained; });
-  if (dataset.protection &&
-      weakest(*dataset.protection, protection_on(*dataset.durable, up_nodes(cluster))) >=
-          best_protection(rest))
-    return false;
-  return !holds_only_lost_slabs(cluster, dataset, node);
 }
 
 }  // namespace
@@ -142,43 +120,6 @@ std::vector<Worker*> find_silent_workers(Cluster& cluster) {
     silent.push_back(&worker);
   }
   return silent;
-}
-
-std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& worker) {
-  if (!worker.record.down) return "it is not down; drain it, then stop it";
-  if (worker.claim || !worker.repairs.empty() || is_in_takeover(cluster, worker))
-    return "its work is still being handed over";
-  for (const auto& [id, dataset] : cluster.datasets)
-    if (awaits_rebuilding(cluster, dataset, worker.name()))
-      return fmt::format("data of {} {} that it held has not been rebuilt elsewhere",
-                         id.kind == DatasetKind::upload ? "upload" : "job", id.job);
-  return std::nullopt;
-}
-
-void forget_worker(Cluster& cluster, const NodeName& name) {
-  cluster.notes.push_back(fmt::format("worker {} is no longer listed", name));
-  give_up_copies(cluster, name);
-  cluster.workers.erase(name);
-  cluster.touch(Singleton::roster);
-  note_change(cluster);
-}
-
-void forget_dead_workers(Cluster& cluster) {
-  std::optional<Protection> best;  // of the present list
-  for (auto entry = cluster.workers.begin(); entry != cluster.workers.end();) {
-    const Worker& worker = (entry++)->second;
-    const WorkerRecord& record = worker.record;
-    const bool is_only_doomed = worker.is_doomed() && record.drain_causes.size() == 1;
-    if (!record.down || (record.drained && !is_only_doomed) ||
-        cluster.steady_date() - record.down_since <=
-            (is_only_doomed ? kForgetDoomedAfterSeconds : kForgetAfterSeconds) ||
-        reason_to_keep(cluster, worker))
-      continue;
-    if (!best) best = most_that_is_asked(cluster);
-    if (keeps_up_what_is_asked(cluster, worker, *best)) continue;
-    forget_worker(cluster, NodeName(worker.name()));
-    best.reset();
-  }
 }
 
 bool is_responsive(const Cluster& cluster, const Worker& worker) {
@@ -366,6 +307,13 @@ std::string list_of(const std::set<NodeName>& names) {
     text += name;
   }
   return text;
+}
+
+std::vector<Worker*> healthy_workers(Cluster& cluster) {
+  std::vector<Worker*> healthy;
+  for (auto& [name, worker] : cluster.workers)
+    if (worker.is_healthy()) healthy.push_back(&worker);
+  return healthy;
 }
 
 }  // namespace millrace::leader

@@ -1,7 +1,7 @@
 // Which workers are up, and how far each is trusted.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 
@@ -9,6 +9,8 @@ namespace millrace::leader {
 inline constexpr double kSilenceSeconds = 12;
 // A new leader gives workers this long to find it.
 inline constexpr double kSearchSeconds = 15;
+// How long a job that has lost a machine keeps the others, hoping to keep its layout too.
+inline constexpr double kBriefWaitSeconds = 10;
 
 // Longer in a large cluster, so that a leader with one core has time for them all.
 double heartbeat_seconds(const Cluster& cluster);
@@ -25,15 +27,6 @@ void expect_back(Cluster& cluster, const WorkerInfo& info);
 void mark_down(Cluster& cluster, Worker& worker, const std::string& why);
 // Marks them down, and returns them.
 std::vector<Worker*> find_silent_workers(Cluster& cluster);
-
-// Why a worker must stay on the roster, if it must.
-std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& worker);
-// If it does return, it is a new worker.
-void forget_worker(Cluster& cluster, const NodeName& name);
-// Forgets those that have been down for a week, unless they were drained for repair, or their going
-// could cost a save. The whole cluster may have been off for that week. One that took its disk with
-// it goes after ten minutes.
-void forget_dead_workers(Cluster& cluster);
 
 // Up, and its heartbeat is not overdue.
 bool is_responsive(const Cluster& cluster, const Worker& worker);
@@ -78,5 +71,8 @@ Directory addresses_of(const Cluster& cluster, const Manifest& manifest);
 
 // "a", "a and b", or "a, b, c, d and 7 more".
 std::string list_of(const std::set<NodeName>& names);
+
+// Not known to be down, and not drained; busy or not.
+std::vector<Worker*> healthy_workers(Cluster& cluster);
 
 }  // namespace millrace::leader

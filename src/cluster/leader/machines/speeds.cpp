@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/quantile.hpp"
-#include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -270,6 +270,12 @@ std::optional<double> seconds_left(const Job& job, const TimeSettings& end, cons
   if (end.steps) steps = static_cast<double>(*end.steps - row.step);
   if (end.end_time) steps = std::min(steps, (*end.end_time - row.time) / row.dt);
   return std::max(steps, 0.0) * job.seconds_per_step;
+}
+
+void charge_pause(Cluster& cluster, Job& job, double seconds) {
+  double& repaid = job.progress().pauses_repaid;
+  repaid = std::max(repaid, cluster.steady_date()) + seconds / kPauseBudget;
+  cluster.touch(job.id);
 }
 
 }  // namespace millrace::leader

@@ -2,8 +2,8 @@
 // while the machine is idle.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
 #include "cluster/leader/machines/rule.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 
@@ -31,5 +31,8 @@ void take_probe(Cluster& cluster, Worker& worker, double slowness);
 
 // Wall-clock seconds from `row` to the job's end, if its speed is known.
 std::optional<double> seconds_left(const Job& job, const TimeSettings& end, const Row& row);
+
+// Counts a pause that the rule chose against the job's budget.
+void charge_pause(Cluster& cluster, Job& job, double seconds);
 
 }  // namespace millrace::leader

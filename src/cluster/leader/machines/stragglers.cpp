@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/quantile.hpp"
-#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {

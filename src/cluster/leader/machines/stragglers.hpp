@@ -1,7 +1,7 @@
 // The machines that are named for holding a job back, and the finding of slow disks.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -1,7 +1,7 @@
 #include "cluster/leader/machines/strikes.hpp"
 
-#include "cluster/leader/data/drains.hpp"
-#include "cluster/leader/jobs/events.hpp"
+#include "cluster/leader/machines/drain_causes.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {

@@ -3,7 +3,7 @@
 // check sees.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

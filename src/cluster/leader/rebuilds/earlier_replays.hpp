@@ -2,8 +2,8 @@
 // again. Such a job has saves and output on more than one line, and notes its steps as *legs*.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
-#include "cluster/leader/leader.hpp"
+#include "cluster/leader/state/boundary.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

@@ -1,7 +1,7 @@
 #include "cluster/leader/rebuilds/plan.hpp"
 
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/rebuilds/recipes.hpp"
+#include "cluster/leader/jobs/recipes.hpp"
 
 namespace millrace::leader {
 namespace {

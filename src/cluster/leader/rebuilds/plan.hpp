@@ -1,7 +1,7 @@
 // Which of a job's datasets are lost, and the next attempt on the way to making them again.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

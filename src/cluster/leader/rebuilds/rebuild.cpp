@@ -4,9 +4,9 @@
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
-#include "cluster/leader/jobs/events.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/rebuilds/plan.hpp"
+#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {

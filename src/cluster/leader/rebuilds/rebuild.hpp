@@ -4,7 +4,7 @@
 // job that it serves does not change, and a saved step never gets other bits.
 #pragma once
 
-#include "cluster/leader/cluster.hpp"
+#include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 

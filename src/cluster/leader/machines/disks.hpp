@@ -1,0 +1,18 @@
+// How full a worker's disk is.
+#pragma once
+
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// The room for copies on its disk, if that many bytes were freed.
+Index usable_bytes(const Worker& worker, Index freed = 0);
+// It has no room for a copy, or cannot write one. It gets neither ranks nor fragments.
+bool is_full(const Worker& worker);
+// It lacks room for `bytes` more, and copies are what took it: they leave a reserve, which other
+// programs do not.
+bool is_filled_by_copies(const Worker& worker, Index bytes);
+// It has only just filled, or gained room. Disks that fill or empty together say so one by one.
+bool has_disk_just_changed(const Cluster& cluster, const Worker& worker);
+
+}  // namespace millrace::leader

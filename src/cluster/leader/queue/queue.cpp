@@ -1,0 +1,191 @@
+#include "cluster/leader/queue/queue.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/leader/crews/shown_steps.hpp"
+#include "cluster/leader/data/room.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/queue/restarts.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// Holding a worker now weighs as much as having used it for this long.
+constexpr double kHeldSeconds = 3600;
+// A second in the queue makes up for this many of having used the whole cluster.
+constexpr double kAgeingRate = 0.25;
+constexpr Index kMostEachRound = 50;
+// A job that has waited this long, and lacks only other jobs' spares, takes them.
+constexpr double kRespectSparesSeconds = 600;
+
+double seconds_since_asking(const Round& round, const Job& job) {
+  return round.cluster.date - job.progress().asked_again.value_or(job.spec().submitted);
+}
+
+// Lower goes first: rebuilds and jobs that lost their machines, those that were overtaken, then
+// fair share.
+std::tuple<bool, double, double> priority(Round& round, const Job& job) {
+  const Usage* const usage = find(round.cluster.ledger.usage, job.spec().user);
+  const double used = (usage ? usage->recent_seconds : 0) +
+                      kHeldSeconds * static_cast<double>(round.held[job.spec().user]);
+  return {!is_displaced(job) && !job.is_rebuild(), job.progress().overtaken.value_or(INFINITY),
+          used / static_cast<double>(round.cluster.workers.size() + 1) -
+              kAgeingRate * seconds_since_asking(round, job)};
+}
+
+void sort_queue(Round& round, std::span<Job*> jobs) {
+  std::vector<std::pair<std::tuple<bool, double, double>, Job*>> keyed;
+  for (Job* job : jobs) keyed.emplace_back(priority(round, *job), job);
+  std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
+  for (std::size_t i = 0; i < keyed.size(); ++i) jobs[i] = keyed[i].second;
+}
+
+bool has_enough_machines(const Round& round, const Job& job) {
+  const auto kinds = count_arithmetics(round.cluster);
+  return !kinds.empty() && kinds.front().second >= job.spec().fewest;
+}
+
+bool has_settled(const Round& round) {
+  return !round.still_searching() &&
+         round.cluster.now - round.cluster.arrived_at > kRollCallSeconds;
+}
+
+// The crew that `job` would have from `workers`, and from those of `stopped` once they have gone.
+// They free their memory, but not their disks.
+std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers workers,
+                                 std::span<Job* const> stopped) {
+  Cluster& cluster = round.cluster;
+  for (const Job* other : stopped) {
+    std::ranges::copy(round.members_of(*other), std::back_inserter(workers));
+    for (const NodeName& name : other->run->spares)
+      if (Worker* const spare = &cluster.workers.at(name);
+          spare->idle && std::ranges::count(workers, spare) == 0)
+        workers.push_back(spare);
+  }
+  if (std::ssize(workers) < least) return std::nullopt;
+  MemoryHeld held = memory_held(cluster);
+  for (const Job* other : stopped)
+    for (const Worker* member : other->run->members)
+      held[member->host()] -= other->run->estimate.memory_bytes;
+  const Room room(cluster, job, std::make_shared<const MemoryHeld>(std::move(held)));
+  auto crew = choose_crew(cluster, job, workers, least, room);
+  if (crew && stopped.empty() && is_displaced(job))
+    crew = without_others_workers(round, job, std::move(*crew));
+  return crew ? crew_for_shown_steps(cluster, job, *crew, workers, room) : std::nullopt;
+}
+
+void mark_overtaken(Cluster& cluster, Job& head) {
+  if (head.progress().overtaken) return;
+  head.progress().overtaken = cluster.steady_date();
+  cluster.touch(head.id);
+}
+
+// Returns whether `head` will soon have its workers. `expected` are those that it could have now.
+bool make_way(Round& round, Job& head, Index least, Workers expected) {
+  std::ranges::copy(round.open_to(head, round.coming), std::back_inserter(expected));
+  std::vector<Job*> stopped, overtakers;
+  for (Job* job : round.running) {
+    if (!job->run) continue;
+    if (job->progress().stop == Stop::yield)
+      stopped.push_back(job);
+    else if (has_passed(*job, head))
+      overtakers.push_back(job);
+  }
+  const auto suffices = [&] {
+    return crew_without(round, head, least, expected, stopped).has_value();
+  };
+  if (suffices()) return true;
+  if (overtakers.empty()) return false;
+  std::ranges::copy(overtakers, std::back_inserter(stopped));
+  if (!suffices()) return false;
+
+  // Each that the head can do without goes on, the oldest by preference.
+  std::ranges::stable_sort(overtakers, {}, [](const Job* job) { return job->run->began; });
+  std::erase_if(overtakers, [&](Job* job) {
+    std::erase(stopped, job);
+    if (suffices()) return true;
+    stopped.push_back(job);
+    return false;
+  });
+  mark_overtaken(round.cluster, head);
+  for (Job* job : overtakers)
+    stop_at_save(round.cluster, *job, Stop::yield,
+                 fmt::format("making way for job {}", head.shown_id()));
+  return true;
+}
+
+std::string reason_to_wait(Round& round, Job& job, const Workers& open, Index least) {
+  return job.progress().departed && is_on_trial(job)
+             ? what_shown_steps_need(job, open, "free")
+             : what_it_waits_for(round.cluster, job, open, least);
+}
+
+}  // namespace
+
+void serve_queue(Round& round) {
+  std::vector<Job*>& queue = round.waiting;
+  // A job keeps its place while it catches up, and while the end of its attempt is being stored. So
+  // those that start meanwhile go past it.
+  for (auto& [id, job] : round.cluster.jobs) {
+    const bool has_just_stopped = job.progress().active && job.next.attempt && !job.run;
+    if (job.waiting() || !(has_just_stopped || round.catching_up.contains(&job))) continue;
+    queue.push_back(&job);
+    round.unready.insert(&job);
+  }
+  sort_queue(round, queue);
+  for (Index place = 0; Job * job : queue)
+    if (!round.unready.contains(job)) job->place = job->is_rebuild() ? place + 1 : ++place;
+  Job* head = nullptr;
+  Index measured = 0;
+  // Those before `next` have had their turn, and go on waiting.
+  for (std::size_t next = 0; next < queue.size();) {
+    Job& job = *queue[next++];
+    if (round.unready.contains(&job)) continue;
+    // Both take time in proportion to the cluster, and the rest can wait for the next round.
+    if (round.starts >= kMostEachRound) return void(round.cluster.reschedule = true);
+    // Other programs' files come and go unannounced. The nearer the head, the sooner it looks.
+    if (round.cluster.now - job.capacity_at > kHeartbeatSeconds * static_cast<double>(job.place))
+      job.capacity_as_of = -1;
+    const bool stale = job.capacity_as_of != round.cluster.health_changes;
+    if (stale && ++measured > kMostEachRound) {
+      round.cluster.reschedule = true;
+      continue;
+    }
+    const Index capacity = capacity_for(round.cluster, job);
+    if (capacity == 0) {
+      if (!round.still_searching())
+        show(round.cluster, job, job.next.attempt ? JobState::paused : JobState::queued,
+             fmt::format("waiting for {}: {}",
+                         has_enough_machines(round, job) ? "room" : "machines to return",
+                         shortfall(round.cluster, job)));
+      continue;
+    }
+    // Machines often return together, so those that are first should not fix a smaller layout.
+    if (capacity < full_count(job) && !has_settled(round)) continue;
+    const bool takes_fewer = is_displaced(job) && has_settled(round);
+    const Index least = takes_fewer
+                            ? job.spec().fewest
+                            : std::min(capacity, std::max(round.not_full, job.spec().fewest));
+    const bool takes_spares =
+        is_displaced(job) ||
+        (head == nullptr && seconds_since_asking(round, job) > kRespectSparesSeconds);
+    const Workers open = round.open_to(job, takes_spares ? round.all_idle() : round.free);
+    if (const auto crew = crew_without(round, job, least, open, {})) {
+      if (head != nullptr) mark_overtaken(round.cluster, *head);
+      round.start(job, *crew, std::span(queue).first(next - 1));
+      if (!round.catching_up.contains(&job))
+        queue.erase(queue.begin() + static_cast<std::ptrdiff_t>(--next));
+      sort_queue(round, std::span(queue).subspan(next));
+      continue;
+    }
+    show(round.cluster, job, is_displaced(job) ? JobState::paused : JobState::queued,
+         reason_to_wait(round, job, open, least));
+    if (head != nullptr) continue;
+    head = &job;
+    if (make_way(round, job, least, open)) round.free.clear();
+  }
+}
+
+}  // namespace millrace::leader

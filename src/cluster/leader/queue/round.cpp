@@ -1,0 +1,190 @@
+#include "cluster/leader/queue/round.hpp"
+
+#include <algorithm>
+
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/machines/claims.hpp"
+#include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/speeds.hpp"
+
+namespace millrace::leader {
+
+// A worker that still runs an ended attempt after this long may never hear that it has ended.
+constexpr double kLettingGoSeconds = 20;
+
+namespace {
+
+bool awaits_turn(const Job& job) {
+  return job.progress().state == JobState::queued || job.progress().was_queued;
+}
+
+bool is_catching_up(const Job& job) {
+  return job.progress().active && job.progress().waits_after && is_restarting(job);
+}
+
+}  // namespace
+
+bool is_displaced(const Job& job) {
+  // One that has been resized beyond what it had asks for more, like a new job.
+  return job.next.attempt && !awaits_turn(job) && job.next.attempt->machines() >= job.spec().fewest;
+}
+
+bool has_passed(const Job& job, const Job& other) {
+  const Attempt* const then = find(job.next.attempt->passed, other.id);
+  return then != nullptr && *then == last_turn(other);
+}
+
+Round::Round(Cluster& whole) : cluster(whole) {
+  for (auto& [name, worker] : cluster.workers) {
+    if (worker.is_healthy() && !is_full(worker)) ++not_full;
+    if (!worker.is_healthy() || worker.leaving || !is_responsive(cluster, worker)) continue;
+    if (worker.idle)
+      free.push_back(&worker);
+    else if (job_of(cluster, worker) == nullptr && !is_in_takeover(cluster, worker) &&
+             cluster.now - worker.in_use_at < kLettingGoSeconds)
+      coming.push_back(&worker);
+  }
+  for (auto& [id, job] : cluster.jobs) {
+    if (job.run) running.push_back(&job);
+    if (job.waiting() && job.spec().after.empty()) waiting.push_back(&job);
+    if (is_catching_up(job)) catching_up.insert(&job);
+    if (is_pausing(job.progress()) && job.has_let_go() && !job.deleted) pausing.push_back(&job);
+  }
+  for (const Job* job : running) held[job->spec().user] += job->next.attempt->machines();
+}
+
+bool Round::still_searching() const {
+  return cluster.now < kSearchSeconds &&
+         std::any_of(cluster.workers.begin(), cluster.workers.end(), [](const auto& entry) {
+           // After a power cut, one whose port is closed may only be slower to start.
+           const Worker& worker = entry.second;
+           return !worker.heard && (!worker.record.down || worker.down_at != kLongAgo);
+         });
+}
+
+bool Round::is_held_from(const Job* asker, const Worker& worker) const {
+  const Job* const holder =
+      worker.reserved_until > cluster.now ? find(cluster.jobs, worker.reserved_for) : nullptr;
+  return holder != nullptr && holder != asker && is_restarting(*holder) &&
+         (!holder->run || holder->progress().stop != Stop::none);
+}
+
+Workers Round::open_to(const Job& job, Workers workers) const {
+  std::erase_if(workers, [&](const Worker* worker) { return is_held_from(&job, *worker); });
+  return workers;
+}
+
+Workers Round::members_of(const Job& job) const {
+  Workers members;
+  std::set<const Worker*> seen;
+  for (const Member& member : job.members())
+    if (Worker* worker = find(cluster.workers, member.name);
+        worker && !worker->record.drained && seen.insert(worker).second)
+      members.push_back(worker);
+  return members;
+}
+
+Workers Round::all_idle() const {
+  Workers idle = free;
+  idle.insert(idle.end(), kept.begin(), kept.end());
+  return idle;
+}
+
+bool Round::is_fit(const Worker& worker) const {
+  return !is_doubted(cluster, worker) && !is_full(worker);
+}
+
+Workers Round::only_sound(Workers workers) const {
+  std::erase_if(workers,
+                [&](Worker* worker) { return !is_fit(*worker) || is_slow(cluster, *worker); });
+  return workers;
+}
+
+Workers Round::to_grow_on(const Job& job, Workers idle) const {
+  if (std::ranges::any_of(catching_up, [&](const Job* other) { return other != &job; })) return {};
+  const Index healthy = std::ssize(healthy_workers(cluster));
+  // A machine that is down may return, and workers that a job has grown onto are not taken back.
+  const Index down = std::ranges::count_if(cluster.workers, [](const auto& entry) {
+    return entry.second.record.down && !entry.second.record.drained;
+  });
+  const Index others = healthy + down - job.next.attempt->machines();
+  std::set<const Worker*> awaited;
+  for (const Job* other : waiting) {
+    if (other == &job || other->run) continue;
+    // A job that must wait for this one's present workers anyway is not delayed.
+    const Index needs = other->spec().fewest > healthy ? other->spec().fewest : other->capacity;
+    if (!unready.contains(other) && needs > 0 && needs <= others) return {};
+    if (is_displaced(*other))
+      for (const Worker* member : members_of(*other)) awaited.insert(member);
+  }
+  std::erase_if(idle, [&](const Worker* worker) { return awaited.contains(worker); });
+  return idle;
+}
+
+void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
+  constexpr std::size_t kMostPassed = 1000;
+  Passed passed;
+  for (const Job* other : ahead.first(std::min(ahead.size(), kMostPassed)))
+    passed[other->id] = last_turn(*other);
+  // Until it has been back in the queue, it has its workers by the same right as before.
+  if (job.next.attempt && !awaits_turn(job))
+    for (const auto& [id, attempt] : job.next.attempt->passed)
+      if (const Job* const other = find(cluster.jobs, id); other && has_passed(job, *other))
+        passed[id] = attempt;
+  start_attempt(cluster, job, crew, std::move(passed));
+  if (is_catching_up(job)) catching_up.insert(&job);
+  ++starts;
+  held[job.spec().user] += job.next.attempt->machines();
+  drop_busy_workers();
+  if (job.run) keep_spares_for(job);
+}
+
+void Round::hold_back_spares() {
+  for (auto& [id, job] : cluster.jobs) {
+    if (!job.next.attempt || !is_restarting(job)) continue;
+    Index at_risk = std::ranges::count_if(job.members(), [&](const Member& member) {
+      const Worker* const worker = find(cluster.workers, member.name);
+      return worker == nullptr || !is_responsive(cluster, *worker);
+    });
+    if (job.run && job.run->trouble_since) at_risk = std::max<Index>(at_risk, 1);
+    for (auto spare = free.begin(); spare != free.end() && at_risk > 0;) {
+      if (is_held_from(nullptr, **spare) || is_full(**spare)) {
+        ++spare;
+        continue;
+      }
+      --at_risk;
+      coming.push_back(*spare);
+      spare = free.erase(spare);
+    }
+  }
+}
+
+void Round::keep_spares() {
+  for (Job* job : running)
+    if (job->run) keep_spares_for(*job);
+}
+
+void Round::keep_spares_for(Job& job) {
+  std::vector<NodeName>& spares = job.run->spares;
+  spares.clear();
+  const Index wanted = spares_wanted(job.next.attempt->layout.ranks());
+  if (wanted == 0) return;
+  Workers sound = only_sound(open_to(job, free));
+  std::stable_partition(sound.begin(), sound.end(),
+                        [&](Worker* spare) { return stands_by(cluster, *spare, job); });
+  for (Worker* const worker : sound) {
+    if (std::ssize(spares) == wanted) break;
+    if (!worker->has(job.next.attempt->arithmetic)) continue;
+    spares.push_back(worker->name());
+    kept.push_back(worker);
+    std::erase(free, worker);
+  }
+}
+
+void Round::drop_busy_workers() {
+  for (Workers* workers : {&free, &kept})
+    std::erase_if(*workers, [](const Worker* worker) { return !worker->idle; });
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,61 @@
+// One look at the whole cluster: which jobs want workers, and which workers can be had.
+#pragma once
+
+#include "cluster/leader/crews/staffing.hpp"
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// For the survivors of an attempt to say that they are ready, before spares take their ranks.
+inline constexpr double kRollCallSeconds = 2.5;
+
+using Workers = std::vector<Worker*>;
+
+// Whether a job that waits has lost workers that it was running on, by a fault or an orderly stop.
+bool is_displaced(const Job& job);
+
+// Whether `job` went past `other`, which has been waiting ever since.
+bool has_passed(const Job& job, const Job& other);
+
+class Round {
+ public:
+  explicit Round(Cluster& whole);
+
+  bool still_searching() const;
+  // Whether it is reserved for a job other than `asker` that is about to start again.
+  bool is_held_from(const Job* asker, const Worker& worker) const;
+  Workers open_to(const Job& job, Workers workers) const;
+  // Each once, and not those that were drained.
+  Workers members_of(const Job& job) const;
+  Workers all_idle() const;
+  bool is_fit(const Worker& worker) const;
+  Workers only_sound(Workers workers) const;
+  // Those of `idle` that `job` may add to the machines that it has, without going past the queue.
+  Workers to_grow_on(const Job& job, Workers idle) const;
+  // `ahead` are the jobs that come before it in the queue, and still wait.
+  void start(Job& job, const Crew& crew, std::span<Job* const> ahead = {});
+  // A job that may have lost machines has first call on the spares, though it cannot yet say so: a
+  // new leader has not heard from all its members, or the attempt's end is not yet settled.
+  void hold_back_spares();
+  // Large jobs keep some idle workers from the queue. Any running job may use them.
+  void keep_spares();
+
+  Cluster& cluster;
+  Workers free;
+  Workers kept;    // as spares, and so not in `free`
+  Workers coming;  // their attempts have ended, but they have not yet said that they are idle
+  std::vector<Job*> running;
+  std::vector<Job*> waiting;
+  std::set<const Job*> unready;       // of those: they keep their standing, but cannot start now
+  std::set<Job*> catching_up;         // on their old workers, before they go on waiting for more
+  std::vector<Job*> pausing;          // and between attempts
+  std::map<std::string, Index> held;  // workers, by user
+  Index not_full = 0;                 // of the healthy workers, busy or not
+  Index starts = 0;
+
+ private:
+  void keep_spares_for(Job& job);
+  void drop_busy_workers();
+};
+
+}  // namespace millrace::leader

@@ -1,0 +1,33 @@
+#include "cluster/leader/queue/schedule.hpp"
+
+#include "cluster/leader/jobs/predecessors.hpp"
+#include "cluster/leader/queue/improvements.hpp"
+#include "cluster/leader/queue/queue.hpp"
+#include "cluster/leader/queue/restarts.hpp"
+
+namespace millrace::leader {
+
+void schedule(Cluster& cluster) {
+  cluster.reschedule = false;
+  follow_predecessors(cluster);
+  Round round(cluster);
+  for (Job* job : round.pausing) catch_up_to_pause(round, *job);
+  for (Job* job : round.waiting)
+    if (!can_begin(round, *job)) round.unready.insert(job);
+  for (Job* job : round.waiting)
+    if (!round.unready.contains(job) && restart(round, *job)) round.unready.insert(job);
+  std::erase_if(round.waiting, [](const Job* job) { return job->run.has_value(); });
+  round.hold_back_spares();
+  round.keep_spares();
+  for (Job* job : round.running)
+    if (job->run && job->run->unwritable) leave_members_that_cannot_save(round, *job);
+  serve_queue(round);
+  improve_running_jobs(round);
+}
+
+void retry_soon(Cluster& cluster) {
+  for (auto& [id, job] : cluster.jobs)
+    job.retry_at = std::min(job.retry_at, cluster.now + kHeartbeatSeconds);
+}
+
+}  // namespace millrace::leader

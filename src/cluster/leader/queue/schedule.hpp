@@ -1,0 +1,15 @@
+// Who runs next, and where.
+#pragma once
+
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// Gives free workers first to jobs that have just stopped, then to the queue by fair share, and
+// what is left to running jobs that could use it.
+void schedule(Cluster& cluster);
+
+// A machine's return may be what a job that keeps failing was waiting for.
+void retry_soon(Cluster& cluster);
+
+}  // namespace millrace::leader

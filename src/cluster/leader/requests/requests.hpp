@@ -1,0 +1,17 @@
+// Clients' changes. docs/http-api.md gives the actions and their bodies.
+#pragma once
+
+#include <functional>
+
+#include "cluster/leader/state/boundary.hpp"
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// To be called once the request's changes are durable.
+using Answer = std::function<Reply()>;
+
+// A request that is refused changes nothing, but may be remembered.
+Answer handle(Cluster& cluster, const Request& request);
+
+}  // namespace millrace::leader

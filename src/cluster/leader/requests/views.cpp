@@ -1,0 +1,361 @@
+#include "cluster/leader/requests/views.hpp"
+
+#include "base/json.hpp"
+#include "case/scales.hpp"
+#include "case/units.hpp"
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/drains.hpp"
+#include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/losses.hpp"
+#include "cluster/leader/jobs/predecessors.hpp"
+#include "cluster/leader/machines/breakdown.hpp"
+#include "cluster/leader/machines/claims.hpp"
+#include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/speeds.hpp"
+#include "cluster/leader/machines/stragglers.hpp"
+#include "cluster/leader/machines/strikes.hpp"
+#include "cluster/leader/runs/saves.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kHour = 3600;
+
+double fraction_done(const TimeSettings& end, const Row& row) {
+  double done = 0;
+  if (end.steps && end.steps->value > 0)
+    done = static_cast<double>(row.step.value) / static_cast<double>(end.steps->value);
+  if (end.end_time && *end.end_time > 0) done = std::max(done, row.time / *end.end_time);
+  return std::min(done, 1.0);
+}
+
+// Its rows arrive before the save that they lead to.
+Row saved_row_of(const JobRecord& record) {
+  return lacks_parts(*record.spec) ? Row{} : record.progress.saved_row;
+}
+
+Json summary_view(const Job& job) {
+  const auto& [spec, attempt, progress] = *job.durable;
+  const Row& row = job.log.at(job.log.durable());
+  const TimeSettings& end = spec->settings.time;
+  Json view = position_view(job);
+  view["job"] = job.id;
+  view["name"] = spec->settings.name;
+  view["user"] = spec->user;
+  view["file_name"] = spec->file_name.substr(0, kLongestLabel);
+  view["reason"] = progress.reason;
+  view["place"] = progress.state == JobState::queued && job.place > 0 ? Json(job.place) : Json();
+  view["waits"] = progress.state == JobState::paused && progress.active;
+  view["pausing"] = is_pausing(progress);
+  view["time"] = row.time;
+  view["saved_time"] = saved_row_of(*job.durable).time;
+  view["end"] = {
+      {"steps", end.steps}, {"end_time", end.end_time}, {"until_converged", end.until_converged}};
+  view["progress"] = progress.state == JobState::finished ? 1 : fraction_done(end, row);
+  view["seconds_per_step"] = job.seconds_per_step > 0 ? Json(job.seconds_per_step) : Json();
+  view["seconds_left"] = seconds_left(job, end, row);
+  view["workers"] = progress.live ? attempt->machines() : 0;
+  view["wanted_workers"] = spec->wanted;
+  view["stepping_workers"] = spec->wanted - spec->left_over;
+  view["min_workers"] = spec->fewest;
+  view["attempt"] = progress.attempt;
+  view["submitted"] = spec->submitted;
+  view["started"] = progress.started;
+  view["ended"] = progress.ended;
+  view["after"] = spec->after.empty() ? Json() : Json(spec->after);
+  view["parent"] =
+      spec->start && spec->start->kind == DatasetKind::save && spec->start->job != job.id
+          ? Json{{"job", spec->start->job}, {"step", spec->start->step}}
+          : Json();
+  const Layout* const layout = attempt ? &attempt->layout : nullptr;
+  view["layout"] = layout ? Json{layout->in_x(), layout->in_z()} : Json();
+  view["layout_id"] = layout ? Json(attempt->lineages.back().layout_id) : Json();
+  view["pressure"] = layout ? Json(layout->pressure) : Json();
+  view["scheme"] = layout ? Json(layout->scheme) : Json();
+  view["precision"] = spec->settings.solver.precision;
+  view["lineage"] = attempt ? Json(attempt->lineages.back().lineage) : Json();
+  view["build"] = attempt ? Json(attempt->arithmetic.build) : Json();
+  return view;
+}
+
+Json protection_view(const Protection& protection) {
+  const Index count = protection.workers;
+  std::string text = count < 0    ? "cannot be made whole from the machines that are up"
+                     : count == 0 ? "does not survive the loss of a worker's disk"
+                     : count == 1 ? "survives the loss of any one worker"
+                                  : fmt::format("survives the loss of any {} workers", count);
+  if (count > 0 && protection.rack) text += ", or of any one rack";
+  return {{"workers", count}, {"rack", protection.rack}, {"text", text}};
+}
+
+// The built-in start is itself nearly laminar, so a flow is given time to break down.
+bool is_relaminarising(const Case& settings, const Row& row) {
+  constexpr double kTransitionTime = 100;  // in half-heights over the bulk velocity
+  constexpr double kQuietEnergy = 1e-4;    // of the squared bulk velocity; turbulence has 6e-3
+  constexpr double kNearLaminar = 1.3;
+  constexpr double kDeadEnergy = 1e-8;
+  const double bulk = std::abs(row.bulk_velocity - mean_wall_velocity(settings)[0]);
+  const InPlane sliding = sliding_velocity(settings);
+  const double shearing = std::hypot(sliding[0], sliding[1]), speed = std::max(bulk, shearing);
+  if (settings.initial.kind == StartKind::laminar || settings.initial.kind == StartKind::rest ||
+      row.time * speed < kTransitionTime)
+    return false;
+  // Buoyancy and rotation may rightly calm a flow, and they change its laminar stress.
+  if (is_buoyant(settings) || rotation_rate(settings) != 0)
+    return row.turbulent_energy < kDeadEnergy * speed * speed;
+  // A canopy takes most of the stress itself.
+  const double laminar_stress =
+      settings.canopy.drag != 0 ? 0 : settings.flow.viscosity * std::max(3 * bulk, shearing);
+  return std::abs(row.wall_stress) < kNearLaminar * laminar_stress ||
+         row.turbulent_energy < kQuietEnergy * speed * speed;
+}
+
+std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
+  std::vector<std::string> warnings;
+  const JobRecord& record = *job.durable;
+  if (is_relaminarising(record.spec->settings, job.log.at(job.log.durable())))
+    warnings.emplace_back(
+        "the flow is relaminarising: its wall stress or turbulent energy is near the laminar "
+        "value; raise the Reynolds number or enlarge the box");
+  if (job.run)
+    if (const auto delay = save_delay(cluster, job)) warnings.push_back(*delay);
+  const auto& fallbacks = record.progress.fallbacks;
+  if (!job.loss.warning.empty())
+    warnings.push_back(job.loss.warning);
+  else if (const auto kept =
+               std::ranges::find_if(fallbacks, [](auto& point) { return point.save.has_value(); });
+           kept != fallbacks.end())
+    warnings.push_back(fmt::format(
+        "what was saved up to step {} is not all fully protected, so {} is kept meanwhile",
+        record.progress.saved(), name_of(*kept)));
+  if (record.progress.live &&
+      record.attempt->machines() < record.spec->wanted - record.spec->left_over)
+    warnings.push_back(fmt::format("it has {} of the {} workers that it wants",
+                                   record.attempt->machines(), record.spec->wanted));
+  const Step shown = job.log.durable();
+  if (record.progress.live && shown == record.attempt->replay_to &&
+      record.progress.verified < shown)
+    warnings.push_back(fmt::format("it is computing steps up to {} again, and has reached {}",
+                                   shown, record.progress.verified));
+  if (record.progress.state == JobState::paused && !record.progress.departed &&
+      shown > record.progress.resumes_after())
+    warnings.push_back(fmt::format(
+        "its steps after {} are not saved, so it should run again before its build is replaced",
+        record.progress.resumes_after()));
+  for (const Break& gap : record.progress.breaks)
+    warnings.push_back(fmt::format(
+        "it is a new realisation after step {} (time {:.6g}); the rows of steps {} to {} are of a "
+        "flow that was lost, and have no statistics, nor any planes or probes that were not saved",
+        gap.step, gap.time, gap.saved_step + 1, gap.step));
+  if (auto loss = loss_of(cluster, job)) warnings.push_back(std::move(*loss));
+  if (!job.damaged_on.empty())
+    warnings.push_back(
+        fmt::format("damaged pieces of its saves were found on {}", list_of(job.damaged_on)));
+  return warnings;
+}
+
+// The least over all that the job keeps, since older datasets can be rebuilt later than its save.
+std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
+  const std::optional<DatasetId>& latest = beginning(*job.durable);
+  if (!latest) return std::nullopt;
+  std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
+    ids.push_back(id);
+  ids.push_back(*latest);
+  Protection weakest{std::numeric_limits<Index>::max(), true};
+  for (const DatasetId& id : ids) {
+    const Dataset* const dataset = find(cluster.datasets, id);
+    if (dataset == nullptr || !dataset->protection) return std::nullopt;
+    weakest = saving::weakest(weakest, *dataset->protection);
+  }
+  return weakest;
+}
+
+void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
+  view["last_save"] = nullptr;
+  view["statistics"] = {
+      {"converged", false},
+      {"verdict", progress.ended ? "Not judged." : "Not judged until the next save."}};
+  const Dataset* const save = progress.save ? find(cluster.datasets, *progress.save) : nullptr;
+  if (save == nullptr) return;
+  if (const Bytes* const verdict =
+          find(save->durable->manifest.header.scalars, std::string("convergence")))
+    view["statistics"] = parse_cbor(*verdict);
+  Index bytes = 0;
+  for (const ShardRecord& shard : save->durable->manifest.shards) bytes += shard.bytes;
+  view["last_save"] = {{"step", progress.saved()},
+                       {"time", progress.saved_row.time},
+                       {"date", progress.saved_date},
+                       {"seconds", progress.save_seconds},
+                       {"bytes", bytes}};
+}
+
+// Null unless a durable attempt has it.
+const Claim* shown_claim(const Cluster& cluster, const Worker& worker) {
+  if (!worker.claim) return nullptr;
+  const Progress& progress = cluster.jobs.at(worker.claim->id.job).durable->progress;
+  return progress.live && progress.attempt == worker.claim->id.attempt ? &*worker.claim : nullptr;
+}
+
+void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, Json& entry) {
+  entry["speed"] = worker.record.speed > 0 ? Json(1 / slowness_of(cluster, worker)) : Json();
+  entry["block"] = entry["busy_seconds_per_step"] = nullptr;
+  if (claim == nullptr) return;
+  const Job& job = cluster.jobs.at(claim->id.job);
+  const Rank rank = *claim->ranks.begin();
+  const Box block = job.durable->attempt->layout.block(rank, job.spec().settings.grid);
+  entry["block"] = {block.x.size(), block.y.size(), block.z.size()};
+  if (!job.run || job.progress().attempt != claim->id.attempt) return;
+  if (const double busy = job.run->statuses[rank.value].busy_seconds_per_step; busy > 0)
+    entry["busy_seconds_per_step"] = busy;
+}
+
+// What last went wrong with it, for as long as that still counts against it.
+std::string standing_note(const Cluster& cluster, const Worker& worker) {
+  if (worker.record.down) return worker.record.down_cause;
+  if (worker.is_hung) return "its disk does not answer";
+  if (is_full(worker)) return "its disk is full, or cannot be written";
+  if (const auto why = why_still_draining(cluster, worker)) return *why;
+  if (worker.unfit_until > cluster.now) return worker.note;
+  if (worker.is_outdated()) return "it takes no new job until it has the coordinators' build";
+  if (is_repeat_offender(cluster, worker)) return "it keeps failing; last, " + worker.note;
+  return "";
+}
+
+std::string_view state_of(const Cluster& cluster, const Worker& worker) {
+  if (worker.record.down) return "down";
+  if (worker.record.drained) return is_in_use(cluster, worker) ? "draining" : "drained";
+  if (!is_responsive(cluster, worker)) return "suspect";
+  return shown_claim(cluster, worker) || is_in_takeover(cluster, worker) ? "busy" : "idle";
+}
+
+}  // namespace
+
+Json position_view(const Job& job) {
+  const Progress& progress = job.durable->progress;
+  return {{"state", progress.state},
+          {"step", job.log.durable()},
+          {"saved_step", saved_row_of(*job.durable).step}};
+}
+
+Json status_view(const Cluster& cluster, const Job& job) {
+  const auto& [spec, attempt, progress] = *job.durable;
+  Json view = summary_view(job);
+  add_save(cluster, progress, view);
+  const std::optional<Protection> protection = weakest_protection(cluster, job);
+  view["protection"] = protection ? protection_view(*protection) : Json();
+  view["units"] = units_of(spec->settings);
+  view["case"] = spec->case_text;
+  view["conversion"] = start_report_of(*spec);
+  view["warnings"] = warnings_of(cluster, job);
+  view["history"] = attempt ? Json(attempt->history) : Json::array();
+  view["takeovers"] = attempt ? Json(attempt->past_takeovers) : Json::array();
+  view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
+  view["breaks"] = progress.breaks;
+  view["unsaved_steps"] = std::max<Index>(job.log.durable() - progress.resumes_after(), 0);
+  view["blown_up"] = progress.blown_up;
+  view["departed_step"] = progress.departed;
+  view["shown_by"] = view["build"];
+  // Release 0.1.0 can neither open these records nor take an attempt, so nobody is sent back to it.
+  if (progress.departed && attempt->shown_by)
+    view["shown_by"] =
+        attempt->shown_by->layout.upright ? Json(attempt->shown_by->arithmetic.build) : Json();
+  Json& nodes = view["nodes"] = Json::array();
+  if (progress.live)
+    for (const Member& member : attempt->members) nodes.push_back(member.name);
+  view["spares"] = job.run ? job.run->spares : std::vector<NodeName>();
+  view["step_breakdown"] = breakdown_view(job);
+  Json& snapshots = view["snapshots"] = Json::array();
+  if (!lacks_parts(*job.durable->spec))
+    for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))
+      snapshots.push_back(id.step);
+  Json& stragglers = view["stragglers"] = Json::array();
+  if (job.run)
+    for (const Straggler& slow : stragglers_of(job))
+      stragglers.push_back(
+          {{"node", slow.node}, {"resource", slow.resource}, {"slowdown", slow.slowdown}});
+  return view;
+}
+
+Json queue_view(const Cluster& cluster) {
+  Json view = Json::array();
+  for (const auto& [id, job] : cluster.jobs)
+    if (job.durable && !job.is_rebuild()) view.push_back(summary_view(job));
+  return view;
+}
+
+Json workers_view(const Cluster& cluster) {
+  const auto kinds = count_arithmetics(cluster);
+  Json view = Json::array();
+  for (const auto& [name, worker] : cluster.workers) {
+    const WorkerInfo& info = worker.info();
+    const Claim* const claim = shown_claim(cluster, worker);
+    Json& entry = view.emplace_back();
+    entry["name"] = name;
+    entry["role"] = "worker";
+    entry["state"] = state_of(cluster, worker);
+    entry["rack"] = info.rack;
+    entry["job"] = claim ? Json(cluster.jobs.at(claim->id.job).shown_id()) : Json();
+    entry["rank"] = claim ? Json(*claim->ranks.begin()) : Json();
+    add_load(cluster, worker, claim, entry);
+    entry["pid"] = info.pid;
+    entry["data_dir"] = info.data_dir;
+    entry["address"] = info.storage;
+    entry["build"] = info.build;
+    entry["threads"] = info.threads;
+    entry["memory_bytes"] = info.memory_bytes;
+    entry["disk_bytes"] = info.disk_bytes;
+    entry["free_disk_bytes"] = worker.free_disk_bytes;
+    entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
+    entry["damaged"] = worker.record.damaged;
+    entry["strikes"] = worker.record.strikes.size();
+    entry["ephemeral"] = info.is_ephemeral;
+    const bool odd = !kinds.empty() && !worker.record.down && !worker.is_outdated() &&
+                     !worker.has(kinds.front().first);
+    std::vector<std::string> notes{strikes_note(worker), standing_note(cluster, worker)};
+    if (odd)
+      notes.emplace_back(
+          "its build or arithmetic differs from most, so it cannot share their jobs");
+    std::erase(notes, "");
+    entry["note"] = fmt::to_string(fmt::join(notes, "; "));
+  }
+  return view;
+}
+
+Json usage_view(const Cluster& cluster) {
+  struct Counts {
+    Index workers = 0, running = 0, queued = 0, jobs = 0;
+  };
+  std::map<std::string, Counts> users;
+  for (const auto& [user, usage] : cluster.ledger.usage) users[user];
+  for (const auto& [id, job] : cluster.jobs) {
+    if (!job.durable) continue;
+    const auto& [spec, attempt, progress] = *job.durable;
+    Counts& counts = users[spec->user];
+    if (progress.live) counts.workers += attempt->machines();
+    if (job.is_rebuild()) continue;
+    ++counts.jobs;
+    if (progress.live) ++counts.running;
+    if (progress.state == JobState::queued) ++counts.queued;
+  }
+  Json view = Json::array();
+  for (const auto& [user, counts] : users) {
+    const Usage* const usage = find(cluster.ledger.usage, user);
+    view.push_back({{"user", user},
+                    {"machine_hours", usage ? usage->seconds / kHour : 0},
+                    {"recent_machine_hours", usage ? usage->recent_seconds / kHour : 0},
+                    {"workers", counts.workers},
+                    {"running", counts.running},
+                    {"queued", counts.queued},
+                    {"jobs", counts.jobs}});
+  }
+  return view;
+}
+
+Json logs_view(const Job& job) {
+  return {{"job", job.id}, {"events", job.events}, {"step_breakdown", breakdown_view(job)}};
+}
+
+}  // namespace millrace::leader

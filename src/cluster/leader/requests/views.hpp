@@ -1,0 +1,19 @@
+// The cluster as clients see it. docs/status.md describes the fields.
+#pragma once
+
+#include "base/json_fwd.hpp"
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// These take a job that is durable.
+Json position_view(const Job& job);
+Json status_view(const Cluster& cluster, const Job& job);
+
+Json queue_view(const Cluster& cluster);
+Json workers_view(const Cluster& cluster);
+Json usage_view(const Cluster& cluster);
+
+Json logs_view(const Job& job);
+
+}  // namespace millrace::leader

@@ -1,0 +1,29 @@
+// Giving ranks of a running attempt to other workers, with no save, while the other ranks keep
+// their processes, links and arrays.
+//
+// 1. Planned: each successor sets its solver up and connects, while the job steps on.
+// 2. Ordered, once all are ready: at rank 0's word the ranks stop, and each successor takes its
+//    rank's state straight from the old solver.
+// 3. Done, once the successors step: they become members.
+//
+// The plan can be called off at any time. That costs nothing unless the ranks have stopped for it.
+#pragma once
+
+#include "cluster/leader/jobs/attempts.hpp"
+
+namespace millrace::leader {
+
+// Returns false, and changes nothing, if the job could reach `crew` only by starting again.
+bool plan_takeover(Cluster& cluster, Job& job, const Crew& crew, const std::string& cause,
+                   bool is_for_speed);
+
+// Takes in the report of a rank that is not yet the worker's own.
+void take_successor_report(Cluster& cluster, const Worker& worker, const AttemptReport& report);
+
+// Moves the takeover on, or calls it off.
+void watch_takeover(Cluster& cluster, Job& job);
+
+// Ends the attempt if a member has stopped for a takeover that was called off.
+void check_takeover_of(Cluster& cluster, Job& job, const SolverStatus& member);
+
+}  // namespace millrace::leader

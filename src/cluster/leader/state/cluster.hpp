@@ -1,0 +1,370 @@
+// All that the leader knows. Decisions change the `next` copy of a record and call `touch`; orders
+// and views read only the `durable` copy.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <variant>
+
+#include "cluster/leader/state/log.hpp"
+#include "cluster/leader/state/records.hpp"
+#include "planning/planner.hpp"
+#include "saving/placement.hpp"
+
+namespace millrace::leader {
+
+inline constexpr double kLongAgo = -std::numeric_limits<double>::infinity();
+
+// A worker's part in an attempt, from the decision until that attempt's end is durable.
+struct Claim {
+  AttemptId id;
+  std::set<Rank> ranks;
+};
+
+struct Worker {
+  WorkerRecord record;
+  bool heard = false;   // by this leader; until then it is presumed to be as the record says
+  double heard_at = 0;  // or when this leader began
+  std::optional<RightsReport> rights;
+  double down_at = kLongAgo;
+  std::optional<Index> free_disk_bytes;
+  std::optional<Index> stored_disk_bytes;
+  bool is_unwritable = false;
+  bool is_hung = false;
+  double disk_changed_at = kLongAgo;  // when it last became full, or ceased to be
+
+  std::optional<Claim> claim;
+  std::optional<AttemptId> running;           // as it last reported
+  std::set<std::pair<Rank, Index>> reported;  // in that attempt, with Member::joined
+  bool idle = false;                          // has reported no solver since it was last claimed
+  double in_use_at = 0;                       // its last heartbeat with a rank to hold
+  bool leaving = false;
+  double leaving_since = 0;
+  JobId takeover_in;  // the last job in which it was to give or take a rank
+  JobId reserved_for;
+  double reserved_until = kLongAgo;
+  JobId standby_for;  // the job for which it keeps a solver ready
+  double standby_until = kLongAgo;
+
+  double demerits = 0;  // failures laid at its door, fading with age
+  double demerit_at = kLongAgo;
+  double unfit_until = kLongAgo;  // to be given fragments, where others will do as well
+  std::set<NodeName> unreached;   // holders on which it has failed to store a copy
+  double unreached_until = kLongAgo;
+  std::string note;  // the last thing that went wrong with it
+
+  std::vector<float> times;      // as Load has them, since it joined its attempt
+  std::optional<double> probed;  // the worst that it has timed since it worked; 1 once it is sound
+
+  std::vector<DatasetId> inventory;  // sorted
+  std::vector<DatasetId> unlisted;   // the part of it that has no manifest
+  double checked_at = kLongAgo;      // for copies missing from it
+  std::map<Index, Repair> repairs;
+  std::set<DatasetId> to_list;            // whose files the leader wants to know
+  std::map<NodeName, double> unanswered;  // runners that heard nothing of its copies; until when
+  double silent_until = kLongAgo;         // so many have not that the fault is its own
+  std::vector<Index> settled_losses;      // of those in its last heartbeat
+  std::optional<DatasetId> last_damaged;
+  std::set<DatasetId> excused;  // it lacked them under the records whose loss has been accepted
+  double swept_at = kLongAgo;   // when damage last put all its copies in doubt
+
+  const WorkerInfo& info() const { return record.info; }
+  const NodeName& name() const { return record.info.name; }
+  Arithmetic arithmetic() const { return {record.info.build, record.info.fingerprint}; }
+  bool has(const Arithmetic& kind) const {
+    return record.info.build == kind.build && record.info.fingerprint == kind.fingerprint;
+  }
+  // Workers on one host share its memory and its disk, and each reports the whole.
+  std::string_view host() const {
+    const std::string& host = record.info.storage.host;
+    return host.starts_with("127.") ? "localhost" : std::string_view(host);
+  }
+  bool is_outdated() const {
+    return record.info.assignment_version < kOldestAssignmentVersion ||
+           record.info.assignment_version > kAssignmentVersion;
+  }
+  // It could be given an attempt, once it is free.
+  bool is_healthy() const { return !record.down && !record.drained && !is_outdated(); }
+  // For its processor or its link.
+  bool is_named() const { return !record.slow.empty() && record.slow != "disk"; }
+  // Its disk is about to go, so its copies can be read but give no protection.
+  bool is_doomed() const { return record.drain_causes.contains(DrainCause::notice); }
+  bool up() const { return heard && !record.down; }
+};
+
+struct PendingSave {
+  double since = 0;
+  double placed_at = 0;    // when a shard last had to start again with other holders
+  double begun_after = 0;  // a steady date
+  std::optional<SaveNotice> notice;
+  std::map<Rank, ShardRecord> shards;  // those whose every copy is durable
+  std::map<Rank, ShardRecord> records;
+  double first_safe_at = std::numeric_limits<double>::infinity();
+  double last_safe_at = 0;
+  Rank last_safe;
+  std::map<Rank, std::map<DatasetKind, std::string>> errors;  // none is empty
+  std::set<Rank> own_faults;                                  // whose last error no holder caused
+  std::optional<Rank> unwritten;                  // its solver could not write the shard
+  std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
+  std::set<NodeName> dropped;                     // holders that became unusable meanwhile
+  std::optional<double> refused_since;            // its shards fit, but no disk takes a copy
+  bool shuns_full_disks = false;                  // for that has lasted
+
+  bool is_safe(Rank rank) const {
+    return shards.contains(rank) && (!notice || !notice->records || records.contains(rank));
+  }
+};
+
+// What has been heard of a live attempt.
+struct LiveAttempt {
+  Estimate estimate;
+  std::vector<Worker*> members;  // by rank
+  double began = 0;
+  double advanced_at = 0;
+  double heeded_at = 0;  // when rank 0 last showed that it hears the leader
+  bool all_started = false;
+  std::vector<SolverStatus> statuses;  // by rank
+  std::optional<double> trouble_since;
+
+  std::map<Rank, SolverStatus> successors;  // of the planned takeover
+  double successor_changed_at = 0;
+  Index takeovers_done = 0;                                       // the number of the latest
+  std::string called_off = "a takeover was called off too late";  // why the last one was
+  bool has_told_pause = false;  // of that takeover, or else of its start
+  double launched_at = 0;       // its last rank
+  std::optional<double> first_row_at;
+  double last_row_at = 0;
+  std::vector<NodeName> spares;  // that the queue holds for it
+
+  Index placed_as_of = -1;  // Cluster::storage_changes and health_changes
+  bool patched = false;     // the placements are not those that a fresh choice would give
+  std::map<Step, PendingSave> saves;
+  // The dates of its last two commits. A save that is first heard of began after the older.
+  std::array<double, 2> committed{};
+  std::string save_trouble;        // since the last commit
+  std::optional<Rank> unwritable;  // has failed a required save, or more than one, since then
+  double unwritable_since = 0;
+  double unwritable_at = 0;  // when that was last seen
+
+  Index seconds_measured = 0;
+  Index seconds_judged = 0;
+  double overhead = 0;                    // as Past has it
+  double saving_in_sight = 0;             // the share of the step that the best move would save
+  std::map<Rank, double> jammed_since;    // links that hold their messages up
+  std::map<NodeName, double> slow_disks;  // by how many times
+};
+
+// A crew that is yet to be claimed.
+struct CrewPlan {
+  Layout layout;
+  std::vector<NodeName> members;  // by rank
+};
+
+using BytesByHost = std::map<std::string, double, std::less<>>;
+
+// What a job takes on the workers' disks, as last counted.
+struct KeptBytes {
+  std::vector<DatasetId> counted;  // its snapshots and records, sorted
+  BytesByHost by_host;             // of those
+  double save_bytes = 0;           // of one copy of a save
+  BytesByHost save_by_host;
+  double looked_at = kLongAgo;
+  std::optional<std::string> complaint;
+};
+
+// Until when a SharedTransfer's datasets are kept, and each client is taken to be at work on it.
+struct TransferLease {
+  double until = 0;
+  std::map<std::string, double> clients;  // by hold
+  std::map<Index, Index> tries;           // by part, since it was last done
+  std::map<std::string, double> at_work;  // by hold, also for earlier transfers of this name
+};
+
+// What was last found of a job's datasets that are lost and have a fallback. All empty if none is.
+struct Loss {
+  std::optional<double> since;
+  std::optional<double> of_last_save_since;  // only while no attempt is stepping on from that
+  bool can_be_rebuilt = false;               // some of it, by the workers that are healthy
+  bool is_worth_waiting_for = false;         // its rebuild is under way, or is about to be
+  std::string warning;
+};
+
+struct Job {
+  JobId id;
+  JobRecord next;
+  std::optional<JobRecord> durable;
+  std::vector<DatasetId> new_datasets;  // to commit together with `next`
+  bool deleted = false;
+  bool has_lost_attempt = false;  // the record of it, when this leader began
+  Log log;
+  std::optional<LiveAttempt> run;     // while next.progress.live
+  std::vector<Placement> placements;  // of each rank's new shards
+
+  std::vector<Event> events;
+  double events_due = std::numeric_limits<double>::infinity();  // to be stored
+
+  double stopped_at = kLongAgo;
+  double last_row_at = kLongAgo;  // before that
+  double retry_at = kLongAgo;
+  Index setbacks = 0;   // failed attempts since the last save
+  Index fruitless = 0;  // and since the last new row, lost machines aside
+  Index crashes = 0;    // how many of those were crashes of a solver
+  // In how many of its setbacks each machine may have been the one at fault.
+  std::map<NodeName, Index> suspicions;
+  double seconds_per_step = 0;
+  std::optional<double> held_up_since;  // its saves have failed, or been too weak to commit
+  std::optional<double> cramped_since;  // it has had a fallback, and no room for a further save
+  Loss loss;
+  std::set<NodeName> damaged_on;
+  KeptBytes kept;
+  std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name
+
+  std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
+  std::optional<CrewPlan> move;                    // for the next attempt
+  std::optional<double> unpaid_since;              // the pause for such a move, once it is made
+  std::pair<NodeName, double> left_for_its_link;   // the last such machine, and when
+  double trusts_links_at = kLongAgo;               // long after that proved to be no cure
+  Index place = 0;                                 // in the queue, from 1
+  Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
+  Index capacity_as_of = -1;  // Cluster::health_changes
+  double capacity_at = 0;
+
+  const JobSpec& spec() const { return *next.spec; }
+  bool is_rebuild() const { return spec().rebuild.has_value(); }
+  // By which users know it. For a rebuild, that of the job that it serves.
+  const JobId& shown_id() const { return is_rebuild() ? spec().rebuild->job : id; }
+  Progress& progress() { return next.progress; }
+  const Progress& progress() const { return next.progress; }
+  const std::vector<Member>& members() const { return next.attempt->members; }
+  // No attempt runs, and none has a claim on any worker.
+  bool has_let_go() const {
+    return !next.progress.live && durable && !durable->progress.live &&
+           durable->progress.attempt == next.progress.attempt;
+  }
+  bool waiting() const { return next.progress.active && has_let_go(); }
+};
+
+// What the leader remembers of one shard's repairs.
+struct ShardCare {
+  Placement planned;              // by the one in flight, with the copies that it does not call on
+  std::set<NodeName> questioned;  // restarted or found damaged since that began
+  std::set<NodeName> avoided;     // have spoilt one, so others are tried first
+  Index setbacks = 0;
+  double retry_at = 0;
+};
+
+// The files that workers have listed of a dataset.
+struct Strays {
+  std::set<NodeName> listed_by;
+  std::map<Rank, std::set<std::pair<NodeName, CopyKind>>> copies;
+  double asked_at = kLongAgo;
+  double stale_at = std::numeric_limits<double>::infinity();
+};
+
+struct Dataset {
+  DatasetRecord next;
+  std::shared_ptr<const DatasetRecord> durable;
+  bool deleted = false;
+  std::map<std::string, double> holds;  // until when
+  double changed_at = kLongAgo;
+
+  std::set<NodeName> nodes;  // that should have a copy
+  std::optional<Protection> protection;
+  std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
+  std::map<Rank, std::set<NodeName>> unverified;       // copies that are in doubt until checked
+  std::map<Rank, std::set<NodeName>> left_behind;      // the same, where `next` has moved the shard
+  bool mended = false;  // `next` has repairs that are waiting to be written together
+  double inspect_at = 0;
+  double inspected_at = kLongAgo;
+  Index inspected = 0;  // shards, if the last inspection was cut short
+  std::map<Rank, ShardCare> care;
+  Strays strays;
+  double written_at = kLongAgo;  // if in this leader's time
+  std::set<Rank> to_scrub;
+  // The workers that are to delete it for room. That lapses, and its repairs go on, once
+  // Cluster::health_changes is no longer `set_aside_as_of`.
+  std::set<NodeName> set_aside_on;
+  Index set_aside_as_of = -1;
+
+  const DatasetId& id() const { return next.manifest.id; }
+};
+
+// A start field, or a dataset of a pack, whose slabs are arriving. Each joins its Dataset at once.
+// This lasts only as long as this leader.
+struct Upload {
+  std::string user;
+  Manifest plan;  // without checksums or placements
+  double touched_at = 0;
+  bool has_unrecorded = false;              // slabs that are only in its dataset's `next`
+  double record_due = 0;                    // until then they wait for others
+  std::map<Rank, std::uint64_t> checksums;  // of slabs that may have reached a disk
+};
+
+enum class Singleton { ledger, roster };
+using RecordId = std::variant<Singleton, JobId, DatasetId>;
+
+// Job ids are decimal numbers.
+struct NumericOrder {
+  bool operator()(const JobId& a, const JobId& b) const {
+    return a.size() != b.size() ? a.size() < b.size() : a < b;
+  }
+};
+
+struct Cluster {
+  Index term = 0;
+  Index author = 0;  // as in Mark; unlike `term`, it is not used again after a restore
+  MachineFigures machine;
+  double now = 0;        // seconds for which this leader has been awake; fewer if it is overrun
+  double date = 0;       // seconds since 1970, by this leader's clock
+  double clock_lag = 0;  // behind the latest steady date that an earlier leader stored
+
+  std::map<NodeName, Worker> workers;
+  std::map<JobId, Job, NumericOrder> jobs;
+  std::map<std::pair<std::string, std::string>, JobId> submissions;  // by user and request id
+  std::map<DatasetId, Dataset> datasets;
+  // Those whose manifests are lost, and whether a user has given them up. Their data is kept.
+  std::map<DatasetId, bool> lost_datasets;
+  std::set<DatasetId> loose;          // datasets that may no longer be needed
+  std::vector<DatasetId> unmeasured;  // just written, so that their protection is not yet known
+  std::map<JobId, Upload> uploads;
+  Ledger ledger;
+  bool usage_unwritten = false;
+  Index durable_next_job = 1;
+  Index requests = 0;  // taken in this term
+  Index serial = 0;    // for the ids of uploads, holds and repairs
+
+  std::vector<StorageNode> storage;  // where new copies may go
+  Index storage_changes = 0;
+  bool has_new_failed_links = false;  // that `storage_changes` has yet to count
+  Index health_changes = 0;
+  double arrived_at = kLongAgo;  // when a worker last joined or returned, unless it keeps failing
+  bool reschedule = true;
+  double roster_due = std::numeric_limits<double>::infinity();
+  std::vector<std::string> notes;              // for the log
+  std::vector<std::string> broken_invariants;  // since the last output
+
+  // Records that differ from their durable copies, in the order of their first change.
+  std::deque<std::pair<RecordId, Index>> touched;
+  std::set<RecordId> is_touched;
+  Index touches = 0;
+  std::set<NodeName> to_order;
+
+  Turn turn() const { return {term, requests}; }
+  // Unlike `date` it never falls, whatever is done to the coordinators' clocks.
+  double steady_date() const { return date + clock_lag; }
+
+  // For changes that are frequent on a large cluster, and of little harm if they are lost.
+  void touch_roster_within(double seconds) { roster_due = std::min(roster_due, now + seconds); }
+  void touch(const RecordId& id) {
+    if (is_touched.insert(id).second) touched.emplace_back(id, ++touches);
+  }
+};
+
+// Null if there is none.
+template <class Map, class Key>
+auto* find(Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+}  // namespace millrace::leader
