@@ -24,11 +24,24 @@ class LaneBitSums {
     lanes_ = hwy::HWY_NAMESPACE::Add(lanes_, hwy::HWY_NAMESPACE::BitCast(Bits(), values));
   }
   HWY_INLINE BitSum<hwy::HWY_NAMESPACE::TFromD<Tag>> total() const {
-    return hwy::HWY_NAMESPACE::GetLane(hwy::HWY_NAMESPACE::SumOfLanes(Bits(), lanes_));
+    return folded(Bits(), lanes_);
   }
 
  private:
   using Bits = hwy::HWY_NAMESPACE::RebindToUnsigned<Tag>;
+
+  // Not SumOfLanes: with AVX-512 that adds the last two as signed integers, which must not wrap.
+  template <class Part>
+  static HWY_INLINE hwy::HWY_NAMESPACE::TFromD<Part> folded([[maybe_unused]] Part tag,
+                                                            hwy::HWY_NAMESPACE::Vec<Part> lanes) {
+    namespace hn = hwy::HWY_NAMESPACE;
+    if constexpr (hn::MaxLanes(Part()) * sizeof(hn::TFromD<Part>) > 32) {
+      const hn::Half<Part> half;
+      return folded(half, hn::Add(LowerHalf(half, lanes), UpperHalf(half, lanes)));
+    } else {
+      return hn::GetLane(hn::SumOfLanes(tag, lanes));
+    }
+  }
 
   hwy::HWY_NAMESPACE::Vec<Bits> lanes_;
 };
