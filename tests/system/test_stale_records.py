@@ -143,3 +143,12 @@ def test_a_change_of_leader_needs_no_worker(start_cluster, case):
     for node in cluster.nodes(role="worker") + cluster.nodes(leader=True):
         cluster.kill(node)
     assert cluster.status(job)["state"] == "finished"
+
+
+def test_nor_does_one_just_after_the_first_commit(start_cluster, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    doomed = cluster.nodes(leader=True) + cluster.nodes(role="worker")
+    job = cluster.submit(case())
+    for node in doomed:
+        cluster.kill(node)
+    assert cluster.status(job)["job"] == job

@@ -87,13 +87,15 @@ bool Election::should_relieve(const Greeting& leader, double now) {
 }
 
 // Only workers can vouch for them. A coordinator that has run ever since passes that on, for it
-// would know an old disk among the others by its age.
+// would know an old disk among the others by its age. So does the head, in case that coordinator
+// stopped before it was next greeted.
 leader::Records Election::standing_of_records() const {
   const Greeting own = peers_.own();
   const auto leading = leadership();
-  if (!own.unvouched ||
-      (leading ? leading->is_vouched_for()
-               : peers_.count([](const Greeting& other) { return !other.unvouched; }) > 0))
+  const bool has_been_told =
+      (head_ && std::ranges::count(head_->granted_pleas, own.plea) > 0) ||
+      peers_.count([](const Greeting& other) { return !other.unvouched; }) > 0;
+  if (!own.unvouched || (leading ? leading->is_vouched_for() : has_been_told))
     return leader::Records::current;
   const auto is_own_history = [](const Greeting& each) {
     return each.disk.age > 0 && !each.is_copy && !each.disk.joining && !each.disk.doubted &&
@@ -140,7 +142,8 @@ void Election::claim(const std::optional<Head>& head, leader::Records records,
   if (now >= rescue_at_) rescue_at_ = now + kRescueGapSeconds;
   peers_.set(&Greeting::loading, true);
   peers_.set(&Greeting::leading, true);
-  auto begun = std::make_shared<Leadership>(site_, etcd_, files_, *claimed, records, send_orders);
+  auto begun =
+      std::make_shared<Leadership>(site_, etcd_, files_, peers_, *claimed, records, send_orders);
   begun->set_slowness(slowness_);
   const std::lock_guard lock(mutex_);
   leadership_ = std::move(begun);

@@ -18,9 +18,10 @@ constexpr Seconds kLoneCommitPatience(40);
 
 }  // namespace
 
-Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Head& claimed,
-                       leader::Records records, SendOrders send_orders)
+Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Peers& peers,
+                       const Head& claimed, leader::Records records, SendOrders send_orders)
     : site_(site),
+      peers_(peers),
       records_(records),
       send_orders_(std::move(send_orders)),
       term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience, !site.alone()),
@@ -116,7 +117,10 @@ Seconds Leadership::commit() {
   const std::optional<Batch> batch = std::exchange(batch_, std::nullopt);
   batch_lock.unlock();
 
+  std::vector<Index> pleas = peers_.pleas();
+  if (!pleas.empty() && !(loaded_ && is_vouched_for())) pleas.clear();
   const std::lock_guard store_lock(store_mutex_);
+  term_.grant(std::move(pleas));
   const double began = monotonic_seconds();
   if (batch) {
     store_.commit(*batch);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <future>
 
+#include "cluster/coordinator/store/peers.hpp"
 #include "cluster/coordinator/store/store.hpp"
 
 namespace millrace::coordinator {
@@ -17,8 +18,8 @@ class Leadership {
   using SendOrders = std::function<void(const NodeName&, Orders)>;
 
   // Returns at once, and loads the stored state in the background.
-  Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Head& claimed,
-             leader::Records records, SendOrders send_orders);
+  Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Peers& peers,
+             const Head& claimed, leader::Records records, SendOrders send_orders);
   ~Leadership();
 
   Index term() const { return term_.number(); }
@@ -76,6 +77,7 @@ class Leadership {
   void load();
 
   const Site& site_;
+  const Peers& peers_;
   leader::Records records_;
   SendOrders send_orders_;
   Term term_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Seconds kCheckPatience(4);
 constexpr Seconds kClaimPatience(5);
 constexpr Index kFirstFormatWithSums = 3;
+constexpr Index kFirstFormatWithPleas = 4;
 
 // As a release of that format wrote it, for it is compared as text.
 std::string text_of_head(const Head& head) {
@@ -19,6 +20,7 @@ std::string text_of_head(const Head& head) {
               {"sequence", head.sequence}};
   if (head.format < kFirstFormatWithSums) return stored.dump();
   stored["digest"] = head.digest;
+  if (head.format >= kFirstFormatWithPleas) stored["granted_pleas"] = head.granted_pleas;
   const std::uint64_t sum = checksum(bytes_of(stored.dump()));
   stored["sum"] = sum;
   return stored.dump();
@@ -38,6 +40,7 @@ Head head_in(const std::string& text) {
     }
     Head head{stored.at("leader"), stored.at("term"), stored.at("sequence"), format};
     read_member(stored, "digest", head.digest);
+    read_member(stored, "granted_pleas", head.granted_pleas);
     if (text_of_head(head) != text) throw HeadDamaged();
     return head;
   } catch (const Json::exception&) {
@@ -76,6 +79,7 @@ std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen
 Head Term::next_head() const {
   Head next = head_;
   ++next.sequence;
+  next.granted_pleas = granted_pleas_;
   return next;
 }
 

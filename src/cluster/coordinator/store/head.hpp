@@ -18,7 +18,7 @@ inline constexpr std::string_view kNoQuorum =
 inline constexpr std::string_view kNoAnswerYet = "this coordinator's etcd does not answer yet";
 
 // Of every key in etcd. A leader reads earlier formats, and its claim raises the store to this one.
-inline constexpr Index kStoreFormat = 3;
+inline constexpr Index kStoreFormat = 4;
 
 inline constexpr const char* kHeadKey = "head";
 
@@ -28,6 +28,7 @@ struct Head {
   Index sequence = 0;  // of transactions, over all terms
   Index format = kStoreFormat;
   std::optional<std::uint64_t> digest;  // as in seals.hpp, once every entry has its seal
+  std::vector<Index> granted_pleas;     // as in Greeting: the workers have vouched for this history
   bool operator==(const Head&) const = default;
 };
 
@@ -75,6 +76,8 @@ class Term {
   // Unavailable. The head keeps its digest unless it is given another.
   Head next_head() const;
   void commit(const Changes& changes, std::optional<std::uint64_t> digest = std::nullopt);
+  // For the same thread. The heads of later commits have these.
+  void grant(std::vector<Index> pleas) { granted_pleas_ = std::move(pleas); }
 
   // Returns once a quorum has shown that the term still lasted at some moment after this call
   // began, or throws Unavailable. No clock is trusted. Threads that call together share one read.
@@ -88,6 +91,7 @@ class Term {
   bool has_rivals_;  // there are other coordinators
   Index number_;
   Head head_;
+  std::vector<Index> granted_pleas_;
   std::atomic<bool> over_ = false;
   std::atomic<double> slowness_ = 1;
   std::atomic<double> commit_began_ = 0;  // 0 between commits

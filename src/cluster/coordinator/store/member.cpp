@@ -150,7 +150,7 @@ Seconds EtcdMember::supervise() {
     return note_exit(*status);
   if (peers_.own().disk.doubted && peers_.count(&Greeting::prevails) > 0) give_way();
   if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
-    peers_.set(&Greeting::unvouched, true);
+    peers_.become_unvouched();
     peers_.set_doubted();
     membership_.remove_absent_members();
     std::filesystem::remove(survivor_file(site_));
@@ -158,7 +158,7 @@ Seconds EtcdMember::supervise() {
   // A survivor may lack the last commits, however long it has been running.
   const bool is_sole = std::filesystem::exists(survivor_file(site_));
   peers_.set(&Greeting::sole_survivor, is_sole);
-  if (is_sole) peers_.set(&Greeting::unvouched, true);
+  if (is_sole) peers_.become_unvouched();
   if (process_ && damage_watch_.should_rejoin()) {
     try {
       membership_.hand_over_etcd();
@@ -370,7 +370,7 @@ void EtcdMember::give_way() {
   set_aside(site_);
   std::filesystem::remove_all(etcd_folder(site_));
   std::filesystem::remove(survivor_file(site_));
-  peers_.set(&Greeting::unvouched, true);
+  peers_.become_unvouched();
   peers_.forget_disk();
 }
 

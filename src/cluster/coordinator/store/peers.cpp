@@ -26,7 +26,7 @@ Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12)
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
-              reached)
+              reached, plea)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -60,7 +60,8 @@ Peers::Peers(const Site& site)
            .data_dir = std::filesystem::absolute(site.data_folder),
            .build = build_id(),
            .store_format = kStoreFormat,
-           .unvouched = true} {
+           .unvouched = true,
+           .plea = random_name()} {
   const std::string owner =
       fmt::format("{} of cluster {:.12}", site.own.name, cluster_identity(site.cluster));
   // A damaged record counts as none, so that the disk is taken for an old one.
@@ -115,6 +116,19 @@ Greeting Peers::own() const {
       waited >= kHangingSeconds)
     greeting.write_seconds = waited;
   return greeting;
+}
+
+void Peers::become_unvouched() {
+  const std::lock_guard lock(mutex_);
+  own_.unvouched = true;
+  own_.plea = random_name();
+}
+
+std::vector<Index> Peers::pleas() const {
+  std::vector<Index> found;
+  for (const auto& [name, other] : answering())
+    if (other.unvouched) found.push_back(other.plea);
+  return found;
 }
 
 Index Peers::count(const std::function<bool(const Greeting&)>& passes) const {

@@ -33,6 +33,8 @@ struct Greeting {
   Index store_format = 1;  // the newest that it reads
   // Since it started, nobody has shown that the cluster's records are not a backup.
   bool unvouched = false;
+  // At random, and anew whenever it becomes unvouched. So a head that has this was written since.
+  Index plea = 0;
   bool is_copy = false;           // its folder is a copy of the one that they last vouched for
   bool loading = false;           // it leads, but has yet to read the records
   bool listening = false;         // it leads, but gives no orders until it has heard more workers
@@ -75,6 +77,10 @@ class Peers {
     own_.*member = std::move(value);
   }
 
+  void become_unvouched();
+
+  // Those of the others that were unvouched when they last answered.
+  std::vector<Index> pleas() const;
   // Of the others that answered when last asked.
   std::map<std::string, Greeting> answering() const;
   // How many of those pass the test.
