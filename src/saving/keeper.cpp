@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "saving/kept/courier.hpp"
 #include "saving/protection_run.hpp"
 #include "saving/storage_server.hpp"
 
@@ -133,12 +134,14 @@ struct Keeper::State {
   State(const NodeName& name, const Path& folder, Descriptor listener, ClusterKey key)
       : store(folder, key),
         queue({name, folder, key, foreground}, store),
+        courier({name, folder, key, foreground}, store, std::bind_front(&TaskQueue::add, &queue)),
         server(name, store, std::move(listener), std::move(key),
-               std::bind_front(&TaskQueue::add, &queue)) {}
+               std::bind_front(&TaskQueue::add, &queue), courier) {}
 
   SharedForeground foreground;
   Store store;
   TaskQueue queue;
+  Courier courier;
   StorageServer server;
 };
 

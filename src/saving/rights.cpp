@@ -37,7 +37,9 @@ void storage::require_right(std::string_view identity, const StorageRequest& req
   const Copy& copy = request.copy;
   const std::string deed =
       request.verb == StorageVerb::read ? reading(copy.shard.dataset.job) : storing(copy);
-  if (request.verb == StorageVerb::protect || !identity.starts_with(deed))
+  const bool is_for_clients =
+      request.verb == StorageVerb::read || request.verb == StorageVerb::store;
+  if (!is_for_clients || !identity.starts_with(deed))
     fail("the client's right does not allow that for {}", copy.name());
   Index until = 0, its_era = 0;
   const char* const end = identity.data() + identity.size();

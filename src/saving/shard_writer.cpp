@@ -107,28 +107,32 @@ ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
 
 ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
                         std::optional<std::uint64_t> expected) {
-  ShardRecord record = describe(id.rank, arrays);
-  const Copy copy = Copy::whole(id.dataset, record);
+  return write_shard(folder, id.dataset, describe(id.rank, arrays), payload_of(arrays), expected);
+}
+
+ShardRecord write_shard(const Path& folder, const DatasetId& dataset, ShardRecord record,
+                        const Payload& payload, std::optional<std::uint64_t> expected) {
+  const Copy copy = Copy::whole(dataset, record);
   const double start = monotonic_seconds();
   File file = create_shard_file(folder, copy);
   try {
     // A bit that flips between its copy and its seal would be sealed as sound.
     BitSum<float> copied = 0, sealed = 0;
-    const Payload payload = [&](const auto& add) {
-      payload_of(arrays)([&](ByteView bytes) {
+    const Payload summed = [&](const auto& add) {
+      payload([&](ByteView bytes) {
         copied += sum_of_words(bytes);
         add(bytes);
       });
     };
-    record.checksum = pack(copy, payload, [&](Index first, ByteView chunks) {
+    record.checksum = pack(copy, summed, [&](Index first, ByteView chunks) {
       for (Index n = 0; n < chunk_count(chunks); ++n)
         sealed += sum_of_words(chunks_at(chunks, n).first(kPayloadBytes));
       file.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);
     });
     require_same_sum(sealed, copied, "a copy for a save");
     if (record.checksum != expected.value_or(record.checksum))
-      fail<OtherContents>("{} came out with other bits than it had", id.dataset.text());
-    file.write_at(0, Copy::whole(id.dataset, record).header());
+      fail<OtherContents>("{} came out with other bits than it had", dataset.text());
+    file.write_at(0, Copy::whole(dataset, record).header());
   } catch (...) {
     ::unlink(file.path().c_str());
     throw;
@@ -141,6 +145,20 @@ ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const N
 
 std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payload) {
   return pack({id, bytes}, payload, [](Index, ByteView) {});
+}
+
+bool pass_on_shard(const Copy& whole, const Payload& payload,
+                   const std::function<void(ByteView)>& add) {
+  Index bytes = 0;
+  const std::uint64_t sum = shard_checksum(whole.shard, whole.shard_bytes, [&](const auto& to_sum) {
+    payload([&](ByteView run) {
+      bytes += std::ssize(run);
+      if (bytes > whole.shard_bytes) return;
+      add(run);
+      to_sum(run);
+    });
+  });
+  return bytes == whole.shard_bytes && sum == whole.shard_checksum;
 }
 
 void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,

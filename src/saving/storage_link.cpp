@@ -10,9 +10,9 @@
 namespace millrace::inline saving::storage {
 
 MILLRACE_JSON_ENUM(StorageVerb, {StorageVerb::read, "read"}, {StorageVerb::store, "store"},
-                   {StorageVerb::protect, "protect"})
+                   {StorageVerb::protect, "protect"}, {StorageVerb::deliver, "deliver"})
 MILLRACE_JSON(StorageRequest, verb, copy, runs, task, addressee, is_committed, only_checks,
-              is_known_bad)
+              is_known_bad, delivery)
 MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::ready, "ready"}, {StorageOutcome::done, "done"},
                    {StorageOutcome::failed, "failed"})

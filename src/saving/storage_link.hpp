@@ -6,6 +6,7 @@
 //             then `done` once they are durable. A keeper of an earlier release takes a fragment
 //             without its list of checksums.
 //   protect   reply `done` once the task has succeeded.
+//   deliver   reply at once: `ready` while it is under way, and then `done` with a digest.
 //
 // Any reply may be `failed` instead. Any number of `working` replies may come first, to show life.
 // `ready` and `failed` both tell of any damage that the keeper has found.
@@ -19,6 +20,7 @@
 #include "messages/link.hpp"
 #include "saving/copy.hpp"
 #include "saving/keeper.hpp"
+#include "saving/kept/delivery.hpp"
 
 namespace millrace::inline saving::storage {
 
@@ -29,7 +31,7 @@ inline constexpr Index kChunksInFrame = 16;
 // Of any frame that a client may send.
 inline constexpr Index kLargestClientFrame = kChunksInFrame * kChunkBytes;
 
-enum class StorageVerb { read, store, protect };
+enum class StorageVerb { read, store, protect, deliver };
 
 struct StorageRequest {
   StorageVerb verb = StorageVerb::read;
@@ -42,6 +44,8 @@ struct StorageRequest {
   bool is_committed = false;  // its name is durable already, so a read-only disk can vouch for it
   bool only_checks = false;   // the reply is `failed` in place of `ready`
   bool is_known_bad = false;  // it has just been found bad, so the keeper does not check it
+
+  std::optional<Delivery> delivery;
 };
 
 enum class StorageOutcome { working, ready, done, failed };

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "saving/copy_file.hpp"
+#include "saving/kept/courier.hpp"
 #include "saving/rights.hpp"
 #include "saving/storage_link.hpp"
 
@@ -27,12 +28,13 @@ constexpr double kBusy = std::numeric_limits<double>::infinity();
 class Conversation {
  public:
   Conversation(BlockingLink link, const NodeName& name, Store& store,
-               const StorageServer::Protect& protect, const HonouredRights& rights,
-               std::stop_source stop)
+               const StorageServer::Protect& protect, Courier& courier,
+               const HonouredRights& rights, std::stop_source stop)
       : link_(std::move(link)),
         name_(name),
         store_(store),
         protect_(protect),
+        courier_(courier),
         rights_(rights),
         stop_(std::move(stop)) {
     if (is_client()) lower_link_priority(link_);
@@ -56,6 +58,8 @@ class Conversation {
           return store(request);
         case StorageVerb::protect:
           return protect(*request.task);
+        case StorageVerb::deliver:
+          return send(link_, courier_.ask(request.delivery.value()));
       }
     } catch (const LinkError&) {
       throw;
@@ -180,6 +184,7 @@ class Conversation {
   const NodeName& name_;
   Store& store_;
   const StorageServer::Protect& protect_;
+  Courier& courier_;
   const HonouredRights& rights_;
   std::stop_source stop_;
   Bytes frame_;
@@ -207,8 +212,8 @@ class StorageServer::Session {
     try {
       Conversation conversation(BlockingLink::accepted(std::move(socket), server.key_,
                                                        kSessionPatience, stop_.get_token()),
-                                server.name_, server.store_, server.protect_, server.rights_,
-                                stop_);
+                                server.name_, server.store_, server.protect_, server.courier_,
+                                server.rights_, stop_);
       for (;;) {
         conversation.await_request();
         idle_since_ = kBusy;
@@ -228,12 +233,13 @@ class StorageServer::Session {
 };
 
 StorageServer::StorageServer(NodeName name, Store& store, Descriptor listener, ClusterKey key,
-                             Protect protect)
+                             Protect protect, Courier& courier)
     : name_(std::move(name)),
       store_(store),
       listener_(std::move(listener)),
       key_(std::move(key)),
       protect_(std::move(protect)),
+      courier_(courier),
       acceptor_([this](const std::stop_token& stop) { accept_links(stop); }) {}
 
 StorageServer::~StorageServer() {

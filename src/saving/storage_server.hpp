@@ -10,11 +10,14 @@
 
 namespace millrace::inline saving::storage {
 
+class Courier;
+
 class StorageServer {
  public:
   using Protect = std::function<void(ProtectTask, std::function<void(ProtectResult)>)>;
 
-  StorageServer(NodeName name, Store& store, Descriptor listener, ClusterKey key, Protect protect);
+  StorageServer(NodeName name, Store& store, Descriptor listener, ClusterKey key, Protect protect,
+                Courier& courier);
   ~StorageServer();
 
   void honour_rights(Index era, double until) {
@@ -33,6 +36,7 @@ class StorageServer {
   Descriptor listener_;
   ClusterKey key_;
   Protect protect_;
+  Courier& courier_;
   HonouredRights rights_;
   std::list<Session> sessions_;  // the acceptor's
   std::jthread acceptor_;

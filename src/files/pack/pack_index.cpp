@@ -112,41 +112,47 @@ std::vector<Path> PackIndex::all_in(const Path& folder) {
   return found;
 }
 
-void PackIndex::write(const Path& folder) const {
+std::string PackIndex::text() const {
   // In format 2, arrays may be split into a profile and a fluctuation.
   const bool is_split = std::ranges::any_of(
       datasets, [](const PackedDataset& dataset) { return dataset.manifest.format() > 1; });
   const std::string text =
       fmt::format("{}{}\n{}", kOpening, is_split ? 2 : 1, text_of(encode(*this)));
-  write_file_durably(path(folder, part), bytes_of(text + sum_of(text)));
+  return text + sum_of(text);
 }
 
-PackIndex PackIndex::read(const Path& path) {
-  const std::string whole = read_file(path);
+std::optional<PackIndex> PackIndex::parse(std::string_view whole, const std::string& name) {
   const std::size_t sum_at = whole.size() - std::min(whole.size(), sum_of("").size());
-  const std::string_view text = std::string_view(whole).substr(0, sum_at);
-  if (!text.starts_with(kOpening) || !whole.ends_with(sum_of(text)))
-    refuse(path, "fails its checksum");
+  const std::string_view text = whole.substr(0, sum_at);
+  if (!text.starts_with(kOpening) || !whole.ends_with(sum_of(text))) return std::nullopt;
   const std::string_view format = text.substr(0, text.find('\n')).substr(kOpening.size());
   if (format != "1" && format != "2")
     fail<BadInput>("{} has format {:.20}, and this millrace reads only up to 2: use a newer one",
-                   path.string(), format);
+                   name, format);
   return decode<PackIndex>(bytes_of(text.substr(text.find('\n') + 1)));
 }
 
+void PackIndex::write(const Path& folder) const {
+  write_file_durably(path(folder, part), bytes_of(text()));
+}
+
+PackIndex PackIndex::read(const Path& path) {
+  std::optional<PackIndex> index = parse(read_file(path), path);
+  if (!index) refuse(path, "fails its checksum");
+  return std::move(*index);
+}
+
 Payload payload_in(const File& data, const PackIndex& index, const PackedShard& shard) {
-  const Copy whole = Copy::whole(index.datasets[shard.dataset].manifest.id, index.record_of(shard));
-  return [&data, whole, offset = shard.offset](const auto& add) {
-    const Payload read = [&](const auto& add_to_checksum) {
+  return [&data, whole = index.copy_of(shard), offset = shard.offset](const auto& add) {
+    const Payload read = [&](const auto& take) {
       Bytes run;
       for (Index done = 0; done < whole.shard_bytes; done += std::ssize(run)) {
         run.resize(std::min(kReadBytes, whole.shard_bytes - done));
         data.read_at(offset + done, run);
-        add(run);
-        add_to_checksum(run);
+        take(run);
       }
     };
-    if (shard_checksum(whole.shard, whole.shard_bytes, read) != whole.shard_checksum)
+    if (!pass_on_shard(whole, read, add))
       refuse(data.path(), "fails the checksum of shard {} of {}", whole.shard.rank,
              whole.shard.dataset.text());
   };

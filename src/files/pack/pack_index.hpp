@@ -48,11 +48,19 @@ struct PackIndex {
   const ShardRecord& record_of(const PackedShard& shard) const {
     return datasets[shard.dataset].manifest.shards[shard.shard];
   }
+  Copy copy_of(const PackedShard& shard) const {
+    return Copy::whole(datasets[shard.dataset].manifest.id, record_of(shard));
+  }
 
   Path data_path(const Path& folder) const;
   Path rows_path(const Path& folder) const;
   static Path path(const Path& folder, const Part& part);
   static std::vector<Path> all_in(const Path& folder);
+
+  // As its file has it.
+  std::string text() const;
+  // Nothing if it is damaged. Throws BadInput, with that name, if a newer millrace wrote it.
+  static std::optional<PackIndex> parse(std::string_view whole, const std::string& name);
 
   // The part is whole once this has returned.
   void write(const Path& folder) const;
