@@ -101,8 +101,8 @@ struct Leader::State {
     for (auto& [id, job] : cluster.jobs) {
       if (job.run) measure_speeds(cluster, job);
       if (job.run) tell_pause(cluster, job);
-      tend_fallbacks(cluster, job);
     }
+    for (Job* const job : users_jobs(cluster)) tend_fallbacks(cluster, *job);
     tend_rebuilds(cluster);
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);
@@ -147,11 +147,6 @@ struct Leader::State {
       output.replies.emplace_back(
           reply.request_id, Reply{503, {{"error", timeline.complaint()}, {"in_doubt", true}}});
     return output;
-  }
-
-  const Job* shown(const JobId& id) const {
-    const Job* const job = find(cluster.jobs, id);
-    return job != nullptr && job->durable && !job->is_rebuild() ? job : nullptr;
   }
 };
 
@@ -332,17 +327,17 @@ std::optional<std::string> Leader::complaint() const {
 bool Leader::is_refuted() const { return state_->timeline.is_refuted(); }
 
 std::optional<Json> Leader::status(const JobId& id) const {
-  const Job* const job = state_->shown(id);
+  const Job* const job = find_shown(state_->cluster, id);
   return job ? std::optional(status_view(state_->cluster, *job)) : std::nullopt;
 }
 
 std::optional<Json> Leader::position(const JobId& id) const {
-  const Job* const job = state_->shown(id);
+  const Job* const job = find_shown(state_->cluster, id);
   return job ? std::optional(position_view(*job)) : std::nullopt;
 }
 
 std::optional<Json> Leader::logs(const JobId& id) const {
-  const Job* const job = state_->shown(id);
+  const Job* const job = find_shown(state_->cluster, id);
   return job ? std::optional(logs_view(*job)) : std::nullopt;
 }
 

@@ -145,7 +145,7 @@ std::vector<Duty> duties_of(const Cluster& cluster, const Worker& worker) {
   const Job& job = cluster.jobs.at(worker.claim ? worker.claim->id.job : worker.takeover_in);
   const auto& [spec, attempt, progress] = *job.durable;
   const AttemptId id{job.id, progress.attempt};
-  if (!progress.live || (worker.claim && worker.claim->id != id)) return duties;
+  if (!progress.life.is_live() || (worker.claim && worker.claim->id != id)) return duties;
 
   std::set<Rank> ranks = worker.claim ? worker.claim->ranks : std::set<Rank>();
   if (is_moving && attempt->takeover)
@@ -168,7 +168,7 @@ std::vector<Duty> duties_of(const Cluster& cluster, const Worker& worker) {
 std::optional<Rehearsal> rehearsal_for(const Cluster& cluster, const Worker& worker) {
   const Job* const job =
       worker.standby_until > cluster.now ? find(cluster.jobs, worker.standby_for) : nullptr;
-  if (job == nullptr || !is_restarting(*job) || !worker.is_healthy()) return std::nullopt;
+  if (job == nullptr || !job->life().has_workers() || !worker.is_healthy()) return std::nullopt;
   return Rehearsal{job->id, job->spec().settings, job->next.attempt->layout};
 }
 
@@ -177,7 +177,7 @@ bool is_about_to_restart(const Cluster& cluster, const Worker& worker) {
   if (!worker.claim && worker.reserved_until <= cluster.now) return false;
   const Job* const job =
       find(cluster.jobs, worker.claim ? worker.claim->id.job : worker.reserved_for);
-  return job != nullptr && is_restarting(*job);
+  return job != nullptr && job->life().has_workers();
 }
 
 // Workers that are stopped together hear of it one by one, and the saves that their jobs must then

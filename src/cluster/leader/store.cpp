@@ -65,14 +65,14 @@ void load_job(Cluster& cluster, const StoredState& stored, const JobId& id, JobR
   const std::vector<Row>* rows = find(stored.unsaved_rows, id);
   job.log = Log(job.next.first_row(), rows ? std::span(*rows) : std::span<const Row>());
 
-  if (!job.next.attempt && job.progress().live) {
-    job.progress().live = false;
-    show(cluster, job, JobState::recovering, "every coordinator has lost its attempt's record");
-  }
+  if (!job.next.attempt && job.life().is_live())
+    become(cluster, job,
+           job.life().stopped().explained(Trouble::interrupted,
+                                          "every coordinator has lost its attempt's record"));
   if (!job.next.spec) {
     job.next.spec = std::make_shared<const JobSpec>();
-    job.progress().live = job.progress().active = false;
-    show(cluster, job, JobState::failed, "every coordinator has lost its case");
+    become(cluster, job,
+           job.life().halted(Phase::failed, "every coordinator has lost its case", cluster.date));
   }
   job.seconds_per_step = job.progress().seconds_per_step;
   job.durable = job.next;

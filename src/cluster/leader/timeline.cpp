@@ -139,7 +139,8 @@ bool Timeline::accept_loss() {
   for (const auto& [id, attempt] : std::exchange(latest_attempts_, {})) {
     cluster_.ledger.next_job = std::max(cluster_.ledger.next_job, number_of(id) + 1);
     if (Job* const job = find(cluster_.jobs, id)) {
-      job->progress().attempt = std::max(job->progress().attempt, attempt);
+      Progress& progress = job->progress();
+      if (attempt > progress.attempt) progress.attempt = progress.ticket.number = attempt;
       cluster_.touch(id);
     }
   }

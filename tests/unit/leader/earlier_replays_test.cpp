@@ -36,8 +36,13 @@ class EarlierReplay : public WeakSavesEitherWay {
     progress["detours"] = Json::array({{{"attempt", 1}, {"step", 20}, {"last", 1}}});
     progress["save"] = add(Step(55), DatasetKind::save);
     progress["saved_row"] = world_.store.logs[job_][54];
-    progress.update(
-        {{"attempt", 2}, {"active", true}, {"state", "recovering"}, {"ended", nullptr}});
+    progress.erase("life");
+    progress.update({{"attempt", 2},
+                     {"active", true},
+                     {"live", false},
+                     {"reason", ""},
+                     {"state", "recovering"},
+                     {"ended", nullptr}});
     stored_.records[key] = packed_as_by_that_release(progress);
     for (const Index step : {35, 55}) add(Step(step), DatasetKind::records);
   }
@@ -65,7 +70,7 @@ class EarlierReplay : public WeakSavesEitherWay {
       for (const auto& [key, bytes] : batch->files) stored_.files[key] = bytes.value();
     }
     EXPECT_THAT(cluster.broken_invariants, testing::IsEmpty());
-    EXPECT_EQ(cluster.jobs.at(job_).progress().state, leader::JobState::finished);
+    EXPECT_TRUE(cluster.jobs.at(job_).life().is(leader::Phase::finished));
     std::vector<Index> steps;
     for (const DatasetId& id : leader::kept_datasets(cluster, job_, DatasetKind::records))
       steps.push_back(id.step.value);
@@ -85,7 +90,7 @@ TEST_P(EarlierReplay, GoesForwardAndKeepsEveryStepThatCanBeReadHoweverOftenLeade
   for (std::size_t most = 0; most < 20; ++most)
     ASSERT_EQ(steps_of_records_after_opening(most), expected) << most;
   const Bytes& progress = stored_.records.at(std::string(leader::kProgressPrefix) + job_);
-  EXPECT_EQ(parse_cbor(progress).at("format"), 1);
+  EXPECT_EQ(parse_cbor(progress).at("format"), 4);
 }
 
 }  // namespace

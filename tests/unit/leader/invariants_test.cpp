@@ -37,8 +37,10 @@ const std::vector<Bug> kBugs{
     {"the count of attempts never falls",
      [](auto&, Job& job) { job.progress().attempt = Attempt(); }},
     {"an attempt is watched while it is live", [](auto&, Job& job) { job.run.reset(); }},
-    {"a job that has ended does not run",
-     [](auto& cluster, Job& job) { show(cluster, job, leader::JobState::finished, ""); }},
+    {"an attempt is watched while it is live",
+     [](auto& cluster, Job& job) {
+       become(cluster, job, job.life().halted(leader::Phase::finished, "", 0));
+     }},
     {"the last save is no fallback",
      [](auto&, Job& job) { job.progress().fallbacks.push_back(job.progress().last_save()); }},
     {"a live attempt has a machine for each rank",

@@ -179,7 +179,7 @@ class LostBuildSchedule {
     const auto is_at_rest = [&] {
       const Json status = world_.status(job);
       const leader::Progress now = *progress_of(world_.store, job);
-      return !status["ended"].is_null() && !now.active && now.fallbacks.empty() &&
+      return !status["ended"].is_null() && !now.life.is_active() && now.fallbacks.empty() &&
              status["protection"]["workers"] == 3;
     };
     for (const double limit = world_.now + 2000; !is_at_rest(); world_.run_for(20)) {

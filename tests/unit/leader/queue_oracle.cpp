@@ -16,9 +16,9 @@ leader::Progress stored_progress(const World& world, const JobId& id) {
 // It changes whenever the job's status does, but for its steps.
 std::string stamp_of(const World& world, const JobId& id) {
   const leader::Progress progress = stored_progress(world, id);
-  return fmt::format("{} {} {} {} {} {}", progress.attempt, progress.live, progress.active,
-                     static_cast<int>(progress.state), progress.reason,
-                     checksum(world.store.state.files.at("spec/" + id)));
+  return fmt::format("{} {} {} {} {} {}", progress.attempt, progress.life.is_live(),
+                     progress.life.is_active(), static_cast<int>(progress.life.shown_state()),
+                     progress.life.reason(), checksum(world.store.state.files.at("spec/" + id)));
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ void QueueOracle::refresh() {
     job.status = world_.status(id);
     job.settings =
         leader::unpack<leader::JobSpec>(world_.store.state.files.at("spec/" + id)).settings;
-    job.asked = stored_progress(world_, id).asked_again.value_or(job.status.at("submitted"));
+    job.asked = stored_progress(world_, id).ticket.asked.value_or(job.status.at("submitted"));
     job.attempt = job.number("attempt");
     job.nodes = job.status.at("nodes");
     job.machines = {job.nodes.begin(), job.nodes.end()};

@@ -30,6 +30,43 @@ TEST(Records, ANewerFormatIsRefused) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("format 5")));
 }
 
+// It would take every job for a queued one, and a rebuild for a user's.
+TEST(Records, ThoseThatAnEarlierReleaseWouldMisreadHaveAFormatThatItRefuses) {
+  const leader::JobSpec rebuild{.settings = small_case(1, 1), .rebuild = leader::RebuildTask{}};
+  for (const Bytes& packed : {leader::pack(leader::Progress{}), leader::pack(rebuild)})
+    EXPECT_EQ(parse_cbor(packed).at("format"), 4);
+}
+
+TEST(Records, EachStateOfAnEarlierReleaseHasItsPhaseAndIsShownAsBefore) {
+  using leader::Phase;
+  const std::vector<std::tuple<std::string, std::set<std::string>, Phase>> all{
+      {"queued", {"active"}, Phase::queued},
+      {"paused", {"active", "was_queued"}, Phase::queued},
+      {"paused", {"active"}, Phase::displaced},
+      {"paused", {"active", "live"}, Phase::live},
+      {"paused", {}, Phase::halted},
+      {"running", {"active", "live"}, Phase::live},
+      {"running", {"live"}, Phase::live},
+      {"running", {"active"}, Phase::restarting},
+      {"recovering", {}, Phase::restarting},
+      {"finished", {}, Phase::finished},
+      {"failed", {}, Phase::failed},
+      {"failed", {"blown_up"}, Phase::blown_up},
+      {"cancelled", {}, Phase::halted}};
+  for (const auto& [state, flags, phase] : all) {
+    Json stored{{"state", state}, {"reason", "why"}, {"stop", "yield"}};
+    for (const char* flag : {"active", "live", "was_queued", "blown_up"})
+      stored[flag] = flags.contains(flag);
+    SCOPED_TRACE(stored.dump());
+    const leader::Life life = Json(leader::Life::of_earlier_release(stored));
+    EXPECT_TRUE(life.is(phase));
+    EXPECT_EQ(Json(life.shown_state()), state);
+    EXPECT_EQ(life.reason(), "why");
+    EXPECT_EQ(life.is_active(), flags.contains("active"));
+    EXPECT_EQ(life.stop() == leader::Stop::yield, flags.contains("live"));
+  }
+}
+
 TEST(Records, ALostManifestPausesItsJobAndDeletesNothing) {
   Running run(0);
   run.world.ask("pause", run.job);

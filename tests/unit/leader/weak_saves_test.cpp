@@ -289,23 +289,6 @@ TEST_F(WeakSaves, AFirstSaveDoesNotCostTheStart) {
   await_a_new_save(60);
 }
 
-TEST_F(WeakSaves, OnlyTheRecordOfARebuildHasAFormatThatEarlierReleasesRefuse) {
-  const auto format = [&] {
-    Index highest = 0;
-    for (const auto* entries : {&world_.store.state.records, &world_.store.state.files})
-      for (const auto& [key, bytes] : *entries)
-        highest = std::max(highest, parse_cbor(bytes).at("format").get<Index>());
-    return highest;
-  };
-  finish_alone(with_output(400));
-  EXPECT_EQ(format(), 1);
-  begin_rebuild();
-  EXPECT_EQ(format(), 4);
-  world_.machines.start(world_.machine(0));
-  expect_whole();
-  EXPECT_EQ(format(), 1);
-}
-
 TEST_F(WeakSaves, RecordsThatAreSafeDoNotHideThatTheirShardIsRefused) {
   start(with_output(kEndless));
   world_.machine(0).takes_only_records = true;

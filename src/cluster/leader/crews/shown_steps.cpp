@@ -75,7 +75,7 @@ bool has_unsaved_steps(const Job& job) {
 }
 
 Author author_of(const Job& job) {
-  if (job.is_rebuild()) return job.spec().rebuild->author;
+  if (const Author* const fixed = job.fixed_author()) return *fixed;
   const AttemptRecord& attempt = *job.next.attempt;
   return is_on_trial(job) ? *attempt.shown_by : Author{attempt.layout, attempt.arithmetic};
 }
@@ -99,7 +99,7 @@ Step agreed_on_trial(const Job& job) {
 
 std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted,
                                          const std::vector<Worker*>& candidates, const Room& room) {
-  if (job.is_rebuild()) return crew_of(author_of(job), cluster, job, candidates, room);
+  if (job.fixed_author() != nullptr) return crew_of(author_of(job), cluster, job, candidates, room);
   if (!has_unsaved_steps(job) || author_of(job) == author_of(wanted)) return wanted;
   std::optional<Crew> crew = crew_of(author_of(job), cluster, job, candidates, room);
   if (!crew)
@@ -112,7 +112,7 @@ std::optional<Crew> crew_for_shown_steps(Cluster& cluster, Job& job, Crew wanted
 }
 
 std::optional<std::string> why_stranded(Cluster& cluster, Job& job) {
-  if (job.is_rebuild() && !has_crew_of(author_of(job), cluster, job))
+  if (job.fixed_author() != nullptr && !has_crew_of(author_of(job), cluster, job))
     return fmt::format("waiting for machines with the memory and disk for the layout {}",
                        author_of(job).layout.id());
   if (!job.progress().departed) return std::nullopt;

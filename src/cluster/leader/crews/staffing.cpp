@@ -25,7 +25,7 @@ constexpr Index kLeastPointsEach = 500'000;  // with fewer, the count is meant a
 // The job's own, unless the cluster has too few of those, and then the commonest. Steps that were
 // shown need the build that made them; at a save, it need not shrink to keep that.
 Arithmetic chosen_arithmetic(const Cluster& cluster, const Job& job) {
-  if (job.is_rebuild()) return job.spec().rebuild->author.arithmetic;
+  if (const Author* const fixed = job.fixed_author()) return fixed->arithmetic;
   std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
   std::erase_if(kinds, [&](const auto& kind) { return is_too_old(cluster, kind.first, job); });
   const bool is_saved = job.log.end() == job.progress().saved();

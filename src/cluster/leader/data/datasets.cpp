@@ -47,7 +47,7 @@ bool is_dead(const Cluster& cluster, const DatasetId& id, const Worker& worker) 
   const Progress& progress = job->durable->progress;
   if (progress.save == id) return false;  // its manifest is lost, but its data may be wanted
   if (id.attempt != progress.attempt) return id.attempt < progress.attempt;
-  return !progress.live || id.step <= std::max(progress.saved(), progress.abandoned);
+  return !progress.life.is_live() || id.step <= std::max(progress.saved(), progress.abandoned);
 }
 
 // Makes the marks that have just been added to `dataset` durable, and has them repaired.
@@ -210,9 +210,8 @@ void collect_garbage(Cluster& cluster) {
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset) {
   const DatasetId& id = dataset.next.manifest.id;
   return !dataset.next.kept && is_needed(cluster, id, dataset) &&
-         std::ranges::none_of(cluster.jobs, [&](const auto& job) {
-           return !job.second.is_rebuild() && beginning(job.second.next) == id;
-         });
+         std::ranges::none_of(users_jobs(cluster),
+                              [&](const Job* job) { return beginning(job->next) == id; });
 }
 
 bool is_unclaimed_upload(const Cluster& cluster, const Dataset& dataset) {

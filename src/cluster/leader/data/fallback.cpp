@@ -185,7 +185,8 @@ std::vector<Worker*> cramped_by(Cluster& cluster, const Dataset& dataset, Index 
 
 // Copies have filled a disk of its last attempt, and too few others have room to take its place.
 bool is_cramped(Cluster& cluster, const Job& job) {
-  if (!job.progress().active || job.progress().fallbacks.empty() || !job.next.attempt) return false;
+  if (!job.life().is_active() || job.progress().fallbacks.empty() || !job.next.attempt)
+    return false;
   const AttemptRecord& attempt = *job.next.attempt;
   const Index bytes = disk_bytes_of_a_save(cluster, job);
   const auto is_filled = [&](const Member& member) {
@@ -260,7 +261,7 @@ void make_room_for_saves(Cluster& cluster, Job& job) {
 
 void tend_fallbacks(Cluster& cluster, Job& job) {
   Progress& progress = job.progress();
-  if (job.deleted || job.is_rebuild() || !job.durable || !job.new_datasets.empty()) return;
+  if (job.deleted || !job.durable || !job.new_datasets.empty()) return;
   note_protection(cluster, job, progress.save, progress.saved_protection);
   for (SavePoint& point : progress.fallbacks)
     note_protection(cluster, job, point.save, point.protection);
@@ -273,9 +274,9 @@ Protection most_that_is_asked(const Cluster& cluster) { return best_without(clus
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best) {
   const Protection rest = best_without(cluster, &worker);
   if (rest >= best) return false;
-  for (const auto& [id, job] : cluster.jobs)
-    for (const SavePoint& point : job.progress().save_points())
-      if (!job.is_rebuild() && dataset_of(cluster, job, point) != nullptr &&
+  for (const Job* job : users_jobs(cluster))
+    for (const SavePoint& point : job->progress().save_points())
+      if (dataset_of(cluster, *job, point) != nullptr &&
           !(rest >= weakest(point.protection.value_or(best), best)))
         return true;
   return false;

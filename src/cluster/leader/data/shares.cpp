@@ -92,7 +92,7 @@ double on_host(const BytesByHost& bytes, std::string_view host) {
 double owed_to_others(const Cluster& cluster, const Job& job, std::string_view host, double kept) {
   double owed = 0;
   for (const auto& [id, other] : cluster.jobs) {
-    if (!other.run || id == job.id || !other.progress().active) continue;
+    if (!other.run || id == job.id || !other.life().is_active()) continue;
     if (on_host(other.kept.by_host, host) > kept) return 0;
     owed += on_host(other.kept.save_by_host, host);
   }

@@ -12,13 +12,14 @@ constexpr std::size_t kMostOrphans = 1000;
 
 void note_event(JobRecord& record, const Progress& before) {
   Progress& progress = record.progress;
-  if (record.spec->rebuild || progress.state == before.state ||
-      (progress.state != JobState::paused && !progress.ended))
+  const JobState state = progress.life.shown_state();
+  if (record.spec->rebuild || state == before.life.shown_state() ||
+      (state != JobState::paused && !progress.life.ended()))
     return;
   std::vector<JobEvent>& waiting = progress.unannounced;
   const Index number = waiting.empty() ? 1 : waiting.back().number + 1;
   if (waiting.size() == kMostWaiting) waiting.erase(waiting.begin());
-  waiting.push_back({number, progress.state, progress.reason});
+  waiting.push_back({number, state, progress.life.reason()});
 }
 
 void keep_unannounced(Ledger& ledger, const Job& job) {

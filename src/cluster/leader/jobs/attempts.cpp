@@ -18,7 +18,6 @@ namespace {
 
 constexpr std::size_t kLongestHistory = 100;
 constexpr std::size_t kMostLineages = 1000;
-constexpr std::size_t kLongestReason = 1000;
 constexpr double kLongestBackoffSeconds = 30;
 constexpr Index kFailuresShownAsPause = 3;
 constexpr Index kFailuresToPauseUnsaved = 3;
@@ -54,7 +53,7 @@ void open_run(Cluster& cluster, Job& job) {
 
 // Keeps other jobs off the workers of one that is about to start again.
 void reserve_members(Cluster& cluster, const Job& job) {
-  if (!job.next.attempt || !is_restarting(job)) return;
+  if (!job.next.attempt || !job.life().has_workers()) return;
   for (const Member& member : job.members()) {
     if (Worker* const worker = find(cluster.workers, member.name)) {
       worker->reserved_for = job.id;
@@ -87,20 +86,28 @@ bool has_saved_its_end(const Cluster& cluster, const Job& job) {
   return observed == nullptr || ObservedSummary::says_rounded(*observed);
 }
 
+void close_run(Cluster& cluster, Job& job, const std::string& cause) {
+  note_end_of_attempt(cluster, job);
+  job.progress().cause = cause.substr(0, kLongestReason);
+  if (job.run && job.run->seconds_measured > 0) cluster.touch(Singleton::roster);  // speeds
+  if (job.run && job.run->first_row_at) job.last_row_at = job.run->last_row_at;
+  job.unpaid_since.reset();
+  job.run.reset();
+  job.stopped_at = cluster.now;
+  become(cluster, job, job.life().stopped());
+}
+
 }  // namespace
 
-void show(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
-  Progress& progress = job.progress();
-  const std::string_view text = std::string_view(reason).substr(0, kLongestReason);
-  if (progress.is_final() || (progress.state == state && progress.reason == text)) return;
-  if (progress.state == JobState::queued && !progress.live) progress.was_queued = true;
-  progress.state = state;
-  progress.reason = text;
-  const bool over =
-      state == JobState::finished || state == JobState::failed || state == JobState::cancelled;
-  progress.ended = over ? std::optional(cluster.date) : std::nullopt;
+void become(Cluster& cluster, Job& job, Life life) {
+  if (job.life().is_final() || job.life() == life) return;
+  job.progress().life = std::move(life);
   cluster.touch(job.id);
   cluster.reschedule = true;
+}
+
+void block(Cluster& cluster, Job& job, const std::string& reason) {
+  become(cluster, job, job.life().blocked(reason));
 }
 
 void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) {
@@ -148,17 +155,11 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   attempt.passed = std::move(passed);
   attempt.takeovers = 0;
   attempt.takeover.reset();
-  if (!job.is_rebuild()) add_recipe(attempt, job, sizes_to_repeat(attempt, progress, job.log));
+  add_recipe(attempt, job, sizes_to_repeat(attempt, progress, job.log));
 
-  if (crew.only_catches_up && crew.layout.ranks() < job.spec().fewest) {
-    progress.waits_after = last_turn(job);
-  } else {
-    progress.waits_after.reset();
-    progress.overtaken.reset();
-  }
-  progress.was_queued = false;
   ++progress.attempt;
-  progress.live = true;
+  if (!crew.only_catches_up || crew.layout.ranks() >= job.spec().fewest)
+    progress.ticket = {progress.attempt, progress.ticket.asked};
   progress.verified = progress.resumes_after();
   progress.departed.reset();
   progress.abandoned = Step{};
@@ -169,33 +170,23 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
                   attempt.lineages.back().lineage, progress.cause},
                  kLongestHistory);
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
-  if (std::exchange(job.move, std::nullopt) && is_restarting(job))
+  if (std::exchange(job.move, std::nullopt) && job.life().has_workers())
     job.unpaid_since = job.stopped_at - progress.save_seconds;
   if (progress.attempt == Attempt(1)) job.layouts.clear();  // its scheme is now fixed
-  cluster.touch(job.id);
-
+  Life life = job.life().started();
   // After a failure it counts as running only once it computes again.
   if (job.setbacks == 0)
-    show(cluster, job, JobState::running, "");
+    life = life.explained(Trouble::none, "");
   else if (job.fruitless < kFailuresShownAsPause)
-    show(cluster, job, JobState::recovering, progress.cause);
-  if (only_catches_up || !progress.active) progress.stop = Stop::restart;
+    life = life.explained(Trouble::interrupted, progress.cause);
+  become(cluster, job, only_catches_up || life.is_pausing() ? life.stopping(Stop::restart) : life);
   // The next attempt follows from this one's planned end, not from the loss a second time.
   if (only_catches_up) progress.cause = "it has caught up with the steps that it had shown";
   open_run(cluster, job);
 }
 
-Attempt last_turn(const Job& job) {
-  return job.progress().waits_after.value_or(job.progress().attempt);
-}
-
-bool is_restarting(const Job& job) {
-  const JobState state = job.progress().state;
-  return state == JobState::running || state == JobState::recovering;
-}
-
 void adopt(Cluster& cluster, Job& job) {
-  if (job.progress().live) {
+  if (job.life().is_live()) {
     open_run(cluster, job);
     job.run->has_told_pause = true;
     return;
@@ -206,7 +197,7 @@ void adopt(Cluster& cluster, Job& job) {
 
 void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& cause) {
   Progress& progress = job.progress();
-  progress.stop = std::max(progress.stop, stop);
+  become(cluster, job, job.life().stopping(stop));
   progress.cause = cause;
   cluster.touch(job.id);
   const Step reached = computed(job.next, job.log.end());
@@ -216,42 +207,31 @@ void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& caus
       (progress.saved() == job.next.attempt->from && reached == progress.resumes_after()) ||
       (is_on_trial(job) && reached < job.log.end());
   if (has_nothing_to_keep && is_due_to_stop(job.next)) return end_attempt(cluster, job, cause);
-  show(cluster, job, progress.state, fmt::format("stopping at the next save: {}", cause));
+  become(cluster, job, job.life().explained("stopping at the next save: " + cause));
 }
 
 bool is_due_to_stop(const JobRecord& record) {
   const Progress& progress = record.progress;
-  return progress.stop != Stop::none &&
-         (progress.verified >= record.attempt->replay_to || progress.stop == Stop::yield ||
+  return progress.life.stop() != Stop::none &&
+         (progress.verified >= record.attempt->replay_to || progress.life.stop() == Stop::yield ||
           record.spec->revision != record.attempt->revision);
 }
 
 void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
-  Progress& progress = job.progress();
-  note_end_of_attempt(cluster, job);
-  const Stop stop = std::exchange(progress.stop, Stop::none);
-  progress.live = false;
-  progress.cause = cause.substr(0, kLongestReason);
-  if (job.run && job.run->seconds_measured > 0) cluster.touch(Singleton::roster);  // speeds
-  if (job.run && job.run->first_row_at) job.last_row_at = job.run->last_row_at;
-  job.unpaid_since.reset();
-  job.run.reset();
-  job.stopped_at = cluster.now;
-  cluster.touch(job.id);
-  cluster.reschedule = true;
-
+  const bool yields = job.life().stop() == Stop::yield;
+  close_run(cluster, job, cause);
   if (is_complete(cluster, job)) {
-    progress.active = false;
-    show(cluster, job, JobState::finished, reason_for_finish(job));
-  } else if (!progress.active) {
+    halt(cluster, job, Phase::finished, reason_for_finish(job));
+  } else if (job.life().is_pausing()) {
     if (job.setbacks < kFailuresToPauseUnsaved)
       pause_once_saved(cluster, job);
     else
       pause_at_once(cluster, job);
-  } else if (stop == Stop::yield) {
-    show(cluster, job, JobState::queued, cause);
+  } else if (yields) {
+    become(cluster, job, job.life().queued(cause));
   } else {
-    show(cluster, job, job.setbacks > 0 ? JobState::recovering : JobState::running, cause);
+    become(cluster, job,
+           job.life().explained(job.setbacks > 0 ? Trouble::interrupted : Trouble::none, cause));
   }
 }
 
@@ -261,20 +241,17 @@ void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   if (job.fruitless == 0) job.crashes = 0;
   job.move.reset();
   end_attempt(cluster, job, cause);
-  if (!job.progress().active || ++job.fruitless == 1) return;
+  if (!job.life().is_active() || ++job.fruitless == 1) return;
   job.retry_at = cluster.now + std::min(std::exp2(static_cast<double>(job.fruitless - 2)),
                                         kLongestBackoffSeconds);
   if (job.fruitless >= kFailuresShownAsPause)
-    show(cluster, job, JobState::paused, fmt::format("{}; it will be tried again", cause));
+    block(cluster, job, fmt::format("{}; it will be tried again", cause));
 }
 
-void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason) {
-  job.progress().active = false;
-  job.progress().overtaken.reset();
-  job.progress().waits_after.reset();
-  if (job.progress().live) end_attempt(cluster, job, reason);
-  cluster.touch(job.id);
-  show(cluster, job, state, reason);
+void halt(Cluster& cluster, Job& job, Phase how, const std::string& reason) {
+  if (job.life().is_live()) close_run(cluster, job, reason);
+  job.progress().ticket = {job.progress().attempt};
+  become(cluster, job, job.life().halted(how, reason, cluster.date));
 }
 
 bool is_complete(const Cluster& cluster, const Job& job) {
@@ -307,17 +284,17 @@ std::string reason_for_finish(const Job& job) {
 void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
   const JobRecord& after = *job.durable;
   const bool same_attempt = after.progress.attempt == before.progress.attempt;
-  if (after.progress.live) {
+  if (after.progress.life.is_live()) {
     for (const Member& member : after.attempt->members) {
       cluster.to_order.insert(member.name);
       if (same_attempt) break;  // only rank 0 acts on directives
     }
-  } else if (after.attempt && (before.progress.live || !same_attempt)) {
+  } else if (after.attempt && (before.progress.life.is_live() || !same_attempt)) {
     release_members(cluster, job, after);
     reserve_members(cluster, job);
   }
   order_takeover(cluster, job, before);
-  if (!after.progress.live) cluster.reschedule = true;
+  if (!after.progress.life.is_live()) cluster.reschedule = true;
   if (!before.spec) return;
   for (const SavePoint& point : before.progress.save_points())
     if (const std::optional<DatasetId>& old = point.save ? point.save : before.spec->start;
@@ -325,15 +302,12 @@ void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
       cluster.loose.insert(*old);
 }
 
-bool is_pausing(const Progress& progress) {
-  return !progress.active &&
-         (progress.state == JobState::running || progress.state == JobState::recovering);
-}
-
 void pause_once_saved(Cluster& cluster, Job& job) {
   if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
   job.retry_at = kLongAgo;
-  show(cluster, job, JobState::recovering, "it pauses once the steps that were shown are saved");
+  become(cluster, job,
+         job.life().stopped().explained(Trouble::interrupted,
+                                        "it pauses once the steps that were shown are saved"));
 }
 
 void pause_at_once(Cluster& cluster, Job& job) {
@@ -341,7 +315,7 @@ void pause_at_once(Cluster& cluster, Job& job) {
   if (has_unsaved_steps(job))
     reason += fmt::format(", with steps {} to {} shown but not saved",
                           job.progress().resumes_after() + 1, job.log.end());
-  halt(cluster, job, JobState::paused, reason);
+  halt(cluster, job, Phase::halted, reason);
 }
 
 }  // namespace millrace::leader

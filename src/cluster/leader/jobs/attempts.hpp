@@ -5,15 +5,12 @@
 
 namespace millrace::leader {
 
-void show(Cluster& cluster, Job& job, JobState state, const std::string& reason);
+// The one way in which a job's Life changes. One that is final stays as it is.
+void become(Cluster& cluster, Job& job, Life life);
+// As Life::blocked.
+void block(Cluster& cluster, Job& job, const std::string& reason);
 
 void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed);
-
-// Its latest attempt, leaving out those that only caught up on fewer workers than it waits for.
-Attempt last_turn(const Job& job);
-
-// Whether it has its workers, or is about to have them again.
-bool is_restarting(const Job& job);
 
 // Takes over whatever an earlier leader left `job` doing.
 void adopt(Cluster& cluster, Job& job);
@@ -32,7 +29,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause);
 void fail_attempt(Cluster& cluster, Job& job, const std::string& cause);
 
 // Ends the attempt, if any, and the job until a user resumes it.
-void halt(Cluster& cluster, Job& job, JobState state, const std::string& reason);
+void halt(Cluster& cluster, Job& job, Phase how, const std::string& reason);
 
 // Whether the last save is the end of the job.
 bool is_complete(const Cluster& cluster, const Job& job);
@@ -45,8 +42,6 @@ std::string reason_for_finish(const Job& job);
 // Tells workers of a record that has replaced `before`, and frees those of an ended attempt.
 void on_durable(Cluster& cluster, Job& job, const JobRecord& before);
 
-// Whether its user has paused it, but it has yet to save the steps that were shown.
-bool is_pausing(const Progress& progress);
 // For a job that is to pause, and has no attempt. If it has such steps, the queue gives it one more
 // attempt, which only catches up and saves.
 void pause_once_saved(Cluster& cluster, Job& job);

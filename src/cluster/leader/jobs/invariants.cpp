@@ -19,15 +19,9 @@ class Invariants {
 // Halting a job makes all of these true.
 void check_phase(Invariants& all, const Job& job) {
   const auto& [spec, attempt, progress] = job.next;
-  all.require(progress.live == job.run.has_value(), "an attempt is watched while it is live");
-  all.require(progress.live || progress.stop == Stop::none, "only a live attempt is stopping");
-  const bool has_ended = progress.state == JobState::finished ||
-                         progress.state == JobState::failed ||
-                         progress.state == JobState::cancelled;
-  all.require(progress.ended.has_value() == has_ended, "only a job that has ended has that date");
-  all.require(!has_ended || (!progress.active && !progress.live),
-              "a job that has ended does not run");
-  if (!progress.live) return;
+  all.require(progress.life.is_live() == job.run.has_value(),
+              "an attempt is watched while it is live");
+  if (!progress.life.is_live()) return;
   all.require(attempt && std::ssize(attempt->members) == attempt->layout.ranks(),
               "a live attempt has a machine for each rank");
   all.require(attempt && attempt->from <= progress.saved(),
@@ -39,10 +33,11 @@ void check_phase(Invariants& all, const Job& job) {
 void check_change(Invariants& all, const Progress& before, const Progress& after) {
   all.require(after.attempt >= before.attempt, "the count of attempts never falls");
   if (after.attempt == before.attempt) {
-    all.require(before.live || !after.live, "an attempt that has ended is never live again");
+    all.require(before.life.is_live() || !after.life.is_live(),
+                "an attempt that has ended is never live again");
     all.require(after.abandoned >= before.abandoned, "an abandoned save stays so");
   }
-  all.require(!before.is_final() || after.state == before.state,
+  all.require(!before.life.is_final() || after.life == before.life,
               "a job that was cancelled, or blew up, stays so");
 }
 
@@ -81,7 +76,7 @@ void revert(Cluster& cluster, Job& job) {
   const JobRecord before = job.durable.value_or(JobRecord{});
   for (auto& [name, worker] : cluster.workers)
     if (worker.claim && worker.claim->id.job == job.id &&
-        (!before.progress.live || worker.claim->id.attempt != before.progress.attempt))
+        (!before.progress.life.is_live() || worker.claim->id.attempt != before.progress.attempt))
       worker.claim.reset();
   for (const DatasetId& id : std::exchange(job.new_datasets, {}))
     if (const Dataset* const dataset = find(cluster.datasets, id); dataset && !dataset->durable)
@@ -124,10 +119,9 @@ void halt_if_broken(Cluster& cluster, Job& job) {
       *invariant, job.shown_id());
   cluster.broken_invariants.push_back(fmt::format("job {}: {}", job.id, *invariant));
   revert(cluster, job);
-  job.progress().live = false;
-  job.progress().stop = Stop::none;
+  become(cluster, job, job.life().stopped());
   job.progress().cause = reason;
-  halt(cluster, job, JobState::failed, reason);
+  halt(cluster, job, Phase::failed, reason);
   tell(cluster, job, "state", reason);
 }
 

@@ -9,13 +9,11 @@ bool has_lost_case(const Job& job) {
 }
 
 Progress salvaged_progress(const Cluster& cluster, const JobId& job) {
-  Progress progress{.state = JobState::failed,
-                    .reason =
-                        "every coordinator has lost the record of its state; a new job can start "
-                        "from its last save",
-                    .active = false,
-                    .blown_up = true,  // so that it cannot be resumed
-                    .ended = cluster.date};
+  // As after a blow-up, it cannot be resumed.
+  Progress progress{Life().halted(
+      Phase::blown_up,
+      "every coordinator has lost the record of its state; a new job can start from its last save",
+      cluster.date)};
   for (const auto& [id, dataset] : cluster.datasets) {
     if (id.job != job || id.kind != DatasetKind::save) continue;
     progress.attempt = id.attempt;
@@ -69,7 +67,7 @@ bool lacks_parts(const JobSpec& spec) {
 }
 
 bool is_being_unpacked(const Job& job) {
-  return lacks_parts(job.spec()) && job.progress().state == JobState::paused && !job.deleted;
+  return lacks_parts(job.spec()) && !job.life().ended() && !job.deleted;
 }
 
 }  // namespace millrace::leader

@@ -11,14 +11,13 @@ namespace millrace::leader {
 namespace {
 
 const Job* existing_job(Cluster& cluster, const JobId& id) {
-  const Job* const job = find(cluster.jobs, id);
-  return job != nullptr && job->durable && !job->deleted && !job->is_rebuild() ? job : nullptr;
+  const Job* const job = find_shown(cluster, id);
+  return job != nullptr && !job->deleted ? job : nullptr;
 }
 
 // The save that a finished job ended with must be durable too.
 bool has_finished(const Job& job) {
-  return job.progress().state == JobState::finished &&
-         job.durable->progress.state == JobState::finished;
+  return job.life().is(Phase::finished) && job.durable->progress.life.is(Phase::finished);
 }
 
 DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
@@ -94,7 +93,7 @@ void convert_earlier_branches(Cluster& cluster) {
     try {
       converted.conversion = conversion_for(cluster, spec);
     } catch (const BadInput& error) {
-      if (job.progress().active) halt(cluster, job, JobState::failed, error.what());
+      if (job.life().is_active()) halt(cluster, job, Phase::failed, error.what());
       continue;
     }
     job.next.spec = std::make_shared<const JobSpec>(std::move(converted));
@@ -127,28 +126,28 @@ void require_predecessor(Cluster& cluster, const JobSpec& spec) {
   if (spec.after.empty()) return;
   const Job* const other = existing_job(cluster, spec.after);
   if (other == nullptr) fail<BadInput>("there is no job {:.100} to wait for", spec.after);
-  const JobState state = other->progress().state;
-  if (state == JobState::failed || state == JobState::cancelled)
+  const Life& life = other->life();
+  if (life.ended() && !life.is(Phase::finished))
     fail<BadInput>("it is to wait for job {}, which {}", spec.after,
-                   state == JobState::failed ? "has failed" : "was cancelled");
+                   life.is_cancelled() ? "was cancelled" : "has failed");
 }
 
 void follow_predecessors(Cluster& cluster) {
   for (auto& [id, job] : cluster.jobs) {
     if (job.spec().after.empty() || job.deleted) continue;
-    const bool active = job.progress().active;
+    const bool active = job.life().is_active();
     const Job* const other = existing_job(cluster, job.spec().after);
     const bool finished = other != nullptr && has_finished(*other);
-    if (!active && (!finished || job.progress().state == JobState::cancelled)) continue;
+    if (!active && (!finished || job.life().is_cancelled())) continue;
     try {
       require_predecessor(cluster, job.spec());
       if (finished)
         release(cluster, job);
       else
-        show(cluster, job, JobState::queued,
-             fmt::format("waiting for job {} to finish", other->id));
+        become(cluster, job,
+               job.life().queued(fmt::format("waiting for job {} to finish", other->id)));
     } catch (const BadInput& error) {
-      if (active) halt(cluster, job, JobState::failed, error.what());
+      if (active) halt(cluster, job, Phase::failed, error.what());
     }
   }
 }

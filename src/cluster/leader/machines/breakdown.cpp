@@ -31,18 +31,18 @@ Spread spread_of(const LiveAttempt& run, double SolverStatus::*figure) {
   return spread_of(by_rank);
 }
 
-struct Phase {
+struct StepPart {
   std::string_view name;
   std::vector<double> working;  // by rank
   std::vector<double> waiting;
 };
 
-std::vector<Phase> phases_of(const LiveAttempt& run) {
-  std::vector<Phase> phases;
+std::vector<StepPart> phases_of(const LiveAttempt& run) {
+  std::vector<StepPart> phases;
   const std::vector<double> zeros(run.statuses.size());
   for (std::size_t rank = 0; rank < run.statuses.size(); ++rank) {
     for (const PhaseTime& time : run.statuses[rank].phases.all) {
-      auto phase = std::ranges::find(phases, time.name, &Phase::name);
+      auto phase = std::ranges::find(phases, time.name, &StepPart::name);
       if (phase == phases.end()) phase = phases.insert(phase, {time.name, zeros, zeros});
       phase->working[rank] = time.working;
       phase->waiting[rank] = time.waiting;
@@ -55,7 +55,7 @@ double mean(const std::vector<double>& values) {
   return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
 }
 
-std::string verdict_on(const Job& job, double step, const Spread& busy, const Phase& costliest) {
+std::string verdict_on(const Job& job, double step, const Spread& busy, const StepPart& costliest) {
   const auto percent = [&](double seconds) { return std::min(100 * seconds / step, 100.0); };
   if (const std::vector<Straggler> named = stragglers_of(job);
       !named.empty() && named.front().resource != "disk")
@@ -90,10 +90,10 @@ Json breakdown_view(const Job& job) {
                 {"max", spread.most},
                 {"max_node", job.members()[spread.most_by.value].name}};
   };
-  const std::vector<Phase> phases = phases_of(*job.run);
+  const std::vector<StepPart> phases = phases_of(*job.run);
   Json view;
   double step = 0;
-  for (const Phase& phase : phases) {
+  for (const StepPart& phase : phases) {
     step += mean(phase.working) + mean(phase.waiting);
     const Spread working = spread_of(phase.working);
     view["phases"].push_back({{"phase", phase.name},
@@ -106,9 +106,10 @@ Json breakdown_view(const Job& job) {
   view["seconds"] = step;
   view["busy"] = view_of(busy);
   view["sending"] = view_of(spread_of(*job.run, &SolverStatus::send_seconds_per_step));
-  view["verdict"] = verdict_on(
-      job, step, busy,
-      *std::ranges::max_element(phases, {}, [](const Phase& each) { return mean(each.working); }));
+  view["verdict"] =
+      verdict_on(job, step, busy, *std::ranges::max_element(phases, {}, [](const StepPart& each) {
+                   return mean(each.working);
+                 }));
   return view;
 }
 

@@ -31,7 +31,8 @@ Job* job_of(Cluster& cluster, const Worker& worker) {
 }
 
 const PlannedTakeover* plan_in(const JobRecord& record) {
-  return record.progress.live && record.attempt->takeover ? &*record.attempt->takeover : nullptr;
+  return record.progress.life.is_live() && record.attempt->takeover ? &*record.attempt->takeover
+                                                                    : nullptr;
 }
 
 bool is_member(const Member& member, const Worker& worker) {
@@ -58,7 +59,7 @@ bool is_in_takeover(const Cluster& cluster, const Worker& worker) {
 }
 
 void order_takeover(Cluster& cluster, const Job& job, const JobRecord& before) {
-  if (job.durable->attempt == before.attempt && job.durable->progress.live) return;
+  if (job.durable->attempt == before.attempt && job.durable->progress.life.is_live()) return;
   for (const JobRecord* record : {&before, &*job.durable})
     for (const NodeName& name : names_in(*record)) cluster.to_order.insert(name);
 }

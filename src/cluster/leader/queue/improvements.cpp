@@ -62,13 +62,13 @@ void improve(Round& round, Job& job, const Workers& idle, Room room) {
     if (must_move(job)) stop_at_save(round.cluster, job, Stop::restart, "a worker is leaving");
     return;
   }
-  const bool is_stopping = job.progress().stop != Stop::none;
+  const bool is_stopping = job.life().stop() != Stop::none;
   if (const auto why = is_stopping ? std::nullopt : outgrown_share(round.cluster, job))
     return stop_at_save(round.cluster, job, Stop::restart, *why);
   // A move waits for a save in flight, so it would turn a delay of saves into one of steps.
   if (!job.run->save_trouble.empty() && !must_move(job)) return;
   place_ranks(round.cluster, job, idle, std::move(room));
-  if (job.run && !job.next.attempt->takeover && job.progress().stop == Stop::none)
+  if (job.run && !job.next.attempt->takeover && job.life().stop() == Stop::none)
     grow(round, job, idle);
 }
 

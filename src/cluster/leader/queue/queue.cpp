@@ -21,7 +21,7 @@ constexpr Index kMostEachRound = 50;
 constexpr double kRespectSparesSeconds = 600;
 
 double seconds_since_asking(const Round& round, const Job& job) {
-  return round.cluster.date - job.progress().asked_again.value_or(job.spec().submitted);
+  return round.cluster.date - job.progress().ticket.asked.value_or(job.spec().submitted);
 }
 
 // Lower goes first: rebuilds and jobs that lost their machines, those that were overtaken, then
@@ -30,7 +30,8 @@ std::tuple<bool, double, double> priority(Round& round, const Job& job) {
   const Usage* const usage = find(round.cluster.ledger.usage, job.spec().user);
   const double used = (usage ? usage->recent_seconds : 0) +
                       kHeldSeconds * static_cast<double>(round.held[job.spec().user]);
-  return {!is_displaced(job) && !job.is_rebuild(), job.progress().overtaken.value_or(INFINITY),
+  return {!is_displaced(job) && !job.is_rebuild(),
+          job.progress().ticket.overtaken.value_or(INFINITY),
           used / static_cast<double>(round.cluster.workers.size() + 1) -
               kAgeingRate * seconds_since_asking(round, job)};
 }
@@ -77,8 +78,8 @@ std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers wo
 }
 
 void mark_overtaken(Cluster& cluster, Job& head) {
-  if (head.progress().overtaken) return;
-  head.progress().overtaken = cluster.steady_date();
+  if (head.progress().ticket.overtaken) return;
+  head.progress().ticket.overtaken = cluster.steady_date();
   cluster.touch(head.id);
 }
 
@@ -88,7 +89,7 @@ bool make_way(Round& round, Job& head, Index least, Workers expected) {
   std::vector<Job*> stopped, overtakers;
   for (Job* job : round.running) {
     if (!job->run) continue;
-    if (job->progress().stop == Stop::yield)
+    if (job->life().stop() == Stop::yield)
       stopped.push_back(job);
     else if (has_passed(*job, head))
       overtakers.push_back(job);
@@ -122,6 +123,10 @@ std::string reason_to_wait(Round& round, Job& job, const Workers& open, Index le
              : what_it_waits_for(round.cluster, job, open, least);
 }
 
+void keep_waiting(Cluster& cluster, Job& job, bool is_blocked, const std::string& reason) {
+  become(cluster, job, is_blocked ? job.life().blocked(reason) : job.life().queued(reason));
+}
+
 }  // namespace
 
 void serve_queue(Round& round) {
@@ -129,7 +134,7 @@ void serve_queue(Round& round) {
   // A job keeps its place while it catches up, and while the end of its attempt is being stored. So
   // those that start meanwhile go past it.
   for (auto& [id, job] : round.cluster.jobs) {
-    const bool has_just_stopped = job.progress().active && job.next.attempt && !job.run;
+    const bool has_just_stopped = job.life().is_active() && job.next.attempt && !job.run;
     if (job.waiting() || !(has_just_stopped || round.catching_up.contains(&job))) continue;
     queue.push_back(&job);
     round.unready.insert(&job);
@@ -156,10 +161,10 @@ void serve_queue(Round& round) {
     const Index capacity = capacity_for(round.cluster, job);
     if (capacity == 0) {
       if (!round.still_searching())
-        show(round.cluster, job, job.next.attempt ? JobState::paused : JobState::queued,
-             fmt::format("waiting for {}: {}",
-                         has_enough_machines(round, job) ? "room" : "machines to return",
-                         shortfall(round.cluster, job)));
+        keep_waiting(round.cluster, job, job.next.attempt != nullptr,
+                     fmt::format("waiting for {}: {}",
+                                 has_enough_machines(round, job) ? "room" : "machines to return",
+                                 shortfall(round.cluster, job)));
       continue;
     }
     // Machines often return together, so those that are first should not fix a smaller layout.
@@ -180,8 +185,7 @@ void serve_queue(Round& round) {
       sort_queue(round, std::span(queue).subspan(next));
       continue;
     }
-    show(round.cluster, job, is_displaced(job) ? JobState::paused : JobState::queued,
-         reason_to_wait(round, job, open, least));
+    keep_waiting(round.cluster, job, is_displaced(job), reason_to_wait(round, job, open, least));
     if (head != nullptr) continue;
     head = &job;
     if (make_way(round, job, least, open)) round.free.clear();

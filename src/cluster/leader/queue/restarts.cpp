@@ -50,11 +50,11 @@ bool can_begin(Round& round, Job& job) {
   if (job.retry_at > round.cluster.now) return false;
   if (job.is_rebuild() && !take_next_task(round.cluster, job)) return false;
   if (const auto why = outgrown_share(round.cluster, job)) {
-    show(round.cluster, job, JobState::paused, *why);
+    block(round.cluster, job, *why);
     return false;
   }
   if (const auto why = why_stranded(round.cluster, job)) {
-    show(round.cluster, job, JobState::paused, *why);
+    block(round.cluster, job, *why);
     return false;
   }
   const std::optional<DatasetId>& id = beginning(job.next);
@@ -63,19 +63,17 @@ bool can_begin(Round& round, Job& job) {
       job.progress().save ? fmt::format("the save of step {}", id->step) : "its start field";
   const Dataset* const dataset = find_committed(round.cluster, *id);
   if (dataset == nullptr) {
-    show(round.cluster, job, JobState::paused,
-         "every coordinator has lost the manifest of " + what);
+    block(round.cluster, job, "every coordinator has lost the manifest of " + what);
     return false;
   }
   const std::optional<std::string> why = why_unreadable(round.cluster, *dataset);
   if (why && !round.still_searching())
-    show(round.cluster, job, JobState::paused,
-         fmt::format("{} {}{}", what, *why, prospect_of(round.cluster, *id)));
+    block(round.cluster, job, fmt::format("{} {}{}", what, *why, prospect_of(round.cluster, *id)));
   return !why;
 }
 
 bool restart(Round& round, Job& job) {
-  if (!is_restarting(job) || !job.next.attempt) return false;
+  if (!job.life().has_workers() || !job.next.attempt) return false;
   const double waited = round.cluster.now - job.stopped_at;
   const Workers members = round.members_of(job);
   if (waited < kRollCallSeconds && std::any_of(members.begin(), members.end(), [&](Worker* w) {
@@ -84,7 +82,7 @@ bool restart(Round& round, Job& job) {
       }))
     return true;
   // Resized beyond the workers that it had, it takes its turn for them.
-  if (job.progress().active && !is_displaced(job) && has_rivals(round, job)) return false;
+  if (job.life().is_active() && !is_displaced(job) && has_rivals(round, job)) return false;
 
   const bool patient = waited < kBriefWaitSeconds || round.still_searching();
   const JobSpec& spec = job.spec();
@@ -116,7 +114,7 @@ void catch_up_to_pause(Round& round, Job& job) {
     job.stopped_at = cluster.now;  // its brief wait for workers begins once the save is back
     return;
   }
-  if (can_begin(round, job) ? restart(round, job) : is_restarting(job)) return;
+  if (can_begin(round, job) ? restart(round, job) : job.life().has_workers()) return;
   pause_at_once(cluster, job);
 }
 

@@ -15,24 +15,22 @@ constexpr double kLettingGoSeconds = 20;
 
 namespace {
 
-bool awaits_turn(const Job& job) {
-  return job.progress().state == JobState::queued || job.progress().was_queued;
-}
-
 bool is_catching_up(const Job& job) {
-  return job.progress().active && job.progress().waits_after && is_restarting(job);
+  return job.life().is_active() && job.progress().ticket.number != job.progress().attempt &&
+         job.life().has_workers();
 }
 
 }  // namespace
 
 bool is_displaced(const Job& job) {
   // One that has been resized beyond what it had asks for more, like a new job.
-  return job.next.attempt && !awaits_turn(job) && job.next.attempt->machines() >= job.spec().fewest;
+  return job.next.attempt && !job.life().is(Phase::queued) &&
+         job.next.attempt->machines() >= job.spec().fewest;
 }
 
 bool has_passed(const Job& job, const Job& other) {
   const Attempt* const then = find(job.next.attempt->passed, other.id);
-  return then != nullptr && *then == last_turn(other);
+  return then != nullptr && *then == other.progress().ticket.number;
 }
 
 Round::Round(Cluster& whole) : cluster(whole) {
@@ -49,7 +47,6 @@ Round::Round(Cluster& whole) : cluster(whole) {
     if (job.run) running.push_back(&job);
     if (job.waiting() && job.spec().after.empty()) waiting.push_back(&job);
     if (is_catching_up(job)) catching_up.insert(&job);
-    if (is_pausing(job.progress()) && job.has_let_go() && !job.deleted) pausing.push_back(&job);
   }
   for (const Job* job : running) held[job->spec().user] += job->next.attempt->machines();
 }
@@ -66,8 +63,8 @@ bool Round::still_searching() const {
 bool Round::is_held_from(const Job* asker, const Worker& worker) const {
   const Job* const holder =
       worker.reserved_until > cluster.now ? find(cluster.jobs, worker.reserved_for) : nullptr;
-  return holder != nullptr && holder != asker && is_restarting(*holder) &&
-         (!holder->run || holder->progress().stop != Stop::none);
+  return holder != nullptr && holder != asker && holder->life().has_workers() &&
+         (!holder->run || holder->life().stop() != Stop::none);
 }
 
 Workers Round::open_to(const Job& job, Workers workers) const {
@@ -126,9 +123,9 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
   constexpr std::size_t kMostPassed = 1000;
   Passed passed;
   for (const Job* other : ahead.first(std::min(ahead.size(), kMostPassed)))
-    passed[other->id] = last_turn(*other);
+    passed[other->id] = other->progress().ticket.number;
   // Until it has been back in the queue, it has its workers by the same right as before.
-  if (job.next.attempt && !awaits_turn(job))
+  if (job.next.attempt && !job.life().is(Phase::queued))
     for (const auto& [id, attempt] : job.next.attempt->passed)
       if (const Job* const other = find(cluster.jobs, id); other && has_passed(job, *other))
         passed[id] = attempt;
@@ -142,7 +139,7 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
 
 void Round::hold_back_spares() {
   for (auto& [id, job] : cluster.jobs) {
-    if (!job.next.attempt || !is_restarting(job)) continue;
+    if (!job.next.attempt || !job.life().has_workers()) continue;
     Index at_risk = std::ranges::count_if(job.members(), [&](const Member& member) {
       const Worker* const worker = find(cluster.workers, member.name);
       return worker == nullptr || !is_responsive(cluster, *worker);

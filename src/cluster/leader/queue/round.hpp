@@ -48,7 +48,6 @@ class Round {
   std::vector<Job*> waiting;
   std::set<const Job*> unready;       // of those: they keep their standing, but cannot start now
   std::set<Job*> catching_up;         // on their old workers, before they go on waiting for more
-  std::vector<Job*> pausing;          // and between attempts
   std::map<std::string, Index> held;  // workers, by user
   Index not_full = 0;                 // of the healthy workers, busy or not
   Index starts = 0;

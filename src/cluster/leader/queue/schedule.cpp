@@ -11,7 +11,8 @@ void schedule(Cluster& cluster) {
   cluster.reschedule = false;
   follow_predecessors(cluster);
   Round round(cluster);
-  for (Job* job : round.pausing) catch_up_to_pause(round, *job);
+  for (auto& [id, job] : cluster.jobs)
+    if (job.life().is_pausing() && job.has_let_go() && !job.deleted) catch_up_to_pause(round, job);
   for (Job* job : round.waiting)
     if (!can_begin(round, *job)) round.unready.insert(job);
   for (Job* job : round.waiting)

@@ -131,8 +131,8 @@ void go_forward(const Cluster& cluster, Progress& progress, const Json& points) 
 
 bool convert_earlier_replay(Cluster& cluster, const StoredState& stored, Job& job) {
   if (!job.next.attempt || !job.next.spec) return false;
-  const bool lacks_recipes = job.next.attempt->recipes.empty() && !job.is_rebuild() &&
-                             (job.progress().live || !job.progress().fallbacks.empty());
+  const bool lacks_recipes = job.next.attempt->recipes.empty() &&
+                             (job.life().is_live() || !job.progress().fallbacks.empty());
   Json record = stored_record(stored.records, kProgressPrefix, job.id);
   const bool has_gone_back = has(record, "lost");
   if (lacks_recipes)
@@ -163,14 +163,13 @@ void end_earlier_replay(Cluster& cluster, Job& job) {
     attempt.layout = attempt.recipes.back().author.layout;
     attempt.arithmetic = attempt.recipes.back().author.arithmetic;
   }
-  if (progress.is_final()) progress.active = false;
   progress.departed.reset();
   progress.may_break = false;
   progress.cause = cause;
-  if (progress.live) end_attempt(cluster, job, cause);
+  if (progress.life.is_live()) end_attempt(cluster, job, cause);
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
-  if (is_complete(cluster, job) && !progress.is_final())
-    halt(cluster, job, JobState::finished, reason_for_finish(job));
+  if (is_complete(cluster, job) && !progress.life.is_final())
+    halt(cluster, job, Phase::finished, reason_for_finish(job));
   cluster.touch(job.id);
 }
 

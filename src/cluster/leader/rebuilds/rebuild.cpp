@@ -1,5 +1,6 @@
 #include "cluster/leader/rebuilds/rebuild.hpp"
 
+#include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/strays.hpp"
@@ -80,15 +81,15 @@ Job& start_rebuild(Cluster& cluster, Job& job, Plan plan) {
   cluster.touch(Singleton::ledger);
   Job& rebuild = cluster.jobs[id];
   rebuild.id = id;
-  rebuild.progress().reason = "waiting to be placed";
+  rebuild.progress().cause = "data was lost";
   assign(cluster, rebuild, job, std::move(plan));
   return rebuild;
 }
 
 // It takes two calls, since a job is deleted only once its end is durable.
 void end_rebuild(Cluster& cluster, Job& rebuild) {
-  if (rebuild.progress().active)
-    halt(cluster, rebuild, JobState::cancelled, "nothing is left to compute again");
+  if (rebuild.life().is_active())
+    halt(cluster, rebuild, Phase::halted, "nothing is left to compute again");
   else if (rebuild.has_let_go() && !std::exchange(rebuild.deleted, true))
     cluster.touch(rebuild.id);
 }
@@ -98,7 +99,7 @@ void note_failure(Cluster& cluster, Job& job, Job& rebuild) {
   if (!rebuild.has_let_go()) return;
   job.progress().failed_rebuilds.push_back(rebuild.spec().rebuild->author.arithmetic);
   cluster.touch(job.id);
-  tell(cluster, rebuild, "save", "it has failed: " + rebuild.progress().reason);
+  tell(cluster, rebuild, "save", "it has failed: " + rebuild.life().reason());
   end_rebuild(cluster, rebuild);
 }
 
@@ -152,25 +153,23 @@ std::string warning_of(const Cluster& cluster, const Job& job, const Job* rebuil
   else if (rebuild == nullptr)
     text += "will be computed again unless its machines return soon";
   else
-    text +=
-        "is computed again by a rebuild, which has no workers now: " + rebuild->progress().reason;
+    text += "is computed again by a rebuild, which has no workers now: " + rebuild->life().reason();
   if (lost.next.kept && job.progress().save != lost.id()) return text + how_to_forget(lost.id());
   return text + way_out(cluster, job, lost.id().step);
 }
 
 // A finished job whose results cannot be had needs its user as much as one that cannot go on.
-void show_if_stranded(Cluster& cluster, Job& job, bool is_stranded) {
-  const JobState state = job.progress().state;
-  if (job.progress().active || !job.has_let_go() || job.deleted ||
-      (state != JobState::finished && state != JobState::paused) || !is_complete(cluster, job))
+void halt_if_stranded(Cluster& cluster, Job& job, bool is_stranded) {
+  const bool is_halted = job.life().is(Phase::halted);
+  if (!(is_halted || job.life().is(Phase::finished)) || !job.has_let_go() || job.deleted ||
+      !is_complete(cluster, job))
     return;
   if (is_stranded)
-    show(cluster, job, JobState::paused, job.loss.warning);
+    halt(cluster, job, Phase::halted, job.loss.warning);
   else if (!job.loss.of_last_save_since)
-    show(cluster, job, JobState::finished, reason_for_finish(job));
-  else if (state == JobState::paused && job.loss.can_be_rebuilt)
-    show(cluster, job, JobState::paused,
-         "it has finished, and its last save is being computed again");
+    halt(cluster, job, Phase::finished, reason_for_finish(job));
+  else if (is_halted && job.loss.can_be_rebuilt)
+    halt(cluster, job, Phase::halted, "it has finished, and its last save is being computed again");
 }
 
 void tend(Cluster& cluster, Job& job, Job* rebuild) {
@@ -181,7 +180,7 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
     if (rebuild != nullptr) end_rebuild(cluster, *rebuild);
     if (!std::exchange(job.progress().failed_rebuilds, {}).empty()) cluster.touch(job.id);
     loss = {};
-    if (job.progress().state == JobState::paused) show_if_stranded(cluster, job, false);
+    if (job.life().is(Phase::halted)) halt_if_stranded(cluster, job, false);
     return;
   }
   loss.since = loss.since.value_or(cluster.now);
@@ -194,9 +193,9 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
   if (rebuild == nullptr) {
     if (obstacle == nullptr && has_waited_enough(cluster, job, *lost, std::get<Plan>(plan)))
       rebuild = &start_rebuild(cluster, job, std::move(std::get<Plan>(plan)));
-  } else if (rebuild->progress().state == JobState::failed) {
+  } else if (rebuild->life().is(Phase::failed) || rebuild->life().is(Phase::blown_up)) {
     note_failure(cluster, job, *rebuild);
-  } else if (!rebuild->progress().active) {
+  } else if (!rebuild->life().is_active()) {
     end_rebuild(cluster, *rebuild);
   } else if (rebuild->run && std::ranges::any_of(rebuild->spec().rebuild->datasets, [&](auto& id) {
                return find_committed(cluster, id) == nullptr;
@@ -206,13 +205,13 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
   loss.can_be_rebuilt = obstacle == nullptr || (rebuild != nullptr && rebuild->run);
   // Nobody waits long for machines, nor for free workers while the last save can be had.
   const bool is_imminent = cluster.now - *loss.since < kLeastWaitForOutputSeconds + kStartSeconds;
-  const bool is_under_way =
-      rebuild != nullptr &&
-      (is_restarting(*rebuild) ||
-       (lacks_save && rebuild->capacity > 0 && rebuild->progress().state == JobState::queued));
+  const bool is_under_way = rebuild != nullptr && (rebuild->life().has_workers() ||
+                                                   (lacks_save && rebuild->capacity > 0 &&
+                                                    rebuild->life().is(Phase::queued) &&
+                                                    !why_stranded(cluster, *rebuild)));
   loss.is_worth_waiting_for = loss.can_be_rebuilt && (is_imminent || is_under_way);
   loss.warning = warning_of(cluster, job, rebuild, *lost->back(), obstacle);
-  show_if_stranded(cluster, job,
+  halt_if_stranded(cluster, job,
                    lacks_save && !loss.can_be_rebuilt &&
                        cluster.now - *loss.of_last_save_since >= kLeastWaitForSaveSeconds &&
                        !way_out(cluster, job, job.progress().saved()).empty());
@@ -252,7 +251,7 @@ bool take_next_task(Cluster& cluster, Job& rebuild) {
   if (!lost || lost->empty()) return false;
   auto plan = plan_rebuild(cluster, *job, *lost, checkpoint_of(&rebuild));
   if (const std::string* const obstacle = std::get_if<std::string>(&plan)) {
-    show(cluster, rebuild, JobState::paused, *obstacle);
+    block(cluster, rebuild, *obstacle);
     return false;
   }
   if (!is_assigned(rebuild, std::get<Plan>(plan)))
@@ -269,7 +268,7 @@ void take_rebuilt(Cluster& cluster, Job& rebuild, std::vector<DatasetRecord> mad
     const auto twin =
         std::ranges::find(made, id.kind, [](auto& one) { return one.manifest.id.kind; });
     if (twin == made.end() || !has_same_contents(twin->manifest, lost->next.manifest))
-      return halt(cluster, rebuild, JobState::failed, id.text() + " came out with other contents");
+      return halt(cluster, rebuild, Phase::failed, id.text() + " came out with other contents");
     take_new_copies(cluster, *lost, *twin);
     rebuild.new_datasets.push_back(id);
     tell(cluster, rebuild, "save", fmt::format("{} has been made again", id.text()));

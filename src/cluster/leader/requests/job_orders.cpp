@@ -20,30 +20,26 @@ constexpr double kEarliestEnd = 1e-30;  // as in a case file
 constexpr double kLatestEnd = 1e30;
 
 void require_resumable(const Job& job) {
-  if (job.progress().state == JobState::cancelled)
+  if (job.life().is_cancelled())
     fail<BadInput>("job {} was cancelled; a new job can start from its last save", job.id);
-  if (job.progress().blown_up || job.spec().is_placeholder())
-    fail<BadInput>("job {} cannot go on: {}", job.id, job.progress().reason);
+  if (job.life().is(Phase::blown_up) || job.spec().is_placeholder())
+    fail<BadInput>("job {} cannot go on: {}", job.id, job.life().reason());
 }
 
 void enqueue(Cluster& cluster, Job& job, const std::string& cause) {
   job.setbacks = job.fruitless = 0;
   job.retry_at = kLongAgo;
-  job.progress().active = true;
-  if (!job.run) job.progress().asked_again = cluster.date;
+  become(cluster, job, job.life().with_goal(Goal::run));
+  if (!job.run) job.progress().ticket.asked = cluster.date;
   job.progress().cause = cause;
-  cluster.touch(job.id);
-  if (job.run)
-    show(cluster, job, job.progress().state, "");
-  else
-    show(cluster, job, JobState::queued, "waiting to be placed");
+  become(cluster, job, job.run ? job.life().explained("") : Life());
 }
 
 void pause(Cluster& cluster, Job& job, const Request& request) {
   const bool at_once = field<bool>(request.body, "at_once").value_or(false);
-  if (job.progress().ended) return;
-  if (!std::exchange(job.progress().active, false) && !has_unsaved_steps(job) && !job.run) return;
-  cluster.touch(job.id);
+  if (job.life().ended()) return;
+  if (job.life().is(Phase::halted) && !has_unsaved_steps(job)) return;
+  become(cluster, job, job.life().with_goal(Goal::pause));
   if (at_once)
     pause_at_once(cluster, job);
   else if (job.run)
@@ -56,10 +52,10 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
   const bool may_break = field<bool>(request.body, "new_realisation").value_or(false);
   const bool retries_rebuild = !std::exchange(job.progress().failed_rebuilds, {}).empty();
   if (retries_rebuild) cluster.touch(job.id);
-  if (retries_rebuild && job.progress().is_final()) return;
+  if (retries_rebuild && job.life().is_final()) return;
   require_resumable(job);
-  const bool is_stopped = !job.progress().active && job.progress().state != JobState::finished &&
-                          !is_complete(cluster, job);
+  const bool is_stopped =
+      !job.life().is_active() && !job.life().is(Phase::finished) && !is_complete(cluster, job);
   if (is_stopped) require_place_in_queue(cluster, job.spec().user);
   job.retry_at = kLongAgo;
   if (is_stopped) enqueue(cluster, job, "it was resumed");
@@ -68,12 +64,13 @@ void resume(Cluster& cluster, Job& job, const Request& request) {
 
 void cancel(Cluster& cluster, Job& job, const Request& request) {
   if (std::exchange(job.progress().may_break, false)) cluster.touch(job.id);
-  if (job.progress().ended) return;
-  halt(cluster, job, JobState::cancelled, fmt::format("cancelled by {}", request.user));
+  if (job.life().ended()) return;
+  become(cluster, job, job.life().with_goal(Goal::cancel));
+  halt(cluster, job, Phase::halted, fmt::format("cancelled by {}", request.user));
 }
 
 void erase(Cluster& cluster, Job& job, const Request& request) {
-  if (job.progress().active || is_pausing(job.progress()) || !job.has_let_go())
+  if (job.life().is_active() || job.life().is_pausing() || !job.has_let_go())
     fail<BadInput>("job {} has not stopped; cancel it first", job.id);
   add_mark(cluster.ledger.deletions, mark_by_id(request));
   add_mark(cluster.ledger.submissions, job.spec().request_mark);
@@ -132,7 +129,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
       after.time.reached(last.step - 1, last.time - last.dt))
     fail<BadInput>("job {} is already past that end, at step {} and time {:.6g}", job.id, last.step,
                    last.time);
-  if (after.time != before.time && job.progress().state == JobState::finished)
+  if (after.time != before.time && job.life().is(Phase::finished))
     require_place_in_queue(cluster, spec.user);
   if (after.resources != before.resources) {
     if (after.resources.workers || after.resources.layout)
@@ -155,7 +152,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   if (trial.spec().settings.output != before.output) keep_output_for_shown_steps(job);
   if (job.next.attempt &&
       trial.spec().fewest > std::max(job.spec().fewest, job.next.attempt->machines()))
-    job.progress().asked_again = cluster.date;
+    job.progress().ticket.asked = cluster.date;
   job.next.spec = trial.next.spec;
   job.layouts.clear();
   job.move.reset();
@@ -167,8 +164,8 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
     if (solver_must_know || ranks > job.spec().wanted || ranks < job.spec().fewest)
       stop_at_save(cluster, job, Stop::restart, "its settings were changed");
   } else if (is_complete(cluster, job)) {
-    halt(cluster, job, JobState::finished, reason_for_finish(job));
-  } else if (job.progress().state == JobState::finished) {
+    halt(cluster, job, Phase::finished, reason_for_finish(job));
+  } else if (job.life().is(Phase::finished)) {
     enqueue(cluster, job, "it was extended");
   }
 }
@@ -232,7 +229,7 @@ bool is_job_order(const std::string& action) { return kOrders.contains(action); 
 void carry_out(Cluster& cluster, Job& job, const Request& request) {
   const auto act = [&] { kOrders.at(request.action)(cluster, job, request); };
   // Its followers take their start from it as it was shown, before the order changes that.
-  if (job.progress().state == JobState::finished) follow_predecessors(cluster);
+  if (job.life().is(Phase::finished)) follow_predecessors(cluster);
   // What has been forgotten stays so, and `archive` would crowd out the other orders' marks.
   if (request.action == "forget")
     act();

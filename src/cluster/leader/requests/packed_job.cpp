@@ -111,7 +111,7 @@ Json records_to_pack(const Job& job) {
   const auto& [spec, attempt, progress] = *job.durable;
   const StartKind start = spec->settings.initial.kind;
   if (spec->is_placeholder())
-    fail<BadInput>("job {} cannot be packed: {}", job.id, progress.reason);
+    fail<BadInput>("job {} cannot be packed: {}", job.id, progress.life.reason());
   if (!beginning(*job.durable) && (start == StartKind::file || start == StartKind::job))
     fail<BadInput>("job {} has no field to start from yet, so it cannot be packed", job.id);
   Json records{{"spec", pack(*spec)}, {"progress", pack(progress)}};
@@ -127,7 +127,6 @@ Json records_to_pack(const Job& job) {
 JobRecord record_in_pack(const Cluster& cluster, const Request& request) {
   JobRecord record{std::make_shared<const JobSpec>(spec_in(cluster, request))};
   Progress& progress = record.progress;
-  progress.reason = "waiting to be placed";
   progress.cause = "it was unpacked";
   const Step step = request.body.at("step");
   if (step == Step(0)) return record;
@@ -136,18 +135,15 @@ JobRecord record_in_pack(const Cluster& cluster, const Request& request) {
   require(step > Step(0) && packed.attempt > Attempt(0) && packed.attempt < kMostAttempts, "step");
   record.attempt =
       std::make_shared<const AttemptRecord>(attempt_in(request, record.spec->settings.grid, step));
-  progress.attempt = packed.attempt;
+  progress.attempt = progress.ticket.number = packed.attempt;
   progress.started = packed.started;
   progress.saved_date = cluster.date;
   // A break after the save gave up steps that the pack does not have.
   std::ranges::copy_if(packed.breaks, std::back_inserter(progress.breaks),
                        [&](const Break& gap) { return gap.saved_step < step; });
-  if (packed.state == JobState::finished && packed.saved() == step) {
-    progress.state = JobState::finished;
-    progress.reason.clear();
-    progress.active = false;
+  if (packed.life.is(Phase::finished) && packed.saved() == step) {
+    progress.life = Life().halted(Phase::finished, "", packed.life.ended().value_or(cluster.date));
     progress.met_error = packed.met_error;
-    progress.ended = packed.ended.value_or(cluster.date);
   }
   return record;
 }

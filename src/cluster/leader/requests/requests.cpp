@@ -22,9 +22,8 @@ Answer answer(Json body, int status = 200) {
 }
 
 Job& find_job(Cluster& cluster, const JobId& id) {
-  Job* const job = find(cluster.jobs, id);
-  if (job == nullptr || !job->durable || job->deleted || job->is_rebuild())
-    throw Rejection(404, fmt::format("there is no job {}", id));
+  Job* const job = find_shown(cluster, id);
+  if (job == nullptr || job->deleted) throw Rejection(404, fmt::format("there is no job {}", id));
   return *job;
 }
 

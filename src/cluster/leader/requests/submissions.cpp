@@ -92,7 +92,6 @@ Json submit(Cluster& cluster, const Request& request) {
   require_room(cluster, job);
   if (const auto& report = job.spec().start_report; dry_run)
     return report ? Json{{"conversion", *report}} : Json::object();
-  job.progress().reason = "waiting to be placed";
   job.progress().cause = "it was submitted";
 
   if (!job.spec().request_id.empty())
@@ -110,11 +109,9 @@ void require_room(Cluster& cluster, Job& job) {
 }
 
 void require_place_in_queue(const Cluster& cluster, const std::string& user, Index behind) {
-  const Index active =
-      std::count_if(cluster.jobs.begin(), cluster.jobs.end(), [&](const auto& entry) {
-        const Job& job = entry.second;
-        return job.progress().active && job.spec().user == user && !job.is_rebuild();
-      });
+  const Index active = std::ranges::count_if(users_jobs(cluster), [&](const Job* job) {
+    return job->life().is_active() && job->spec().user == user;
+  });
   if (active + behind >= kMostActiveJobs)
     fail<Refused>("a user may have {} jobs waiting or running at once", kMostActiveJobs);
 }

@@ -170,7 +170,7 @@ void TransferPart::begin(const std::string& hold, const std::optional<DatasetId>
     job_.leases[name_].clients.clear();
   } else if (transfer->done[place_]) {
     // While the job is at rest, a part that is fetched again may belong with those that were done.
-    if (job_.progress().active || !job_.has_let_go() || finds_files_ == false)
+    if (job_.life().is_active() || !job_.has_let_go() || finds_files_ == false)
       *transfer = fresh;
     else
       transfer->repeated.insert(place_);

@@ -17,7 +17,7 @@ namespace {
 constexpr const char* kEdition = "edition";
 
 std::vector<std::string> weigh_room(Cluster& cluster, const JobRecord& record) {
-  if (record.progress.state == JobState::finished) return {};
+  if (record.progress.life.is(Phase::finished)) return {};
   require_place_in_queue(cluster, record.spec->user);
   Job trial{.next = record};
   const Index ranks = capacity_for(cluster, trial);
@@ -50,7 +50,7 @@ const Job* job_made_by(const Cluster& cluster, const std::string& user,
                        const std::string& request_id, const std::string& edition) {
   for (const auto& [id, job] : cluster.jobs) {
     if (job.spec().request_id != request_id || job.spec().user != user || job.deleted ||
-        job.progress().state == JobState::cancelled)
+        job.life().is_cancelled())
       continue;
     const std::string* const first = find(job.spec().request_terms, std::string(kEdition));
     if (first == nullptr || first->empty() || edition.empty() || *first == edition) return &job;
@@ -88,7 +88,7 @@ Json begin(Cluster& cluster, const Request& request) {
   job.id = id;
   job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
   cluster.touch(Singleton::ledger);
-  halt(cluster, job, JobState::paused,
+  halt(cluster, job, Phase::halted,
        "it is being unpacked; if that was interrupted, run `unpack` again, or delete it");
   return {{"job", id}, {"warnings", warnings}};
 }
@@ -160,7 +160,7 @@ bool finish(Cluster& cluster, Job& job, const Request& request) {
   spec.request_terms = job.spec().request_terms;
   record.spec = std::make_shared<const JobSpec>(std::move(spec));
   job.next = std::move(record);
-  if (is_complete(cluster, job)) halt(cluster, job, JobState::finished, reason_for_finish(job));
+  if (is_complete(cluster, job)) halt(cluster, job, Phase::finished, reason_for_finish(job));
   cluster.touch(job.id);
   for (const auto& [dataset, kept] : datasets) {
     if (std::exchange(dataset->next.kept, kept) == kept) continue;

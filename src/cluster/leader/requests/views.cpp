@@ -45,25 +45,26 @@ Json summary_view(const Job& job) {
   view["name"] = spec->settings.name;
   view["user"] = spec->user;
   view["file_name"] = spec->file_name.substr(0, kLongestLabel);
-  view["reason"] = progress.reason;
-  view["place"] = progress.state == JobState::queued && job.place > 0 ? Json(job.place) : Json();
-  view["waits"] = progress.state == JobState::paused && progress.active;
-  view["pausing"] = is_pausing(progress);
+  view["reason"] = progress.life.reason();
+  view["place"] =
+      progress.life.shown_state() == JobState::queued && job.place > 0 ? Json(job.place) : Json();
+  view["waits"] = progress.life.shown_state() == JobState::paused && progress.life.is_active();
+  view["pausing"] = progress.life.is_pausing();
   view["time"] = row.time;
   view["saved_time"] = saved_row_of(*job.durable).time;
   view["end"] = {
       {"steps", end.steps}, {"end_time", end.end_time}, {"until_converged", end.until_converged}};
-  view["progress"] = progress.state == JobState::finished ? 1 : fraction_done(end, row);
+  view["progress"] = progress.life.is(Phase::finished) ? 1 : fraction_done(end, row);
   view["seconds_per_step"] = job.seconds_per_step > 0 ? Json(job.seconds_per_step) : Json();
   view["seconds_left"] = seconds_left(job, end, row);
-  view["workers"] = progress.live ? attempt->machines() : 0;
+  view["workers"] = progress.life.is_live() ? attempt->machines() : 0;
   view["wanted_workers"] = spec->wanted;
   view["stepping_workers"] = spec->wanted - spec->left_over;
   view["min_workers"] = spec->fewest;
   view["attempt"] = progress.attempt;
   view["submitted"] = spec->submitted;
   view["started"] = progress.started;
-  view["ended"] = progress.ended;
+  view["ended"] = progress.life.ended();
   view["after"] = spec->after.empty() ? Json() : Json(spec->after);
   view["parent"] =
       spec->start && spec->start->kind == DatasetKind::save && spec->start->job != job.id
@@ -130,16 +131,16 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
     warnings.push_back(fmt::format(
         "what was saved up to step {} is not all fully protected, so {} is kept meanwhile",
         record.progress.saved(), name_of(*kept)));
-  if (record.progress.live &&
+  if (record.progress.life.is_live() &&
       record.attempt->machines() < record.spec->wanted - record.spec->left_over)
     warnings.push_back(fmt::format("it has {} of the {} workers that it wants",
                                    record.attempt->machines(), record.spec->wanted));
   const Step shown = job.log.durable();
-  if (record.progress.live && shown == record.attempt->replay_to &&
+  if (record.progress.life.is_live() && shown == record.attempt->replay_to &&
       record.progress.verified < shown)
     warnings.push_back(fmt::format("it is computing steps up to {} again, and has reached {}",
                                    shown, record.progress.verified));
-  if (record.progress.state == JobState::paused && !record.progress.departed &&
+  if (record.progress.life.shown_state() == JobState::paused && !record.progress.departed &&
       shown > record.progress.resumes_after())
     warnings.push_back(fmt::format(
         "its steps after {} are not saved, so it should run again before its build is replaced",
@@ -177,7 +178,7 @@ void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
   view["last_save"] = nullptr;
   view["statistics"] = {
       {"converged", false},
-      {"verdict", progress.ended ? "Not judged." : "Not judged until the next save."}};
+      {"verdict", progress.life.ended() ? "Not judged." : "Not judged until the next save."}};
   const Dataset* const save = progress.save ? find(cluster.datasets, *progress.save) : nullptr;
   if (save == nullptr) return;
   if (const Bytes* const verdict =
@@ -196,7 +197,8 @@ void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
 const Claim* shown_claim(const Cluster& cluster, const Worker& worker) {
   if (!worker.claim) return nullptr;
   const Progress& progress = cluster.jobs.at(worker.claim->id.job).durable->progress;
-  return progress.live && progress.attempt == worker.claim->id.attempt ? &*worker.claim : nullptr;
+  return progress.life.is_live() && progress.attempt == worker.claim->id.attempt ? &*worker.claim
+                                                                                 : nullptr;
 }
 
 void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, Json& entry) {
@@ -235,7 +237,7 @@ std::string_view state_of(const Cluster& cluster, const Worker& worker) {
 
 Json position_view(const Job& job) {
   const Progress& progress = job.durable->progress;
-  return {{"state", progress.state},
+  return {{"state", progress.life.shown_state()},
           {"step", job.log.durable()},
           {"saved_step", saved_row_of(*job.durable).step}};
 }
@@ -255,7 +257,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   view["lineages"] = attempt ? Json(attempt->lineages) : Json::array();
   view["breaks"] = progress.breaks;
   view["unsaved_steps"] = std::max<Index>(job.log.durable() - progress.resumes_after(), 0);
-  view["blown_up"] = progress.blown_up;
+  view["blown_up"] = progress.life.is(Phase::blown_up);
   view["departed_step"] = progress.departed;
   view["shown_by"] = view["build"];
   // Release 0.1.0 can neither open these records nor take an attempt, so nobody is sent back to it.
@@ -263,7 +265,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
     view["shown_by"] =
         attempt->shown_by->layout.upright ? Json(attempt->shown_by->arithmetic.build) : Json();
   Json& nodes = view["nodes"] = Json::array();
-  if (progress.live)
+  if (progress.life.is_live())
     for (const Member& member : attempt->members) nodes.push_back(member.name);
   view["spares"] = job.run ? job.run->spares : std::vector<NodeName>();
   view["step_breakdown"] = breakdown_view(job);
@@ -334,11 +336,11 @@ Json usage_view(const Cluster& cluster) {
     if (!job.durable) continue;
     const auto& [spec, attempt, progress] = *job.durable;
     Counts& counts = users[spec->user];
-    if (progress.live) counts.workers += attempt->machines();
+    if (progress.life.is_live()) counts.workers += attempt->machines();
     if (job.is_rebuild()) continue;
     ++counts.jobs;
-    if (progress.live) ++counts.running;
-    if (progress.state == JobState::queued) ++counts.queued;
+    if (progress.life.is_live()) ++counts.running;
+    if (progress.life.shown_state() == JobState::queued) ++counts.queued;
   }
   Json view = Json::array();
   for (const auto& [user, counts] : users) {

@@ -48,7 +48,7 @@ void depart_from_log(Cluster& cluster, Job& job, Step step) {
   } else if (progress.may_break) {
     end_attempt(cluster, job, fmt::format("step {} came out differently", step));
   } else {
-    halt(cluster, job, JobState::paused,
+    halt(cluster, job, Phase::halted,
          fmt::format("step {} came out differently when it was computed again with the same "
                      "layout and build, so a machine's memory or processor may be faulty; resume "
                      "to try again from step {}, or resume with --new-realisation to give up the "
@@ -66,7 +66,7 @@ void allow_new_realisation(Cluster& cluster, Job& job) {
   cluster.reschedule = true;
   if (!job.progress().departed) return;
   make_break(cluster, job);
-  show(cluster, job, JobState::recovering, std::string(job.progress().cause));
+  become(cluster, job, job.life().explained(Trouble::interrupted, job.progress().cause));
 }
 
 }  // namespace millrace::leader

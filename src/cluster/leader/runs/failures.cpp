@@ -37,7 +37,7 @@ void end_in_crash(Cluster& cluster, Job& job, Rank rank) {
   blame(cluster, worker, what);
   fail_attempt(cluster, job, cause);
   if (++job.crashes >= kCrashesToFail)
-    halt(cluster, job, JobState::failed,
+    halt(cluster, job, Phase::failed,
          fmt::format("{} attempts in a row made no progress; in the last, {}", job.fruitless,
                      cause));
 }
@@ -51,9 +51,9 @@ void end_unreadable(Cluster& cluster, Job& job, Rank rank) {
   // The fault may be in the reader's own links, so prefer another next time.
   blame(cluster, worker_at(cluster, job, rank), "it could not read a save");
   fail_attempt(cluster, job, cause);
-  if (!job.progress().active) return;
+  if (!job.life().is_active()) return;
   if (job.fruitless > 2) job.retry_at = cluster.now + kUnreadableRetrySeconds;
-  show(cluster, job, JobState::paused, cause);
+  block(cluster, job, cause);
 }
 
 // One attempt seldom shows which of `ranks` is at fault, but a machine that is among them again and
@@ -197,7 +197,7 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
     case SolverPhase::done:
       // It was asked to stop at a step that it had already saved.
       if (rank == Rank(0) && job.progress().save && status.step == job.progress().saved() &&
-          job.progress().stop != Stop::none && run.saves.empty())
+          job.life().stop() != Stop::none && run.saves.empty())
         end_attempt(cluster, job, std::string(job.progress().cause));
       return;
     case SolverPhase::blown_up:

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Index kMostFindings = 8;
 constexpr Index kMostBreaksFromOneSave = 3;
-constexpr std::size_t kLongestReason = 500;
+constexpr std::size_t kLongestFinding = 500;
 // Each excuse is longer than the last, so a flow that keeps raising alarms pays for only a few. One
 // that has been quiet for many times as long begins again with the shortest.
 constexpr Index kShortestExcuseSteps = 50;
@@ -30,7 +30,7 @@ std::uint64_t seating_of(const Job& job) {
 Finding finding_of(const Job& job, FindingKind kind, Step step, const std::string& reason,
                    std::uint64_t evidence, std::optional<Rank> suspect = {}) {
   Finding finding{
-      kind,     job.progress().attempt, step,           reason.substr(0, kLongestReason),
+      kind,     job.progress().attempt, step,           reason.substr(0, kLongestFinding),
       evidence, recipe_of(job),         seating_of(job)};
   if (suspect && Range{0, std::ssize(job.members())}.contains(suspect->value)) {
     const NodeName& name = job.members()[suspect->value].name;
@@ -73,7 +73,7 @@ void go_back(Cluster& cluster, Job& job, const Finding& finding, const std::stri
   findings.push_back(finding);
   if (std::ssize(findings) < kMostFindings) return;
   forget_findings(cluster, job);
-  halt(cluster, job, JobState::failed,
+  halt(cluster, job, Phase::failed,
        fmt::format(
            "{} attempts in a row gave wrong numbers, and a replay explained none, so a machine may "
            "be faulty; in the last, {}",
@@ -112,8 +112,7 @@ void judge_blow_up(Cluster& cluster, Job& job, Step step, const std::string& rea
     return go_back(cluster, job, finding,
                    "it goes back to its save, to see whether this repeats: " + reason);
   forget_findings(cluster, job);
-  job.progress().blown_up = true;
-  halt(cluster, job, JobState::failed, reason);
+  halt(cluster, job, Phase::blown_up, reason);
 }
 
 // Steps that another layout or build showed, only a user may give up.
@@ -157,7 +156,7 @@ void take_alarm(Cluster& cluster, Job& job, const SolverStatus& status) {
   if (alarm.is_exact && acquits_all(cluster, job, finding)) {
     forget_findings(cluster, job);
     return halt(
-        cluster, job, JobState::failed,
+        cluster, job, Phase::failed,
         fmt::format("a check fails at step {} whichever machine makes it, so the fault is in "
                     "millrace or in the save, and not in them: {}",
                     alarm.step, finding.reason));

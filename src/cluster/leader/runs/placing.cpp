@@ -151,7 +151,7 @@ void place_ranks(Cluster& cluster, Job& job, std::span<Worker* const> idle, Room
   if (std::exchange(run.seconds_judged, run.seconds_measured) == run.seconds_measured && !is_forced)
     return;
   const AttemptRecord& attempt = *job.next.attempt;
-  const bool only_catches_up = job.progress().stop != Stop::none;
+  const bool only_catches_up = job.life().stop() != Stop::none;
   const Workers spares = spares_among(cluster, job, idle, room);
   const Past past = past_of(cluster, job);
   const Members members = members_of(cluster, job, past);

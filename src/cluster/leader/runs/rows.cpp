@@ -39,7 +39,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
   if (const auto since = std::exchange(job.unpaid_since, std::nullopt))
     charge_pause(cluster, job, cluster.now - *since);
   cluster.touch(job.id);
-  if (job.progress().state != JobState::running) show(cluster, job, JobState::running, "");
+  become(cluster, job, job.life().stepping());
 }
 
 }  // namespace millrace::leader

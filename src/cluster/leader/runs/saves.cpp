@@ -136,7 +136,8 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->last || is_complete(cluster, job))
-    end_attempt(cluster, job, progress.stop == Stop::none ? "it reached its end" : progress.cause);
+    end_attempt(cluster, job,
+                progress.life.stop() == Stop::none ? "it reached its end" : progress.cause);
 }
 
 std::string trouble_of(const Job& job, Rank rank, const std::string& error) {
@@ -218,7 +219,7 @@ bool puts_off_weak_save(Cluster& cluster, Job& job, Step step) {
   if (waited > kLongestShortageSeconds) return false;
   const bool required = run.saves.at(step).notice->required();
   const std::optional<Rank> cut_off = find_cut_off_rank(cluster, run);
-  if (required && (!cut_off || run.unwritable || must_move(job) || !job.progress().active))
+  if (required && (!cut_off || run.unwritable || must_move(job) || !job.life().is_active()))
     return false;
   if (cut_off && waited > patience(job)) {
     name_unwritable(cluster, run, *cut_off, *job.held_up_since);
@@ -301,7 +302,7 @@ void watch_saves(Cluster& cluster, Job& job) {
   const bool is_gone = !lacks_room && save.own_faults.contains(rank);
   if (!required) {
     abandon_oldest_save(cluster, job);
-  } else if (is_gone || !job.progress().active || job.next.attempt->takeover ||
+  } else if (is_gone || !job.life().is_active() || job.next.attempt->takeover ||
              waited > kPatienceWithDisks * (lacks_room ? kRoomSeconds : patience(job))) {
     give_up_on_saves(cluster, job);
   }

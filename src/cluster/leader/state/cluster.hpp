@@ -197,7 +197,7 @@ struct Job {
   bool deleted = false;
   bool has_lost_attempt = false;  // the record of it, when this leader began
   Log log;
-  std::optional<LiveAttempt> run;     // while next.progress.live
+  std::optional<LiveAttempt> run;     // while next.progress.life.is_live()
   std::vector<Placement> placements;  // of each rank's new shards
 
   std::vector<Event> events;
@@ -231,17 +231,20 @@ struct Job {
 
   const JobSpec& spec() const { return *next.spec; }
   bool is_rebuild() const { return spec().rebuild.has_value(); }
+  // The only layout and build that will do, or null if it may have others.
+  const Author* fixed_author() const { return is_rebuild() ? &spec().rebuild->author : nullptr; }
   // By which users know it. For a rebuild, that of the job that it serves.
   const JobId& shown_id() const { return is_rebuild() ? spec().rebuild->job : id; }
   Progress& progress() { return next.progress; }
   const Progress& progress() const { return next.progress; }
+  const Life& life() const { return next.progress.life; }
   const std::vector<Member>& members() const { return next.attempt->members; }
   // No attempt runs, and none has a claim on any worker.
   bool has_let_go() const {
-    return !next.progress.live && durable && !durable->progress.live &&
+    return !next.progress.life.is_live() && durable && !durable->progress.life.is_live() &&
            durable->progress.attempt == next.progress.attempt;
   }
-  bool waiting() const { return next.progress.active && has_let_go(); }
+  bool waiting() const { return next.progress.life.is_active() && has_let_go(); }
 };
 
 // What the leader remembers of one shard's repairs.
@@ -365,6 +368,22 @@ template <class Map, class Key>
 auto* find(Map& map, const Key& key) {
   const auto found = map.find(key);
   return found == map.end() ? nullptr : &found->second;
+}
+
+// A job that users can see, or null. A rebuild is none.
+template <class SomeCluster>
+auto* find_shown(SomeCluster& cluster, const JobId& id) {
+  auto* const job = find(cluster.jobs, id);
+  return job != nullptr && job->durable && !job->is_rebuild() ? job : nullptr;
+}
+
+// All but the rebuilds, by id.
+template <class SomeCluster>
+auto users_jobs(SomeCluster& cluster) {
+  std::vector<decltype(find(cluster.jobs, JobId()))> jobs;
+  for (auto& [id, job] : cluster.jobs)
+    if (!job.is_rebuild()) jobs.push_back(&job);
+  return jobs;
 }
 
 }  // namespace millrace::leader

@@ -51,15 +51,16 @@ void tell_changes(Cluster& cluster, Job& job, const JobRecord& before) {
     add(cluster, job, "save",
         fmt::format("saved step {} in {:.2g} s; a step takes {:.3g} s", is.saved(), is.save_seconds,
                     is.seconds_per_step));
-  const bool has_ended = was.live && (!is.live || is.attempt != was.attempt);
+  const bool has_ended = was.life.is_live() && (!is.life.is_live() || is.attempt != was.attempt);
   if (has_ended)
     tell(cluster, job, "attempt", fmt::format("attempt {} ended: {}", was.attempt, is.cause));
   if (is.attempt != was.attempt && after.attempt) tell(cluster, job, "attempt", start_text(after));
-  const bool has_new_reason =
-      is.reason != was.reason && !is.reason.empty() && is.reason != is.cause;
-  if (is.state != was.state || has_new_reason)
+  const std::string& reason = is.life.reason();
+  const JobState state = is.life.shown_state();
+  const bool has_new_reason = reason != was.life.reason() && !reason.empty() && reason != is.cause;
+  if (state != was.life.shown_state() || has_new_reason)
     add(cluster, job, "state",
-        Json(is.state).get<std::string>() + (has_new_reason ? ": " + is.reason : ""));
+        Json(state).get<std::string>() + (has_new_reason ? ": " + reason : ""));
 }
 
 }  // namespace millrace::leader

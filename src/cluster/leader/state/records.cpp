@@ -28,11 +28,7 @@ MILLRACE_JSON(Recipe, after, author, settings, sizes)
 MILLRACE_JSON(AttemptRecord, agreed, recipes, until, shown_with, end, began, layout, members,
               arithmetic, revision, from, replay_to, passed, lineages, history, takeovers, takeover,
               past_takeovers, shown_by, refuted)
-MILLRACE_JSON_ENUM(JobState, {JobState::queued, "queued"}, {JobState::running, "running"},
-                   {JobState::recovering, "recovering"}, {JobState::paused, "paused"},
-                   {JobState::finished, "finished"}, {JobState::failed, "failed"},
-                   {JobState::cancelled, "cancelled"})
-MILLRACE_JSON_ENUM(Stop, {Stop::none, "none"}, {Stop::restart, "restart"}, {Stop::yield, "yield"})
+MILLRACE_JSON(Ticket, number, asked, overtaken)
 MILLRACE_JSON(JobEvent, number, state, reason)
 MILLRACE_JSON(PartlyFilled, folder, save, parts)
 MILLRACE_JSON(PartAtWork, hold, place, folder, save)
@@ -40,10 +36,9 @@ MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, don
               repeated)
 MILLRACE_JSON(SavePoint, save, row, protection)
 MILLRACE_JSON(Progress, inquiry, saved_protection, orders, fallbacks, failed_rebuilds, unannounced,
-              transfers, state, reason, cause, active, blown_up, attempt, live, stop, verified,
-              abandoned, save, saved_row, saved_date, save_seconds, seconds_per_step, started,
-              ended, departed, may_break, breaks, met_error, overtaken, asked_again, was_queued,
-              waits_after, pauses_repaid, shrank_at)
+              transfers, life, ticket, cause, attempt, verified, abandoned, save, saved_row,
+              saved_date, save_seconds, seconds_per_step, started, departed, may_break, breaks,
+              met_error, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, follows, manifest, kept, user, bad, checked, release, deleters,
               moved_in_era, former_holders, lists_former_holders)
 MILLRACE_JSON(Strike, attempt, step)
@@ -95,6 +90,15 @@ void bring_up_to_date(JobSpec& spec, const Json& stored_settings) {
   spec.left_over = spec.wanted - stepping_workers(spec.settings, spec.wanted, {});
 }
 
+void bring_up_to_date(Progress& progress, const Json& stored) {
+  if (stored.contains("life")) return;
+  progress.life = Life::of_earlier_release(stored);
+  progress.ticket.number =
+      stored.value("waits_after", std::optional<Attempt>()).value_or(progress.attempt);
+  read_member(stored, "asked_again", progress.ticket.asked);
+  read_member(stored, "overtaken", progress.ticket.overtaken);
+}
+
 // The lowest that can hold the record. In format 1 a manifest has no gaps between its shards.
 template <class T>
 Index format_of(const T& record) {
@@ -105,7 +109,7 @@ Index format_of(const T& record) {
   // A leader that passed over this would run a rebuild as a user's job.
   if constexpr (std::is_same_v<T, JobSpec>)
     if (record.rebuild) return 4;
-  return 1;
+  return std::is_same_v<T, Progress> ? 4 : 1;
 }
 
 }  // namespace
@@ -119,9 +123,6 @@ Bytes pack(const T& record) {
   Json stored;
   stored["format"] = format_of(record);
   stored["record"] = record;
-  // This tells a leader of 0.3.0 that the rows since the fallbacks have not been kept.
-  if constexpr (std::is_same_v<T, Progress>)
-    if (!record.fallbacks.empty()) stored["record"]["horizon"] = record.saved_row;
   stored["sum"] = Json::binary(Bytes(kSumBytes));
   Bytes packed = Json::to_cbor(stored);
   std::ranges::copy(sum_for(packed), packed.end() - kSumBytes);
@@ -138,6 +139,7 @@ T unpack(ByteView bytes) {
   T record = stored.at("record").get<T>();
   if constexpr (std::is_same_v<T, JobSpec>)
     bring_up_to_date(record, stored.at("record").at("settings"));
+  if constexpr (std::is_same_v<T, Progress>) bring_up_to_date(record, stored.at("record"));
   if constexpr (std::is_same_v<T, AttemptRecord>) {
     if (record.began == 0 && !record.history.empty()) record.began = record.history.back().date;
     // Earlier releases named one job, which had most likely never started.

@@ -11,6 +11,7 @@
 
 #include "case/start_report.hpp"
 #include "cluster/leader/state/findings.hpp"
+#include "cluster/leader/state/life.hpp"
 #include "cluster/protocol/heartbeat.hpp"
 #include "saving/placement.hpp"
 
@@ -137,8 +138,18 @@ struct End {
   std::optional<double> until_converged;
 };
 
-// The waiting jobs that another went past, each with the attempt that was its last turn. An entry
-// lapses once that job has had another.
+// A job's place in the queue. It is used up when the job gets the workers that it waits for.
+struct Ticket {
+  // The attempt that used up the job's last ticket. Any since then have only caught up.
+  Attempt number;
+  // The date of the last resume, extension or resize beyond what it had, if there has been one.
+  std::optional<double> asked;
+  // The steady date when it was first overtaken as the head of the queue, if it has been.
+  std::optional<double> overtaken;
+  bool operator==(const Ticket&) const = default;
+};
+
+// The numbers of the tickets that a job went past, by the job that held each.
 using Passed = std::map<JobId, Attempt>;
 
 // How a job computed its steps, from one of its saves up to the next recipe.
@@ -177,11 +188,6 @@ struct AttemptRecord {
   // A takeover can change it.
   Index machines() const { return history.back().workers; }
 };
-
-enum class JobState { queued, running, recovering, paused, finished, failed, cancelled };
-
-// Why an attempt has been asked to save and stop.
-enum class Stop { none, restart, yield };
 
 struct JobEvent {
   Index number = 0;
@@ -234,24 +240,12 @@ struct SavePoint {
 
 // The part of a job that changes with every save.
 struct Progress {
-  JobState state = JobState::queued;
-  std::string reason;
-  std::string cause;   // why the last attempt ended
-  bool active = true;  // the job is to run whenever it can
-  bool blown_up = false;
-  // The steady date when it was first overtaken as the head of the queue, until it starts.
-  std::optional<double> overtaken;
-  // The date when it was last resumed, extended or resized beyond what it had.
-  std::optional<double> asked_again;
-  bool was_queued = false;  // since its last attempt began, whatever its state is now
-  // Its last attempt before those that only caught up, on fewer workers than it waits for.
-  std::optional<Attempt> waits_after;
-
-  Attempt attempt;    // only this attempt can log rows or commit saves,
-  bool live = false;  // and only while this is set
-  Stop stop = Stop::none;
-  Step verified;   // how far it has recomputed the log, up to AttemptRecord::replay_to
-  Step abandoned;  // its saves up to here have committed or never will
+  Life life;
+  Ticket ticket;
+  std::string cause;  // why the last attempt ended, or is to
+  Attempt attempt;    // only this one can log rows or commit saves, and only while the job is live
+  Step verified;      // how far it has recomputed the log, up to AttemptRecord::replay_to
+  Step abandoned;     // its saves up to here have committed or never will
 
   std::optional<Step> departed;  // the shown step that the last attempt could not compute again
   bool may_break = false;        // its user would give up the unsaved steps
@@ -290,10 +284,6 @@ struct Progress {
   // The first row of an attempt from a save of that step follows this one.
   Step goes_on_after(Step step) const;
   Step resumes_after() const { return goes_on_after(saved()); }
-  // Its state never changes again.
-  bool is_final() const {
-    return state == JobState::cancelled || (state == JobState::failed && blown_up);
-  }
   bool operator==(const Progress&) const = default;
 };
 
@@ -434,7 +424,6 @@ bool is_sound(ByteView bytes);
 
 MILLRACE_HAS_JSON(Author);
 MILLRACE_HAS_JSON(SavePoint);
-MILLRACE_HAS_JSON(JobState);
 MILLRACE_HAS_JSON(Event);
 MILLRACE_HAS_JSON(TakeoverSummary);
 MILLRACE_HAS_JSON(Lineage);
