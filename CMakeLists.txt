@@ -12,7 +12,7 @@ layer(base fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json PkgConfig::xxhas
 layer(grid base)
 layer(case grid tomlplusplus::tomlplusplus)
 layer(kernels grid Eigen3::Eigen)
-layer(messages grid OpenSSL::SSL)
+layer(messages grid OpenSSL::SSL ${IPSEC_MB})
 layer(pressure kernels messages)
 layer(physics case)
 layer(stepping physics pressure)

@@ -4,6 +4,7 @@ foreach(package fmt spdlog nlohmann_json hwy tomlplusplus Eigen3 OpenSSL CLI11 p
   find_package(${package} REQUIRED)
 endforeach()
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+find_library(IPSEC_MB IPSec_MB REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(hdf5 REQUIRED IMPORTED_TARGET hdf5-serial)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)

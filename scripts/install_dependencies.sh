@@ -5,7 +5,7 @@ set -euo pipefail
 declare -A sets=(
   [build]="g++ make cmake ninja-build pkg-config patchelf python3 etcd-server libasio-dev libcli11-dev
            libboost-dev libcpp-httplib-dev libeigen3-dev libfmt-dev libhdf5-dev libhwy-dev
-           libisal-dev liblzf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
+           libipsec-mb-dev libisal-dev liblzf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
            nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev libbrotli-dev libcurl4-openssl-dev"
   [test]="libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3 python3-pytest
           python3-pytest-xdist python3-pytest-timeout python3-numpy python3-scipy python3-h5py

@@ -86,4 +86,8 @@ void tune_connection(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
 }
 
+void send_if_it_fits(int socket, ByteView bytes) {
+  ::send(socket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
 }  // namespace millrace::inline messages

@@ -40,5 +40,7 @@ sockaddr_in resolve(const Address& address);
 Descriptor new_tcp_socket();
 // Small writes leave at once, and an idle connection to a vanished machine closes within a minute.
 void tune_connection(int socket);
+// For last words. It neither waits nor fails.
+void send_if_it_fits(int socket, ByteView bytes);
 
 }  // namespace millrace::inline messages

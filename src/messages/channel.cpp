@@ -6,21 +6,23 @@ namespace {
 // Up to this much of a message is copied once more, which saves a small one a second system call.
 constexpr Index kStagingBytes = Index{16} << 10;
 constexpr Index kLargestRead = Index{512} << 10;
-constexpr const char* kDamaged = "a message was damaged on its way";
 
 }  // namespace
 
-Channel::Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket)
+Channel::Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket,
+                 const Agreement& agreed)
     : owner_(&owner),
       pool_(std::move(pool)),
       socket_(std::move(socket)),
-      reader_(*this, FrameHeader::kSizes, kStagingBytes) {
+      reader_(*this, FrameHeader::kSizes, kStagingBytes),
+      receiving_(agreed.receiving),
+      sending_(agreed.sending) {
   tune_for_bursts(socket_.native_handle());
 }
 
 void Channel::send(Tag tag, Message message) {
-  const SealedHeader header(tag.value, message.bytes());
   const std::lock_guard lock(mutex_);
+  const SealedHeader header = sending_.seal(tag.value, message.bytes());
   outgoing_.push(std::move(message), std::bit_cast<MessageLabel>(header));
   if (!blocked_) write();
 }
@@ -98,7 +100,7 @@ void Channel::lose(const std::string& why, bool is_local) {
 }
 
 std::span<std::uint8_t> Channel::begin_frame(Index size) {
-  if (size != (sealed_ ? seal_.size : Index{sizeof seal_})) throw LinkError(kDamaged);
+  if (size != (sealed_ ? seal_.size : Index{sizeof seal_})) throw DamagedMessage();
   if (!sealed_) return writable_bytes_of(std::span(&seal_, 1));
   incoming_ = pool_->allocate(size);
   return incoming_.bytes();
@@ -106,8 +108,7 @@ std::span<std::uint8_t> Channel::begin_frame(Index size) {
 
 void Channel::end_frame(Index tag) {
   sealed_ = !sealed_;
-  if (sealed_ ? tag != 0 : MessageSeal::of(tag, incoming_.bytes()) != seal_)
-    throw LinkError(kDamaged);
+  if (sealed_ ? tag != 0 : !receiving_.open(seal_, tag, incoming_.bytes())) throw DamagedMessage();
   if (!sealed_ && owner_ != nullptr) owner_->on_message(Tag(tag), std::move(incoming_));
 }
 

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <mutex>
 
+#include "messages/cipher.hpp"
 #include "messages/mesh.hpp"
-#include "messages/seal.hpp"
 #include "messages/switchboard.hpp"
 #include "messages/tcp_tuning.hpp"
 
@@ -26,7 +26,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
     ~Owner() = default;
   };
 
-  Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket);
+  Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket, const Agreement& agreed);
 
   // These are for any thread.
   void send(Tag tag, Message message);
@@ -51,6 +51,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
   std::shared_ptr<MessagePool> pool_;
   Socket socket_;
   FrameReader reader_;
+  MessageCipher receiving_;
   MessageSeal seal_;
   bool sealed_ = false;  // whether the next frame is the seal's message
   Message incoming_;
@@ -59,6 +60,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
   std::atomic<bool> spoken_{false};
 
   std::mutex mutex_;
+  MessageCipher sending_;
   MessageQueue outgoing_;
   std::size_t written_ = 0;  // of the first message
   bool blocked_ = false;     // until the kernel has room again, or for good

@@ -11,7 +11,7 @@ namespace millrace::inline messages {
 namespace {
 
 // The last character is the version of the handshake and the frames.
-constexpr std::array<char, 8> kProtocol{'m', 'i', 'l', 'l', 'r', 'c', 'e', '1'};
+constexpr std::array<char, 8> kProtocol{'m', 'i', 'l', 'l', 'r', 'c', 'e', '2'};
 
 template <class T>
 ByteView view(const T& record) {
@@ -27,6 +27,14 @@ void randomise(std::span<std::uint8_t> nonce) {
 }
 
 }  // namespace
+
+Secret keyed_digest(ByteView key, ByteView text) {
+  Secret digest{};
+  if (::HMAC(::EVP_sha256(), key.data(), static_cast<int>(key.size()), text.data(), text.size(),
+             digest.data(), nullptr) == nullptr)
+    throw LinkError("cannot compute an HMAC");
+  return digest;
+}
 
 Handshake Handshake::caller(ClusterKey key, const Purpose& purpose) {
   Handshake handshake(std::move(key), Stage::calling);
@@ -74,20 +82,21 @@ void Handshake::advance() {
   }
 }
 
+Agreement Handshake::agreement() const {
+  Agreement agreed{opening_.purpose, proof_by("from the caller"), proof_by("from the answerer")};
+  if (!is_caller_) std::swap(agreed.sending, agreed.receiving);
+  return agreed;
+}
+
 Handshake::Proof Handshake::proof_by(std::string_view role) const {
   Bytes transcript;
   for (const ByteView part : {bytes_of(role), view(opening_), view(answer_.nonce)})
     transcript.insert(transcript.end(), part.begin(), part.end());
-  Proof proof{};
-  if (::HMAC(::EVP_sha256(), key_.secret.data(), static_cast<int>(key_.secret.size()),
-             transcript.data(), transcript.size(), proof.data(), nullptr) == nullptr)
-    throw LinkError("cannot compute an HMAC");
-  return proof;
+  return keyed_digest(bytes_of(key_.secret), transcript);
 }
 
 void Handshake::verify(const Proof& proof, std::string_view role) const {
-  if (::CRYPTO_memcmp(proof.data(), proof_by(role).data(), proof.size()) != 0)
-    throw LinkError("the peer does not hold this cluster's key");
+  if (::CRYPTO_memcmp(proof.data(), proof_by(role).data(), proof.size()) != 0) throw AnotherKey();
 }
 
 }  // namespace millrace::inline messages

@@ -1,4 +1,5 @@
-// How two nodes prove to each other that they hold the cluster's key. It does no I/O.
+// How two solvers prove to each other that they hold the cluster's key, and agree on secrets for
+// their connection. It does no I/O.
 //
 //   caller:   version, nonce, purpose
 //   answerer: nonce, HMAC(key, "answerer", all of the above)
@@ -18,8 +19,28 @@ struct LinkError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// What the caller wants the connection for. All zero for an ordinary link.
+struct AnotherKey : LinkError {
+  AnotherKey() : LinkError("the peer does not hold this cluster's key") {}
+};
+
+struct DamagedMessage : LinkError {
+  DamagedMessage() : LinkError("a message was damaged on its way") {}
+};
+
+// What the caller wants the connection for.
 using Purpose = std::array<Index, 5>;
+
+using Secret = std::array<std::uint8_t, 32>;
+
+// HMAC-SHA256.
+Secret keyed_digest(ByteView key, ByteView text);
+
+// What a handshake leaves with one of its ends.
+struct Agreement {
+  Purpose purpose{};
+  Secret sending{};
+  Secret receiving{};
+};
 
 // Until done(): write all of output(), fill all of input(), and call advance().
 class Handshake {
@@ -33,12 +54,13 @@ class Handshake {
   // Throws LinkError if the peer is not one of ours.
   void advance();
 
-  const Purpose& purpose() const { return opening_.purpose; }
+  // Once done().
+  Agreement agreement() const;
 
  private:
   enum class Stage { calling, proving, listening, answering, done };
   using Nonce = std::array<std::uint8_t, 16>;
-  using Proof = std::array<std::uint8_t, 32>;
+  using Proof = Secret;
   struct Opening {
     std::array<char, 8> protocol;
     Nonce nonce;
@@ -49,12 +71,14 @@ class Handshake {
     Proof proof;
   };
 
-  Handshake(ClusterKey key, Stage stage) : key_(std::move(key)), stage_(stage) {}
+  Handshake(ClusterKey key, Stage stage)
+      : key_(std::move(key)), stage_(stage), is_caller_(stage == Stage::calling) {}
   Proof proof_by(std::string_view role) const;
   void verify(const Proof& proof, std::string_view role) const;
 
   ClusterKey key_;
   Stage stage_;
+  bool is_caller_;
   Opening opening_{};
   Answer answer_{};
   Proof callers_proof_{};

@@ -74,22 +74,24 @@ TcpProgress Line::progress() { return flowing_ ? channel_->progress() : TcpProgr
 void Line::call() {
   is_calling_ = wanted_ && !open_;
   if (!is_calling_) return;
-  switchboard_.call(address_, purpose_, std::nullopt,
-                    [this, self = shared_from_this()](Socket socket, const std::string& error) {
+  switchboard_.call(address_, purpose_,
+                    [this, self = shared_from_this()](Socket socket, const Agreement& agreed,
+                                                      const std::string& error) {
                       if (!error.empty()) return call_later(error);
                       calling_ = std::move(socket);
-                      await_acceptance();
+                      await_acceptance(agreed);
                     });
 }
 
-void Line::await_acceptance() {
-  asio::async_read(calling_, asio::buffer(acceptance_.bytes().data(), kFrameHeaderBytes),
-                   [this, self = shared_from_this()](const std::error_code& error, std::size_t) {
-                     Socket socket = std::move(calling_);
-                     if (error) return call_later("it is not running this job");
-                     is_calling_ = false;
-                     if (mesh_ != nullptr && !open_) open(std::move(socket));
-                   });
+void Line::await_acceptance(const Agreement& agreed) {
+  asio::async_read(
+      calling_, asio::buffer(acceptance_.bytes().data(), kFrameHeaderBytes),
+      [this, self = shared_from_this(), agreed](const std::error_code& error, std::size_t) {
+        Socket socket = std::move(calling_);
+        if (error) return call_later("it is not running this job");
+        is_calling_ = false;
+        if (mesh_ != nullptr && !open_) open(std::move(socket), agreed);
+      });
 }
 
 void Line::call_later(const std::string& failure) {
@@ -101,16 +103,17 @@ void Line::call_later(const std::string& failure) {
   redial_.async_wait([this, self = shared_from_this()](const std::error_code&) { call(); });
 }
 
-void Line::answer(Socket socket) {
+void Line::answer(Socket socket, const Agreement& agreed) {
   if (open_ || (is_calling_ && !yields_)) return;
   // Eight bytes always fit in a new connection.
   std::error_code error;
   socket.send(asio::buffer(FrameHeader().bytes().data(), kFrameHeaderBytes), 0, error);
-  if (!error) open(std::move(socket));
+  if (!error) open(std::move(socket), agreed);
 }
 
-void Line::open(Socket socket) {
-  channel_ = std::make_shared<Channel>(static_cast<Owner&>(*this), pool_, std::move(socket));
+void Line::open(Socket socket, const Agreement& agreed) {
+  channel_ =
+      std::make_shared<Channel>(static_cast<Owner&>(*this), pool_, std::move(socket), agreed);
   open_ = true;
   channel_->start();
   if (mesh_ != nullptr) announce();

@@ -33,15 +33,15 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   TcpProgress progress();
 
   // Takes the other end's call, unless its own is the one to keep.
-  void answer(Socket socket);
+  void answer(Socket socket, const Agreement& agreed);
   void tick();
   bool is_in_use() const { return mesh_ != nullptr || open_; }
 
  private:
   void call();
-  void await_acceptance();
+  void await_acceptance(const Agreement& agreed);
   void call_later(const std::string& failure);
-  void open(Socket socket);
+  void open(Socket socket, const Agreement& agreed);
   void hang_up();
   void announce();
   void flow_if_agreed();

@@ -1,4 +1,4 @@
-// Authenticated connections between nodes that carry whole frames, for control and storage.
+// TLS connections that carry whole frames, for control and storage.
 #pragma once
 
 #include <functional>
@@ -41,13 +41,10 @@ class Network {
   explicit Network(ClusterKey key);
   ~Network();
 
-  enum class Secrecy { plain, tls };
-
-  // Calls `on_link` for each connection, of either kind, whose peer proves that it holds the key.
+  // Calls `on_link` for each connection whose peer proves that it holds the key.
   void accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link);
   // Returns at once. Frames may be sent straight away; a failure to connect goes to on_close.
-  std::shared_ptr<Link> connect(const Address& address, Seconds timeout,
-                                Secrecy secrecy = Secrecy::plain);
+  std::shared_ptr<Link> connect(const Address& address, Seconds timeout);
   // A link over one end of a socket pair shared with a parent or child, so without a handshake.
   std::shared_ptr<Link> adopt(Descriptor socket);
 
@@ -56,7 +53,7 @@ class Network {
   std::unique_ptr<State> state_;
 };
 
-// A node's key, or one that was derived from it. A link that opens with the latter is encrypted.
+// A node's key, or one that was derived from it.
 using LinkKey = std::variant<ClusterKey, TlsKey>;
 
 // The same handshake and frames for a thread that can wait, as bulk transfers do: the kernel's
@@ -71,7 +68,9 @@ class BlockingLink {
                                const std::stop_token& stop = {});
 
   // Of the derived key that the link was opened with, or null if it was the cluster's own.
-  const std::string* identity() const { return tls_ ? &tls_->identity() : nullptr; }
+  const std::string* identity() const {
+    return tls_.identity() == kNodeIdentity ? nullptr : &tls_.identity();
+  }
 
   void send(ByteView frame);
   // Reuses the capacity of `frame`.
@@ -87,21 +86,20 @@ class BlockingLink {
     std::stop_callback<std::function<void()>> on_stop;
   };
 
-  BlockingLink(Descriptor socket, Seconds patience, const std::stop_token& stop);
+  BlockingLink(Descriptor socket, TlsSession session, Seconds patience,
+               const std::stop_token& stop);
   void require_running() const;
-  void greet(Handshake handshake);
-  void greet(TlsSession session);
+  void greet();
   void flush_tls();
   void feed_tls();
-  void write(ByteView head, ByteView body = {});
   void read(std::span<std::uint8_t> into);
-  Index read_some(std::span<std::uint8_t> into, int flags = 0);
+  Index read_some(std::span<std::uint8_t> into);
   void await(short events);
 
   std::unique_ptr<StoppableSocket> socket_;
   Seconds patience_;
   std::optional<double> deadline_;  // until a caller has proved a key
-  std::optional<TlsSession> tls_;
+  TlsSession tls_;
 };
 
 }  // namespace millrace::inline messages

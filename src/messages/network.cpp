@@ -290,24 +290,18 @@ void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Lin
     link->attach(std::move(socket), std::move(tls));
     on_link(std::move(link));
   };
-  const auto take_plain = [take](Socket socket, const Purpose& purpose) {
-    if (purpose == Purpose{}) take(std::move(socket), std::nullopt, "");
-  };
   asio::post(*state.switchboard.context(), [=, &state, listener = std::move(listener)]() mutable {
-    state.switchboard.answer(std::move(listener), take_plain, take);
+    state.switchboard.answer_with_tls(std::move(listener), take);
   });
 }
 
-std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout, Secrecy secrecy) {
+std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout) {
   return state_->open([=, this](const std::shared_ptr<SocketLink>& link) {
     const auto done = [link](Socket socket, std::optional<TlsSession> tls,
                              const std::string& error) {
       error.empty() ? link->attach(std::move(socket), std::move(tls)) : link->end(error);
     };
-    if (secrecy == Secrecy::tls) return state_->switchboard.call_with_tls(address, timeout, done);
-    state_->switchboard.call(address, {}, timeout, [done](Socket socket, const std::string& error) {
-      done(std::move(socket), std::nullopt, error);
-    });
+    state_->switchboard.call_with_tls(address, timeout, done);
   });
 }
 

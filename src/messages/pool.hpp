@@ -14,7 +14,7 @@ namespace millrace::inline messages {
 
 class MessagePool;
 
-using MessageLabel = std::array<std::uint64_t, 4>;
+using MessageLabel = std::array<std::uint64_t, 6>;
 
 // The record that precedes each buffer. Queues are threaded through it, so they never allocate.
 struct alignas(64) MessageBlock {
@@ -22,9 +22,10 @@ struct alignas(64) MessageBlock {
   MessageBlock* next;
   Index size_class;
   Index size;
+  std::array<std::uint64_t, 6> padding;
   MessageLabel label;  // set by the queue that holds it; last, so that it adjoins the contents
 };
-static_assert(sizeof(MessageBlock) == 64);
+static_assert(offsetof(MessageBlock, label) + sizeof(MessageLabel) == sizeof(MessageBlock));
 
 // A buffer from a pool, aligned to the widest vector, which returns there when destroyed. Its
 // contents start undefined. A default Message is empty.

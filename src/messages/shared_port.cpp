@@ -6,15 +6,16 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "messages/cipher.hpp"
 #include "messages/switchboard.hpp"
 
 namespace millrace::inline messages {
 namespace {
 
-// A purpose, with room for one descriptor.
+// An agreement, with room for one descriptor.
 struct Parcel {
-  Purpose purpose{};
-  iovec data{purpose.data(), sizeof purpose};
+  Agreement agreed;
+  iovec data{&agreed, sizeof agreed};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
   msghdr header{.msg_iov = &data,
                 .msg_iovlen = 1,
@@ -23,8 +24,8 @@ struct Parcel {
 };
 
 // It never waits. A call that finds no room is dropped.
-void pass_call(const Descriptor& passage, int socket, const Purpose& purpose) {
-  Parcel parcel{purpose};
+void pass_call(const Descriptor& passage, int socket, const Agreement& agreed) {
+  Parcel parcel{agreed};
   cmsghdr* const rights = CMSG_FIRSTHDR(&parcel.header);
   rights->cmsg_len = CMSG_LEN(sizeof socket);
   rights->cmsg_level = SOL_SOCKET;
@@ -38,10 +39,10 @@ void pass_call(const Descriptor& passage, int socket, const Purpose& purpose) {
 struct SharedPort::State {
   explicit State(ClusterKey key) : switchboard(std::move(key)) {}
 
-  void answer(Socket socket, const Purpose& purpose) {
-    const auto found = passages.find(Rank(purpose[kCalledRank]));
+  void answer(Socket socket, const Agreement& agreed) {
+    const auto found = passages.find(Rank(agreed.purpose[kCalledRank]));
     if (const auto passage = found == passages.end() ? nullptr : found->second.lock())
-      pass_call(*passage, socket.native_handle(), purpose);
+      pass_call(*passage, socket.native_handle(), agreed);
   }
 
   std::map<Rank, std::weak_ptr<const Descriptor>> passages;  // for the switchboard's thread
@@ -50,6 +51,7 @@ struct SharedPort::State {
 
 SharedPort::SharedPort(Descriptor listener, ClusterKey key)
     : state_(std::make_unique<State>(std::move(key))) {
+  require_cipher();
   asio::post(*state_->switchboard.context(), [state = state_.get(),
                                               listener = std::move(listener)]() mutable {
     state->switchboard.answer(std::move(listener), std::bind_front(&State::answer, state));
@@ -75,7 +77,7 @@ bool is_passage(const Descriptor& socket) {
          type == SOCK_SEQPACKET;
 }
 
-std::optional<std::pair<Descriptor, Purpose>> take_call(int passage) {
+std::optional<std::pair<Descriptor, Agreement>> take_call(int passage) {
   Parcel parcel;
   const ssize_t bytes = ::recvmsg(passage, &parcel.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (bytes == 0) throw LinkError("the worker that listens has gone");
@@ -83,7 +85,7 @@ std::optional<std::pair<Descriptor, Purpose>> take_call(int passage) {
   if (rights == nullptr) return std::nullopt;
   int socket = -1;
   std::memcpy(&socket, CMSG_DATA(rights), sizeof socket);
-  return std::pair(Descriptor(socket), parcel.purpose);
+  return std::pair(Descriptor(socket), parcel.agreed);
 }
 
 }  // namespace millrace::inline messages

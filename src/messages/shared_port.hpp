@@ -34,6 +34,6 @@ std::array<Descriptor, 2> make_passage();
 bool is_passage(const Descriptor& socket);
 
 // Nothing if no call is waiting. Throws LinkError once the other end has closed.
-std::optional<std::pair<Descriptor, Purpose>> take_call(int passage);
+std::optional<std::pair<Descriptor, Agreement>> take_call(int passage);
 
 }  // namespace millrace::inline messages

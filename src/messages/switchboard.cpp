@@ -4,6 +4,7 @@
 
 #include <asio/read.hpp>
 #include <asio/write.hpp>
+#include <variant>
 
 namespace millrace::inline messages {
 namespace {
@@ -14,9 +15,6 @@ using asio::ip::tcp;
 constexpr Seconds kCallersPatience{15};
 // After running out of descriptors, say.
 constexpr Seconds kAcceptAgainAfter{0.1};
-
-// Keys with other identities are handed to clients, and must not make them nodes.
-constexpr const char* kNodeIdentity = "node";
 
 std::string failure_to_reach(const Address& address, const std::string& error) {
   return error.empty() ? "" : fmt::format("cannot connect to {}: {}", address.text(), error);
@@ -38,13 +36,13 @@ std::string describe(const std::error_code& error) {
 // One connection until its handshake ends. Its pending operations keep it alive.
 class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
  public:
-  using Done = std::function<void(Socket, const Purpose&, std::optional<TlsSession>,
-                                  const std::string& error)>;
+  using Exchange = std::variant<Handshake, TlsSession>;
+  using Done = std::function<void(Socket, Exchange, const std::string& error)>;
 
-  Greeting(Socket socket, Handshake handshake, Done done)
+  Greeting(Socket socket, Exchange exchange, Done done)
       : socket_(std::move(socket)),
         deadline_(socket_.get_executor()),
-        handshake_(std::move(handshake)),
+        exchange_(std::move(exchange)),
         done_(std::move(done)) {}
 
   void enlist(Greetings& list, std::optional<Seconds> timeout) {
@@ -79,21 +77,9 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     }
   }
 
-  // In place of the handshake that it was made with.
-  void use(TlsSession session) { tls_ = std::move(session); }
-
   void begin() {
     tune_connection(socket_.native_handle());
-    tls_ ? greet_with_tls() : exchange();
-  }
-
-  // The caller's first byte says which handshake it speaks.
-  void begin_either(const ClusterKey& key) {
-    socket_.async_receive(asio::buffer(arrived_, 1), Socket::message_peek,
-                          then([this, &key](std::size_t) {
-                            if (is_tls_opening(arrived_[0])) use(TlsSession::answerer(key));
-                            begin();
-                          }));
+    std::holds_alternative<TlsSession>(exchange_) ? greet_with_tls() : speak();
   }
 
   void finish(const std::string& error) {
@@ -101,7 +87,7 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     const Done done = std::move(done_);
     Socket socket = std::move(socket_);
     abandon();
-    done(std::move(socket), handshake_.purpose(), std::move(tls_), error);
+    done(std::move(socket), std::move(exchange_), error);
   }
 
   void abandon() {
@@ -134,41 +120,45 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     socket_.async_connect(endpoint, then([this] { begin(); }));
   }
 
-  void exchange() {
-    const ByteView output = handshake_.output();
+  Handshake& handshake() { return std::get<Handshake>(exchange_); }
+  TlsSession& tls() { return std::get<TlsSession>(exchange_); }
+
+  void speak() {
+    const ByteView output = handshake().output();
     asio::async_write(socket_, asio::buffer(output.data(), output.size()),
                       then([this](std::size_t) { listen(); }));
   }
 
   void listen() {
-    const std::span input = handshake_.input();
+    const std::span input = handshake().input();
     asio::async_read(socket_, asio::buffer(input.data(), input.size()),
                      then([this](std::size_t) { advance(); }));
   }
 
   void advance() {
     try {
-      handshake_.advance();
+      handshake().advance();
     } catch (const LinkError& error) {
       return finish(error.what());
     }
-    handshake_.done() ? finish("") : exchange();
+    handshake().done() ? finish("") : speak();
   }
 
   void greet_with_tls() {
     bool is_done = false;
     try {
-      is_done = tls_->greet();
+      is_done = tls().greet();
     } catch (const LinkError& error) {
+      send_if_it_fits(socket_.native_handle(), tls().output());
       return finish(error.what());
     }
-    const ByteView output = tls_->output();
+    const ByteView output = tls().output();
     asio::async_write(
         socket_, asio::buffer(output.data(), output.size()), then([this, is_done](std::size_t) {
-          tls_->clear_output();
-          if (is_done) return finish(tls_->identity() == kNodeIdentity ? "" : "it is not a node");
+          tls().clear_output();
+          if (is_done) return finish(tls().identity() == kNodeIdentity ? "" : "it is not a node");
           socket_.async_read_some(asio::buffer(arrived_), then([this](std::size_t count) {
-                                    tls_->feed(ByteView(arrived_).first(count));
+                                    tls().feed(ByteView(arrived_).first(count));
                                     greet_with_tls();
                                   }));
         }));
@@ -176,8 +166,7 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
 
   Socket socket_;
   asio::steady_timer deadline_;
-  Handshake handshake_;
-  std::optional<TlsSession> tls_;
+  Exchange exchange_;
   std::array<std::uint8_t, 1024> arrived_{};
   Done done_;
   Greetings* list_ = nullptr;  // null once it has ended
@@ -187,8 +176,7 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
 struct Switchboard::Listener {
   tcp::acceptor acceptor;
   asio::steady_timer pause;
-  OnAnswered on_answered;
-  OnSecured on_secured;
+  Greeter greeter;
 };
 
 Switchboard::Switchboard(ClusterKey key)
@@ -201,37 +189,57 @@ Switchboard::~Switchboard() {
   if (thread_.joinable()) stop([] {});
 }
 
-void Switchboard::call(const Address& address, const Purpose& purpose,
-                       std::optional<Seconds> timeout, OnCalled done) {
+void Switchboard::call(const Address& address, const Purpose& purpose, OnCalled done) {
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), Handshake::caller(key_, purpose),
-      [done = std::move(done), address](Socket socket, const Purpose&, const auto&,
+      [done = std::move(done), address](Socket socket, Greeting::Exchange ended,
                                         const std::string& error) {
-        done(std::move(socket), failure_to_reach(address, error));
+        done(std::move(socket),
+             error.empty() ? std::get<Handshake>(ended).agreement() : Agreement{},
+             failure_to_reach(address, error));
       });
-  greeting->enlist(outgoing_, timeout);
+  greeting->enlist(outgoing_, std::nullopt);
   greeting->connect(address, context_);
 }
 
 void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecured done) {
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
-      Socket(*context_), Handshake::caller(key_),
-      [done = std::move(done), address](Socket socket, const Purpose&,
-                                        std::optional<TlsSession> tls, const std::string& error) {
-        done(std::move(socket), std::move(tls), failure_to_reach(address, error));
+      Socket(*context_), TlsSession::caller(derive_key(key_, kNodeIdentity)),
+      [done = std::move(done), address](Socket socket, Greeting::Exchange ended,
+                                        const std::string& error) {
+        done(std::move(socket), std::get<TlsSession>(std::move(ended)),
+             failure_to_reach(address, error));
       });
-  greeting->use(TlsSession::caller(derive_key(key_, kNodeIdentity)));
   greeting->enlist(outgoing_, timeout);
   greeting->connect(address, context_);
 }
 
-void Switchboard::answer(Descriptor listener, OnAnswered on_answered, OnSecured on_secured) {
+void Switchboard::answer(Descriptor listener, const OnAnswered& on_answered) {
+  const auto done = [on_answered](Socket socket, Greeting::Exchange ended,
+                                  const std::string& refusal) {
+    if (refusal.empty()) on_answered(std::move(socket), std::get<Handshake>(ended).agreement());
+  };
+  listen(std::move(listener), [this, done](Socket socket) {
+    return std::make_shared<Greeting>(std::move(socket), Handshake::answerer(key_), done);
+  });
+}
+
+void Switchboard::answer_with_tls(Descriptor listener, const OnSecured& on_secured) {
+  const auto done = [on_secured](Socket socket, Greeting::Exchange ended,
+                                 const std::string& refusal) {
+    if (refusal.empty()) on_secured(std::move(socket), std::get<TlsSession>(std::move(ended)), "");
+  };
+  listen(std::move(listener), [this, done](Socket socket) {
+    return std::make_shared<Greeting>(std::move(socket), TlsSession::answerer(key_), done);
+  });
+}
+
+void Switchboard::listen(Descriptor listener, Greeter greeter) {
   if (stopped_) return;
   listeners_.push_back({tcp::acceptor(*context_, tcp::v4(), listener.release()),
-                        asio::steady_timer(*context_), std::move(on_answered),
-                        std::move(on_secured)});
+                        asio::steady_timer(*context_), std::move(greeter)});
   accept_next(listeners_.back());
 }
 
@@ -244,16 +252,9 @@ void Switchboard::accept_next(Listener& listener) {
       return listener.pause.async_wait([this, &listener](auto) { accept_next(listener); });
     }
     if (incoming_.size() >= most_unproven_callers()) incoming_.front()->finish("crowded out");
-    const auto greeting = std::make_shared<Greeting>(
-        std::move(socket), Handshake::answerer(key_),
-        [&listener](Socket proven, const Purpose& purpose, std::optional<TlsSession> tls,
-                    const std::string& refusal) {
-          if (!refusal.empty()) return;
-          if (tls) return listener.on_secured(std::move(proven), std::move(tls), "");
-          listener.on_answered(std::move(proven), purpose);
-        });
+    const auto greeting = listener.greeter(std::move(socket));
     greeting->enlist(incoming_, kCallersPatience);
-    listener.on_secured ? greeting->begin_either(key_) : greeting->begin();
+    greeting->begin();
     accept_next(listener);
   });
 }

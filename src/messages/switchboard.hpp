@@ -23,11 +23,12 @@ using Socket = asio::ip::tcp::socket;
 // Apart from `context` and `stop`, its methods are for its own thread.
 class Switchboard {
  public:
-  // `error` is empty if the socket is connected to a holder of the key.
-  using OnCalled = std::function<void(Socket socket, const std::string& error)>;
-  using OnAnswered = std::function<void(Socket socket, const Purpose& purpose)>;
+  // Solvers greet by handshake.hpp. `error` is empty if the peer holds the key.
+  using OnCalled =
+      std::function<void(Socket socket, const Agreement& agreed, const std::string& error)>;
+  using OnAnswered = std::function<void(Socket socket, const Agreement& agreed)>;
 
-  // The same for TLS, with the session whose handshake has ended.
+  // All others speak TLS. Unless there is an `error`, the session's handshake has ended.
   using OnSecured = std::function<void(Socket socket, std::optional<TlsSession> session,
                                        const std::string& error)>;
 
@@ -39,12 +40,12 @@ class Switchboard {
   // Shared, because a socket must not outlive it.
   const std::shared_ptr<asio::io_context>& context() const { return context_; }
 
-  // Without a `timeout`, it waits for as long as the connection stays open.
-  void call(const Address& address, const Purpose& purpose, std::optional<Seconds> timeout,
-            OnCalled done);
+  // It waits for as long as the connection stays open.
+  void call(const Address& address, const Purpose& purpose, OnCalled done);
   void call_with_tls(const Address& address, Seconds timeout, OnSecured done);
-  // Without `on_secured`, callers that speak TLS are refused.
-  void answer(Descriptor listener, OnAnswered on_answered, OnSecured on_secured = {});
+  // Callers that are refused are not reported.
+  void answer(Descriptor listener, const OnAnswered& on_answered);
+  void answer_with_tls(Descriptor listener, const OnSecured& on_secured);
 
   // Ends all calls silently, runs `cancel_io` on the thread, and waits for the thread to finish.
   void stop(const std::function<void()>& cancel_io);
@@ -53,7 +54,9 @@ class Switchboard {
   class Greeting;
   struct Listener;
   using Greetings = std::list<std::shared_ptr<Greeting>>;
+  using Greeter = std::function<std::shared_ptr<Greeting>(Socket)>;
 
+  void listen(Descriptor listener, Greeter greeter);
   void accept_next(Listener& listener);
 
   ClusterKey key_;

@@ -36,6 +36,7 @@ class PeerLinks::Exchange {
         switchboard_(std::move(key)),
         ticker_(*switchboard_.context()),
         passage_(*switchboard_.context()) {
+    require_cipher();
     run([&] {
       if (is_passage(port)) {
         passage_.assign(port.release());
@@ -148,11 +149,12 @@ class PeerLinks::Exchange {
   }
 
   // A caller that is in no mesh with this process may be about to join one.
-  void answer(Socket socket, const Purpose& purpose) {
+  void answer(Socket socket, const Agreement& agreed) {
+    const Purpose& purpose = agreed.purpose;
     const SeatId caller{Rank(purpose[2]), purpose[1]};
     const Lane lane = purpose[4] == 0 ? Lane::bulk : Lane::express;
     if (purpose == purpose_of(caller, rank(), lane))
-      line_to(caller, lane)->answer(std::move(socket));
+      line_to(caller, lane)->answer(std::move(socket), agreed);
   }
 
   void drop_unused_lines() {

@@ -1,7 +1,6 @@
 #include "messages/tls.hpp"
 
 #include <openssl/err.h>
-#include <openssl/hmac.h>
 #include <openssl/ssl.h>
 
 #include "base/json.hpp"
@@ -11,8 +10,14 @@ namespace {
 
 void require(bool succeeded) {
   if (succeeded) return;
-  const char* const reason = ERR_reason_error_string(ERR_peek_error());
+  const auto error = ERR_peek_error();
   ERR_clear_error();
+  if (ERR_GET_REASON(error) == SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC) throw DamagedMessage();
+  // OpenSSL's versions answer a wrong key with one or the other.
+  if (ERR_GET_REASON(error) == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER ||
+      ERR_GET_REASON(error) == SSL_R_TLSV1_ALERT_DECRYPT_ERROR)
+    throw AnotherKey();
+  const char* const reason = ERR_reason_error_string(error);
   fail<LinkError>("TLS failed: {}", reason != nullptr ? reason : "the peer ended it");
 }
 
@@ -43,10 +48,7 @@ MILLRACE_JSON(TlsKey, identity, secret)
 
 TlsKey derive_key(const ClusterKey& key, std::string identity) {
   const std::string text = "millrace tls 1 " + identity;
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> secret{};
-  require(::HMAC(::EVP_sha256(), key.secret.data(), static_cast<int>(key.secret.size()),
-                 bytes_of(text).data(), text.size(), secret.data(), nullptr) != nullptr);
-  return {std::move(identity), to_hex(secret)};
+  return {std::move(identity), to_hex(keyed_digest(bytes_of(key.secret), bytes_of(text)))};
 }
 
 struct TlsSession::State {

@@ -21,11 +21,12 @@ MILLRACE_HAS_JSON(TlsKey);
 
 TlsKey derive_key(const ClusterKey& key, std::string identity);
 
-// Whether a connection that begins with this byte speaks TLS, rather than handshake.hpp.
-inline bool is_tls_opening(std::uint8_t first_byte) { return first_byte == 0x16; }
+// Keys with other identities are handed to clients, and must not make them nodes.
+inline constexpr const char* kNodeIdentity = "node";
 
-// After any call, send what `output` holds. When a call wants more input, `feed` it what has
-// arrived. Calls throw LinkError if the peer lacks the key, or if any byte was changed on its way.
+// After any call, even one that throws, send what `output` holds. When a call wants more input,
+// `feed` it what has arrived. Calls throw LinkError if the peer lacks the key, or if any byte was
+// changed on its way.
 class TlsSession {
  public:
   static TlsSession caller(TlsKey key);

@@ -91,7 +91,7 @@ bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& 
 }
 
 void LeaderLine::connect(Coordinator& coordinator) {
-  coordinator.link = network_.connect(coordinator.address, kConnectTimeout, Network::Secrecy::tls);
+  coordinator.link = network_.connect(coordinator.address, kConnectTimeout);
   const auto if_current = [this, &coordinator,
                            link = std::weak_ptr(coordinator.link)](std::function<void()> work) {
     inbox_.post([&coordinator, link, work = std::move(work)] {

@@ -61,11 +61,9 @@ TEST_F(EchoServer, FramesSentBeforeConnectingOrClosingArriveWholeAndInOrder) {
   Network client(kKey);
   std::vector<Bytes> frames;
   for (const int size : {1, 2040, 2041, 7, 3'000'000, 9, 0}) frames.push_back(random_bytes(size));
-  for (const auto secrecy : {Network::Secrecy::plain, Network::Secrecy::tls}) {
-    const auto link = client.connect(address_, kPatience, secrecy);
-    for (const Bytes& frame : frames) link->send(frame);
-    EXPECT_EQ(run_to_close(*link).frames, frames);
-  }
+  const auto link = client.connect(address_, kPatience);
+  for (const Bytes& frame : frames) link->send(frame);
+  EXPECT_EQ(run_to_close(*link).frames, frames);
 }
 
 TEST(Network, ALongFrameThatHasArrivedIsNotPassedByALaterOne) {
@@ -85,7 +83,7 @@ TEST(Network, ALongFrameThatHasArrivedIsNotPassedByALaterOne) {
   });
   std::vector<std::shared_ptr<Link>> links;
   for (const int size : {1, 1, 0}) {
-    links.push_back(client.connect(address, kPatience, Network::Secrecy::tls));
+    links.push_back(client.connect(address, kPatience));
     links.back()->send(Bytes(size));
     while (frames < std::ssize(links)) std::this_thread::yield();
   }
@@ -100,7 +98,7 @@ TEST(Network, ALongFrameThatHasArrivedIsNotPassedByALaterOne) {
 
 TEST_F(EchoServer, OverTlsNeitherAnotherKeyNorAClientsRightMakesANode) {
   Network stranger(ClusterKey{"another key"});
-  EXPECT_THAT(run_to_close(*stranger.connect(address_, kPatience, Network::Secrecy::tls)).why,
+  EXPECT_THAT(run_to_close(*stranger.connect(address_, kPatience)).why,
               HasSubstr("cannot connect"));
   const auto echo_with = [&](const std::string& identity) {
     BlockingLink link = BlockingLink::connect(address_, derive_key(kKey, identity), kPatience);

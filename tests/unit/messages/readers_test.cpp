@@ -60,7 +60,12 @@ TEST(Handshake, NeitherAChangedBitNorAReplayGetsIn) {
   const auto answer = std::ssize(caller.input());
   Bytes said = converse(caller, answerer);
   EXPECT_TRUE(answerer.done());
-  EXPECT_EQ(answerer.purpose(), purpose);
+  EXPECT_EQ(answerer.agreement().purpose, purpose);
+  const Agreement agreed = caller.agreement();
+  EXPECT_EQ(agreed.sending, answerer.agreement().receiving);
+  EXPECT_NE(agreed.sending, agreed.receiving);
+  for (const Secret& secret : {agreed.sending, agreed.receiving})
+    EXPECT_TRUE(std::ranges::search(said, secret).empty());
 
   for (std::size_t bit = 0; bit < 8 * said.size(); ++bit) {
     caller = Handshake::caller(key, purpose);

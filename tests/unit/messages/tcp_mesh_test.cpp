@@ -1,7 +1,6 @@
 #include "messages/tcp_mesh.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -260,20 +259,18 @@ TEST(TcpMesh, AFlippedBitAnywhereBreaksItAndIsNeverDelivered) {
   }
 }
 
-// Expected to fail. A seal needs no key, so whoever alters a message on its way can mend its seal.
-TEST(TcpMesh, KnownIssueAMessageThatIsAlteredAndSealedAgainIsDelivered) {
+TEST(TcpMesh, WhoeverAltersAMessageCannotMendItsSeal) {
   DivertedPair pair;
   const std::array sent{1.0}, altered{2.0};
   const auto on_the_wire = [&](std::span<const double> values) {
-    const SealedHeader header(pair.tag.value, bytes_of(values));
+    const SealedHeader header{.seal = {.sum = checksum(bytes_of(values), pair.tag.value)}};
     return std::string(text_of(bytes_of(std::span(&header, 1)))).append(text_of(bytes_of(values)));
   };
   const std::string one = on_the_wire(sent), other = on_the_wire(altered);
   for (Index bit = 0; bit < 8 * std::ssize(one); ++bit)
     if (((one[bit / 8] ^ other[bit / 8]) >> bit % 8 & 1) != 0) pair.wire.flip(bit);
   pair.sender->send(Rank(1), pair.tag, pair.sender->copy_of(sent));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(pair.receiver->receive(Rank(0), pair.tag), MeshBroken),
-                          "throws nothing");
+  EXPECT_THROW(pair.receiver->receive(Rank(0), pair.tag), MeshBroken);
 }
 
 TEST(TcpMesh, APeerThatNeverStartsOrFallsSilentIsTheSuspect) {
