@@ -100,6 +100,7 @@ void Observers::observe(const Flow& flow) {
   // Judged as each window opens, and not at saves, so that the last step is always the same.
   state_->ends_job = state_->settings.time.until_converged &&
                      state_->sampler.windows().count() != windows &&
+                     !drive_changes_within(state_->settings, flow.time, INFINITY) &&
                      state_->convergence().converged;
   state_->recorder_watch.change([&] {
     if (std::exchange(state_->records_given, false)) state_->recorder.clear();

@@ -41,7 +41,7 @@ class Observers {
   bool needs_save() const;
 
   // True, on every rank alike, at each step where the averages are found to meet the case's
-  // `until_converged`.
+  // `until_converged`, once its drive has made its last change.
   bool end_job() const;
 
   // Finishes the sums in flight, which changes no later bit. Valid until the next `observe`, which

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/json.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline cases {
@@ -172,7 +173,9 @@ MILLRACE_JSON(Conversion, factor, mean_matrix, walls_before, uniform, sliding, t
               stokes_layers, shift, stored_as)
 
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child) {
-  Conversion conversion = child.initial.scale ? Conversion{} : between_drives(parent, time, child);
+  Conversion conversion = child.initial.scale
+                              ? Conversion{}
+                              : between_drives(steady_at(parent, time), time, steady_at(child, 0));
   meet_walls_phase(parent, time, first_x, child, conversion);
   return conversion;
 }
@@ -218,6 +221,7 @@ bool phase_depends_on_time(const Case& parent, const Case& child) {
 }
 
 bool factor_depends_on_time(const Case& parent, const Case& child) {
+  if (drive_changes_within(parent, 0, INFINITY) && !child.initial.scale) return true;
   const bool goes_by_convection = !child.initial.scale &&
                                   drive_of(parent, child).strongest() == InPlane{} &&
                                   drive_of(child, parent).strongest() == InPlane{};

@@ -14,11 +14,14 @@ namespace {
 
 constexpr std::size_t kMostPairs = 1000;
 
-// A number, or pairs of a `place` and a value.
-Polyline polyline(const Entry& entry, std::string_view place, const AllowedRange& places) {
-  const std::string pairs = fmt::format("pairs of {} and value, such as [[{}, 1.0], [{}, 2.0]]",
-                                        place, places.low, places.low + 1);
-  if (!entry.is_list()) return entry.number({kFinite.low, kFinite.high, "a number, or " + pairs});
+constexpr AllowedRange kTimes{0, kLargestNumber, "given at times of 0 or more"};
+
+// The automatic frame may lie outside the flow's speeds by this many times their greatest spread.
+constexpr double kFarthestFrame = 2;
+
+// `pairs` describes them to the user, and `value_of` reads the second of each.
+Polyline through_pairs(const Entry& entry, std::string_view place, const AllowedRange& places,
+                       const std::string& pairs, const auto& value_of) {
   std::vector<Polyline::Point> points;
   for (const Entry& pair : entry.list(kMostPairs)) {
     const auto parts = pair.tuple(2, "each of its " + pairs);
@@ -26,14 +29,54 @@ Polyline polyline(const Entry& entry, std::string_view place, const AllowedRange
     if (!points.empty() && at <= points.back()[0])
       pair.reject(
           fmt::format("must rise in {}, but {} is followed by {}", place, points.back()[0], at));
-    points.push_back({at, parts[1].number(kFinite)});
+    points.push_back({at, value_of(parts[1])});
   }
   if (points.empty()) entry.reject("is empty; give a number, or " + pairs);
   return Polyline::through(std::move(points));
 }
 
-Polyline in_time(const Entry& entry) {
-  return polyline(entry, "time", {0, kLargestNumber, "given at times of 0 or more"});
+// A number, or pairs of a `place` and a value.
+Polyline polyline(const Entry& entry, std::string_view place, const AllowedRange& places) {
+  const std::string pairs = fmt::format("pairs of {} and value, such as [[{}, 1.0], [{}, 2.0]]",
+                                        place, places.low, places.low + 1);
+  if (!entry.is_list()) return entry.number({kFinite.low, kFinite.high, "a number, or " + pairs});
+  return through_pairs(entry, place, places, pairs,
+                       [](const Entry& value) { return value.number(kFinite); });
+}
+
+Polyline in_time(const Entry& entry) { return polyline(entry, "time", kTimes); }
+
+// Pairs of a time and [u, w]; or else [u, w], each of which is a number or pairs.
+VelocityInTime velocity_in_time(const Entry& entry) {
+  const std::string pairs =
+      "pairs of time and velocity, such as [[0, [1.0, 0.0]], [1, [2.0, 0.0]]]";
+  const std::string example = "[1.0, 0.0], for u and w";
+  const auto first_of = [](const std::optional<Entry>& list) -> std::optional<Entry> {
+    if (!list || !list->is_list() || list->list(kMostPairs).empty()) return std::nullopt;
+    return list->list(kMostPairs).front();
+  };
+  const std::optional<Entry> time = first_of(first_of(entry));
+  const auto line = [&](std::size_t axis) {
+    if (!time || time->is_list()) return in_time(entry.tuple(2, example + ", or " + pairs)[axis]);
+    return through_pairs(entry, "time", kTimes, pairs, [&](const Entry& value) {
+      return value.tuple(2, example)[axis].number(kFinite);
+    });
+  };
+  return {line(0), line(1)};
+}
+
+// Returns its value at time 0.
+double read_drive(const Entry& entry, Case& c) {
+  const Polyline line = in_time(entry);
+  if (line.varies()) c.own.edit<Drives>().along_x = line;
+  return line.at(0);
+}
+
+void read_pulsation(const Entry& entry, Case& c) {
+  const Section section(entry, case_schema());
+  const Pulsation pulsation{section.require({{"amplitude"}, "0.5"}).number(kFinite),
+                            section.require({{"period"}, "8.0"}).number(kPositive)};
+  c.own.edit<Drives>().pulsation = pulsation;
 }
 
 // It names a dataset beside the velocity's, and columns of the diagnostics.
@@ -80,6 +123,8 @@ void read_re_tau(const Entry& entry, Case& c) {
 }
 
 void read_frame(const Entry& entry, Case& c) {
+  if (entry.is_list())
+    entry.reject("cannot change in time; give one number, or \"auto\" to suit the whole drive");
   if (!entry.is("auto"))
     c.flow.frame_velocity = entry.number({kFinite.low, kFinite.high, "\"auto\" or a number"});
 }
@@ -97,6 +142,38 @@ void require_viscosity_where_walls_act(const Section& section, const Case& c) {
           fmt::format("bottom_value, top_value, bottom_flux or top_flux of \"{}\"", scalar.name));
 }
 
+// The frame has one speed. It suits the strongest flow, as far as it can while it stays between the
+// walls' speeds and the bulk's at all times, where it is never less accurate than a grid at rest.
+double frame_for_extremes(const Section& section, const std::vector<Case>& extremes) {
+  double low = -INFINITY, high = INFINITY;
+  for (const Case& steady : extremes) {
+    const double walls = mean_wall_velocity(steady)[0], sliding = sliding_velocity(steady)[0];
+    const auto [least, most] =
+        std::minmax({walls - sliding, walls + sliding, steady.flow.expected_bulk_velocity});
+    low = std::max(low, least);
+    high = std::min(high, most);
+  }
+  const auto spread_of = [](const Case& steady) { return std::abs(stirring_speed(steady)); };
+  const Case& strongest = *std::ranges::max_element(extremes, {}, spread_of);
+  if (low <= high) return std::clamp(automatic_frame(strongest), low, high);
+  if (const double spread = spread_of(strongest);
+      spread > 0 && (low - high) / 2 > kFarthestFrame * spread)
+    section.reject(fmt::format(
+        "has a drive that the grid cannot follow: the grid moves at one speed, but the walls "
+        "take the whole flow from {:.3g} to {:.3g}, and its speed past them is only {:.3g}. Give "
+        "the flow as the walls see it, or set frame_velocity to accept the grid's errors",
+        high, low, spread));
+  return (low + high) / 2;
+}
+
+void expect_extremes(const std::vector<Case>& extremes, Drives& drives) {
+  for (const Case& steady : extremes) {
+    drives.greatest_speed = std::max(drives.greatest_speed, usual_speed(steady));
+    drives.greatest_friction =
+        std::max(drives.greatest_friction, steady.flow.expected_friction_velocity);
+  }
+}
+
 void complete_flow(const Section& section, Case& c) {
   FlowSettings& flow = c.flow;
   if (!flow.bulk_velocity && !flow.pressure_gradient) {
@@ -107,8 +184,11 @@ void complete_flow(const Section& section, Case& c) {
   }
   require_viscosity_where_walls_act(section, c);
   expect_velocities(c);
+  const std::vector<Case> extremes = Drives::acts(c) ? extremes_of(c) : std::vector<Case>();
+  if (!extremes.empty()) expect_extremes(extremes, c.own.edit<Drives>());
   if (const auto frame = section.find("frame_velocity"); !frame || frame->is("auto"))
-    flow.frame_velocity = automatic_frame(c);
+    flow.frame_velocity =
+        extremes.empty() ? automatic_frame(c) : frame_for_extremes(section, extremes);
 }
 
 }  // namespace
@@ -119,9 +199,10 @@ double number_or(const Section& section, std::string_view key, const AllowedRang
   return entry ? entry->number(interval) : otherwise;
 }
 
-InPlane in_plane(const Entry& entry) {
-  const auto parts = entry.tuple(2, "[1.0, 0.0], for u and w");
-  return {parts[0].number(kFinite), parts[1].number(kFinite)};
+InPlane read_velocity(const Entry& entry, std::optional<VelocityInTime>& lines) {
+  const VelocityInTime given = velocity_in_time(entry);
+  if (given[0].varies() || given[1].varies()) lines = given;
+  return {given[0].at(0), given[1].at(0)};
 }
 
 double thickness(const Entry& entry, const Case& c) {
@@ -148,6 +229,8 @@ Key scalars_key() {
 }
 
 KeyTable flow_table() {
+  const Effect unturned{[](const Case& c) { return !c.flow.geostrophic_wind; },
+                        "on a flow rate or a pressure gradient, in place of geostrophic_wind"};
   return {
       .name = "flow",
       .required = true,
@@ -157,15 +240,28 @@ KeyTable flow_table() {
       .keys =
           {
               {"viscosity", PLAIN(flow.viscosity, number(kNotNegative))},
-              {"bulk_velocity", PLAIN(flow.bulk_velocity, number(kFinite))},
-              {"pressure_gradient", PLAIN(flow.pressure_gradient, number(kFinite))},
+              {"bulk_velocity",
+               {SETTING(flow.bulk_velocity), DRIVE_SETTING(flow, along_x)},
+               [](const Entry& entry, Case& c) { c.flow.bulk_velocity = read_drive(entry, c); }},
+              {"pressure_gradient",
+               {SETTING(flow.pressure_gradient), DRIVE_SETTING(flow, along_x)},
+               [](const Entry& entry, Case& c) {
+                 c.flow.pressure_gradient = read_drive(entry, c);
+               }},
               {"re_bulk", {SETTING(flow.viscosity), SETTING(flow.bulk_velocity)}, read_re_bulk},
               {"re_tau", {SETTING(flow.viscosity), SETTING(flow.pressure_gradient)}, read_re_tau},
               terms::Rotation::rotation_key(),
               terms::Rotation::wind_key(),
+              {"pulsation",
+               {DRIVE_SETTING(flow, pulsation)},
+               read_pulsation,
+               kFixed,
+               unturned,
+               {"amplitude", "period"}},
               {"frame_velocity", {SETTING(flow.frame_velocity)}, read_frame},
           },
-      .derived = {SETTING(flow.expected_bulk_velocity), SETTING(flow.expected_friction_velocity)},
+      .derived = {SETTING(flow.expected_bulk_velocity), SETTING(flow.expected_friction_velocity),
+                  DRIVE_SETTING(flow, greatest_speed), DRIVE_SETTING(flow, greatest_friction)},
       .complete = complete_flow};
 }
 

@@ -21,6 +21,8 @@ struct Setting {
   std::string_view path;
   Json (*get)(const Case&);
   void (*set)(Case&, const Json&);
+  // As KeyTable::since_version, for one setting that is stored only where it is not the default.
+  std::optional<Index> since_version;
 };
 
 #define MILLRACE_SETTING(member)                                                        \

@@ -1,6 +1,7 @@
 // What the files that hold the table of keys share.
 #pragma once
 
+#include "case/drives.hpp"
 #include "case/key.hpp"
 
 #define SETTING MILLRACE_SETTING
@@ -27,9 +28,24 @@ inline constexpr AllowedRange kPositive{kSmallestNumber, kLargestNumber, "a posi
 inline constexpr AllowedRange kNotNegative{0, kLargestNumber, "a number that is 0 or more"};
 inline constexpr AllowedRange kFinite{-kLargestNumber, kLargestNumber, "a finite number"};
 
+// The version of a stored case that has a key which is new in 0.4.0.
+inline constexpr Index kVersionOfThingsInFlow = 4;
+
+inline Setting since(Index version, Setting setting) {
+  setting.since_version = version;
+  return setting;
+}
+
 double number_or(const Section& section, std::string_view key, const AllowedRange& interval,
                  double otherwise);
-InPlane in_plane(const Entry& entry);
+// Reads a velocity along the walls, and returns its value at time 0. `lines` is set if it changes.
+InPlane read_velocity(const Entry& entry, std::optional<VelocityInTime>& lines);
+// For a key that may set a member of Drives.
+#define DRIVE_SETTING(table, member)   \
+  since(kVersionOfThingsInFlow, [] {   \
+    using Settings = Drives;           \
+    return OWN_SETTING(table, member); \
+  }())
 // Of a layer between the walls.
 double thickness(const Entry& entry, const Case& c);
 

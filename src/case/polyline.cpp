@@ -28,6 +28,19 @@ Polyline Polyline::within(double from, double to) const {
   return through(std::move(points));
 }
 
+double Polyline::mean(double from, double to) const {
+  double sum = 0;
+  Point last{from, at(from)};
+  const auto go_to = [&](Point next) {
+    sum += (next[0] - last[0]) / (to - from) * (next[1] + last[1]) / 2;
+    last = next;
+  };
+  for (const Point& point : points_)
+    if (from < point[0] && point[0] < to) go_to(point);
+  go_to({to, at(to)});
+  return sum;
+}
+
 double Polyline::greatest(double factor) const {
   double most = factor * points_.at(0)[1];
   for (const Point& point : points_) most = std::max(most, factor * point[1]);

@@ -21,6 +21,8 @@ class Polyline {
   double at(double place) const;
   // The same from one place to another, and level outside them.
   Polyline within(double from, double to) const;
+  // Between two places, of which `to` is the higher.
+  double mean(double from, double to) const;
   // The greatest of `factor` times a value.
   double greatest(double factor = 1) const;
   double least() const { return -greatest(-1); }

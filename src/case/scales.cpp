@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/portable_math.hpp"
+#include "case/drives.hpp"
 #include "case/friction.hpp"
 #include "case/terms/traits.hpp"
 
@@ -67,7 +68,9 @@ double thinnest_cell(const Grid& grid) {
 
 bool has_moving_walls(const Case& settings) {
   const WallSettings& walls = settings.walls;
-  return walls.bottom_velocity != InPlane{} || walls.top_velocity != InPlane{} || walls.oscillation;
+  const auto& [bottom, top] = drives_of(settings).walls;
+  return walls.bottom_velocity != InPlane{} || walls.top_velocity != InPlane{} ||
+         walls.oscillation || bottom || top;
 }
 
 bool is_buoyant(const Case& settings) {
@@ -129,6 +132,8 @@ double span_of_given_values(const ScalarSettings& scalar) {
 
 double wall_change_rate(const Case& settings, double time) {
   double rate = 0;
+  drives_of(settings).for_each_line(
+      [&](const Polyline& line) { rate = std::max(rate, change_rate(line, time)); });
   for (const ScalarSettings& scalar : settings.scalars)
     for (const std::size_t side : {0, 1}) {
       const auto& value = scalar.values[side];
@@ -180,7 +185,7 @@ double stirring_speed(const Case& settings) {
 
 double usual_speed(const Case& settings) {
   const WallSettings& walls = settings.walls;
-  return std::max({std::abs(stirring_speed(settings)),
+  return std::max({std::abs(stirring_speed(settings)), drives_of(settings).greatest_speed,
                    std::abs(settings.flow.expected_bulk_velocity), norm(walls.bottom_velocity),
                    norm(walls.top_velocity),
                    std::abs(walls.oscillation.value_or(Oscillation{}).amplitude)});

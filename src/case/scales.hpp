@@ -29,7 +29,8 @@ double rotation_rate(const Case& settings);
 // Of the walls' oscillation, as the cells of the computing frame see it.
 double wave_frequency_in_frame(const Case& settings);
 
-// The mean steady velocity of the no-slip walls, and half of the upper one's less the lower one's.
+// At time 0: the mean velocity with which the no-slip walls slide, and half of the upper one's less
+// the lower one's.
 InPlane mean_wall_velocity(const Case& settings);
 InPlane sliding_velocity(const Case& settings);
 // What drives the flow, as seen from the walls: the wind, or else the bulk velocity.
@@ -39,8 +40,8 @@ double unturned_speed(const Case& settings);
 
 // From the least to the greatest of a scalar's values on the walls and in its initial profile.
 double span_of_given_values(const ScalarSettings& scalar);
-// One over the longest step from `time` in which no wall's value or flux crosses more than a small
-// part of its range.
+// One over the longest step from `time` in which no drive, and no wall's value or flux, crosses
+// more than a small part of its range.
 double wall_change_rate(const Case& settings, double time);
 // A guess at how far a scalar's values will spread, from those, its fluxes, its source and its
 // noise.
@@ -59,7 +60,7 @@ double stirring_speed(const Case& settings);
 // The size of the velocities in the walls' frame. It is 0 only if nothing moves the fluid.
 double usual_speed(const Case& settings);
 
-// Sets flow.expected_bulk_velocity and flow.expected_friction_velocity.
+// Sets flow.expected_bulk_velocity and flow.expected_friction_velocity, for the drives of time 0.
 void expect_velocities(Case& settings);
 double automatic_frame(const Case& settings);
 

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "base/json.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "grid/resampling.hpp"
 #include "grid/start_grid.hpp"
@@ -101,7 +102,7 @@ StartReport report_on_branch(const Conversion& conversion, const Case& parent, c
                              std::optional<double> bulk_velocity) {
   StartReport report = report_on(conversion, parent.grid, child);
   if (!is_held_to_flow_rate(child)) return report;
-  if (!bulk_velocity) bulk_velocity = parent.flow.bulk_velocity;
+  if (!bulk_velocity && !Drives::acts(parent)) bulk_velocity = parent.flow.bulk_velocity;
   if (const auto [of_u, of_w] = conversion.mean_matrix[0]; bulk_velocity && of_w == 0) {
     const double bulk = (conversion.factor + of_u) * (*bulk_velocity - conversion.walls_before[0]);
     return report_on(within_flow_rate(conversion, bulk, parent.grid, child), parent.grid, child);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/portable_math.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/terms/traits.hpp"
 
@@ -92,13 +93,12 @@ double largest_diffusivity(const Case& settings) {
 }
 
 double longest_step(const Case& settings, double scale) {
-  const FlowSettings& flow = settings.flow;
   const double dx = settings.grid.dx();
   const double dz = settings.grid.dz();
   const double reach = scale * kCflOfLongest;
   const terms::Limits limits = terms::limits_of(settings);
   // From rest, the force may add only a tenth of the CFL number in a step, and little drag.
-  const double force = std::abs(flow.pressure_gradient.value_or(0));
+  const double force = strongest_gradient(settings);
   const double gain = std::sqrt(std::max(force / (0.1 * (reach * dx)), 4 * force * limits.drag));
   const double viscous = 4 * largest_diffusivity(settings) * (1 / (dx * dx) + 1 / (dz * dz)) /
                          (kExplicitInPlane * std::min(scale, 1.0));

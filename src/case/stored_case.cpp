@@ -78,6 +78,9 @@ Index newest_version() {
   Index version = kCaseVersion;
   for (const KeyTable& table : case_tables())
     version = std::max(version, table.since_version.value_or(0));
+  for_each_setting([&](const Json::json_pointer& /*place*/, const Setting& setting) {
+    version = std::max(version, setting.since_version.value_or(0));
+  });
   return version;
 }
 
@@ -94,21 +97,26 @@ MILLRACE_JSON(PlaneSettings, normal, position, every_steps, every_time, start_ti
 
 void to_json(Json& json, const Case& value) {
   json = Json::object();
+  Index of_settings = 0;
   for_each_setting([&](const Json::json_pointer& place, const Setting& setting) {
-    json[place] = setting.get(value);
+    Json own = setting.get(value);
+    if (setting.since_version && own == setting.get(Case{})) return;
+    json[place] = std::move(own);
+    of_settings = std::max(of_settings, setting.since_version.value_or(0));
   });
   const bool is_mixed = value.solver.precision == Precision::mixed;
   json["version"] = is_mixed ? kCaseVersion : 2;
   if (!is_mixed) json["solver"].erase("precision");
   drop_unused_start_keys(json["initial"]);
   if (keep_only_used_additions(json, value)) json["version"] = kCaseVersion;
-  json["version"] = std::max(keep_only_used_tables(json, value), version_of(json));
+  json["version"] = std::max({keep_only_used_tables(json, value), of_settings, version_of(json)});
 }
 
 void from_json(const Json& json, Case& value) {
-  if (version_of(json) > newest_version())
+  static const Index kNewest = newest_version();
+  if (version_of(json) > kNewest)
     fail("a case has version {}, and this millrace reads only {}: use a newer one",
-         version_of(json), newest_version());
+         version_of(json), kNewest);
   for_each_setting([&](const Json::json_pointer& place, const Setting& setting) {
     if (json.contains(place)) setting.set(value, json[place]);
   });

@@ -23,8 +23,8 @@ constexpr int kIterations = 100;
 Profile solve_linear(const Case& settings, const std::vector<double>& damping, double force) {
   const Grid& grid = settings.grid;
   const double nu = settings.flow.viscosity;
-  const Horizontal canopy = terms::Canopy(settings).velocity();
-  const double across = terms::Rotation::uniform_part(settings.flow)[kW];
+  const Horizontal canopy = terms::Canopy(settings).velocity(0);
+  const double across = terms::Rotation::uniform_part(settings, 0)[kW];
   const Walls walls = walls_of(settings);
   Profile z(grid.ny());
   Profile back(grid.ny());
@@ -72,8 +72,8 @@ std::vector<InPlane> laminar_profile(const Case& settings) {
   Profile z = solve_driven(settings, damping);
   for (int iteration = 0; iteration < kIterations && settings.canopy.drag != 0; ++iteration) {
     for (Index j = 0; j < settings.grid.ny(); ++j) {
-      const double u = z[j].real() - canopy.velocity().u;
-      const double w = z[j].imag() - canopy.velocity().w;
+      const double u = z[j].real() - canopy.velocity(0).u;
+      const double w = z[j].imag() - canopy.velocity(0).w;
       damping[j] = (damping[j] + canopy.drag(kU, j) * std::sqrt(u * u + w * w)) / 2;
     }
     z = solve_driven(settings, damping);

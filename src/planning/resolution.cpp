@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/json.hpp"
+#include "case/drives.hpp"
 #include "planning/planner.hpp"
 
 namespace millrace::inline planning {
@@ -22,7 +23,7 @@ double widest_cell(const FlowSettings& flow) {
 Resolution resolution_of(const Case& settings) {
   if (settings.flow.viscosity == 0) return {};
   const Grid& grid = settings.grid;
-  const double re_tau = settings.flow.expected_friction_velocity / settings.flow.viscosity;
+  const double re_tau = greatest_friction_velocity(settings) / settings.flow.viscosity;
   double largest = 0;
   for (Index j = 0; j < grid.ny(); ++j) largest = std::max(largest, grid.dy(j));
   return {

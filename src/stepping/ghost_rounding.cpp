@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/dispatch.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
 #include "case/terms/traits.hpp"
@@ -49,7 +50,7 @@ bool needs_every_bit(const Case& settings) {
 int bits_in_float(const Case& settings, const Layout& layout) {
   const FlowSettings& flow = settings.flow;
   const auto low = std::ranges::count_if(kReynoldsNumbers, [&](int re_tau) {
-    return flow.expected_friction_velocity <= re_tau * flow.viscosity;
+    return greatest_friction_velocity(settings) <= re_tau * flow.viscosity;
   });
   const auto narrow = [](Index cells, Index blocks) {
     return blocks > 1 && cells < blocks * kNarrowBlock;

@@ -89,14 +89,15 @@ Row History::record_measures(const Measures& measures, const Case& settings, con
   const double viscosity = settings.flow.viscosity;
   const double gain =
       dt > 0 ? static_cast<double>(measures.kinetic_energy - kinetic_energy - energy_rest) / dt : 0;
-  const double power = mean_force * (measures.bulk_velocity + bulk_velocity) / 2;
+  const double drive = mean_force + mean_added_force(settings, time - dt, time);
+  const double power = drive * (measures.bulk_velocity + bulk_velocity) / 2;
   const double new_loss = measures.dissipation - measures.work.of_walls - measures.work.of_forces;
   Row row{step,
           time,
           dt,
           dt * peaks.speed,
           measures.bulk_velocity,
-          mean_force,
+          drive,
           measures.wall_stress,
           viscosity > 0 ? std::sqrt(std::abs(measures.wall_stress)) / viscosity : 0,
           measures.turbulent_energy,

@@ -21,7 +21,7 @@ struct History {
   double dt = 0;  // of the last step, and of the one before; 0 before the start
   double dt_before = 0;
   double next_dt = 0;
-  // The -dp/dx that go with p and p_before.
+  // The -dp/dx that go with p and p_before. All three leave out the drives' added force.
   double force = 0;
   double force_before = 0;
   double mean_force = 0;  // over the last step

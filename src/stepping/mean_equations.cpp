@@ -18,7 +18,7 @@ MeanEquations::MeanEquations(const Case& settings)
       conditions_(settings) {}
 
 // The unknown is the change, so that a steady mean stays as it is to the last bit or two.
-void MeanEquations::advance(const StageWeights& weights, const terms::Planes& forces,
+void MeanEquations::advance(const StageWeights& weights, const terms::Planes& forces, double time,
                             const WallConditions& at_end, Index field, const StageMeans& means,
                             MeanFlow& next) const {
   const StageTask& task = weights.task;
@@ -33,11 +33,12 @@ void MeanEquations::advance(const StageWeights& weights, const terms::Planes& fo
     change[wall.beyond] = ghosts[side].of(mean[wall.inside]) - mean[wall.beyond];
   }
 
+  const double drive =
+      field == kU ? task.force + added_force(settings_, time, task.dt, task.stage.node) : 0;
   for (Index j = 0; j < ny; ++j) {
     const MomentumWeights::AtHeight& w = weights.momentum[j].centre;
     const BandRow& band = weights.implicit[j][kU].band;
-    const double force =
-        (field == kU ? task.force : 0) + forces.on_mean(static_cast<int>(field), j);
+    const double force = drive + forces.on_mean(static_cast<int>(field), j);
     const Sides all{w.linear[kV].behind + band.lower, w.linear[kV].ahead + band.upper};
     const double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, origin, mean, j) +
                      exchange(w.older, origin, before, j) + task.stage.rate * task.dt * force;

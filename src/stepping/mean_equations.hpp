@@ -15,10 +15,12 @@ class MeanEquations {
   explicit MeanEquations(const Case& settings);
 
   // One stage of one field, with its ghosts. `weights` are that field's, and `forces` those of
-  // `means.now`. `next` is that of `means`.
-  void advance(const StageWeights& weights, const terms::Planes& forces,
+  // `means.now`. `next` is that of `means`. The step began at `time`.
+  void advance(const StageWeights& weights, const terms::Planes& forces, double time,
                const WallConditions& at_end, Index field, const StageMeans& means,
                MeanFlow& next) const;
+  // Only under a flow rate.
+  double bulk_velocity(double time) const { return bulk_velocity_at(settings_, time); }
   void fill_ghosts(MeanFlow& means, double time);
   // The pressure that balances their forces on v. The stages leave out both.
   void find_hydrostatic(const MeanFlow& means, double time, MeanProfile& pressure) const;

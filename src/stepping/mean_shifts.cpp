@@ -20,7 +20,9 @@ double restore_momentum(const SweepTables& tables, const SweepTotals& totals, do
       means[c][j] -= weight[j] * drift_time * totals.drift[j].of(c);
   if (!tables.flow.bulk_velocity) return 0;
 
-  const double bulk = *tables.flow.bulk_velocity - tables.flow.frame_velocity;
+  const SweepPlan& plan = tables.plan;
+  const double time = plan.stages.empty() ? plan.time : plan.stages.back().end_time;
+  const double bulk = tables.equations.bulk_velocity(time) - tables.flow.frame_velocity;
   double shortfall = 0;
   for (Index j = 0; j < grid.ny(); ++j) shortfall += grid.dy(j) * (bulk - means[kU][j]);
   const double added = shortfall / weighted_height(grid, weight);

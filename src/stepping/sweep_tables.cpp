@@ -71,7 +71,8 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
     const StageMeans of_stage{origins, stage > 0 ? means[stage - 1] : older_, means[stage],
                               means[stage + 1]};
     const auto advance = [&](StageWeights& own, Index field) {
-      equations.advance(own, forces[stage], walls[stage], field, of_stage, means[stage + 1]);
+      equations.advance(own, forces[stage], plan.time, walls[stage], field, of_stage,
+                        means[stage + 1]);
       own.carry_profile(of_stage, field);
     };
     advance(weights[stage], kU);

@@ -235,7 +235,8 @@ void Totals::finish_planes(const SweepTables& tables) {
         std::max(peaks.broad_lag, speed_of(tables.mean_of_lag(j), spacing) + above_mean);
     stirring_ = std::max(stirring_, above_mean);
     all_speeds += speed_of(means.at(j), spacing) + surplus;
-    terms::Survey survey{j, stream, 4 * deviation * std::max(grid.dx(), grid.dz())};
+    terms::Survey survey{j, stream, 4 * deviation * std::max(grid.dx(), grid.dz()),
+                         tables.plan.time};
     for (std::size_t n = 0; n < totals_.scalars.size(); ++n) {
       const double* own = sums + kPlaneSums + kScalarSums * n;
       const double level = share * own[kSum];

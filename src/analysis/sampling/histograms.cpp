@@ -8,13 +8,13 @@
 namespace millrace::inline analysis {
 
 Histograms::Histograms(const Case& settings, ThreadPool& threads)
-    : grid_(settings.grid), threads_(threads), wave_(settings, {0, grid_.nx}) {
+    : settings_(settings), grid_(settings.grid), threads_(threads), wave_(settings, {0, grid_.nx}) {
   for (const Index j : spectra_planes(settings))
     for (const Variable variable : {Variable::u, Variable::v, Variable::w})
       histograms_.push_back({Statistic::velocity_pdfs, j, index_of(variable), variable,
                              variable == Variable::v ? std::max<Index>(j, 1) : j});
   for (const FrictionWall& wall : friction_walls(settings)) {
-    const double scale = wall.per_slip / (kWallShearPdfReach * wall_shear_scale(settings.flow));
+    const double scale = wall.per_slip / (kWallShearPdfReach * wall_shear_scale(settings));
     histograms_.push_back({Statistic::wall_shear_pdfs, wall.cell, 0, Variable::u, wall.cell,
                            wall.u - settings.flow.frame_velocity, scale});
     const bool has_wave = settings.walls.oscillation.has_value();
@@ -31,6 +31,10 @@ void Histograms::read(const Flow& flow) {
     histogram.values.resize(plane.size());
     const View values = View::packed(histogram.values.data(), plane);
     copy_overlap(field_of(flow, histogram.variable), values);
+    if (histogram.statistic == Statistic::velocity_pdfs) return;
+    const auto [u, w] = wall_velocity_at(settings_, histogram.plane == 0 ? 0 : 1, flow.time);
+    if (drives_of(settings_).walls.at(histogram.plane == 0 ? 0 : 1))
+      histogram.origin = histogram.variable == Variable::u ? u - settings_.flow.frame_velocity : w;
     if (histogram.statistic != Statistic::wall_wave_pdfs) return;
     for (Index k = plane.z.begin; k < plane.z.end; ++k)
       for (Index i = plane.x.begin; i < plane.x.end; ++i)

@@ -36,6 +36,7 @@ class Histograms {
     std::array<double, kPdfBins> shares{};
   };
 
+  const Case& settings_;
   const Grid& grid_;
   ThreadPool& threads_;
   WallWave wave_;

@@ -116,9 +116,9 @@ void add_densities(std::span<const double> rows, std::string_view letters, doubl
 void add_wall_shear_densities(const Averages& averages, const Case& settings,
                               std::vector<Quantity>& quantities) {
   const auto add = [&](Statistic statistic, std::string_view letters) {
-    add_densities(
-        averages(statistic), letters, kWallShearPdfReach * wall_shear_scale(settings.flow),
-        {"pdfs/wall_shear/", {-2, 0}, {}, {Abscissa::wall_y, Abscissa::stress}}, quantities);
+    add_densities(averages(statistic), letters, kWallShearPdfReach * wall_shear_scale(settings),
+                  {"pdfs/wall_shear/", {-2, 0}, {}, {Abscissa::wall_y, Abscissa::stress}},
+                  quantities);
   };
   if (averages(Statistic::wall_shear_pdfs).empty()) return;
   add(Statistic::wall_shear_pdfs, "xz");

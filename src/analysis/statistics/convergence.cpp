@@ -57,8 +57,8 @@ bool asks_for_laminar_flow(const Case& settings) {
 }
 
 // Whether the mean friction must balance the case's pressure gradient, and so is no result.
-bool has_known_friction(const Case& settings) {
-  return settings.flow.pressure_gradient.value_or(0) != 0 && !has_skewed_stress(settings);
+bool has_known_friction(const Case& settings, double time) {
+  return pressure_gradient_at(steady_at(settings, time), 0) != 0 && !has_skewed_stress(settings);
 }
 
 class Judge {
@@ -265,7 +265,7 @@ class Judge {
         estimates[batch] = estimate(kept_.part(batch, count));
       return jackknife_error(estimates) / std::abs(estimate(Range{}));
     };
-    const bool tests_bulk = sheared_ && has_known_friction(settings_);
+    const bool tests_bulk = sheared_ && has_known_friction(settings_, found_.total.last_time);
     const auto tested = [&](Range left_out) {
       return tests_bulk ? bulk(left_out) : friction(left_out);
     };
@@ -294,8 +294,9 @@ class Judge {
     }
     sum_(values_of(std::span(means)));
     if (!sheared_ || !has_something_to_judge()) return std::nullopt;
-    const std::vector<double> x = shear_stresses(means, settings_, 0).total,
-                              z = shear_stresses(means, settings_, 1).total;
+    const Case averaged = with_walls_shifted(settings_, found_.total.mean_wall_shifts());
+    const std::vector<double> x = shear_stresses(means, averaged, 0).total,
+                              z = shear_stresses(means, averaged, 1).total;
     double largest = 0;
     for (Index j = 0; j <= ny; ++j) {
       const double along = (grid.y_faces[j] - grid.y_faces[0]) / height_of(grid);
@@ -325,6 +326,9 @@ class Judge {
       fault = sheared_ ? "there is no wall stress" : "nothing stirs the fluid";
     } else if (lacks_eddies) {
       fault = why_laminar();
+    } else if (drive_changes_within(settings_, found_.total.first_time, found_.total.last_time)) {
+      fault = "the drive changes within the average";
+      needed = std::max(needed, 2 * turnovers);
     } else if (windows_.are_locked_to_walls(settings_, found_.windows, 1)) {
       fault =
           "an earlier release took its samples at the same few phases of the walls' oscillation";

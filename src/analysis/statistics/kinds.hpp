@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "analysis/statistics/sample.hpp"
+#include "case/drives.hpp"
 
 namespace millrace::inline analysis {
 
@@ -79,9 +80,9 @@ std::vector<StatisticArray> arrays_of(const StatisticKind& kind, const Case& set
 inline constexpr Index kPdfBins = 240;
 inline constexpr double kVelocityPdfReach = 12;
 inline constexpr double kWallShearPdfReach = 6;
-inline double wall_shear_scale(const FlowSettings& flow) {
-  const double velocity = flow.expected_friction_velocity;
-  return velocity != 0 ? velocity * velocity : flow.viscosity;
+inline double wall_shear_scale(const Case& settings) {
+  const double velocity = greatest_friction_velocity(settings);
+  return velocity != 0 ? velocity * velocity : settings.flow.viscosity;
 }
 
 }  // namespace millrace::inline analysis

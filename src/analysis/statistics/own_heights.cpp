@@ -26,18 +26,24 @@ OwnHeights::OwnHeights(const Case& settings, const OwnSums& own)
 WindowTotals OwnHeights::totals(Index place, const Window& window) const {
   WindowTotals totals{};
   for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j)
-    add_height(j, place, window.weight, window.mean_phase(), totals);
+    add_height(j, place, window, totals);
   return totals;
 }
 
-void OwnHeights::add_height(Index j, Index window, double weight, std::optional<Phasor> phase,
+void OwnHeights::add_height(Index j, Index window, const Window& samples,
                             WindowTotals& totals) const {
+  const double weight = samples.weight;
+  const std::optional<Phasor> phase = samples.mean_phase();
+  const WallShifts shifts = samples.mean_wall_shifts();
+  const InPlane lower = shifts.front(), upper = shifts.at(friction_walls_.size() - 1);
   const double dy = settings_.grid.dy(j);
   const auto& [u, v, w, p, uv] = sums_at<MomentSample>(moments_, j, window);
   const double mean_u = u.first / weight, mean_w = w.first / weight;
   const double of_mean = mean_u * mean_u + mean_w * mean_w;
   const double steady_w = mean_w - swing_.at_height(j, phase.value_or(0));
-  const InPlane past = less({mean_u, steady_w}, mean_wall_velocity(settings_));
+  const InPlane past =
+      less({mean_u - (lower[0] + upper[0]) / 2, steady_w - (lower[1] + upper[1]) / 2},
+           mean_wall_velocity(settings_));
   totals.mean_energy += dy * dot(past, past);
   totals.flow[0] += dy * past[0];
   totals.flow[1] += dy * past[1];
@@ -50,7 +56,8 @@ void OwnHeights::add_height(Index j, Index window, double weight, std::optional<
   };
   for (std::size_t side = 0; side < friction_walls_.size(); ++side) {
     const FrictionWall& wall = friction_walls_[side];
-    if (wall.cell == j) add_stress(side, wall.stress(mean_u, steady_w));
+    const auto [shift_u, shift_w] = shifts.at(side);
+    if (wall.cell == j) add_stress(side, wall.stress(mean_u - shift_u, steady_w - shift_w));
     if (!phase)
       add_stress(side, {0, -wall.per_slip *
                                swing_.at_height(wall.cell, swing_.part_of_lost_phase(j, mean_w))});

@@ -30,8 +30,7 @@ class OwnHeights {
                     std::span<MeanMomentum> means) const;
 
  private:
-  void add_height(Index j, Index window, double weight, std::optional<Phasor> phase,
-                  WindowTotals& totals) const;
+  void add_height(Index j, Index window, const Window& samples, WindowTotals& totals) const;
 
   const Case& settings_;
   ConstView moments_, drag_, scalars_, offsets_, spanwise_flux_;

@@ -120,7 +120,8 @@ Quantity spectrum_of(std::span<const double> rows, Index spectra, Index spectrum
   return quantity;
 }
 
-std::vector<Quantity> quantities_of(const Averages& averages, const Case& settings) {
+std::vector<Quantity> quantities_of(const Averages& averages, const Case& given) {
+  const Case settings = with_walls_shifted(given, averages.wall_shifts);
   std::vector<Quantity> quantities;
   const auto add = [&](const std::string& name, Dimension dimension, const WallNormalColumn& values,
                        double mirror = 1) {

@@ -16,6 +16,8 @@ struct Averages : ByStatistic<std::vector<double>> {
   // What the walls' swing leaves in the mean of w: on the walls, and at each height.
   double swing_on_walls = 0;
   std::vector<double> swing;
+  std::array<InPlane, 2> wall_shifts{};  // as Window::mean_wall_shifts
+  bool walls_change = false;             // their velocities, between the first sample and the last
 
   // The mean of u and w without that.
   InPlane steady_velocity(Index j) const {
@@ -35,6 +37,6 @@ Quantity spectrum_of(std::span<const double> rows, Index spectra, Index spectrum
                      Abscissa heights, const Grid& grid);
 
 // From the statistics that are not bulky. Those that are not costly must have rows.
-std::vector<Quantity> quantities_of(const Averages& averages, const Case& settings);
+std::vector<Quantity> quantities_of(const Averages& averages, const Case& given);
 
 }  // namespace millrace::inline analysis

@@ -86,7 +86,7 @@ Coordinate coordinate_of(Abscissa abscissa, const Case& settings) {
     case Abscissa::stress:
       break;
   }
-  return {"stress", {2, 0}, bin_centres(kWallShearPdfReach * wall_shear_scale(settings.flow))};
+  return {"stress", {2, 0}, bin_centres(kWallShearPdfReach * wall_shear_scale(settings))};
 }
 
 const Quantity* find_quantity(const std::vector<Quantity>& quantities, std::string_view name) {

@@ -99,7 +99,9 @@ void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
 // Under a fixed gradient the whole profile wanders with the bulk velocity, too slowly for its own
 // batches to show.
 void Statistics::widen_errors_of_free_mean() {
-  const double share = convergence_.bulk_error.value(), wall = mean_wall_velocity(settings_)[0];
+  const double share = convergence_.bulk_error.value(),
+               wall =
+                   mean_wall_velocity(with_walls_shifted(settings_, total().mean_wall_shifts()))[0];
   bulk_velocity_error_ = std::max(bulk_velocity_error_, share * std::abs(bulk_velocity() - wall));
   for (Quantity& quantity : quantities_) {
     const bool is_u = quantity.name == "u_mean" || quantity.name == "folded/u_mean";
@@ -162,6 +164,8 @@ Averages Statistics::average(Range windows, Range left_out) const {
   for (Index window = windows.begin; window < windows.end; ++window)
     if (!left_out.contains(window)) joined.join(windows_[window]);
   add_swing(joined.mean_phase(), averages);
+  averages.wall_shifts = joined.mean_wall_shifts();
+  averages.walls_change = walls_change_within(settings_, joined.first_time, joined.last_time);
   return averages;
 }
 

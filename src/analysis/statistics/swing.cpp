@@ -1,6 +1,9 @@
 #include "analysis/statistics/swing.hpp"
 
+#include <numbers>
+
 #include "base/portable_math.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline analysis {
@@ -10,8 +13,14 @@ bool walls_swing(const Case& settings) {
   return wave && wave->amplitude != 0 && wave->wavenumber == 0;
 }
 
-Phasor phase_of_walls(const Case& settings, double time) {
-  const double angle = wave_frequency_in_frame(settings) * time;
+std::optional<double> period_of_cycle(const Case& settings) {
+  if (walls_swing(settings)) return settings.walls.oscillation->period;
+  if (const auto& pulsation = drives_of(settings).pulsation) return pulsation->period;
+  return std::nullopt;
+}
+
+Phasor phase_of_cycle(const Case& settings, double time) {
+  const double angle = 2 * std::numbers::pi / period_of_cycle(settings).value() * time;
   return {portable::cos(angle), portable::sin(angle)};
 }
 

@@ -15,7 +15,9 @@ using Phasor = std::complex<double>;
 
 // A wave that travels along the walls has no mean over a plane, and does not count.
 bool walls_swing(const Case& settings);
-Phasor phase_of_walls(const Case& settings, double time);
+// A case's *cycle* is the swing of its walls, or else the pulsation of its drive. It may have none.
+std::optional<double> period_of_cycle(const Case& settings);
+Phasor phase_of_cycle(const Case& settings, double time);
 
 // All its values are 0 unless the walls swing.
 class Swing {

@@ -1,6 +1,7 @@
 #include "analysis/statistics/turns.hpp"
 
 #include "base/bytes.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline analysis {
@@ -28,9 +29,9 @@ bool is_worth_waiting(const Turns::Lean& lean, Phasor phase, const Turns::Candid
   if (left == 0) return false;
   if (!now.gap) return along(lean, phase) > 0;
   const double reach =
-      std::min(static_cast<double>(left), settings.walls.oscillation->period / *now.gap);
+      std::min(static_cast<double>(left), period_of_cycle(settings).value() / *now.gap);
   const Index stride = std::max<Index>(static_cast<Index>(reach) / kPlacesForeseen, 1);
-  const Phasor turn = phase_of_walls(settings, static_cast<double>(stride) * *now.gap);
+  const Phasor turn = phase_of_cycle(settings, static_cast<double>(stride) * *now.gap);
   Phasor later = phase;
   for (Index n = 1; n <= std::min(kPlacesForeseen, left / stride); ++n)
     if (along(lean, later *= turn) < along(lean, phase)) return true;
@@ -42,7 +43,7 @@ bool is_worth_waiting(const Turns::Lean& lean, Phasor phase, const Turns::Candid
 bool Turns::picks(const Case& settings, const Candidate& now) {
   if (now.place == 0) is_waiting = true;
   if (!is_waiting) return false;
-  const Phasor phase = phase_of_walls(settings, now.time);
+  const Phasor phase = phase_of_cycle(settings, now.time);
   if (is_steered && is_worth_waiting(lean, phase, now, settings)) return false;
   Phasor weighted = now.weight;
   for (auto& [cosine, sine] : lean) {
@@ -61,7 +62,7 @@ void Turns::steer_if_leaning_beyond(double limit) {
 
 Index costly_place(const Case& settings, Index run) {
   const bool may_have_period =
-      is_buoyant(settings) || rotation_rate(settings) != 0 ||
+      is_buoyant(settings) || rotation_rate(settings) != 0 || Drives::acts(settings) ||
       std::ranges::any_of(settings.scalars, &ScalarSettings::has_unsteady_walls);
   if (run == 0 || !may_have_period) return 0;
   const Index length = costly_period(settings);

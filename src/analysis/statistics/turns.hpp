@@ -12,10 +12,10 @@ namespace millrace::inline analysis {
 // little that is new.
 inline constexpr Index kStepsBetweenCostly = 80;
 
-// The harmonics of the walls' period that samples must not follow. The turbulence has the second.
+// The harmonics of the cycle that samples must not follow. The turbulence has the second.
 inline constexpr Index kHarmonics = 8;
 
-// Picks from each run so that the picks cover the period of walls that swing. It is saved.
+// Picks from each run so that the picks cover the case's cycle. It is saved.
 struct Turns {
   struct Candidate {
     Index place, run;  // among how many
@@ -34,8 +34,8 @@ struct Turns {
   void steer_if_leaning_beyond(double limit);
 };
 
-// Of the costly sample in that run of samples, if the walls do not swing. It is scattered if waves
-// or a scalar's walls may give the flow a period, and else the first.
+// Of the costly sample in that run of samples, if the case has no cycle. It is scattered if waves,
+// the drives or a scalar's walls may give the flow a period, and else the first.
 Index costly_place(const Case& settings, Index run);
 
 // The samples in one costly turn.

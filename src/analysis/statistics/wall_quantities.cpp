@@ -47,7 +47,8 @@ void add_wall_quantities(const Averages& averages, const Case& settings,
     add("veer", {}, [&](auto side) { return veer_of(steady[side], settings); });
     quantities.back().is_angle = true;
   }
-  if (!has_moving_walls(settings)) return;
+  // The mean power of walls that change is no product of means.
+  if (!has_moving_walls(settings) || averages.walls_change) return;
   const auto waves = records_in<WallWaveSums<>>(averages(Statistic::wall_wave));
   add("power", {3, 0}, [&](auto side) {
     const FrictionWall& wall = walls[side];

@@ -17,13 +17,21 @@ std::vector<FrictionWall> friction_walls(const Case& settings) {
   return walls;
 }
 
+Case with_walls_shifted(Case settings, const WallShifts& shifts) {
+  for (const std::size_t axis : {0, 1}) {
+    settings.walls.bottom_velocity.at(axis) += shifts[0].at(axis);
+    settings.walls.top_velocity.at(axis) += shifts[1].at(axis);
+  }
+  return settings;
+}
+
 double size_of_stress(InPlane stress, const Case& settings) {
   if (!has_skewed_stress(settings)) return std::abs(stress[0]);
   return std::sqrt(stress[0] * stress[0] + stress[1] * stress[1]);
 }
 
 bool is_sheared(const Case& settings) {
-  return settings.flow.expected_friction_velocity != 0 || !is_buoyant(settings);
+  return greatest_friction_velocity(settings) != 0 || !is_buoyant(settings);
 }
 
 bool has_unsteady_mean(const Case& settings) { return !terms::traits_of(settings).steady_mean; }

@@ -13,7 +13,7 @@ namespace millrace::inline analysis {
 struct FrictionWall {
   Index face;
   Index cell;       // the plane of cells that touches it
-  double u, w;      // its steady velocity
+  double u, w;      // with which it slides at time 0
   double per_slip;  // its shear stress, over the cell's velocity relative to it
 
   // With which the fluid pulls the wall along. Any oscillation must have been taken off w.
@@ -24,6 +24,11 @@ struct FrictionWall {
 
 // The lower first. A wall that is not among them has no stress.
 std::vector<FrictionWall> friction_walls(const Case& settings);
+
+// Of the lower wall and the upper: wall_shift_at, or a sum or mean of that over samples.
+using WallShifts = std::array<InPlane, 2>;
+// For the quantities of an average, which take the walls' velocities at time 0 for their means.
+Case with_walls_shifted(Case settings, const WallShifts& shifts);
 
 // The square of the friction velocity that a mean stress gives.
 double size_of_stress(InPlane stress, const Case& settings);

@@ -19,17 +19,17 @@ constexpr double kMostLean = 12;
 
 // The lean, in samples, that a part of one period leaves at the most.
 double lean_of_part_period(const Case& settings, double spacing) {
-  return settings.walls.oscillation->period / (std::numbers::pi * spacing);
+  return period_of_cycle(settings).value() / (std::numbers::pi * spacing);
 }
 
 // The sum of the walls' phases at evenly spaced times.
 Phasor sum_of_phases(const Case& settings, double first, double spacing, double count) {
-  const double divisor = phase_of_walls(settings, spacing / 2).imag();
+  const double divisor = phase_of_cycle(settings, spacing / 2).imag();
   const double size = std::abs(divisor) * count > 1e-6
-                          ? phase_of_walls(settings, count * spacing / 2).imag() / divisor
+                          ? phase_of_cycle(settings, count * spacing / 2).imag() / divisor
                           : 0;
-  return size != 0 ? size * phase_of_walls(settings, first + (count - 1) * spacing / 2)
-                   : count * phase_of_walls(settings, first);
+  return size != 0 ? size * phase_of_cycle(settings, first + (count - 1) * spacing / 2)
+                   : count * phase_of_cycle(settings, first);
 }
 
 }  // namespace
@@ -41,13 +41,24 @@ void Window::join(const Window& later) {
   samples += later.samples;
   weight += later.weight;
   budget_samples += later.budget_samples;
-  for (const std::size_t part : {0, 1}) phase.at(part) += later.phase.at(part);
+  for (const std::size_t part : {0, 1}) {
+    phase.at(part) += later.phase.at(part);
+    for (const std::size_t side : {0, 1})
+      wall_shifts.at(side).at(part) += later.wall_shifts.at(side).at(part);
+  }
   phase_weight += later.phase_weight;
 }
 
 std::optional<Phasor> Window::mean_phase() const {
   if (weight == 0 || phase_weight != weight) return std::nullopt;
   return Phasor(phase[0], phase[1]) / weight;
+}
+
+std::array<InPlane, 2> Window::mean_wall_shifts() const {
+  std::array<InPlane, 2> means = wall_shifts;
+  for (InPlane& shift : means)
+    if (weight > 0) shift = {shift[0] / weight, shift[1] / weight};
+  return means;
 }
 
 Windows Windows::for_case(const Case& settings) {
@@ -84,7 +95,7 @@ void Windows::join_pairs() {
 
 bool Windows::samples_step(const Case& settings, Step step, double time, double weight) {
   const Index every = settings.statistics.every_steps, place = step.value % every;
-  if (!walls_swing(settings)) return place == 0;
+  if (!period_of_cycle(settings)) return place == 0;
   if (!steps.picks(settings, {place, every, time, weight, weight})) return false;
   if (const Window so_far = total(); so_far.samples > 0) {
     const double usual = so_far.weight / static_cast<double>(so_far.samples);
@@ -96,7 +107,7 @@ bool Windows::samples_step(const Case& settings, Step step, double time, double 
 
 bool Windows::makes_costly(const Case& settings, double time, double weight) {
   const Index every = costly_period(settings), samples = total().samples;
-  if (!walls_swing(settings)) return samples % every == costly_place(settings, samples / every);
+  if (!period_of_cycle(settings)) return samples % every == costly_place(settings, samples / every);
   costly_samples.is_steered = true;
   const double gap = weight * static_cast<double>(settings.statistics.every_steps);
   return costly_samples.picks(settings, {samples % every, every, time, weight,
@@ -106,8 +117,12 @@ bool Windows::makes_costly(const Case& settings, double time, double weight) {
 void Windows::add(const Case& settings, double time, double weight, bool with_costly) {
   all.resize(static_cast<Index>(std::max(time - start_time, 0.0) / length) + 1);
   Window sample{time, time, 1, weight, with_costly ? 1 : 0};
-  if (walls_swing(settings)) {
-    const Phasor phase = phase_of_walls(settings, time);
+  for (std::size_t side = 0; InPlane & sum : sample.wall_shifts) {
+    const auto [u, w] = wall_shift_at(settings, side++, time);
+    sum = {weight * u, weight * w};
+  }
+  if (period_of_cycle(settings)) {
+    const Phasor phase = phase_of_cycle(settings, time);
     sample.phase = {weight * phase.real(), weight * phase.imag()};
     sample.phase_weight = weight;
   }
@@ -166,7 +181,8 @@ bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index eve
   });
 }
 
-MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight)
+MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight,
+              wall_shifts)
 MILLRACE_JSON(Turns, lean, is_steered, is_waiting)
 
 void to_json(Json& json, const Windows& value) {

@@ -31,14 +31,16 @@ struct Window {
   Index samples = 0;
   double weight = 0;
   Index budget_samples = 0;
-  // If the walls swing: the weighted sums of their Phasor's two parts, and the weight of the
+  // If the case has a cycle: the weighted sums of its Phasor's two parts, and the weight of the
   // samples in those. Releases before this was kept left samples without it.
   std::array<double, 2> phase{};
   double phase_weight = 0;
+  std::array<InPlane, 2> wall_shifts{};  // the weighted sums of wall_shift_at, for each wall
 
   void join(const Window& later);
   // Nothing unless every sample is in it.
   std::optional<Phasor> mean_phase() const;
+  std::array<InPlane, 2> mean_wall_shifts() const;
 };
 
 inline double middle_time(const Window& window) {

@@ -1,5 +1,5 @@
-// The drag of a canopy that stands on the lower wall. With U the velocity, and V that wall's steady
-// one, it is -drag |U - V| (U - V).
+// The drag of a canopy that stands on the lower wall. With U the velocity, and V that with which
+// the wall slides, it is -drag |U - V| (U - V).
 #pragma once
 
 #include <algorithm>
@@ -77,8 +77,8 @@ class Canopy {
   explicit Canopy(const Case& settings) : settings_(&settings) {}
 
   // V, in the computing frame.
-  Horizontal velocity() const {
-    const InPlane wall = settings_->walls.bottom_velocity;
+  Horizontal velocity(double time) const {
+    const InPlane wall = wall_velocity_at(*settings_, 0, time);
     return {wall[0] - settings_->flow.frame_velocity, wall[1]};
   }
   // On a component in plane j. A volume that the canopy's top cuts gets its share.
@@ -95,7 +95,7 @@ class Canopy {
     Plane plane{{}, {drag(kU, where.j), drag(kV, where.j), drag(kW, where.j)}};
     if (plane.drag == decltype(plane.drag){}) return;
     for (int c = 0; c < kComponents; ++c) {
-      const Horizontal through = where.mean_flow(c) - velocity();
+      const Horizontal through = where.mean_flow(c) - velocity(where.time);
       plane.streams[c] = {through, through.magnitude()};
     }
     plane.share_below = where.share_below();
@@ -105,7 +105,7 @@ class Canopy {
   PlaneRates rates(const Survey& plane) const {
     const double here = drag(kU, plane.j);
     if (here == 0) return {};
-    return {.drag = 2 * here * ((plane.stream - velocity()).magnitude() + plane.gusts)};
+    return {.drag = 2 * here * ((plane.stream - velocity(plane.time)).magnitude() + plane.gusts)};
   }
 
  private:

@@ -23,12 +23,22 @@ class Rotation {
   }
   static Key wind_key() {
     const auto read = [](const Entry& entry, Case& c) {
-      c.flow.geostrophic_wind = cases::in_plane(entry);
-      c.flow.pressure_gradient = 2 * c.flow.rotation[kV] * (*c.flow.geostrophic_wind)[1];
+      Drives& drives = c.own.edit<Drives>();
+      const double coriolis = 2 * c.flow.rotation[kV];
+      c.flow.geostrophic_wind = read_velocity(entry, drives.wind);
+      c.flow.pressure_gradient = coriolis * (*c.flow.geostrophic_wind)[1];
+      if (!drives.wind || !(*drives.wind)[1].varies()) return;
+      std::vector<Polyline::Point> points = (*drives.wind)[1].points();
+      for (auto& [time, value] : points) value *= coriolis;
+      drives.along_x = Polyline::through(std::move(points));
     };
     const Effect turning{[](const Case& c) { return c.flow.rotation[kV] != 0; },
                          "with a flow.rotation that has a part about y"};
-    return {"geostrophic_wind", {SETTING(flow.geostrophic_wind)}, read, kFixed, turning};
+    return {"geostrophic_wind",
+            {SETTING(flow.geostrophic_wind), DRIVE_SETTING(flow, wind)},
+            read,
+            kFixed,
+            turning};
   }
 
   static bool acts(const Case& settings) { return rotation_rate(settings) != 0; }
@@ -46,8 +56,9 @@ class Rotation {
   // The part that is the same everywhere, if the rotation is taken to act on the velocity in the
   // computing frame. The wind's force along x is left out, since it is the case's pressure
   // gradient.
-  static Vector uniform_part(const FlowSettings& flow) {
-    const InPlane wind = flow.geostrophic_wind.value_or(InPlane{});
+  static Vector uniform_part(const Case& settings, double time) {
+    const FlowSettings& flow = settings.flow;
+    const InPlane wind = wind_at(settings, time);
     const double u = flow.frame_velocity - wind[0];
     return {0, -2 * (flow.rotation[kW] * u + flow.rotation[kU] * wind[1]),
             2 * flow.rotation[kV] * u};
@@ -71,12 +82,13 @@ class Rotation {
     Vector mean_force{};
   };
 
-  explicit Rotation(const Case& settings) : flow_(&settings.flow) {}
+  explicit Rotation(const Case& settings) : settings_(&settings) {}
 
   void in_plane(const Where& where, const auto& keep) const {
-    const Vector uniform = uniform_part(*flow_);
-    const Vector twice{2 * flow_->rotation[kU], 2 * flow_->rotation[kV], 2 * flow_->rotation[kW]};
-    Plane plane{{}, twice, where.share_below(), uniform[kW] - twice[kV] * flow_->frame_velocity};
+    const FlowSettings& flow = settings_->flow;
+    const Vector uniform = uniform_part(*settings_, where.time);
+    const Vector twice{2 * flow.rotation[kU], 2 * flow.rotation[kV], 2 * flow.rotation[kW]};
+    Plane plane{{}, twice, where.share_below(), uniform[kW] - twice[kV] * flow.frame_velocity};
     for (int c = 0; c < kComponents; ++c) {
       const Horizontal mean = where.mean_flow(c);
       const int a = (c + 1) % kComponents;
@@ -87,7 +99,7 @@ class Rotation {
   }
 
  private:
-  const FlowSettings* flow_;
+  const Case* settings_;
 };
 
 }  // namespace millrace::inline cases::terms

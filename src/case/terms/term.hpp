@@ -104,6 +104,7 @@ struct Survey {
   Index j = 0;
   Horizontal stream;  // its mean flow
   double gusts = 0;   // a bound on the speed of nearly all its fluctuations
+  double time = 0;    // at which the step began
   struct Scalar {
     double rise = 0;  // of its mean, from the plane below; 0 in the first plane
     double variance = 0;

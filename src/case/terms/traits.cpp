@@ -13,6 +13,7 @@ void for_each_acting(const Case& settings, const auto& body) {
   };
   for_each_kind<Term>(if_acts);
   for_each_kind<WallCondition>(if_acts);
+  if_acts.template operator()<Drives>();
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Walls without slip that slide at a steady velocity, or else a lid on which the fluid slips
+// Walls without slip that slide as a whole, or else a lid on which the fluid slips
 // freely. Nothing flows through either.
 #pragma once
 
@@ -14,16 +14,22 @@ class SteadyWalls {
                         "with walls.top = \"no-slip\""};
     return {{"top", PLAIN(walls.open, choice({"no-slip", "free-slip"}) == 1)},
             {"bottom_velocity",
-             {SETTING(walls.bottom_velocity)},
-             [](const Entry& entry, Case& c) { c.walls.bottom_velocity = in_plane(entry); }},
+             {SETTING(walls.bottom_velocity), DRIVE_SETTING(flow, walls)},
+             [](const Entry& entry, Case& c) {
+               c.walls.bottom_velocity =
+                   read_velocity(entry, c.own.edit<Drives>().walls[kLowerWall]);
+             }},
             {"top_velocity",
-             {SETTING(walls.top_velocity)},
-             [](const Entry& entry, Case& c) { c.walls.top_velocity = in_plane(entry); },
+             {SETTING(walls.top_velocity), DRIVE_SETTING(flow, walls)},
+             [](const Entry& entry, Case& c) {
+               c.walls.top_velocity = read_velocity(entry, c.own.edit<Drives>().walls[kUpperWall]);
+             },
              kFixed,
              closed}};
   }
 
   static bool acts(const Case& /*settings*/) { return true; }
+  // As they are at time 0. Drives::traits allows for their changes.
   static terms::Traits traits(const Case& settings) {
     const WallSettings& walls = settings.walls;
     const bool together = sliding_velocity(settings) == InPlane{};
@@ -36,11 +42,10 @@ class SteadyWalls {
 
   SteadyWalls(const Case& settings, Range /*x*/) : settings_(&settings) {}
 
-  void set_time(double /*time*/) {}
+  void set_time(double time) { time_ = time; }
   void on_mean(WallSide side, Index field, Ghost& ghost) const {
     if (field != kU && field != kW) return;
-    const WallSettings& walls = settings_->walls;
-    const auto [u, w] = side == kLowerWall ? walls.bottom_velocity : walls.top_velocity;
+    const auto [u, w] = wall_velocity_at(*settings_, side, time_);
     ghost = slips(*settings_, side)
                 ? Ghost::with_rise(0)
                 : Ghost::with_value(field == kU ? -(settings_->flow.frame_velocity - u) : w);
@@ -48,6 +53,7 @@ class SteadyWalls {
 
  private:
   const Case* settings_;
+  double time_ = 0;
 };
 
 }  // namespace millrace::inline cases

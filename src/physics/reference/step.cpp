@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
 #include "physics/reference/terms.hpp"
@@ -152,7 +153,8 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
     const double end_time = flow.time + h * (n + 1 < kStages.size() ? kStages[n + 1].node : 1);
     const double force = settings.flow.geostrophic_wind
                              ? 0
-                             : extrapolated(flow.force, flow.force_before, stage.node * h);
+                             : extrapolated(flow.force, flow.force_before, stage.node * h) +
+                                   added_force(settings, flow.time, h, stage.node);
     const WholeField phi = relaxed(settings, op, now, share_of_lines(flow.noise));
     const WholeField p = op.field([&](Cell cell) {
       return pressure_at(stage.node * h, cell) + stage.relaxation / h * op.at(phi, cell);
@@ -206,7 +208,8 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
     const std::vector<double> mean = op.plane_means(now.fields[kU]);
     double weighted_height = 0;
     for (Index j = 0; j < grid.ny(); ++j) {
-      added += grid.dy(j) * (*settings.flow.bulk_velocity - settings.flow.frame_velocity - mean[j]);
+      added += grid.dy(j) *
+               (bulk_velocity_at(settings, flow.time + h) - settings.flow.frame_velocity - mean[j]);
       weighted_height += grid.dy(j) * weight[j];
     }
     added /= weighted_height;

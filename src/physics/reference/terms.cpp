@@ -53,8 +53,7 @@ Vector relative_velocity(const WholeGrid& whole, const Level& now, int c, Cell c
 double coriolis(const WholeGrid& whole, const Level& now, int c, Cell cell) {
   const FlowSettings& flow = whole.settings.flow;
   if (flow.rotation == Vector{}) return 0;
-  const Vector u =
-      relative_velocity(whole, now, c, cell, flow.geostrophic_wind.value_or(InPlane{}));
+  const Vector u = relative_velocity(whole, now, c, cell, wind_at(whole.settings, now.time));
   const int a = (c + 1) % kComponents;
   const int b = (c + 2) % kComponents;
   return -2 * (flow.rotation[a] * u[b] - flow.rotation[b] * u[a]);
@@ -69,7 +68,7 @@ double drag(const WholeGrid& whole, const Level& now, int c, Cell cell) {
   const double top = c == kV ? (faces[j] + faces[j + 1]) / 2 : faces[j + 1];
   const double covered = std::clamp(faces[0] + settings.canopy.height, bottom, top) - bottom;
   if (covered == 0) return 0;
-  const Vector u = relative_velocity(whole, now, c, cell, settings.walls.bottom_velocity);
+  const Vector u = relative_velocity(whole, now, c, cell, wall_velocity_at(settings, 0, now.time));
   return -settings.canopy.drag * covered / (top - bottom) * std::hypot(u[kU], u[kV], u[kW]) * u[c];
 }
 

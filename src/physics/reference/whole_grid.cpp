@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "case/drives.hpp"
+
 namespace millrace::inline physics::reference {
 
 double WholeGrid::at(const WholeField& f, Cell c) const {
@@ -28,7 +30,7 @@ double WholeGrid::ghost(int field, Cell c, double time, double inside) const {
   const WallSettings& walls = settings.walls;
   if (field == kV) return 0;
   if (top && walls.open) return inside;
-  const auto [u, w] = top ? walls.top_velocity : walls.bottom_velocity;
+  const auto [u, w] = wall_velocity_at(settings, top ? 1 : 0, time);
   const double frame = settings.flow.frame_velocity;
   if (field == kU) return 2 * (u - frame) - inside;
   const Oscillation wave = walls.oscillation.value_or(Oscillation{});

@@ -54,6 +54,24 @@ Arrays after_reference_steps(const Case& settings, Outcome& start,
   return arrays;
 }
 
+// A wind has no corner within the steps, since only the real step takes its mean over each.
+void change_drives(Case& settings) {
+  Drives& drives = settings.own.edit<Drives>();
+  const auto from = [](double first, double until, double rise = 0.1) {
+    return Polyline::through({{0, first}, {until, first + rise}});
+  };
+  const FlowSettings& flow = settings.flow;
+  const auto [u, w] = settings.walls.bottom_velocity;
+  drives.walls[0] = {from(u, 0.2), from(w, 0.3)};
+  if (const auto wind = flow.geostrophic_wind) {
+    drives.wind = {from((*wind)[0], 1), from((*wind)[1], 1)};
+    drives.along_x = from(*flow.pressure_gradient, 1, 0.2 * flow.rotation[kV]);
+  } else {
+    drives.along_x = from(flow.bulk_velocity ? *flow.bulk_velocity : *flow.pressure_gradient, 0.3);
+    drives.pulsation = {0.05, 3};
+  }
+}
+
 // Each feature has its own period among the trials, so that they meet in many combinations.
 void add_features(int trial, Case& settings) {
   Grid& grid = settings.grid;
@@ -78,6 +96,7 @@ void add_features(int trial, Case& settings) {
   settings.scalars.assign(scalars.begin(), scalars.begin() + trial % 5);
   if (trial % 6 < 3) settings.own.edit<terms::Sponge::Settings>() = {0.7, 1.5};
   if (trial % 8 < 3) return;
+  change_drives(settings);
   for (ScalarSettings& scalar : settings.scalars) {
     if (scalar.values[0]) scalar.values[0] = Polyline::through({{0.1, 1}, {0.3, 0.5}});
     if (!scalar.values[1]) scalar.fluxes[1] = Polyline::through({{0, flux}, {1, -flux}});

@@ -1,6 +1,7 @@
 #include "cluster/leader/requests/views.hpp"
 
 #include "base/json.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
@@ -103,8 +104,9 @@ bool is_relaminarising(const Case& settings, const Row& row) {
   if (settings.initial.kind == StartKind::laminar || settings.initial.kind == StartKind::rest ||
       row.time * speed < kTransitionTime)
     return false;
-  // Buoyancy and rotation may rightly calm a flow, and they change its laminar stress.
-  if (is_buoyant(settings) || rotation_rate(settings) != 0)
+  // Buoyancy, rotation and a changing drive may rightly calm a flow, and they change its laminar
+  // stress.
+  if (is_buoyant(settings) || Drives::acts(settings) || rotation_rate(settings) != 0)
     return row.turbulent_energy < kDeadEnergy * speed * speed;
   // A canopy takes most of the stress itself.
   const double laminar_stress =
