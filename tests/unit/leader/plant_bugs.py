@@ -52,7 +52,7 @@ BUGS = [
      "const Progress& progress = job->durable->progress;",
      "const Progress& progress = job->next.progress;"),
     ("a job shrinks below its minimum", "restarts.cpp",
-     "may_return ? as_before : spec.fewest", "may_return ? as_before : 1"),
+     "job, pool, spec.fewest", "job, pool, 1"),
     ("lost copies are never rebuilt", "datasets.cpp",
      "record.bad.emplace(shard.rank, node);", "record.bad.clear();"),
     ("a slab counts although a worker restarted under it", "uploads.cpp",

@@ -101,6 +101,7 @@ void close_run(Cluster& cluster, Job& job, const std::string& cause) {
 
 void become(Cluster& cluster, Job& job, Life life) {
   if (job.life().is_final() || job.life() == life) return;
+  if (job.life().has_workers() || !job.life().is_active()) job.fitted_at = kLongAgo;
   job.progress().life = std::move(life);
   cluster.touch(job.id);
   cluster.reschedule = true;
@@ -110,7 +111,8 @@ void block(Cluster& cluster, Job& job, const std::string& reason) {
   become(cluster, job, job.life().blocked(reason));
 }
 
-void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) {
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
+                   std::set<JobId> lenders) {
   Progress& progress = job.progress();
   AttemptRecord attempt = job.next.attempt ? *job.next.attempt : AttemptRecord{};
   const Arithmetic arithmetic = crew.workers.front()->arithmetic();
@@ -153,6 +155,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed) 
   attempt.from = progress.saved();
   attempt.replay_to = job.log.end();
   attempt.passed = std::move(passed);
+  attempt.lenders = std::move(lenders);
   attempt.takeovers = 0;
   attempt.takeover.reset();
   add_recipe(attempt, job, sizes_to_repeat(attempt, progress, job.log));
@@ -193,6 +196,9 @@ void adopt(Cluster& cluster, Job& job) {
   }
   job.stopped_at = cluster.now;
   reserve_members(cluster, job);
+  // A long queue is fitted to a large cluster little by little.
+  job.capacity = full_count(job);
+  if (job.life().is(Phase::queued)) job.fitted_at = cluster.now;
 }
 
 void stop_at_save(Cluster& cluster, Job& job, Stop stop, const std::string& cause) {

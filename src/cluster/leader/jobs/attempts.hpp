@@ -10,7 +10,8 @@ void become(Cluster& cluster, Job& job, Life life);
 // As Life::blocked.
 void block(Cluster& cluster, Job& job, const std::string& reason);
 
-void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed);
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
+                   std::set<JobId> lenders);
 
 // Takes over whatever an earlier leader left `job` doing.
 void adopt(Cluster& cluster, Job& job);

@@ -4,10 +4,9 @@
 #include <cmath>
 
 #include "cluster/leader/crews/shown_steps.hpp"
-#include "cluster/leader/data/room.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "cluster/leader/queue/restarts.hpp"
+#include "cluster/leader/queue/making_way.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -17,7 +16,9 @@ constexpr double kHeldSeconds = 3600;
 // A second in the queue makes up for this many of having used the whole cluster.
 constexpr double kAgeingRate = 0.25;
 constexpr Index kMostEachRound = 50;
-// A job that has waited this long, and lacks only other jobs' spares, takes them.
+// Times its place, between two fittings of a job that cannot start. A fitting takes a thousandth.
+constexpr double kSecondsToRefitEachWorker = 2e-3;
+// A job that has waited this long, and lacks only other jobs' spares, borrows them.
 constexpr double kRespectSparesSeconds = 600;
 
 double seconds_since_asking(const Round& round, const Job& job) {
@@ -49,72 +50,13 @@ bool has_enough_machines(const Round& round, const Job& job) {
 }
 
 bool has_settled(const Round& round) {
-  return !round.still_searching() &&
-         round.cluster.now - round.cluster.arrived_at > kRollCallSeconds;
-}
-
-// The crew that `job` would have from `workers`, and from those of `stopped` once they have gone.
-// They free their memory, but not their disks.
-std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers workers,
-                                 std::span<Job* const> stopped) {
-  Cluster& cluster = round.cluster;
-  for (const Job* other : stopped) {
-    std::ranges::copy(round.members_of(*other), std::back_inserter(workers));
-    for (const NodeName& name : other->run->spares)
-      if (Worker* const spare = &cluster.workers.at(name);
-          spare->idle && std::ranges::count(workers, spare) == 0)
-        workers.push_back(spare);
-  }
-  if (std::ssize(workers) < least) return std::nullopt;
-  MemoryHeld held = memory_held(cluster);
-  for (const Job* other : stopped)
-    for (const Worker* member : other->run->members)
-      held[member->host()] -= other->run->estimate.memory_bytes;
-  const Room room(cluster, job, std::make_shared<const MemoryHeld>(std::move(held)));
-  auto crew = choose_crew(cluster, job, workers, least, room);
-  if (crew && stopped.empty() && is_displaced(job))
-    crew = without_others_workers(round, job, std::move(*crew));
-  return crew ? crew_for_shown_steps(cluster, job, *crew, workers, room) : std::nullopt;
+  return !round.still_searching() && round.cluster.now - round.cluster.arrived_at > kRegroupSeconds;
 }
 
 void mark_overtaken(Cluster& cluster, Job& head) {
   if (head.progress().ticket.overtaken) return;
   head.progress().ticket.overtaken = cluster.steady_date();
   cluster.touch(head.id);
-}
-
-// Returns whether `head` will soon have its workers. `expected` are those that it could have now.
-bool make_way(Round& round, Job& head, Index least, Workers expected) {
-  std::ranges::copy(round.open_to(head, round.coming), std::back_inserter(expected));
-  std::vector<Job*> stopped, overtakers;
-  for (Job* job : round.running) {
-    if (!job->run) continue;
-    if (job->life().stop() == Stop::yield)
-      stopped.push_back(job);
-    else if (has_passed(*job, head))
-      overtakers.push_back(job);
-  }
-  const auto suffices = [&] {
-    return crew_without(round, head, least, expected, stopped).has_value();
-  };
-  if (suffices()) return true;
-  if (overtakers.empty()) return false;
-  std::ranges::copy(overtakers, std::back_inserter(stopped));
-  if (!suffices()) return false;
-
-  // Each that the head can do without goes on, the oldest by preference.
-  std::ranges::stable_sort(overtakers, {}, [](const Job* job) { return job->run->began; });
-  std::erase_if(overtakers, [&](Job* job) {
-    std::erase(stopped, job);
-    if (suffices()) return true;
-    stopped.push_back(job);
-    return false;
-  });
-  mark_overtaken(round.cluster, head);
-  for (Job* job : overtakers)
-    stop_at_save(round.cluster, *job, Stop::yield,
-                 fmt::format("making way for job {}", head.shown_id()));
-  return true;
 }
 
 std::string reason_to_wait(Round& round, Job& job, const Workers& open, Index least) {
@@ -125,6 +67,12 @@ std::string reason_to_wait(Round& round, Job& job, const Workers& open, Index le
 
 void keep_waiting(Cluster& cluster, Job& job, bool is_blocked, const std::string& reason) {
   become(cluster, job, is_blocked ? job.life().blocked(reason) : job.life().queued(reason));
+}
+
+Workers idle_for(const Round& round, const Job& job, bool is_head) {
+  if (is_displaced(job)) return round.all_idle();
+  const bool borrows = is_head && seconds_since_asking(round, job) > kRespectSparesSeconds;
+  return borrows ? round.all_but_reserves() : round.free;
 }
 
 }  // namespace
@@ -150,14 +98,27 @@ void serve_queue(Round& round) {
     if (round.unready.contains(&job)) continue;
     // Both take time in proportion to the cluster, and the rest can wait for the next round.
     if (round.starts >= kMostEachRound) return void(round.cluster.reschedule = true);
-    // Other programs' files come and go unannounced. The nearer the head, the sooner it looks.
-    if (round.cluster.now - job.capacity_at > kHeartbeatSeconds * static_cast<double>(job.place))
+    const Workers idle = idle_for(round, job, head == nullptr);
+    // The nearer the head, the sooner it is fitted again, unless there may be enough workers for
+    // it.
+    const double period =
+        kSecondsToRefitEachWorker * static_cast<double>(round.cluster.workers.size());
+    const auto place = static_cast<double>(job.place);
+    const bool may_matter = job.capacity == 0
+                                ? job.capacity_as_of != round.cluster.health_changes &&
+                                      round.not_full >= job.spec().fewest
+                                : head == nullptr || is_displaced(job) ||
+                                      std::ssize(idle) >= std::min(job.capacity, round.not_full);
+    if (!may_matter && round.cluster.now - job.fitted_at < period * place) continue;
+    // Other programs' files come and go unannounced.
+    if (round.cluster.now - job.capacity_at > std::max(period, kHeartbeatSeconds) * place)
       job.capacity_as_of = -1;
     const bool stale = job.capacity_as_of != round.cluster.health_changes;
     if (stale && ++measured > kMostEachRound) {
       round.cluster.reschedule = true;
       continue;
     }
+    job.fitted_at = round.cluster.now;
     const Index capacity = capacity_for(round.cluster, job);
     if (capacity == 0) {
       if (!round.still_searching())
@@ -173,10 +134,7 @@ void serve_queue(Round& round) {
     const Index least = takes_fewer
                             ? job.spec().fewest
                             : std::min(capacity, std::max(round.not_full, job.spec().fewest));
-    const bool takes_spares =
-        is_displaced(job) ||
-        (head == nullptr && seconds_since_asking(round, job) > kRespectSparesSeconds);
-    const Workers open = round.open_to(job, takes_spares ? round.all_idle() : round.free);
+    const Workers open = round.open_to(job, idle);
     if (const auto crew = crew_without(round, job, least, open, {})) {
       if (head != nullptr) mark_overtaken(round.cluster, *head);
       round.start(job, *crew, std::span(queue).first(next - 1));
@@ -188,7 +146,11 @@ void serve_queue(Round& round) {
     keep_waiting(round.cluster, job, is_displaced(job), reason_to_wait(round, job, open, least));
     if (head != nullptr) continue;
     head = &job;
-    if (make_way(round, job, least, open)) round.free.clear();
+    const std::optional<Index> stopped = make_way(round, job, least, open, [&](const Job& other) {
+      return has_passed(other, job) || (is_displaced(job) && has_borrowed(other, job));
+    });
+    if (stopped > 0) mark_overtaken(round.cluster, job);
+    if (stopped) round.free.clear();
   }
 }
 

@@ -11,6 +11,7 @@
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/queue/making_way.hpp"
 #include "cluster/leader/rebuilds/rebuild.hpp"
 
 namespace millrace::leader {
@@ -36,15 +37,6 @@ bool has_rivals(const Round& round, const Job& job) {
 }
 
 }  // namespace
-
-Crew without_others_workers(Round& round, Job& job, Crew crew) {
-  const Index had = std::max(job.next.attempt->layout.ranks(), job.spec().fewest);
-  if (job.move || std::ssize(crew.workers) <= had) return crew;
-  Workers allowed = round.to_grow_on(job, {crew.workers.begin() + had, crew.workers.end()});
-  allowed.insert(allowed.begin(), crew.workers.begin(), crew.workers.begin() + had);
-  if (allowed.size() == crew.workers.size()) return crew;
-  return choose_crew(round.cluster, job, allowed, job.spec().fewest).value_or(crew);
-}
 
 bool can_begin(Round& round, Job& job) {
   if (job.retry_at > round.cluster.now) return false;
@@ -76,7 +68,7 @@ bool restart(Round& round, Job& job) {
   if (!job.life().has_workers() || !job.next.attempt) return false;
   const double waited = round.cluster.now - job.stopped_at;
   const Workers members = round.members_of(job);
-  if (waited < kRollCallSeconds && std::any_of(members.begin(), members.end(), [&](Worker* w) {
+  if (waited < kRegroupSeconds && std::any_of(members.begin(), members.end(), [&](Worker* w) {
         return (w->heard ? is_responsive(round.cluster, *w) : !w->record.down) && !w->idle &&
                !w->claim;
       }))
@@ -99,7 +91,9 @@ bool restart(Round& round, Job& job) {
     crew =
         choose_crew(round.cluster, job, without_suspects(job, round.only_sound(open)), as_before);
   Workers pool = without_offenders(round, job, open);
-  if (!crew) crew = choose_crew(round.cluster, job, pool, may_return ? as_before : spec.fewest);
+  if (!crew) crew = choose_crew(round.cluster, job, pool, as_before);
+  if (!crew && recall_spares(round, job, as_before, pool)) return true;
+  if (!crew && !may_return) crew = choose_crew(round.cluster, job, pool, spec.fewest);
   if (!crew && !patient) crew = choose_crew(round.cluster, job, pool = open, spec.fewest);
   if (crew) crew = without_others_workers(round, job, std::move(*crew));
   if (crew) crew = crew_for_shown_steps(round.cluster, job, *crew, pool, Room(round.cluster, job));

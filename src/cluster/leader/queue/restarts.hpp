@@ -5,9 +5,6 @@
 
 namespace millrace::leader {
 
-// A restart is no way past the queue: it takes more workers only where the job could grow.
-Crew without_others_workers(Round& round, Job& job, Crew crew);
-
 // Whether there is nothing to wait for but workers. A rebuild is first given its next task.
 bool can_begin(Round& round, Job& job);
 

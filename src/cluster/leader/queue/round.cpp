@@ -20,6 +20,14 @@ bool is_catching_up(const Job& job) {
          job.life().has_workers();
 }
 
+constexpr Index kSparesForEachInReserve = 4;
+
+Index spares_of(const Job& job) {
+  return job.next.attempt && job.life().has_workers()
+             ? spares_wanted(job.next.attempt->layout.ranks())
+             : 0;
+}
+
 }  // namespace
 
 bool is_displaced(const Job& job) {
@@ -31,6 +39,25 @@ bool is_displaced(const Job& job) {
 bool has_passed(const Job& job, const Job& other) {
   const Attempt* const then = find(job.next.attempt->passed, other.id);
   return then != nullptr && *then == other.progress().ticket.number;
+}
+
+bool has_borrowed(const Job& job, const Job& owner) {
+  return job.next.attempt && job.next.attempt->lenders.contains(owner.id);
+}
+
+Index spares_in_reserve(const Job& job) {
+  const Index wanted = spares_of(job);
+  if (wanted == 0 || !job.run) return wanted;
+  const Index troubled = std::ranges::count_if(job.run->members, [](const Worker* member) {
+    return member->record.drained || member->leaving || member->is_named();
+  });
+  const Index doubled = std::ssize(job.members()) - job.next.attempt->machines();
+  return std::min(wanted / kSparesForEachInReserve + troubled + doubled, wanted);
+}
+
+bool could_be_spare(const Worker& worker, const Job& job) {
+  return worker.is_healthy() && !worker.leaving && !is_full(worker) &&
+         worker.has(job.next.attempt->arithmetic);
 }
 
 Round::Round(Cluster& whole) : cluster(whole) {
@@ -83,6 +110,12 @@ Workers Round::members_of(const Job& job) const {
 }
 
 Workers Round::all_idle() const {
+  Workers idle = all_but_reserves();
+  idle.insert(idle.end(), reserves.begin(), reserves.end());
+  return idle;
+}
+
+Workers Round::all_but_reserves() const {
   Workers idle = free;
   idle.insert(idle.end(), kept.begin(), kept.end());
   return idle;
@@ -115,6 +148,9 @@ Workers Round::to_grow_on(const Job& job, Workers idle) const {
     if (is_displaced(*other))
       for (const Worker* member : members_of(*other)) awaited.insert(member);
   }
+  for (const Job* other : running)
+    if (other != &job)
+      for (const NodeName& name : other->spares) awaited.insert(find(cluster.workers, name));
   std::erase_if(idle, [&](const Worker* worker) { return awaited.contains(worker); });
   return idle;
 }
@@ -122,19 +158,31 @@ Workers Round::to_grow_on(const Job& job, Workers idle) const {
 void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
   constexpr std::size_t kMostPassed = 1000;
   Passed passed;
-  for (const Job* other : ahead.first(std::min(ahead.size(), kMostPassed)))
+  std::set<JobId> lenders;
+  for (const Job* other : ahead.first(std::min(ahead.size(), kMostPassed))) {
     passed[other->id] = other->progress().ticket.number;
+    if (spares_wanted(full_count(*other)) > 0) lenders.insert(other->id);
+  }
+  const std::set<const Worker*> taken(crew.workers.begin(), crew.workers.end());
+  const auto is_left = [&](const NodeName& name) {
+    return !taken.contains(find(cluster.workers, name));
+  };
   // Until it has been back in the queue, it has its workers by the same right as before.
-  if (job.next.attempt && !job.life().is(Phase::queued))
-    for (const auto& [id, attempt] : job.next.attempt->passed)
-      if (const Job* const other = find(cluster.jobs, id); other && has_passed(job, *other))
-        passed[id] = attempt;
-  start_attempt(cluster, job, crew, std::move(passed));
+  const bool goes_on = job.next.attempt && !job.life().is(Phase::queued);
+  for (const auto& [id, other] : cluster.jobs) {
+    if (&other == &job || !other.life().is_active()) continue;
+    if (goes_on && has_passed(job, other)) passed[id] = other.progress().ticket.number;
+    const bool borrows = !is_displaced(job) && !has_borrowed(other, job) &&
+                         std::ranges::count_if(other.spares, is_left) < spares_of(other);
+    if (borrows || (goes_on && has_borrowed(job, other))) lenders.insert(id);
+  }
+  const bool was_restarting = job.life().is(Phase::restarting);
+  start_attempt(cluster, job, crew, std::move(passed), std::move(lenders));
   if (is_catching_up(job)) catching_up.insert(&job);
   ++starts;
   held[job.spec().user] += job.next.attempt->machines();
   drop_busy_workers();
-  if (job.run) keep_spares_for(job);
+  if (spares_of(job) > 0 && !was_restarting) keep_spares();
 }
 
 void Round::hold_back_spares() {
@@ -157,31 +205,45 @@ void Round::hold_back_spares() {
   }
 }
 
+// Every job's reserve comes first, or a worker that one had recalled could be lent by another.
 void Round::keep_spares() {
-  for (Job* job : running)
-    if (job->run) keep_spares_for(*job);
+  free = all_idle();
+  kept.clear();
+  reserves.clear();
+  for (auto& [id, job] : cluster.jobs) {
+    job.spares.clear();
+    if (spares_of(job) > 0) keep_spares_for(job, spares_in_reserve(job), free, reserves);
+  }
+  for (auto& [id, job] : cluster.jobs)
+    if (spares_of(job) > 0) keep_spares_for(job, spares_of(job), only_sound(free), kept);
 }
 
-void Round::keep_spares_for(Job& job) {
-  std::vector<NodeName>& spares = job.run->spares;
-  spares.clear();
-  const Index wanted = spares_wanted(job.next.attempt->layout.ranks());
-  if (wanted == 0) return;
-  Workers sound = only_sound(open_to(job, free));
-  std::stable_partition(sound.begin(), sound.end(),
-                        [&](Worker* spare) { return stands_by(cluster, *spare, job); });
-  for (Worker* const worker : sound) {
-    if (std::ssize(spares) == wanted) break;
-    if (!worker->has(job.next.attempt->arithmetic)) continue;
-    spares.push_back(worker->name());
-    kept.push_back(worker);
+void Round::keep_spares_for(Job& job, Index wanted, Workers candidates, Workers& into) {
+  std::ranges::stable_sort(candidates, {}, [&](const Worker* worker) {
+    return std::pair(!is_fit(*worker) || is_slow(cluster, *worker),
+                     !stands_by(cluster, *worker, job));
+  });
+  for (Worker* const worker : candidates) {
+    if (std::ssize(job.spares) >= wanted) break;
+    if (!could_be_spare(*worker, job) || is_held_from(nullptr, *worker)) continue;
+    job.spares.push_back(worker->name());
+    into.push_back(worker);
     std::erase(free, worker);
   }
 }
 
 void Round::drop_busy_workers() {
-  for (Workers* workers : {&free, &kept})
+  for (Workers* workers : {&free, &kept, &reserves})
     std::erase_if(*workers, [](const Worker* worker) { return !worker->idle; });
+}
+
+Crew without_others_workers(Round& round, Job& job, Crew crew) {
+  const Index had = std::max(job.next.attempt->layout.ranks(), job.spec().fewest);
+  if (job.move || std::ssize(crew.workers) <= had) return crew;
+  Workers allowed = round.to_grow_on(job, {crew.workers.begin() + had, crew.workers.end()});
+  allowed.insert(allowed.begin(), crew.workers.begin(), crew.workers.begin() + had);
+  if (allowed.size() == crew.workers.size()) return crew;
+  return choose_crew(round.cluster, job, allowed, job.spec().fewest).value_or(crew);
 }
 
 }  // namespace millrace::leader

@@ -7,7 +7,7 @@
 namespace millrace::leader {
 
 // For the survivors of an attempt to say that they are ready, before spares take their ranks.
-inline constexpr double kRollCallSeconds = 2.5;
+inline constexpr double kRegroupSeconds = 2.5;
 
 using Workers = std::vector<Worker*>;
 
@@ -16,6 +16,13 @@ bool is_displaced(const Job& job);
 
 // Whether `job` went past `other`, which has been waiting ever since.
 bool has_passed(const Job& job, const Job& other);
+
+// Whether `job` runs on workers that would otherwise be spares of `owner`.
+bool has_borrowed(const Job& job, const Job& owner);
+// How many of its spares a job does not lend: a quarter, and one for each rank that should move.
+Index spares_in_reserve(const Job& job);
+// Whether the worker could stand in for one of the job's, if only for want of a better.
+bool could_be_spare(const Worker& worker, const Job& job);
 
 class Round {
  public:
@@ -28,6 +35,7 @@ class Round {
   // Each once, and not those that were drained.
   Workers members_of(const Job& job) const;
   Workers all_idle() const;
+  Workers all_but_reserves() const;  // of the idle ones
   bool is_fit(const Worker& worker) const;
   Workers only_sound(Workers workers) const;
   // Those of `idle` that `job` may add to the machines that it has, without going past the queue.
@@ -37,13 +45,14 @@ class Round {
   // A job that may have lost machines has first call on the spares, though it cannot yet say so: a
   // new leader has not heard from all its members, or the attempt's end is not yet settled.
   void hold_back_spares();
-  // Large jobs keep some idle workers from the queue. Any running job may use them.
+  // Large jobs keep some idle workers from the queue. Any job may use them to replace a machine.
   void keep_spares();
 
   Cluster& cluster;
   Workers free;
-  Workers kept;    // as spares, and so not in `free`
-  Workers coming;  // their attempts have ended, but they have not yet said that they are idle
+  Workers kept;      // as spares that may be lent, and so not in `free`
+  Workers reserves;  // as spares that may not
+  Workers coming;    // their attempts have ended, but they have not yet said that they are idle
   std::vector<Job*> running;
   std::vector<Job*> waiting;
   std::set<const Job*> unready;       // of those: they keep their standing, but cannot start now
@@ -53,8 +62,11 @@ class Round {
   Index starts = 0;
 
  private:
-  void keep_spares_for(Job& job);
+  void keep_spares_for(Job& job, Index wanted, Workers candidates, Workers& into);
   void drop_busy_workers();
 };
+
+// A restart is no way past the queue: it takes more workers only where the job could grow.
+Crew without_others_workers(Round& round, Job& job, Crew crew);
 
 }  // namespace millrace::leader

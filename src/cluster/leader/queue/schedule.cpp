@@ -2,6 +2,7 @@
 
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/queue/improvements.hpp"
+#include "cluster/leader/queue/making_way.hpp"
 #include "cluster/leader/queue/queue.hpp"
 #include "cluster/leader/queue/restarts.hpp"
 
@@ -22,6 +23,8 @@ void schedule(Cluster& cluster) {
   round.keep_spares();
   for (Job* job : round.running)
     if (job->run && job->run->unwritable) leave_members_that_cannot_save(round, *job);
+  for (Job* job : round.running)
+    if (job->run) refill_reserve(round, *job);
   serve_queue(round);
   improve_running_jobs(round);
 }

@@ -157,6 +157,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   job.layouts.clear();
   job.move.reset();
   job.capacity_as_of = -1;
+  job.fitted_at = kLongAgo;
   cluster.touch(job.id);
 
   if (job.run) {

@@ -269,7 +269,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   Json& nodes = view["nodes"] = Json::array();
   if (progress.life.is_live())
     for (const Member& member : attempt->members) nodes.push_back(member.name);
-  view["spares"] = job.run ? job.run->spares : std::vector<NodeName>();
+  view["spares"] = job.run ? job.spares : std::vector<NodeName>();
   view["step_breakdown"] = breakdown_view(job);
   Json& snapshots = view["snapshots"] = Json::array();
   if (!lacks_parts(*job.durable->spec))

@@ -134,7 +134,6 @@ struct LiveAttempt {
   double launched_at = 0;       // its last rank
   std::optional<double> first_row_at;
   double last_row_at = 0;
-  std::vector<NodeName> spares;  // that the queue holds for it
 
   Index placed_as_of = -1;  // Cluster::storage_changes and health_changes
   bool patched = false;     // the placements are not those that a fresh choice would give
@@ -228,6 +227,8 @@ struct Job {
   Index capacity = 0;         // the workers that it would get on an otherwise empty cluster
   Index capacity_as_of = -1;  // Cluster::health_changes
   double capacity_at = 0;
+  double fitted_at = kLongAgo;   // when the queue last looked for its workers, in its present phase
+  std::vector<NodeName> spares;  // the idle workers that the queue last held for it
 
   const JobSpec& spec() const { return *next.spec; }
   bool is_rebuild() const { return spec().rebuild.has_value(); }

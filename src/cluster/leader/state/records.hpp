@@ -171,6 +171,7 @@ struct AttemptRecord {
   Step from;               // the save that it began at
   Step replay_to;          // the end of the log when it began
   Passed passed;
+  std::set<JobId> lenders;  // the jobs whose spares its workers would otherwise be
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another

@@ -1,0 +1,123 @@
+#include "cluster/leader/queue/making_way.hpp"
+
+#include <algorithm>
+
+#include "cluster/leader/crews/shown_steps.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kLongestRecallSeconds = 3 * kBriefWaitSeconds;
+
+std::string making_way_for(const Job& job) {
+  return fmt::format("making way for job {}", job.shown_id());
+}
+
+// Takes each of `jobs` out of `stopped`, in turn, if the rest still `suffice`. A try that succeeds
+// takes time in proportion to the cluster, so they are tried by halves.
+void omit_those_not_needed(std::span<Job* const> jobs, std::vector<Job*>& stopped,
+                           const std::function<bool()>& suffice) {
+  for (Job* const job : jobs) std::erase(stopped, job);
+  if (suffice()) return;
+  stopped.insert(stopped.end(), jobs.begin(), jobs.end());
+  if (jobs.size() < 2) return;
+  omit_those_not_needed(jobs.first(jobs.size() / 2), stopped, suffice);
+  omit_those_not_needed(jobs.subspan(jobs.size() / 2), stopped, suffice);
+}
+
+}  // namespace
+
+std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers workers,
+                                 std::span<Job* const> stopped) {
+  Cluster& cluster = round.cluster;
+  for (const Job* other : stopped) {
+    std::ranges::copy(round.members_of(*other), std::back_inserter(workers));
+    for (const NodeName& name : other->spares)
+      if (Worker* const spare = find(cluster.workers, name);
+          spare != nullptr && spare->idle && std::ranges::count(workers, spare) == 0)
+        workers.push_back(spare);
+  }
+  if (std::ssize(workers) < least) return std::nullopt;
+  MemoryHeld held = memory_held(cluster);
+  for (const Job* other : stopped)
+    for (const Worker* member : other->run->members)
+      held[member->host()] -= other->run->estimate.memory_bytes;
+  const Room room(cluster, job, std::make_shared<const MemoryHeld>(std::move(held)));
+  auto crew = choose_crew(cluster, job, workers, least, room);
+  if (crew && stopped.empty() && is_displaced(job))
+    crew = without_others_workers(round, job, std::move(*crew));
+  return crew ? crew_for_shown_steps(cluster, job, *crew, workers, room) : std::nullopt;
+}
+
+std::optional<Index> make_way(Round& round, Job& job, Index least, Workers open,
+                              const std::function<bool(const Job&)>& owe) {
+  std::ranges::copy(round.open_to(job, round.coming), std::back_inserter(open));
+  std::vector<Job*> stopped, debtors;
+  for (Job* const other : round.running) {
+    if (other->life().stop() == Stop::yield)
+      stopped.push_back(other);
+    else if (other->run && owe(*other))
+      debtors.push_back(other);
+  }
+  const auto suffice = [&] { return crew_without(round, job, least, open, stopped).has_value(); };
+  if (suffice()) return 0;
+  std::ranges::copy(debtors, std::back_inserter(stopped));
+  if (debtors.empty() || !suffice()) return std::nullopt;
+
+  // The oldest go on by preference.
+  std::ranges::stable_sort(debtors, {}, [](const Job* other) { return other->run->began; });
+  omit_those_not_needed(debtors, stopped, suffice);
+  std::erase_if(debtors, [&](Job* other) { return std::ranges::count(stopped, other) == 0; });
+  for (Job* const other : debtors)
+    stop_at_save(round.cluster, *other, Stop::yield, making_way_for(job));
+  return std::ssize(debtors);
+}
+
+bool recall_spares(Round& round, Job& job, Index least, const Workers& open) {
+  Cluster& cluster = round.cluster;
+  const double waited = cluster.now - job.stopped_at;
+  const auto is_borrower = [&](const Job& other) { return has_borrowed(other, job); };
+  if (spares_wanted(job.next.attempt->layout.ranks()) == 0 || !is_displaced(job) ||
+      waited > kLongestRecallSeconds || !make_way(round, job, least, open, is_borrower))
+    return false;
+  reserve(cluster, job, {.workers = open});
+  reserve(cluster, job, {.workers = round.open_to(job, round.coming)});
+  for (Job* const other : round.running) {
+    if (!is_borrower(*other) || other->life().stop() != Stop::yield) continue;
+    reserve(cluster, job, {.workers = round.members_of(*other)});
+    // Its unsaved steps cost less to repeat than the larger job's wait.
+    if (waited > kBriefWaitSeconds) end_attempt(cluster, *other, making_way_for(job));
+  }
+  return true;
+}
+
+void refill_reserve(Round& round, Job& job) {
+  Index lacking = spares_in_reserve(job) - std::ssize(job.spares);
+  if (lacking <= 0 || job.next.attempt->takeover || round.still_searching()) return;
+  const auto spares_among = [&](const Workers& workers) {
+    return std::ranges::count_if(
+        workers, [&](const Worker* worker) { return could_be_spare(*worker, job); });
+  };
+  lacking -= spares_among(round.coming);
+  std::vector<Job*> borrowers;
+  for (Job* const other : round.running) {
+    if (!other->run || !has_borrowed(*other, job)) continue;
+    if (other->life().stop() == Stop::yield)
+      lacking -= spares_among(round.members_of(*other));
+    else if (other->next.attempt->machines() <= spares_wanted(std::ssize(job.members())))
+      borrowers.push_back(other);
+  }
+  std::ranges::stable_sort(borrowers, {}, [](const Job* other) {
+    return std::pair(other->next.attempt->machines(), -other->run->began);
+  });
+  for (Job* const other : borrowers) {
+    const Index gained = spares_among(round.members_of(*other));
+    if (lacking <= 0 || gained == 0) continue;
+    lacking -= gained;
+    stop_at_save(round.cluster, *other, Stop::yield, making_way_for(job));
+  }
+}
+
+}  // namespace millrace::leader

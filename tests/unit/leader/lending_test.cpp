@@ -1,0 +1,103 @@
+// A large job lends its spares to a busy queue, and has them back when it loses machines.
+#include <gtest/gtest.h>
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+namespace {
+
+constexpr Index kRanks = 100;
+constexpr Index kSpares = 4;
+constexpr Index kSteps = 100'000'000;
+
+// The parameter says whether the large job's layout is pinned.
+class Lending : public testing::TestWithParam<bool> {
+ protected:
+  // The small jobs have asked long enough ago to borrow, once a leader's clock has jumped.
+  void lend_to(Index small_jobs) {
+    Case large = small_case(kRanks, kSteps, 200);
+    large.grid = {6, 3, 160, 160, tanh_faces(16, 0)};
+    large.resources.min_workers = GetParam() ? kRanks : 75;
+    if (GetParam()) large.resources.layout = {10, 10};
+    job_ = world_.submit(large);
+    world_.run_until([&] { return world_.seen[job_].saved_step > 0; }, 600);
+    for (Index number = 0; number < small_jobs; ++number)
+      world_.submit(small_case(1, kSteps, 200), fmt::format("user{}", number % 40));
+    world_.clock_offset += 600;
+    world_.replace_leader(1);
+    world_.run_for(20);
+    ASSERT_EQ(borrowers(), kSpares - 1);
+  }
+
+  Index borrowers() {
+    const Json queue = world_.leader().queue();
+    return std::count_if(queue.begin(), queue.end(),
+                         [](const Json& job) { return job["workers"] == 1; });
+  }
+
+  Machine& member(Index rank) { return world_.machines.all.at(world_.status(job_)["nodes"][rank]); }
+
+  void expect_whole_in_attempt(Index attempt) {
+    const Json status = world_.status(job_);
+    EXPECT_EQ(status["state"], "running");
+    EXPECT_EQ(status["workers"], kRanks);
+    EXPECT_EQ(status["lineage"], 1);
+    EXPECT_EQ(status["attempt"], attempt);
+  }
+
+  World world_{kRanks + kSpares, 1};
+  JobId job_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Both, Lending, testing::Bool());
+
+TEST_P(Lending, ACrashEveryTenSecondsBesideTwoHundredJobsCostsOneAttemptEach) {
+  lend_to(200);
+  std::deque<Machine*> down;
+  for (Index crash = 1; crash <= 15 && !HasFailure(); ++crash) {
+    world_.crash(*down.emplace_back(&member(world_.pick(kRanks))));
+    world_.run_for(10);
+    expect_whole_in_attempt(1 + crash);
+    if (std::ssize(down) < 3) continue;
+    world_.machines.start(*down.front());
+    down.pop_front();
+  }
+  for (Machine* const machine : down) world_.machines.start(*machine);
+  world_.run_for(20);
+  EXPECT_EQ(borrowers(), kSpares - 1);
+}
+
+TEST_P(Lending, ALossBeyondTheReserveRecallsSparesUnderANewLeaderToo) {
+  lend_to(6);
+  world_.replace_leader(1);
+  world_.run_for(20);
+  for (Machine* const machine : {&member(0), &member(25), &member(50), &member(75)})
+    world_.crash(*machine);
+  world_.run_for(8);
+  expect_whole_in_attempt(2);
+  for (const auto& [id, seen] : world_.seen)
+    EXPECT_TRUE(id == job_ || seen.saved_step == seen.step);
+}
+
+TEST_P(Lending, ABorrowerThatCannotSaveIsNotWaitedFor) {
+  lend_to(6);
+  for (const Json& worker : world_.leader().workers())
+    if (worker["job"] != job_) world_.machines.all.at(worker["name"]).protect_seconds = 1000;
+  for (Machine* const machine : {&member(0), &member(50)}) world_.crash(*machine);
+  world_.run_for(8);
+  ASSERT_EQ(world_.status(job_)["workers"], 0);
+  world_.run_for(8);
+  expect_whole_in_attempt(2);
+}
+
+TEST_P(Lending, DrainsRecallSparesToo) {
+  lend_to(6);
+  for (const Index rank : {10, 40, 70}) {
+    world_.ask("drain", member(rank).info.name);
+    world_.run_for(20);
+  }
+  expect_whole_in_attempt(1);
+}
+
+}  // namespace
+}  // namespace millrace::model
