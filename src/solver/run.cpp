@@ -391,6 +391,7 @@ void Run::save(SaveNotice notice) {
   const FieldInfo field{settings_.grid, flow.step, flow.time, settings_.flow.frame_velocity,
                         settings_.flow.expected_bulk_velocity};
   notice.step = flow.step;
+  notice.timings = schedule_->timings();
   notice.header = {field,
                    {{"simulation", state.scalars},
                     {"observers", observed.scalars},

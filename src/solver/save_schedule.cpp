@@ -6,8 +6,8 @@
 namespace millrace::inline solver {
 namespace {
 
-// Of the job's time. The most leaves a margin under the 3% that is promised, for the error in a
-// measured cost. Below the least, rarer saves gain too little to be worth older results.
+// Of the job's time. Only frequent failures make saves take more than the most. Below the least,
+// rarer saves gain too little to be worth older results.
 constexpr double kMostShare = 0.025;
 constexpr double kLeastShare = 0.005;
 constexpr double kShortestInterval = 10;
@@ -36,10 +36,12 @@ SaveSchedule::SaveSchedule(const CheckpointSettings& settings, Index points, boo
       quiet_since_(now) {}
 
 bool SaveSchedule::take_request(const Directive& directive, double now) {
+  if (timings_.empty()) timings_ = directive.save_timings;
   if (unsettled_ && settled(directive)) {
     if (std::exchange(unsettled_, std::nullopt) == directive.saved) {
       timings_.push_back({now - began_, now - began_ - static_cast<double>(steps_) * quiet_step_});
-      if (timings_.size() > kSavesRemembered) timings_.pop_front();
+      if (timings_.size() > kSavesRemembered) timings_.erase(timings_.begin());
+      has_timed_a_save_ = true;
     }
     quiet_since_ = now;
     steps_ = 0;
@@ -67,9 +69,9 @@ void SaveSchedule::on_save(Step step, double now) {
 // cannot cost more than its time to commit. A change of leader can make that much longer, so the
 // shortest recent one is the best bound.
 double SaveSchedule::cost() const {
-  const double most = std::ranges::min(timings_, {}, &Timing::to_commit).to_commit;
+  const double most = std::ranges::min(timings_, {}, &SaveTiming::to_commit).to_commit;
   double sum = 0;
-  for (const Timing& timing : timings_) sum += std::clamp(timing.lost, -most, most);
+  for (const SaveTiming& timing : timings_) sum += std::clamp(timing.lost, -most, most);
   const auto count = static_cast<double>(timings_.size());
   const double presumed = std::max(kPresumedLoss * most, sum / count);
   return std::max((sum + presumed) / (count + 1), kLeastLoss * most);
@@ -79,12 +81,12 @@ double SaveSchedule::cost() const {
 // the interval below (Young, 1974).
 std::optional<double> SaveSchedule::interval(const Directive& directive) const {
   if (settings_.every_seconds || settings_.every_steps) return settings_.every_seconds;
-  if (timings_.empty()) return first_interval_;
+  if (!has_timed_a_save_) return first_interval_;
   const double seconds = cost();
   const double best =
       std::sqrt(2 * seconds * directive.seconds_between_failures.value_or(INFINITY));
-  const double wanted = std::max({std::min({best, seconds / kLeastShare, kLongestInterval}),
-                                  seconds / kMostShare, kShortestInterval});
+  const double longest = std::clamp(kLongestInterval, seconds / kMostShare, seconds / kLeastShare);
+  const double wanted = std::max(std::min(best, longest), kShortestInterval);
   // One timing cannot tell a dear save from one that met an outage, and only another save can
   // correct it. So each may do no more than double the interval, until there are enough.
   if (timings_.size() == kSavesRemembered) return wanted;

@@ -1,8 +1,8 @@
 // When to ask for a save by the clock. Rank 0 keeps it. It does no I/O, and is told the time.
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "cluster/protocol/attempt.hpp"
 
@@ -27,15 +27,13 @@ class SaveSchedule {
   double began() const { return began_; }
   void count_from(double began) { began_ = began; }
 
+  // Of the last few saves. The leader passes them on to the job's next attempt.
+  const std::vector<SaveTiming>& timings() const { return timings_; }
+
   // Nothing if saves go by steps alone.
   std::optional<double> interval(const Directive& directive) const;
 
  private:
-  struct Timing {
-    double to_commit;  // from the save's start
-    double lost;       // of that time, what its steps would not have taken anyway
-  };
-
   double cost() const;
 
   CheckpointSettings settings_;
@@ -44,9 +42,10 @@ class SaveSchedule {
   double began_;                   // the latest save, or else stepping
   std::optional<Step> unsettled_;  // the latest save, until it is seen to be settled
   double quiet_since_;
-  Index steps_ = 0;             // since the latest save began or settled
-  double quiet_step_ = 0;       // the mean before that save
-  std::deque<Timing> timings_;  // of the last few saves
+  Index steps_ = 0;        // since the latest save began or settled
+  double quiet_step_ = 0;  // the mean before that save
+  std::vector<SaveTiming> timings_;
+  bool has_timed_a_save_ = false;  // of this attempt
   bool requested_ = false;
 };
 

@@ -128,6 +128,7 @@ Duty bare_duty(const Cluster& cluster, const Job& job, const Worker& worker, Ran
   if (rank == Rank(0))
     duty.directive.seconds_between_failures =
         seconds_between_failures(cluster, record.attempt->machines());
+  if (rank == Rank(0)) duty.directive.save_timings = progress.save_timings;
   if (rank == Rank(0) && record.attempt->takeover && record.attempt->takeover->ordered)
     duty.directive.takeover = takeover_of(*record.attempt);
   if (job.placements[rank.value].owner == worker.name()) {

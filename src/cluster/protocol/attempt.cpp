@@ -12,10 +12,11 @@ MILLRACE_JSON(Assignment, lost_shards, id, rank, settings, layout, peers, save, 
               needs_new_solver)
 MILLRACE_JSON(Takeover, number, successors, then_saves)
 MILLRACE_JSON(Rehearsal, job, settings, layout)
-MILLRACE_JSON(Directive, logged, saved, abandoned, save_and_stop, takeover, is_over,
+MILLRACE_JSON(SaveTiming, to_commit, lost)
+MILLRACE_JSON(Directive, save_timings, logged, saved, abandoned, save_and_stop, takeover, is_over,
               seconds_between_failures)
 MILLRACE_JSON(WrittenShard, dataset, record)
-MILLRACE_JSON(SaveNotice, step, header, records, snapshot, last, finished, converged)
+MILLRACE_JSON(SaveNotice, timings, step, header, records, snapshot, last, finished, converged)
 MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
                    {SolverPhase::stepping, "stepping"}, {SolverPhase::done, "done"},
                    {SolverPhase::blown_up, "blown_up"}, {SolverPhase::wrong_bits, "wrong_bits"},

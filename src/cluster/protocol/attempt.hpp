@@ -77,6 +77,14 @@ struct Rehearsal {
   Layout layout;
 };
 
+// What one save took, in seconds.
+struct SaveTiming {
+  double to_commit = 0;  // from the save's start
+  double lost = 0;       // of that time, what its steps would not have taken anyway
+  bool operator==(const SaveTiming&) const = default;
+};
+MILLRACE_HAS_JSON(SaveTiming);
+
 // The leader's present wishes for an attempt. Only rank 0 acts on them.
 struct Directive {
   Step logged;     // this attempt's rows up to here are durable, or verified, and need no resending
@@ -86,6 +94,7 @@ struct Directive {
   std::optional<Takeover> takeover;
   bool is_over = false;  // the worker's own word, which every rank acts on
   std::optional<double> seconds_between_failures;  // that the job can expect
+  std::vector<SaveTiming> save_timings;  // as of the latest committed save with this layout
 };
 
 // A shard that the solver has written.
@@ -103,6 +112,8 @@ struct SaveNotice {
   bool last = false;                     // the attempt ends with this save
   bool finished = false;                 // the job has reached its end
   bool converged = false;                // it has met `until_converged`; 0.2.0 does not say
+
+  std::vector<SaveTiming> timings;  // of the last few saves before this one
 
   // If it cannot commit, the attempt must end; any other save can be abandoned for a later one.
   bool required() const { return snapshot || last || records.has_value(); }

@@ -257,10 +257,27 @@ double default_interval(double cost, double to_commit, std::optional<double> bet
   return (began - first) / kSaves;
 }
 
-TEST(SaveSchedule, SavesTakeUnderThreePercentHoweverOftenMachinesFail) {
+TEST(SaveSchedule, SavesTakeUnderThreePercentWhereFailuresAreRare) {
   for (const double cost : {0.01, 2.0, 40.0, 100.0})
     for (const double to_commit : {cost, 10 * cost})
-      EXPECT_LT(cost / default_interval(cost, to_commit, 1), 0.03);
+      EXPECT_LT(cost / default_interval(cost, to_commit, 1e6), 0.03);
+}
+
+TEST(SaveSchedule, FrequentFailuresShortenTheIntervalThoughSavesThenCostMore) {
+  const double best = std::sqrt(2 * 23 * 432);
+  EXPECT_NEAR(default_interval(23, 23, 432), best, 0.05 * best);
+}
+
+TEST(SaveSchedule, ANewAttemptGoesOnFromTheTimingsOfTheLast) {
+  const auto interval_after_one_save = [](const Directive& directive) {
+    SaveSchedule schedule({}, 4096, true, 0);
+    EXPECT_TRUE(schedule.take_request(directive, 10));
+    schedule.on_save(Step(1), 10);
+    schedule.take_request({.saved = Step(1)}, 13);
+    return schedule.interval(directive).value();
+  };
+  EXPECT_EQ(interval_after_one_save({}), 20);
+  EXPECT_NEAR(interval_after_one_save({.save_timings = std::vector(8, SaveTiming{3, 3})}), 600, 1);
 }
 
 // The longest time from a commit to the next save of a small job, whose saves cost nothing. The

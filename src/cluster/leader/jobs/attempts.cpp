@@ -143,6 +143,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
   const bool only_catches_up = crew.only_catches_up || attempt.until || attempt.shown_with;
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};
+  if (attempt.layout != crew.layout) progress.save_timings.clear();
   attempt.layout = crew.layout;
   attempt.arithmetic = arithmetic;
   attempt.members.clear();

@@ -133,6 +133,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   progress.met_error = has_ended ? error_met_at(job, row) : std::nullopt;
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
+  if (!save.notice->timings.empty()) progress.save_timings = save.notice->timings;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->last || is_complete(cluster, job))

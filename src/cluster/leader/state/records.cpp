@@ -37,8 +37,8 @@ MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, don
 MILLRACE_JSON(SavePoint, save, row, protection)
 MILLRACE_JSON(Progress, inquiry, saved_protection, orders, fallbacks, failed_rebuilds, unannounced,
               transfers, life, ticket, cause, attempt, verified, abandoned, save, saved_row,
-              saved_date, save_seconds, seconds_per_step, started, departed, may_break, breaks,
-              met_error, pauses_repaid, shrank_at)
+              saved_date, save_seconds, save_timings, seconds_per_step, started, departed,
+              may_break, breaks, met_error, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, follows, manifest, kept, user, bad, checked, release, deleters,
               moved_in_era, former_holders, lists_former_holders)
 MILLRACE_JSON(Strike, attempt, step)

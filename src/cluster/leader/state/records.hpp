@@ -263,8 +263,9 @@ struct Progress {
   std::vector<Arithmetic> failed_rebuilds;
   double saved_date = 0;
   double save_seconds = 0;
-  double seconds_per_step = 0;  // at that save
-  double pauses_repaid = 0;     // the steady date when its budget will have paid for its moves
+  std::vector<SaveTiming> save_timings;  // of its last few saves with its present layout
+  double seconds_per_step = 0;           // at that save
+  double pauses_repaid = 0;  // the steady date when its budget will have paid for its moves
   std::array<double, 2> shrank_at{};  // to leave slow machines, the last two times
 
   std::optional<double> started;
