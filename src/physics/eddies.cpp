@@ -7,7 +7,9 @@
 #include <map>
 
 #include "base/bytes.hpp"
+#include "base/dispatch.hpp"
 #include "base/portable_math.hpp"
+#include "base/weighted_sum.hpp"
 #include "case/scales.hpp"
 #include "physics/starts.hpp"
 
@@ -26,11 +28,6 @@ struct Knots {
     const double s = 1 - t;
     weights = {s * s * s / 6, (4 - 3 * t * t * (1 + s)) / 6, (4 - 3 * s * s * (1 + t)) / 6,
                t * t * t / 6};
-  }
-
-  double blend(const double* values, Index stride) const {
-    return weights[0] * values[0] + weights[1] * values[stride] + weights[2] * values[2 * stride] +
-           weights[3] * values[3 * stride];
   }
 };
 
@@ -56,12 +53,17 @@ enum class Habit {
   detached   // nearly round, and smaller than that distance; they make the inertial range
 };
 
+// A lattice's three random fields at one of its heights, by its own points in z and the block's
+// faces in x.
+using Layer = std::array<std::vector<double>, kComponents>;
+
 struct Family {
   Habit habit;
   double size;  // the lattice's spacing in z; the strongest wavelength is about four times that
   std::uint64_t seed;
   Axis x, z;
-  std::map<Index, std::vector<Triple>> layers{};  // those in use, by their index in y
+  std::map<Index, Layer> layers{};  // those in use, by their index in y
+  std::vector<double> blended{};    // of those, for the plane in hand
 };
 
 std::vector<Family> families_of(const Case& settings, double wall_unit, const Box& box) {
@@ -92,13 +94,25 @@ Triple random_at(std::uint64_t seed, std::span<const Index> point) {
   return {part(0), part(21), part(42)};
 }
 
-const std::vector<Triple>& layer_of(Family& family, Index j) {
-  std::vector<Triple>& layer = family.layers[j];
-  if (!layer.empty()) return layer;
-  for (Index k = family.z.points().begin; k < family.z.points().end; ++k)
-    for (Index i = family.x.points().begin; i < family.x.points().end; ++i)
-      layer.push_back(
-          random_at(family.seed, std::array{j, k % family.z.period, i % family.x.period}));
+const Layer& layer_of(Family& family, Index j) {
+  Layer& layer = family.layers[j];
+  if (!layer[0].empty()) return layer;
+  const Range in_x = family.x.points();
+  const Range in_z = family.z.points();
+  for (std::vector<double>& field : layer) field.resize(in_z.size() * family.x.knots.size());
+  std::vector<Triple> random(in_x.size());
+  for (Index k = in_z.begin, n = 0; k < in_z.end; ++k) {
+    for (Index i = in_x.begin; i < in_x.end; ++i)
+      random[i - in_x.begin] =
+          random_at(family.seed, std::array{j, k % family.z.period, i % family.x.period});
+    for (const Knots& knots : family.x.knots) {
+      const Triple* const near = &random[knots.first - in_x.begin];
+      const auto& [w0, w1, w2, w3] = knots.weights;
+      for (int c = 0; c < kComponents; ++c)
+        layer[c][n] = w0 * near[0][c] + w1 * near[1][c] + w2 * near[2][c] + w3 * near[3][c];
+      ++n;
+    }
+  }
   return layer;
 }
 
@@ -121,13 +135,20 @@ class Potential {
 
   // A component at the corners of the block's cells, at height y: [k][i] from its first, both
   // inclusive.
-  std::vector<double> plane(int component, double y) {
-    std::vector<double> values((box_.z.size() + 1) * (box_.x.size() + 1));
-    for (Family& family : families_) {
-      const Triple shares = shares_of(family, component, y);
-      if (shares != Triple{}) add(family, lattice_at(family, shares, y), values);
+  void fill(int component, double y, std::vector<double>& plane) {
+    const std::size_t width = box_.x.size() + 1;
+    plane.resize((box_.z.size() + 1) * width);
+    for (Family& family : families_) blend_layers(family, shares_of(family, component, y), y);
+    for (Index k = 0; k <= box_.z.size(); ++k) {
+      terms_.clear();
+      for (const Family& family : families_) {
+        if (family.blended.empty()) continue;
+        const Knots& in_z = family.z.knots[k];
+        const double* const rows = &family.blended[(in_z.first - family.z.points().begin) * width];
+        for (Index n = 0; n < 4; ++n) terms_.push_back({in_z.weights[n], rows + n * width});
+      }
+      weighted_sum(terms_, {&plane[k * width], width});
     }
-    return values;
   }
 
  private:
@@ -168,31 +189,19 @@ class Potential {
     return grid_.dy(above - grid_.y_faces.begin() - 1);
   }
 
-  // The lattice's points in x and z around the block, blended in y.
-  static std::vector<double> lattice_at(Family& family, const Triple& shares, double y) {
+  // Leaves the blend empty where the family has no share.
+  void blend_layers(Family& family, const Triple& shares, double y) {
+    if (shares == Triple{}) return family.blended.clear();
     const Knots in_y(y / family.size);
     family.layers.erase(family.layers.begin(), family.layers.lower_bound(in_y.first));
-    std::vector<double> lattice(family.z.points().size() * family.x.points().size());
+    terms_.clear();
     for (Index j = 0; j < 4; ++j) {
-      const std::vector<Triple>& random = layer_of(family, in_y.first + j);
-      for (Index n = 0; n < std::ssize(lattice); ++n)
-        lattice[n] += in_y.weights[j] * (shares[0] * random[n][0] + shares[1] * random[n][1] +
-                                         shares[2] * random[n][2]);
+      const Layer& layer = layer_of(family, in_y.first + j);
+      for (int c = 0; c < kComponents; ++c)
+        if (shares[c] != 0) terms_.push_back({in_y.weights[j] * shares[c], layer[c].data()});
+      family.blended.resize(layer[0].size());
     }
-    return lattice;
-  }
-
-  static void add(const Family& family, const std::vector<double>& lattice,
-                  std::vector<double>& values) {
-    const Index width = family.x.points().size();
-    std::vector<double> line(width);
-    double* value = values.data();
-    for (const Knots& in_z : family.z.knots) {
-      const double* rows = &lattice[(in_z.first - family.z.points().begin) * width];
-      for (Index i = 0; i < width; ++i) line[i] = in_z.blend(rows + i, width);
-      for (const Knots& in_x : family.x.knots)
-        *value++ += in_x.blend(&line[in_x.first - family.x.points().begin], 1);
-    }
+    weighted_sum(terms_, family.blended);
   }
 
   const Case& settings_;
@@ -200,6 +209,7 @@ class Potential {
   double friction_, direction_, wall_unit_;
   Box box_;
   std::vector<Family> families_;
+  std::vector<Weighted> terms_;
 };
 
 }  // namespace
@@ -215,34 +225,37 @@ bool resolves_eddies(const Case& settings) {
 }
 
 // Ax and Az lie on the cells' faces in y, and Ay at their centres.
-void add_eddies(const Case& settings, const Velocity& velocity) {
+template <class Real>
+void fill_with_eddies(const Case& settings, const VelocityOf<Real>& velocity) {
   const Grid& grid = settings.grid;
   const Box& box = velocity[kU].box;
   Potential potential(settings, box);
   const Index row = box.x.size() + 1;
   const double per_dx = 1 / grid.dx();
   const double per_dz = 1 / grid.dz();
-  std::vector<double> ax = potential.plane(kU, grid.y_faces[box.y.begin]);
-  std::vector<double> az = potential.plane(kW, grid.y_faces[box.y.begin]);
+  std::vector<double> ax, ay, az, ax_above, az_above;
+  potential.fill(kU, grid.y_faces[box.y.begin], ax);
+  potential.fill(kW, grid.y_faces[box.y.begin], az);
   for (Index j = box.y.begin; j < box.y.end; ++j) {
-    const std::vector<double> ay = potential.plane(kV, grid.y(j));
-    std::vector<double> ax_above = potential.plane(kU, grid.y_faces[j + 1]);
-    std::vector<double> az_above = potential.plane(kW, grid.y_faces[j + 1]);
+    potential.fill(kV, grid.y(j), ay);
+    potential.fill(kU, grid.y_faces[j + 1], ax_above);
+    potential.fill(kW, grid.y_faces[j + 1], az_above);
     const double per_dy = 1 / grid.dy(j);
     for (Index k = box.z.begin; k < box.z.end; ++k) {
-      double* u = velocity[kU].line(j, k);
-      double* v = velocity[kV].line(j, k);
-      double* w = velocity[kW].line(j, k);
+      Real* u = velocity[kU].line(j, k);
+      Real* v = velocity[kV].line(j, k);
+      Real* w = velocity[kW].line(j, k);
       for (Index i = 0; i < box.x.size(); ++i) {
         const Index n = (k - box.z.begin) * row + i;
-        u[i] += (az_above[n] - az[n]) * per_dy - (ay[n + row] - ay[n]) * per_dz;
-        v[i] += (ax[n + row] - ax[n]) * per_dz - (az[n + 1] - az[n]) * per_dx;
-        w[i] += (ay[n + 1] - ay[n]) * per_dx - (ax_above[n] - ax[n]) * per_dy;
+        u[i] = static_cast<Real>((az_above[n] - az[n]) * per_dy - (ay[n + row] - ay[n]) * per_dz);
+        v[i] = static_cast<Real>((ax[n + row] - ax[n]) * per_dz - (az[n + 1] - az[n]) * per_dx);
+        w[i] = static_cast<Real>((ay[n + 1] - ay[n]) * per_dx - (ax_above[n] - ax[n]) * per_dy);
       }
     }
-    ax = std::move(ax_above);
-    az = std::move(az_above);
+    ax.swap(ax_above);
+    az.swap(az_above);
   }
 }
+MILLRACE_IN_BOTH_PRECISIONS(fill_with_eddies);
 
 }  // namespace millrace::inline physics

@@ -6,9 +6,10 @@
 
 namespace millrace::inline physics {
 
-// Adds fluctuations that are divergence-free on the grid, have no plane mean and vanish at the
+// Gives fluctuations that are divergence-free on the grid, have no plane mean and vanish at the
 // walls. The case must have a viscosity and an expected friction velocity.
-void add_eddies(const Case& settings, const Velocity& velocity);
+template <class Real>
+void fill_with_eddies(const Case& settings, const VelocityOf<Real>& velocity);
 
 // Whether the grid has room for any of them.
 bool resolves_eddies(const Case& settings);

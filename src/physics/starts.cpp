@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/bytes.hpp"
+#include "base/dispatch.hpp"
 #include "base/portable_math.hpp"
 #include "case/scales.hpp"
 #include "physics/eddies.hpp"
@@ -54,42 +55,6 @@ double stratified_slope(const Case& settings) {
   const double slope = 8 * std::max(work_against_buoyancy(settings), 0.0) / (friction * friction);
   const double of_most = slope / (16 * friction);
   return std::copysign(slope / std::sqrt(1 + of_most * of_most), gradient);
-}
-
-// The walls' own profile, which is straight or has their layers, and that of the flow between them.
-std::vector<InPlane> mean_profile(const Case& settings) {
-  const Grid& grid = settings.grid;
-  const FlowSettings& flow = settings.flow;
-  const bool laminar = settings.initial.kind == StartKind::laminar;
-  std::vector<InPlane> profile(grid.ny());
-  if (settings.initial.kind == StartKind::rest) return profile;
-  const bool developed = starts_with_eddies(settings) || (!laminar && starts_developed(settings));
-  const bool parabolic = flow.rotation[kV] == 0 && settings.canopy.drag == 0;
-  if (flow.viscosity > 0 && !parabolic && (laminar || (flow.geostrophic_wind && !developed)))
-    return laminar_profile(settings);
-
-  const auto shape = [&](double y) {
-    return developed ? law_of_the_wall((1 - std::abs(y)) * flow.expected_friction_velocity /
-                                       flow.viscosity)
-                     : parabola(y);
-  };
-  double mean = 0;
-  for (Index j = 0; j < grid.ny(); ++j) mean += shape(grid.y(j)) * grid.dy(j) / height_of(grid);
-  const InPlane walls = mean_wall_velocity(settings);
-  const InPlane sliding = sliding_velocity(settings);
-  InPlane size{(flow.expected_bulk_velocity - walls[0]) / mean, 0};
-  if (laminar && flow.pressure_gradient && flow.viscosity > 0)
-    size[0] = *flow.pressure_gradient / (3 * flow.viscosity) / mean;
-  if (const auto& wind = flow.geostrophic_wind)
-    size = {((*wind)[0] - walls[0]) / shape(0), ((*wind)[1] - walls[1]) / shape(0)};
-  const double slope = developed ? stratified_slope(settings) : 0;
-  for (Index j = 0; j < grid.ny(); ++j) {
-    const double y = grid.y(j);
-    const double slide = developed ? std::copysign(1 - shape(y) / shape(0), y) : y;
-    for (const int n : {0, 1}) profile[j][n] = shape(y) * size[n] + (walls[n] + slide * sliding[n]);
-    profile[j][0] += slope * (1 - std::abs(y));
-  }
-  return profile;
 }
 
 Complex turn(double angle) { return {portable::cos(angle), portable::sin(angle)}; }
@@ -161,16 +126,17 @@ std::vector<Wave> disturbance(const Case& settings, const Box& box) {
 }
 
 // v = d(psi)/dz and w = -d(psi)/dy, and noise in u to break the waves' symmetries.
-void disturb(const Case& settings, const Velocity& velocity) {
+template <class Real>
+void disturb(const Case& settings, const VelocityOf<Real>& velocity) {
   const Grid& grid = settings.grid;
   const Box& box = velocity[kU].box;
   const std::vector<Wave> waves = disturbance(settings, box);
   for (Index j = box.y.begin; j < box.y.end; ++j) {
     const double amplitude = kNoise * stirring_speed(settings) * parabola(grid.y(j));
     for (Index k = box.z.begin; k < box.z.end; ++k) {
-      double* u = velocity[kU].line(j, k);
-      double* v = velocity[kV].line(j, k);
-      double* w = velocity[kW].line(j, k);
+      Real* u = velocity[kU].line(j, k);
+      Real* v = velocity[kV].line(j, k);
+      Real* w = velocity[kW].line(j, k);
       for (const Wave& wave : waves) {
         const Complex* across = &wave.across[j - box.y.begin];
         const Complex* along_z = &wave.along_z[k - box.z.begin];
@@ -178,18 +144,55 @@ void disturb(const Case& settings, const Velocity& velocity) {
         const Complex for_w = (across[0] - across[1]) * along_z[0] / grid.dy(j);
         for (Index i = 0; i < box.x.size(); ++i) {
           const Complex x = wave.along_x[i];
-          v[i] += for_v.real() * x.imag() + for_v.imag() * x.real();
-          w[i] += for_w.real() * x.imag() + for_w.imag() * x.real();
+          v[i] += static_cast<Real>(for_v.real() * x.imag() + for_v.imag() * x.real());
+          w[i] += static_cast<Real>(for_w.real() * x.imag() + for_w.imag() * x.real());
         }
       }
       for (Index i = 0; i < box.x.size(); ++i)
-        u[i] += amplitude *
-                cell_noise(settings.initial.seed, (j * grid.nz + k) * grid.nx + box.x.begin + i);
+        u[i] += static_cast<Real>(
+            amplitude *
+            cell_noise(settings.initial.seed, (j * grid.nz + k) * grid.nx + box.x.begin + i));
     }
   }
 }
 
 }  // namespace
+
+// The walls' own profile, which is straight or has their layers, and that of the flow between them.
+std::vector<InPlane> start_profile(const Case& settings) {
+  const Grid& grid = settings.grid;
+  const FlowSettings& flow = settings.flow;
+  const bool laminar = settings.initial.kind == StartKind::laminar;
+  std::vector<InPlane> profile(grid.ny());
+  if (settings.initial.kind == StartKind::rest) return profile;
+  const bool developed = starts_with_eddies(settings) || (!laminar && starts_developed(settings));
+  const bool parabolic = flow.rotation[kV] == 0 && settings.canopy.drag == 0;
+  if (flow.viscosity > 0 && !parabolic && (laminar || (flow.geostrophic_wind && !developed)))
+    return laminar_profile(settings);
+
+  const auto shape = [&](double y) {
+    return developed ? law_of_the_wall((1 - std::abs(y)) * flow.expected_friction_velocity /
+                                       flow.viscosity)
+                     : parabola(y);
+  };
+  double mean = 0;
+  for (Index j = 0; j < grid.ny(); ++j) mean += shape(grid.y(j)) * grid.dy(j) / height_of(grid);
+  const InPlane walls = mean_wall_velocity(settings);
+  const InPlane sliding = sliding_velocity(settings);
+  InPlane size{(flow.expected_bulk_velocity - walls[0]) / mean, 0};
+  if (laminar && flow.pressure_gradient && flow.viscosity > 0)
+    size[0] = *flow.pressure_gradient / (3 * flow.viscosity) / mean;
+  if (const auto& wind = flow.geostrophic_wind)
+    size = {((*wind)[0] - walls[0]) / shape(0), ((*wind)[1] - walls[1]) / shape(0)};
+  const double slope = developed ? stratified_slope(settings) : 0;
+  for (Index j = 0; j < grid.ny(); ++j) {
+    const double y = grid.y(j);
+    const double slide = developed ? std::copysign(1 - shape(y) / shape(0), y) : y;
+    for (const int n : {0, 1}) profile[j][n] = shape(y) * size[n] + (walls[n] + slide * sliding[n]);
+    profile[j][0] += slope * (1 - std::abs(y));
+  }
+  return profile;
+}
 
 bool starts_turbulent(const Case& settings) {
   const StartKind kind = settings.initial.kind;
@@ -207,18 +210,29 @@ double fade_at_lid(const Case& settings, double y) {
   return settings.walls.open ? depth * (2 - depth) : 1;
 }
 
-void fill_start(const Case& settings, const Velocity& velocity) {
-  const std::vector<InPlane> profile = mean_profile(settings);
+template <class Real>
+void fill_disturbance(const Case& settings, const VelocityOf<Real>& velocity) {
+  if (starts_with_eddies(settings)) return fill_with_eddies<Real>(settings, velocity);
   const Box& box = velocity[kU].box;
-  for (int c = 0; c < kComponents; ++c)
+  for (const BasicView<Real>& component : velocity)
     for (Index j = box.y.begin; j < box.y.end; ++j)
       for (Index k = box.z.begin; k < box.z.end; ++k)
-        std::fill_n(velocity[c].line(j, k), box.x.size(), c == kV ? 0.0 : profile[j][c / 2]);
+        std::fill_n(component.line(j, k), box.x.size(), Real{0});
   const StartKind kind = settings.initial.kind;
-  if (starts_with_eddies(settings))
-    add_eddies(settings, velocity);
-  else if (kind == StartKind::turbulent || kind == StartKind::synthetic)
-    disturb(settings, velocity);
+  if (kind == StartKind::turbulent || kind == StartKind::synthetic)
+    disturb<Real>(settings, velocity);
+}
+MILLRACE_IN_BOTH_PRECISIONS(fill_disturbance);
+
+void fill_start(const Case& settings, const Velocity& velocity) {
+  fill_disturbance<double>(settings, velocity);
+  const std::vector<InPlane> profile = start_profile(settings);
+  const Box& box = velocity[kU].box;
+  for (const int c : {kU, kW})
+    for (Index j = box.y.begin; j < box.y.end; ++j)
+      for (Index k = box.z.begin; k < box.z.end; ++k)
+        for (double& value : std::span(velocity[c].line(j, k), box.x.size()))
+          value += profile[j][c / 2];
 }
 
 }  // namespace millrace::inline physics

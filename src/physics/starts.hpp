@@ -8,6 +8,10 @@ namespace millrace::inline physics {
 
 // Fills a block in the walls' frame. A cell's value depends on the case and its global index alone.
 void fill_start(const Case& settings, const Velocity& velocity);
+// The two parts of which that is the sum. The disturbance may have a small mean of its own.
+std::vector<InPlane> start_profile(const Case& settings);
+template <class Real>
+void fill_disturbance(const Case& settings, const VelocityOf<Real>& velocity);
 
 // Whether the start is, or soon turns, turbulent.
 bool starts_turbulent(const Case& settings);

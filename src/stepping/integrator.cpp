@@ -242,19 +242,21 @@ void Integrator<Real>::require_range(const ScalarSettings& scalar, const ConstVi
 // The second projection removes the first one's round-off, and surveys a flow that has no
 // divergence.
 template <class Real>
-void Integrator<Real>::start(const Start& fill) {
+void Integrator<Real>::start(const Start& fill, bool has_built_in_velocity) {
+  if (has_built_in_velocity) split_built_in_velocity(settings, block, now_);
   const Box& box = block.box;
   {
     Buffer values(box.size());
     const View whole = View::packed(values.data(), box);
-    for (Index field = 0; field < std::ssize(kinds); ++field) {
+    for (Index field = has_built_in_velocity ? kComponents : 0; field < std::ssize(kinds);
+         ++field) {
       fill(field, whole);
       if (field == kV) std::fill_n(whole.first, whole.stride_y, 0.0);
       if (field >= kComponents) require_range(settings.scalars[field - kComponents], whole);
       split(block, whole, now_.fluctuations[field], now_.means[field]);
-      stepper_.take_sums(now_.fluctuations[field]);
     }
   }
+  for (std::size_t n = 0; n < kinds.size(); ++n) stepper_.take_sums(now_.fluctuations[n]);
   // A projection would leave nothing of v's mean.
   std::ranges::fill(now_.means[kV].inside(), 0.0);
   for (double& u : now_.means[kU].inside()) u -= settings.flow.frame_velocity;

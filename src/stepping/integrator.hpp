@@ -16,7 +16,8 @@ class Integrator {
 
   // Gives the whole values of the advanced field with this number, in the walls' frame.
   using Start = std::function<void(Index field, const View& into)>;
-  void start(const Start& fill);
+  // With a built-in velocity, `fill` is asked only for the scalars.
+  void start(const Start& fill, bool has_built_in_velocity = false);
   void restore(ByteView scalars, ArraySource& arrays);
   void repeat(const ShownSizes& shown);
   void excuse_until(Step step) { excused_until_ = step; }

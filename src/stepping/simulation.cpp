@@ -57,24 +57,11 @@ void Simulation::start() {
   state_->with([](auto& s) {
     if (s.settings.initial.is_stored())
       fail("this case starts from a stored field, and none was given");
-    const Box& box = s.block.box;
-    std::array<Buffer, kComponents> values;
-    Velocity velocity;
-    for (int c = 0; c < kComponents; ++c)
-      velocity[c] = View::packed((values[c] = Buffer(box.size())).data(), box);
-    for_each_part(s.block, [&](const Box& part) {
-      fill_start(s.settings,
-                 {velocity[kU].sub(part), velocity[kV].sub(part), velocity[kW].sub(part)});
-    });
-    s.start([&](Index field, const View& into) {
-      if (field < kComponents) {
-        copy_overlap(velocity[field], into);
-        values[field] = {};
-      } else {
-        fill_scalar(s.settings, field - kComponents, into);
-      }
+    const auto fill = [&](Index field, const View& into) {
+      fill_scalar(s.settings, field - kComponents, into);
       add_noise(s.settings, s.block, field, into);
-    });
+    };
+    s.start(fill, true);
   });
 }
 

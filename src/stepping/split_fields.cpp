@@ -4,12 +4,14 @@
 
 #include "base/dispatch.hpp"
 #include "messages/reduction.hpp"
+#include "physics/starts.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
 // Of plane j, less a value near its mean.
-double sum_about(const ConstView& field, Index j, double origin) {
+template <class Whole>
+double sum_about(const BasicView<Whole>& field, Index j, double origin) {
   double sum = 0;
   for (Index k = field.box.z.begin; k < field.box.z.end; ++k) {
     double of_line = 0;
@@ -20,13 +22,22 @@ double sum_about(const ConstView& field, Index j, double origin) {
   return sum;
 }
 
-}  // namespace
+template <class Whole, class Real>
+void subtract_from(const Block& block, const BasicView<Whole>& whole, const MeanProfile& profile,
+                   const BasicView<Real>& rest) {
+  const Box& box = block.box;
+  block.team.threads.for_each(box.y.size(), [&](Index j, int) {
+    for (Index k = box.z.begin; k < box.z.end; ++k)
+      std::transform(whole.line(j, k), whole.line(j, k) + box.x.size(), rest.line(j, k),
+                     [&](double value) { return static_cast<Real>(value - profile[j]); });
+  });
+}
 
 // The second pass takes out the first one's round-off, so a uniform plane has no fluctuation at
 // all.
-template <class Real>
-void split(const Block& block, const ConstView& whole, const BasicView<Real>& fluctuation,
-           MeanProfile& mean) {
+template <class Whole, class Real>
+void split_from(const Block& block, const BasicView<Whole>& whole,
+                const BasicView<Real>& fluctuation, MeanProfile& mean) {
   const Box& box = block.box;
   const Index ny = box.y.size();
   const auto cells = static_cast<double>(block.grid.nx * block.grid.nz);
@@ -39,9 +50,41 @@ void split(const Block& block, const ConstView& whole, const BasicView<Real>& fl
     over_job.finish(sums);
     for (Index j = 0; j < ny; ++j) mean[j] += sums[j] / cells;
   }
-  subtract(block, whole, mean, fluctuation);
+  subtract_from(block, whole, mean, fluctuation);
+}
+
+}  // namespace
+
+template <class Real>
+void split(const Block& block, const ConstView& whole, const BasicView<Real>& fluctuation,
+           MeanProfile& mean) {
+  split_from(block, whole, fluctuation, mean);
 }
 MILLRACE_IN_BOTH_PRECISIONS(split);
+
+template <class Real>
+void split_built_in_velocity(const Case& settings, const Block& block, SplitFields<Real>& fields) {
+  // With at most this many cells across, the eddies' lattices stay in the cache.
+  constexpr Index kWidest = 384, kDeepest = 32;
+  const Box& box = block.box;
+  const Index in_x = round_up(box.x.size(), kWidest) / kWidest;
+  const Index in_z = round_up(box.z.size(), kDeepest) / kDeepest;
+  const Index in_y =
+      std::clamp<Index>(Index{2} * block.team.threads.size() / (in_x * in_z), 1, box.y.size());
+  block.team.threads.for_each(in_x * in_y * in_z, [&](Index n, int) {
+    const Box part{box.y.part(n % in_y, in_y), box.z.part(n / in_y % in_z, in_z),
+                   box.x.part(n / in_y / in_z, in_x)};
+    VelocityOf<Real> velocity;
+    for (int c = 0; c < kComponents; ++c) velocity[c] = fields.fluctuations[c].sub(part);
+    fill_disturbance<Real>(settings, velocity);
+  });
+  for (int c = 0; c < kComponents; ++c)
+    split_from(block, fields.fluctuations[c], fields.fluctuations[c], fields.means[c]);
+  const std::vector<InPlane> profile = start_profile(settings);
+  for (const int c : {kU, kW})
+    for (Index j = 0; j < std::ssize(profile); ++j) fields.means[c][j] += profile[j][c / 2];
+}
+MILLRACE_IN_BOTH_PRECISIONS(split_built_in_velocity);
 
 std::array<double, 2> extremes_of(const Block& block, const ConstView& whole) {
   const Box& box = block.box;
@@ -59,12 +102,7 @@ std::array<double, 2> extremes_of(const Block& block, const ConstView& whole) {
 template <class Real>
 void subtract(const Block& block, const ConstView& whole, const MeanProfile& profile,
               const BasicView<Real>& rest) {
-  const Box& box = block.box;
-  block.team.threads.for_each(box.y.size(), [&](Index j, int) {
-    for (Index k = box.z.begin; k < box.z.end; ++k)
-      std::transform(whole.line(j, k), whole.line(j, k) + box.x.size(), rest.line(j, k),
-                     [&](double value) { return static_cast<Real>(value - profile[j]); });
-  });
+  subtract_from(block, whole, profile, rest);
 }
 MILLRACE_IN_BOTH_PRECISIONS(subtract);
 

@@ -22,6 +22,10 @@ template <class Real>
 void split(const Block& block, const ConstView& whole, const BasicView<Real>& fluctuation,
            MeanProfile& mean);
 
+// The same for the velocity of a built-in start, which is made in place.
+template <class Real>
+void split_built_in_velocity(const Case& settings, const Block& block, SplitFields<Real>& fields);
+
 template <class Real>
 void subtract(const Block& block, const ConstView& whole, const MeanProfile& profile,
               const BasicView<Real>& rest);

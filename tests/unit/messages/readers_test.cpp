@@ -65,7 +65,7 @@ TEST(Handshake, NeitherAChangedBitNorAReplayGetsIn) {
   EXPECT_EQ(agreed.sending, answerer.agreement().receiving);
   EXPECT_NE(agreed.sending, agreed.receiving);
   for (const Secret& secret : {agreed.sending, agreed.receiving})
-    EXPECT_TRUE(std::ranges::search(said, secret).empty());
+    EXPECT_EQ(text_of(said).find(text_of(secret)), std::string_view::npos);
 
   for (std::size_t bit = 0; bit < 8 * said.size(); ++bit) {
     caller = Handshake::caller(key, purpose);
