@@ -19,7 +19,8 @@ ScalarSweep<Real>::ScalarSweep(ScalarTables& tables, SheetPool<Real>& pool, Inde
     : tables_(tables),
       ny_(ny),
       levels_(kStages.size() + 1, SheetQueue<Real>(pool, ny)),
-      older_(pool, ny) {}
+      older_(pool, ny),
+      solves_(kMostStages, ImplicitSolve<Real>(pool, ny)) {}
 
 template <class Real>
 const SheetQueue<Real>& ScalarSweep<Real>::older_of(int stage) const {
@@ -41,13 +42,24 @@ void ScalarSweep<Real>::advance(int stage, const Tile& tile, Index j, const Sten
 }
 
 template <class Real>
-void ScalarSweep<Real>::solve(int stage, ImplicitSystem<Real> system, Patch patch) {
-  system.carrier = system.now;
-  system.now = levels_[stage].by_plane();
-  system.older = older_of(stage).by_plane();
-  system.next = levels_[stage + 1].by_plane();
-  system.rows = tables_.weights[stage].implicit.data();
-  levels_[stage + 1].solve(system, centres_of(patch));
+ImplicitSystem<Real> ScalarSweep<Real>::own_system(int stage,
+                                                   const ImplicitSystem<Real>& of_velocity) {
+  return {of_velocity.planes, levels_[stage + 1], tables_.weights[stage].implicit,
+          centres_of(of_velocity.patch)};
+}
+
+template <class Real>
+void ScalarSweep<Real>::eliminate(int stage, const ImplicitSystem<Real>& system,
+                                  Excess<Real> excess) {
+  const Index j = system.planes.end - 1;
+  excess.now = levels_[stage].around(j);
+  excess.older = older_of(stage).around(j);
+  solves_[stage].eliminate(own_system(stage, system), excess);
+}
+
+template <class Real>
+void ScalarSweep<Real>::substitute(int stage, const ImplicitSystem<Real>& system) {
+  solves_[stage].substitute(own_system(stage, system));
 }
 
 template <class Real>

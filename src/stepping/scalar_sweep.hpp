@@ -1,7 +1,7 @@
 // Carries one scalar through a tile, plane by plane beside the velocity.
 #pragma once
 
-#include "stepping/sheet_pool.hpp"
+#include "stepping/implicit_solve.hpp"
 #include "stepping/sweep_tables.hpp"
 
 namespace millrace::inline stepping {
@@ -19,8 +19,10 @@ class ScalarSweep {
 
   // The explicit part of a stage in plane j. `patch` is the velocity's.
   void advance(int stage, const Tile& tile, Index j, const Stencil<Real>& velocity, Patch patch);
-  // The implicit part, on the planes of the velocity's system.
-  void solve(int stage, ImplicitSystem<Real> system, Patch patch);
+  // The implicit part, as in ImplicitSolve. The system and the excess are the velocity's.
+  void eliminate(int stage, const ImplicitSystem<Real>& system, Excess<Real> excess);
+  void substitute(int stage, const ImplicitSystem<Real>& system);
+  bool is_sound(int stage) const { return solves_[stage].is_sound(); }
   void fill_ghosts(int level, const Wall& wall, bool before_solve, Patch patch);
   // Once plane j of a step's second stage is final.
   void measure(int stage, const Tile& tile, Index j, const Spacing& spacing, Patch own);
@@ -28,11 +30,13 @@ class ScalarSweep {
 
  private:
   const SheetQueue<Real>& older_of(int stage) const;
+  ImplicitSystem<Real> own_system(int stage, const ImplicitSystem<Real>& of_velocity);
 
   ScalarTables& tables_;
   const Index ny_;
   std::vector<SheetQueue<Real>> levels_;
-  SheetQueue<Real> older_;  // only if it comes from memory
+  SheetQueue<Real> older_;                   // only if it comes from memory
+  std::vector<ImplicitSolve<Real>> solves_;  // for each stage
 };
 
 }  // namespace millrace::inline stepping

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/bit_sum.hpp"
-#include "kernels/flow/implicit.hpp"
+#include "kernels/flow/sheet.hpp"
 #include "physics/band.hpp"
 
 namespace millrace::inline stepping {
@@ -24,15 +24,18 @@ class SheetPool {
     while (sheets > 0) free_.push_back(buffer_.data() + --sheets * slots * kSlotValues<Real>);
   }
 
-  Sheet<Real> take() {
-    const Sheet<Real> sheet = scratch_sheet(free_.back(), pitch_);
-    free_.pop_back();
-    return sheet;
-  }
+  Sheet<Real> take() { return scratch_sheet(take_space().data(), pitch_); }
   void give_back(Sheet<Real> sheet) {
-    free_.push_back(sheet.slots[0] -
-                    (scratch_sheet(buffer_.data(), sheet.pitch).slots[0] - buffer_.data()));
+    give_back(sheet.slots[0] -
+              (scratch_sheet(buffer_.data(), sheet.pitch).slots[0] - buffer_.data()));
   }
+  // All the values of a sheet, for another use.
+  std::span<Real> take_space() {
+    const std::span<Real> space(free_.back(), slots_ * kSlotValues<Real>);
+    free_.pop_back();
+    return space;
+  }
+  void give_back(Real* space) { free_.push_back(space); }
   // Of the sheets that are taken from now on.
   void set_pitch(Index pitch) { pitch_ = pitch; }
   Index slots() const { return slots_; }
@@ -59,29 +62,29 @@ class SheetQueue {
   // The sheets will hold nothing of use outside that patch.
   void restart_at(Index j, Patch patch) {
     release_below(held_.end);
-    constexpr Index kVector = kVectorValues<Real>;
-    places_ = {patch.place(patch.rows.begin, patch.cells.begin < 0 ? -kVector : 0),
-               patch.place(patch.rows.end - 1, round_up(patch.cells.end, kVector))};
+    places_ = patch.whole_vectors<Real>();
     held_ = {j, j};
     frozen_end_ = j;
   }
   // Its first `slots` are live, or else all.
   Sheet<Real> add(Index slots = kComponents) {
-    states_[++held_.end] = {.is_held = true};
+    states_[++held_.end] = {};
     std::fill_n(states_[held_.end].live.begin(), std::min(slots, pool_.slots()), true);
     return sheets_[held_.end] = pool_.take();
   }
-  // Out of turn. It does nothing if the sheet has been released.
-  void release(Index j, KnownBits<Real> known = {}) {
-    if (!std::exchange(states_[j + 1].is_held, false)) return;
-    if (j < frozen_end_) balance_ -= live_bits(j, known);
-    pool_.give_back((*this)[j]);
-  }
   void release_below(Index j) {
-    for (; held_.begin < std::min(j, held_.end); ++held_.begin) release(held_.begin);
+    for (; held_.begin < std::min(j, held_.end); ++held_.begin) {
+      thaw(held_.begin);
+      pool_.give_back((*this)[held_.begin]);
+    }
+  }
+  // Checks plane j now, and not on its release. None of its slots is live after this.
+  void thaw(Index j, KnownBits<Real> known = {}) {
+    if (j < frozen_end_) balance_ -= live_bits(j, known);
+    states_[j + 1] = {};
   }
 
-  // After this, a live slot may be written only by way of `change` or `solve`.
+  // After this, a live slot may be written only by way of `change` or `add_growth`.
   void freeze_if_long(KnownBits<Real> of_newest = {}) {
     if (is_long()) freeze(of_newest);
   }
@@ -101,12 +104,9 @@ class SheetQueue {
     body();
     set_live(j, slot, true);
   }
-  // Solves a system whose `next` is this queue.
-  void solve(const ImplicitSystem<Real>& system, Patch patch) {
-    const bool is_frozen = system.planes.begin < frozen_end_;
-    if (is_frozen) freeze({});
-    const BitSum<Real> growth = solve_implicit(system, patch);
-    if (is_frozen) balance_ += growth;
+  // After a kernel has written over live slots of plane j: the new bits less the old.
+  void add_growth(Index j, BitSum<Real> growth) {
+    if (j < frozen_end_) balance_ += growth;
   }
   // While the queue is empty: false if a frozen sheet has ever changed.
   bool is_sound() const { return balance_ == 0; }
@@ -128,7 +128,6 @@ class SheetQueue {
   static constexpr Index kMostUnfrozen = 7;
 
   struct State {
-    bool is_held = false;
     std::array<bool, kComponents> live{};
   };
 
@@ -146,9 +145,8 @@ class SheetQueue {
   }
   void freeze(KnownBits<Real> of_newest) {
     for (frozen_end_ = std::max(frozen_end_, held_.begin); frozen_end_ < held_.end; ++frozen_end_)
-      if (states_[frozen_end_ + 1].is_held)
-        balance_ +=
-            live_bits(frozen_end_, frozen_end_ + 1 == held_.end ? of_newest : KnownBits<Real>{});
+      balance_ +=
+          live_bits(frozen_end_, frozen_end_ + 1 == held_.end ? of_newest : KnownBits<Real>{});
   }
 
   SheetPool<Real>& pool_;

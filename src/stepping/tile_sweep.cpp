@@ -12,8 +12,9 @@ static_assert(std::ranges::count(kStages, 0.0, &Stage::relaxation) + 1 >= kMostS
               "a sweep keeps track of only one stage's relaxation");
 
 constexpr int kLevels = kMostStages + 1;
-// At worst the whole height is one system, and a stage holds its older, now, next and pressure.
-constexpr Index kMostSheetsAPlane = 4;
+// At worst the whole height is one system, and a stage holds its older, now, next and backs.
+constexpr Index kMostSheetsOfScalar = 4;                      // for each plane
+constexpr Index kMostSheetsAPlane = kMostSheetsOfScalar + 1;  // of the velocity, with the pressure
 
 }  // namespace
 
@@ -27,9 +28,7 @@ TileSweep<Real>::TileSweep(SweepTables& tables, SweepCheck<Real>& check, int thr
       levels_(kLevels, Level(pool_, ny_)),
       older_(pool_, ny_),
       pressure_(pool_, ny_),
-      scalar_pool_(std::ssize(tables.scalars) * (kLevels - 1) * (ny_ + 2), 1),
-      implicit_scratch_(kImplicitScratch<Real> * ny_),
-      own_pivots_(ny_) {
+      scalar_pool_(std::ssize(tables.scalars) * kMostSheetsOfScalar * (ny_ + 2), 1) {
   for (ScalarTables& scalar : tables.scalars) scalars_.emplace_back(scalar, scalar_pool_, ny_);
 }
 
@@ -65,6 +64,11 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     sheets.release_below(ny_ + 1);
     if (!sheets.is_sound()) check_.found_wrong_sheet(thread_);
   });
+  for (int stage = 0; stage < stages(); ++stage) {
+    const auto is_sound = [&](const ScalarSweep<Real>& scalar) { return scalar.is_sound(stage); };
+    if (!levels_[stage].solve.is_sound() || !std::ranges::all_of(scalars_, is_sound))
+      check_.found_wrong_sheet(thread_);
+  }
 }
 
 template <class Real>
@@ -147,18 +151,21 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
 
 // The explicit part of a stage in plane j.
 template <class Real>
-MomentumBits<Real> TileSweep<Real>::advance(int stage, Index j,
-                                            const MomentumSheets<Real>& sheets) {
+void TileSweep<Real>::advance(int stage, Index j, const MomentumSheets<Real>& sheets) {
   const StageWeights& weights = tables_.weights[stage];
   const Patch patch = patch_of(stage + 1);
   SheetQueue<Real>& next = levels_[stage + 1].sheets;
+  const bool reads_last = stage + 1 == kMostStages;  // both of its inputs
   const Summed summed = !next.is_long() && !pressure_.is_long() ? Summed::nothing
-                        : may_release_early(stage, j - 1) && tables_.band.joins(j)
-                            ? Summed::inputs_too
-                            : Summed::results_and_pressure;
+                        : reads_last                            ? Summed::inputs_too
+                                                                : Summed::results_and_pressure;
   const MomentumBits<Real> bits = advance_momentum(sheets, weights.momentum[j], patch, summed);
   if (stage == 0 && stages() > 1) pressure_.freeze_if_long(bits.pressure);
-  if (stage > 0 && j > 0) pressure_.set_live(j - 1, stage - 1, false, bits.pressure);
+  if (stage > 0) pressure_.set_live(j, stage - 1, false, bits.pressure);
+  if (reads_last) {
+    levels_[stage].sheets.thaw(j, bits.now);
+    levels_[stage - 1].sheets.thaw(j, bits.older);
+  }
   for (ScalarSweep<Real>& scalar : scalars_) scalar.advance(stage, tile_, j, sheets.now, patch);
 
   const bool has_terms = tables_.equations.has_forces && !tables_.forces[stage][j].empty();
@@ -169,7 +176,6 @@ MomentumBits<Real> TileSweep<Real>::advance(int stage, Index j,
     add_divergence_to_w(sheets.next.slots[kW], step * kMeanFlowShare * tables_.means[0][kW][j] / 2,
                         sheets.now, tables_.spacings[j], patch);
   next.freeze_if_long(has_terms || carries_w ? KnownBits<Real>{} : bits.next);
-  return bits;
 }
 
 template <class Real>
@@ -182,7 +188,7 @@ bool TileSweep<Real>::try_stage(int stage) {
   const Patch patch = patch_of(stage + 1);
 
   const MomentumSheets<Real> sheets = begin_plane(stage, j);
-  const MomentumBits<Real> bits = advance(stage, j, sheets);
+  advance(stage, j, sheets);
   if (stage == 0) measure(j);
   if (weights.task.drifts()) {
     sum_drift(sheets.now, tables_.means[stage].at(j), tables_.spacings[j], own_,
@@ -198,11 +204,10 @@ bool TileSweep<Real>::try_stage(int stage) {
   const bool joined = now.last_fast == j || fast || tables_.joins(j + 1);
   if (fast) now.last_fast = j + 1;
   if (last) next.sheets.add();  // for the upper wall's ghosts
-  if (joined && !last) {
-    if (may_release_early(stage, j - 1)) release_early(stage, j - 1, bits);
-    return true;
-  }
-  if (joined || next.finished < j || tables_.joins(j)) solve_system(stage, {next.finished, j + 1});
+  const bool is_implicit = joined || next.finished < j || tables_.joins(j);
+  if (is_implicit) eliminate(stage, j);
+  if (joined && !last) return true;
+  if (is_implicit) substitute(stage, j);
   for (Index plane = next.finished; plane <= j && weights.task.is_second(); ++plane) {
     measure_bends(stage, plane);
     // Those were the last to read this plane of main memory, and have left it in the cache.
@@ -307,21 +312,29 @@ TermSheets<Real> TileSweep<Real>::term_sheets(int level, Index j) {
 }
 
 template <class Real>
-void TileSweep<Real>::solve_system(int stage, Range planes) {
-  const StageWeights& weights = tables_.weights[stage];
+ImplicitSystem<Real> TileSweep<Real>::system_of(int stage, Index j) {
+  Level& next = levels_[stage + 1];
+  return {
+      {next.finished, j + 1}, next.sheets, tables_.weights[stage].implicit, patch_of(stage + 1)};
+}
+
+template <class Real>
+void TileSweep<Real>::eliminate(int stage, Index j) {
   Level& now = levels_[stage];
   for (const Wall& wall : tables_.equations.walls)
-    if (planes.contains(wall.inside)) fill_ghosts(stage + 1, wall, true);
-  const ImplicitSystem<Real> system{planes,
-                                    now.sheets.by_plane(),
-                                    older_of(stage).by_plane(),
-                                    levels_[stage + 1].sheets.by_plane(),
-                                    weights.implicit.data(),
-                                    now.fast(),
-                                    implicit_scratch_.data(),
-                                    own_pivots_.data()};
-  levels_[stage + 1].sheets.solve(system, patch_of(stage + 1));
-  for (ScalarSweep<Real>& scalar : scalars_) scalar.solve(stage, system, patch_of(stage + 1));
+    if (wall.inside == j) fill_ghosts(stage + 1, wall, true);
+  const ImplicitSystem<Real> system = system_of(stage, j);
+  const Excess<Real> excess{now.fast()[j - 1] | now.fast()[j] | now.fast()[j + 1],
+                            now.sheets.around(j), older_of(stage).around(j), now.sheets.around(j)};
+  now.solve.eliminate(system, excess);
+  for (ScalarSweep<Real>& scalar : scalars_) scalar.eliminate(stage, system, excess);
+}
+
+template <class Real>
+void TileSweep<Real>::substitute(int stage, Index j) {
+  const ImplicitSystem<Real> system = system_of(stage, j);
+  levels_[stage].solve.substitute(system);
+  for (ScalarSweep<Real>& scalar : scalars_) scalar.substitute(stage, system);
 }
 
 template <class Real>
@@ -421,36 +434,16 @@ bool TileSweep<Real>::try_delivery() {
   return true;
 }
 
-// A level is the `now` of one stage and the `older` of the next, until their systems are solved.
+// A level is the `now` of one stage and the `older` of the next.
 template <class Real>
 void TileSweep<Real>::release_sheets() {
-  const auto older_needed_from = [&](int result) {
-    const Index finished = levels_[result].finished;
-    return finished > 0 ? finished : -1;
-  };
   for (int level = 1; level <= stages(); ++level) {
-    Index needed = (level < stages() ? levels_[level + 1].finished : levels_[level].used) - 1;
-    if (level + 2 <= stages()) needed = std::min(needed, older_needed_from(level + 2));
+    const Index needed = levels_[level + 1 < stages() ? level + 1 : level].used - 1;
     for_each_queue(level, [&](SheetQueue<Real>& sheets) { sheets.release_below(needed); });
   }
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
   for_each_queue([](SheetQueue<Real>& sheets) { sheets.freeze_if_long(); });
   if (stages() <= 1) check_inputs_below(levels_[stages()].used - 1);
-}
-
-// A solve reads its stage's inputs only within two planes of a fast face. So the last stage can let
-// the others go, and check them, as soon as its explicit part has read them for the last time.
-template <class Real>
-bool TileSweep<Real>::may_release_early(int stage, Index j) const {
-  return stage + 1 == kMostStages && levels_[stage].last_fast < j - 2;
-}
-
-template <class Real>
-void TileSweep<Real>::release_early(int stage, Index j, const MomentumBits<Real>& bits) {
-  levels_[stage].sheets.release(j, bits.now_below);
-  levels_[stage - 1].sheets.release(j, bits.older_below);
-  for (ScalarSweep<Real>& scalar : scalars_)
-    for (const int level : {stage - 1, stage}) scalar.level(level).release(j);
 }
 
 template <class Real>

@@ -38,13 +38,14 @@ class TileSweep {
 
   // The velocity that goes into a stage, or comes out of the last.
   struct Level {
-    Level(SheetPool<Real>& pool, Index ny) : sheets(pool, ny), flags(ny + 2) {}
+    Level(SheetPool<Real>& pool, Index ny) : sheets(pool, ny), solve(pool, ny), flags(ny + 2) {}
 
     CellFlags* fast() { return flags.data() + 1; }
 
     SheetQueue<Real> sheets;
-    Index finished = 0;  // planes below this are final; ny + 1 once the upper ghosts are
-    Index used = 0;      // the stage that it goes into has been through the planes below this
+    ImplicitSolve<Real> solve;  // of the stage that it goes into
+    Index finished = 0;         // planes below this are final; ny + 1 once the upper ghosts are
+    Index used = 0;  // the stage that it goes into has been through the planes below this
     std::vector<CellFlags> flags;
     Index last_fast = kNoFace;  // the highest face that has been flagged as fast
   };
@@ -56,21 +57,22 @@ class TileSweep {
   void open_plane();
 
   MomentumSheets<Real> begin_plane(int stage, Index j);
-  MomentumBits<Real> advance(int stage, Index j, const MomentumSheets<Real>& sheets);
+  void advance(int stage, Index j, const MomentumSheets<Real>& sheets);
   void add_terms(int stage, Index j, Patch patch);
   void keep_means(int stage, Index j);
   void measure(Index j);
   void measure_work(Index j);
   void measure_bends(int stage, Index j);
   TermSheets<Real> term_sheets(int level, Index j);
-  void solve_system(int stage, Range planes);
+  // The system that has come as far as plane j.
+  ImplicitSystem<Real> system_of(int stage, Index j);
+  void eliminate(int stage, Index j);
+  void substitute(int stage, Index j);
   void finish_planes(int level, Index end);
   // Before the implicit solve, they lack the part that follows from the cells inside.
   void fill_ghosts(int level, const Wall& wall, bool before_solve);
   void add_wall_patterns(int level, const Wall& wall);
   void release_sheets();
-  bool may_release_early(int stage, Index j) const;
-  void release_early(int stage, Index j, const MomentumBits<Real>& bits);
   // The queues of scratch sheets: those of one level, or all.
   template <class Body>
   void for_each_queue(int level, const Body& body);
@@ -93,9 +95,6 @@ class TileSweep {
   SheetQueue<Real> pressure_;  // a slot for each later stage's guess, and one for the relaxation
   SheetPool<Real> scalar_pool_;
   std::vector<ScalarSweep<Real>> scalars_;
-
-  BufferOf<Real> implicit_scratch_;
-  std::vector<std::uint64_t> own_pivots_;
 
   const SweepFields<Real>* fields_ = nullptr;
   Tile tile_;

@@ -1,7 +1,7 @@
 #include "kernels/flow/implicit.hpp"
 
-#include <bit>
 #include <cmath>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/flow/implicit.cpp"
@@ -14,38 +14,42 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
+// Between a place on a vector boundary, and that vector's number in CellFlags.
 template <class Real>
-constexpr Index bit_of(Index cell) {
-  return (cell + kVectorValues<Real>) / kVectorValues<Real>;
+constexpr Index number_of(Index place) {
+  return CellFlags::kOrigin + place / kVectorValues<Real>;
+}
+template <class Real>
+constexpr Index place_of(Index number) {
+  return (number - CellFlags::kOrigin) * kVectorValues<Real>;
 }
 
 template <class Real>
 HWY_FLATTEN bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch,
                                  CellFlags& flags) {
+  constexpr Index kVector = kVectorValues<Real>;
   const Spread<Real> all;
-  flags.fill(0);
+  const Vector<Real> most = all(limit);
+  const Index first = patch.cells.begin - 1;
+  flags = {};
   bool any = false;
   for (Index row = patch.rows.begin - 1; row < patch.rows.end; ++row) {
     const Real* v = velocity.line(kV, row);
-    const Index first = patch.cells.begin - 1;
-    const Index last = std::max(patch.cells.end - kLanes<Real>, first);
-    Vector<Real> largest = hn::Abs(load(v + last));
-    for (Index i = first; i < last; i += kLanes<Real>)
-      largest = hn::Max(largest, hn::Abs(load(v + i)));
-    if (hn::AllFalse(LanesOf<Real>(), largest > all(limit))) continue;
-    std::uint64_t found = 0;
-    for (Index i = -kVectorValues<Real>; i < patch.cells.end; i += kLanes<Real>) {
-      const auto place = hn::Iota(LanesOf<Real>(), static_cast<Real>(i));
-      const auto inside = hn::And(place >= all(first), place < all(patch.cells.end));
-      const auto fast = hn::And(inside, hn::Abs(load(v + i)) > all(limit));
-      const auto feeds_next = hn::And(fast, place == all(i | (kVectorValues<Real> - 1)));
-      const std::uint64_t bits = (hn::AllFalse(LanesOf<Real>(), fast) ? 0U : 1U) |
-                                 (hn::AllFalse(LanesOf<Real>(), feeds_next) ? 0U : 2U);
-      found |= bits << bit_of<Real>(i);
+    for (Index i = first & -kLanes<Real>; i < patch.cells.end; i += kLanes<Real>) {
+      const auto above = hn::Abs(load(v + i)) > most;
+      if (HWY_LIKELY(hn::AllFalse(LanesOf<Real>(), above))) continue;
+      const auto cell = hn::Iota(LanesOf<Real>(), 0) + all(i);
+      const auto fast = hn::And(above, hn::And(cell >= all(first), cell < all(patch.cells.end)));
+      if (hn::AllFalse(LanesOf<Real>(), fast)) continue;
+      const bool feeds_next =
+          !hn::AllFalse(LanesOf<Real>(), hn::And(fast, cell == all(i | (kVector - 1))));
+      for (const Index fed : {row, row + 1}) {
+        const Index number = number_of<Real>(patch.place(fed, i & -kVector));
+        flags.set(number);
+        flags.set(number + (feeds_next ? 1 : 0));
+      }
+      any = true;
     }
-    flags[kMargin + row] |= found;
-    flags[kMargin + row + 1] |= found;
-    any = any || found != 0;
   }
   return any;
 }
@@ -67,109 +71,141 @@ class Overwriter {
   Bits<Real> lost_, gained_;
 };
 
-// The vertical lines through one row of a system. A line with an excess needs pivots of its own,
-// from there for as long as its cells stay joined. All others use the band's, or are left alone.
+// One plane of the vertical lines of a system. A vector with an excess needs pivots of its own. All
+// others use the band's, or are left alone.
 template <class Real, bool kScalar>
 class ImplicitLines {
   static constexpr Spread<Real> all{};
   static constexpr int kSlots = kScalar ? 1 : kComponents;
+  static constexpr Index kVector = kVectorValues<Real>;
+  static constexpr Index kBacks = kSlots * kVector;  // of one vector
 
  public:
-  HWY_INLINE ImplicitLines(const ImplicitSystem<Real>& system, Patch patch, Index row,
-                           Overwriter<Real>& writer)
-      : s_(system),
-        writer_(writer),
-        row_(row),
-        pitch_(patch.pitch),
-        shared_(bit_of<Real>(patch.pitch - 1)) {
-    const bool gives_last = patch.cells.begin < 0 && row + 1 < patch.rows.end;
-    const Index last = std::min(bit_of<Real>(patch.cells.end - 1), shared_ - (gives_last ? 1 : 0));
-    every_ = (std::uint64_t{2} << last) - (std::uint64_t{1} << bit_of<Real>(patch.cells.begin));
+  HWY_INLINE explicit ImplicitLines(const ImplicitPlane<Real>& plane)
+      : rows_(plane.rows),
+        below_(plane.next.below.slots[0]),
+        here_(plane.next.here.slots[0]),
+        above_(plane.next.above.slots[0]),
+        pitch_(plane.patch.pitch),
+        places_(plane.patch.template whole_vectors<Real>()) {}
+
+  HWY_INLINE BitSum<Real> eliminate(const Excess<Real>& excess, const EliminatedPlane<Real>& below,
+                                    OwnBacks<Real>& backs) {
+    const bool in_band = band(kU).lower != 0 || band(kU).upper != 0;
+    // With no link downwards the weight is zero, and any finite values will do.
+    if (below.rows == nullptr && band(kU).lower == 0) below_ = here_;
+    std::array<Real, kBacks> of_band{};
+    for (int c = 0; c < kSlots && below.rows != nullptr; ++c)
+      std::fill_n(&of_band[c * kVector], kVector, (*below.rows)[c].template band_in<Real>().back);
+    const Weights pivot = weights(&BandRow::pivot);
+    const Weights lower = weights(&BandRow::lower);
+
+    const Real* unread = below.backs.values;
+    Real* unwritten = backs.values;
+    backs.vectors = {};
+    const auto eliminate_in_band = [&](int c, Index at) HWY_ATTR {
+      const Vector<Real> r = load(here_ + at);
+      writer_.replace(r, pivot[c] * multiply_add(lower[c], load(below_ + at), r), here_ + at);
+    };
+    walk(excess.vectors | below.backs.vectors, in_band, eliminate_in_band,
+         [&](Index number) HWY_ATTR {
+           const Real* const from = below.backs.vectors.has(number)
+                                        ? std::exchange(unread, unread + kBacks)
+                                        : of_band.data();
+           const bool has_excess = excess.vectors.has(number);
+           if (!has_excess && !in_band) return;
+           bool differs = false;
+           for (Index lane = 0; lane < kVector; lane += kLanes<Real>) {
+             const Index place = place_of<Real>(number) + lane;
+             differs |= has_excess
+                            ? eliminate_own<true>(excess, place, from + lane, unwritten + lane)
+                            : eliminate_own<false>(excess, place, from + lane, unwritten + lane);
+           }
+           if (!differs) return;
+           backs.vectors.set(number);
+           unwritten += kBacks;
+         });
+    return writer_.growth();
   }
 
-  HWY_INLINE void solve() {
-    std::uint64_t own = 0;
-    for (Index j = s_.planes.begin; j < s_.planes.end; ++j) {
-      const std::uint64_t fast_below = fast(j - 1) | fast(j);
-      const std::uint64_t own_below = joined(j, false) ? own : own & fast_below;
-      const std::uint64_t excess = fast_below | fast(j + 1);
-      own = own_below | excess;
-      s_.own_pivots[j] = own;
-      if (in_band(j)) for_each(every_ & ~own, [&](Index i) HWY_ATTR { eliminate_in_band(j, i); });
-      for_each(own & ~excess, [&](Index i) HWY_ATTR { eliminate_own<false>(j, i, own_below); });
-      for_each(excess, [&](Index i) HWY_ATTR { eliminate_own<true>(j, i, own_below); });
-    }
-    for (Index j = s_.planes.end - 1; j >= s_.planes.begin; --j) {
-      if (j + 1 == s_.planes.end && !joined(j, true)) continue;
-      own = s_.own_pivots[j];
-      if (joined(j, true))
-        for_each(every_ & ~own, [&](Index i) HWY_ATTR { substitute<false>(j, i); });
-      for_each(own, [&](Index i) HWY_ATTR { substitute<true>(j, i); });
-    }
+  // What lies beside the cells may decide whether a vector has backs of its own. So a line with no
+  // link upwards keeps even the sign of a zero, as it does in a vector that has none.
+  HWY_INLINE BitSum<Real> substitute(const OwnBacks<Real>& backs) {
+    const bool in_band = band(kU).upper != 0;
+    const Weights back = weights(&BandRow::back);
+    const Real* unread = backs.values;
+    const auto substitute_in_band = [&](int c, Index at) HWY_ATTR {
+      const Vector<Real> old = load(here_ + at);
+      writer_.replace(old, multiply_add(back[c], load(above_ + at), old), here_ + at);
+    };
+    walk(backs.vectors, in_band, substitute_in_band, [&](Index number) HWY_ATTR {
+      for (int c = 0; c < kSlots; ++c) {
+        for (Index lane = 0; lane < kVector; lane += kLanes<Real>, unread += kLanes<Real>) {
+          const Index at = c * kSlotValues<Real> + place_of<Real>(number) + lane;
+          const Vector<Real> old = load(here_ + at);
+          const Vector<Real> x = multiply_add(load(unread), load(above_ + at), old);
+          writer_.replace(old, in_band ? x : hn::IfThenElse(load(unread) == all(0), old, x),
+                          here_ + at);
+        }
+      }
+    });
+    return writer_.growth();
   }
 
  private:
-  // The last vector of the row before is this one's first.
-  HWY_INLINE std::uint64_t fast(Index face) const {
-    return (s_.fast[face][kMargin + row_] | s_.fast[face][kMargin + row_ - 1] >> shared_) & every_;
-  }
-  HWY_INLINE bool joined(Index j, bool above) const {
-    const BandRow& band = s_.rows[j][kU].template band_in<Real>();
-    return (above ? band.upper : band.lower) != 0;
-  }
-  HWY_INLINE bool in_band(Index j) const { return joined(j, false) || joined(j, true); }
-  HWY_INLINE Real* next(Index j, int c, Index i) const {
-    return s_.next[j].slots[0] + (c * kSlotValues<Real> + row_ * pitch_ + i);
-  }
-  HWY_INLINE Real* back(Index j, int c, Index i) const {
-    const Index line = (j - s_.planes.begin) * kComponents + c;
-    return s_.scratch + line * pitch_ + (line + 1) * kVectorValues<Real> + i;
-  }
+  using Weights = std::array<Vector<Real>, kSlots>;
 
-  template <class Body>
-  HWY_INLINE static void for_each(std::uint64_t flags, const Body& body) {
-    for (; flags != 0; flags &= flags - 1)
-      for (Index lane = 0; lane < kVectorValues<Real>; lane += kLanes<Real>)
-        body((std::countr_zero(flags) - 1) * kVectorValues<Real> + lane);
-  }
-
-  // The solution so far in the plane below, or zero where there is no link to it.
-  HWY_INLINE Vector<Real> solved_below(Index j, int c, Index i) const {
-    return j > s_.planes.begin || joined(j, false) ? load(next(j - 1, c, i)) : all(0);
-  }
-
-  HWY_INLINE void eliminate_in_band(Index j, Index i) const {
+  HWY_INLINE const BandRow& band(int c) const { return rows_[c].template band_in<Real>(); }
+  HWY_INLINE Weights weights(double BandRow::*which) const {
+    Weights spread;
 #pragma GCC unroll 3
-    for (int c = 0; c < kSlots; ++c) {
-      const BandRow& band = s_.rows[j][c].template band_in<Real>();
-      Real* x = next(j, c, i);
-      fetch(x + pitch_);
-      const Vector<Real> r = load(x);
-      writer_.replace(r, all(band.pivot) * multiply_add(all(band.lower), solved_below(j, c, i), r),
-                      x);
+    for (int c = 0; c < kSlots; ++c) spread[c] = all(band(c).*which);
+    return spread;
+  }
+
+  // Goes through the patch in order, with all that lies between its rows. Calls own(number) for
+  // each of `vectors`, and in the band plain(slot, offset in the sheet) for the rest.
+  template <class Plain, class Own>
+  HWY_INLINE void walk(const CellFlags& vectors, bool in_band, const Plain& plain,
+                       const Own& own) const {
+    const Index end = number_of<Real>(places_.end);
+    for (Index from = number_of<Real>(places_.begin); from < end;) {
+      const Index number = vectors.next(from, end);
+      const Index last = place_of<Real>(in_band ? number : from);
+      for (Index place = place_of<Real>(from); place < last; place += kLanes<Real>) {
+#pragma GCC unroll 3
+        for (int c = 0; c < kSlots; ++c) plain(c, c * kSlotValues<Real> + place);
+      }
+      if (number < end) own(number);
+      from = number + 1;
     }
   }
 
+  // Returns whether any of its backs differs from the band's.
   template <bool kExcess>
-  HWY_INLINE void eliminate_own(Index j, Index i, std::uint64_t own_below) const {
-    const bool has_back = (own_below >> bit_of<Real>(i) & 1) != 0;
+  HWY_INLINE bool eliminate_own(const Excess<Real>& excess, Index place, const Real* backs_below,
+                                Real* backs) {
+    // Sheets in main memory may have another pitch. A row's first vector is the one before cell 0.
+    const Index k = kExcess ? (place + kVector + kMargin * pitch_) / pitch_ - kMargin : 0;
+    const Index i = place - k * pitch_;
+    auto differs = hn::FirstN(LanesOf<Real>(), 0);
 #pragma GCC unroll 3
     for (int c = 0; c < kSlots; ++c) {
-      const ImplicitRow& row = s_.rows[j][c];
+      const ImplicitRow& row = rows_[c];
+      const Index at = c * kSlotValues<Real> + place;
       Vector<Real> lower = all(row.band.lower);
       Vector<Real> upper = all(row.band.upper);
-      const Vector<Real> old = load(next(j, c, i));
+      const Vector<Real> old = load(here_ + at);
       Vector<Real> r = old;
       Vector<Real> own = all(row.band.own);
       if constexpr (kExcess) {
-        const Cells<Real> now{{s_.now[j - 1], s_.now[j], s_.now[j + 1]}, row_, i};
-        const Cells<Real> older{
-            {s_.older[std::max(j - 1, s_.planes.begin)], s_.older[j], s_.older[j + 1]}, row_, i};
+        const Cells<Real> now{excess.now, k, i};
+        const Cells<Real> older{excess.older, k, i};
         const auto add_side = [&](Shift face, Shift side, double limit, double of_means,
                                   Vector<Real>& weight) HWY_ATTR {
           Vector<Real> v;
           if constexpr (kScalar)
-            v = all(-side.y) * load(s_.carrier[j + face.y].line(kV, row_) + i);
+            v = all(-side.y) * Cells<Real>{excess.carrier, k, i}.at(kV, face);
           else
             v = all(side.y < 0 ? 0.5 : -0.5) * (now.at(kV, face - along(c)) + now.at(kV, face));
           const Vector<Real> inflow = v - hn::Min(hn::Max(v, all(-limit)), all(limit));
@@ -189,48 +225,39 @@ class ImplicitLines {
         add_side({}, -along(kV), row.limit_below, row.of_means.behind, lower);
         add_side(along(kV), along(kV), row.limit_above, row.of_means.ahead, upper);
       }
-      const Vector<Real> back_below = has_back ? load(back(j - 1, c, i))
-                                      : j > s_.planes.begin
-                                          ? all(s_.rows[j - 1][c].template band_in<Real>().back)
-                                          : all(0);
       const Vector<Real> pivot =
-          all(1) / negated_multiply_add(lower, back_below, own + (lower + upper));
-      writer_.replace(old, pivot * multiply_add(lower, solved_below(j, c, i), r), next(j, c, i));
-      store(pivot * upper, back(j, c, i));
+          all(1) /
+          negated_multiply_add(lower, load(backs_below + c * kVector), own + (lower + upper));
+      writer_.replace(old, pivot * multiply_add(lower, load(below_ + at), r), here_ + at);
+      store(pivot * upper, backs + c * kVector);
+      differs = hn::Or(differs, pivot * upper != all(band(c).back));
     }
+    return !hn::AllFalse(LanesOf<Real>(), differs);
   }
 
-  template <bool kOwn>
-  HWY_INLINE void substitute(Index j, Index i) const {
-#pragma GCC unroll 3
-    for (int c = 0; c < kSlots; ++c) {
-      const Vector<Real> weight =
-          kOwn ? load(back(j, c, i)) : all(s_.rows[j][c].template band_in<Real>().back);
-      const Vector<Real> old = load(next(j, c, i));
-      writer_.replace(old, multiply_add(weight, load(next(j + 1, c, i)), old), next(j, c, i));
-    }
-  }
-
-  const ImplicitSystem<Real> s_;
-  Overwriter<Real>& writer_;
-  const Index row_;
+  const ImplicitRows rows_;  // a copy, which no store can change
+  const Real* below_;
+  Real* const here_;
+  const Real* const above_;
   const Index pitch_;
-  const Index shared_;  // the bit of a row's last vector
-  std::uint64_t every_;
+  const Range places_;
+  Overwriter<Real> writer_;
 };
 
-template <class Real, bool kScalar>
-HWY_FLATTEN BitSum<Real> solve_rows(const ImplicitSystem<Real>& system, Patch patch) {
-  Overwriter<Real> writer;
-  for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-    ImplicitLines<Real, kScalar>(system, patch, row, writer).solve();
-  return writer.growth();
+template <class Real>
+HWY_FLATTEN BitSum<Real> eliminate_plane(const ImplicitPlane<Real>& plane,
+                                         const Excess<Real>& excess,
+                                         const EliminatedPlane<Real>& below,
+                                         OwnBacks<Real>& backs) {
+  if (plane.is_scalar) return ImplicitLines<Real, true>(plane).eliminate(excess, below, backs);
+  return ImplicitLines<Real, false>(plane).eliminate(excess, below, backs);
 }
 
 template <class Real>
-BitSum<Real> solve_implicit(const ImplicitSystem<Real>& system, Patch patch) {
-  return (system.carrier != nullptr ? solve_rows<Real, true> : solve_rows<Real, false>)(system,
-                                                                                        patch);
+HWY_FLATTEN BitSum<Real> substitute_plane(const ImplicitPlane<Real>& plane,
+                                          const OwnBacks<Real>& backs) {
+  if (plane.is_scalar) return ImplicitLines<Real, true>(plane).substitute(backs);
+  return ImplicitLines<Real, false>(plane).substitute(backs);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -256,10 +283,17 @@ bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch, CellFlags&
 MILLRACE_IN_BOTH_PRECISIONS(flag_fast_cells);
 
 template <class Real>
-BitSum<Real> solve_implicit(const ImplicitSystem<Real>& system, Patch patch) {
-  return MILLRACE_CHOSEN(solve_implicit<Real>)(system, patch);
+BitSum<Real> eliminate_plane(const ImplicitPlane<Real>& plane, const Excess<Real>& excess,
+                             const EliminatedPlane<Real>& below, OwnBacks<Real>& backs) {
+  return MILLRACE_CHOSEN(eliminate_plane<Real>)(plane, excess, below, backs);
 }
-MILLRACE_IN_BOTH_PRECISIONS(solve_implicit);
+MILLRACE_IN_BOTH_PRECISIONS(eliminate_plane);
+
+template <class Real>
+BitSum<Real> substitute_plane(const ImplicitPlane<Real>& plane, const OwnBacks<Real>& backs) {
+  return MILLRACE_CHOSEN(substitute_plane<Real>)(plane, backs);
+}
+MILLRACE_IN_BOTH_PRECISIONS(substitute_plane);
 
 }  // namespace millrace::inline kernels
 #endif

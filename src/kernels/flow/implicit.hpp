@@ -1,7 +1,11 @@
 // The implicit part of a stage: the band's viscosity, and advection in y by the part of v that is
 // too fast for an explicit step. It is one tridiagonal system for each vertical line of cells.
+//
+// Thomas's algorithm takes them a plane at a time. A plane is eliminated just after its explicit
+// part, while all that the excess reads is still in the cache.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 #include "base/bit_sum.hpp"
@@ -48,38 +52,85 @@ struct ImplicitRow {
 
 using ImplicitRows = std::array<ImplicitRow, kComponents>;
 
-// For each row of a sheet from -kMargin, one bit for each of the widest vectors, from the one
-// before cell 0.
-using CellFlags = std::array<std::uint64_t, kDeepestTile + 2 * kMargin + 2>;
+// A set of the widest vectors of a scratch sheet, which are numbered in the order of their places.
+class CellFlags {
+ public:
+  // The number of the vector that begins at cell 0 of row 0.
+  static constexpr Index kOrigin = kMargin * kLongestRow + 1;
+
+  void set(Index number) { words_[number / 64] |= std::uint64_t{1} << number % 64; }
+  bool has(Index number) const { return (words_[number / 64] >> number % 64 & 1) != 0; }
+  Index count() const {
+    Index count = 0;
+    for (const std::uint64_t word : words_) count += word != 0 ? std::popcount(word) : 0;
+    return count;
+  }
+  // The lowest member that is at least `from`, or `end` if none is lower than that.
+  Index next(Index from, Index end) const {
+    for (; from < end; from = (from | 63) + 1)
+      if (const std::uint64_t rest = words_[from / 64] >> from % 64; rest != 0)
+        return std::min(from + std::countr_zero(rest), end);
+    return end;
+  }
+  friend CellFlags operator|(CellFlags a, const CellFlags& b) {
+    for (std::size_t n = 0; n < a.words_.size(); ++n) a.words_[n] |= b.words_[n];
+    return a;
+  }
+
+ private:
+  std::array<std::uint64_t, ceil_div(kOrigin + kSlotVectors, 64)> words_{};
+};
 
 // Flags wherever a face of the patch, or one just behind it, has |v| above `limit`. Returns false
 // if there is none.
 template <class Real>
 bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch, CellFlags& flags);
 
-// Planes that are joined in y. Every array is indexed by the plane's j, and the sheets go one plane
-// further each way. Where the band reaches a wall, `next` has the part of the ghosts there that
-// does not follow from the cells inside.
+// The vectors of a plane whose `back` is not the band's. An excess makes it differ, and a few
+// planes higher it has the band's bits again.
 template <class Real>
-struct ImplicitSystem {
-  Range planes;
-  const Sheet<Real>* now = nullptr;
-  const Sheet<Real>* older = nullptr;  // `now` again in a first stage
-  const Sheet<Real>* next = nullptr;
-  const ImplicitRows* rows = nullptr;
-  const CellFlags* fast = nullptr;  // of `now`, from the face below the first to the last's upper
-  Real* scratch = nullptr;          // kImplicitScratch for each plane, from the first
-  std::uint64_t* own_pivots = nullptr;  // more scratch
-  // If the sheets are a scalar's, these are the velocity's `now`. Only the rows of kU then count.
-  const Sheet<Real>* carrier = nullptr;
+struct OwnBacks {
+  CellFlags vectors;
+  Real* values = nullptr;  // for each of those in turn, a widest vector for each slot
 };
 
+// A plane of a *system*, which is some planes that are joined in y.
 template <class Real>
-inline constexpr Index kImplicitScratch = kVectorValues<Real>*(kLongestRow + 1) * kComponents;
+struct ImplicitPlane {
+  const ImplicitRows& rows;
+  // Where the band reaches a wall, the sheet beyond has the part of the ghosts that does not follow
+  // from the cells inside.
+  Stencil<Real> next;
+  Patch patch;
+  bool is_scalar = false;  // if so, there is one slot, which has the rows of kU
+};
 
-// Replaces r, in `next`, by the solution. Returns the bits of all that it wrote, less those of all
-// that it wrote over.
+// What the excess of a plane is made of.
 template <class Real>
-BitSum<Real> solve_implicit(const ImplicitSystem<Real>& system, Patch patch);
+struct Excess {
+  CellFlags vectors;  // those with a fast face: the plane's own two, or the one below them
+  Stencil<Real> now;
+  Stencil<Real> older;    // `now` again in a first stage
+  Stencil<Real> carrier;  // the velocity's `now`
+};
+
+// The plane below, once it is eliminated. A system's first plane has none, and so no `rows`.
+template <class Real>
+struct EliminatedPlane {
+  const ImplicitRows* rows = nullptr;
+  OwnBacks<Real> backs;
+};
+
+// The two halves of the solve replace r, in `next`, by the solution. Each returns the bits of all
+// that it wrote there, less those of all that it wrote over.
+//
+// The first half goes up the system. It fills `backs`, whose `values` need room for the vectors of
+// the excess and of the backs below.
+template <class Real>
+BitSum<Real> eliminate_plane(const ImplicitPlane<Real>& plane, const Excess<Real>& excess,
+                             const EliminatedPlane<Real>& below, OwnBacks<Real>& backs);
+// The second half goes down. The system's last plane needs it only if the band goes on to a wall.
+template <class Real>
+BitSum<Real> substitute_plane(const ImplicitPlane<Real>& plane, const OwnBacks<Real>& backs);
 
 }  // namespace millrace::inline kernels

@@ -144,11 +144,11 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
       result[c] = now.at(c) + change;
       if constexpr (kSums) of_next.add(result[c]);
       if constexpr (kSummed == Summed::inputs_too) {
-        of_now.add(now.at(c, -along(kV)));
-        of_older.add(older.at(c, -along(kV)));
+        of_now.add(now.at(c));
+        of_older.add(older.at(c));
       }
     }
-    if constexpr (kSums && kInScratch) of_pressure.add(q(-along(kV)));
+    if constexpr (kSums && kInScratch) of_pressure.add(q({}));
     if constexpr (!kHasOlder) {
       const Vector<Real> newer = pressure.at(0);
       const Vector<Real> older_p = pressure.at(1);
@@ -168,10 +168,18 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
   const Range places{first + cells.begin, first + round_up(cells.end, kLanes<Real>)};
   MomentumBits<Real> bits{{places, of_next.total()}, {places, of_pressure.total()}};
   if constexpr (kSummed == Summed::inputs_too) {
-    bits.now_below = {places, of_now.total()};
-    bits.older_below = {places, of_older.total()};
+    bits.now = {places, of_now.total()};
+    bits.older = {places, of_older.total()};
   }
   return bits;
+}
+
+template <class Real, bool kInBand>
+auto choose_row_in_scratch(Summed summed) {
+  using enum Summed;
+  return summed == nothing      ? advance_row<Real, true, true, kInBand>
+         : summed == inputs_too ? advance_row<Real, true, true, kInBand, inputs_too>
+                                : advance_row<Real, true, true, kInBand, results_and_pressure>;
 }
 
 template <class Real>
@@ -180,13 +188,11 @@ auto choose_row(const MomentumSheets<Real>& sheets, Summed summed) {
   if (sheets.older.here.empty())
     return summed == nothing ? advance_row<Real, false, false, false>
                              : advance_row<Real, false, false, false, results_and_pressure>;
-  if (sheets.older.below.empty())
-    return sheets.in_scratch ? advance_row<Real, true, true, false>
-                             : advance_row<Real, false, true, false>;
-  if (!sheets.in_scratch) return advance_row<Real, false, true, true>;
-  return summed == nothing      ? advance_row<Real, true, true, true>
-         : summed == inputs_too ? advance_row<Real, true, true, true, inputs_too>
-                                : advance_row<Real, true, true, true, results_and_pressure>;
+  const bool in_band = !sheets.older.below.empty();
+  if (!sheets.in_scratch)
+    return in_band ? advance_row<Real, false, true, true> : advance_row<Real, false, true, false>;
+  return in_band ? choose_row_in_scratch<Real, true>(summed)
+                 : choose_row_in_scratch<Real, false>(summed);
 }
 
 template <class Real>

@@ -64,15 +64,15 @@ struct MomentumSheets {
   bool in_scratch = false;
 };
 
-// What advance_momentum is asked to sum. It may know less: it sums only in a sweep's first stage
-// and in the band, and only where all sheets have one pitch.
+// What advance_momentum is asked to sum. It may know less: it sums only where all sheets have
+// one pitch, and not in a later stage that reads main memory.
 enum class Summed : std::uint8_t { nothing, results_and_pressure, inputs_too };
 
 template <class Real>
 struct MomentumBits {
   KnownBits<Real> next;
-  KnownBits<Real> pressure;  // `guessed`, or in a later stage `pressure.below`
-  KnownBits<Real> now_below, older_below;
+  KnownBits<Real> pressure;    // `guessed`, or in a later stage `pressure.here`
+  KnownBits<Real> now, older;  // their `here`
 };
 
 // Reads `now` one cell each way, and on the edges between two of them.

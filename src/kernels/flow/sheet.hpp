@@ -55,6 +55,12 @@ struct Patch {
     if (((!sheets.empty() && sheets.pitch != pitch) || ...)) return *this;
     return {{rows.begin, rows.begin + 1}, {cells.begin, place(rows.size() - 1, cells.end)}, pitch};
   }
+  // The places from the start of its first widest vector to the end of its last.
+  template <class Real>
+  Range whole_vectors() const {
+    return {place(rows.begin, cells.begin < 0 ? -kVectorValues<Real> : 0),
+            place(rows.end - 1, round_up(cells.end, kVectorValues<Real>))};
+  }
 
   Range rows, cells;
   Index pitch = 0;

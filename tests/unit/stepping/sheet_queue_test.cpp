@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "flipped_bit.hpp"
-#include "stepping/sheet_pool.hpp"
+#include "stepping/implicit_solve.hpp"
 
 namespace millrace {
 namespace {
@@ -32,14 +32,9 @@ class LongSheetQueue : public testing::Test {
     ImplicitRow row;
     row.band_in_float = {.lower = 1, .upper = 1, .pivot = 0.4, .back = 0.4};
     const std::vector<ImplicitRows> rows(kPlanes, {row, row, row});
-    const std::vector<CellFlags> fast(kPlanes);
-    std::vector<std::uint64_t> own_pivots(kPlanes);
-    queue_.solve({.planes = {1, kPlanes - 1},
-                  .next = queue_.by_plane(),
-                  .rows = rows.data(),
-                  .fast = fast.data(),
-                  .own_pivots = own_pivots.data()},
-                 kPatch);
+    ImplicitSolve<float> solve(pool_, kPlanes);
+    for (Index end = 2; end < kPlanes; ++end) solve.eliminate({{1, end}, queue_, rows, kPatch}, {});
+    solve.substitute({{1, kPlanes - 1}, queue_, rows, kPatch});
   }
 
   SheetPool<float> pool_{kPlanes};
@@ -83,27 +78,26 @@ TEST_F(LongSheetQueue, AFlipInTheSolutionIsFound) {
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, ASheetThatGoesOutOfTurnIsCheckedThen) {
+TEST_F(LongSheetQueue, ASheetThatIsThawedIsCheckedThen) {
   const FlippedBit flipped(queue_[3].line(1, 2)[3]);
-  queue_.release(3);
+  queue_.thaw(3);
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, ASheetThatWentOutOfTurnIsFreeForOthers) {
-  queue_.release(3);
-  queue_.release(3);
-  pool_.take().line(1, 2)[3] = 0;
+TEST_F(LongSheetQueue, ASheetThatWasThawedIsNotCheckedAgain) {
+  queue_.thaw(3);
+  queue_.thaw(3);
+  queue_[3].line(1, 2)[3] = 0;
   EXPECT_TRUE(ends_sound());
 }
 
 TEST_F(LongSheetQueue, AFlipBesideWhatAKernelHasSummedIsFound) {
-  const auto release = [&](Index j) {
-    queue_.release(j,
-                   {{32, 96}, bit_sum(queue_[j].line(0, 1), 64, kComponents, kSlotValues<float>)});
+  const auto thaw = [&](Index j) {
+    queue_.thaw(j, {{32, 96}, bit_sum(queue_[j].line(0, 1), 64, kComponents, kSlotValues<float>)});
   };
-  release(2);
+  thaw(2);
   const FlippedBit flipped(queue_[3].line(2, 3)[0]);
-  release(3);
+  thaw(3);
   EXPECT_FALSE(ends_sound());
 }
 
