@@ -147,7 +147,7 @@ bool Integrator<Real>::predict(std::span<const StageTask> stages, const SplitFie
   // The build that showed a step may have had wider limits.
   const double judged = shown_.of(history_.step + 1) == dt ? dt / 2 : dt;
   const auto is_accepted = [&] {
-    const SweepPlan plan{stages, history_.time, !measured_ && !stages.empty()};
+    const SweepPlan plan{stages, history_.time, !measured_ && !stages.empty(), history_.step};
     seal();
     const SweepTotals& totals =
         stepper_.predict(plan, older, from, pressures_, projection, dt, signal_out_);

@@ -1,9 +1,21 @@
 #include "stepping/sweep_tables.hpp"
 
+#include <bit>
+
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
 
 namespace millrace::inline stepping {
+namespace {
+
+Index bend_stride_for(Index planes) {
+  constexpr Index kLeastMeasured = 32;
+  constexpr std::size_t kLongestStride = 8;
+  return static_cast<Index>(
+      std::bit_floor(std::clamp<std::size_t>(planes / kLeastMeasured, 1, kLongestStride)));
+}
+
+}  // namespace
 
 ScalarTables::ScalarTables(const Case& all, Index scalar, double longest_step, const Tiling& tiling)
     : number(scalar),
@@ -22,6 +34,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       band(implicit_band),
       walls_move(has_moving_walls(settings)),
       cross_flow(has_cross_flow(settings)),
+      bend_stride(bend_stride_for(grid.ny())),
       spacings(tabulate(grid.ny(), [&](Index j) { return Spacing(grid, j); })),
       equations(settings),
       relaxation(grid.ny()),

@@ -17,6 +17,7 @@ struct SweepPlan {
   std::span<const StageTask> stages;  // there may be none
   double time = 0;                    // of its first fields
   bool measures = false;              // whether those are to be measured
+  Step step;                          // the count of those before it
   bool delivers = false;              // whether its last are stored, surveyed, and then projected
 };
 
@@ -49,6 +50,9 @@ struct SweepTables {
 
   // Whether the band of the velocity, or that of any scalar, joins planes j - 1 and j.
   bool joins(Index j) const;
+  // The velocity's bends only steer the step's size, and slowly. So they are measured in one plane
+  // of every `bend_stride`, and each step takes other planes.
+  bool measures_bends(Index j) const { return (j + 3 * plan.step.value) % bend_stride == 0; }
   bool measures_work() const { return walls_move || equations.has_forces; }
   const MeanFlow& last_means() const { return means[plan.stages.size()]; }
   // What is left of their velocity in plane j to carry the divergence along.
@@ -59,6 +63,7 @@ struct SweepTables {
   const Band& band;
   const bool walls_move;
   const bool cross_flow;
+  const Index bend_stride;  // a power of two
   const Table<Spacing> spacings;
   Table<double> diffusion;  // for each plane, the highest rate of explicit diffusion
   MeanEquations equations;
@@ -83,7 +88,7 @@ struct SweepTables {
 
   GroupSums<CellMeasures> measures;
   GroupSums<CellWork> work;
-  GroupSums<CellBends> bends;  // of the last second stage
+  GroupSums<CellBends> bends;  // of the last second stage, in the planes where it measured them
   GroupSums<Horizontal> drift;
   GroupSums<CellSurvey> surveys;
 

@@ -47,7 +47,6 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
   }
   pressure_.restart_at(0, patch_of(1));
   relaxing_ = {};
-  checked_ = -1;
 
   while (levels_[stages()].used < ny_) {
     bool moved = try_delivery();
@@ -58,7 +57,7 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     else
       open_plane();
   }
-  check_inputs_below(ny_ + 1);
+  for (const Index j : {ny_ - 1, ny_}) check_.after_reading(tile_, j, thread_);
   finish_deliveries();
   for_each_queue([&](SheetQueue<Real>& sheets) {
     sheets.release_below(ny_ + 1);
@@ -206,12 +205,12 @@ bool TileSweep<Real>::try_stage(int stage) {
   if (last) next.sheets.add();  // for the upper wall's ghosts
   const bool is_implicit = joined || next.finished < j || tables_.joins(j);
   if (is_implicit) eliminate(stage, j);
+  if (stage == 0 && !waits_for_bends(j - 1)) check_.after_reading(tile_, j - 1, thread_);
   if (joined && !last) return true;
   if (is_implicit) substitute(stage, j);
   for (Index plane = next.finished; plane <= j && weights.task.is_second(); ++plane) {
     measure_bends(stage, plane);
-    // Those were the last to read this plane of main memory, and have left it in the cache.
-    if (stage > 0) check_inputs_below(plane + 1);
+    if (waits_for_bends(plane - 1)) check_.after_reading(tile_, plane - 1, thread_);
   }
   finish_planes(stage + 1, j + 1);
   return true;
@@ -262,6 +261,7 @@ template <class Real>
 void TileSweep<Real>::measure_bends(int stage, Index j) {
   for (ScalarSweep<Real>& scalar : scalars_)
     scalar.measure(stage, tile_, j, tables_.spacings[j], own_);
+  if (!tables_.measures_bends(j)) return;
   const std::array pressures{fields_->p, fields_->p_before};
   sum_bends<Real>({older_of(stage)[j], levels_[stage].sheets[j], levels_[stage + 1].sheets[j],
                    kBendOnFirst, kBendOnThird},
@@ -417,7 +417,6 @@ bool TileSweep<Real>::try_delivery() {
   Level& last = levels_[stages()];
   const Index j = last.used;
   if (j + 1 >= last.finished) return false;
-  if (stages() == 0) measure(j);
   if (tables_.plan.delivers) {
     Delivery<Real> delivery = fields_->delivery;
     const Box box{{j, j + 1}, tile_.z, tile_.x};
@@ -429,6 +428,10 @@ bool TileSweep<Real>::try_delivery() {
     for (ScalarSweep<Real>& scalar : scalars_)
       bits.fields += scalar.deliver(stages(), tile_, j, own_, fields_->next[scalar.tables().field]);
     check_.after_delivery(bits, thread_);
+  }
+  if (stages() == 0) {
+    measure(j);
+    check_.after_reading(tile_, j - 1, thread_);
   }
   ++last.used;
   return true;
@@ -443,12 +446,14 @@ void TileSweep<Real>::release_sheets() {
   }
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
   for_each_queue([](SheetQueue<Real>& sheets) { sheets.freeze_if_long(); });
-  if (stages() <= 1) check_inputs_below(levels_[stages()].used - 1);
 }
 
+// A plane of main memory is checked just after its last use, while it is in the cache. That use is
+// the first stage's, unless bends are measured there.
 template <class Real>
-void TileSweep<Real>::check_inputs_below(Index end) {
-  while (checked_ < end) check_.after_reading(tile_, checked_++, thread_);
+bool TileSweep<Real>::waits_for_bends(Index j) const {
+  return (tables_.measures_bends(j) || !scalars_.empty()) &&
+         std::ranges::any_of(tables_.plan.stages, &StageTask::is_second);
 }
 
 template class TileSweep<double>;

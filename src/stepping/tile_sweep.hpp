@@ -78,7 +78,7 @@ class TileSweep {
   void for_each_queue(int level, const Body& body);
   template <class Body>
   void for_each_queue(const Body& body);
-  void check_inputs_below(Index end);
+  bool waits_for_bends(Index j) const;
   // A stage that has none gets its own input again.
   const SheetQueue<Real>& older_of(int stage) const;
   Patch patch_of(int level) const;
@@ -99,7 +99,6 @@ class TileSweep {
   const SweepFields<Real>* fields_ = nullptr;
   Tile tile_;
   Patch own_;
-  Index checked_ = 0;  // the first of the inputs' planes that has not been checked
   Range relaxing_;  // planes whose system is not yet solved; those below have their final pressure
 };
 

@@ -104,7 +104,7 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
                                    bend.sum, bend.squares, bend.squared_gradient},
                         &values_[plane_sums_ * j + kPlaneSums + kScalarSums * scalar.number]);
     }
-    const CellBends bends = tables.bends.total(j);
+    const CellBends bends = tables.measures_bends(j) ? tables.bends.total(j) : CellBends{};
     const CellWork work =
         sweep.measures && tables.measures_work() ? tables.work.total(j) : CellWork{};
     std::ranges::copy(
@@ -143,6 +143,7 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
     totals_.peaks.scalar_error = worst_scalar_error(sweep.stages.back().dt);
     // The loss and the gain have opposite signs, so the larger bounds what is left of the two.
     totals_.peaks.false_energy =
+        static_cast<double>(tables.bend_stride) *
         std::max(kLossOfBend * job[kBendOfVelocity], kGainOfPressure * job[kBendOfPressure]) /
         (height_of(block_.grid) * static_cast<double>(block_.grid.nx * block_.grid.nz));
   }

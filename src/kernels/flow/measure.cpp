@@ -91,10 +91,8 @@ HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
   const Triple<Real> per_gap{all(scale * spacing.per_dx), all(scale * spacing.per_gap),
                              all(scale * spacing.per_dz)};
   const Vector<Real> v_height = all(spacing.per_dy / spacing.per_gap);
-  const auto squared = [&](const auto& of) HWY_ATTR {
-    const Vector<Real> v = of(kV);
-    return multiply_add(v_height * v, v, squares(of(kU), of(kW)));
-  };
+  const auto squared = [&](Vector<Real> u, Vector<Real> v, Vector<Real> w)
+                           HWY_ATTR { return multiply_add(v_height * v, v, squares(u, w)); };
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> of_velocity;
     LineSum<Real> of_pressure;
@@ -102,10 +100,12 @@ HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Cells<Real> cells{planes, row, i};
         const auto change = [&](Shift at) HWY_ATTR { return cells.at(0, at) - cells.at(1, at); };
-        of_velocity.add(inside(squared(
-            [&](int c) HWY_ATTR { return bend_at(sheets, c, row, i) + all(of_mean.of(c)); })));
-        of_pressure.add(inside(squared(
-            [&](int c) HWY_ATTR { return per_gap[c] * (change({}) - change(-along(c))); })));
+        const auto bend = [&](int c)
+                              HWY_ATTR { return bend_at(sheets, c, row, i) + all(of_mean.of(c)); };
+        const auto push = [&](int c)
+                              HWY_ATTR { return per_gap[c] * (change({}) - change(-along(c))); };
+        of_velocity.add(inside(squared(bend(kU), bend(kV), bend(kW))));
+        of_pressure.add(inside(squared(push(kU), push(kV), push(kW))));
       });
     }
     groups[group] = {of_velocity.total() / spacing.per_dy, of_pressure.total() / spacing.per_dy};
