@@ -11,19 +11,19 @@ MILLRACE_JSON(RecordsIndex, instants, values_in_instant, ranks, planes, probes, 
 
 namespace {
 
-// Of both. Neither changes when a statistic is added.
-constexpr Index kFormat = 2;
+constexpr Index kStatisticsFormat = 2;  // it does not change when a statistic is added
+constexpr Index kRecordsFormat = 3;
 
-Bytes with_format(Json record) {
-  record["format"] = kFormat;
+Bytes with_format(Json record, Index format) {
+  record["format"] = format;
   return encode(record);
 }
 
-Json of_known_format(ByteView bytes, std::string_view what) {
+Json of_known_format(ByteView bytes, std::string_view what, Index newest) {
   Json record = parse_cbor(bytes);
-  if (const Index format = record.at("format"); format > kFormat)
+  if (const Index format = record.at("format"); format > newest)
     fail("the stored {} have format {}, but this millrace reads up to {}; use a newer one", what,
-         format, kFormat);
+         format, newest);
   return record;
 }
 
@@ -39,9 +39,9 @@ void name_the_weights(Json& windows) {
 
 }  // namespace
 
-Bytes ObservedSummary::encoded() const { return with_format(*this); }
+Bytes ObservedSummary::encoded() const { return with_format(*this, kStatisticsFormat); }
 ObservedSummary ObservedSummary::decoded(ByteView bytes) {
-  Json record = of_known_format(bytes, "statistics");
+  Json record = of_known_format(bytes, "statistics", kStatisticsFormat);
   if (record.at("format") == 1) name_the_weights(record.at("windows"));
   record.emplace("was_rounded", false);
   return record;
@@ -51,11 +51,21 @@ bool ObservedSummary::says_rounded(ByteView bytes) {
   return parse_cbor(bytes).value("was_rounded", false);
 }
 
-Bytes RecordsIndex::encoded() const { return with_format(*this); }
+Bytes RecordsIndex::encoded() const { return with_format(*this, kRecordsFormat); }
 RecordsIndex RecordsIndex::decoded(ByteView bytes) {
-  Json record = of_known_format(bytes, "planes and probes");
+  Json record = of_known_format(bytes, "planes and probes", kRecordsFormat);
   if (record.at("format") == 1) record["values_in_instant"] = 2;
   return record;
+}
+
+std::map<std::string, std::vector<Index>> RecordsIndex::probe_arrays() const {
+  std::map<std::string, std::vector<Index>> arrays;
+  for (Index number = 0; const RecordedProbe& probe : probes)
+    arrays[depends_on_layout() ? fmt::format("probes_{}", probe.owner) : kProbesArray].push_back(
+        number++);
+  if (!depends_on_layout() && !probes.empty())
+    std::ranges::stable_sort(arrays[kProbesArray], {}, [&](Index n) { return probes[n].z; });
+  return arrays;
 }
 
 }  // namespace millrace::inline analysis

@@ -132,7 +132,8 @@ ObservedState Observers::state(const Flow& flow) {
 
   if (state_->recorder.index().instants > 0) {
     observed.records_scalars = state_->recorder.index().encoded();
-    state_->recorder_watch.change([&] { observed.records = state_->recorder.arrays(); });
+    state_->recorder_watch.change([&] { observed.records = state_->recorder.finish(); });
+    observed.ranks_without_records = state_->recorder.ranks_without_records();
   }
   state_->records_given = true;
   return observed;

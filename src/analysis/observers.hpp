@@ -16,6 +16,7 @@ struct ObservedState {
   // Planes and probes since the last committed save, which are kept for good once it commits.
   Bytes records_scalars;  // empty, on every rank, if there are none
   std::vector<NamedArray> records;
+  std::vector<Range> ranks_without_records;  // runs of those whose `records` are empty even so
 };
 
 // Every rank calls each method at the same point. Any that is not const may throw WrongBits.

@@ -180,7 +180,7 @@ Index Keeper::free_bytes() const { return state_->store.free_bytes(); }
 Index Keeper::total_bytes() const { return state_->store.total_bytes(); }
 std::optional<Index> Keeper::stored_bytes() const { return state_->store.stored_bytes(); }
 
-MILLRACE_JSON(ProtectTask, dataset, record, source, directory, only_checks)
+MILLRACE_JSON(ProtectTask, dataset, record, source, directory, only_checks, parts)
 MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage, sound,
               failed, has_slipped)
 

@@ -10,6 +10,7 @@
 
 #include "grid/view.hpp"
 #include "saving/dataset.hpp"
+#include "saving/joining.hpp"
 
 namespace millrace::inline saving {
 
@@ -33,6 +34,8 @@ struct ProtectTask {
   std::optional<Placement> source;  // nothing for a shard that was just written
   Directory directory;
   bool only_checks = false;  // it writes nothing, and any worker can run it
+  // Of a joined dataset's shard, which is first written from these. Its `source` names no place.
+  std::vector<JoinSource> parts;
 };
 
 struct ProtectResult {

@@ -9,6 +9,7 @@
 #include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/fragment_maker.hpp"
+#include "saving/joined_shard.hpp"
 #include "saving/pace.hpp"
 #include "saving/placement.hpp"
 #include "saving/rebuilding.hpp"
@@ -102,6 +103,10 @@ class ProtectionRun {
   void run() {
     Phases phases;
     move_on();
+    if (!task_.parts.empty()) {
+      join();
+      phases.end("joining");
+    }
     const Path unsynced = unsynced_path(home_.folder, whole_);
     const bool is_new = !task_.source && std::filesystem::exists(unsynced);
     if (!is_new) {
@@ -161,6 +166,17 @@ class ProtectionRun {
     for (const Damage& known : result_.damage)
       if (known.node == node) return;
     result_.damage.push_back({whole_.shard, node, what});
+  }
+
+  void join() {
+    Pace pace(whole_.shard_bytes, kReadsOfParts * whole_.shard_bytes, monotonic_seconds());
+    const auto before_read = [&](Index bytes) {
+      keep_pace(pace, bytes);
+      move_on(kFetchPatienceSeconds);
+    };
+    write_joined_shard(home_, task_, before_read, result_);
+    owner_.copy = whole_ = Copy::whole(task_.dataset, result_.record);
+    for (Party& holder : holders_) holder.copy.shard_checksum = whole_.shard_checksum;
   }
 
   void check_own_copy() {

@@ -1,4 +1,4 @@
-// Storing a shard that comes from outside the cluster. Its payload is the bytes of its arrays. Each
+// Storing a shard that no solver holds. Its payload is the bytes of its arrays. Each
 // function throws if it fails.
 #pragma once
 

@@ -398,6 +398,7 @@ void Run::save(SaveNotice notice) {
                     {"convergence", observed.convergence}}};
   if (!observed.records_scalars.empty())
     notice.records = {field, {{"records", observed.records_scalars}}};
+  notice.ranks_without_records = observed.ranks_without_records;
   verify_on_every_rank();
   // Sent now, the settled row would run ahead of its turn and leave a gap after it.
   if (notice.last) worker_.rows().release_until(verified_);
@@ -409,7 +410,8 @@ void Run::save(SaveNotice notice) {
   std::vector<WrittenShard> shards;
   if (auto shard = write(DatasetKind::save, state.arrays, notice.required()))
     shards.push_back(std::move(*shard));
-  if (notice.records) shards.push_back(*write(DatasetKind::records, observed.records, true));
+  if (!observed.records.empty())
+    shards.push_back(*write(DatasetKind::records, observed.records, true));
   verify_everything();
   worker_.pending().shards = std::move(shards);
   worker_.send();

@@ -9,9 +9,7 @@
 namespace millrace::inline analysis {
 namespace {
 
-// What a rank may hold before the records force a save.
-constexpr Index kMostValues = Index{8} << 20;
-constexpr Index kMostInstants = Index{1} << 17;
+constexpr Index kInstantsInSum = 512;
 
 // A plane at an even time is interpolated between two steps. It is read at the earlier if the next
 // step can reach that time. A step may turn out shorter than planned, but never longer.
@@ -22,31 +20,14 @@ double centre_in_z(const Grid& grid, double z) {
 }
 double centre_in_y(const Grid& grid, double y) { return grid.y(cell_at_height(grid, y)); }
 
-Rank keeper_of_probes(const Layout& layout, Index z_place) { return layout.rank(0, z_place); }
-
-RecordsIndex index_for(const Case& settings, const Layout& layout) {
+RecordsIndex index_for(const Case& settings) {
   const Grid& grid = settings.grid;
-  RecordsIndex index{.ranks = layout.ranks(),
-                     .planes = settings.output.planes,
+  RecordsIndex index{.planes = settings.output.planes,
                      .probe_every_steps = settings.output.probe_every_steps};
   for (PlaneSettings& plane : index.planes) plane = as_recorded(plane, grid);
-  for (const auto& [x, y, z] : settings.output.probes) {
-    const Index z_place =
-        std::ranges::upper_bound(layout.z_cuts, cell_in_z(grid, z)) - layout.z_cuts.begin() - 1;
-    index.probes.push_back(
-        {x, centre_in_y(grid, y), centre_in_z(grid, z), keeper_of_probes(layout, z_place)});
-  }
+  for (const auto& [x, y, z] : settings.output.probes)
+    index.probes.push_back({x, centre_in_y(grid, y), centre_in_z(grid, z)});
   return index;
-}
-
-// No block is larger along any axis.
-Box largest_block(const Layout& layout, Index ny) {
-  Box largest{.y = {0, ny}};
-  for (Index place = 0; place < layout.in_x(); ++place)
-    largest.x.end = std::max(largest.x.end, layout.x_range(place).size());
-  for (Index place = 0; place < layout.in_z(); ++place)
-    largest.z.end = std::max(largest.z.end, layout.z_range(place).size());
-  return largest;
 }
 
 double even_time(const PlaneSettings& plane, Index number) {
@@ -89,63 +70,104 @@ void Recorder::Series::append(std::span<const double> record) {
     }
 }
 
+// A series that has ended gives its memory back, for the others may now need it.
+void Recorder::Series::clear() {
+  if (values.empty()) values.shrink_to_fit();
+  values.clear();
+  count = 0;
+  bits = 0;
+}
+
 Recorder::Recorder(const Case& settings, Team& team)
     : settings_(settings),
       team_(team),
-      index_(index_for(settings, team.layout)),
-      pressure_mean_(settings.grid, team) {
-  const Index rank = team.rank().value;
+      index_(index_for(settings)),
+      pressure_mean_(settings.grid, team),
+      pressure_sum_(team, Reduction::Over::job, Reduction::To::first, kInstantsInSum, 0) {
   instants_ = {
-      kInstantsArray, 1, {0, rank == 0 ? 1 : 0}, {0, index_.values_in_instant}, kMostInstants};
-  pressure_parts_ = {kPressurePartsArray, 1, {rank, rank + 1}, {0, 1}, kMostInstants};
+      kInstantsArray, 1, {0, team.rank() == Rank(0) ? 1 : 0}, {0, index_.values_in_instant}};
+  pressure_parts_ = {kPressurePartsArray, 1, {0, 1}, {0, 1}};
   for (const PlaneSettings& plane : index_.planes) add_plane(plane);
   if (!index_.probes.empty()) add_probes();
+  for (Track& track : tracks_) track.most_kept_at_x = std::ranges::max(track.kept_at_x);
+  for (Track& track : tracks_) track.series.capacity = capacity_for(track);
 }
 
-Index Recorder::capacity_for(Index largest_record) const {
-  const Index share = kMostValues / (std::ssize(index_.planes) + 1);
-  return std::clamp<Index>(share / largest_record, 1, kMostInstants);
+// It shares the buffer with those that are sure to be recorded beside it, at a known ratio.
+Index Recorder::capacity_for(const Track& track) const {
+  constexpr Index kInLastStep = 5;
+  const PlaneSettings of_probes{.every_steps = index_.probe_every_steps};
+  const auto interval = [](const PlaneSettings& plane) {
+    return plane.every_time.value_or(static_cast<double>(plane.every_steps));
+  };
+  const PlaneSettings& own = track.plane != nullptr ? *track.plane : of_probes;
+  double values = 0;  // with each of its records
+  for (const Track& other : tracks_)
+    if (const PlaneSettings& plane = other.plane != nullptr ? *other.plane : of_probes;
+        plane.every_time.has_value() == own.every_time.has_value() &&
+        plane.start_time <= own.start_time)
+      values += static_cast<double>(other.kept_at_z[team_.z_place()] * other.most_kept_at_x) *
+                interval(own) / interval(plane);
+  return std::min(static_cast<Index>(kMostValues / std::max(values, 1.0)), kMostInstants) +
+         kInLastStep;
 }
 
 void Recorder::add_plane(const PlaneSettings& plane) {
   const Layout& layout = team_.layout;
   const Grid& grid = settings_.grid;
-  Box block = layout.block(team_.rank(), grid), largest = largest_block(layout, grid.ny());
-  if (plane.normal == "z" && !block.z.contains(cell_in_z(grid, plane.position))) block = {};
   Track track{&plane, variables_of(plane, settings_)};
+  const auto block_at = [&](Index x_place, Index z_place) {
+    const Box block = layout.block(layout.rank(x_place, z_place), grid);
+    return plane.normal == "z" && !block.z.contains(cell_in_z(grid, plane.position)) ? Box{}
+                                                                                     : block;
+  };
+  Box block = block_at(team_.x_place(), team_.z_place());
   const auto read = axes_of(plane, block);
   track.block = {{0, std::ssize(track.variables)}, read[0], read[1]};
+  for (Index place = 0; place < layout.in_z(); ++place) {
+    const Box cells = block_at(0, place);
+    track.kept_at_z.push_back(plane.layers() * (plane.normal == "z" ? cells.y : cells.z).size());
+  }
+  for (Index place = 0; place < layout.in_x(); ++place) {
+    if (plane.normal == "x") track.shares.push_back(heights_at_x_place(layout, place, grid.ny()));
+    track.kept_at_x.push_back(
+        (plane.normal == "x" ? track.shares.back() : layout.x_range(place)).size());
+  }
   if (plane.normal == "x") {
     track.still = {plane.position};
-    for (Index place = 0; place < layout.in_x(); ++place)
-      track.shares.push_back(heights_at_x_place(layout, place, grid.ny()));
     block.y = track.shares[team_.x_place()];
-    largest.y.end = ceil_div(grid.ny(), layout.in_x());
   }
-  const auto kept = axes_of(plane, block), most = axes_of(plane, largest);
-  track.series = {plane_array(std::ssize(tracks_)),
-                  plane.layers(),
-                  kept[0],
-                  kept[1],
-                  capacity_for(plane.layers() * most[0].size() * most[1].size()),
+  const auto kept = axes_of(plane, block);
+  track.series = {plane_array(std::ssize(tracks_)), plane.layers(), kept[0], kept[1],
                   plane.single_precision};
   tracks_.push_back(std::move(track));
 }
 
+// The first rank of each line along x keeps that line's.
 void Recorder::add_probes() {
-  const Rank keeper = keeper_of_probes(team_.layout, team_.z_place());
+  const Layout& layout = team_.layout;
   const Index count = std::ssize(variables_of(settings_));
   Track track{.variables = variables_of(settings_),
-              .shares = std::vector<Range>(team_.layout.in_x())};
-  for (const RecordedProbe& probe : index_.probes) {
-    if (probe.owner != keeper) continue;
+              .shares = std::vector<Range>(layout.in_x()),
+              .kept_at_z = std::vector<Index>(layout.in_z()),
+              .kept_at_x = std::vector<Index>(layout.in_x())};
+  Index before = 0;
+  const auto arrays = index_.probe_arrays();
+  for (const Index number : arrays.at(kProbesArray)) {
+    const RecordedProbe& probe = index_.probes[number];
+    const Index place =
+        std::ranges::upper_bound(layout.z_cuts, cell_in_z(settings_.grid, probe.z)) -
+        layout.z_cuts.begin() - 1;
+    track.kept_at_z[place] += count;
+    if (place < team_.z_place()) ++before;
+    if (place != team_.z_place()) continue;
     probes_.push_back(probe);
     track.still.push_back(probe.x);
   }
-  track.block = {{0, count}, {0, 1}, {0, std::ssize(probes_)}};
-  track.shares[team_.layout.x_place(keeper)] = track.block.z;
-  track.series = {probes_array(keeper), count, track.shares[team_.x_place()], track.block.x,
-                  capacity_for(count * std::ssize(index_.probes))};
+  track.block = {{0, count}, {0, 1}, {before, before + std::ssize(probes_)}};
+  track.shares[0] = track.block.z;
+  track.kept_at_x[0] = 1;
+  track.series = {kProbesArray, count, track.shares[team_.x_place()], track.block.x};
   tracks_.push_back(std::move(track));
 }
 
@@ -202,7 +224,8 @@ double Recorder::pressure_part(const Flow& flow) {
 void Recorder::add_instant(Step step, double time, Index plane, double pressure_part) {
   instants_.count = pressure_parts_.count = ++index_.instants;
   if (!instants_.z.empty())
-    instants_.append(std::array{static_cast<double>(step.value), time, static_cast<double>(plane)});
+    instants_.append(
+        std::array{static_cast<double>(step.value), time, static_cast<double>(plane), 0.0});
   pressure_parts_.append(std::array{pressure_part});
 }
 
@@ -276,8 +299,28 @@ void Recorder::read_ahead(const Flow& flow) {
 }
 
 bool Recorder::full() const {
-  const auto is_full = [](const Series& series) { return series.count >= series.capacity; };
-  return is_full(instants_) || std::ranges::any_of(tracks_, is_full, &Track::series);
+  for (Index place = 0; place < team_.layout.in_z(); ++place) {
+    Index values = 0;
+    for (const Track& track : tracks_)
+      values += track.series.count * track.kept_at_z[place] * track.most_kept_at_x;
+    if (values >= kMostValues) return true;
+  }
+  return instants_.count >= kMostInstants;
+}
+
+std::vector<Range> Recorder::ranks_without_records() const {
+  const Layout& layout = team_.layout;
+  std::vector<Range> runs;
+  for (Rank rank(1); rank.value < layout.ranks(); ++rank) {
+    const auto has_some = [&](const Track& track) {
+      return track.series.count > 0 && track.kept_at_z[layout.z_place(rank)] > 0 &&
+             track.kept_at_x[layout.x_place(rank)] > 0;
+    };
+    if (std::ranges::any_of(tracks_, has_some)) continue;
+    if (runs.empty() || runs.back().end != rank.value) runs.push_back({rank.value, rank.value});
+    ++runs.back().end;
+  }
+  return runs;
 }
 
 std::vector<Recorder::Series*> Recorder::all_series() {
@@ -295,13 +338,33 @@ std::vector<NamedArray> Recorder::arrays() {
   return named;
 }
 
+// The sums take the place of the zeros that the instants were recorded with.
+void Recorder::sum_pressure() {
+  const std::span parts(pressure_parts_.values);
+  const Index count = std::ssize(parts), width = index_.values_in_instant;
+  std::array<double, kInstantsInSum> sums{};
+  for (Index first = 0; first < count; first += kInstantsInSum) {
+    std::ranges::copy(parts.subspan(first, std::min(kInstantsInSum, count - first)), sums.begin());
+    pressure_sum_.start(sums);
+  }
+  for (Index instant = 0; instant < count; ++instant) {
+    if (instant % kInstantsInSum == 0) pressure_sum_.finish(sums);
+    if (instants_.values.empty()) continue;
+    instants_.values[width * instant + width - 1] = sums[instant % kInstantsInSum];
+    instants_.bits += bits_of(sums[instant % kInstantsInSum]);
+  }
+}
+
+std::vector<NamedArray> Recorder::finish() {
+  sum_pressure();
+  std::vector<NamedArray> named = arrays();
+  std::erase_if(named, [](const NamedArray& array) { return array.name == kPressurePartsArray; });
+  return named;
+}
+
 void Recorder::clear() {
   index_.instants = 0;
-  for (Series* series : all_series()) {
-    series->count = 0;
-    series->values.clear();
-    series->bits = 0;
-  }
+  for (Series* series : all_series()) series->clear();
 }
 
 std::vector<Index> Recorder::counts() {
@@ -322,7 +385,7 @@ void Recorder::restore(std::span<const Index> counts, ArraySource& arrays) {
 }
 
 std::uint64_t Recorder::Series::checksum() const {
-  return checksum_of(name, layers, z, x, capacity, single_precision, count);
+  return checksum_of(name, layers, z, x, single_precision, capacity, count);
 }
 
 std::uint64_t Recorder::Earlier::checksum() const {
@@ -330,7 +393,8 @@ std::uint64_t Recorder::Earlier::checksum() const {
 }
 
 std::uint64_t Recorder::Track::checksum() const {
-  return checksum_of(variables, block, still, shares, series, earlier);
+  return checksum_of(variables, block, still, shares, kept_at_z, kept_at_x, most_kept_at_x, series,
+                     earlier);
 }
 
 std::uint64_t Recorder::checksum() const {

@@ -11,6 +11,7 @@
 #include "analysis/records/readings.hpp"
 #include "analysis/statistics/pressure_mean.hpp"
 #include "base/bit_sum.hpp"
+#include "messages/reduction.hpp"
 
 namespace millrace::inline analysis {
 
@@ -22,16 +23,19 @@ class Recorder {
   void begin(const Flow& flow, double recorded_until);
   void observe(const Flow& flow);
 
-  // These two are the same on every rank.
+  // These three are the same on every rank.
   bool full() const;
   const RecordsIndex& index() const { return index_; }
+  // Runs of the ranks that have no part in them.
+  std::vector<Range> ranks_without_records() const;
 
-  // Collects what is in flight.
-  std::vector<NamedArray> arrays();
+  // This rank's part of a dataset. Every rank calls it, once, and then `clear` before it goes on.
+  std::vector<NamedArray> finish();
   // Forgets what it has recorded.
   void clear();
 
-  // With `arrays`, what another process needs to go on with this rank's records.
+  // What another process needs to go on with this rank's records.
+  std::vector<NamedArray> arrays();
   std::vector<Index> counts();
   void restore(std::span<const Index> counts, ArraySource& arrays);
 
@@ -41,13 +45,17 @@ class Recorder {
   void verify_records();
 
  private:
+  // What a rank may hold before the records force a save.
+  static constexpr Index kMostValues = Index{8} << 20;
+  static constexpr Index kMostInstants = Index{1} << 17;
+
   // This rank's part of an array that grows by `layers` in y with each record. It may be empty.
   struct Series {
     std::string name;
     Index layers = 1;
     Range z, x;
-    Index capacity = 0;  // in records; the step that fills it may add a few more
     bool single_precision = false;
+    Index capacity = kMostInstants;  // the records that it expects at most between two saves
     Index count = 0;
     std::vector<double> values;
     BitSum<double> bits = 0;  // of `values`, as they were appended
@@ -56,6 +64,7 @@ class Recorder {
     Box box() const { return {{0, count * layers}, z, x}; }
     // `record` has a layer for each variable.
     void append(std::span<const double> record);
+    void clear();
   };
 
   // A plane's values from the step before one of its even times.
@@ -73,6 +82,9 @@ class Recorder {
     Box block;                  // the record that a block reads; empty if this one never does
     std::vector<double> still;  // its places in x, if it stands still
     std::vector<Range> shares;  // if so, the part of `block.z` that each rank along x keeps
+    // By place. A rank keeps the product of its two, in values of each record.
+    std::vector<Index> kept_at_z, kept_at_x;
+    Index most_kept_at_x = 0;
     Series series;
     std::vector<Earlier> earlier;
 
@@ -87,7 +99,8 @@ class Recorder {
   std::vector<Series*> all_series();
   void add_probes();
   void add_plane(const PlaneSettings& plane);
-  Index capacity_for(Index largest_record) const;
+  Index capacity_for(const Track& track) const;
+  void sum_pressure();
 
   bool has_part(const Track& track, Index x_place, double time) const;
   // Leaves `into` empty if this block has no part.
@@ -104,6 +117,7 @@ class Recorder {
   Tag tag_ = team_.mesh.new_tag();
   RecordsIndex index_;
   PressureMean pressure_mean_;
+  Reduction pressure_sum_;
 
   std::vector<RecordedProbe> probes_;  // in this block's range of z
   std::vector<Track> tracks_;          // each plane, and then any probes

@@ -1,18 +1,20 @@
-// The stored form of planes and probes: one dataset for the steps between two saves.
+// The stored form of planes and probes. A save writes one dataset for the steps since the last, and
+// the cluster later joins such datasets along their first axis.
 //
-//   "instants"       (instant, 0, step or time or plane): each moment at which anything was
-//                    recorded. `plane` is -1, but for a plane that is recorded at even times,
-//                    or at the start.
-//                    Format 1 has no `plane`.
-//   "pressure_parts" (instant, rank, 0): they sum to the volume mean of p
-//   "plane_N"        (layers record + layer, first axis, second axis), the axes in (y, z, x) order.
-//                    A layer holds one variable, or in single precision two.
-//   "probes_RANK"    (variables record + variable, 0, probe among that rank's)
+//   "instants" (instant, 0, step or time or plane or mean of p): each moment at which anything was
+//              recorded. `plane` is -1, but for a plane that is recorded at even times, or at the
+//              start.
+//   "plane_N"  (layers record + layer, first axis, second axis), the axes in (y, z, x) order.
+//              A layer holds one variable, or in single precision two.
+//   "probes"   (variables record + variable, 0, probe), the probes in the order of their z
 //
-// u is in the walls' frame.
+// u is in the walls' frame. Format 1 has no `plane`. Formats 1 and 2 depend on the layout: they
+// have "pressure_parts" (instant, rank, 0), which sum to the mean of p, and "probes_RANK" for the
+// probes of each `owner`.
 #pragma once
 
 #include <bit>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -24,8 +26,8 @@ namespace millrace::inline analysis {
 
 inline constexpr const char* kInstantsArray = "instants";
 inline constexpr const char* kPressurePartsArray = "pressure_parts";
+inline constexpr const char* kProbesArray = "probes";
 inline std::string plane_array(Index number) { return fmt::format("plane_{}", number); }
-inline std::string probes_array(Rank rank) { return fmt::format("probes_{}", rank); }
 
 inline constexpr Index kAtAStep = -1;
 
@@ -58,17 +60,23 @@ inline bool is_recorded_at(const PlaneSettings& plane, Step step, double time) {
 // At the centre of the nearest cell in y and z, and at its own x in the walls' frame.
 struct RecordedProbe {
   double x = 0, y = 0, z = 0;
-  Rank owner;
+  Rank owner;  // in formats 1 and 2
+  bool operator==(const RecordedProbe&) const = default;
 };
 
 // [output] may change between runs, so each dataset says what it holds.
 struct RecordsIndex {
   Index instants = 0;
-  Index values_in_instant = 3;
-  Index ranks = 0;
+  Index values_in_instant = 4;
+  Index ranks = 0;                    // in formats 1 and 2
   std::vector<PlaneSettings> planes;  // at their true positions
   std::vector<RecordedProbe> probes;
   Index probe_every_steps = 1;
+
+  bool depends_on_layout() const { return ranks > 0; }
+  // The arrays that hold the probes, each with the numbers of its probes in order.
+  std::map<std::string, std::vector<Index>> probe_arrays() const;
+  bool operator==(const RecordsIndex&) const = default;
 
   Bytes encoded() const;
   // Refuses a newer format.

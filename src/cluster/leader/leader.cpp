@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/joins.hpp"
 #include "cluster/leader/data/removal.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
@@ -104,6 +105,7 @@ struct Leader::State {
     }
     for (Job* const job : users_jobs(cluster)) tend_fallbacks(cluster, *job);
     tend_rebuilds(cluster);
+    tend_joins(cluster);
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);
     tend_uploads(cluster);
@@ -213,7 +215,7 @@ bool Leader::on_heartbeat(double now, Heartbeat heartbeat) {
   for (const AttemptReport& report : heartbeat.ranks) take_report(cluster, worker, report);
   if (heartbeat.term == cluster.term)
     for (const RepairReport& report : heartbeat.repairs)
-      state_->repairer.take_report(worker, report);
+      if (!take_joined_shard(cluster, worker, report)) state_->repairer.take_report(worker, report);
   take_losses(cluster, worker, heartbeat.losses);
   take_listings(cluster, worker, heartbeat.listings);
   if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));

@@ -74,9 +74,9 @@ std::optional<Assignment> assignment_for(const Cluster& cluster, const Job& job,
   if (record.spec->rebuild)
     for (const DatasetId& id : record.spec->rebuild->datasets) {
       const Dataset* const lost = find(cluster.datasets, id);
-      const ShardRecord* const shard = lost ? find_shard(lost->durable->manifest, rank) : nullptr;
-      if (shard == nullptr) return std::nullopt;
-      assignment.lost_shards.push_back({id, shard->checksum});
+      if (lost == nullptr) return std::nullopt;
+      if (const ShardRecord* const shard = find_shard(lost->durable->manifest, rank))
+        assignment.lost_shards.push_back({id, shard->checksum});
     }
   if (const std::optional<DatasetId>& id = beginning(record)) {
     const Dataset* const dataset = find(cluster.datasets, *id);

@@ -16,7 +16,8 @@ MILLRACE_JSON(SaveTiming, to_commit, lost)
 MILLRACE_JSON(Directive, save_timings, logged, saved, abandoned, save_and_stop, takeover, is_over,
               seconds_between_failures)
 MILLRACE_JSON(WrittenShard, dataset, record)
-MILLRACE_JSON(SaveNotice, timings, step, header, records, snapshot, last, finished, converged)
+MILLRACE_JSON(SaveNotice, timings, step, header, records, snapshot, last, finished, converged,
+              ranks_without_records)
 MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
                    {SolverPhase::stepping, "stepping"}, {SolverPhase::done, "done"},
                    {SolverPhase::blown_up, "blown_up"}, {SolverPhase::wrong_bits, "wrong_bits"},

@@ -107,11 +107,21 @@ struct WrittenShard {
 struct SaveNotice {
   Step step;
   DatasetHeader header;
-  std::optional<DatasetHeader> records;  // then every rank writes a records shard too
-  bool snapshot = false;                 // keep it for good
-  bool last = false;                     // the attempt ends with this save
-  bool finished = false;                 // the job has reached its end
-  bool converged = false;                // it has met `until_converged`; 0.2.0 does not say
+  std::optional<DatasetHeader> records;      // then ranks write shards of records too
+  bool snapshot = false;                     // keep it for good
+  bool last = false;                         // the attempt ends with this save
+  bool finished = false;                     // the job has reached its end
+  bool converged = false;                    // it has met `until_converged`; 0.2.0 does not say
+  std::vector<Range> ranks_without_records;  // runs of them, in order
+
+  bool has_records_of(Rank rank) const {
+    const auto run = std::ranges::upper_bound(ranks_without_records, rank.value, {}, &Range::end);
+    return records && (run == ranks_without_records.end() || !run->contains(rank.value));
+  }
+  Index count_shards_of_records(Index ranks) const {
+    for (const Range& run : ranks_without_records) ranks -= run.size();
+    return records ? ranks : 0;
+  }
 
   std::vector<SaveTiming> timings;  // of the last few saves before this one
 

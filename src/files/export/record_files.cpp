@@ -313,14 +313,11 @@ void write_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const F
 
 // Fills `into`, whose axes are (variable, record, probe).
 void read_probes(ArraySource& arrays, const Stretch& stretch, const View& into) {
-  std::map<Rank, std::vector<Index>> owned;
-  for (Index probe = 0; probe < std::ssize(stretch.index->probes); ++probe)
-    owned[stretch.index->probes[probe].owner].push_back(probe);
   const Range records = into.box.z;
   const Index count = into.box.y.size();
-  for (const auto& [rank, probes] : owned) {
+  for (const auto& [name, probes] : stretch.index->probe_arrays()) {
     const auto values =
-        read_box(arrays, probes_array(rank),
+        read_box(arrays, name,
                  {{count * (stretch.first + records.begin), count * (stretch.first + records.end)},
                   {0, 1},
                   {0, std::ssize(probes)}});
@@ -402,12 +399,18 @@ void write_probes(JobResults& job, const SeriesOf<Places>& series, const FolderL
             dataset_in(*series.earlier, name_of(variable, job.settings()))
                 .read(part, into.line(index_of(variable), 0));
         });
-  // A stretch of probes is no larger than a solver's buffer.
   DatasetSequence sources(job, series.datasets());
-  for (Index number = 0; const Stretch& stretch : series.stretches)
-    add(stretch.instants, [&](const std::vector<Range>& /*part*/, const View& into) {
-      read_probes(*sources.open(number++).arrays, stretch, into);
-    });
+  for (Index number = 0; const Stretch& stretch : series.stretches) {
+    const StoredDataset stored = sources.open(number++);
+    for (Index first = 0; first < std::ssize(stretch.instants); first += at_once) {
+      const Range some{first, std::min(first + at_once, std::ssize(stretch.instants))};
+      add(std::span(stretch.instants).subspan(first, some.size()), [&](const std::vector<
+                                                                           Range>& /*part*/,
+                                                                       const View& into) {
+        read_probes(*stored.arrays, stretch, View::packed(into.first, {into.box.y, some, probes}));
+      });
+    }
+  }
   lock.require_held();
   table.commit(Additions(lock.results()));
   commit(file, series, lock);

@@ -134,16 +134,17 @@ std::vector<Instant> instants_of(const RecordsIndex& index, ArraySource& arrays)
   const Index width = index.values_in_instant;
   const auto when = read_box(arrays, kInstantsArray, {{0, index.instants}, {0, 1}, {0, width}});
   std::vector<Instant> instants;
+  for (const double* at = when.data(); std::ssize(instants) < index.instants; at += width)
+    instants.push_back({Step(static_cast<Index>(at[0])), at[1], width > 3 ? at[3] : 0,
+                        width > 2 ? static_cast<Index>(at[2]) : kAtAStep});
+  if (!index.depends_on_layout()) return instants;
   const Index at_once = std::max<Index>(kRecordedValuesAtOnce / index.ranks, 1);
   for (Index first = 0; first < index.instants; first += at_once) {
     const Range some{first, std::min(first + at_once, index.instants)};
     const auto parts = read_box(arrays, kPressurePartsArray, {some, {0, index.ranks}, {0, 1}});
     for (Index instant = some.begin; instant < some.end; ++instant) {
       const auto own = parts.begin() + (instant - first) * index.ranks;
-      const double* at = &when[width * instant];
-      instants.push_back({Step(static_cast<Index>(at[0])), at[1],
-                          std::accumulate(own, own + index.ranks, 0.0),
-                          width > 2 ? static_cast<Index>(at[2]) : kAtAStep});
+      instants[instant].mean_pressure = std::accumulate(own, own + index.ranks, 0.0);
     }
   }
   return instants;

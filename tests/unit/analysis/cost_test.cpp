@@ -105,5 +105,22 @@ TEST(Observers, AskForASaveBeforeTheRecordsOverflow) {
   }
 }
 
+TEST(Observers, AskForNoSaveWhileRarePlanesLeaveTheBufferToTheProbes) {
+  Case settings = small_channel();
+  settings.output.planes.assign(31, {"y", -0.9, 500});
+  settings.output.probes.assign(1000, {1, 0, 1});
+  EXPECT_EQ(run_observed(settings, {.last_step = 70, .in_x = 2}).size(), 1);
+}
+
+TEST(Observers, GiveRecordsOnlyOnTheRanksThatKeepSome) {
+  const Case settings = small_channel(
+      "[output]\nprobes = [[1, 0, 2.9]]\nplanes = [{normal = 'z', position = 1.5, every_steps = "
+      "2}]");
+  const auto saves =
+      run_observed(settings, {.last_step = 2, .in_x = 2, .in_z = 3, .save_every = 1});
+  EXPECT_EQ(saves.at(1).ranks_without_records, (std::vector<Range>{{1, 4}, {5, 6}}));
+  EXPECT_EQ(saves.at(2).ranks_without_records, (std::vector<Range>{{1, 2}, {5, 6}}));
+}
+
 }  // namespace
 }  // namespace millrace

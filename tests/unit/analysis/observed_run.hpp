@@ -59,12 +59,14 @@ struct Values {
 struct MemorySave {
   FieldInfo field;
   Bytes simulation, observers, records_index;
+  std::vector<Range> ranks_without_records;
   std::shared_ptr<Pieces> arrays = std::make_shared<Pieces>();
   std::shared_ptr<Pieces> records = std::make_shared<Pieces>();
 
   void add(const ObservedState& observed) {
     observers = observed.scalars;
     records_index = observed.records_scalars;
+    ranks_without_records = observed.ranks_without_records;
     for (const NamedArray& array : observed.arrays) arrays->add(array);
     for (const NamedArray& array : observed.records) records->add(array);
   }
@@ -92,7 +94,7 @@ struct ObservedRun {
 inline std::map<Index, MemorySave> run_observed(const Case& settings, const ObservedRun& run) {
   std::map<Index, MemorySave> saves;
   std::mutex mutex;
-  const auto save = [&](Simulation& simulation, Observers& observers) {
+  const auto save = [&](Rank rank, Simulation& simulation, Observers& observers) {
     simulation.settle();
     const Flow flow = simulation.flow();
     const SimulationState state = simulation.state();
@@ -104,6 +106,9 @@ inline std::map<Index, MemorySave> run_observed(const Case& settings, const Obse
     saved.simulation = state.scalars;
     for (const NamedArray& array : state.arrays) saved.arrays->add(array);
     saved.add(observed);
+    const bool is_left_out = std::ranges::any_of(
+        observed.ranks_without_records, [&](Range ranks) { return ranks.contains(rank.value); });
+    EXPECT_EQ(observed.records.empty(), observed.records_scalars.empty() || is_left_out);
   };
   const Layout layout =
       Layout::even(settings.grid, run.in_x, run.in_z, PressureMethod::transpose2, run.scheme);
@@ -121,7 +126,8 @@ inline std::map<Index, MemorySave> run_observed(const Case& settings, const Obse
       simulation.advance();
       observers.observe(simulation.flow());
       const bool due = run.save_every > 0 && step % run.save_every == 0;
-      if (due || step == run.last_step || observers.needs_save()) save(simulation, observers);
+      if (due || step == run.last_step || observers.needs_save())
+        save(team.rank(), simulation, observers);
     }
   });
   return saves;

@@ -73,8 +73,7 @@ TEST(Records, ProbesAreTheSameOnAnyLayoutWhileBlocksPassThroughThem) {
   const Case settings = with_output("probes = [[0.1, 0.5, 2.9], [3, -1, 2.5], [5, 0, 2]]");
   const auto velocities = [&](Index in_x, Index in_z) {
     const MemorySave save = last_save(settings, {.last_step = 60, .in_x = in_x, .in_z = in_z});
-    const Rank keeper = RecordsIndex::decoded(save.records_index).probes[0].owner;
-    Values values(*save.records, probes_array(keeper), {{0, 60 * kVariableCount}, {0, 1}, {0, 3}});
+    Values values(*save.records, kProbesArray, {{0, 60 * kVariableCount}, {0, 1}, {0, 3}});
     // p has an arbitrary constant.
     for (std::size_t n = 0; n < values.all.size(); ++n)
       if (kVariables[n / 3 % kVariableCount] == Variable::p) values.all[n] = 0;

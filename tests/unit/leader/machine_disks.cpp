@@ -1,4 +1,5 @@
 // What the modelled disks hold, and how shards and their copies get there.
+#include "analysis/records/records.hpp"
 #include "leader/machine_model.hpp"
 
 namespace millrace::model {
@@ -7,13 +8,18 @@ namespace {
 constexpr double kHolderTimeoutSeconds = 20;
 
 ShardRecord shard_of(const Solver& solver, const DatasetId& id) {
+  ShardRecord shard = solver.written.at(id);
+  shard.placement = solver.duty.placement;
+  return shard;
+}
+
+// Records have a line along x for each step.
+Piece piece_of(const Solver& solver, DatasetKind kind, const DatasetHeader& header) {
   const Assignment& assignment = *solver.team->assignment;
-  const Rank rank = solver.report.rank;
-  return {.rank = rank,
-          .pieces = {{"u", assignment.layout.block(rank, assignment.settings.grid)}},
-          .bytes = 1000,
-          .checksum = solver.checksums.at(id),
-          .placement = solver.duty.placement};
+  const Box block = assignment.layout.block(solver.report.rank, assignment.settings.grid);
+  if (kind == DatasetKind::save) return {"u", block};
+  const Index steps = RecordsIndex::decoded(header.scalars.at("records")).instants;
+  return {kProbesArray, {{0, steps}, {0, block.z.contains(0) ? 1 : 0}, block.x}};
 }
 
 }  // namespace
@@ -73,6 +79,15 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
       owner.info.name != task.source.value_or(task.record.placement).owner)
     return {task.dataset, task.record, "it cannot read that manifest", owner.info.name};
   if (owner.hung_until > now_) return fail_on(owner.info.name, ": its disk hangs"), result;
+  Index joined = 0;
+  for (const JoinSource& part : task.parts)
+    for (const ShardRecord& shard : part.shards) {
+      if (!read(owner, part.dataset, shard, task.directory, result.damage))
+        return result.error = "unreadable", result;
+      joined += shard.pieces[0].box.intersect(task.record.pieces[0].box).size();
+    }
+  require(task.parts.empty() || joined * Index{sizeof(double)} == task.record.bytes,
+          "the parts do not fill a shard of {}", task.dataset.text());
   ShardRecord source = task.record;
   source.placement = task.source.value_or(Placement{});
   const auto expected = copies_of(task.dataset, source);
@@ -92,7 +107,7 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
       fail_on(node, ": it is missing");
       continue;
     }
-    const bool is_rebuilt = task.source && &holder == &owner;
+    const bool is_rebuilt = task.source && task.parts.empty() && &holder == &owner;
     if (holder.full_until > now_ ||
         (holder.takes_only_records && task.dataset.kind == DatasetKind::save)) {
       holder.has_refused = true;
@@ -185,11 +200,13 @@ void Machines::write_shard(Solver& solver, SaveNotice notice) const {
       if (lost.checksum != sum) return set_phase(solver, SolverPhase::blown_up, "other bits");
       id = lost.dataset;
     }
-    solver.checksums[id] = sum;
+    const Piece piece = piece_of(solver, kind, header);
+    const Index bytes = kind == DatasetKind::save ? 1000 : piece.bytes();
+    solver.written[id] = {solver.report.rank, {piece}, bytes, sum};
     solver.unprotected[id] = now_ + seconds;
   };
   write(DatasetKind::save, notice.header, solver.machine->protect_seconds);
-  if (notice.records)
+  if (notice.has_records_of(solver.report.rank))
     write(DatasetKind::records, *notice.records, 2 * solver.machine->protect_seconds);
 }
 

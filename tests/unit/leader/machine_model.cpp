@@ -1,5 +1,6 @@
 #include "leader/machine_model.hpp"
 
+#include "analysis/records/records.hpp"
 namespace millrace::model {
 namespace {
 
@@ -8,7 +9,8 @@ constexpr Index kGibibyte = Index{1} << 30;
 }  // namespace
 
 Recorded recorded_in(const Manifest& records) {
-  return parse_cbor(records.header.scalars.at("records")).get<Recorded>();
+  const auto index = RecordsIndex::decoded(records.header.scalars.at("records"));
+  return {records.id.step - index.instants, index.probes[0].x};
 }
 
 std::uint64_t hash_of(const Layout& layout, const std::string& build) {

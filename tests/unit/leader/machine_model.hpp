@@ -46,9 +46,9 @@ struct Solver {
   AttemptReport report;
   Duty duty;
   double began = 0;
-  std::map<DatasetId, double> unprotected;       // when to try each shard
-  std::map<DatasetId, std::uint64_t> checksums;  // of all that it has written
-  std::optional<SaveNotice> unwritten;           // a required save, for which every rank waits
+  std::map<DatasetId, double> unprotected;   // when to try each shard
+  std::map<DatasetId, ShardRecord> written;  // without their placements
+  std::optional<SaveNotice> unwritten;       // a required save, for which every rank waits
   std::set<Step> failed_saves;
   std::map<DatasetId, double> gives_up_at;  // on holders that are silent
 
@@ -131,7 +131,8 @@ class Machines {
   std::function<std::optional<Alarm>(Step)> flows_alarm;  // which any machine would raise
   std::optional<Step> converges_at;                       // for a case that asks for that
   bool saves_each_snapshot = false;  // and not only those that fall on some other save
-  bool rounds_times = true;          // as 0.2.0 did not
+  bool joins_records = true;  // or else they are as 0.3.0 wrote them, with a shard on every rank
+  bool rounds_times = true;   // as 0.2.0 did not
   double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
 
   Machine& add(const std::string& rack = "");

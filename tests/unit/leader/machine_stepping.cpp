@@ -1,6 +1,7 @@
 // How the modelled solvers step, save and hand over.
 #include <cmath>
 
+#include "analysis/records/records.hpp"
 #include "leader/machine_model.hpp"
 
 namespace millrace::model {
@@ -126,7 +127,12 @@ void Machines::save(Team& team, bool last) {
   if (!rounds_times) notice.header.scalars["observers"] = encode(Json::object());
   if (const auto& probes = assignment.settings.output.probes; !probes.empty()) {
     notice.records = notice.header;
-    notice.records->scalars["records"] = encode(Json(Recorded{after, probes[0][0]}));
+    const Layout& layout = assignment.layout;
+    const RecordsIndex index{.instants = step - after,
+                             .ranks = joins_records ? 0 : layout.ranks(),
+                             .probes = {{.x = probes[0][0]}}};
+    notice.records->scalars["records"] = index.encoded();
+    if (joins_records) notice.ranks_without_records = {{layout.in_x(), layout.ranks()}};
   }
   notice.snapshot = is_snapshot(assignment, step);
   team.ranks[0]->report.notices.push_back(notice);

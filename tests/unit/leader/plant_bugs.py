@@ -23,7 +23,7 @@ BUGS = [
     ("a shard counts although a fragment failed", "saves.cpp",
      "if (!result.error.empty()) {", "if (false) {"),
     ("a save's records need not be durable", "saves.cpp",
-     "(!save.notice->records || save.records.size() == ranks)", "true"),
+     "std::ssize(save.records) == save.notice->count_shards_of_records(ranks)", "true"),
     ("an abandoned save can still commit", "saves.cpp",
      "step <= std::max(job.progress().saved(), job.progress().abandoned)",
      "step <= job.progress().saved()"),

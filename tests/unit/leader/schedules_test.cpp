@@ -37,6 +37,7 @@ class Schedule {
     audit_.emplace(world_);
   }
   // Otherwise workers list only their datasets, as those of 0.3.0 do.
+  void record_as_0_3_did() { world_.machines.joins_records = false; }
   void report_vanished_files() { reports_vanished_files_ = true; }
   Index claims() const { return audit_->claims(); }
   std::string story() const { return fmt::format("{}", fmt::join(world_.notes, "\n")); }
@@ -495,6 +496,7 @@ TEST(Schedule, AWeakShardIsReconsidered) {
 void hide_a_loss_behind_a_repair(bool is_reported) {
   play_one<Schedule>(50425, [&](Schedule& schedule) {
     schedule.favour_takeovers();
+    schedule.record_as_0_3_did();
     if (is_reported) schedule.report_vanished_files();
     schedule.run();
   });

@@ -1,5 +1,6 @@
 #include "leader/store_model.hpp"
 
+#include "analysis/records/records.hpp"
 #include "case/packed_rows.hpp"
 #include "cluster/leader/state/log.hpp"
 #include "cluster/leader/state/records.hpp"
@@ -28,7 +29,11 @@ void check_commit(const Store& store, const Manifest& manifest, bool is_new, boo
       require(store.written.contains(id) && store.written.at(id).contains(copy),
               "{} names a copy on {} that was never written", id.text(), copy.first);
   }
-  const Index points = manifest.header.field.grid.points();
+  const DatasetHeader& header = manifest.header;
+  const Index points =
+      id.kind == DatasetKind::records
+          ? header.field.grid.nx * RecordsIndex::decoded(header.scalars.at("records")).instants
+          : header.field.grid.points();
   require(is_uploaded ? cells <= points : cells == points, "{} has {} of {} cells", id.text(),
           cells, points);
   const auto log = store.logs.find(id.job);

@@ -37,6 +37,10 @@ bool is_dead(const Cluster& cluster, const DatasetId& id, const Worker& worker) 
   // An upload's `attempt` is the term of the only leader that can make its dataset.
   if (id.kind == DatasetKind::upload)
     return id.attempt.value <= cluster.term && !cluster.uploads.contains(id.job);
+  if (const std::optional<Index> term = term_that_joins(id)) {
+    const Join* const join = find(cluster.joins, id.job);
+    return *term <= cluster.term && (join == nullptr || join->id() != id);
+  }
 
   const Job* const job = find(cluster.jobs, id.job);
   if (job == nullptr) {
@@ -174,7 +178,17 @@ std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, D
         entry->second.durable->kept)
       kept.push_back(entry->first);
   std::ranges::stable_sort(kept, {}, &DatasetId::step);
-  return kept;
+  return without_replaced(cluster, std::move(kept));
+}
+
+std::vector<DatasetId> without_replaced(const Cluster& cluster, std::vector<DatasetId> ids) {
+  std::set<DatasetId> replaced;
+  for (const DatasetId& id : ids) {
+    const std::vector<DatasetId>& parts = cluster.datasets.at(id).next.replaces;
+    replaced.insert(parts.begin(), parts.end());
+  }
+  std::erase_if(ids, [&](const DatasetId& id) { return replaced.contains(id); });
+  return ids;
 }
 
 const std::optional<DatasetId>& beginning(const JobRecord& record) {

@@ -26,6 +26,8 @@ void forget(Cluster& cluster, const DatasetId& id);
 Dataset* find_committed(Cluster& cluster, const DatasetId& id);
 // A job's committed snapshots or records, by step.
 std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, DatasetKind kind);
+// Leaves out the parts of any joined dataset that is among them.
+std::vector<DatasetId> without_replaced(const Cluster& cluster, std::vector<DatasetId> ids);
 
 // What an attempt of `record` would begin at, if not the case's built-in start.
 const std::optional<DatasetId>& beginning(const JobRecord& record);

@@ -111,16 +111,31 @@ class Holding {
     return fmt::format("{}: {}", request_.user, name);
   }
 
+  bool is_listed_for(const std::string& holder, const DatasetId& id) const {
+    const Dataset* const dataset = find_committed(cluster_, id);
+    const double* const until = dataset ? find(dataset->holds, listing(holder)) : nullptr;
+    return until != nullptr && *until >= cluster_.now;
+  }
+
+  // Records that have been joined since `holder` began to keep them stay as they were.
+  std::vector<DatasetId> each_once(std::vector<DatasetId> ids, const std::string& holder) const {
+    Step listed_to;
+    for (const DatasetId& id : ids)
+      if (is_listed_for(holder, id)) listed_to = id.step;
+    std::erase_if(ids, [&](const DatasetId& id) {
+      return term_that_joins(id) && id.step <= listed_to && !is_listed_for(holder, id);
+    });
+    return without_replaced(cluster_, std::move(ids));
+  }
+
   // With the snapshots and records that have been archived since `holder` began to keep them.
   Contents contents_at(const std::optional<DatasetId>& save, const std::string& holder) const {
     const auto is_listed = [&](const DatasetId& id, const Dataset& dataset) {
-      const double* const until = find(dataset.holds, listing(holder));
-      return save && id.step <= save->step &&
-             (dataset.durable->kept || (until != nullptr && *until >= cluster_.now));
+      return save && id.step <= save->step && (dataset.durable->kept || is_listed_for(holder, id));
     };
     return {save, !save && is_set("pack") ? job_.spec().start : std::nullopt,
             stored(cluster_, job_.id, DatasetKind::save, is_listed),
-            stored(cluster_, job_.id, DatasetKind::records, is_listed),
+            each_once(stored(cluster_, job_.id, DatasetKind::records, is_listed), holder),
             is_set("pack") ? edition_of(*job_.durable->spec) : ""};
   }
 

@@ -5,6 +5,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/crews/staffing.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/losses.hpp"
 #include "cluster/leader/jobs/predecessors.hpp"
@@ -103,8 +104,9 @@ void forget_data(Cluster& cluster, Job& job, const Request& request) {
     return id.kind == kind && (step ? id.step == Step(*step) : id.step <= Step(*last));
   };
   give_up_lost(cluster, job.id, is_meant);
-  for (const DatasetId& id : kept_datasets(cluster, job.id, kind))
-    if (is_meant(id)) stop_keeping(cluster, id);
+  // With joined records that are only about to be kept, and with their parts.
+  for (const Dataset* kept : output_of(cluster, job))
+    if (kept->durable && is_meant(kept->id())) stop_keeping(cluster, kept->id());
 }
 
 void remember_planes(JobSpec& spec, const Case& before) {

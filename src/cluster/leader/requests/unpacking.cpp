@@ -95,6 +95,7 @@ Json begin(Cluster& cluster, const Request& request) {
 
 DatasetId id_in(const Job& job, DatasetId id) {
   id.job = job.id;
+  if (term_that_joins(id)) id.attempt = Attempt(1);  // that term was another cluster's
   if (id.kind == DatasetKind::upload || id.attempt < Attempt(1) || id.step < Step(0))
     fail<BadInput>("a pack holds only saves and records");
   return id;

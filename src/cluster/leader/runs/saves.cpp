@@ -4,6 +4,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/joins.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/disks.hpp"
@@ -65,11 +66,11 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
 }
 
 bool is_ready(const Job& job, Step step, const PendingSave& save) {
-  const std::size_t ranks = job.members().size();
+  const Index ranks = std::ssize(job.members());
   // Until every row has agreed, the old save is the only one known to lead to them.
   const Step needed = is_in_doubt(job) ? std::max(step, job.log.end()) : step;
-  return save.notice && save.shards.size() == ranks &&
-         (!save.notice->records || save.records.size() == ranks) &&
+  return save.notice && std::ssize(save.shards) == ranks &&
+         std::ssize(save.records) == save.notice->count_shards_of_records(ranks) &&
          needed <= computed(job.next, job.log.end());
 }
 
@@ -126,6 +127,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
     job.new_datasets.push_back(add_dataset(cluster, std::move(record)).id());
   const Row& row = job.log.at(step);
   advance_save(cluster, job, job.new_datasets.front(), row);
+  adopt_join(cluster, job);
   // A solver takes the end of a trial for the job's.
   const bool has_ended =
       save.notice->converged || (save.notice->finished && !job.next.attempt->until);

@@ -111,7 +111,8 @@ struct PendingSave {
   bool shuns_full_disks = false;                  // for that has lasted
 
   bool is_safe(Rank rank) const {
-    return shards.contains(rank) && (!notice || !notice->records || records.contains(rank));
+    return shards.contains(rank) &&
+           (!notice || !notice->has_records_of(rank) || records.contains(rank));
   }
 };
 
@@ -216,6 +217,7 @@ struct Job {
   Loss loss;
   std::set<NodeName> damaged_on;
   KeptBytes kept;
+  Step joins_as_of;  // the save after which it last looked for records to join
   std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name
 
   std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
@@ -304,6 +306,19 @@ struct Upload {
   std::map<Rank, std::uint64_t> checksums;  // of slabs that may have reached a disk
 };
 
+// Some of a job's records that are being joined. This lasts only as long as this leader.
+struct Join {
+  JoinPlan plan;
+  DatasetRecord record;  // with the shards that have been made, until it is a Dataset
+  double began = 0;      // a steady date
+  // These three go by the numbers of the shards.
+  std::deque<Index> to_begin;
+  std::map<Index, std::pair<NodeName, Index>> tasks;  // the worker, and the id among its repairs
+  std::map<Index, Index> tries;
+
+  const DatasetId& id() const { return record.manifest.id; }
+};
+
 enum class Singleton { ledger, roster };
 using RecordId = std::variant<Singleton, JobId, DatasetId>;
 
@@ -331,6 +346,7 @@ struct Cluster {
   std::set<DatasetId> loose;          // datasets that may no longer be needed
   std::vector<DatasetId> unmeasured;  // just written, so that their protection is not yet known
   std::map<JobId, Upload> uploads;
+  std::map<JobId, Join> joins;
   Ledger ledger;
   bool usage_unwritten = false;
   Index durable_next_job = 1;

@@ -39,8 +39,8 @@ MILLRACE_JSON(Progress, inquiry, saved_protection, orders, fallbacks, failed_reb
               transfers, life, ticket, cause, attempt, verified, abandoned, save, saved_row,
               saved_date, save_seconds, save_timings, seconds_per_step, started, departed,
               may_break, breaks, met_error, pauses_repaid, shrank_at)
-MILLRACE_JSON(DatasetRecord, follows, manifest, kept, user, bad, checked, release, deleters,
-              moved_in_era, former_holders, lists_former_holders)
+MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, bad, checked, release,
+              deleters, moved_in_era, former_holders, lists_former_holders)
 MILLRACE_JSON(Strike, attempt, step)
 MILLRACE_JSON_ENUM(DrainCause, {DrainCause::administrator, "administrator"},
                    {DrainCause::wrong_bits, "wrong_bits"}, {DrainCause::notice, "notice"})

@@ -314,6 +314,8 @@ struct DatasetRecord {
   std::string user;   // of an upload
   // Of records: the step of the save before them. Those of a pack or of 0.3.0 may lack it.
   std::optional<Step> follows;
+  // Of joined records: their parts, which count for nothing once this one is kept.
+  std::vector<DatasetId> replaces;
   std::set<ShardCopy> bad;  // missing or damaged, and not yet rebuilt
   // Workers that may have copies besides those that the manifest names. Each stays here until it
   // reports that it has none, or its disk is gone.

@@ -1,0 +1,61 @@
+#include "saving/joined_shard.hpp"
+
+#include "base/error.hpp"
+#include "saving/copy_file.hpp"
+#include "saving/dataset_reader.hpp"
+#include "saving/shard_upload.hpp"
+
+namespace millrace::inline saving::storage {
+namespace {
+
+constexpr Index kValuesAtOnce = Index{1} << 19;
+
+// Empty if the part lacks that array.
+Range rows_of(const JoinSource& part, const std::string& array) {
+  for (const ShardRecord& shard : part.shards)
+    for (const Piece& piece : shard.pieces)
+      if (piece.array == array) return piece.box.y;
+  return {};
+}
+
+void copy_rows(DatasetReader& reader, const std::string& array, const Box& box,
+               const std::function<void(Index)>& before_read,
+               const std::function<void(ByteView)>& add) {
+  const Index at_once = std::max<Index>(kValuesAtOnce / (box.z.size() * box.x.size()), 1);
+  std::vector<double> values;
+  for (Index row = box.y.begin; row < box.y.end; row += at_once) {
+    const Box some{{row, std::min(row + at_once, box.y.end)}, box.z, box.x};
+    values.resize(some.size());
+    before_read(some.size() * Index{sizeof(double)});
+    reader.read(array, View::packed(values.data(), some));
+    add(bytes_of(std::span(values)));
+  }
+}
+
+}  // namespace
+
+void write_joined_shard(const Home& home, const ProtectTask& task,
+                        const std::function<void(Index)>& before_read, ProtectResult& result) {
+  const Payload payload = [&](const std::function<void(ByteView)>& add) {
+    result.damage.clear();
+    for (const Piece& piece : task.record.pieces) {
+      Index rows = 0;
+      for (const JoinSource& part : task.parts) {
+        const Box box{rows_of(part, piece.array), piece.box.z, piece.box.x};
+        DatasetReader reader({part.dataset, {}, part.shards}, task.directory, home.key, home.name,
+                             home.folder);
+        copy_rows(reader, piece.array, box, before_read, add);
+        std::ranges::copy(reader.damage(), std::back_inserter(result.damage));
+        rows += box.y.size();
+      }
+      if (rows != piece.box.y.size())
+        fail("the parts have {} rows of {}, and not {}", rows, piece.array, piece.box.y.size());
+    }
+  };
+  const ShardId id{task.dataset, task.record.rank};
+  result.record.checksum = shard_checksum(id, task.record.bytes, payload);
+  if (!may_exist(final_path(home.folder, Copy::whole(task.dataset, result.record))))
+    write_shard(home.folder, task.dataset, task.record, payload, result.record.checksum);
+}
+
+}  // namespace millrace::inline saving::storage
