@@ -23,6 +23,7 @@ demo: all
 
 test:
 	@scripts/install_dependencies.sh build test
+	@scripts/install_s3_server.sh $(abspath $(BUILD))/s3-server $(STRICT)
 	@$(call configure,ON)
 	cmake --build $(BUILD) -j $(JOBS) --target millrace tests
 	ctest --test-dir $(BUILD) -j $$(( $(JOBS) / 2 + 1 )) --output-on-failure --no-tests=error

@@ -14,6 +14,7 @@ Command run_command();
 Command bench_command();
 Command bench_exchange_command();
 Command calibrate_command();
+Command keep_command();
 Command solver_command();
 Command plan_command();
 Command submit_command();

@@ -1,6 +1,6 @@
 // For LD_PRELOAD. A file with one of these names in a worker's folder makes its storage behave so,
 // for as long as that file is there: sync-hangs, write-hangs, sync-fails, read-only, read-slow (5 s
-// for each call), hangs (on every call) and dead (every call gives EIO).
+// for each call), full, hangs (on every call) and dead (every call gives EIO).
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
@@ -47,7 +47,9 @@ int fsync(int descriptor) {
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   hang_while(descriptor, "write-hangs");
-  if (is_broken(descriptor) || fails(descriptor, "read-only", EROFS)) return -1;
+  if (is_broken(descriptor) || fails(descriptor, "read-only", EROFS) ||
+      fails(descriptor, "full", ENOSPC))
+    return -1;
   return syscall(SYS_pwrite64, descriptor, bytes, count, offset);
 }
 

@@ -13,6 +13,7 @@ namespace {
 struct PackOptions {
   std::string job;
   Path folder;
+  std::string place;
   std::string part;
   std::optional<Index> workers;
 };
@@ -29,8 +30,11 @@ void pack(const Client& client, const PackOptions& options) {
 
 void unpack(const Client& client, const PackOptions& options) {
   const auto only = options.part.empty() ? std::nullopt : std::optional(Part::parse(options.part));
-  const std::vector<PackIndex> parts = open_pack(options.folder, only);
-  const Unpacked made = unpack_job(client, options.folder, parts, options.workers);
+  const std::string address = place_address(options.place);
+  const bool is_kept = is_kept_copy(address);
+  if (is_kept && only) throw BadInput("a kept copy has no parts; leave out --part");
+  const Unpacked made = is_kept ? unpack_kept_copy(client, address, options.workers)
+                                : unpack_folder(client, options.place, only, options.workers);
   if (made.is_whole)
     remark_warnings(made.warnings);
   else
@@ -56,7 +60,8 @@ std::vector<Command> pack_commands() {
                           {"--part", &options->part, "K/N: only part K of N"}},
                          [options](Client& client) { pack(client, *options); }),
           client_command("unpack", "Make a pack a job of this cluster, and print its id",
-                         {{"DIR", &options->folder, "The folder that pack wrote", kRequired},
+                         {{"PLACE", &options->place,
+                           "The folder that pack wrote, or a kept copy's place", kRequired},
                           {"--part", &options->part, "K/N: send only that part, as it was packed"},
                           workers_option(options->workers)},
                          [options](Client& client) { unpack(client, *options); })};

@@ -50,6 +50,13 @@ std::string save_text(const Json& save) {
                      member(save, "bytes", bytes_text), member(save, "seconds", duration_text));
 }
 
+std::string kept_text(const Json& kept) {
+  if (kept.is_null()) return "none";
+  return fmt::format("step {}, {} old, in {}", member(kept, "step"),
+                     duration_text(std::max(kept.at("age_seconds").get<double>(), 1.0)),
+                     member(kept, "place"));
+}
+
 std::string share_text(double share) { return fmt::format("{:.2f}%", 100 * share); }
 
 void add_statistics(const Json& statistics, TextTable& table) {
@@ -130,6 +137,8 @@ TextTable status_table(const Json& status) {
   if (status.contains("statistics")) add_statistics(status.at("statistics"), table);
   if (const Json& protection = status.at("protection"); protection.is_object())
     table.push_back({"protection", member(protection, "text")});
+  if (const Json kept = status.value("kept", Json()); kept.is_object())
+    table.push_back({"kept copy", kept_text(kept)});
   if (const Json& parent = status.at("parent"); parent.is_object())
     table.push_back(
         {"parent", fmt::format("job {}, step {}", member(parent, "job"), member(parent, "step"))});
@@ -164,6 +173,15 @@ TextTable nodes_table(const Json& nodes) {
                      member(node, "rack"), member(node, "job"), member(node, "pid"),
                      member(node, "build"), member(node, "free_disk_bytes", bytes_text),
                      node_note(node)});
+  return table;
+}
+
+TextTable kept_table(const Json& jobs) {
+  TextTable table{{"JOB", "USER", "STATE", "SAVED STEP", "KEPT COPY", "TROUBLE"}};
+  for (const Json& job : jobs)
+    table.push_back({member(job, "job"), member(job, "user"), member(job, "state"),
+                     member(job, "saved_step"), kept_text(job.at("kept")),
+                     member(job, "kept_trouble")});
   return table;
 }
 

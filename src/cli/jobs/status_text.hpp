@@ -14,6 +14,7 @@ std::string verdict_text(const Json& status);
 TextTable status_table(const Json& status);
 TextTable queue_table(const Json& jobs);
 TextTable nodes_table(const Json& nodes);
+TextTable kept_table(const Json& jobs);
 TextTable usage_table(const Json& users);
 
 }  // namespace millrace::inline cli

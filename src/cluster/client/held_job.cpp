@@ -5,6 +5,7 @@
 #include "base/pause.hpp"
 #include "cluster/client/remote_dataset.hpp"
 #include "cluster/client/row_stream.hpp"
+#include "files/pack/pack_index.hpp"
 
 namespace millrace::inline client {
 namespace {
@@ -121,9 +122,7 @@ std::optional<DatasetId> HeldJob::beginning() const {
 
 Json HeldJob::leaders_records() const {
   if (!held_.contains("job_records")) fail("the coordinators cannot pack a job; upgrade them");
-  Json records = held_.at("job_records");
-  for (Json& record : records) record = Json::binary(record.get<Bytes>());
-  return records;
+  return as_binary(held_.at("job_records"));
 }
 
 Manifest HeldJob::manifest(const DatasetId& id) { return manifest_of(*transfer_, id); }

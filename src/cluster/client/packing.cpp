@@ -34,9 +34,8 @@ PackIndex index_of(HeldJob& job, const Part& part) {
     std::ranges::copy_if(more, std::back_inserter(ids), [&](auto& id) { return id != job.save(); });
   index.datasets.resize(ids.size());
   for_each_in_lanes(0, std::ssize(ids), kLanes, [&](Index number) {
-    PackedDataset& dataset = index.datasets[number];
-    dataset = {job.manifest(ids[number]), std::ranges::count(snapshots, ids[number]) > 0};
-    for (ShardRecord& shard : dataset.manifest.shards) shard.placement = {};
+    index.datasets[number] = PackedDataset::of(job.manifest(ids[number]),
+                                               std::ranges::count(snapshots, ids[number]) > 0);
   });
   return index;
 }

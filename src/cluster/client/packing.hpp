@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/client/held_job.hpp"
+#include "cluster/client/pack_source.hpp"
 #include "files/pack/pack_index.hpp"
 
 namespace millrace::inline client {
@@ -19,8 +20,18 @@ struct Unpacked {
 };
 
 // Sends these parts of the pack, and makes the job go on if they were the last.
-Unpacked unpack_job(const Client& client, const Path& folder, const std::vector<PackIndex>& parts,
-                    std::optional<Index> workers);
+// If the source throws KeptDamage, the job is deleted.
+Unpacked unpack_job(const Client& client, const PackSource& source, std::optional<Index> workers);
+
+// The same for a folder that `pack_job` wrote: all its parts, or only that one.
+Unpacked unpack_folder(const Client& client, const Path& folder, const std::optional<Part>& only,
+                       std::optional<Index> workers);
+
+// Whether a cluster wrote that place, as far as its names tell.
+bool is_kept_copy(const std::string& address);
+// The same for the latest generation there that proves to be whole.
+Unpacked unpack_kept_copy(const Client& client, const std::string& address,
+                          std::optional<Index> workers);
 
 // Until this is called, unpacking the job's pack gives that job again, and no other.
 void close_unpacking(const Client& client, const JobId& job);

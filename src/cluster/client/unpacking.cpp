@@ -6,12 +6,15 @@
 #include "base/lanes.hpp"
 #include "cluster/client/packing.hpp"
 #include "cluster/client/upload.hpp"
+#include "saving/kept/kept_shard.hpp"
 
 namespace millrace::inline client {
 namespace {
 
 constexpr int kMostLeaders = 5;
 constexpr double kStageSeconds = 30;
+constexpr Seconds kFirstPause{0.1};
+constexpr Seconds kLongestPause{2};
 
 Json ask_for_stage(Client& client, const std::string& stage, const Json& body) {
   return Json::parse(
@@ -27,9 +30,9 @@ Index bytes_in(const Manifest& manifest) {
 
 class Unpacking {
  public:
-  Unpacking(const Client& client, Path folder, const std::vector<PackIndex>& parts,
-            std::optional<Index> workers)
-      : transfer_(client), folder_(std::move(folder)), parts_(parts), pack_(parts.front()) {
+  Unpacking(const Client& client, const PackSource& source, std::optional<Index> workers)
+      : client_(client), transfer_(client), source_(source), pack_(source.parts.front()) {
+    for (const PackIndex& part : source.parts) shards_.push_back(part.shards());
     Json datasets = Json::array();
     for (Index number = 0; number < std::ssize(pack_.datasets); ++number) {
       const PackedDataset& dataset = pack_.datasets[number];
@@ -52,10 +55,13 @@ class Unpacking {
         const Json finished = ask("finish", job_);
         Unpacked made{id_, finished.value("missing", std::vector<Index>()), finished.at("is_whole"),
                       begun.at("warnings")};
-        const bool waits_for_others = std::ssize(parts_) < pack_.part.count &&
+        const bool waits_for_others = std::ssize(source_.parts) < pack_.part.count &&
                                       std::ranges::count(made.missing, pack_.part.number) == 0;
         if (made.is_whole || waits_for_others) return made;
         throw NotFound("the leader has lost track of some of its shards");
+      } catch (const KeptDamage&) {
+        client_.another().order(job_path(id_) + "/delete");
+        throw;
       } catch (const NotFound& lost) {
         // A new leader must be told of the datasets.
         if (leaders == kMostLeaders) fail("job {} could not be unpacked: {}", id_, lost.what());
@@ -96,7 +102,7 @@ class Unpacking {
     const Index datasets = std::ssize(pack_.datasets);
     if (datasets > 0) send_dataset(0);
     for_each_in_lanes(1, datasets, datasets_at_once(), [&](Index number) { send_dataset(number); });
-    for_each_run_of_rows(pack_, folder_, [&](ByteView rows) {
+    source_.for_each_run_of_rows([&](ByteView rows) {
       ask("rows", {{"rows", Json::binary({rows.begin(), rows.end()})}});
     });
   }
@@ -104,47 +110,60 @@ class Unpacking {
   void send_dataset(Index number) {
     Manifest manifest = pack_.datasets[number].manifest;
     manifest.id = id_of(number);
-    const Json opened = ask("dataset", {{"manifest", manifest}});
+    Json opened = ask("dataset", {{"manifest", manifest}});
+    if (workers_read_ && !opened.at("missing").empty()) {
+      let_workers_read(pack_.datasets[number].manifest, opened.at("upload"));
+      opened = ask("dataset", {{"manifest", manifest}});
+    }
     const std::set<Index> missing = opened.at("missing");
     std::vector<Slab> slabs;
     std::map<Index, Payload> payloads;
-    for (const Source& source : sources_) {
-      for (const PackedShard& shard : source.shards) {
+    for (Index part = 0; part < std::ssize(shards_); ++part) {
+      for (const PackedShard& shard : shards_[part]) {
         if (shard.dataset != number || !missing.contains(shard.shard)) continue;
         slabs.push_back({shard.shard, pack_.record_of(shard).bytes});
-        payloads[shard.shard] = payload_in(source.data, pack_, shard);
+        payloads[shard.shard] = source_.payload(part, shard);
       }
     }
     send_slabs(transfer_, opened.at("upload"), slabs,
                [&](Index slab) { return payloads.at(slab); });
   }
 
-  struct Source {
-    File data;
-    std::vector<PackedShard> shards;
-  };
-
-  std::vector<Source> open_sources() const {
-    std::vector<Source> sources;
-    for (const PackIndex& part : parts_)
-      sources.push_back({File(part.data_path(folder_), O_RDONLY), part.shards()});
-    return sources;
+  // What they leave is sent from here, which also settles whether the copy is damaged.
+  void let_workers_read(const Manifest& manifest, const std::string& upload) {
+    Json body = source_.place;
+    body["dataset"] = manifest.id;
+    for (const ShardRecord& shard : manifest.shards)
+      body["shards"].push_back({shard.rank, shard.checksum});
+    Json answer;
+    for (Seconds pause = kFirstPause;; pause = std::min(1.5 * pause, kLongestPause)) {
+      transfer_.persist([&](Client& client) {
+        answer = client.post(fmt::format("/v1/uploads/{}/fetch", upload), body);
+      });
+      transfer_.note_progress();
+      if (answer.at("is_done")) break;
+      std::this_thread::sleep_for(pause);
+    }
+    if (const std::string error = answer.value("error", "");
+        !error.empty() && workers_read_.exchange(false))
+      client_.announce(
+          fmt::format("The workers cannot read the copy, so it is read from here: {}", error));
   }
 
+  const Client& client_;
   Transfer transfer_;
-  Path folder_;
-  const std::vector<PackIndex>& parts_;
+  const PackSource& source_;
   const PackIndex& pack_;
-  std::vector<Source> sources_ = open_sources();
+  std::vector<std::vector<PackedShard>> shards_;  // by part
+  std::atomic<bool> workers_read_ = !source_.place.is_null();
   Json job_;
   JobId id_;
 };
 
 }  // namespace
 
-Unpacked unpack_job(const Client& client, const Path& folder, const std::vector<PackIndex>& parts,
-                    std::optional<Index> workers) {
-  return Unpacking(client, folder, parts, workers).run();
+Unpacked unpack_job(const Client& client, const PackSource& source, std::optional<Index> workers) {
+  return Unpacking(client, source, workers).run();
 }
 
 void close_unpacking(const Client& client, const JobId& job) {

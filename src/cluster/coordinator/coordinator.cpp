@@ -10,6 +10,7 @@
 #include "cluster/coordinator/api/api.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/http/https_server.hpp"
+#include "cluster/coordinator/kept/errand_runner.hpp"
 #include "cluster/coordinator/worker_links.hpp"
 
 namespace millrace::coordinator {
@@ -77,6 +78,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   Election election(site, etcd, peers, files, member);
   WorkerLinks links(std::move(node_listener), site, election, peers);
   const Announcer announcer(site, election);
+  const ErrandRunner errands(site, election);
   const Api api(site, election, peers, files);
   const HttpsServer server(
       std::move(api_listener), site.cluster,

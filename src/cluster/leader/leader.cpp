@@ -9,6 +9,7 @@
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
+#include "cluster/leader/kept/errands.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/drain_causes.hpp"
@@ -106,6 +107,7 @@ struct Leader::State {
     for (Job* const job : users_jobs(cluster)) tend_fallbacks(cluster, *job);
     tend_rebuilds(cluster);
     tend_joins(cluster);
+    tend_errands(cluster);
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);
     tend_uploads(cluster);
@@ -241,6 +243,8 @@ void Leader::on_request(double now, Index request_id, const Request& request) {
     answer = [reply = state_->accept_loss(request)] { return reply; };
   else if (state_->timeline.is_behind())
     answer = [reply = Reply{503, {{"error", state_->timeline.complaint()}}}] { return reply; };
+  else if (is_about_kept_copies(request))
+    answer = handle(state_->cluster, request, take_kept_request);
   else
     answer = handle(state_->cluster, request);
   state_->replies.push_back({request_id, state_->cluster.touches, std::move(answer)});
@@ -361,6 +365,13 @@ bool Leader::honours_rights_before(Index era) const {
 
 Index Leader::era() const { return state_->cluster.ledger.revocations; }
 Json Leader::usage() const { return usage_view(state_->cluster); }
+
+Json Leader::keeping() const { return keeping_view(state_->cluster); }
+
+std::vector<std::shared_ptr<const Errand>> Leader::errands() const {
+  if (is_listening() || state_->timeline.is_behind()) return {};
+  return errands_of(state_->cluster);
+}
 
 std::optional<Announcement> Leader::next_announcement() const {
   if (is_listening() || state_->timeline.is_behind()) return std::nullopt;

@@ -10,6 +10,7 @@
 
 #include "base/json.hpp"
 #include "cluster/leader/state/boundary.hpp"
+#include "cluster/leader/state/kept.hpp"
 #include "cluster/protocol/heartbeat.hpp"
 #include "planning/planner.hpp"
 
@@ -70,11 +71,13 @@ class Leader {
   Json queue() const;
   Json workers() const;
   Json usage() const;
+  Json keeping() const;
   Json turn() const;  // which an order that is made now should name
   // Whether a worker may still honour a right that was given before that era.
   bool honours_rights_before(Index era) const;
   Index era() const;  // of the rights that clients are given now
   std::optional<Announcement> next_announcement() const;
+  std::vector<std::shared_ptr<const Errand>> errands() const;
   // While there is one, a heartbeat with `info` counts only as testimony.
   std::optional<Namesake> namesake(const WorkerInfo& info) const;
   // Workers that were up under the last leader, and have yet to find this one. Worth a probe.

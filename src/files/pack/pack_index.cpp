@@ -142,6 +142,11 @@ PackIndex PackIndex::read(const Path& path) {
   return std::move(*index);
 }
 
+Json as_binary(Json records) {
+  for (Json& record : records) record = Json::binary(record.get<Bytes>());
+  return records;
+}
+
 Payload payload_in(const File& data, const PackIndex& index, const PackedShard& shard) {
   return [&data, whole = index.copy_of(shard), offset = shard.offset](const auto& add) {
     const Payload read = [&](const auto& take) {

@@ -10,6 +10,11 @@ namespace millrace::inline files {
 struct PackedDataset {
   Manifest manifest;  // without placements
   bool is_snapshot = false;
+
+  static PackedDataset of(Manifest manifest, bool is_snapshot) {
+    for (ShardRecord& shard : manifest.shards) shard.placement = {};
+    return {std::move(manifest), is_snapshot};
+  }
 };
 
 // A run of rows in the file of rows.
@@ -67,6 +72,9 @@ struct PackIndex {
   // Throws BadInput if it is damaged, or a newer millrace wrote it.
   static PackIndex read(const Path& path);
 };
+
+// PackIndex::records, from the lists of numbers that the leader gives.
+Json as_binary(Json records);
 
 // From the part's file of data. Each reading of it ends by throwing BadInput, unless what it gave
 // has the shard's checksum.

@@ -56,6 +56,7 @@ HttpResponse show_rows(const Call& call);
 HttpResponse show_plots(const Call& call);
 
 // data_calls.cpp
+DatasetId dataset_in(const Json& body);
 DatasetAccess access_to(const Call& call, const DatasetId& id);
 HttpResponse show_header(const Call& call);
 HttpResponse read_box(const Call& call);
@@ -64,6 +65,12 @@ HttpResponse upload_slab(const Call& call);
 HttpResponse place_slab(const Call& call);
 HttpResponse accept_slab(const Call& call);
 HttpResponse unpack_job(const Call& call);
+
+// keep_calls.cpp
+HttpResponse show_keeping(const Call& call);
+HttpResponse try_target(const Call& call);
+HttpResponse change_keeping(const Call& call);
+HttpResponse fetch_slabs(const Call& call);
 
 // cluster_calls.cpp
 Json nodes_of(const Call& call);

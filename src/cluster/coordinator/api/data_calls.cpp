@@ -14,16 +14,6 @@ constexpr Index kLargestExtent = Index{1} << 40;
 // In memory. The manifest of a save on 10,000 workers takes about half of it.
 constexpr Index kLargestTree = Index{256} << 20;
 
-DatasetId dataset_in(const Json& body) {
-  try {
-    auto id = body.at("dataset").get<DatasetId>();
-    id.text();  // refuses an id that could not be a file's name
-    return id;
-  } catch (const std::runtime_error& error) {
-    fail<BadInput>("`dataset` is not as a hold gives it: {}", error.what());
-  }
-}
-
 void require_transferable(const Box& box) {
   double bytes = sizeof(double);
   for (const Range range : {box.y, box.z, box.x}) {
@@ -158,6 +148,16 @@ HttpResponse store_slab(const Call& call, const SlabPlace& place, const Payload&
 }
 
 }  // namespace
+
+DatasetId dataset_in(const Json& body) {
+  try {
+    auto id = body.at("dataset").get<DatasetId>();
+    id.text();  // refuses an id that could not be a file's name
+    return id;
+  } catch (const std::runtime_error& error) {
+    fail<BadInput>("`dataset` is not as a hold gives it: {}", error.what());
+  }
+}
 
 DatasetAccess access_to(const Call& call, const DatasetId& id) {
   auto access = call.leadership.view([&](const Leader& leader) { return leader.dataset(id); });

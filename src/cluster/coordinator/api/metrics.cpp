@@ -49,6 +49,9 @@ void add_job(Scrape& scrape, Json status) {
   scrape.gauge("job_workers", "Workers that it has", job, status["workers"]);
   scrape.gauge("job_attempts", "Starts and restarts", job, status["attempt"]);
   scrape.gauge("job_stragglers", "Machines that hold it back", job, status["stragglers"].size());
+  scrape.gauge("job_kept_step", "The step of its kept copy", job, status["kept"]["step"]);
+  scrape.gauge("job_kept_age_seconds", "Since the save that its kept copy has", job,
+               status["kept"]["age_seconds"]);
   Json& save = status["last_save"];
   scrape.gauge("job_save_seconds", "Wall time of its latest save", job, save["seconds"]);
   scrape.gauge("job_save_bytes", "Size of its latest save", job, save["bytes"]);
@@ -71,6 +74,19 @@ void add_jobs(Scrape& scrape, const Leadership& leadership) {
   }
   for (const auto& [state, count] : counts)
     scrape.gauge("jobs", "Jobs by state", {{"state", state}}, count);
+}
+
+void add_keeping(Scrape& scrape, const Json& keeping) {
+  if (keeping.at("target").is_null()) return;
+  Index troubled = 0, unkept = 0;
+  for (const Json& job : keeping.at("jobs")) {
+    if (!job.at("kept_trouble").is_null()) ++troubled;
+    if (job.at("kept").is_null()) ++unkept;
+  }
+  scrape.gauge("keep_interval_seconds", "Between a running job's kept copies", {},
+               keeping.at("every"));
+  scrape.gauge("jobs_with_kept_trouble", "Jobs whose kept copy is in trouble", {}, troubled);
+  scrape.gauge("jobs_not_kept", "Jobs that have a save and no kept copy", {}, unkept);
 }
 
 void add_nodes(Scrape& scrape, const Json& nodes) {
@@ -108,6 +124,7 @@ HttpResponse show_metrics(const Call& call) {
   scrape.counter("commit_seconds_total", "Wall time of those commits", {},
                  leadership.commit_seconds());
   add_jobs(scrape, leadership);
+  add_keeping(scrape, leadership.view(std::mem_fn(&Leader::keeping)));
   add_nodes(scrape, nodes_of(call));
   for (const Json& usage : leadership.view(std::mem_fn(&Leader::usage)))
     scrape.counter("user_machine_seconds_total", "Machine time used", {{"user", usage.at("user")}},

@@ -187,6 +187,8 @@ function showJob(job) {
     "Last save": save ? `step ${count(save.step)} at ${date(save.date)}, ` +
                         `${size(save.bytes)} in ${duration(save.seconds)}` : job.ended === null ? "none yet" : "none",
     Protection: job.protection?.text,
+    "Kept copy": job.kept && `step ${count(job.kept.step)}, ${duration(Math.max(job.kept.age_seconds, 1))} old, ` +
+                             `in ${job.kept.place}`,
     Stragglers: slow.join("; "),
     Warnings: job.warnings.join("; "),
   };

@@ -128,12 +128,6 @@ bool is_held(const Cluster& cluster, const Dataset& dataset) {
   return std::ranges::any_of(dataset.holds, [&](auto& hold) { return hold.second >= cluster.now; });
 }
 
-// For a job that has had an attempt.
-Index disk_bytes_of_a_save(Cluster& cluster, const Job& job) {
-  if (job.run) return job.run->estimate.save_disk_bytes;
-  return estimate(job.spec().settings, job.next.attempt->layout, cluster.machine).save_disk_bytes;
-}
-
 // The last save then stands in for the fallback, on the workers that lose it. So it must stay until
 // a later one is as safe as the fallback has been, or stands in for it in turn.
 void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback) {
@@ -210,6 +204,11 @@ void watch_room(Cluster& cluster, Job& job) {
 }
 
 }  // namespace
+
+Index disk_bytes_of_a_save(Cluster& cluster, const Job& job) {
+  if (job.run) return job.run->estimate.save_disk_bytes;
+  return estimate(job.spec().settings, job.next.attempt->layout, cluster.machine).save_disk_bytes;
+}
 
 bool would_weaken(const Cluster& cluster, const Job& job) {
   if (!beginning(job.next) || job.is_rebuild()) return false;

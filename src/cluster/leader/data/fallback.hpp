@@ -7,6 +7,9 @@
 
 namespace millrace::leader {
 
+// On each worker, for a job that has had an attempt.
+Index disk_bytes_of_a_save(Cluster& cluster, const Job& job);
+
 // Whether a new save with the job's present placements would survive less than its last one does.
 bool would_weaken(const Cluster& cluster, const Job& job);
 

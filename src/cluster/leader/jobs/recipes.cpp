@@ -1,4 +1,5 @@
 #include "cluster/leader/jobs/recipes.hpp"
+#include "cluster/leader/data/kept_copies.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -19,7 +20,8 @@ void add_recipe(AttemptRecord& attempt, const Job& job, ShownSizes sizes) {
   if (recipes.empty() || recipes.back().author != recipe.author ||
       recipes.back().settings.output != recipe.settings.output || !recipe.sizes.packed.empty())
     recipes.push_back(std::move(recipe));
-  const auto second = std::ranges::upper_bound(recipes, progress.earliest(), {}, &Recipe::after);
+  const auto second =
+      std::ranges::upper_bound(recipes, earliest_future_source(progress), {}, &Recipe::after);
   const Index needless =
       std::max<Index>({second - recipes.begin() - 1, std::ssize(recipes) - kMostRecipes, 0});
   recipes.erase(recipes.begin(), recipes.begin() + needless);

@@ -6,7 +6,7 @@
 namespace millrace::leader {
 
 // For an `attempt` that is about to begin at the job's last save. It also lets go of the recipes
-// that no fallback leads to.
+// that no fallback or kept copy leads to.
 void add_recipe(AttemptRecord& attempt, const Job& job, ShownSizes sizes);
 
 // The steps that follow a save, as far as one attempt can repeat them.

@@ -1,5 +1,6 @@
 #include "cluster/leader/rebuilds/plan.hpp"
 
+#include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/recipes.hpp"
 
@@ -15,6 +16,27 @@ bool can_be_read(const Cluster& cluster, const Job& job, const SavePoint& point)
   const Dataset* const dataset = dataset_of(cluster, job, point);
   return dataset != nullptr ? dataset->durable && !is_unreadable(*dataset)
                             : !point.save && !job.spec().start;
+}
+
+// Quick, since every job that has a kept copy is asked each second.
+bool is_all_readable(const Cluster& cluster, const Job& job) {
+  for (auto entry = cluster.datasets.lower_bound(DatasetId{job.id});
+       entry != cluster.datasets.end() && entry->first.job == job.id; ++entry)
+    if (!entry->second.protection || is_unreadable(entry->second)) return false;
+  return true;
+}
+
+// A save that has been fetched goes by its upload's id.
+std::vector<SavePoint> kept_saves(const Cluster& cluster, const Job& job) {
+  std::vector<SavePoint> points;
+  if (const auto& fetched = job.keeping.fetched)
+    if (const SavePoint point{fetched->upload, {.step = fetched->save.step}};
+        can_be_read(cluster, job, point))
+      points.push_back(point);
+  for (const Generation* each : generations_in_reach(cluster, job))
+    if (generation_with(cluster, job, each->save) != nullptr)
+      points.push_back({each->save, {.step = each->save.step}});
+  return points;
 }
 
 class Planner {
@@ -46,7 +68,7 @@ class Planner {
   // Records hold all that was recorded since the save before them, so there must be a save there.
   Step latest_beginning(const Dataset& target) const {
     if (target.id().kind == DatasetKind::save) return target.id().step - 1;
-    Step before = job_.progress().earliest();
+    Step before = earliest_source(cluster_, job_);
     if (target.next.follows) return std::max(before, *target.next.follows);
     for (const Dataset* other : output_of(cluster_, job_))
       if (other->id().step < target.id().step) before = std::max(before, other->id().step);
@@ -55,9 +77,11 @@ class Planner {
 
   std::optional<SavePoint> source_by(Step step) const {
     const std::optional<SavePoint> source = latest_source(cluster_, job_, step + 1);
-    const bool is_nearer = checkpoint_ && checkpoint_->row.step <= step &&
-                           (!source || checkpoint_->row.step > source->row.step) &&
-                           can_be_read(cluster_, job_, *checkpoint_);
+    const bool is_nearer =
+        checkpoint_ && checkpoint_->row.step <= step &&
+        (!source || checkpoint_->row.step > source->row.step ||
+         (checkpoint_->row.step == source->row.step && !can_be_read(cluster_, job_, *source))) &&
+        can_be_read(cluster_, job_, *checkpoint_);
     return is_nearer ? checkpoint_ : source;
   }
 
@@ -114,6 +138,7 @@ class Planner {
   Plan attempt_of(const SavePoint& source, Step until, const Recipe& recipe,
                   const Arithmetic& arithmetic, const Dataset& target) const {
     Plan plan{source, recipe.settings, {job_.id, {recipe.author.layout, arithmetic}, recipe.sizes}};
+    plan.awaits_fetch = !can_be_read(cluster_, job_, source);
     plan.settings.time.steps = until;
     plan.settings.time.end_time.reset();
     plan.settings.time.until_converged.reset();
@@ -144,7 +169,10 @@ std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& clust
                                                             const Job& job) {
   const Progress& progress = job.progress();
   std::vector<const Dataset*> lost;
-  if (progress.fallbacks.empty() || job.deleted) return lost;
+  if (job.deleted || (progress.fallbacks.empty() &&
+                      (progress.kept.generations.empty() || is_all_readable(cluster, job))))
+    return lost;
+  const Step earliest = earliest_source(cluster, job);
   std::vector<const Dataset*> needed = output_of(cluster, job);
   // A job that is stepping will soon have another.
   const Dataset* const last = dataset_of(cluster, job, progress.last_save());
@@ -152,7 +180,9 @@ std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& clust
       std::ranges::count(needed, last) == 0)
     needed.push_back(last);
   for (const Dataset* dataset : needed) {
-    if (dataset->id().step <= progress.earliest() || dataset->id().step > progress.saved())
+    const DatasetId& id = dataset->id();
+    if (id.step > progress.saved() ||
+        (id.step <= earliest && generation_with(cluster, job, id) == nullptr))
       continue;
     if (dataset->durable && !dataset->protection) return std::nullopt;
     if (is_unreadable(*dataset)) lost.push_back(dataset);
@@ -164,11 +194,13 @@ std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, S
   std::vector<SavePoint> points = job.progress().fallbacks;
   for (const Dataset* output : output_of(cluster, job))
     if (const DatasetId& id = output->id();
-        id.kind == DatasetKind::save && id.step > job.progress().earliest())
+        id.kind == DatasetKind::save && id.step > earliest_source(cluster, job))
       points.push_back({id, {.step = id.step}});
   std::erase_if(points, [&](const SavePoint& point) {
     return point.row.step >= step || !can_be_read(cluster, job, point);
   });
+  for (const SavePoint& point : kept_saves(cluster, job))
+    if (point.row.step < step) points.push_back(point);
   if (points.empty()) return std::nullopt;
   return *std::ranges::max_element(points, {}, [](const SavePoint& each) { return each.row.step; });
 }
@@ -176,7 +208,12 @@ std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, S
 std::variant<Plan, std::string> plan_rebuild(const Cluster& cluster, const Job& job,
                                              std::span<const Dataset* const> lost,
                                              const std::optional<SavePoint>& checkpoint) {
-  return Planner(cluster, job, lost, checkpoint).plan();
+  std::vector<const Dataset*> kept, others;
+  for (const Dataset* each : lost)
+    (generation_with(cluster, job, each->id()) != nullptr ? kept : others).push_back(each);
+  auto plan = Planner(cluster, job, others, checkpoint).plan();
+  if (kept.empty() || std::holds_alternative<Plan>(plan)) return plan;
+  return Plan{.source = {kept.back()->id()}, .awaits_fetch = true};
 }
 
 }  // namespace millrace::leader

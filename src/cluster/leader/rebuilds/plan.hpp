@@ -5,18 +5,20 @@
 
 namespace millrace::leader {
 
-// The last save and the output that follow the job's earliest fallback and cannot be read, by step.
+// The last save and the output that cannot be read, and follow the job's earliest source or are
+// in its kept copy, by step.
 // Nothing while that is not known of them all.
 std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& cluster, const Job& job);
 
 // The latest of the job's saves before `step`, or its start, that can be read and is not older than
-// its earliest fallback.
+// its earliest source. It may be one that only the kept copy has.
 std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, Step step);
 
 struct Plan {
   SavePoint source;
   Case settings;  // with the step at which the attempt saves and ends
   RebuildTask task;
+  bool awaits_fetch = false;  // of `source`, from the kept copy; no attempt can be made of it yet
 };
 
 // For the earliest of `lost` that the healthy workers could make again. Failing that, why not, as a

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -19,6 +20,7 @@ constexpr double kShareAwaited = 0.5;
 constexpr double kLeastWaitForSaveSeconds = 15;
 constexpr double kLeastWaitForOutputSeconds = 30;
 constexpr double kStartSeconds = 5;  // for a rebuild to get workers that are free
+constexpr double kWaitOfAFewWorkersSeconds = 600;
 
 using Datasets = std::vector<const Dataset*>;
 
@@ -42,6 +44,21 @@ bool has_waited_enough(const Cluster& cluster, const Job& job, const Datasets& l
              (loss.of_last_save_since ? kLeastWaitForSaveSeconds : kLeastWaitForOutputSeconds) &&
          (waited >= kShareAwaited * job.seconds_per_step * steps ||
           !may_return(cluster, *lost.back()));
+}
+
+// While most machines are off, the few that are up should not be given all that they held.
+std::vector<DatasetId> to_fetch(const Cluster& cluster, const Job& job, const Datasets& lost,
+                                const Plan* plan) {
+  std::vector<DatasetId> ids;
+  const double waited = cluster.now - *job.loss.since;
+  if (plan == nullptr || waited < kLeastWaitForSaveSeconds) return ids;
+  if (plan->awaits_fetch) ids.push_back(*plan->source.save);
+  for (auto each = lost.rbegin(); each != lost.rend(); ++each)
+    if (generation_with(cluster, job, (*each)->id()) != nullptr) ids.push_back((*each)->id());
+  if (!ids.empty() && waited < kWaitOfAFewWorkersSeconds &&
+      std::ssize(cluster.storage) < job.spec().fewest && may_return(cluster, *lost.back()))
+    ids.clear();
+  return ids;
 }
 
 void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
@@ -116,6 +133,11 @@ std::string how_to_branch(const Cluster& cluster, const Job& job, Step before) {
   std::optional<SavePoint> source = latest_source(cluster, job, before);
   if (!source) return "";
   if (!source->save) return "; it has no earlier save to branch from, so submit its case again";
+  const Dataset* const dataset = dataset_of(cluster, job, *source);
+  for (const Generation* each : generations_in_reach(cluster, job))
+    if (each->save.step == source->row.step &&
+        (dataset == nullptr || dataset->id() != each->save || is_unreadable(*dataset)))
+      return fmt::format("; `millrace unpack {}` makes a new job of its kept copy", each->place);
   return fmt::format(
       "; to branch from what is kept, submit a case with kind = \"job\", job = {} and step = {} in "
       "[initial]",
@@ -190,8 +212,11 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
 
   auto plan = plan_rebuild(cluster, job, *lost, checkpoint_of(rebuild));
   const std::string* const obstacle = std::get_if<std::string>(&plan);
+  const bool awaits_fetch = obstacle == nullptr && std::get<Plan>(plan).awaits_fetch;
+  job.keeping.wanted = to_fetch(cluster, job, *lost, std::get_if<Plan>(&plan));
   if (rebuild == nullptr) {
-    if (obstacle == nullptr && has_waited_enough(cluster, job, *lost, std::get<Plan>(plan)))
+    if (obstacle == nullptr && !awaits_fetch &&
+        has_waited_enough(cluster, job, *lost, std::get<Plan>(plan)))
       rebuild = &start_rebuild(cluster, job, std::move(std::get<Plan>(plan)));
   } else if (rebuild->life().is(Phase::failed) || rebuild->life().is(Phase::blown_up)) {
     note_failure(cluster, job, *rebuild);
@@ -209,8 +234,11 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
                                                    (lacks_save && rebuild->capacity > 0 &&
                                                     rebuild->life().is(Phase::queued) &&
                                                     !why_stranded(cluster, *rebuild)));
-  loss.is_worth_waiting_for = loss.can_be_rebuilt && (is_imminent || is_under_way);
-  loss.warning = warning_of(cluster, job, rebuild, *lost->back(), obstacle);
+  const bool is_fetching = !job.keeping.wanted.empty() && job.keeping.fetches.failures == 0;
+  loss.is_worth_waiting_for = loss.can_be_rebuilt && (is_imminent || is_under_way || is_fetching);
+  loss.warning = awaits_fetch ? name_of(job, *lost->back()) +
+                                    " cannot be made whole, and will be restored from its kept copy"
+                              : warning_of(cluster, job, rebuild, *lost->back(), obstacle);
   halt_if_stranded(cluster, job,
                    lacks_save && !loss.can_be_rebuilt &&
                        cluster.now - *loss.of_last_save_since >= kLeastWaitForSaveSeconds &&
@@ -254,6 +282,10 @@ bool take_next_task(Cluster& cluster, Job& rebuild) {
     block(cluster, rebuild, *obstacle);
     return false;
   }
+  if (std::get<Plan>(plan).awaits_fetch) {
+    block(cluster, rebuild, "it waits for the kept copy to be fetched");
+    return false;
+  }
   if (!is_assigned(rebuild, std::get<Plan>(plan)))
     assign(cluster, rebuild, *job, std::move(std::get<Plan>(plan)));
   return true;
@@ -285,7 +317,10 @@ void take_rebuilt(Cluster& cluster, Job& rebuild, std::vector<DatasetRecord> mad
 
 std::string prospect_of(const Cluster& cluster, const DatasetId& save) {
   const Job* const job = find(cluster.jobs, save.job);
-  if (job == nullptr || !job->loss.since || save.step <= job->progress().earliest()) return "";
+  if (job == nullptr || !job->loss.since) return "";
+  if (generation_with(cluster, *job, save) != nullptr)
+    return "; meanwhile it is fetched from its kept copy";
+  if (save.step <= earliest_source(cluster, *job)) return "";
   if (job->loss.can_be_rebuilt) return "; meanwhile it is computed again from an earlier save";
   return how_to_branch(cluster, *job, save.step);
 }

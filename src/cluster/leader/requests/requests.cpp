@@ -135,19 +135,27 @@ Answer dispatch(Cluster& cluster, const Request& request) {
   return answer(Json::object());
 }
 
-}  // namespace
-
-Answer handle(Cluster& cluster, const Request& request) {
+Answer unless_refused(Cluster& cluster, const std::function<Answer()>& take) {
   cluster.reschedule = true;
   ++cluster.requests;
   try {
-    return dispatch(cluster, request);
+    return take();
   } catch (...) {
     const Rejection refusal = current_rejection();
     Json body{{"error", refusal.what()}};
     if (refusal.status == 503) body["postponed"] = true;  // though there is a leader
     return answer(std::move(body), refusal.status);
   }
+}
+
+}  // namespace
+
+Answer handle(Cluster& cluster, const Request& request) {
+  return unless_refused(cluster, [&] { return dispatch(cluster, request); });
+}
+
+Answer handle(Cluster& cluster, const Request& request, Json (*take)(Cluster&, const Request&)) {
+  return unless_refused(cluster, [&] { return answer(take(cluster, request)); });
 }
 
 }  // namespace millrace::leader

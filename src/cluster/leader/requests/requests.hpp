@@ -13,5 +13,7 @@ using Answer = std::function<Reply()>;
 
 // A request that is refused changes nothing, but may be remembered.
 Answer handle(Cluster& cluster, const Request& request);
+// The same for a request of a higher layer, whose `take` returns the reply's body or throws.
+Answer handle(Cluster& cluster, const Request& request, Json (*take)(Cluster&, const Request&));
 
 }  // namespace millrace::leader

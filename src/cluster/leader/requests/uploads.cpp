@@ -87,6 +87,10 @@ void record(Cluster& cluster, Upload& upload) {
 }
 
 bool has_lapsed(const Cluster& cluster, const Upload& upload) {
+  if (upload.is_leaders_own) {
+    const Dataset* const mended = find(cluster.datasets, upload.plan.id);
+    return upload.plan.id.kind != DatasetKind::upload && (mended == nullptr || mended->deleted);
+  }
   if (!is_of_a_pack(upload)) return cluster.now - upload.touched_at > kIdleSeconds;
   const Job* const job = find(cluster.jobs, upload.plan.id.job);
   return job == nullptr || !is_being_unpacked(*job);
@@ -131,18 +135,10 @@ Manifest plan_of_velocity(Grid grid, const std::vector<Box>& slabs,
   return plan;
 }
 
-Upload& find_upload(Cluster& cluster, const Request& request) {
-  Upload* const upload = find(cluster.uploads, request.target);
-  if (upload == nullptr || upload->user != request.user || has_lapsed(cluster, *upload))
-    throw Rejection(404, fmt::format("there is no open upload {}; start it again", request.target));
-  upload->touched_at = cluster.now;
-  if (Dataset* const dataset = find(cluster.datasets, upload->plan.id)) keep(cluster, *dataset);
-  return *upload;
-}
-
-void require_slab(const Upload& upload, Rank slab) {
-  if (!Range{0, std::ssize(upload.plan.shards)}.contains(slab.value))
-    throw Rejection(404, fmt::format("the upload has no slab {}", slab));
+const ShardRecord& planned_slab(const Upload& upload, Rank slab) {
+  const ShardRecord* const planned = find_shard(upload.plan, slab);
+  if (planned == nullptr) throw Rejection(404, fmt::format("the upload has no slab {}", slab));
+  return *planned;
 }
 
 void require_storage(const Cluster& cluster) {
@@ -176,6 +172,27 @@ void require_same_capitals(const Manifest& start, const Case& settings) {
 }
 
 }  // namespace
+
+Upload& find_upload(Cluster& cluster, const Request& request) {
+  Upload* const upload = find(cluster.uploads, request.target);
+  if (upload == nullptr || upload->user != request.user || has_lapsed(cluster, *upload))
+    throw Rejection(404, fmt::format("there is no open upload {}; start it again", request.target));
+  upload->touched_at = cluster.now;
+  if (Dataset* const dataset = find(cluster.datasets, upload->plan.id)) keep(cluster, *dataset);
+  return *upload;
+}
+
+DatasetId new_upload_id(Cluster& cluster, Step step) {
+  return {"u" + cluster.unique_name(), Attempt(cluster.term), step, DatasetKind::upload};
+}
+
+void close_upload(Cluster& cluster, const std::string& name) {
+  auto upload = cluster.uploads.extract(name);
+  Dataset* const dataset = upload ? find(cluster.datasets, upload.mapped().plan.id) : nullptr;
+  if (dataset == nullptr) return;
+  record(cluster, upload.mapped());
+  dataset->holds.erase(kUploadersHold);
+}
 
 Json begin_upload(Cluster& cluster, const Request& request) {
   Upload upload{request.user,
@@ -214,8 +231,8 @@ Json begin_upload(Cluster& cluster, const Request& request) {
     throw Rejection(429,
                     fmt::format("a user may have {} unfinished uploads at once", kMostOpenUploads));
   require_room_for(cluster, bytes_to_come(cluster, upload.plan), "the start field");
-  const JobId name = fmt::format("u{:x}-{}", cluster.author, ++cluster.serial);
-  upload.plan.id = {name, Attempt(cluster.term), Step(), DatasetKind::upload};
+  upload.plan.id = new_upload_id(cluster, Step());
+  const JobId name = upload.plan.id.job;
   return progress_of(cluster, name, cluster.uploads[name] = std::move(upload));
 }
 
@@ -238,12 +255,12 @@ Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest pla
 Json place_slab(Cluster& cluster, const Request& request) {
   Upload& upload = find_upload(cluster, request);
   const Rank slab = request.body.at("slab");
-  require_slab(upload, slab);
+  ShardRecord record = planned_slab(upload, slab);
   if (const auto sum = field<std::uint64_t>(request.body, "checksum"))
     fix_contents(cluster, upload, slab, *sum);
   require_storage(cluster);
-  const Worker& owner = choose_owner(cluster, slab);
-  ShardRecord record = upload.plan.shards[slab.value];
+  const Worker& owner =
+      choose_owner(cluster, slab + field<Index>(request.body, "tries").value_or(0));
   record.placement = place_shards({&owner.name(), 1}, within_reach(owner, cluster.storage)).front();
   Directory directory;
   add_addresses(cluster, record.placement, directory);
@@ -256,8 +273,7 @@ Json place_slab(Cluster& cluster, const Request& request) {
 Json take_slab(Cluster& cluster, const Request& request) {
   Upload& upload = find_upload(cluster, request);
   const ShardRecord shard = request.body.at("record");
-  require_slab(upload, shard.rank);
-  if (shard.pieces != upload.plan.shards[shard.rank.value].pieces)
+  if (shard.pieces != planned_slab(upload, shard.rank).pieces)
     fail<BadInput>("the upload was cut in another way while slab {} was being sent", shard.rank);
   fix_contents(cluster, upload, shard.rank, shard.checksum);
   const auto boots_before = request.body.at("boots").get<std::map<NodeName, std::string>>();

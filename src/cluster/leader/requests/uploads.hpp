@@ -7,11 +7,18 @@ namespace millrace::leader {
 
 inline constexpr Index kMostSlabs = 100'000;
 
+// The user's open upload that the request's target names, or else it throws.
+Upload& find_upload(Cluster& cluster, const Request& request);
+DatasetId new_upload_id(Cluster& cluster, Step step);
+// What has arrived is written, and stays only if something else needs it.
+void close_upload(Cluster& cluster, const std::string& name);
+
 // These return the reply's body, or throw.
 Json begin_upload(Cluster& cluster, const Request& request);
 // The same upload for each client that sends a part of it.
 Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest plan);
-// With a `checksum`, the slab can have no other contents from then on.
+// With a `checksum`, the slab can have no other contents from then on. With `tries`, it goes
+// that many workers further on.
 Json place_slab(Cluster& cluster, const Request& request);
 // The last slab commits the dataset.
 Json take_slab(Cluster& cluster, const Request& request);

@@ -6,6 +6,7 @@
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
+#include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/losses.hpp"
@@ -153,6 +154,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
         "flow that was lost, and have no statistics, nor any planes or probes that were not saved",
         gap.step, gap.time, gap.saved_step + 1, gap.step));
   if (auto loss = loss_of(cluster, job)) warnings.push_back(std::move(*loss));
+  if (auto trouble = kept_trouble(cluster, job)) warnings.push_back(std::move(*trouble));
   if (!job.damaged_on.empty())
     warnings.push_back(
         fmt::format("damaged pieces of its saves were found on {}", list_of(job.damaged_on)));
@@ -250,6 +252,8 @@ Json status_view(const Cluster& cluster, const Job& job) {
   add_save(cluster, progress, view);
   const std::optional<Protection> protection = weakest_protection(cluster, job);
   view["protection"] = protection ? protection_view(*protection) : Json();
+  view["kept"] = kept_view(cluster, job);
+  view["kept_trouble"] = kept_trouble(cluster, job);
   view["units"] = units_of(spec->settings);
   view["case"] = spec->case_text;
   view["conversion"] = start_report_of(*spec);

@@ -180,7 +180,8 @@ struct TransferLease {
   std::map<std::string, double> at_work;  // by hold, also for earlier transfers of this name
 };
 
-// What was last found of a job's datasets that are lost and have a fallback. All empty if none is.
+// What was last found of a job's datasets that are lost, and have a fallback or a kept copy. All
+// empty if none is.
 struct Loss {
   std::optional<double> since;
   std::optional<double> of_last_save_since;  // only while no attempt is stepping on from that
@@ -215,6 +216,7 @@ struct Job {
   std::optional<double> held_up_since;  // its saves have failed, or been too weak to commit
   std::optional<double> cramped_since;  // it has had a fallback, and no room for a further save
   Loss loss;
+  Keeping keeping;
   std::set<NodeName> damaged_on;
   KeptBytes kept;
   Step joins_as_of;  // the save after which it last looked for records to join
@@ -304,6 +306,7 @@ struct Upload {
   bool has_unrecorded = false;              // slabs that are only in its dataset's `next`
   double record_due = 0;                    // until then they wait for others
   std::map<Rank, std::uint64_t> checksums;  // of slabs that may have reached a disk
+  bool is_leaders_own = false;  // it fetches what a job has lost, and no client has a part in it
 };
 
 // Some of a job's records that are being joined. This lasts only as long as this leader.
@@ -347,6 +350,8 @@ struct Cluster {
   std::vector<DatasetId> unmeasured;  // just written, so that their protection is not yet known
   std::map<JobId, Upload> uploads;
   std::map<JobId, Join> joins;
+  std::map<JobId, RunningCopy> copying;
+  std::map<DatasetId, RunningFetch> fetching;  // by the id that a job of this cluster knows
   Ledger ledger;
   bool usage_unwritten = false;
   Index durable_next_job = 1;
@@ -370,6 +375,8 @@ struct Cluster {
   std::set<NodeName> to_order;
 
   Turn turn() const { return {term, requests}; }
+  // No leader of any cluster gives it out again.
+  std::string unique_name() { return fmt::format("{:x}-{}", author, ++serial); }
   // Unlike `date` it never falls, whatever is done to the coordinators' clocks.
   double steady_date() const { return date + clock_lag; }
 

@@ -35,10 +35,10 @@ MILLRACE_JSON(PartAtWork, hold, place, folder, save)
 MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, done, lapsed, user,
               repeated)
 MILLRACE_JSON(SavePoint, save, row, protection)
-MILLRACE_JSON(Progress, inquiry, saved_protection, orders, fallbacks, failed_rebuilds, unannounced,
-              transfers, life, ticket, cause, attempt, verified, abandoned, save, saved_row,
-              saved_date, save_seconds, save_timings, seconds_per_step, started, departed,
-              may_break, breaks, met_error, pauses_repaid, shrank_at)
+MILLRACE_JSON(Progress, kept, inquiry, saved_protection, orders, fallbacks, failed_rebuilds,
+              unannounced, transfers, life, ticket, cause, attempt, verified, abandoned, save,
+              saved_row, saved_date, save_seconds, save_timings, seconds_per_step, started,
+              departed, may_break, breaks, met_error, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, bad, checked, release,
               deleters, moved_in_era, former_holders, lists_former_holders)
 MILLRACE_JSON(Strike, attempt, step)
@@ -51,9 +51,9 @@ MILLRACE_JSON(Charge, attempt, seconds)
 MILLRACE_JSON(FailureCount, failures, machine_seconds)
 MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
-MILLRACE_JSON(Ledger, user_change_turn, scrubbed, unannounced, failures, next_job, usage, charges,
-              submissions, user_changes, refused_submissions, removals, acceptances, revocations,
-              deletions)
+MILLRACE_JSON(Ledger, keep, keep_orders, user_change_turn, scrubbed, unannounced, failures,
+              next_job, usage, charges, submissions, user_changes, refused_submissions, removals,
+              acceptances, revocations, deletions)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -11,6 +11,7 @@
 
 #include "case/start_report.hpp"
 #include "cluster/leader/state/findings.hpp"
+#include "cluster/leader/state/kept.hpp"
 #include "cluster/leader/state/life.hpp"
 #include "cluster/protocol/heartbeat.hpp"
 #include "saving/placement.hpp"
@@ -261,6 +262,7 @@ struct Progress {
   std::vector<SavePoint> fallbacks;            // the earlier saves that it keeps, by step
   // One entry for each rebuild that has given other bits, or failed, since data was last lost.
   std::vector<Arithmetic> failed_rebuilds;
+  KeptRecord kept;
   double saved_date = 0;
   double save_seconds = 0;
   std::vector<SaveTiming> save_timings;  // of its last few saves with its present layout
@@ -403,6 +405,8 @@ struct Ledger {
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
   ScrubPlace scrubbed;
+  std::optional<KeepTarget> keep;
+  TakenOrders keep_orders;
 };
 
 inline constexpr std::string_view kLedgerKey = "ledger";

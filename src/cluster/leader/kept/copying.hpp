@@ -1,0 +1,17 @@
+// When each job is copied to the target, and which of its generations stay.
+#pragma once
+
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// Begins the copies that are due, and gives up those that are in a save's way.
+void tend_copying(Cluster& cluster);
+
+// Lets go of the datasets that the job's copy holds.
+void end_copy(Cluster& cluster, const JobId& job);
+
+// Ends it. Returns the names of the indexes that are to stay in its place.
+std::vector<std::string> take_copy_report(Cluster& cluster, Job& job, const Json& report);
+
+}  // namespace millrace::leader

@@ -1,0 +1,123 @@
+// What the leader knows of the copies that are kept outside the cluster, at a *target*.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <variant>
+
+#include "base/json.hpp"
+#include "saving/dataset.hpp"
+#include "saving/kept/kept_place.hpp"
+
+namespace millrace::leader {
+
+struct KeepTarget {
+  KeptPlace place;
+  double every = 0;  // seconds between the beginnings of a running job's copies
+  double named = 0;  // the steady date when the administrator last named it
+};
+
+// One committed copy of a job.
+struct Generation {
+  Index number = 0;
+  std::string place;  // the address of the job's folder in the target
+  std::string index;  // the name of its index there
+  DatasetId save;
+  double time = 0;            // of the flow
+  std::string edition;        // of the job's case, and whether the job had finished
+  bool lacks_output = false;  // some snapshots or records could not be read for it
+  double saved_date = 0;
+  double began = 0;  // a steady date
+  double date = 0;   // of its commit
+  bool operator==(const Generation&) const = default;
+};
+
+// The stored part, for one job.
+struct KeptRecord {
+  std::string place;               // where its next generation goes; empty until that is chosen
+  Index begun = 0;                 // the number of the latest generation that was begun
+  std::optional<Step> begun_step;  // of that one, until it commits
+  std::vector<Index> authors;      // the leaders that have begun one since the last commit
+  std::vector<Generation> generations;  // the oldest first
+  bool operator==(const KeptRecord&) const = default;
+};
+
+// The part that a new leader finds out again, for one job.
+struct Keeping {
+  // Of its copies, or of its fetches.
+  struct Tries {
+    std::string trouble;  // why the last failed; empty after a success
+    Index failures = 0;   // in a row
+    double next_at = 0;
+  };
+  // A generation's save that has been brought back as an upload, for a rebuild to begin at.
+  struct Fetched {
+    DatasetId save;
+    DatasetId upload;
+  };
+
+  Tries copies;
+  Tries fetches;
+  bool hurries = false;                                 // its last copy was given up for room
+  std::set<std::pair<std::string, DatasetId>> unsound;  // by place: found damaged, or not there
+  std::string damage;                                   // the last that was found
+  double damage_at = 0;
+  std::vector<DatasetId> wanted;  // to fetch, the most urgent first
+  std::optional<Fetched> fetched;
+};
+
+// Writing one generation.
+struct CopyErrand {
+  struct Item {
+    DatasetId dataset;
+    bool is_snapshot = false;
+    bool is_unreadable = false;
+  };
+
+  JobId job;
+  std::string user;
+  double submitted = 0;
+  std::string edition;
+  Json records;             // as a pack has them
+  std::vector<Item> items;  // the save first
+  KeptRecord record;        // with this generation begun
+  Index author = 0;
+  std::set<DatasetId> unsound;  // to be written again, though their files are there
+  double seconds = 0;           // as in Delivery
+};
+
+// Bringing one dataset's missing shards into the cluster.
+struct FetchErrand {
+  DatasetId source;   // as the kept copy names it
+  std::string index;  // that has its manifest; empty if the leader has that
+};
+
+// I/O that the leading coordinator does in the background, for as long as the leader lists it. It
+// reports by the requests of kept/errands.hpp.
+struct Errand {
+  std::string id;  // no leader uses it again
+  KeptPlace place;
+  std::variant<CopyErrand, FetchErrand> task;
+};
+
+struct RunningCopy {
+  std::shared_ptr<const Errand> errand;
+  Generation generation;  // as far as it is known
+  double began = 0;
+
+  const CopyErrand& task() const { return std::get<CopyErrand>(errand->task); }
+};
+
+struct RunningFetch {
+  std::shared_ptr<const Errand> errand;
+  std::string upload;  // that takes its shards; empty until the manifest is known
+  // For each of that upload's shards, its rank and its checksum in the kept copy.
+  std::vector<std::pair<Rank, std::uint64_t>> shards;
+  bool is_for_unpacking = false;
+  std::string error;  // of one for unpacking, which has ended and waits to tell its client
+};
+
+MILLRACE_HAS_JSON(KeepTarget);
+MILLRACE_HAS_JSON(KeptRecord);
+
+}  // namespace millrace::leader

@@ -1,0 +1,296 @@
+"""Copies that a cluster keeps outside itself, in a folder or in S3."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from api import Api
+from cluster import living_processes, wait_until
+from s3_server import KEYS, running_s3_server
+from test_lost_saves import destroy
+from test_packs import TABLES, extend, results
+
+ENDLESS = {"time": {"steps": 10**7}, "checkpoint": {"every_steps": 200}}
+
+
+class InFolder:
+    environment = None
+
+    def __init__(self, path):
+        self.address = str(path)
+
+    def names(self, place):
+        return sorted(os.path.relpath(Path(folder, name), place)
+                      for folder, _, names in os.walk(place) for name in names)
+
+    def change(self, file, how):
+        Path(file).write_bytes(how(Path(file).read_bytes()))
+
+
+class InS3:
+    def __init__(self, server, prefix):
+        self.server, self.address = server, f"s3://bucket/{prefix}"
+        self.environment = server.environment()
+
+    def names(self, place):
+        return sorted(self.server.names_in(place.removeprefix("s3://")))
+
+    def change(self, file, how):
+        path = file.removeprefix("s3://")
+        assert self.server.send("PUT", path, how(self.server.send("GET", path))) is not None
+
+
+@pytest.fixture(scope="module")
+def s3_server(tmp_path_factory):
+    with running_s3_server(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture
+def s3(s3_server, tmp_path):
+    yield InS3(s3_server, tmp_path.name)
+    s3_server.mend()
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """Its name lets it have the faults of sick_disk.c."""
+    return InFolder(tmp_path / "share" / "storage")
+
+
+@pytest.fixture(params=["folder", "s3"])
+def target(request):
+    return request.getfixturevalue(request.param)
+
+
+def keep(cluster, target, *arguments):
+    cluster.command("cluster", "keep", target.address, *arguments, env=target.environment)
+
+
+def kept_step(status):
+    return status["kept"]["step"] if status["kept"] else 0
+
+
+def kept_at_rest(cluster, job, state="finished"):
+    return cluster.wait_for(job, lambda status: (
+        status["state"] == state and kept_step(status) == status["saved_step"]))["kept"]
+
+
+def settled_names(target, kept):
+    """Once all but the two generations has been removed."""
+    def names():
+        found = target.names(kept["place"])
+        return [sum(name.endswith(end) for name in found) for end in (".index", ".rows")] == [
+            2, 2] and found
+
+    return wait_until(names)
+
+
+def flip_a_bit(target, kept, step):
+    name = next(name for name in target.names(kept["place"])
+                if name.startswith("save-") and f"-{step}/" in name)
+    target.change(f"{kept['place']}/{name}", lambda data: data[:-1] + bytes([data[-1] ^ 1]))
+
+
+def job_with_two_generations(cluster, case):
+    job = cluster.submit(case(time={"steps": 20}, **TABLES), "--workers", 2)
+    for steps in 30, 41:
+        kept_at_rest(cluster, job)
+        extend(cluster, job, steps)
+    kept = kept_at_rest(cluster, job)
+    assert kept["generations"] == [30, 41]
+    return job, kept
+
+
+def replace_all_disks(cluster):
+    destroy(cluster, cluster.nodes(role="worker"))
+    cluster.up()
+
+
+def test_a_job_outlives_its_cluster(start_cluster, case, tmp_path, target):
+    old = start_cluster(workers=3, folder="old")
+    keep(old, target)
+    job, kept = job_with_two_generations(old, case)
+    assert "step 41, " in old.command("status", job).stdout.partition("kept copy")[2]
+    assert kept["place"] in old.command("cluster", "keep").stdout
+    wait_until(lambda: not any(name.startswith(f"save-{job}-1-20/")
+                               for name in settled_names(target, kept)))
+    old.command("cluster", "keep", "--off")
+    extend(old, job, 50)
+    unbroken = results(old, job, tmp_path / "unbroken")
+    assert old.status(job)["kept"]["step"] == 41
+    old.down()
+
+    new = start_cluster(workers=2, folder="new")
+
+    def unpack(place=kept["place"], **options):
+        return new.command("unpack", place, env=target.environment, **options)
+
+    assert kept["place"] in unpack(target.address, status=2).stderr
+    for step in 41, 30:
+        done = unpack()
+        moved = done.stdout.strip()
+        assert done.stderr == "" if step == 41 else "fails its checksum" in done.stderr
+        assert new.wait_for(moved)["saved_step"] == step
+        extend(new, moved, 50)
+        assert results(new, moved, tmp_path / f"from-{step}") == unbroken
+        flip_a_bit(target, kept, step)
+    assert "no whole generation" in unpack(status=2).stderr
+    assert len(new.json("queue")) == 2
+
+
+@pytest.mark.parametrize("target", ["folder"], indirect=True)
+def test_a_job_that_loses_every_disk_goes_on_by_itself(start_cluster, case, tmp_path, target):
+    cluster = start_cluster(workers=3)
+    keep(cluster, target)
+    (whole, _), (damaged, kept) = (job_with_two_generations(cluster, case) for _ in range(2))
+    before = results(cluster, whole, tmp_path / "before")
+    flip_a_bit(target, kept, 41)
+    file = case(resources={"layout": [1, 2]}, output={**TABLES["output"], "planes": []},
+                **ENDLESS)
+    running = cluster.submit(file)
+    status = cluster.wait_for(running, lambda status: 0 < kept_step(status) < status["saved_step"])
+    replace_all_disks(cluster)
+
+    twin = cluster.finish_with_a_twin(running, file, cluster.status(running)["step"])
+    assert results(cluster, running, tmp_path / "a") == results(cluster, twin, tmp_path / "b")
+    assert f"step {kept_step(status)} has been fetched" in cluster.command("logs", running).stdout
+    for job in whole, damaged:
+        cluster.wait_for(job, lambda status: status["protection"]["workers"] == 2)
+        assert results(cluster, job, tmp_path / job) == before
+    assert "computed again" not in cluster.command("logs", whole).stdout
+    told = cluster.command("logs", damaged).stdout
+    assert "fails its checksum" in told and "step 30 has been fetched" in told
+
+    cluster.wait_for(damaged, lambda status: not status["warnings"])
+    assert cluster.command("unpack", kept["place"], env=target.environment).stderr == ""
+
+
+def test_a_restored_cluster_leaves_later_copies_as_they_are(start_cluster, case, tmp_path, folder):
+    cluster = start_cluster(workers=2)
+    keep(cluster, folder)
+    job = cluster.submit(case(time={"steps": 20}))
+    kept_at_rest(cluster, job)
+    cluster.down()
+    shutil.copytree(cluster.folder, tmp_path / "backup")
+    extend(cluster.up(), job, 40)
+    later = kept_at_rest(cluster, job)
+    names = settled_names(folder, later)
+    cluster.down()
+    shutil.rmtree(cluster.folder)
+    (tmp_path / "backup").rename(cluster.folder)
+    extend(cluster.up(), job, 30)
+    assert kept_at_rest(cluster, job)["place"] != later["place"]
+    assert folder.names(later["place"]) == names
+
+
+def goes_on_despite(cluster, job, words):
+    status = cluster.wait_for(job, lambda status: words in (status["kept_trouble"] or ""))
+    assert status["kept_trouble"] in status["warnings"]
+    cluster.wait_for(job, lambda later: later["saved_step"] > status["saved_step"])
+
+
+def catches_up(cluster, job):
+    saved = cluster.status(job)["saved_step"]
+    status = cluster.wait_for(job, lambda now: kept_step(now) >= saved and not now["kept_trouble"])
+    assert status["attempt"] == 1
+
+
+def test_a_failing_server_is_reported_and_stops_nothing(start_cluster, case, tmp_path, s3):
+    cluster, server = start_cluster(workers=2), s3.server
+    refusal = cluster.command("cluster", "keep", s3.address, status=2,
+                              env=server.environment("reader"))
+    assert "AccessDenied" in refusal.stderr
+    assert cluster.json("cluster", "keep")["target"] is None
+    keep(cluster, s3, "--every", 1)
+    job = cluster.submit(case(**ENDLESS), "--workers", 1)
+    catches_up(cluster, job)
+    key = KEYS["writer"][0].encode()
+    for fault, value, words in [
+            ("is_absent", True, "cannot be written"),
+            ("changed", lambda data: data.replace(key, key.lower()), "access is denied"),
+            ("holds_up", lambda data: b".data HTTP" in data, "slow to write")]:
+        setattr(server, fault, value)
+        goes_on_despite(cluster, job, words)
+        assert b"\nmillrace_jobs_with_kept_trouble 1" in Api.leader(cluster).get("/metrics")[1]
+        server.mend()
+        catches_up(cluster, job)
+    assert b"\nmillrace_job_kept_age_seconds{" in Api.leader(cluster).get("/metrics")[1]
+
+    cluster.command("pause", job)
+    place = kept_at_rest(cluster, job, "paused")["place"]
+    texts = [str([cluster.status(job), cluster.json("logs", job), cluster.json("cluster", "keep"),
+                  [line for _, line in living_processes() if str(tmp_path) in line]]).encode()]
+    cluster.down()
+    texts += [server.send("GET", f"{place[5:]}/{name}") or b"" for name in s3.names(place)]
+    texts += [path.read_bytes() for path in cluster.folder.rglob("*") if path.is_file()]
+    assert not any(secret.encode() in text for secret in KEYS["writer"] for text in texts)
+
+
+def test_a_failing_share_is_reported_and_stops_nothing(start_cluster, case, sick_disks, folder):
+    cluster, share = start_cluster(workers=2, coordinators=3), Path(folder.address).parent
+    keep(cluster, folder, "--every", 1)
+    job = cluster.submit(case(**ENDLESS), "--workers", 1)
+    cluster.wait_for(job, kept_step)
+    (share / "full").touch()
+    goes_on_despite(cluster, job, "No space left")
+    (share / "full").unlink()
+    away = Path(folder.address).rename(share / "unmounted")
+    goes_on_despite(cluster, job, "No such file")
+    assert not Path(folder.address).exists()
+
+    (share / "hangs").touch()
+    away.rename(folder.address)
+    cluster.kill(cluster.nodes(leader=True)[0])
+    goes_on_despite(cluster, job, "slow to write")
+    (share / "hangs").unlink()
+    catches_up(cluster, job)
+    assert len(os.listdir(folder.address)) == 1
+
+
+def test_a_large_shard_goes_in_parts_with_the_nodes_own_keys(start_cluster, case, tmp_path, s3,
+                                                             monkeypatch):
+    without_keys = {name: value for name, value in s3.environment.items() if "ACCESS" not in name}
+    for name in s3.environment.keys() - without_keys.keys():
+        monkeypatch.setenv(name, s3.environment[name])
+    cluster = start_cluster(workers=1)
+    cluster.command("cluster", "keep", f"{s3.address}/a b+ø", env=without_keys)
+    job = cluster.submit(case(grid={"size": [6.283, 2.0, 3.142], "cells": [96, 48, 96]},
+                              time={"steps": 2}))
+    place = kept_at_rest(cluster, job)["place"]
+    assert cluster.status(job)["last_save"]["bytes"] > 8 << 20
+    done = cluster.command("unpack", place, env=s3.server.environment("reader"))
+    assert done.stderr == ""
+    assert (results(cluster, done.stdout.strip(), tmp_path / "a")
+            == results(cluster, job, tmp_path / "b"))
+
+
+def test_only_the_administrator_sends_workers_to_a_place(start_cluster, case, tmp_path, folder):
+    cluster = start_cluster(workers=2)
+    cluster.command("user", "add", "ada", "--out", tmp_path / "ada")
+    user = type(cluster)(tmp_path / "ada")
+    for arguments in [folder.address], ["--off"], ["--every", 5]:
+        assert "only the administrator" in user.command(
+            "cluster", "keep", *arguments, status=None).stderr
+    assert not Path(folder.address).exists()
+    for arguments in ["off"], ["--every", 5], [folder.address, "--every", 0], ["ftp://a/b"]:
+        cluster.command("cluster", "keep", *arguments, status=2)
+    keep(cluster, folder)
+    job, kept = job_with_two_generations(user, case)
+
+    # Output is written once, and a file that has gone is written again.
+    names = settled_names(folder, kept)
+    gone, *others = (Path(kept["place"], name) for name in names if name.startswith("records-"))
+    written = [path.stat().st_mtime_ns for path in others]
+    gone.unlink()
+    extend(user, job, 45)
+    assert kept_at_rest(user, job)["generations"] == [45]
+    assert gone.exists() and [path.stat().st_mtime_ns for path in others] == written
+    assert f"{gone.name} is missing" in user.command("logs", job).stdout
+
+    assert user.command("unpack", kept["place"]).stderr == ""
+    done = user.command("unpack", shutil.move(kept["place"], tmp_path / "own"))
+    assert "so it is read from here" in done.stderr
+    assert results(user, done.stdout.strip(), tmp_path / "a") == results(user, job, tmp_path / "b")

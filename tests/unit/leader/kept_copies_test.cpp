@@ -1,0 +1,234 @@
+// When jobs are copied outside the cluster, and how they go on from those copies.
+#include "leader/target_model.hpp"
+#include "leader/weak_saves.hpp"
+
+namespace millrace::model {
+namespace {
+
+using testing::HasSubstr;
+
+class KeptCopies : public WeakSaves {
+ protected:
+  Index kept() { return status()["kept"].is_null() ? 0 : status()["kept"]["step"].get<Index>(); }
+  std::vector<Index> generations() { return status()["kept"]["generations"]; }
+
+  void await_copy_of(Index step) {
+    world_.run_until([&] { return kept() >= step; }, 400);
+  }
+
+  void replace_all_disks() {
+    for (auto& [name, machine] : world_.machines.all) {
+      world_.crash(machine);
+      world_.machines.wipe(machine);
+      world_.machines.start(machine);
+    }
+  }
+
+  void damage(Index step) {
+    for (const auto& [name, datasets] : target_.generations)
+      if (datasets.front().id.step.value == step) target_.damaged.insert(datasets.front().id);
+  }
+
+  Index stored(DatasetKind kind) const {
+    return std::ranges::count(world_.store.manifests, kind,
+                              [](auto& each) { return each.second.id.kind; });
+  }
+
+  Target target_{world_, 60};
+};
+
+TEST_F(KeptCopies, AreMadeAtEachIntervalAndAtAPauseAndTwoStay) {
+  start();
+  world_.run_for(290);
+  EXPECT_EQ(target_.copies, 5);
+  EXPECT_EQ(target_.generations.size(), 2);
+  EXPECT_LT(status()["kept"]["age_seconds"], 65);
+  EXPECT_EQ(stored(DatasetKind::save), 1);
+  pause();
+  world_.run_for(5);
+  EXPECT_EQ(kept(), saved());
+  world_.replace_leader(1);
+  world_.run_for(600);
+  EXPECT_EQ(target_.copies, 6);
+  const std::vector<Index> before = generations();
+  world_.run_for(1000);
+  EXPECT_EQ(target_.copies, 7);
+  EXPECT_EQ(generations(), before);
+}
+
+TEST_F(KeptCopies, AreOrderedOnlyByTheAdministratorAndCanBeEnded) {
+  start();
+  EXPECT_EQ(world_.ask("keep", "", {{"off", true}}, "ada").status, 403);
+  target_.seconds = kForEver;
+  world_.run_for(100);
+  EXPECT_EQ(world_.ask("keep_report", world_.leader().errands().at(0)->id, {}, "ada").status, 403);
+  EXPECT_EQ(world_.ask("keep", "", {{"off", true}}).status, 200);
+  world_.run_for(100);
+  EXPECT_TRUE(world_.leader().errands().empty());
+  EXPECT_EQ(stored(DatasetKind::save), 1);
+}
+
+TEST_F(KeptCopies, AHungTargetHoldsOneSaveAndOnlyWhileThereIsRoom) {
+  target_.seconds = kForEver;
+  start();
+  world_.run_for(200);
+  EXPECT_THAT(warnings(), HasSubstr("slow to write"));
+  EXPECT_EQ(stored(DatasetKind::save), 2);
+  const auto task = [&] { return std::get<CopyErrand>(world_.leader().errands().at(0)->task); };
+  const DatasetId held = task().items.front().dataset;
+  leave_room(world_.machine(0), 1);
+  world_.run_until([&] { return world_.store.manifest(held) == nullptr; }, 5);
+  EXPECT_THAT(warnings(), HasSubstr("needed the room"));
+  leave_room(world_.machine(0), Index{1} << 30);
+  world_.run_for(10);
+  EXPECT_EQ(task().seconds, 0);
+}
+
+TEST_F(KeptCopies, ADeletedJobHoldsNothing) {
+  target_.seconds = kForEver;
+  start(with_output(100));
+  world_.run_until(job_, "finished", 60);
+  world_.ask("delete", job_);
+  world_.run_for(5);
+  EXPECT_TRUE(world_.store.manifests.empty());
+  EXPECT_TRUE(world_.leader().errands().empty());
+}
+
+TEST_F(KeptCopies, AFolderThatAnotherClusterWritesIsLeftAsItIs) {
+  start();
+  await_copy_of(200);
+  const auto before = target_.generations;
+  target_.is_taken = true;
+  world_.run_for(300);
+  EXPECT_EQ(target_.generations.size(), 4);
+  for (const auto& [name, datasets] : before) EXPECT_TRUE(target_.generations.contains(name));
+}
+
+TEST_F(KeptCopies, AFinishedJobIsFetchedOnceTheTargetAnswersAndNothingIsComputed) {
+  start(with_output(100, 2));
+  await_copy_of(100);
+  const auto before = results();
+  target_.denies_until = world_.now + 100;
+  replace_all_disks();
+  world_.run_for(90);
+  EXPECT_THAT(warnings(), HasSubstr("cannot be read: access is denied"));
+  expect_whole();
+  EXPECT_EQ(results(), before);
+  EXPECT_EQ(rebuild_attempts(), 0);
+  EXPECT_EQ(warnings(), "[]");
+}
+
+TEST_F(KeptCopies, OnlyTheLostShardsAreFetched) {
+  start(small_case(4, 40));
+  await_copy_of(40);
+  for (auto& [name, machine] : world_.machines.all) {
+    world_.crash(machine);
+    std::erase_if(machine.disk, [](const CopyId& copy) { return copy.rank == Rank(2); });
+    world_.machines.start(machine);
+  }
+  world_.run_for(100);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_EQ(target_.shards_fetched, 1);
+}
+
+TEST_F(KeptCopies, ARunningJobGoesOnAcrossAChangeOfLayoutSinceTheCopy) {
+  start(with_output(200, 2));
+  await_copy_of(10);
+  world_.ask("resize", job_, {{"workers", 1}});
+  world_.run_until([&] { return saved() >= 100; }, 55);
+  ASSERT_EQ(status()["lineage"], 2);
+  ASSERT_LE(kept(), 20);
+  replace_all_disks();
+  expect_whole();
+  EXPECT_EQ(stored(DatasetKind::upload), 0);
+}
+
+TEST_F(KeptCopies, ADamagedGenerationGivesWayToTheOneBeforeAndIsWrittenAgain) {
+  start(with_output(300));
+  await_copy_of(300);
+  const auto before = results();
+  damage(300);
+  replace_all_disks();
+  world_.run_until([&] { return warnings().find("is damaged") != std::string::npos; }, 60);
+  EXPECT_LT(kept(), 300);
+  expect_whole();
+  EXPECT_EQ(results(), before);
+  EXPECT_EQ(kept(), 300);
+  EXPECT_TRUE(target_.damaged.empty());
+}
+
+TEST_F(KeptCopies, WithBothDamagedTheJobWaitsUntilTheTargetIsMended) {
+  start();
+  await_copy_of(200);
+  for (const Index step : generations()) damage(step);
+  replace_all_disks();
+  world_.run_for(200);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_TRUE(status()["kept"].is_null());
+  EXPECT_THAT(warnings(), HasSubstr("is damaged"));
+  target_.damaged.clear();
+  world_.ask("keep", "", {{"place", KeptPlace{"/kept"}}});
+  await_a_new_save(100);
+}
+
+TEST_F(KeptCopies, AnotherBuildIsOfferedTheCopyAsANewJob) {
+  start();
+  await_copy_of(10);
+  world_.run_for(20);
+  for (auto& [name, machine] : world_.machines.all) machine.info.build = "b";
+  replace_all_disks();
+  world_.run_for(300);
+  EXPECT_THAT(warnings(), HasSubstr("`millrace unpack /kept/job-1-ada-"));
+}
+
+TEST_F(KeptCopies, TheLastGenerationWithAllTheOutputStaysUntilThatIsBack) {
+  start(with_output(1000, 6));
+  await_copy_of(10);
+  const Index first = kept();
+  world_.run_until([&] { return saved() >= 100; }, 50);
+  lose_copies(DatasetKind::save, Step(70));
+  await_copy_of(700);
+  EXPECT_THAT(generations(), testing::ElementsAre(first, testing::_, testing::_));
+  EXPECT_THAT(warnings(), HasSubstr("lacks snapshots"));
+  expect_whole();
+  EXPECT_EQ(generations().size(), 2);
+  EXPECT_TRUE(status()["kept_trouble"].is_null());
+}
+
+class KeptCopiesUnderFaults : public KeptCopies, public testing::WithParamInterface<int> {};
+
+TEST_P(KeptCopiesUnderFaults, TheJobEndsWholeWithTheBitsOfAnUnbrokenRun) {
+  Case settings = with_output(600, 2);
+  settings.resources.layout = {1, 2};
+  settings.resources.min_workers.reset();
+  world_.machines.saves_each_snapshot = true;
+  start(settings);
+  await_copy_of(10);
+  world_.random.seed(GetParam());
+  world_.longest_commit_seconds = world_.longest_message_seconds = 0.5;
+  for (Index fault = 0; fault < 20; ++fault) {
+    world_.run_for(world_.uniform(0, 40));
+    target_.seconds = world_.uniform(0, 10);
+    if (const Index kind = world_.pick(5); kind == 0)
+      replace_all_disks();
+    else if (kind == 1)
+      target_.denies_until = world_.now + world_.uniform(0, 60);
+    else
+      world_.replace_leader(world_.uniform(0, 3), world_.uniform(0, 10));
+  }
+  world_.run_until(job_, "finished", 1000);
+  expect_whole();
+  EXPECT_EQ(kept(), 600);
+  EXPECT_EQ(stored(DatasetKind::upload), 0);
+  for (const auto& [key, manifest] : world_.store.manifests)
+    EXPECT_TRUE(world_.machines.is_whole(manifest));
+  const auto disturbed = results();
+  job_ = world_.submit(settings);
+  world_.run_until(job_, "finished", 400);
+  EXPECT_EQ(results(), disturbed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KeptCopiesUnderFaults, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace millrace::model

@@ -1,0 +1,38 @@
+// A target for kept copies, with the coordinator that does the leader's errands there.
+#pragma once
+
+#include "leader/world.hpp"
+
+namespace millrace::model {
+
+using leader::CopyErrand, leader::Errand, leader::FetchErrand, leader::Generation;
+
+class Target {
+ public:
+  // Names it as the cluster's.
+  Target(World& world, double every);
+  Target(const Target&) = delete;
+  Target& operator=(const Target&) = delete;
+
+  double seconds = 2;  // that each errand takes
+  double denies_until = 0;
+  bool is_taken = false;        // the next copy finds another cluster's index
+  std::set<DatasetId> damaged;  // until they are written again
+
+  std::map<std::string, std::vector<Manifest>> generations;  // by the address of their index
+  Index copies = 0;
+  Index shards_fetched = 0;
+
+ private:
+  void tend();
+  void copy(const Errand& errand, const CopyErrand& task);
+  void fetch(const Errand& errand, const FetchErrand& task);
+  void fetch_shards(const std::string& errand, const Json& opened, std::size_t next);
+  void report(const std::string& errand, Json body, std::function<void(const Reply&)> then = {});
+  bool has_sound(const std::string& place, const DatasetId& id) const;
+
+  World& world_;
+  std::map<std::string, double> due_;  // by errand
+};
+
+}  // namespace millrace::model
