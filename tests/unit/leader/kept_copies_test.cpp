@@ -195,6 +195,18 @@ TEST_F(KeptCopies, TheLastGenerationWithAllTheOutputStaysUntilThatIsBack) {
   EXPECT_TRUE(status()["kept_trouble"].is_null());
 }
 
+TEST_F(KeptCopies, JoinedRecordsReplaceTheirPartsOnlyOnceTheTargetHasThem) {
+  start(with_output(kEndless));
+  std::set<DatasetId> joined;
+  world_.watchers.emplace_back([&](bool) {
+    for (const DatasetId& id : world_.store.kept)
+      if (term_that_joins(id) && joined.insert(id).second)
+        require(target_.has_sound(status()["kept"]["place"], id), "{} is not kept", id.text());
+  });
+  world_.run_for(400);
+  EXPECT_GE(joined.size(), 3);
+}
+
 class KeptCopiesUnderFaults : public KeptCopies, public testing::WithParamInterface<int> {};
 
 TEST_P(KeptCopiesUnderFaults, TheJobEndsWholeWithTheBitsOfAnUnbrokenRun) {

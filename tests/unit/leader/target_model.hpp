@@ -23,13 +23,14 @@ class Target {
   Index copies = 0;
   Index shards_fetched = 0;
 
+  bool has_sound(const std::string& place, const DatasetId& id) const;
+
  private:
   void tend();
   void copy(const Errand& errand, const CopyErrand& task);
   void fetch(const Errand& errand, const FetchErrand& task);
   void fetch_shards(const std::string& errand, const Json& opened, std::size_t next);
   void report(const std::string& errand, Json body, std::function<void(const Reply&)> then = {});
-  bool has_sound(const std::string& place, const DatasetId& id) const;
 
   World& world_;
   std::map<std::string, double> due_;  // by errand

@@ -66,10 +66,8 @@ class GenerationWriter {
       place_->remove(name_);
       return leave_folder();
     }
-    const Json taken =
-        run_.tell("keep_report", {{"index", name_},
-                                  {"lacks_output", index_.datasets.size() < task_.items.size()},
-                                  {"damaged", damaged_}});
+    const Json taken = run_.tell(
+        "keep_report", {{"index", name_}, {"lacks_output", lacks_output_}, {"damaged", damaged_}});
     remove_all_but(taken.at("staying"));
   }
 
@@ -126,8 +124,10 @@ class GenerationWriter {
                                            [](const auto& item) { return item.dataset.kind; });
     for_each_in_lanes(0, saves, 1, write_one);
     for_each_in_lanes(saves, std::ssize(written), kLanes, write_one);
+    if (task_.items.back().is_pending) written.pop_back();
     for (std::optional<PackedDataset>& dataset : written)
       if (dataset) index_.datasets.push_back(std::move(*dataset));
+    lacks_output_ = index_.datasets.size() < written.size();
   }
 
   // Nothing for output that neither the cluster nor the place has whole.
@@ -150,7 +150,19 @@ class GenerationWriter {
     return PackedDataset::of(*access->manifest, item.is_snapshot);
   }
 
+  bool is_sound(const PackedRows& run) const {
+    try {
+      read_rows(*place_, run);
+      return true;
+    } catch (const KeptDamage&) {
+      return false;
+    }
+  }
+
+  // Every generation needs all the earlier rows, and they are small, so they are read back.
   void write_rows() {
+    index_.rows.erase(std::ranges::find_if(index_.rows, [&](auto& run) { return !is_sound(run); }),
+                      index_.rows.end());
     for (Step first(std::ssize(index_.rows) * kRowsInARun + 1); first <= index_.step;
          first = first + kRowsInARun) {
       const Step last = std::min(first + (kRowsInARun - 1), index_.step);
@@ -188,6 +200,7 @@ class GenerationWriter {
   std::unique_ptr<Place> place_;
   PackIndex index_;
   std::string name_;
+  bool lacks_output_ = false;
   FileSizes before_;
   std::map<std::string, FileSizes> earlier_;    // the files of each sound generation, by index
   std::map<std::string, std::string> damaged_;  // what is wrong with each other one

@@ -4,6 +4,7 @@
 
 #include "analysis/records/records.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -37,10 +38,12 @@ RecordsIndex index_of(const Manifest& records) {
   return RecordsIndex::decoded(records.header.scalars.at("records"));
 }
 
-// Records after a fallback stay as their solvers wrote them, so that a rebuild can make them again.
-Candidate candidate_of(const Job& job, const Dataset& dataset) {
+// Records after a fallback, or after the kept copy, stay as their solvers wrote them, so that a
+// rebuild can make them again.
+Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& dataset) {
   Candidate candidate{&dataset.next.manifest};
-  if (dataset.id().step > job.durable->progress.earliest() || is_unreadable(dataset))
+  if (dataset.id().step > job.durable->progress.earliest() || is_unreadable(dataset) ||
+      (cluster.ledger.keep && generation_with(cluster, job, dataset.id()) == nullptr))
     return candidate;
   try {
     RecordsIndex index = index_of(*candidate.manifest);
@@ -74,7 +77,7 @@ Index most_shard_bytes(const Job& job) {
 Parts choose_parts(const Cluster& cluster, const Job& job) {
   std::vector<Candidate> all;
   for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
-    all.push_back(candidate_of(job, cluster.datasets.at(id)));
+    all.push_back(candidate_of(cluster, job, cluster.datasets.at(id)));
   const Index most = std::ssize(all) < kFewestParts ? 0 : most_shard_bytes(job);
   Parts parts;
   for (auto first = all.begin(); first != all.end() && parts.empty(); ++first) {
@@ -304,6 +307,7 @@ void adopt_join(Cluster& cluster, Job& job) {
   if (joined == nullptr || !joined->protection || parts_of(cluster, *join).empty() ||
       is_being_fetched_in_parts(job) || !is_as_safe_as_its_parts(cluster, *joined))
     return;
+  if (cluster.ledger.keep && job.keeping.written_join != joined->id()) return;
   joined->next.kept = true;
   joined->holds.erase(kJoinsHold);
   job.new_datasets.push_back(joined->id());

@@ -57,12 +57,14 @@ std::vector<CopyErrand::Item> hold_items(Cluster& cluster, const DatasetId& save
   for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
     std::ranges::copy_if(kept_datasets(cluster, save.job, kind), std::back_inserter(ids),
                          [&](const DatasetId& id) { return id != save && id.step <= save.step; });
+  const Join* const join = find(cluster.joins, save.job);
+  if (join != nullptr && find_committed(cluster, join->id()) != nullptr) ids.push_back(join->id());
   std::vector<CopyErrand::Item> items;
   for (const DatasetId& id : ids) {
     Dataset& dataset = cluster.datasets.at(id);
     dataset.holds[kHold] = std::numeric_limits<double>::infinity();
-    items.push_back(
-        {id, id.kind == DatasetKind::save && dataset.durable->kept, is_unreadable(dataset)});
+    items.push_back({id, id.kind == DatasetKind::save && dataset.durable->kept,
+                     is_unreadable(dataset), join != nullptr && id == join->id()});
   }
   return items;
 }
@@ -229,6 +231,9 @@ std::vector<std::string> take_copy_report(Cluster& cluster, Job& job, const Json
     return {};
   }
   commit(cluster, job, copy.generation, report);
+  if (const CopyErrand::Item& last = copy.task().items.back();
+      last.is_pending && !last.is_unreadable)
+    job.keeping.written_join = last.dataset;
   if (job.keeping.damage_at <= copy.began) forget_mended(job.keeping, copy.task());
   std::vector<std::string> staying;
   for (const Generation& each : record.generations)

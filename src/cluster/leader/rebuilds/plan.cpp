@@ -110,6 +110,10 @@ class Planner {
 
   std::optional<Plan> plan_for(const Dataset& target) {
     const DatasetId& id = target.id();
+    if (term_that_joins(id)) {
+      obstacle_ = "they have been joined with others since they were recorded";
+      return std::nullopt;
+    }
     const Step begin_by = latest_beginning(target);
     const std::optional<SavePoint> source = source_by(begin_by);
     if (!source) {

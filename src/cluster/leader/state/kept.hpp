@@ -64,6 +64,7 @@ struct Keeping {
   double damage_at = 0;
   std::vector<DatasetId> wanted;  // to fetch, the most urgent first
   std::optional<Fetched> fetched;
+  std::optional<DatasetId> written_join;  // the pending item of its last copy, if that had one
 };
 
 // Writing one generation.
@@ -72,6 +73,9 @@ struct CopyErrand {
     DatasetId dataset;
     bool is_snapshot = false;
     bool is_unreadable = false;
+    // Joined records that have yet to replace their parts. They get files, but no place in the
+    // index.
+    bool is_pending = false;
   };
 
   JobId job;

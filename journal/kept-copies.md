@@ -1,0 +1,85 @@
+# Copies kept outside the cluster
+
+## The problem
+
+A job had one save, inside its cluster. Two racks of five, the coordinators' three disks or the end of a lease each lost the
+whole run. `pack` could prevent that, but by hand, and through one client: three hours for 2 TB.
+
+## Who gives the orders
+
+| Option | Verdict |
+| --- | --- |
+| An order and a report for each owner, in the leader's protocol | The state machine would track 10,000 shards, and still need someone else to list, write the index and delete |
+| A client that runs `pack` for ever | One more process to keep alive, and all the bytes pass through it |
+| **The leader lists *errands*, and threads of its coordinator do them** | Built |
+
+For a copy, the leader holds the datasets, writes the job's record twice, and does nothing for any shard. The errand asks each
+owner over its storage link, and the answer comes at once. Later passes stop at the first sixteen that are still at work, so an
+owner is asked about twice. What is missing is found by listing the place. So a new leader needs no memory of the last one's
+progress, and a purged file is written again with no special case.
+
+A fetch reuses the uploads of `unpack`, and so costs the leader two requests a shard. Each placement takes time in proportion to
+the cluster. That was not measured at scale, and is the first thing to batch.
+
+## A hung share
+
+A call into a hard NFS mount cannot be interrupted. Each call has a thread of its own, which owns its arguments and can be left
+behind, up to 64 of them. So no caller needs a rule for hanging. A helper process would do too, but every byte would cross a pipe.
+
+## Why no writer harms a generation
+
+A file's name has its checksum, so two writers of one name write the same bytes. The rest is the order of steps at the top of
+`write_generation.cpp`. Conditional writes would have given a lock, but a lock does not stop a frozen leader's deletions. These
+are safe because they name only files that were dead when it still led.
+
+A folder named by the cluster's key and the job's number would be shared by a cluster and its restored backup. The backup would
+then delete the later copy, which is the very one that is wanted. So the record lists the leaders that have begun a generation,
+and any other's later index makes the job move to a new folder.
+
+## Coming back
+
+| Option | Verdict |
+| --- | --- |
+| Solvers read the place as they begin | The leader must store each generation's manifest, and every restart of the rebuild depends on the target |
+| Fetch the old save under its own id | That id is dead, and even a deposed leader may have it deleted |
+| **Fetch it as an upload, which the rebuild begins at** | Built. It costs the room of one more save |
+
+A dataset that the job still has is mended under its own id, and only its lost shards are read.
+
+Joined records nearly spoilt this. They cannot be computed again, and they replaced their parts up to an hour before the target
+had them. Now only records that the target has are joined, and the result is written there before it takes their place. The
+price is one join of at most 64 parts for each copy. A job that saves more than about 60 times between copies, or whose target
+is down, gathers datasets faster than they are joined.
+
+## Room
+
+Disks are admitted with room for two saves, and a copy that outlasts the next save makes a third. So the leader gives up such a
+copy when any running job's worker lacks room for a save, and the next one is not paced.
+
+## S3
+
+One streamed PUT would need no buffer, but cannot sign its body, and stops at 5 GB. Parts of 8 MiB are signed, and each is
+retried alone. Files are not read back, which would double the traffic. So a changed byte in a shard is found only when it is
+needed, and the generation before is the answer to that.
+
+The trial of a new target first had 3 s, to fit within an order. SeaweedFS 4.18 holds one of its first writes for 13 s, with
+`curl` as with millrace, so a sound server was refused. The trial is now a request of its own.
+
+SeaweedFS's parts meet at fixed sockets in `/tmp`. Three servers in three network namespaces joined each other, so each test's
+now has its own `/tmp`.
+
+## What it costs
+
+Two workers on two cores stepped 192 x 128 x 192 cells, and saved 199 MB every 10 s. The machine was heavily loaded, and
+SeaweedFS shared those cores. Each figure is of the saves' intervals that held one copy, or none, taken in turn.
+
+| Target | Steps a second | The workers' processor time, without the solvers' |
+| --- | --- | --- |
+| None | 5.4, 7.2, 4.9 | 1.0, 0.8, 0.9 s |
+| A folder | 4.9, 6.5, 6.1 | 1.6, 1.5, 1.5 s |
+| S3 | 4.0, 4.8, 6.0 | 2.0, 1.9 s, and 2.7 s with two saves |
+
+So a copy takes 3 ns of a core for each byte, or 5 ns with S3. For a shard of 0.5 GB that is under 0.1% of an hour. The rates of
+stepping are mostly noise. The worst against the best is a loss of 6.4 s, or 0.2% of an hour.
+
+Not tried: Amazon's S3, HTTPS, a session token, a networked file system, a shard of over 5 GB, and more than three real workers.
