@@ -26,9 +26,9 @@ class PressureSolver {
   virtual BasicView<Real> field() = 0;
 
   // Replaces r by p. r has zero volume mean to round-off, and the constant in p is arbitrary but
-  // repeatable. Afterwards the ghost cells just behind the block in x and in z, but not their
-  // corner, hold the neighbours' values to round-off, though not always their bits. Every rank
-  // calls it.
+  // repeatable. Afterwards the ghost cells just behind the block in z and on both sides in x, but
+  // not their corners, hold the neighbours' values to round-off, though not always their bits.
+  // Every rank calls it.
   //
   // It takes the sum of the block's own cells as they were written, if that is known, and returns
   // theirs as it leaves them. Throws WrongBits.

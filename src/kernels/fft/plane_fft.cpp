@@ -150,6 +150,9 @@ class Plane {
     for (Index k = 0; k < shape_.z.cells; ++k) {
       const Real end = line(k)[shape_.x.period - 1];
       line(k)[-1] = shape_.x.is_periodic() ? end : x_jumps[k * kPair] - end;
+      Real& ahead = line(k)[shape_.x.cells];
+      const Real continued = shape_.x.cells < shape_.x.period ? ahead : -line(k)[0];
+      ahead = shape_.x.is_periodic() ? line(k)[0] : x_jumps[k * kPair + kLanes] + continued;
     }
   }
 

@@ -42,7 +42,7 @@ struct PlaneShape {
   bool folds_highest() const {
     return x.is_periodic() && z.is_periodic() && z.period % kBundleOf<Real> == 0;
   }
-  // A line's last place is the next line's ghost cell.
+  // A ghost cell follows a line's cells, and its last place is the ghost before the next line.
   Index line_stride() const;
   Index plane_stride() const;
   Index quad_at(Index x_wavenumber, Index z_group) const {
@@ -53,7 +53,7 @@ struct PlaneShape {
 // Both strides avoid multiples of a large power of two, which would crowd a few sets of the caches.
 template <class Real>
 Index PlaneShape<Real>::line_stride() const {
-  const Index stride = round_up(std::max(x.cells + 1, 2 * x.wavenumbers()), kVectorValues<Real>);
+  const Index stride = round_up(std::max(x.cells + 2, 2 * x.wavenumbers()), kVectorValues<Real>);
   return stride % (8 * kVectorValues<Real>) == 0 ? stride + kVectorValues<Real> : stride;
 }
 

@@ -46,7 +46,7 @@ BlockSolver<Real>::BlockSolver(const Box& box, const Tridiagonal& y, const Axis&
       x_faces_(x.has_faces() ? shape_.z_groups() : 0, y_.cells),
       z_faces_(z.has_faces() ? shape_.x_groups() : 0, y_.cells),
       partial_faces_((sections_of(shape_) - 1) * width_of(shape_), y_.cells),
-      x_jumps_(x.has_faces() ? ceil_div(y_.cells, kBundleOf<Real>) * strip_size() : 0),
+      x_jumps_(x.has_faces() ? ceil_div(y_.cells, kVectorValues<Real>) * strip_size() : 0),
       thread_count_(threads.size()),
       loops_(threads, std::max(stack_scratch_size<Real>(y_.cells),
                                fft_.scratch_size() + shape_.quad_at(0, 1))) {
@@ -172,7 +172,8 @@ void BlockSolver<Real>::for_each_jump(const Axis& axis, FacesOf<Real>& faces, In
     for (Index lane = 0; lane < std::min(kLanes, wavenumbers - first); ++lane)
       for (Index part = 0; part < 2; ++part)
         body(first + lane, part,
-             per_charge * (even[part * kLanes + lane] + odd[part * kLanes + lane]));
+             per_charge * (even[part * kLanes + lane] + odd[part * kLanes + lane]),
+             per_charge * (even[part * kLanes + lane] - odd[part * kLanes + lane]));
   }
 }
 
@@ -184,9 +185,10 @@ void BlockSolver<Real>::put_jumps_in_ghost_lines() {
     for (Index n = 0, j = task * kBundleOf<Real>; n < kBundleOf<Real> && j < y_.cells; ++n, ++j) {
       lines[n] = plane(j) - field_.stride_z;
       Real* const jumps = quads + n % 2 * kBundleOf<Real> + n / 2;
-      for_each_jump(z_, z_faces_, shape_.x.wavenumbers(), j, [&](Index l, Index part, Real jump) {
-        jumps[l * kQuadOf<Real> + part * kVectorValues<Real>] = jump;
-      });
+      for_each_jump(z_, z_faces_, shape_.x.wavenumbers(), j,
+                    [&](Index l, Index part, Real behind, Real) {
+                      jumps[l * kQuadOf<Real> + part * kVectorValues<Real>] = behind;
+                    });
     }
     fft_.inverse_in_x(quads, lines, quads + shape_.quad_at(0, 1));
   });
@@ -194,14 +196,17 @@ void BlockSolver<Real>::put_jumps_in_ghost_lines() {
 
 template <class Real>
 void BlockSolver<Real>::find_x_jumps() {
-  constexpr Index kPlanes = kBundleOf<Real>;
+  constexpr Index kPlanes = kVectorValues<Real>;
   loops_.for_each(ceil_div(y_.cells, kPlanes), [&](Index task, Real* scratch) {
     Real* const strip = x_jumps(task * kPlanes);
     std::fill_n(strip, strip_size(), Real{0});
     for (Index n = 0, j = task * kPlanes; n < kPlanes && j < y_.cells; ++n, ++j)
-      for_each_jump(x_, x_faces_, shape_.z.wavenumbers(), j, [&](Index l, Index part, Real jump) {
-        strip[(2 * l + part) * kPlanes + n] = jump;
-      });
+      for_each_jump(x_, x_faces_, shape_.z.wavenumbers(), j,
+                    [&](Index l, Index part, Real behind, Real ahead) {
+                      Real* const line = strip + (2 * l + part) * kBundleOf<Real>;
+                      line[n] = behind;
+                      line[n + kPlanes] = ahead;
+                    });
     fft_.inverse_in_z(strip, scratch);
   });
 }

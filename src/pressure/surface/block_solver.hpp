@@ -45,15 +45,15 @@ class BlockSolver {
   template <class Body>
   PassSums<Real> for_each_plane(const Body& body);
   // The true ghost cell less the closure's is its *jump*. Calls body(wavenumber, 0 for the cosine
-  // or 1 for the sine, jump) for the face behind plane j.
+  // or 1 for the sine, the jump behind, the jump ahead) for the faces of plane j.
   template <class Body>
   void for_each_jump(const Axis& axis, FacesOf<Real>& faces, Index wavenumbers, Index j,
                      const Body& body) const;
   void put_jumps_in_ghost_lines();
   void find_x_jumps();
-  // Those of plane j, a bundle apart.
+  // Those of plane j, as PlaneFft::inverse takes them.
   Real* x_jumps(Index j) {
-    return &x_jumps_[j / kBundleOf<Real> * strip_size() + j % kBundleOf<Real>];
+    return &x_jumps_[j / kVectorValues<Real> * strip_size() + j % kVectorValues<Real>];
   }
   Index strip_size() const { return 2 * shape_.z.wavenumbers() * kBundleOf<Real>; }
 

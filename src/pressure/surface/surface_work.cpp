@@ -121,8 +121,8 @@ PressureWork surface_work(const Grid& grid, const Layout& layout) {
     work.bytes += sent * amplitude_bytes;
     work.messages += route.messages();
     work.exchanges += (own.blocks > 1 ? 1 : 0) + (route.runs() > 0 ? 1 : 0);
-    // In float the faces have a copy in double. The jumps take half as much as the faces.
-    const double face_bytes = 1.5 * sizeof(Real) + (std::is_same_v<Real, float> ? 8 : 0);
+    // In float the faces have a copy in double. The jumps take up to as much as the faces.
+    const double face_bytes = 2 * sizeof(Real) + (std::is_same_v<Real, float> ? 8 : 0);
     work.memory_bytes +=
         face_bytes * ny * face_values + kHeldChannelBytes * std::max(channels, sent / 2);
   }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/wrong_bits.hpp"
+#include "grid/shift.hpp"
 #include "grid/view_sums.hpp"
 #include "kernels/fft/real_fft.hpp"
 #include "pressure/transposing/received.hpp"
@@ -34,7 +35,7 @@ class TransposeSolver final : public PressureSolver<double> {
         z_fft_(grid.nz),
         loops_(team.threads, std::max(x_fft_.scratch_size(), z_fft_.scratch_size())),
         systems_(systems_of(grid, weight, z_fft_)),
-        ghost_tags_{team.mesh.new_tag(), team.mesh.new_tag()} {
+        ghost_tags_{team.mesh.new_tag(), team.mesh.new_tag(), team.mesh.new_tag()} {
     const Layout& layout = team.layout;
     const Box block = layout.block(team.rank(), grid);
     const Index line = kLaneCount + spectrum_bundles(block.x.size()) * kBundle;
@@ -125,32 +126,35 @@ class TransposeSolver final : public PressureSolver<double> {
     y_solver_->solve(spectrum);
   }
 
-  // The layer of cells just before `end` in x (direction 0) or z.
-  View layer_before(int direction, Index Range::*end) const {
+  // The outermost layer of cells on one side of the block, or else the ghosts beyond it.
+  View layer(Shift side, bool ghosts) const {
     Box box = field_.box;
-    Range& across = direction == 0 ? box.x : box.z;
-    across = {across.*end - 1, across.*end};
+    Range& across = side.x != 0 ? box.x : box.z;
+    const Index outwards = side.x + side.z;
+    const Index at = (outwards > 0 ? across.end - 1 : across.begin) + (ghosts ? outwards : 0);
+    across = {at, at + 1};
     return field_.sub(box);
   }
 
   void fill_ghosts() {
     const Profile::Phase phase(team_.profile, "pressure: ghosts");
-    const auto neighbour = [&](int direction, Index step) {
-      return team_.layout.rank(team_.x_place() + (direction == 0 ? step : 0),
-                               team_.z_place() + (direction == 0 ? 0 : step));
+    const auto neighbour = [&](Shift side) {
+      return team_.layout.rank(team_.x_place() + side.x, team_.z_place() + side.z);
     };
-    for (const int direction : {0, 1}) {
-      const View last = layer_before(direction, &Range::end);
-      Message message = team_.mesh.allocate_doubles(last.box.size());
-      copy_overlap(last, View::packed(message.doubles().data(), last.box));
-      team_.mesh.send(neighbour(direction, 1), ghost_tags_[direction], std::move(message));
+    for (std::size_t n = 0; n < kGhostSides.size(); ++n) {
+      const View cells = layer(-kGhostSides[n], false);
+      Message message = team_.mesh.allocate_doubles(cells.box.size());
+      copy_overlap(cells, View::packed(message.doubles().data(), cells.box));
+      team_.mesh.send(neighbour(-kGhostSides[n]), ghost_tags_[n], std::move(message));
     }
-    for (const int direction : {0, 1}) {
-      const View ghosts = layer_before(direction, &Range::begin);
-      const Message message = team_.mesh.receive(neighbour(direction, -1), ghost_tags_[direction]);
+    for (std::size_t n = 0; n < kGhostSides.size(); ++n) {
+      const View ghosts = layer(kGhostSides[n], true);
+      const Message message = team_.mesh.receive(neighbour(kGhostSides[n]), ghost_tags_[n]);
       copy_overlap(View::packed(doubles_in(message, ghosts.box.size()), ghosts.box), ghosts);
     }
   }
+
+  static constexpr std::array kGhostSides{-along(kU), -along(kW), along(kU)};
 
   Team& team_;
   Index line_room_;  // for a whole line's spectrum
@@ -158,7 +162,7 @@ class TransposeSolver final : public PressureSolver<double> {
   Fft z_fft_;
   ScratchLoops loops_;
   SpectralSystems systems_;
-  std::array<Tag, 2> ghost_tags_;
+  std::array<Tag, kGhostSides.size()> ghost_tags_;
   Buffer storage_;
   View field_;
   std::optional<Transposition> to_slabs_, to_whole_z_;

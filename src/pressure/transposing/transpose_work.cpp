@@ -54,7 +54,7 @@ PressureWork transpose_work(const Grid& grid, const Layout& layout, Routing rout
   add_round_trip(in_x, moved_in_y, moved_in_y);
   work.memory_bytes += in_flight;
 
-  for (const auto& [blocks, width] : {std::pair{in_x, mz}, {in_z, mx}}) {
+  for (const auto& [blocks, width] : {std::pair{in_x, mz}, {in_x, mz}, {in_z, mx}}) {
     work.bytes += blocks > 1 ? 8.0 * ny * width : 0;
     work.messages += blocks > 1 ? 1 : 0;
   }

@@ -84,7 +84,8 @@ Outcome run_in(const Grid& grid, const Layout& layout, const Field& source, int 
                         weight[j] / (spacing * spacing * diagonal_of(grid, weight, j))});
     };
     for (Index j = 0; j < grid.ny(); ++j) {
-      for (Index k = box.z.begin; k < box.z.end; ++k) note_ghost(j, k, box.x.begin - 1, grid.dx());
+      for (Index k = box.z.begin; k < box.z.end; ++k)
+        for (const Index i : {box.x.begin - 1, box.x.end}) note_ghost(j, k, i, grid.dx());
       for (Index i = box.x.begin; i < box.x.end; ++i) note_ghost(j, box.z.begin - 1, i, grid.dz());
     }
     const Traffic traffic = team.mesh.traffic();
