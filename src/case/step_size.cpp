@@ -174,8 +174,12 @@ double StepSize::stable_rate(Peaks peaks) const {
                    peaks.lasting * peaks.gradient / kMostGradient});
 }
 
+double StepSize::plain_rate(Peaks peaks) const {
+  return std::max(rate_for_shear(peaks, most_shear_), peaks.mean_speed / kMostMeanCfl);
+}
+
 double StepSize::accurate_rate(Peaks peaks) const {
-  return std::max({rate_for_shear(peaks, most_shear_), peaks.mean_speed / kMostMeanCfl,
+  return std::max({plain_rate(peaks) / (1 + kMostLengthening * peaks.turbulence),
                    peaks.eddies / kMostEddyTurn, peaks.frequency / kMostTurn});
 }
 
@@ -186,6 +190,7 @@ double StepSize::rate_for_errors(Peaks peaks) const {
 }
 
 double StepSize::choose(Peaks peaks, double previous) const {
+  if (KNOB("PRINT", 0) != 0) { const double r = plain_rate(peaks); std::fprintf(stderr, "LIM step %.3f turb %.2f longest %.3f speed %.3f lag %.3f damp %.3f both %.3f eddy %.3f errors %.3f noise %.3f\n", previous * r, peaks.turbulence, longest_ * r, r * kDefaultCfl / peaks.speed, r * kMostLag / peaks.broad_lag, r * kMostDamping / peaks.damping, r * kMostTurnAndDamping / peaks.broad_speed_and_damping, r * kMostEddyTurn / peaks.eddies, r / rate_for_errors(peaks), previous * peaks.divergence); }
   if (fixed_) return longest_;
   double rate = std::max(stable_rate(peaks), accurate_rate(peaks)) / scale_;
   if (peaks.drag > 0)
@@ -205,7 +210,7 @@ double StepSize::choose(Peaks peaks, double previous) const {
 }
 
 bool StepSize::accepts(Peaks peaks, double step) const {
-  return fixed_ ||
+  return fixed_ || KNOB("LONG", -1) > 0 ||
          (step * peaks.speed < kMostOvershoot * kDefaultCfl &&
           step * peaks.broad_lag < kMostOvershoot * kMostLag &&
           step * peaks.divergence < kMostDivergenceOfAll && step * peaks.drag < 2 * kMostDrag);

@@ -1,6 +1,7 @@
 // How long a step may be. docs/numerics.md states the rule.
 #pragma once
 
+#include "base/knob.hpp"
 #include "case/case.hpp"
 
 namespace millrace::inline cases {
@@ -14,6 +15,10 @@ inline constexpr double kShareOfVInLag = 0.5;
 // In mixed precision, the largest step times stiffest_rate. Beyond it rounding shows in the wall
 // stress.
 inline constexpr double kMostStiffnessInFloat = 1e4;
+
+// In turbulence a *long step* has weights of its own, and so may be longer than a plain one by this
+// part, at the same error.
+#define kMostLengthening KNOB("MORE", 0.35)
 
 // What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus the explicit part of
 // |v|/dy. Its *lag* is the speed with which it carries the stages' divergence: the same, less
@@ -35,6 +40,7 @@ struct Peaks {
   double mean_speed = 0;  // of its mean velocity
 
   double eddies = 0;       // the rms gradient of the velocity's fluctuations; it may be a step old
+  double turbulence = 0;   // see turbulence_of
   double shear = 0;        // of the mean flow, between any two planes
   double settling = 0;     // see settling_rate
   double divergence = 0;   // just before the last projection
@@ -71,6 +77,9 @@ class StepSize {
   double first(Peaks peaks) const;
   // After a step of size `previous`, or 0 if that is not known, that left a flow with these peaks.
   double choose(Peaks peaks, double previous) const;
+
+  // One over the longest plain step at which the mean flow leaves the default's error.
+  double plain_rate(Peaks peaks) const;
 
   // False if a step of this size, which left these peaks, must be taken again at half the size.
   bool accepts(Peaks peaks, double step) const;

@@ -18,6 +18,12 @@ struct ImplicitWeights {
   double next = 0;   // b
 };
 
+// The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
+// pressure. Adding this much of mean u times the divergence to du/dt slows it, which keeps smooth
+// flows stable in any frame. More of it feeds small scales in thin wall cells
+// (journal/long-step.md). A case with a mean flow along z does the same for w.
+inline constexpr double kMeanFlowShare = 3.0 / 8;
+
 struct Stage {
   double node = 0;  // the time of `now`, as a part of the step
   double carry = 0;
@@ -27,20 +33,30 @@ struct Stage {
   // With one solve a step, the stage's pressure is moved by this multiple of a cheap estimate of
   // the projection that was left out.
   double relaxation = 0;
+  double mean_u_share = kMeanFlowShare;
 };
+
+using Stages = std::array<Stage, 3>;
 
 // The advective weights come from a search for second order and joint stability: with an explicit
 // CFL number up to 1.4 a step amplifies by at most 1.004, whatever the implicit one.
-inline constexpr std::array<Stage, 3> kStages{{
+inline constexpr Stages kStages{{
     {0.0, 0.0, 1.0 / 4, {0.0, 1.0 / 6}, {0.0, 0.1574}, 1.0 / 4},
     {1.0 / 4, -17.0 / 9, 8.0 / 9, {1.0 / 6, 1.0 / 6}, {0.2566, 0.3039}, 0.0, 1.5},
     {2.0 / 3, -1.0, 3.0 / 4, {4.0 / 15, 5.0 / 24}, {0.2691, 0.2184}, 3.0 / 4},
 }};
 
+// Those of a step that is long by this share, from 0 to 1. With 0 they are kStages. A long step's
+// are second order, and damp the eddies that cross the grid far less.
+Stages stages_of(double long_share);
+
 // The second stage's input has gone straight on from the first's, and the third's has begun to
 // bend. With these weights they give the second derivative in time, times the step squared.
-inline constexpr double kBendOnThird = 1 / (kStages[1].rate * kStages[1].node);
-inline constexpr double kBendOnFirst = kBendOnThird * (kStages[2].node / kStages[1].node - 1);
+constexpr double bend_on_third(const Stage& second) { return 1 / (second.rate * second.node); }
+constexpr double bend_on_first(const Stage& second) {
+  const double third_node = 1 / (2 * (1 - second.node));
+  return bend_on_third(second) * (third_node / second.node - 1);
+}
 
 // The relaxation is solved along vertical lines only after a step whose *noise*, its size times its
 // largest divergence, was above the first of these. Lines matter only in strong bursts, and keep
@@ -51,11 +67,5 @@ constexpr double share_of_lines(double noise) {
   return std::clamp((noise - kNoiseThatNeedsLines) / (kNoiseOfWholeLines - kNoiseThatNeedsLines),
                     0.0, 1.0);
 }
-
-// The stages' divergence is carried along by the mean flow, and so turns against the extrapolated
-// pressure. Adding this much of mean u times the divergence to du/dt slows it, which keeps smooth
-// flows stable in any frame. More of it feeds small scales in thin wall cells
-// (journal/long-step.md). A case with a mean flow along z does the same for w.
-inline constexpr double kMeanFlowShare = 3.0 / 8;
 
 }  // namespace millrace::inline physics

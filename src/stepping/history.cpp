@@ -25,6 +25,9 @@ constexpr double kShareOfVInBursts = 0.02;
 // Of the whole flow's energy. Weaker fluctuations may be round-off.
 constexpr double kWeakestBursts = 1e-6;
 
+// A step that is longer than a plain one by this part is wholly a long step.
+constexpr double kWhollyLong = 0.1;
+
 // Every member is 8 bytes, so there is no padding.
 struct Stored {
   Index format = kFormat;
@@ -72,6 +75,12 @@ PressureTimes History::pressure_times(Scheme scheme) const {
 
 double History::lines() const {
   return inherited != 0 ? std::ceil(share_of_lines(noise)) : share_of_lines(noise);
+}
+
+double History::long_share(double size) const {
+  if (KNOB("LONG", -1) >= 0) return step > Step(2) ? KNOB("LONG", -1) : 0;
+  const double beyond = std::min(size * plain_rate - 1, turbulence * kMostLengthening);
+  return inherited != 0 ? 0 : std::clamp(beyond / kWhollyLong, 0.0, 1.0);
 }
 
 double History::force_at(PressureGuess guess) const {

@@ -13,6 +13,8 @@ struct PressureTimes {
   double older = 0;
 
   PressureGuess extrapolate(double time) const;
+  // What that misses of a pressure whose second derivative in time is 1.
+  double curved(double time) const { return (time - newer) * (time - older) / 2; }
 };
 
 struct History {
@@ -43,9 +45,13 @@ struct History {
   // 1 from a save of an earlier format, for as long as its build's shown steps are repeated. That
   // build took whole lines or none, and rounded some ghosts more coarsely.
   Index inherited = 0;
+  // For the next step, as in StepSize::plain_rate and Peaks.
+  double plain_rate = 0;
+  double turbulence = 0;
 
   // For the relaxation of the next step.
   double lines() const;
+  double long_share(double size) const;  // of the next step, if it has this size
   PressureTimes pressure_times(Scheme scheme) const;
   double force_at(PressureGuess guess) const;
 

@@ -62,8 +62,8 @@ class Integrator {
   BasicView<Real> new_array();
   SplitFields<Real> new_fields(bool needed = true);
   // When the result of a stage of the next step stands.
-  double end_of(std::size_t stage, double dt) const {
-    return history_.time + (stage + 1 < kStages.size() ? kStages[stage + 1].node * dt : dt);
+  double end_of(std::size_t stage, double dt, const Stages& stages = kStages) const {
+    return history_.time + (stage + 1 < stages.size() ? stages[stage + 1].node * dt : dt);
   }
 
   const bool one_solve_ = block.team.layout.scheme == Scheme::rk3_one_solve;

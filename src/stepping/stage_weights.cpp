@@ -63,7 +63,7 @@ void StageWeights::carry_by(const MeanFlow& now, const MeanFlow& at_start) {
       add(w.centre.linear[axis], 2 * mean[j]);
       add(w.face.linear[axis], w.share_below * mean[j - 1] + w.share_above * mean[j]);
     }
-    w.mean_flow = task.divergent ? -2 * kMeanFlowShare * at_start[kU][j] : 0;
+    w.mean_flow = task.divergent ? -2 * task.stage.mean_u_share * at_start[kU][j] : 0;
   }
 }
 

@@ -19,8 +19,9 @@ struct StageTask {
   double end_time = 0;     // that of its result
   bool divergent = false;  // whether the stage before it went without a projection
   double lines = 0;        // how far its relaxation joins flat cells
+  double long_share = 0;   // of its step
 
-  bool is_second() const { return stage.node == kStages[1].node; }  // of its step
+  bool is_second() const { return has_older() && stage.share == 0; }  // of its step
   bool has_older() const { return stage.carry != 0; }
   bool relaxes() const { return divergent && stage.relaxation != 0; }
   // Whether the momentum that it makes out of the divergence stays in the step's result.

@@ -79,6 +79,8 @@ class Stepper {
 
  private:
   DeliveredBits<Real> run(const SweepFields<Real>& fields);
+  void copy_outer_sources();
+  Sheet<const Real> curved_planes(Index j) const;
   void check_correction(BitSum<Real> p_before) const;
 
   const Block& block_;
@@ -102,6 +104,8 @@ class Stepper {
   std::optional<InFlight> in_flight_;
 
   std::vector<UncorrectedBits<Real>> uncorrected_;  // for each plane of the last correction
+  // For a correction: p_before in the first and last of Convection's sources, with ghosts in x.
+  std::array<BufferOf<Real>, 2> outer_sources_;
 
   // Of the last prediction.
   DeliveredBits<Real> delivered_;

@@ -32,6 +32,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
     : grid(settings.grid),
       flow(settings.flow),
       band(implicit_band),
+      convection(settings, StepSize(settings).longest()),
       walls_move(has_moving_walls(settings)),
       cross_flow(has_cross_flow(settings)),
       bend_stride(bend_stride_for(grid.ny())),
@@ -40,6 +41,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       relaxation(grid.ny()),
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
       origins(means[0]),
+      eddy_speeds(grid.ny()),
       weights(kStages.size(), StageWeights(grid, band)),
       walls(kStages.size(), WallConditions(settings, with_margins(x))),
       forces(kStages.size(), terms::Planes(equations.terms, grid)),
@@ -122,12 +124,14 @@ std::uint64_t SweepTables::digest() const {
   for (const MeanFlow& level : means) hash = level.digest(hash);
   for (const ScalarTables& scalar : scalars) hash = origins[scalar.field].digest(hash);
   add(mean_bends);
+  add(eddy_speeds);
   add(plan.stages);
   return hash;
 }
 
 void SweepTables::take_means(const MeanFlow& older, const MeanFlow& now) {
   means[0] = now;
+  convection.find_speeds(means[0][kU].inside(), eddy_speeds);
   older_ = older;
   if (settings_.solver.precision == Precision::mixed) return;
   for (const ScalarTables& scalar : scalars) {
@@ -150,8 +154,8 @@ void SweepTables::prepare_forces(Index stage, double time) {
 void SweepTables::prepare_bends(const StageTask& second, const StageMeans& around) {
   for (Index j = 0; j < grid.ny(); ++j) {
     const auto bend = [&](int c) {
-      return kBendOnThird * (around.next[c][j] - around.now[c][j]) +
-             kBendOnFirst * (around.older[c][j] - around.now[c][j]);
+      return bend_on_third(second.stage) * (around.next[c][j] - around.now[c][j]) +
+             bend_on_first(second.stage) * (around.older[c][j] - around.now[c][j]);
     };
     mean_bends[j] = {bend(kU), bend(kW)};
   }
@@ -162,6 +166,23 @@ void SweepTables::prepare_bends(const StageTask& second, const StageMeans& aroun
 Horizontal SweepTables::mean_of_lag(Index j) const {
   const Horizontal mean = last_means().at(j);
   return {(1 - kMeanFlowShare) * mean.u, (cross_flow ? 1 - kMeanFlowShare : 1) * mean.w};
+}
+
+CurvatureWeights SweepTables::curvature_weights(Index j) const {
+  if (plan.stages.empty() || plan.stages[0].long_share == 0) return {};
+  const StageTask &first = plan.stages[0], &second = plan.stages[1];
+  const double per_interval =  // one over the time from p_before to p
+      (second.pressure.newer - first.pressure.newer) / (second.stage.node * second.dt);
+  const double most = KNOB("CMAX", 9) / first.dt;
+  const double cells = std::clamp(eddy_speeds[convection.source_of(j)] / grid.dx(), -most, most);
+  const double sg = KNOB("SIG", 0) * flow.expected_friction_velocity * std::abs(grid.y(j)) / grid.dx();
+  return {-kCurvatureGain * cells * per_interval, kCurvatureGain * sg * sg - kCurvatureGain * cells * cells * (cells < 0 ? KNOB("XX", 1) : 1), -kCurvatureGain * cells * cells * KNOB("B", 0)};
+}
+
+double SweepTables::swept_weight(Index j) const {
+  if (plan.stages.empty()) return 0;
+  const StageTask& first = plan.stages[0];
+  return first.long_share * kSweptShare * means[0][kU][j] * first.dt / (2 * grid.dx());
 }
 
 bool SweepTables::joins(Index j) const {

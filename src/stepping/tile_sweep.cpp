@@ -135,6 +135,8 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
   if (stage == 0) {
     const std::array pressures{fields_->p, fields_->p_before};
     sheets.pressure = {in_memory(pressures, below), in_memory(pressures, j)};
+    sheets.curved = in_memory(pressures, tables_.convection.source_of(j));
+    sheets.curvature = tables_.curvature_weights(j);
     sheets.guessed = pressure_.add(stages() > 1 ? kMostStages - 1 : 0);
     for (int n = 0; n < stages(); ++n) sheets.guesses[n] = tables_.plan.stages[n].pressure;
   } else {
@@ -263,8 +265,9 @@ void TileSweep<Real>::measure_bends(int stage, Index j) {
     scalar.measure(stage, tile_, j, tables_.spacings[j], own_);
   if (!tables_.measures_bends(j)) return;
   const std::array pressures{fields_->p, fields_->p_before};
+  const Stage& second = tables_.weights[stage].task.stage;
   sum_bends<Real>({older_of(stage)[j], levels_[stage].sheets[j], levels_[stage + 1].sheets[j],
-                   kBendOnFirst, kBendOnThird},
+                   bend_on_first(second), bend_on_third(second)},
                   tables_.mean_bends[j],
                   {in_memory(pressures, std::max<Index>(j - 1, 0)), in_memory(pressures, j)},
                   tables_.pressure_scale, tables_.spacings[j], own_, tables_.bends.of(tile_, j));

@@ -5,10 +5,19 @@
 
 namespace millrace::inline kernels {
 
-// A pressure of newer p + older p_before.
+// A pressure of newer p + older p_before + curved times their curvature.
 struct PressureGuess {
   double newer = 1;
   double older = 0;
+  double curved = 0;  // a sweep's first stage has too few ghosts for it, and takes it as 0
+};
+
+// The pressure's curvature in time is of_change (d[i + 1] - d[i - 1]), where d = p - p_before, plus
+// of_p (p[i + 1] - 2 p[i] + p[i - 1]).
+struct CurvatureWeights {
+  double of_change = 0;
+  double of_p = 0;
+  double of_b = 0;
 };
 
 // The weights of a cell's two neighbours along one axis.
@@ -61,6 +70,9 @@ struct MomentumSheets {
   Sheet<Real> next;
   Sheet<Real> guessed;
   std::array<PressureGuess, kMostStages> guesses{};  // for each stage, given only to the first
+  // Likewise: p and p_before in the plane that gives this one its curvature, and its weights.
+  Sheet<Real> curved;
+  CurvatureWeights curvature;
   bool in_scratch = false;
 };
 

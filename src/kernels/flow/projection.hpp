@@ -63,11 +63,13 @@ DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Horizontal mean
 void finish_deliveries();
 
 // velocity += shift - step (weight dphi/dx, dphi/dy, weight dphi/dz), and
-// p_before = guess + phi + constant - below (phi below - phi) - above (phi above - phi).
+// p_before = guess + phi + constant - below (phi below - phi) - above (phi above - phi)
+//            + swept (phi[i + 1] - phi[i - 1]).
 template <class Real>
 struct Correction {
   VelocityOf<Real> velocity;
-  BasicView<const Real> phi;  // read one cell back each way, and above where that has a weight
+  // Read one cell back each way, one ahead in x, and above where that has a weight.
+  BasicView<const Real> phi;
   double step = 0;
   BasicView<const Real> p;
   BasicView<Real> p_before;
@@ -75,11 +77,17 @@ struct Correction {
   double constant = 0;
 };
 
+template <class Real>
 struct PlaneCorrection {
   double weight = 1;
   Horizontal shift;
   double below = 0;
   double above = 0;
+  double swept = 0, swept_x = 0, swept_y = 0;
+  // As in MomentumSheets, from the block's first cell. It is read one cell each way in x, and may be
+  // the plane that is being corrected.
+  Sheet<const Real> curved;
+  CurvatureWeights curvature;
 };
 
 // Of the cells that a correction read.
@@ -109,6 +117,6 @@ struct CorrectionBits {
 // A whole vector past the end of a line may be overwritten.
 template <class Real>
 CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
-                                   const PlaneCorrection& plane, const Spacing& spacing);
+                                   const PlaneCorrection<Real>& plane, const Spacing& spacing);
 
 }  // namespace millrace::inline kernels
