@@ -19,6 +19,8 @@ namespace {
 constexpr double kMostLag = 0.9;
 constexpr double kMostDamping = 2.1;
 constexpr double kMostTurnAndDamping = 2.5;
+// A long step's region is wider than that polygon by this part, where turbulence meets it.
+constexpr double kWideningOfLongStep = 0.12;
 // A velocity gradient feeds the pressure's error back into the divergence.
 constexpr double kMostGradient = 1;
 
@@ -30,6 +32,14 @@ constexpr double kMeanCflOfCoarseGrid = 0.7;
 constexpr double kMostShearOfCoarseGrid = 0.7;
 // On a fine grid that CFL number itself sets the error of the gradients.
 constexpr double kMostMeanCfl = 0.85;
+// In turbulence a long step may pass those limits by this part, at the same error. But its weights
+// are stable only while the eddies' CFL number is under the next.
+constexpr double kMostLengthening = 0.35;
+constexpr double kMostEddyCfl = 0.75;
+constexpr double kLongestTried = 1.5;  // of long steps, in plain ones
+// A step that is longer than a plain one by this part has wholly the long step's weights. One that
+// is forced as far past their stability has none of them.
+constexpr double kWhollyLong = 0.1;
 // The step in the smallest eddies' turnover times. Round-off grows at their rate, so this also
 // bounds how far two layouts part in a number of steps.
 constexpr double kMostEddyTurn = 0.18;
@@ -127,7 +137,18 @@ double rate_for_shear(Peaks peaks, double most) {
                     peaks.shear / kMostShear);
 }
 
+double stable_long_rate(Peaks peaks) {
+  return std::max(peaks.eddy_speed / kMostEddyCfl, peaks.swept_damping / kMostDamping);
+}
+
 }  // namespace
+
+double AccurateSteps::long_share(double size) const {
+  const double beyond = std::min(size, lengthened) - plain;
+  if (beyond <= 0) return 0;
+  const double coming = beyond / (kWhollyLong * plain), gone = (size / stable - 1) / kWhollyLong;
+  return std::clamp(std::min(coming, 1 - gone), 0.0, 1.0);
+}
 
 double most_energy_error(const Case& settings) {
   return kMostEnergyError * cube(scale_of(settings));
@@ -169,18 +190,31 @@ double StepSize::stable_rate(Peaks peaks) const {
   const double lag = std::max(peaks.broad_lag, peaks.lasting * peaks.lag);
   const double both =
       std::max(peaks.broad_speed_and_damping, peaks.lasting * (peaks.speed + peaks.damping));
-  return std::max({peaks.speed / kDefaultCfl, (lag + turn) / kMostLag, peaks.damping / kMostDamping,
-                   (both + turn) / kMostTurnAndDamping,
-                   peaks.lasting * peaks.gradient / kMostGradient});
+  const double broad = std::max((lag + turn) / kMostLag, (both + turn) / kMostTurnAndDamping);
+  const double long_share = broad > 0 ? accurate_steps(peaks).long_share(1 / broad) : 0;
+  return std::max({peaks.speed / kDefaultCfl, broad / (1 + kWideningOfLongStep * long_share),
+                   peaks.damping / kMostDamping, peaks.lasting * peaks.gradient / kMostGradient});
 }
 
 double StepSize::plain_rate(Peaks peaks) const {
   return std::max(rate_for_shear(peaks, most_shear_), peaks.mean_speed / kMostMeanCfl);
 }
 
+double StepSize::long_rate(Peaks peaks) const {
+  const double plain = plain_rate(peaks);
+  return std::clamp(stable_long_rate(peaks), plain / (1 + kMostLengthening * peaks.turbulence),
+                    plain);
+}
+
+AccurateSteps StepSize::accurate_steps(Peaks peaks) const {
+  const auto step_of = [&](double rate) { return rate * longest_ > 1 ? 1 / rate : longest_; };
+  const double plain = plain_rate(peaks);
+  return {step_of(plain), step_of(long_rate(peaks)),
+          step_of(std::max(stable_long_rate(peaks), plain / kLongestTried))};
+}
+
 double StepSize::accurate_rate(Peaks peaks) const {
-  return std::max({plain_rate(peaks) / (1 + kMostLengthening * peaks.turbulence),
-                   peaks.eddies / kMostEddyTurn, peaks.frequency / kMostTurn});
+  return std::max({long_rate(peaks), peaks.eddies / kMostEddyTurn, peaks.frequency / kMostTurn});
 }
 
 double StepSize::rate_for_errors(Peaks peaks) const {
@@ -190,7 +224,6 @@ double StepSize::rate_for_errors(Peaks peaks) const {
 }
 
 double StepSize::choose(Peaks peaks, double previous) const {
-  if (KNOB("PRINT", 0) != 0) { const double r = plain_rate(peaks); std::fprintf(stderr, "LIM step %.3f turb %.2f longest %.3f speed %.3f lag %.3f damp %.3f both %.3f eddy %.3f errors %.3f noise %.3f\n", previous * r, peaks.turbulence, longest_ * r, r * kDefaultCfl / peaks.speed, r * kMostLag / peaks.broad_lag, r * kMostDamping / peaks.damping, r * kMostTurnAndDamping / peaks.broad_speed_and_damping, r * kMostEddyTurn / peaks.eddies, r / rate_for_errors(peaks), previous * peaks.divergence); }
   if (fixed_) return longest_;
   double rate = std::max(stable_rate(peaks), accurate_rate(peaks)) / scale_;
   if (peaks.drag > 0)
@@ -210,7 +243,7 @@ double StepSize::choose(Peaks peaks, double previous) const {
 }
 
 bool StepSize::accepts(Peaks peaks, double step) const {
-  return fixed_ || KNOB("LONG", -1) > 0 ||
+  return fixed_ ||
          (step * peaks.speed < kMostOvershoot * kDefaultCfl &&
           step * peaks.broad_lag < kMostOvershoot * kMostLag &&
           step * peaks.divergence < kMostDivergenceOfAll && step * peaks.drag < 2 * kMostDrag);

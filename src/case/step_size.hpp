@@ -1,7 +1,6 @@
 // How long a step may be. docs/numerics.md states the rule.
 #pragma once
 
-#include "base/knob.hpp"
 #include "case/case.hpp"
 
 namespace millrace::inline cases {
@@ -12,13 +11,11 @@ inline constexpr double kExplicitCflInY = 1;
 
 // The share of that which counts in a cell's lag. The relaxation damps the waves that v turns most.
 inline constexpr double kShareOfVInLag = 0.5;
+// A long step bears less damping where the mean flow is fast.
+inline constexpr double kShareOfSweep = 0.8;
 // In mixed precision, the largest step times stiffest_rate. Beyond it rounding shows in the wall
 // stress.
 inline constexpr double kMostStiffnessInFloat = 1e4;
-
-// In turbulence a *long step* has weights of its own, and so may be longer than a plain one by this
-// part, at the same error.
-#define kMostLengthening KNOB("MORE", 0.35)
 
 // What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus the explicit part of
 // |v|/dy. Its *lag* is the speed with which it carries the stages' divergence: the same, less
@@ -37,7 +34,9 @@ struct Peaks {
   double broad_lag = 0;
   double damping = 0;
   double broad_speed_and_damping = 0;
-  double mean_speed = 0;  // of its mean velocity
+  double swept_damping = 0;  // its damping, plus kShareOfSweep of the speed of its mean u
+  double mean_speed = 0;     // of its mean velocity
+  double eddy_speed = 0;     // see fastest_eddies
 
   double eddies = 0;       // the rms gradient of the velocity's fluctuations; it may be a step old
   double turbulence = 0;   // see turbulence_of
@@ -54,6 +53,17 @@ struct Peaks {
   // its step. So they hold for a step of any size, and may be a few steps old.
   double energy_error = 0;  // of the kinetic energy
   double scalar_error = 0;  // of a scalar's variance, in any plane
+};
+
+// The steps at which the mean flow leaves the default's error: a plain one, and a *long* one, which
+// has weights of its own for turbulence. They are equal in any other flow, and 0 if not known.
+struct AccurateSteps {
+  double plain = 0;
+  double lengthened = 0;
+  double stable = 0;  // the longest at which a long step's weights are
+
+  // How far a step of this size takes the long step's weights, from 0 to 1.
+  double long_share(double size) const;
 };
 
 // The parts of the physical loss that a step's own error may reach, at the case's `cfl`.
@@ -78,8 +88,8 @@ class StepSize {
   // After a step of size `previous`, or 0 if that is not known, that left a flow with these peaks.
   double choose(Peaks peaks, double previous) const;
 
-  // One over the longest plain step at which the mean flow leaves the default's error.
-  double plain_rate(Peaks peaks) const;
+  // None is longer than the job's longest, nor depends on its `cfl` otherwise.
+  AccurateSteps accurate_steps(Peaks peaks) const;
 
   // False if a step of this size, which left these peaks, must be taken again at half the size.
   bool accepts(Peaks peaks, double step) const;
@@ -89,6 +99,8 @@ class StepSize {
 
  private:
   double stable_rate(Peaks peaks) const;
+  double plain_rate(Peaks peaks) const;
+  double long_rate(Peaks peaks) const;
   double accurate_rate(Peaks peaks) const;
   double rate_for_errors(Peaks peaks) const;
 

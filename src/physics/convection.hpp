@@ -1,7 +1,7 @@
 // In turbulence along a wall, the pressure is mostly a pattern that travels with the eddies. If
-// their speed along x is c, its second derivative in time is about
+// their speeds along x have a mean c and a spread s, its second derivative in time is about
 //
-//   -(2 c d2p/dxdt + c^2 d2p/dx2).
+//   -(2 c d2p/dxdt + (c^2 - s^2) d2p/dx2).
 //
 // A long step adds that *curvature* to the straight line by which it guesses the pressure.
 #pragma once
@@ -9,38 +9,29 @@
 #include <span>
 
 #include "physics/walls.hpp"
-#include "base/knob.hpp"
 
 namespace millrace::inline physics {
 
 // Central differences find too little of the curvature, so it is multiplied by this.
-#define kCurvatureGain KNOB("CARRY", 1.1)
+inline constexpr double kCurvatureGain = 1.1;
+// It takes no speed that crosses more cells than this in a step, or the guess would be unstable.
+inline constexpr double kMostCurvedCfl = 0.38;
+// The first stage has too few ghosts for the curvature. The second takes this part of what the
+// whole step does, and the third makes up the whole.
+inline constexpr double kCurvatureOfSecond = 0.55;
 // The mean flow sweeps the stages' divergence along, so the projection finds the guess's error
 // downstream of where it was made. A long step moves it back by this part of the flow's travel.
-#define kSweptShare KNOB("UNSWEEP", 0.4)
+inline constexpr double kSweptShare = 0.25;
 
-// It depends on the case alone.
-class Convection {
- public:
-  Convection(const Case& settings, double longest_step);
-
-  // Beside a no-slip wall the projection hardly sees how the pressure varies along y, and would not
-  // check an error that grew there. So only these planes have a curvature of their own.
-  Range sources() const { return sources_; }
-  // The plane whose curvature plane j takes.
-  Index source_of(Index j) const { return std::clamp(j, sources_.begin, sources_.end - 1); }
-
-  // From each plane's mean u to the speed of its eddies, both in the computing frame. The eddies
-  // that press on a no-slip wall are some way above it, and move with the flow there.
-  void find_speeds(std::span<const double> mean_u, std::span<double> speeds) const;
-
- private:
-  double distance(const Wall& wall, Index j) const;
-
-  const Grid& grid_;
-  double viscosity_;
-  Walls walls_;
-  Range sources_;
+// Along x, and in the computing frame.
+struct EddySpeeds {
+  double mean = 0;
+  double spread = 0;
 };
+
+// For each plane, from its mean u. The eddies that press on a no-slip wall are some way above it,
+// and move with the flow there.
+void find_eddy_speeds(const Grid& grid, const Walls& walls, double viscosity,
+                      std::span<const double> mean_u, std::span<EddySpeeds> speeds);
 
 }  // namespace millrace::inline physics

@@ -4,7 +4,7 @@
 //
 // where `older` is the velocity of the stage before `now`. A is the implicit part of F, which has
 // two terms with weights (a, b) of their own: viscosity in y within the band, and advection in y by
-// the excess of v. Without A the step is third order, with nodes (0, 1/4, 2/3) and weights
+// the excess of v. Without A a *plain* step is third order, with nodes (0, 1/4, 2/3) and weights
 // (1/4, 0, 3/4). With A it is second order, and multiplies the stiffest viscous modes by 0.24.
 #pragma once
 
@@ -50,12 +50,14 @@ inline constexpr Stages kStages{{
 // are second order, and damp the eddies that cross the grid far less.
 Stages stages_of(double long_share);
 
+// That of the third stage.
+constexpr double node_after(const Stage& second) { return 1 / (2 * (1 - second.node)); }
+
 // The second stage's input has gone straight on from the first's, and the third's has begun to
 // bend. With these weights they give the second derivative in time, times the step squared.
 constexpr double bend_on_third(const Stage& second) { return 1 / (second.rate * second.node); }
 constexpr double bend_on_first(const Stage& second) {
-  const double third_node = 1 / (2 * (1 - second.node));
-  return bend_on_third(second) * (third_node / second.node - 1);
+  return bend_on_third(second) * (node_after(second) / second.node - 1);
 }
 
 // The relaxation is solved along vertical lines only after a step whose *noise*, its size times its

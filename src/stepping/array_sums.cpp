@@ -61,6 +61,13 @@ bool ArraySums<Real>::rim_holds(Index j, Index tile) const {
 }
 
 template <class Real>
+bool ArraySums<Real>::rims_hold(Index j) const {
+  for (Index tile = 0; tile < std::ssize(rim_boxes_); ++tile)
+    if (!rim_holds(j, tile)) return false;
+  return true;
+}
+
+template <class Real>
 BitSum<Real> ArraySums<Real>::all_cells() const {
   return std::accumulate(cells_.begin(), cells_.end(), BitSum<Real>{0});
 }
@@ -76,9 +83,7 @@ void ArraySums<Real>::verify(bool ghosts, ThreadPool& threads) const {
   std::atomic<bool> sound = true;
   threads.for_each(y.size(), [&](Index n, int) {
     const Index j = y.begin + n;
-    if (read_cells(j, view_.box) != cells(j)) sound = false;
-    for (Index tile = 0; ghosts && tile < std::ssize(rim_boxes_); ++tile)
-      if (!rim_holds(j, tile)) sound = false;
+    if (read_cells(j, view_.box) != cells(j) || (ghosts && !rims_hold(j))) sound = false;
   });
   if (!sound) reject();
 }

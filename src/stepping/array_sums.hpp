@@ -41,6 +41,7 @@ class ArraySums {
   BitSum<Real> all_cells() const;  // of all its planes
   BitSum<Real> read_cells(Index j, const Box& within) const;
   bool rim_holds(Index j, Index tile) const;
+  bool rims_hold(Index j) const;  // those of every tile
   [[noreturn]] void reject() const;
 
   // Reads it all. Without `ghosts`, only the block's own cells.

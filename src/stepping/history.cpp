@@ -10,8 +10,6 @@ namespace millrace::inline stepping {
 namespace {
 
 constexpr Index kFormat = 6;
-// Format 6 is this one, followed by the remainders. It is written only if there are any.
-constexpr Index kFormatWithoutRemainders = 5;
 // A step may always change the energy by these parts of the fluctuations' energy, and of
 // the whole flow's. They are far enough above round-off for that to hardly move it.
 constexpr double kExcusedOfFluctuations = 1e-8;
@@ -24,9 +22,6 @@ constexpr double kWeightOfLastError = 0.25;
 constexpr double kShareOfVInBursts = 0.02;
 // Of the whole flow's energy. Weaker fluctuations may be round-off.
 constexpr double kWeakestBursts = 1e-6;
-
-// A step that is longer than a plain one by this part is wholly a long step.
-constexpr double kWhollyLong = 0.1;
 
 // Every member is 8 bytes, so there is no padding.
 struct Stored {
@@ -57,6 +52,7 @@ std::size_t bytes_of_format(Index format) {
   return offsetof(Stored, history) + (format <= 1   ? offsetof(History, noise)
                                       : format == 2 ? offsetof(History, energy_error)
                                       : format <= 4 ? offsetof(History, gradient)
+                                      : format == 5 ? offsetof(History, accurate)
                                                     : sizeof(History));
 }
 
@@ -75,12 +71,6 @@ PressureTimes History::pressure_times(Scheme scheme) const {
 
 double History::lines() const {
   return inherited != 0 ? std::ceil(share_of_lines(noise)) : share_of_lines(noise);
-}
-
-double History::long_share(double size) const {
-  if (KNOB("LONG", -1) >= 0) return step > Step(2) ? KNOB("LONG", -1) : 0;
-  const double beyond = std::min(size * plain_rate - 1, turbulence * kMostLengthening);
-  return inherited != 0 ? 0 : std::clamp(beyond / kWhollyLong, 0.0, 1.0);
 }
 
 double History::force_at(PressureGuess guess) const {
@@ -128,8 +118,7 @@ Row History::record_measures(const Measures& measures, const Case& settings, con
 }
 
 Bytes encode(const SavedHistory& saved) {
-  const Stored stored{saved.remainders.empty() ? kFormatWithoutRemainders : kFormat,
-                      saved.has_p_before ? 1 : 0, saved.history};
+  const Stored stored{kFormat, saved.has_p_before ? 1 : 0, saved.history};
   const ByteView remainders = bytes_of(std::span(saved.remainders));
   Bytes bytes(sizeof stored + remainders.size());
   std::ranges::copy(remainders,
@@ -145,7 +134,7 @@ SavedHistory decode_history(ByteView bytes) {
     fail("the save's stepping state has format {}, and this millrace reads up to {}: upgrade it",
          stored.format, kFormat);
   const std::size_t fixed = bytes_of_format(stored.format);
-  const bool has_remainders = stored.format > kFormatWithoutRemainders && bytes.size() > fixed;
+  const bool has_remainders = stored.format >= 6 && bytes.size() > fixed;
   std::vector<double> remainders(has_remainders ? (bytes.size() - fixed) / sizeof(double) : 0);
   const std::size_t expected = fixed + std::span(remainders).size_bytes();
   if (bytes.size() != expected)

@@ -14,7 +14,7 @@ struct PressureTimes {
 
   PressureGuess extrapolate(double time) const;
   // What that misses of a pressure whose second derivative in time is 1.
-  double curved(double time) const { return (time - newer) * (time - older) / 2; }
+  double missed_curve(double time) const { return (time - newer) * (time - older) / 2; }
 };
 
 struct History {
@@ -45,13 +45,12 @@ struct History {
   // 1 from a save of an earlier format, for as long as its build's shown steps are repeated. That
   // build took whole lines or none, and rounded some ghosts more coarsely.
   Index inherited = 0;
-  // For the next step, as in StepSize::plain_rate and Peaks.
-  double plain_rate = 0;
-  double turbulence = 0;
+  AccurateSteps accurate;  // for the next step. Format 5 ends before it
 
   // For the relaxation of the next step.
   double lines() const;
-  double long_share(double size) const;  // of the next step, if it has this size
+  // Of the next step, if it has this size.
+  double long_share(double size) const { return inherited != 0 ? 0 : accurate.long_share(size); }
   PressureTimes pressure_times(Scheme scheme) const;
   double force_at(PressureGuess guess) const;
 

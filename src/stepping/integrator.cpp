@@ -8,8 +8,8 @@
 #include "stepping/columns.hpp"
 #include "stepping/profile_rates.hpp"
 #include "stepping/scalar_bounds.hpp"
+#include "stepping/turbulence.hpp"
 
-double g_noise;
 namespace millrace::inline stepping {
 namespace {
 
@@ -83,9 +83,8 @@ int Integrator<Real>::advance(int signal, std::optional<double> size, bool watch
   guard_scalars(dt);
   complete_peaks(history_.time + dt);
   history_.record_step(dt, shown_.size_for(history_.step + 2, step_size_.choose(peaks_, dt)));
-  g_noise = history_.noise = dt * peaks_.divergence;
-  history_.plain_rate = step_size_.plain_rate(peaks_);
-  history_.turbulence = peaks_.turbulence;
+  history_.noise = dt * peaks_.divergence;
+  history_.accurate = step_size_.accurate_steps(peaks_);
   measured_ = false;
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
   seal();
@@ -97,17 +96,17 @@ int Integrator<Real>::advance(int signal, std::optional<double> size, bool watch
 template <class Real>
 bool Integrator<Real>::step_one_solve(double dt) {
   const double long_share = history_.long_share(dt);
-  const Stages stages = stages_of(long_share * KNOB("STAGES", 1));
+  const Stages stages = stages_of(long_share);
   std::array<StageTask, kStages.size()> tasks;
   for (std::size_t n = 0; n < stages.size(); ++n) {
     const PressureGuess guess = pressure_times_.extrapolate(stages[n].node * dt);
-    tasks[n] = {stages[n],    dt,    history_.force_at(guess), guess,
-                end_of(n, dt, stages), n > 0, history_.lines(), long_share};
+    tasks[n] = {
+        stages[n],        dt,        history_.force_at(guess), guess, end_of(n, dt, stages), n > 0,
+        history_.lines(), long_share};
   }
   PressureGuess mean = pressure_times_.extrapolate(dt / 2);
-  mean.curved = long_share * pressure_times_.curved(dt / 2);
-  // The first stage has no curvature, so each later one makes up for that.
-  tasks[1].pressure.curved = KNOB("E2", 1) * long_share * pressure_times_.curved(stages[2].node * dt / 2);
+  mean.curved = long_share * pressure_times_.missed_curve(dt / 2);
+  tasks[1].pressure.curved = kCurvatureOfSecond * mean.curved;
   tasks[2].pressure.curved = mean.curved / stages[2].share;
   if (!predict(tasks, now_, now_, {other_, dt, mean}, dt)) return false;
 
@@ -237,7 +236,8 @@ void Integrator<Real>::complete_peaks(double time) {
   peaks_.gradient = history_.gradient;
   peaks_.eddies = history_.eddies;
   peaks_.lasting = history_.lasting;
-  peaks_.turbulence = one_solve_ ? 1 - peaks_.lasting : 0;
+  peaks_.turbulence = one_solve_ ? turbulence_of(settings.grid, now_.means, peaks_) : 0;
+  peaks_.eddy_speed = fastest_eddies(settings.grid, now_.means, stepper_.eddy_speeds());
 }
 
 // Another job's scalar, or one in a part of a file that was not surveyed, is first seen here.

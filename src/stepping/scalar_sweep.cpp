@@ -72,9 +72,10 @@ void ScalarSweep<Real>::fill_ghosts(int level, const Wall& wall, bool before_sol
 template <class Real>
 void ScalarSweep<Real>::measure(int stage, const Tile& tile, Index j, const Spacing& spacing,
                                 Patch own) {
-  measure_bend<Real>(
-      {older_of(stage)[j], levels_[stage][j], levels_[stage + 1][j], bend_on_first(tables_.weights[stage].task.stage), bend_on_third(tables_.weights[stage].task.stage)},
-      spacing, own, tables_.bends.of(tile, j));
+  measure_bend<Real>({older_of(stage)[j], levels_[stage][j], levels_[stage + 1][j],
+                      bend_on_first(tables_.weights[stage].task.stage),
+                      bend_on_third(tables_.weights[stage].task.stage)},
+                     spacing, own, tables_.bends.of(tile, j));
 }
 
 template <class Real>

@@ -1,5 +1,7 @@
 #include "stepping/stepper.hpp"
 
+#include <atomic>
+
 #include "stepping/mean_shifts.hpp"
 
 namespace millrace::inline stepping {
@@ -19,8 +21,6 @@ Stepper<Real>::Stepper(const Block& block, const Case& settings, const Band& ban
       uncorrected_(block.grid.ny()) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread)
     sweeps_.emplace_back(tables_, check_, thread);
-  for (BufferOf<Real>& copy : outer_sources_)
-    copy = BufferOf<Real>(block.box.z.size() * pitch_with_ghosts(block.box.x.size(), kVectorValues<Real>) + 2 * kVectorValues<Real>);
 }
 
 template <class Real>
@@ -63,10 +63,6 @@ DeliveredBits<Real> Stepper<Real>::run(const SweepFields<Real>& fields) {
   for (Index field = 0; field < tables_.means[0].fields(); ++field) {
     check_.add_field(sums_.of(fields.now[field]));
     if (!stages.empty() && stages[0].has_older()) check_.add_field(sums_.of(fields.older[field]));
-  }
-  if (!stages.empty()) {
-    check_.add_pressure(sums_.of(fields.p));
-    check_.add_pressure(sums_.of(fields.p_before));
   }
   for (const HaloPart part : kHaloParts) {
     const std::span<const Tile> tiles = tiling_.needing(part);
@@ -121,7 +117,7 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
   correction_ = {velocity, phi, projection.step, p, p_before, guess, -predicted_->corner_pressure};
   const Stage last = plan.stages.empty() ? Stage{} : plan.stages.back().stage;
   drift_time_ = last.rate * dt;
-  implicit_time_ = (last.viscous.next < 0.14 ? KNOB("PW", 0.13034) : last.viscous.next) * dt;
+  implicit_time_ = last.viscous.next * dt;
   return *predicted_;
 }
 
@@ -148,16 +144,21 @@ double Stepper<Real>::correct() {
   for (Index field = 0; field < means.fields(); ++field) sums[field] = &sums_.of(fields[field]);
   ArraySums<Real>& of_pressure = sums_.of(correction_.p_before);
   const BitSum<Real> of_old_pressure = of_pressure.all_cells();
-  copy_outer_sources();
-  const double ls = tables_.plan.stages.empty() ? 0 : tables_.plan.stages[0].long_share * tables_.plan.stages[0].dt;
+  // The correction is the last to read the pressures, and overwrites the older one's cells.
+  const ArraySums<Real>& of_newer = sums_.of(pressure_);
+  std::atomic<bool> rims_hold = true;
   halo_.send(halo_fields(fields, correction_.p_before), [&](Index j) {
+    if (!of_pressure.rims_hold(j)) rims_hold = false;
     const Links link = band_.pressure_links(j);
     CorrectionBits<Real> bits = correct_plane(correction_, j,
                                               {band_.weight()[j],
                                                {-moved(kU, j), -moved(kW, j)},
                                                implicit_time_ * link.below,
-                                               implicit_time_ * link.above, tables_.swept_weight(j), ls * KNOB("GX", 0) / (2 * block_.grid.dx()), ls * KNOB("G", 0) / (block_.grid.gap(j) + block_.grid.gap(j + 1)), curved_planes(j), tables_.curvature_weights(j)},
+                                               implicit_time_ * link.above,
+                                               tables_.swept_weight(j),
+                                               tables_.curvature_weights(j)},
                                               tables_.spacings[j]);
+    if (!of_newer.rims_hold(j)) rims_hold = false;
     for (int c = 0; c < kComponents; ++c) sums[c]->set_cells(j, bits.velocity[c]);
     of_pressure.set_cells(j, bits.p_before);
     for (Index field = kComponents; field < means.fields(); ++field) {
@@ -169,26 +170,10 @@ double Stepper<Real>::correct() {
     wall_layers_.clear(fields, j);
   });
   in_flight_ = {fields, correction_.p_before, next_time_};
+  if (!rims_hold) of_newer.reject();
+  tables_.verify();
   check_correction(of_old_pressure);
   return added / correction_.step;
-}
-
-// Other planes read those two, maybe after another thread has overwritten them.
-template <class Real>
-void Stepper<Real>::copy_outer_sources() {
-  const Range sources = tables_.convection.sources();
-  for (int side = 0; const Index j : {sources.begin, sources.end - 1}) {
-    const std::span<Real> copy = outer_sources_[side++].span();
-    std::copy_n(correction_.p_before.line(j, block_.box.z.begin) - kVectorValues<Real>, copy.size(), copy.begin());
-  }
-}
-
-template <class Real>
-Sheet<const Real> Stepper<Real>::curved_planes(Index j) const {
-  const Index source = tables_.convection.source_of(j), k = block_.box.z.begin;
-  const Real* before = j == source ? correction_.p_before.line(j, k)
-                                   : outer_sources_[j < source ? 0 : 1].data() + kVectorValues<Real>;
-  return {{correction_.p.line(source, k), before}, correction_.p.stride_z};
 }
 
 // `p_before` is the sum of the pressure that the correction has replaced.

@@ -75,12 +75,11 @@ class Stepper {
 
   const SweepTotals& predicted() const { return *predicted_; }
   DeliveredBits<Real> delivered() const { return delivered_; }
+  std::span<const EddySpeeds> eddy_speeds() const { return tables_.eddy_speeds; }
   const MeanEquations& mean_equations() const { return tables_.equations; }
 
  private:
   DeliveredBits<Real> run(const SweepFields<Real>& fields);
-  void copy_outer_sources();
-  Sheet<const Real> curved_planes(Index j) const;
   void check_correction(BitSum<Real> p_before) const;
 
   const Block& block_;
@@ -104,8 +103,6 @@ class Stepper {
   std::optional<InFlight> in_flight_;
 
   std::vector<UncorrectedBits<Real>> uncorrected_;  // for each plane of the last correction
-  // For a correction: p_before in the first and last of Convection's sources, with ghosts in x.
-  std::array<BufferOf<Real>, 2> outer_sources_;
 
   // Of the last prediction.
   DeliveredBits<Real> delivered_;

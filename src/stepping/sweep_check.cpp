@@ -14,9 +14,9 @@ template <class Real>
 void SweepCheck<Real>::after_reading(const Tile& tile, Index j, int thread) {
   Tally& tally = tallies_[thread];
   for (std::size_t n = 0; n < count_; ++n) {
-    const ArraySums<Real>& sums = *inputs_[n].sums;
+    const ArraySums<Real>& sums = *inputs_[n];
     if (!sums.planes().contains(j)) continue;
-    if (inputs_[n].with_cells) tally.cells[n] += sums.read_cells(j, {{}, tile.z, tile.x});
+    tally.cells[n] += sums.read_cells(j, {{}, tile.z, tile.x});
     if (!sums.rim_holds(j, tile.number)) tally.damaged = &sums;
   }
 }
@@ -31,8 +31,7 @@ DeliveredBits<Real> SweepCheck<Real>::finish() const {
     all.delivered.add(tally.delivered);
   }
   for (std::size_t n = 0; n < count_; ++n)
-    if (inputs_[n].with_cells && all.cells[n] != inputs_[n].sums->all_cells())
-      inputs_[n].sums->reject();
+    if (all.cells[n] != inputs_[n]->all_cells()) inputs_[n]->reject();
   return all.delivered;
 }
 

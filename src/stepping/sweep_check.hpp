@@ -11,11 +11,10 @@ class SweepCheck {
  public:
   explicit SweepCheck(int threads) : tallies_(threads) {}
 
-  // Begins a sweep, whose inputs are then named. Of a pressure only the rims are checked, since the
-  // correction reads its cells later.
+  // Begins a sweep, whose inputs are then named. The pressures are not among them, since the
+  // correction reads those later.
   void begin();
-  void add_field(const ArraySums<Real>& sums) { inputs_.at(count_++) = {&sums, true}; }
-  void add_pressure(const ArraySums<Real>& sums) { inputs_.at(count_++) = {&sums, false}; }
+  void add_field(const ArraySums<Real>& sums) { inputs_.at(count_++) = &sums; }
 
   // Once a tile has read plane j for the last time, for each j from -1 to ny.
   void after_reading(const Tile& tile, Index j, int thread);
@@ -28,13 +27,9 @@ class SweepCheck {
   DeliveredBits<Real> finish() const;
 
  private:
-  // The fields of two stages, and two pressures.
-  static constexpr std::size_t kMostInputs = 2 * std::tuple_size_v<FieldsOf<Real>> + 2;
+  // The fields of two stages.
+  static constexpr std::size_t kMostInputs = 2 * std::tuple_size_v<FieldsOf<Real>>;
 
-  struct Input {
-    const ArraySums<Real>* sums = nullptr;
-    bool with_cells = false;
-  };
   struct alignas(64) Tally {
     std::array<BitSum<Real>, kMostInputs> cells{};
     const ArraySums<Real>* damaged = nullptr;
@@ -42,7 +37,7 @@ class SweepCheck {
     DeliveredBits<Real> delivered;
   };
 
-  std::array<Input, kMostInputs> inputs_;
+  std::array<const ArraySums<Real>*, kMostInputs> inputs_;
   std::size_t count_ = 0;
   std::vector<Tally> tallies_;  // for each thread
 };

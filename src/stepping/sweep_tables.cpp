@@ -32,7 +32,6 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
     : grid(settings.grid),
       flow(settings.flow),
       band(implicit_band),
-      convection(settings, StepSize(settings).longest()),
       walls_move(has_moving_walls(settings)),
       cross_flow(has_cross_flow(settings)),
       bend_stride(bend_stride_for(grid.ny())),
@@ -131,7 +130,7 @@ std::uint64_t SweepTables::digest() const {
 
 void SweepTables::take_means(const MeanFlow& older, const MeanFlow& now) {
   means[0] = now;
-  convection.find_speeds(means[0][kU].inside(), eddy_speeds);
+  find_eddy_speeds(grid, equations.walls, flow.viscosity, means[0][kU].inside(), eddy_speeds);
   older_ = older;
   if (settings_.solver.precision == Precision::mixed) return;
   for (const ScalarTables& scalar : scalars) {
@@ -170,13 +169,13 @@ Horizontal SweepTables::mean_of_lag(Index j) const {
 
 CurvatureWeights SweepTables::curvature_weights(Index j) const {
   if (plan.stages.empty() || plan.stages[0].long_share == 0) return {};
-  const StageTask &first = plan.stages[0], &second = plan.stages[1];
-  const double per_interval =  // one over the time from p_before to p
-      (second.pressure.newer - first.pressure.newer) / (second.stage.node * second.dt);
-  const double most = KNOB("CMAX", 9) / first.dt;
-  const double cells = std::clamp(eddy_speeds[convection.source_of(j)] / grid.dx(), -most, most);
-  const double sg = KNOB("SIG", 0) * flow.expected_friction_velocity * std::abs(grid.y(j)) / grid.dx();
-  return {-kCurvatureGain * cells * per_interval, kCurvatureGain * sg * sg - kCurvatureGain * cells * cells * (cells < 0 ? KNOB("XX", 1) : 1), -kCurvatureGain * cells * cells * KNOB("B", 0)};
+  const double dt = plan.stages[0].dt;
+  const auto in_cells = [&](double speed) {
+    return std::clamp(speed / grid.dx(), -kMostCurvedCfl / dt, kMostCurvedCfl / dt);
+  };
+  const double mean = in_cells(eddy_speeds[j].mean), spread = in_cells(eddy_speeds[j].spread);
+  return {-kCurvatureGain * mean * pressure_scale / (dt * dt),
+          -kCurvatureGain * (mean * mean - spread * spread)};
 }
 
 double SweepTables::swept_weight(Index j) const {

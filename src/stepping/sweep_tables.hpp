@@ -58,13 +58,13 @@ struct SweepTables {
   const MeanFlow& last_means() const { return means[plan.stages.size()]; }
   // What is left of their velocity in plane j to carry the divergence along.
   Horizontal mean_of_lag(Index j) const;
+  // As in PlaneCorrection. They are zero unless the sweep is a long step.
   CurvatureWeights curvature_weights(Index j) const;
-  double swept_weight(Index j) const;  // as in PlaneCorrection
+  double swept_weight(Index j) const;
 
   const Grid& grid;
   const FlowSettings& flow;
   const Band& band;
-  const Convection convection;
   const bool walls_move;
   const bool cross_flow;
   const Index bend_stride;  // a power of two
@@ -78,7 +78,7 @@ struct SweepTables {
   // What those count from. In double, a scalar's origin is its profile as the sweep begins, so
   // that the stages round only its change. All other origins are zero.
   MeanFlow origins;
-  std::vector<double> eddy_speeds;  // for each plane, at the sweep's start
+  std::vector<EddySpeeds> eddy_speeds;  // for each plane, at the sweep's start
   // For each stage.
   std::vector<StageWeights> weights;
   std::vector<WallConditions> walls;  // at its end

@@ -135,7 +135,6 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
   if (stage == 0) {
     const std::array pressures{fields_->p, fields_->p_before};
     sheets.pressure = {in_memory(pressures, below), in_memory(pressures, j)};
-    sheets.curved = in_memory(pressures, tables_.convection.source_of(j));
     sheets.curvature = tables_.curvature_weights(j);
     sheets.guessed = pressure_.add(stages() > 1 ? kMostStages - 1 : 0);
     for (int n = 0; n < stages(); ++n) sheets.guesses[n] = tables_.plan.stages[n].pressure;

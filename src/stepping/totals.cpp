@@ -261,6 +261,8 @@ void Totals::finish_planes(const SweepTables& tables) {
     peaks.drag = std::max(peaks.drag, rates.drag);
     peaks.frequency = std::max(peaks.frequency, rates.frequency);
     peaks.damping = std::max(peaks.damping, damping);
+    peaks.swept_damping = std::max(peaks.swept_damping,
+                                   damping + kShareOfSweep * std::abs(stream.u) * spacing.per_dx);
     peaks.broad_speed_and_damping = std::max(peaks.broad_speed_and_damping, broad_speed + damping);
   }
   // A maximum may lose a NaN, and a sum cannot.

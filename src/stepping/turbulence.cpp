@@ -23,13 +23,15 @@ double turbulence_of(const Grid& grid, const MeanFlow& means, const Peaks& peaks
     of_means += rise * rise / grid.gap(j);
   }
   const double beyond = of_eddies / (of_eddies + of_means) - kShareOfSmoothFlow;
-  return (1 - peaks.lasting) * std::clamp(beyond / (kShareOfTurbulence - kShareOfSmoothFlow), 0.0, 1.0);
+  return (1 - peaks.lasting) *
+         std::clamp(beyond / (kShareOfTurbulence - kShareOfSmoothFlow), 0.0, 1.0);
 }
 
-double fastest_eddies(const Grid& grid, const MeanFlow& means, std::span<const double> speeds) {
+double fastest_eddies(const Grid& grid, const MeanFlow& means, std::span<const EddySpeeds> speeds) {
   double fastest = 0;
   for (Index j = 0; j < grid.ny(); ++j)
-    fastest = std::max(fastest, std::abs(speeds[j]) / grid.dx() + kWeightOfCellsInZ * std::abs(means[kW][j]) / grid.dz());
+    fastest = std::max(fastest, std::abs(speeds[j].mean) / grid.dx() +
+                                    kWeightOfCellsInZ * std::abs(means[kW][j]) / grid.dz());
   return fastest;
 }
 

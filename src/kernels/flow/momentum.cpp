@@ -106,12 +106,11 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
   const Spread<Real> all;
   const MomentumWeights w = weights;
   const std::array guesses = sheets.guesses;
+  const CurvatureWeights curvature_weights = sheets.curvature;
   const Stencil<Real> now_planes = sheets.now.from_row(row);
   const Stencil<Real> older_planes = sheets.older.from_row(row);
   Stencil<Real> pressure_planes = sheets.pressure.from_row(row);
   pressure_planes.here.pitch = now_planes.here.pitch;  // already equal; one register is saved
-  const Stencil<Real> curved_planes{.here = sheets.curved.from_row(row)};
-  const CurvatureWeights curvature_weights = sheets.curvature;
   Real* const next = sheets.next.line(0, row);
   Real* const guessed = kHasOlder ? nullptr : sheets.guessed.line(0, row);
   const Index ahead = rows_ahead(sheets) * now_planes.here.pitch;
@@ -154,15 +153,13 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
     if constexpr (!kHasOlder) {
       const Vector<Real> newer = pressure.at(0);
       const Vector<Real> older_p = pressure.at(1);
-      const Cells<Real> curved{curved_planes, 0, i};
-      const auto in_x = [&](int slot) HWY_ATTR -> Triple<Real> {
-        return {curved.at(slot, -along(kU)), curved.at(slot), curved.at(slot, along(kU))};
-      };
-      const Vector<Real> curvature = curvature_of<Real>(in_x(0), in_x(1), curvature_weights);
+      constexpr Shift kAhead = along(kU);
+      const Vector<Real> curvature =
+          curvature_of<Real>({pressure.at(0, -kAhead), newer, pressure.at(0, kAhead)},
+                             pressure.at(1, -kAhead), pressure.at(1, kAhead), curvature_weights);
 #pragma GCC unroll 2
       for (int later = 1; later < kMostStages; ++later) {
-        const Vector<Real> guess =
-            multiply_add(all(guesses[later].curved), curvature, multiply_add(all(guesses[later].older), older_p, all(guesses[later].newer) * newer));
+        const Vector<Real> guess = guess_of<Real>(guesses[later], newer, older_p, curvature);
         if constexpr (kSums) of_pressure.add(guess);
         store(guess, guessed + i + (later - 1) * kSlotValues<Real>);
       }

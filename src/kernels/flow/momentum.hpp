@@ -17,7 +17,6 @@ struct PressureGuess {
 struct CurvatureWeights {
   double of_change = 0;
   double of_p = 0;
-  double of_b = 0;
 };
 
 // The weights of a cell's two neighbours along one axis.
@@ -70,9 +69,7 @@ struct MomentumSheets {
   Sheet<Real> next;
   Sheet<Real> guessed;
   std::array<PressureGuess, kMostStages> guesses{};  // for each stage, given only to the first
-  // Likewise: p and p_before in the plane that gives this one its curvature, and its weights.
-  Sheet<Real> curved;
-  CurvatureWeights curvature;
+  CurvatureWeights curvature;                        // likewise given only to the first
   bool in_scratch = false;
 };
 

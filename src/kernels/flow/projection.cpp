@@ -85,7 +85,7 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
 
 template <class Real>
 HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
-                                               const PlaneCorrection<Real>& plane,
+                                               const PlaneCorrection& plane,
                                                const Spacing& spacing) {
   const Spread<Real> all;
   const Correction<Real> c = correction;
@@ -95,7 +95,7 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
   const Vector<Real> in_x = all(c.step * weight * spacing.per_dx);
   const Vector<Real> in_y = all(c.step * spacing.per_gap);
   const Vector<Real> in_z = all(c.step * weight * spacing.per_dz);
-  const Vector<Real> swept = all(plane.swept), swept_x = all(plane.swept_x), swept_y = all(plane.swept_y);
+  const Vector<Real> swept = all(plane.swept);
   const CurvatureWeights curvature_weights = plane.curvature;
   Bits<Real> of_fields, of_phi, of_p, of_p_before;
   Bits<Real> of_new_u, of_new_v, of_new_w, of_new_p;
@@ -105,13 +105,11 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
     Real* w = c.velocity[kW].line(j, k);
     const Real* phi = c.phi.line(j, k);
     const Real* below = c.phi.line(std::max<Index>(j - 1, 0), k);  // v stays zero on the wall
-    const Real* above = j + 1 < box.y.end ? c.phi.line(j + 1, k) : phi;
+    const Real* above = to_above != 0 ? c.phi.line(j + 1, k) : phi;
     const Real* behind = c.phi.line(j, k - 1);
     const Real* p = c.p.line(j, k);
     Real* p_before = c.p_before.line(j, k);
-    const Real* curved = plane.curved.line(0, k - box.z.begin);
-    const Real* curved_before = plane.curved.line(1, k - box.z.begin);
-    Vector<Real> before_behind = load(curved_before - 1);  // read before it is overwritten
+    Vector<Real> before_behind = load(p_before - 1);  // each is read before it is overwritten
     along_line<Real>(box.x.size(), [&](Index i, auto inside) HWY_ATTR {
       const auto take = [&](const Real* line, Bits<Real>& bits) HWY_ATTR {
         const Vector<Real> value = load(line + i);
@@ -128,18 +126,19 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
       put(multiply_add(in_y, load(below + i) - here, take(v, of_fields)), v, of_new_v);
       put(take(w, of_fields) + multiply_add(in_z, load(behind + i) - here, all(shift.w)), w,
           of_new_w);
-      const Vector<Real> curvature = curvature_of<Real>(
-          {load(curved + i - 1), load(curved + i), load(curved + i + 1)},
-          {before_behind, load(curved_before + i), load(curved_before + i + 1)}, curvature_weights);
-      before_behind = load(curved_before + i + kLanes<Real> - 1);
-      const Vector<Real> old = take(p_before, of_p_before);
-      const Vector<Real> guess = multiply_add(all(c.guess.curved), curvature,
-          multiply_add(all(c.guess.older), old, all(c.guess.newer) * take(p, of_p)));
+      const Vector<Real> newer = take(p, of_p), older = take(p_before, of_p_before);
+      const Vector<Real> curvature =
+          curvature_of<Real>({load(p + i - 1), newer, load(p + i + 1)}, before_behind,
+                             load(p_before + i + 1), curvature_weights);
+      before_behind = load(p_before + i + kLanes<Real> - 1);
+      const Vector<Real> guess = guess_of<Real>(c.guess, newer, older, curvature);
       const Vector<Real> bend = multiply_add(all(to_below), load(below + i) - here,
                                              all(to_above) * (load(above + i) - here));
-      const Vector<Real> miss = multiply_add(multiply_add(swept_x, load(u + i), swept), load(phi + i + 1) - load(phi + i - 1), multiply_add(swept_y * load(v + i), load(above + i) - load(below + i), here - bend));
-      // Past the line's end the old values stay, since the next line's first ghost may be there.
-      put(hn::Xor(old, inside(hn::Xor(old, guess + (miss + all(c.constant))))), p_before, of_new_p);
+      const Vector<Real> miss =
+          multiply_add(swept, load(phi + i + 1) - load(phi + i - 1), here - bend);
+      const Vector<Real> pressure = guess + (miss + all(c.constant));
+      // Past the line's end the old values stay, since the next line's ghosts may be there.
+      put(hn::Xor(older, inside(hn::Xor(older, pressure))), p_before, of_new_p);
     });
   }
   return {{of_fields.total(), of_phi.total(), of_p.total(), of_p_before.total()},
@@ -166,7 +165,7 @@ MILLRACE_IN_BOTH_PRECISIONS(deliver_plane);
 
 template <class Real>
 CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
-                                   const PlaneCorrection<Real>& plane, const Spacing& spacing) {
+                                   const PlaneCorrection& plane, const Spacing& spacing) {
   return MILLRACE_CHOSEN(correct_plane<Real>)(correction, j, plane, spacing);
 }
 MILLRACE_IN_BOTH_PRECISIONS(correct_plane);

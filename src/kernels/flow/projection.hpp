@@ -71,22 +71,19 @@ struct Correction {
   // Read one cell back each way, one ahead in x, and above where that has a weight.
   BasicView<const Real> phi;
   double step = 0;
+  // Both are read one cell each way in x.
   BasicView<const Real> p;
   BasicView<Real> p_before;
   PressureGuess guess;
   double constant = 0;
 };
 
-template <class Real>
 struct PlaneCorrection {
   double weight = 1;
   Horizontal shift;
   double below = 0;
   double above = 0;
-  double swept = 0, swept_x = 0, swept_y = 0;
-  // As in MomentumSheets, from the block's first cell. It is read one cell each way in x, and may be
-  // the plane that is being corrected.
-  Sheet<const Real> curved;
+  double swept = 0;
   CurvatureWeights curvature;
 };
 
@@ -117,6 +114,6 @@ struct CorrectionBits {
 // A whole vector past the end of a line may be overwritten.
 template <class Real>
 CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
-                                   const PlaneCorrection<Real>& plane, const Spacing& spacing);
+                                   const PlaneCorrection& plane, const Spacing& spacing);
 
 }  // namespace millrace::inline kernels

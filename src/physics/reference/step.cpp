@@ -6,6 +6,7 @@
 #include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
+#include "physics/convection.hpp"
 #include "physics/reference/terms.hpp"
 #include "physics/scheme.hpp"
 
@@ -82,11 +83,11 @@ Case column_of(Case settings) {
 }
 
 // Takes back what the last stage's advection made of a scalar, out of its input's divergence.
-WholeField conserved(const WholeGrid& op, const Band& band, double h, const Level& now,
+WholeField conserved(const WholeGrid& op, const Band& band, double last_step, const Level& now,
                      const Level& older, int c) {
   const auto made_of = [&](const std::function<double(Cell)>& value) {
-    return op.plane_means(op.field(
-        [&](Cell cell) { return h * kStages.back().rate * op.div(older, cell) * value(cell); }));
+    return op.plane_means(
+        op.field([&](Cell cell) { return last_step * op.div(older, cell) * value(cell); }));
   };
   const std::vector<double> mean = op.plane_means(now.fields[c]);
   const std::vector<double> by_means = made_of([&](Cell cell) { return mean[cell[kV]]; });
@@ -112,10 +113,36 @@ WholeField relaxed(const Case& settings, const WholeGrid& op, const Level& u, do
   });
 }
 
+// Across two cells in x.
+double rise_in_x(const WholeGrid& op, const WholeField& field, Cell cell) {
+  return op.at(field, moved(cell, kU, 1)) - op.at(field, moved(cell, kU, -1));
+}
+
+// What the pressure's curvature adds to its mean over a long step: see physics/convection.hpp.
+WholeField curve_of(const Case& settings, const WholeGrid& op, const ReferenceFlow& flow,
+                    double h) {
+  const double dx = op.grid.dx(), interval = (flow.dt + flow.dt_before) / 2,
+               ahead = (flow.dt + h) / 2;
+  std::vector<EddySpeeds> speeds(op.grid.ny());
+  find_eddy_speeds(op.grid, walls_of(settings), settings.flow.viscosity,
+                   op.plane_means(flow.velocity[kU]), speeds);
+  return op.field([&](Cell cell) {
+    if (interval == 0) return 0.0;
+    const double fastest = kMostCurvedCfl * dx / h;
+    const double c = std::clamp(speeds[cell[kV]].mean, -fastest, fastest);
+    const double s = std::min(speeds[cell[kV]].spread, fastest);
+    const double p_xt =
+        (rise_in_x(op, flow.p, cell) - rise_in_x(op, flow.p_before, cell)) / (2 * dx * interval);
+    const double p_xx = (op.grad(flow.p, kU, moved(cell, kU, 1)) - op.grad(flow.p, kU, cell)) / dx;
+    const double p_tt = -kCurvatureGain * (2 * c * p_xt + (c * c - s * s) * p_xx);
+    return p_tt * ahead * (ahead + interval) / 2;
+  });
+}
+
 }  // namespace
 
-void reference_step(const Case& settings, const Band& band, double h, const PoissonSolve& solve,
-                    ReferenceFlow& flow) {
+void reference_step(const Case& settings, const Band& band, double h, double long_share,
+                    const PoissonSolve& solve, ReferenceFlow& flow) {
   const WholeGrid op(settings);
   const Grid& grid = settings.grid;
   const Table<double>& weight = band.weight();
@@ -127,6 +154,10 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
   const auto pressure_at = [&](double time, Cell cell) {
     return extrapolated(op.at(flow.p, cell), op.at(flow.p_before, cell), time);
   };
+
+  const Stages stages = stages_of(long_share);
+  const WholeField curve = curve_of(settings, op, flow, h);
+  const std::array curved{0.0, long_share * kCurvatureOfSecond, long_share / stages.back().share};
 
   const std::vector<double> mean_u = op.plane_means(flow.velocity[kU]);
   const std::vector<double> mean_w = op.plane_means(flow.velocity[kW]);
@@ -148,16 +179,17 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
   Level older_alone = alone;
   // What the sponge makes of each plane's mean, which the stages cannot tell from a fluctuation.
   std::vector<WholeField> damped(now.fields.size(), WholeField(grid.ny()));
-  for (std::size_t n = 0; n < kStages.size(); ++n) {
-    const Stage& stage = kStages[n];
-    const double end_time = flow.time + h * (n + 1 < kStages.size() ? kStages[n + 1].node : 1);
+  for (std::size_t n = 0; n < stages.size(); ++n) {
+    const Stage& stage = stages[n];
+    const double end_time = flow.time + h * (n + 1 < stages.size() ? stages[n + 1].node : 1);
     const double force = settings.flow.geostrophic_wind
                              ? 0
                              : extrapolated(flow.force, flow.force_before, stage.node * h) +
                                    added_force(settings, flow.time, h, stage.node);
     const WholeField phi = relaxed(settings, op, now, share_of_lines(flow.noise));
     const WholeField p = op.field([&](Cell cell) {
-      return pressure_at(stage.node * h, cell) + stage.relaxation / h * op.at(phi, cell);
+      return pressure_at(stage.node * h, cell) + curved[n] * op.at(curve, cell) +
+             stage.relaxation / h * op.at(phi, cell);
     });
     const WholeField hydrostatic = column.field(
         [&](Cell cell) { return cell[kV] > 0 ? rate_of_change(column, alone, kV, cell) : 0; });
@@ -176,7 +208,8 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
           double rate = uniform(c, cell) + damping(op, now, alone, c, cell);
           if (c < kComponents) rate -= op.grad(p, c, cell);
           if (c == kU || (c == kW && has_cross_flow(settings)))
-            rate += kMeanFlowShare * (c == kU ? mean_u : mean_w)[cell[kV]] *
+            rate += (c == kU ? stage.mean_u_share : kMeanFlowShare) *
+                    (c == kU ? mean_u : mean_w)[cell[kV]] *
                     (op.div(now, cell) + op.div(now, moved(cell, c, -1))) / 2;
           return rate;
         }));
@@ -192,12 +225,12 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
     }));
     now.fields[c] = op.field([&](Cell cell) {
       return op.at(now, c, cell) -
-             weight[cell[kV]] * (h * kStages.back().rate * drift[cell[kV]] + damped[c][cell[kV]]);
+             weight[cell[kV]] * (h * stages.back().rate * drift[cell[kV]] + damped[c][cell[kV]]);
     });
   }
 
   for (int c = kComponents; c < std::ssize(bands); ++c) {
-    const WholeField scalar = conserved(op, bands[c], h, now, older, c);
+    const WholeField scalar = conserved(op, bands[c], h * stages.back().rate, now, older, c);
     flow.scalars[c - kComponents] =
         op.field([&](Cell cell) { return op.at(scalar, cell) - damped[c][cell[kV]]; });
   }
@@ -230,8 +263,10 @@ void reference_step(const Case& settings, const Band& band, double h, const Pois
       return link != 0 ? link * (op.at(phi, moved(cell, kV, side)) - op.at(phi, cell)) : 0;
     };
     const Links link = band.pressure_links(cell[kV]);
-    return pressure_at(h / 2, cell) + op.at(phi, cell) -
-           kStages.back().viscous.next * h * (rise(-1, link.below) + rise(1, link.above));
+    const double swept =
+        kSweptShare * h * mean_u[cell[kV]] * rise_in_x(op, phi, cell) / (2 * grid.dx());
+    return pressure_at(h / 2, cell) + op.at(phi, cell) + long_share * (op.at(curve, cell) + swept) -
+           stages.back().viscous.next * h * (rise(-1, link.below) + rise(1, link.above));
   });
   const double force = extrapolated(flow.force, flow.force_before, h / 2) + added / h;
   flow.p_before = std::exchange(flow.p, p);

@@ -25,7 +25,7 @@ struct ReferenceFlow {
 // Gives the phi with W (d2/dx2 + d2/dz2) phi + d2/dy2 phi = r.
 using PoissonSolve = std::function<WholeField(const WholeField& r)>;
 
-void reference_step(const Case& settings, const Band& band, double h, const PoissonSolve& solve,
-                    ReferenceFlow& flow);
+void reference_step(const Case& settings, const Band& band, double h, double long_share,
+                    const PoissonSolve& solve, ReferenceFlow& flow);
 
 }  // namespace millrace::inline physics

@@ -156,14 +156,20 @@ TEST_P(EachMethod, UndrivenWavesFadeAtTheirOwnRate) {
   }
 }
 
-// The cells are 4.5, 7, 10 and 24 wall units long. The mean flow crosses 0.85 of the shortest.
+// The cells are 4.5, 7, 10 and 24 wall units long. The mean flow crosses 0.85 of the shortest
+// in a plain step, which is the only kind that `rk3` takes.
 TEST(DefaultStep, IsLongerInViscousUnitsOnlyOnACoarseGrid) {
   const auto viscous_units = [](double dx, std::optional<double> prandtl = std::nullopt) {
     Case settings = channel({24 * dx, 0.8, 24, 16, tanh_faces(64, 2.5)}, 1.0 / 2800, 0.77);
     settings.initial.kind = StartKind::synthetic;
     if (prandtl) settings.scalars = {{"s", *prandtl}};
-    const Row row = simulate(settings, {Scheme::rk3_one_solve, 30}).rows.back();
-    return row.dt * row.wall_stress * 2800;
+    const auto of = [&](Scheme scheme) {
+      const Row row = simulate(settings, {scheme, 30}).rows.back();
+      return row.dt * row.wall_stress * 2800;
+    };
+    const double plain = of(Scheme::rk3);
+    EXPECT_NEAR(of(Scheme::rk3_one_solve) / plain, 1.35, 0.05) << dx;
+    return plain;
   };
   EXPECT_NEAR(viscous_units(0.025), 0.32, 0.01);
   EXPECT_NEAR(viscous_units(0.04), 0.45, 0.01);

@@ -11,8 +11,8 @@
 namespace millrace {
 namespace {
 
-Arrays after_reference_steps(const Case& settings, Outcome& start,
-                             const std::vector<double>& sizes) {
+Arrays after_reference_steps(const Case& settings, Outcome& start, const std::vector<double>& sizes,
+                             double long_share) {
   const auto& saved = start.arrays.values();
   const History past = decode_history(start.scalars).history;
   const Box cells = settings.grid.cells();
@@ -43,7 +43,7 @@ Arrays after_reference_steps(const Case& settings, Outcome& start,
       copy_overlap(solver->field(), View::packed(r.data(), cells));
       return r;
     };
-    for (const double size : sizes) reference_step(settings, band, size, solve, flow);
+    for (const double size : sizes) reference_step(settings, band, size, long_share, solve, flow);
   });
   Arrays arrays(settings.grid);
   const std::vector<FieldKind> kinds = advanced_fields(settings);
@@ -52,6 +52,14 @@ Arrays after_reference_steps(const Case& settings, Outcome& start,
     copy_overlap(ConstView::packed(field.data(), cells), arrays[kinds[n].name]);
   }
   return arrays;
+}
+
+// For the next step, which has this size.
+void impose_long_share(Outcome& outcome, double size, double share) {
+  SavedHistory saved = decode_history(outcome.scalars);
+  saved.history.accurate = {size / (1 + share / 10), size, size};
+  ASSERT_NEAR(saved.history.long_share(size), share, 1e-14);
+  outcome.scalars = encode(saved);
 }
 
 // A wind has no corner within the steps, since only the real step takes its mean over each.
@@ -135,14 +143,18 @@ TEST(FusedStep, AgreesWithThePlainReference) {
       start.scalars = encode(saved);
     }
     const std::vector<double> sizes{0.1, 0.2};
-    const Outcome fused = simulate(settings, {.scheme = Scheme::rk3_one_solve,
-                                              .steps = 2,
-                                              .in_x = draw(1, 2),
-                                              .in_z = draw(1, 2),
-                                              .saved = &start,
-                                              .sizes = sizes});
+    const double long_share = std::array{0.0, 1.0, 0.4, 1.0, 0.0}[(trial + trial / 5) % 5];
+    Outcome fused = start;
+    Plan plan{
+        .scheme = Scheme::rk3_one_solve, .in_x = draw(1, 2), .in_z = draw(1, 2), .saved = &fused};
+    for (const double size : sizes) {
+      impose_long_share(fused, size, long_share);
+      plan.sizes = {size};
+      fused = simulate(settings, plan);
+    }
     // Cells a thousand times longer than high magnify round-off.
-    EXPECT_LT(distance(fused.arrays, after_reference_steps(settings, start, sizes)), 1e-12)
+    EXPECT_LT(distance(fused.arrays, after_reference_steps(settings, start, sizes, long_share)),
+              1e-12)
         << trial;
     with_excess +=
         largest_cfl_in_y(settings.grid, fused.arrays, 0.2) > 1.5 * kExplicitCflInY ? 1 : 0;
