@@ -1,13 +1,17 @@
 // step_error CASE THREADS [KEY=VALUE]... runs a case in this process, on one block or on its
-// `resources.layout`, and prints the means from which
-// step_error.py finds the error of the time step. Each line is a JSON object for one window of the
-// case's `[statistics]`. It also serves for scans of many cases: it reports the shortest step, and
-// the turbulent energy at the window's end.
+// `resources.layout`, and prints the means from which step_error.py finds the error of the time
+// step. Each line is a JSON object for one window of the case's `[statistics]`. It also serves for
+// scans of many cases: it reports the shortest step, and the turbulent energy at the window's end.
+//
+// With twin=N, a *twin* starts from the run's state every N windows, and takes each of its steps in
+// three parts. Each window then also has the twin's means, and its `age` in windows.
+#include <deque>
 #include <map>
 
 #include "base/file.hpp"
 #include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "grid/split_array.hpp"
 #include "grid/velocity.hpp"
 #include "messages/reduction.hpp"
 #include "stepping/simulation.hpp"
@@ -60,7 +64,8 @@ void add_plane(std::span<const double> totals, const Grid& grid, Index j, double
   }
 }
 
-Json run_window(const Case& settings, Simulation& simulation, Team& team, double end) {
+Json run_window(const Case& settings, Simulation& simulation, Team& team, double end,
+                const std::function<void()>& step_on) {
   const Grid& grid = settings.grid;
   std::vector<double> moments(kMoments * grid.ny());
   std::vector<double> totals(kComponents * grid.ny() * std::tuple_size_v<Sums>);
@@ -74,7 +79,7 @@ Json run_window(const Case& settings, Simulation& simulation, Team& team, double
     const double before = simulation.flow().time;
     for (Index step = 0; step < settings.statistics.every_steps && simulation.flow().time < end;
          ++step)
-      simulation.advance();
+      step_on();
     const Flow flow = simulation.flow();
     team.threads.for_each(grid.ny(), [&](Index j, int) {
       for (Index place = kComponents * j;
@@ -108,7 +113,27 @@ Json run_window(const Case& settings, Simulation& simulation, Team& team, double
   return window;
 }
 
-void run(const Case& settings, Team& team) {
+// The arrays of a simulation on the same layout.
+class StateSource : public ArraySource {
+ public:
+  explicit StateSource(const SimulationState& state) : arrays_(state.arrays) {}
+
+  void read(std::string_view name, const View& into) override { copy_overlap(of(name), into); }
+  void read_split(std::string_view name, const AnyView& fluctuation,
+                  std::span<double> profile) override {
+    copy_parts(of(name), fluctuation, profile);
+  }
+
+ private:
+  const SplitView& of(std::string_view name) const {
+    return std::ranges::find(arrays_, name, &NamedArray::name)->view;
+  }
+
+  const std::vector<NamedArray>& arrays_;
+};
+
+void run(const Case& settings, Index windows_of_twin, Team& team) {
+  constexpr int kParts = 3;
   Simulation simulation(settings, team);
   simulation.start();
   const auto print = [&](const Json& line) {
@@ -119,11 +144,33 @@ void run(const Case& settings, Team& team) {
   print({{"viscosity", settings.flow.viscosity}, {"y_faces", settings.grid.y_faces}});
   const double start = settings.statistics.start_time.value_or(0);
   const double end = settings.time.end_time.value();
-  if (start > 0) run_window(settings, simulation, team, start);
-  while (simulation.flow().time < end) {
+  if (start > 0) run_window(settings, simulation, team, start, [&] { simulation.advance(); });
+
+  std::optional<Simulation> twin;
+  if (windows_of_twin > 0) twin.emplace(settings, team);
+  for (Index count = 0; simulation.flow().time < end; ++count) {
+    if (twin && count % windows_of_twin == 0) {
+      simulation.settle();
+      const SimulationState state = simulation.state();
+      StateSource arrays(state);
+      twin->restore(state.scalars, arrays);
+    }
     const double next =
         std::min(simulation.flow().time + settings.statistics.window.value_or(end), end);
-    print(run_window(settings, simulation, team, next));
+    std::deque<double> sizes;
+    Json window = run_window(settings, simulation, team, next, [&] {
+      simulation.advance();
+      sizes.push_back(simulation.flow().dt);
+    });
+    if (twin) {
+      window["age"] = count % windows_of_twin;
+      window["twin"] =
+          run_window(settings, *twin, team, simulation.flow().time - sizes.back() / 2, [&] {
+            for (int part = 0; part < kParts; ++part) twin->advance(0, sizes.at(0) / kParts);
+            sizes.pop_front();
+          });
+    }
+    print(window);
   }
 }
 
@@ -134,12 +181,17 @@ int main(int count, char** arguments) {
   using namespace millrace;
   const std::vector<std::string> words(arguments + 1, arguments + count);
   std::string text = read_file(words.at(0));
-  for (const std::string& word : std::span(words).subspan(2))
-    text =
-        with_key(text, words[0], word.substr(0, word.find('=')), word.substr(word.find('=') + 1));
+  Index windows_of_twin = 0;
+  for (const std::string& word : std::span(words).subspan(2)) {
+    const std::string key = word.substr(0, word.find('=')), value = word.substr(word.find('=') + 1);
+    if (key == "twin")
+      windows_of_twin = std::stoi(value);
+    else
+      text = with_key(text, words[0], key, value);
+  }
   const Case settings = parse_case(text, words[0]);
   const auto [in_x, in_z] = settings.resources.layout.value_or(std::array<Index, 2>{1, 1});
   run_in_process(Layout::even(settings.grid, in_x, in_z, PressureMethod::surface,
                               settings.solver.scheme.value_or(Scheme::rk3_one_solve)),
-                 std::stoi(words.at(1)), [&](Team& team) { run(settings, team); });
+                 std::stoi(words.at(1)), [&](Team& team) { run(settings, windows_of_twin, team); });
 }
