@@ -82,4 +82,13 @@ SeaweedFS shared those cores. Each figure is of the saves' intervals that held o
 So a copy takes 3 ns of a core for each byte, or 5 ns with S3. For a shard of 0.5 GB that is under 0.1% of an hour. The rates of
 stepping are mostly noise. The worst against the best is a loss of 6.4 s, or 0.2% of an hour.
 
-Not tried: Amazon's S3, HTTPS, a session token, a networked file system, a shard of over 5 GB, and more than three real workers.
+## Tried once, beside the tests
+
+With a copy each second, the leader of three was frozen six times for 10 s, each time within 80 ms of a copy's beginning. In 1,405
+looks at 65 generations, the latest index always had its shards, and the place unpacked after every node was killed.
+
+The packaged program, on twelve workers, copied a job to S3 with one owner dead, and used a place of over 1,100 files, whose
+listing takes two pages.
+
+Not tried: Amazon's S3, HTTPS, a valid session token, a networked file system, a shard of over 5 GB, and more than twelve real
+workers. Only a folder was made full, and not a bucket.
