@@ -53,6 +53,11 @@ class Results:
         warn_of_withheld([dataset])
         return dataset
 
+    def averages(self, number: int = 1, *, all_phases: bool = False) -> xr.Dataset:
+        """One of the case's [[statistics.averages]]. `all_phases` gives the mean of its phases."""
+        return open_file(self.folder / f"averages_{number}.h5",
+                         "all_phases" if all_phases else None)
+
     def tree(self) -> Any:
         """All of the statistics as an xarray.DataTree, which needs xarray 2024.10 or later.
 

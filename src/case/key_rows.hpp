@@ -52,6 +52,8 @@ double thickness(const Entry& entry, const Case& c);
 // The rows in flow_keys.cpp.
 Key scalars_key();
 KeyTable flow_table();
+// That in averages.cpp.
+Key averages_key();
 
 // Once the grid is read: makes the walls' travelling wave periodic in it, and refuses what does not
 // fit.

@@ -201,6 +201,7 @@ KeyTable statistics_table() {
               {"every_steps", PLAIN(statistics.every_steps, whole(1, kMostSteps))},
               {"window", PLAIN(statistics.window, number(kPositive))},
               {"spectra_y", PLAIN(statistics.spectra_y, numbers(64, heights_of(c.grid)))},
+              averages_key(),
           }};
 }
 

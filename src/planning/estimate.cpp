@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/statistics/windows.hpp"
+#include "analysis/statistics/local_shape.hpp"
 #include "planning/kept_data.hpp"
 #include "planning/planner.hpp"
 #include "planning/save_spread.hpp"
@@ -27,8 +27,11 @@ double statistics_bytes(const Case& settings, const Layout& layout) {
   for (const StatisticKind& kind : kStatisticKinds)
     for (const StatisticArray& array : arrays_of(kind, settings))
       values += array.heights.size() * most_slots(kind) * kind.width(settings);
-  return sizeof(double) * static_cast<double>(values) /
-         static_cast<double>(std::min(layout.ranks(), settings.grid.ny()));
+  double own = static_cast<double>(values) /
+               static_cast<double>(std::min(layout.ranks(), settings.grid.ny()));
+  for (Index number = 0; number < std::ssize(local_averages_of(settings)); ++number)
+    own += static_cast<double>(LocalShape(settings, number).most_values_of_rank(layout));
+  return sizeof(double) * own;
 }
 
 }  // namespace

@@ -85,7 +85,13 @@ Manifest Manifest::part_for(const std::vector<Box>& cells, Range heights) const 
     const auto is_needed = [&](const Piece& piece) {
       if (piece.array.starts_with("statistics_")) return !piece.box.y.intersect(heights).empty();
       // A shard's fields all have the same box.
-      const bool is_field = piece.box == shard.pieces.front().box;
+      const Box& block = shard.pieces.front().box;
+      if (piece.array.starts_with("average_"))
+        return std::ranges::any_of(cells, [&](const Box& box) {
+          return (piece.array.ends_with("_z") || !block.x.intersect(box.x).empty()) &&
+                 (piece.array.ends_with("_x") || !block.z.intersect(box.z).empty());
+        });
+      const bool is_field = piece.box == block;
       return std::ranges::any_of(cells, [&](const Box& box) {
         return is_field ? !piece.box.intersect(box).empty() : !piece.box.y.intersect(box.y).empty();
       });

@@ -90,7 +90,8 @@ struct Manifest {
   std::vector<ShardRecord> shards;
 
   // With only the shards that a rank needs: those whose fields overlap one of `cells`, those with
-  // statistics at `heights`, and those with any other array at the heights of `cells`.
+  // statistics at `heights`, those with an average that overlaps `cells` along the axes that end
+  // its name, and those with any other array at the heights of `cells`.
   Manifest part_for(const std::vector<Box>& cells, Range heights = {}) const;
   // The oldest that can hold it: 1 has only whole doubles.
   Index format() const;

@@ -111,12 +111,18 @@ Sampler::Sampler(const Case& settings, Team& team)
     for (const auto& [name, all] : arrays_of(kind, settings))
       if (const Range own = all.intersect(heights); !own.empty())
         kept_.emplace_back(kind, StatisticArray{name, own}, settings);
+
+  for (Index number = 0; number < std::ssize(local_averages_of(settings)); ++number)
+    locals_.emplace_back(settings, number, team);
+  if (!locals_.empty()) pressure_sum_.emplace(team, Reduction::Over::job, Reduction::To::all, 1, 0);
 }
 
 void Sampler::restore(Windows windows, ArraySource& arrays) {
   windows_ = std::move(windows);
   windows_.reserve();
   for (WindowSums& sums : kept_) sums.restore(arrays, windows_);
+  if (windows_.count() == 0) return;
+  for (LocalSampler& local : locals_) local.restore(arrays);
 }
 
 void Sampler::observe(const Flow& flow) {
@@ -145,6 +151,7 @@ void Sampler::sample(const Flow& flow, double weight) {
   while (!windows_.can_hold(flow.time)) {
     windows_.join_pairs();
     for (WindowSums& sums : kept_) sums.join_pairs();
+    for (LocalSampler& local : locals_) local.join_pairs();
   }
   sampled_ = flow.step;
   weight_ = weight;
@@ -152,6 +159,7 @@ void Sampler::sample(const Flow& flow, double weight) {
   windows_.add(settings_, flow.time, weight_, costly_);
   next_hop_ = Hop::send_spectrogram_lines;
 
+  add_to_local_averages(flow);
   keep_profiles(flow);
   for (LineSpectra& spectra : spectra_) {
     spectra.read(flow);
@@ -173,6 +181,15 @@ void Sampler::sample(const Flow& flow, double weight) {
   read_spectrogram_lines(flow);
   histograms_.read(flow);
   flow_sampler_.add_costly(flow);
+}
+
+void Sampler::add_to_local_averages(const Flow& flow) {
+  if (!pressure_sum_) return;
+  const double newer = pressure_mean_.own_part(flow.p);
+  std::array mean{newer + flow.p_weight * (newer - pressure_mean_.own_part(flow.p_before))};
+  pressure_sum_->start(mean);
+  pressure_sum_->finish(mean);
+  for (LocalSampler& local : locals_) local.add(flow, mean[0], windows_, weight_);
 }
 
 // The spectra at the chosen heights are of u in the walls' frame, of p's fluctuation, and of each
@@ -320,6 +337,9 @@ std::vector<NamedArray> Sampler::arrays() {
   for (WindowSums& sums : kept_)
     if (NamedArray array = sums.array(windows_); !array.view.box().empty())
       named.push_back(std::move(array));
+  for (LocalSampler& local : locals_)
+    if (NamedArray array = local.array(); windows_.count() > 0 && !array.view.box().empty())
+      named.push_back(std::move(array));
   return named;
 }
 
@@ -339,6 +359,7 @@ std::uint64_t Sampler::checksum() const {
 
 void Sampler::verify_sums() {
   for (WindowSums& sums : kept_) sums.verify(windows_);
+  for (const LocalSampler& local : locals_) local.verify();
 }
 
 }  // namespace millrace::inline analysis

@@ -6,7 +6,9 @@
 
 #include "analysis/sampling/flow_sampler.hpp"
 #include "analysis/sampling/histograms.hpp"
+#include "analysis/sampling/local_sampler.hpp"
 #include "analysis/sampling/plane_spectra.hpp"
+#include "analysis/statistics/pressure_mean.hpp"
 #include "analysis/statistics/windows.hpp"
 #include "messages/reduction.hpp"
 
@@ -16,7 +18,8 @@ namespace millrace::inline analysis {
 // sample reads the flow once, and waits for nothing then. Its hops follow at fixed ages, so that
 // its messages have arrived before they are needed. A save hurries it through them, and changes no
 // bit. Quadrants, and the budgets of scalars and forces, take a field's profile for its planes'
-// means.
+// means. Only a local average waits for its messages at once, since they may be as large as a
+// field.
 class Sampler {
  public:
   Sampler(const Case& settings, Team& team);
@@ -54,6 +57,7 @@ class Sampler {
   };
 
   void sample(const Flow& flow, double weight);
+  void add_to_local_averages(const Flow& flow);
   void keep_profiles(const Flow& flow);
   void start_plane_means();
   void add_about_plane_means();
@@ -92,6 +96,10 @@ class Sampler {
   PlaneSpectra plane_spectra_;
   Histograms histograms_;
   std::vector<WindowSums> kept_;
+
+  std::vector<LocalSampler> locals_;
+  PressureMean pressure_mean_{grid_, team_};
+  std::optional<Reduction> pressure_sum_;  // only if there are `locals_`
 };
 
 }  // namespace millrace::inline analysis

@@ -223,16 +223,6 @@ void Statistics::estimate_errors() {
   }
 }
 
-// Those with no sample outside the span. There may be none.
-Range Statistics::bulky_slots(const StatisticKind& kind) const {
-  const Range windows = convergence_.windows;
-  const Index each = windows_in_slot(kind);
-  Range slots{windows.begin / each, ceil_div(windows.end, each)};
-  if (stored_.total({slots.begin * each, windows.begin}).budget_samples > 0) ++slots.begin;
-  if (stored_.total({windows.end, slots.end * each}).budget_samples > 0) --slots.end;
-  return slots;
-}
-
 void Statistics::add_bulky(ArraySource& arrays) {
   // Slots are read a few heights at a time, as all of them may take gigabytes.
   constexpr Index kValuesAtOnce = Index{4} << 20;
@@ -242,7 +232,9 @@ void Statistics::add_bulky(ArraySource& arrays) {
   for (const StatisticKind& kind : kStatisticKinds) {
     if (!kind.bulky) continue;
     const std::vector<double>& weights = stored_.weights(kind.statistic());
-    const Range range = bulky_slots(kind).intersect({0, std::ssize(weights)});
+    const Range range =
+        stored_.slots_within(convergence_.windows, windows_in_slot(kind), &Window::budget_samples)
+            .intersect({0, std::ssize(weights)});
     std::vector<Index> slots;
     for (Index slot = range.begin; slot < range.end; ++slot)
       if (weights[slot] > 0) slots.push_back(slot);

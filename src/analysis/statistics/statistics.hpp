@@ -55,7 +55,6 @@ class Statistics {
 
   Stored read(const StatisticKind& kind, Range slots, ArraySource& arrays) const;
   void forget_evenly_spaced_costly_samples();
-  Range bulky_slots(const StatisticKind& kind) const;
   // Both count among `windows()`.
   Averages average(Range windows, Range left_out = {}) const;
   void add_swing(std::optional<Phasor> known, Averages& averages) const;

@@ -147,6 +147,13 @@ Window Windows::total(Range windows) const {
   return sum;
 }
 
+Range Windows::slots_within(Range windows, Index each, Index Window::*counted) const {
+  Range slots{windows.begin / each, ceil_div(windows.end, each)};
+  if (total({slots.begin * each, windows.begin}).*counted > 0) ++slots.begin;
+  if (total({windows.end, slots.end * each}).*counted > 0) --slots.end;
+  return slots;
+}
+
 // Chance gives a lean of about the root of their count.
 bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index every) const {
   if (!walls_swing(settings)) return false;

@@ -73,6 +73,9 @@ struct Windows {
   // Counts a sample, whose window is then the last.
   void add(const Case& settings, double time, double weight, bool with_costly);
   Window total(Range windows = {0, kMostWindows}) const;
+  // Of the slots that hold `each` windows, those with none of the `counted` samples outside
+  // `windows`. There may be none.
+  Range slots_within(Range windows, Index each, Index Window::*counted) const;
   // False for a window in which an earlier release took samples without that statistic.
   // One that has them all has those of all later windows too.
   bool has_every_sample(Statistic statistic, Index place) const;

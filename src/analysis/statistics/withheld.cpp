@@ -12,7 +12,7 @@ namespace {
 constexpr const char* kBecauseOfWave =
     "The budget of k, ww and the other statistics of w's fluctuations are withheld, since they "
     "would count the walls' travelling wave as turbulence, as the diagnostics' turbulent_energy "
-    "does.";
+    "does. A table [[statistics.averages]] with phases gives the stresses without it.";
 constexpr const char* kBecauseOfRolls =
     "The errors are withheld, since another seed may settle in another pattern of rolls. Take them "
     "from the spread of several seeds.";

@@ -4,6 +4,7 @@
 
 #include "base/json.hpp"
 #include "case/units.hpp"
+#include "files/export/average_files.hpp"
 #include "files/export/breaks.hpp"
 #include "files/export/dataset_sequence.hpp"
 #include "files/export/diagnostics_file.hpp"
@@ -63,11 +64,12 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
 }
 
 void write_overview(JobResults& job, const StoredDataset* save, const Statistics* statistics,
-                    const Path& folder) {
-  const Json summary = summary_of(job, save, statistics);
+                    const Path& folder, const OverviewParts& parts = {}) {
+  Json summary = summary_of(job, save, statistics), plots = plots_of(job, save, statistics);
+  summary.update(parts.summary);
+  for (const Json& figure : parts.figures) plots["figures"].push_back(figure);
   write_breaks_csv(breaks_in(job.status()), folder);
-  write_report(job.settings().name, std::vector<Json>(1, summary), plots_of(job, save, statistics),
-               folder / "report.html");
+  write_report(job.settings().name, std::vector<Json>(1, summary), plots, folder / "report.html");
   PendingFile file(folder / "summary.json");
   File(file.temporary(), O_WRONLY | O_CREAT).write_at(0, bytes_of(summary.dump(2) + "\n"));
   file.commit(Additions(folder));
@@ -168,11 +170,13 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   statistics.add_bulky(*save.arrays);
   begin_writing();
   write_statistics(job, statistics, folder);
+  OverviewParts parts;
+  write_averages(job, save, statistics.convergence(), folder, parts);
   write_fields();
   write_series(folder);
   if (options.fields) export_records(job, lock);
   lock.require_held();
-  write_overview(job, &save, &statistics, folder);
+  write_overview(job, &save, &statistics, folder, parts);
 }
 
 }  // namespace millrace::inline files

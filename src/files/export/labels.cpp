@@ -36,7 +36,10 @@ const std::map<std::string, std::pair<const char*, Dimension>> kOfFlow{
 const std::vector<std::pair<const char*, const char*>> kOfStatistics{
     {"u_mean", "mean streamwise velocity"},
     {"(moments/)?w_mean", "mean spanwise velocity"},
-    {"moments/p_mean", "mean pressure over density"},
+    {"v_mean", "mean wall-normal velocity"},
+    {"x", "streamwise position"},
+    {"z", "spanwise position"},
+    {"(moments/)?p_mean", "mean pressure over density"},
     {"moments/uu_plus_ww", "sum of the variances of u and w"},
     {"moments/speed", "mean speed relative to the lower wall"},
     {"moments/veer", "veer of the mean velocity"},
@@ -153,6 +156,7 @@ void label_statistic(const hdf5::Dataset& dataset, std::string name, Dimension d
                   {"(ν/uτ)", dimension.length}});
   set_labels(dataset, (is_error ? "standard error: " : "") + words_for(name),
              name == "moments/veer" || name == "walls/veer" ? "degree"
+             : name == "phase"                              ? "radian"
              : in_wall_units                                ? wall_units
                                                             : units_text(dimension, settings));
 }

@@ -34,6 +34,13 @@ Json guide(std::string_view name, const Values& x, const Values& y) {
 }
 
 Json linear(std::string_view label) { return {{"label", label}}; }
+
+Json spanning(std::string_view label, double first, double last) {
+  Json made = linear(label);
+  made["range"] = {first, last};
+  return made;
+}
+
 Json logarithmic(std::string_view label) { return {{"label", label}, {"log", true}}; }
 
 Json figure(std::string_view title, const Json& x, const Json& y, const std::vector<Json>& series) {

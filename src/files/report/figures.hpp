@@ -17,6 +17,8 @@ Json curve(std::string_view name, const std::vector<double>& x, const std::vecto
 Json guide(std::string_view name, const std::vector<double>& x, const std::vector<double>& y);
 
 Json linear(std::string_view label);
+// A picture's, from its left or its bottom.
+Json spanning(std::string_view label, double first, double last);
 Json logarithmic(std::string_view label);
 
 Json figure(std::string_view title, const Json& x, const Json& y, const std::vector<Json>& series);

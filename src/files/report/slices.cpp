@@ -26,18 +26,12 @@ std::vector<double> read_u(const StoredDataset& save, const Box& box) {
   return values;
 }
 
-Json axis(std::string_view label, double first, double last) {
-  Json made = linear(label);
-  made["range"] = {first, last};
-  return made;
-}
-
 // `up` runs from the picture's bottom to its top.
 Json figure_of(const std::string& title, const Picture& picture, double length, const Json& up,
                const Units& units) {
   Json slice = shaded(picture.values, picture.columns, fmt::format("u ({})", units.velocity));
   slice["aspect"] = picture.aspect;
-  return {{"title", title}, {"x", axis("x / h", 0, length)}, {"y", up}, {"slice", slice}};
+  return {{"title", title}, {"x", spanning("x / h", 0, length)}, {"y", up}, {"slice", slice}};
 }
 
 }  // namespace
@@ -61,7 +55,7 @@ Json side_view(const StoredDataset& save, const Units& units) {
   }
   return figure_of(fmt::format("Streamwise velocity ({}) from the side, at t = {:.5g} {}",
                                units.velocity, save.header.field.time, units.time),
-                   picture, length, axis("y / h", bottom, top), units);
+                   picture, length, spanning("y / h", bottom, top), units);
 }
 
 Json top_view(const StoredDataset& save, Index j, const Units& units) {
@@ -72,7 +66,7 @@ Json top_view(const StoredDataset& save, Index j, const Units& units) {
   return figure_of(fmt::format("Streamwise velocity ({}) from above, at y = {:.3g} h",
                                units.velocity, grid.y(j)),
                    {box.x.size(), length / width, read_u(save, box)}, length,
-                   axis("z / h", width, 0), units);
+                   spanning("z / h", width, 0), units);
 }
 
 }  // namespace millrace::inline files

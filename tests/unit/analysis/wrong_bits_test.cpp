@@ -1,6 +1,7 @@
 #include "base/wrong_bits.hpp"
 
 #include "analysis/observed_run.hpp"
+#include "case/averages.hpp"
 #include "flipped_bit.hpp"
 
 namespace millrace {
@@ -13,6 +14,8 @@ class ObserversChecks : public testing::Test {
     settings_.statistics = {.start_time = 0, .every_steps = 1, .window = 1e-3};
     settings_.output.planes = {{.normal = "y", .position = 0.5, .every_steps = 1},
                                {.normal = "x", .every_steps = 2, .single_precision = true}};
+    settings_.own.edit<LocalAverageSettings>().averages = {
+        {.keeps_x = true, .keeps_z = true, .heights = {3, 5}}, {.phases = 4, .heights = {0, 19}}};
     settings_.output.probes = {{1, 0, 1}};
   }
 

@@ -1,0 +1,61 @@
+#include "analysis/statistics/local_shape.hpp"
+
+#include <fmt/format.h>
+
+#include "grid/kept_heights.hpp"
+
+namespace millrace::inline analysis {
+namespace {
+
+// Over half of them are in use. So the second, for a whole volume, is the fewest that gives errors.
+constexpr Index kSlots = 16;
+constexpr Index kSlotsOfVolume = 8;
+
+// Manifest::part_for reads the axes from the name's end.
+std::string array_name(const AverageSettings& wanted, Index number) {
+  const std::string axes = std::string(wanted.keeps_x ? "x" : "") + (wanted.keeps_z ? "z" : "");
+  return axes.empty() ? fmt::format("statistics_average_{}", number + 1)
+                      : fmt::format("average_{}_{}", number + 1, axes);
+}
+
+}  // namespace
+
+LocalShape::LocalShape(const Case& settings, Index number)
+    : wanted(local_averages_of(settings).at(number)),
+      array(array_name(wanted, number)),
+      ny(settings.grid.ny()),
+      places{wanted.heights,
+             {0, wanted.keeps_z ? settings.grid.nz : 1},
+             {0, wanted.keeps_x ? settings.grid.nx : 1}},
+      signals(kSignalsOfFlow + std::ssize(settings.scalars)),
+      products(std::ssize(kProductsOfFlow) + kProductsOfScalar * std::ssize(settings.scalars)),
+      terms(wanted.phases > 1 ? kTermsOfParabola : 1),
+      slots(wanted.keeps_x && wanted.keeps_z ? kSlotsOfVolume : kSlots) {}
+
+std::array<Index, 2> LocalShape::factors_of(Index product) {
+  const Index of_scalars = product - std::ssize(kProductsOfFlow);
+  if (of_scalars < 0) return kProductsOfFlow.at(product);
+  const Index scalar = kSignalsOfFlow + of_scalars / kProductsOfScalar;
+  const Index other = of_scalars % kProductsOfScalar;
+  return {other <= kOfW ? other : scalar, scalar};
+}
+
+// The heights are shared out along each axis that is not kept.
+Box LocalShape::places_of(const Layout& layout, Rank rank) const {
+  const Index x_place = layout.x_place(rank), z_place = layout.z_place(rank);
+  Box own = places;
+  if (wanted.keeps_x) own.x = layout.x_range(x_place);
+  if (wanted.keeps_z) own.z = layout.z_range(z_place);
+  if (wanted.keeps_x && !wanted.keeps_z) own.y = own.y.part(z_place, layout.in_z());
+  if (!wanted.keeps_x && wanted.keeps_z) own.y = own.y.part(x_place, layout.in_x());
+  if (!wanted.keeps_x && !wanted.keeps_z) own.y = own.y.intersect(kept_heights(layout, rank, ny));
+  return own;
+}
+
+Index LocalShape::most_values_of_rank(const Layout& layout) const {
+  const Index sharing = (wanted.keeps_x ? 1 : layout.in_x()) * (wanted.keeps_z ? 1 : layout.in_z());
+  return width * std::min(ceil_div(ny, sharing), places.y.size()) *
+         ceil_div(places.z.size(), layout.in_z()) * ceil_div(places.x.size(), layout.in_x());
+}
+
+}  // namespace millrace::inline analysis

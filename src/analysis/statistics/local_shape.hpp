@@ -1,0 +1,65 @@
+// How the sums of a local average are laid out, and which rank keeps each.
+//
+// A *place* is a cell's centre in the walls' frame, or a whole line or plane of them. Each has a
+// *record* of weighted sums for every slot of windows and every phase. In the saved array, y is the
+// height, z is the place's z or 0, and x runs over its x, the slots, the phases and the record.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "analysis/statistics/windows.hpp"
+#include "case/averages.hpp"
+
+namespace millrace::inline analysis {
+
+// The *signals* at a cell's centre. Each scalar follows, about its origin_of. A component's *rise*
+// is half of its change across the cell, so that the variances of the two add up to the mean of
+// those on its faces.
+enum Signal : Index { kOfU, kOfV, kOfW, kOfP, kRiseOfU, kRiseOfV, kRiseOfW, kSignalsOfFlow };
+
+// Their *products*. The square of a component includes that of its rise. Each scalar follows, times
+// u, v, w and itself.
+inline constexpr std::array<std::array<Index, 2>, 7> kProductsOfFlow{{{kOfU, kOfU},
+                                                                      {kOfV, kOfV},
+                                                                      {kOfW, kOfW},
+                                                                      {kOfU, kOfV},
+                                                                      {kOfU, kOfW},
+                                                                      {kOfV, kOfW},
+                                                                      {kOfP, kOfP}}};
+inline constexpr Index kProductsOfScalar = 4;
+inline constexpr Index kMostSignals = kSignalsOfFlow + kMostScalars;
+
+// With several phases, a sample's *offset* from the middle of its phase is from -1 to 1. The mean
+// is fitted as a parabola in that, so that its own change across a phase is no part of a variance.
+inline constexpr Index kTermsOfParabola = 3;
+
+struct LocalShape {
+  LocalShape(const Case& settings, Index number);
+
+  // The two signals of a product.
+  static std::array<Index, 2> factors_of(Index product);
+  // Those that a rank keeps. It may be empty.
+  Box places_of(const Layout& layout, Rank rank) const;
+  Index most_values_of_rank(const Layout& layout) const;  // if its pencils are even
+  Box in_array(const Box& some) const {
+    return {some.y, some.z, {some.x.begin * width, some.x.end * width}};
+  }
+
+  AverageSettings wanted;
+  std::string array;  // its name in saves
+  Index ny;           // of the grid
+  Box places;
+  Index signals, products;
+  Index terms;  // of the fit: 1, or kTermsOfParabola
+  // A record has the signals times each of the first `terms` powers of the offset, then the
+  // products, and then the first 2 terms - 1 powers alone.
+  Index first_product = terms * signals;
+  Index first_power = first_product + products;
+  Index record = first_power + 2 * terms - 1;
+  Index slots;
+  Index windows_in_slot = kMostWindows / slots;
+  Index width = slots * wanted.phases * record;  // of a place
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,33 @@
+// The [[statistics.averages]] of a case. The code calls each a *local average*, since it keeps a
+// place along the walls or a phase, where the other statistics are of whole planes.
+#pragma once
+
+#include <vector>
+
+#include "case/case.hpp"
+
+namespace millrace::inline cases {
+
+struct AverageSettings {
+  bool keeps_x = false;
+  bool keeps_z = false;
+  Index phases = 1;
+  // Valid if there are several phases. The phase is 2 pi t / period - wavenumber x.
+  double period = 1;
+  double wavenumber = 0;
+  Range heights;  // of cells
+  bool operator==(const AverageSettings&) const = default;
+};
+
+MILLRACE_HAS_JSON(AverageSettings);
+
+struct LocalAverageSettings {
+  std::vector<AverageSettings> averages;
+  bool operator==(const LocalAverageSettings&) const = default;
+};
+
+inline const std::vector<AverageSettings>& local_averages_of(const Case& settings) {
+  return settings.own.of<LocalAverageSettings>().averages;
+}
+
+}  // namespace millrace::inline cases

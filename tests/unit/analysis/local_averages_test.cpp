@@ -1,0 +1,194 @@
+#include <gmock/gmock.h>
+
+#include "analysis/observed_run.hpp"
+#include "analysis/statistics/local_average.hpp"
+
+namespace millrace {
+namespace {
+
+using testing::HasSubstr;
+
+// Of an average that is small enough to come in one part.
+struct Averaged {
+  Averaged(const Case& settings, const MemorySave& save, Index number)
+      : average(settings, number, ObservedSummary::decoded(save.observers).windows,
+                save.statistics(settings).convergence()) {
+    average.read(*save.arrays, [&](const LocalPart& given) { part = given; });
+    EXPECT_EQ(part.places, average.shape().places);
+  }
+
+  ConstView of(std::string_view name, Index phase = 0) const {
+    const auto& all = average.quantities();
+    const auto place = std::ranges::find(all, name, &LocalAverage::Named::name) - all.begin();
+    return ConstView::packed(&part.quantities.at(place).values.at(phase * part.places.size()),
+                             part.places);
+  }
+
+  LocalAverage average;
+  LocalPart part;
+};
+
+Case with_every_average(std::string_view more = "") {
+  return small_channel(fmt::format(R"(
+    {}
+    [walls]
+    oscillation = {{ amplitude = 0.3, period = 1.0, wavenumber = 1.2566 }}
+    [[scalars]]
+    name = "heat"
+    bottom_value = 300.0
+    top_value = 301.0
+    noise = 0.1
+    [statistics]
+    start_time = 0
+    every_steps = 1
+    window = 0.004
+    averages = [{{ keep = ["x", "z"], y = [-1, -0.5] }}, {{ keep = ["x"] }}, {{ keep = "z" }},
+                {{ phases = 4 }}, {{ keep = ["x"], phases = 4, y = [0.3, 0.3] }},
+                {{ keep = ["z"], phases = 4 }}, {{ phases = 4, period = 0.7, y = [0, 0.9] }}])",
+                                   more));
+}
+
+// With the variance of their means along the kept axes, they are the planes' own statistics. Those
+// of a scalar are about each instant's mean, and so agree only for one sample. Their p lags.
+TEST(LocalAverages, AddUpToThoseOfWholePlanes) {
+  for (const auto& [mixed, steps] : {std::pair{false, 1}, {false, 30}, {true, 1}, {true, 30}}) {
+    Case settings = with_every_average(mixed ? "[solver]\nprecision = 'mixed'" : "");
+    settings.walls.oscillation.reset();
+    const double tolerance = mixed ? 1e-7 : 1e-9;
+    const MemorySave save =
+        last_save(settings, {.last_step = steps, .scheme = Scheme::rk3_one_solve});
+    const Statistics planes = save.statistics(settings);
+    for (const Index number : {0, 1, 2}) {
+      const Averaged local(settings, save, number);
+      const Box places = local.part.places;
+      const auto mean = [&](Index j, const std::string& a, const std::string& b = "") {
+        double sum = 0;
+        for (Index k = 0; k < places.z.end; ++k)
+          for (Index i = 0; i < places.x.end; ++i)
+            sum += local.of(a)(j, k, i) * (b.empty() ? 1 : local.of(b)(j, k, i));
+        return sum / static_cast<double>(places.z.end * places.x.end);
+      };
+      const std::string heat = "scalars/heat/";
+      for (Index j = 0; j < places.y.end; ++j) {
+        const auto expect_sum = [&](const std::string& name, const auto& a, const auto& b) {
+          EXPECT_NEAR(mean(j, name) + mean(j, a, b) - mean(j, a) * mean(j, b),
+                      values(planes, name)[j], tolerance)
+              << name << " of average " << number;
+        };
+        EXPECT_NEAR(mean(j, "u_mean"), values(planes, "u_mean")[j], tolerance);
+        EXPECT_NEAR(mean(j, "p_mean"), values(planes, "moments/p_mean")[j], 1e-3);
+        if (number == 1) expect_sum("ww", "w_mean", "w_mean");
+        if (number == 2) expect_sum("uu", "u_mean", "u_mean");
+        if (steps > 1) continue;
+        expect_sum(heat + "variance", heat + "mean", heat + "mean");
+        expect_sum(heat + "flux_x", heat + "mean", "u_mean");
+      }
+    }
+  }
+}
+
+TEST(LocalAverages, KeepTheirBitsThroughASaveAndSurviveAChangeOfLayout) {
+  const Case settings = with_every_average();
+  const auto saves =
+      run_observed(settings, {.last_step = 30, .in_x = 3, .in_z = 2, .save_every = 15});
+  const auto expect_like = [&](const ObservedRun& run, double tolerance) {
+    const MemorySave other = last_save(settings, run);
+    for (Index number = 0; number < 7; ++number) {
+      const Averaged a(settings, saves.at(30), number), b(settings, other, number);
+      for (std::size_t n = 0; n < a.part.quantities.size(); ++n)
+        ASSERT_THAT(a.part.quantities[n].values,
+                    testing::Pointwise(testing::DoubleNear(tolerance), b.part.quantities[n].values))
+            << a.average.quantities()[n].name << " of average " << number;
+    }
+  };
+  expect_like({.last_step = 30, .in_x = 3, .in_z = 2, .threads = 2, .resume = &saves.at(15)}, 0);
+  expect_like({.last_step = 30, .in_x = 5, .in_z = 3, .resume = &saves.at(15)}, 1e-9);
+  expect_like({.last_step = 30}, 1e-9);
+}
+
+// The flow is laminar, so nothing differs from the mean at its phase. Plain bins would leave a ww
+// of 6e-3 of the amplitude's square beside the wall.
+TEST(LocalAverages, DoNotCountATravellingWaveAsTurbulence) {
+  const Case settings = parse_case(R"(
+    [grid]
+    size = [6.283185307179586, 2, 3]
+    cells = [32, 24, 4]
+    stretch = 2.5
+    [flow]
+    re_bulk = 10
+    [walls]
+    oscillation = { amplitude = 1.0, period = 3.0, wavenumber = 1.0 }
+    [initial]
+    kind = "laminar"
+    [time]
+    steps = 1
+    dt = 0.04
+    [statistics]
+    start_time = 30
+    every_steps = 1
+    averages = [{ phases = 16 }, { phases = 16, keep = ["x"], y = [-1, -1] }, { keep = ["x"] }])",
+                                   "wave.toml");
+  const MemorySave save = last_save(settings, {.last_step = 1000, .in_x = 2});
+  const Averaged by_phase(settings, save, 0), with_x(settings, save, 1), plain(settings, save, 2);
+  for (Index phase = 0; phase < 16; ++phase) {
+    const double mean = by_phase.of("w_mean", phase)(0, 0, 0);
+    EXPECT_NEAR(mean, std::sin(M_PI * static_cast<double>(phase) / 8), 0.02);
+    EXPECT_LT(by_phase.of("ww", phase)(0, 0, 0), 1e-6);
+    for (Index i = 0; i < 32; ++i) {
+      EXPECT_NEAR(with_x.of("w_mean", phase)(0, 0, i), mean, 2e-4);
+      EXPECT_LT(with_x.of("ww", phase)(0, 0, i), 2e-5);
+    }
+  }
+  EXPECT_THAT(by_phase.average.verdict(), testing::Not(HasSubstr("include")));
+  EXPECT_THAT(plain.average.verdict(), HasSubstr("include the walls' oscillation"));
+}
+
+TEST(LocalAverages, SayWhenAPhaseHasNoSample) {
+  const Case settings = small_channel("[[statistics.averages]]\nphases = 8\nperiod = 100");
+  const Averaged local(settings, last_save(settings, {.last_step = 20}), 0);
+  EXPECT_TRUE(std::isnan(local.of("u_mean", 4)(0, 0, 0)));
+  EXPECT_THAT(local.average.verdict(), HasSubstr("do not cover every phase"));
+}
+
+TEST(LocalAverages, AreRefusedWithTheCause) {
+  const auto expect_refusal = [](std::string_view keys, const char* cause) {
+    EXPECT_THAT([&] { small_channel(fmt::format("[[statistics.averages]]\n{}", keys)); },
+                testing::ThrowsMessage<BadInput>(HasSubstr(cause)));
+  };
+  expect_refusal("keep = []", "only repeat");
+  expect_refusal("keep = ['y']", "\"z\"");
+  expect_refusal("phases = 8", "a period of its own");
+  expect_refusal("phases = 2\nperiod = 1", "at least 4");
+  expect_refusal("keep = ['x']\nperiod = 1", "only with phases");
+}
+
+// The walls of this Couette flow reach their speed long before its average begins.
+TEST(ChangingWalls, HaveTheStressOfTheirVelocityWhileTheyAreAveraged) {
+  const Case settings = parse_case(R"(
+    [grid]
+    size = [8, 2, 8]
+    cells = [4, 8, 4]
+    [flow]
+    viscosity = 1
+    [walls]
+    top_velocity = [[0, [0, 0]], [1, [3, 4]]]
+    [initial]
+    kind = "rest"
+    [time]
+    steps = 1
+    dt = 0.1
+    [statistics]
+    start_time = 0
+    every_steps = 1)",
+                                   "ramp.toml");
+  const MemorySave save = last_save(settings, {.last_step = 300});
+  const Statistics late = save.statistics(settings, 15);
+  EXPECT_NEAR(values(late, "walls/stress_x")[1], -1.5, 1e-9);
+  EXPECT_NEAR(values(late, "walls/power")[1], 12.5, 1e-9);
+  EXPECT_NEAR(late.friction_velocity(), std::sqrt(2.5), 1e-9);
+  EXPECT_LT(late.convergence().stress_balance_error.value(), 1e-9);
+  EXPECT_THAT(save.statistics(settings).convergence().verdict, HasSubstr("the drive changes"));
+}
+
+}  // namespace
+}  // namespace millrace
