@@ -108,6 +108,10 @@ class Results:
         name = "probes.h5" if number == 1 else f"probes_{number}.h5"
         return with_coordinates(open_file(self.folder / name), "step", "x", "y", "z")
 
+    def turbines(self) -> xr.Dataset:
+        """Each turbine's thrust, power and velocity against `time`, and their means."""
+        return with_coordinates(open_file(self.folder / "turbines.h5"), "step", "x", "y", "z")
+
     def export(
         self,
         out: StrPath,

@@ -161,6 +161,9 @@ void meet_walls_phase(const Case& parent, double time, double first_x, const Cas
   }
 }
 
+// Wakes must stay behind their turbines, wherever the grid has moved.
+bool stays_in_place(const Case& settings) { return terms::traits_of(settings).is_local; }
+
 bool same_but_for_capitals(std::string_view a, std::string_view b) {
   return std::ranges::equal(
       a, b, [](unsigned char x, unsigned char y) { return std::tolower(x) == std::tolower(y); });
@@ -177,10 +180,13 @@ Conversion conversion_between(const Case& parent, double time, double first_x, c
                               ? Conversion{}
                               : between_drives(steady_at(parent, time), time, steady_at(child, 0));
   meet_walls_phase(parent, time, first_x, child, conversion);
+  if (stays_in_place(parent) && stays_in_place(child))
+    conversion.shift = -std::remainder(first_x, parent.grid.lx);
   return conversion;
 }
 
 Conversion conversion_of_foreign(double first_x, const Case& child) {
+  if (stays_in_place(child)) return {.shift = -std::remainder(first_x, child.grid.lx)};
   if (!has_wall_wave(child)) return {};
   const double wavenumber = child.walls.oscillation->wavenumber;
   return {.shift = shift_onto_wave(-wavenumber * first_x, wavenumber)};

@@ -53,7 +53,9 @@ void tell_of_additions(const Conversion& c, const Case& child, Sentences& change
   tell(c.sliding, "A straight profile is added, with {} at the upper wall");
   tell(c.through, "A parabola is added, with a mean of {}");
   if (c.shift != 0)
-    changes.push_back(fmt::format("It is moved by {:.4g} along x, onto the walls' wave", -c.shift));
+    changes.push_back(fmt::format(
+        "It is moved by {:.4g} along x, {}", -c.shift,
+        terms::traits_of(child).is_local ? "into the walls' frame" : "onto the walls' wave"));
   if (c.stokes_layers.empty()) return;
   StokesLayer undone = c.stokes_layers.front();
   undone.amplitude = -undone.amplitude;

@@ -42,7 +42,7 @@ std::uint64_t Integrator<Real>::digest() const {
   add(peaks_);
   add(step_size_);
   for (const auto& row : rows_) add(row);
-  return hash;
+  return gauges_.digest(hash);
 }
 
 template <class Real>
@@ -86,6 +86,7 @@ int Integrator<Real>::advance(int signal, std::optional<double> size, bool watch
   history_.noise = dt * peaks_.divergence;
   history_.accurate = step_size_.accurate_steps(peaks_);
   measured_ = false;
+  gauges_.read(flow());
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
   seal();
   if (watched) stepper_.await_ghosts();
@@ -196,7 +197,9 @@ void Integrator<Real>::take_measures(const Measures& measures) {
   }
   const Row row = history_.record_measures(measures, settings, peaks_);
   measured_ = true;
-  if (block.team.rank() == Rank(0) && row.step > Step(0)) rows_.emplace_back(row, measures);
+  if (block.team.rank() != Rank(0) || row.step == Step(0)) return;
+  rows_.emplace_back(row, measures);
+  gauges_.note_row();
 }
 
 template <class Real>
@@ -281,6 +284,7 @@ void Integrator<Real>::start(const Start& fill, bool has_built_in_velocity) {
   guard_scalars(0);
   complete_peaks(history_.time);
   history_.next_dt = shown_.size_for(Step(1), step_size_.first(peaks_));
+  gauges_.read(flow());
   find_first_pressure();
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
   seal();
@@ -305,7 +309,7 @@ void Integrator<Real>::find_first_pressure() {
 
 template <class Real>
 void Integrator<Real>::restore(ByteView scalars, ArraySource& arrays) {
-  const SavedHistory saved = decode_history(scalars);
+  const SavedHistory saved = decode_history(gauges_.restore(scalars));
   history_ = saved.history;
   measured_ = true;
   rows_.clear();
@@ -365,6 +369,7 @@ void Integrator<Real>::renumber(Step step, double time) {
   check_seal();
   history_.step = step;
   history_.time = time;
+  gauges_.move_to(time);
   seal();
   stepper_.complete_at_walls(now_, time);
 }
@@ -384,6 +389,7 @@ std::optional<Row> Integrator<Real>::take_row() {
   check_seal();
   auto [row, measures] = rows_[rows_taken_++];
   add_columns(settings, measures, row);
+  gauges_.add_columns(row);
   if (rows_taken_ == rows_.size()) {
     rows_.clear();
     rows_taken_ = 0;
@@ -409,6 +415,7 @@ Flow Integrator<Real>::flow() const {
             .next_dt = history_.next_dt};
   for (Index field = kComponents; field < std::ssize(kinds); ++field)
     flow.scalars[field - kComponents] = now_.whole(field);
+  flow.readings = gauges_.readings();
   return flow;
 }
 
@@ -418,6 +425,7 @@ SimulationState Integrator<Real>::state() const {
   SavedHistory saved{history_};
   if (std::is_same_v<Real, double>) saved.remainders = now_.means.remainders();
   SimulationState state{encode(saved)};
+  gauges_.append_to(state.scalars);
   check_seal();
   for (Index field = 0; field < std::ssize(kinds); ++field)
     state.arrays.push_back({kinds[field].name, now_.whole(field)});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "stepping/divergence_limit.hpp"
+#include "stepping/gauges.hpp"
 #include "stepping/history.hpp"
 #include "stepping/simulation.hpp"
 #include "stepping/stepper.hpp"
@@ -84,6 +85,7 @@ class Integrator {
   Peaks peaks_;                   // of the present flow, just before its projection
 
   Stepper<Real> stepper_{block, settings, band_, one_solve_ ? std::ssize(kStages) : 1};
+  Gauges gauges_{settings, block.team, stepper_.terms()};
 
   bool measured_ = false;  // whether `history_` has taken in the present flow
   Step excused_until_;

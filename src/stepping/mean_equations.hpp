@@ -26,7 +26,7 @@ class MeanEquations {
   void find_hydrostatic(const MeanFlow& means, double time, MeanProfile& pressure) const;
 
   const Walls walls;
-  const terms::Terms terms;
+  terms::Terms terms;
   const bool has_forces;  // as terms::has_forces
 
  private:

@@ -13,6 +13,7 @@
 #include "case/case.hpp"
 #include "case/row.hpp"
 #include "case/shown_sizes.hpp"
+#include "case/terms/reach.hpp"
 #include "grid/view.hpp"
 #include "messages/team.hpp"
 
@@ -47,6 +48,7 @@ struct Flow {
   double p_weight = 0;
   std::array<SplitView, kMostScalars> scalars{};  // in the case's order, with the walls' ghosts
   double next_dt = 0;                             // what the next step will try first
+  std::span<const terms::Reading> readings;       // of the terms' gauges
 };
 
 // Everything that feeds a later step.

@@ -23,6 +23,7 @@ constexpr double kGhostBytes = std::is_same_v<Real, float> ? 1.0 : 3.8;
 // Of the stages' time.
 constexpr double kShareOfScalar = 0.4;
 constexpr double kShareOfForces = 0.25;
+constexpr double kShareOfLocalForces = 0.08;
 
 Box largest_block(const Grid& grid, const Layout& layout) {
   return {
@@ -59,6 +60,13 @@ JoinedPlanes joined_planes(const Case& settings) {
   return joined;
 }
 
+double share_of_forces(const Case& settings) {
+  const auto names = terms::budget_names(settings);
+  const Index local = terms::traits_of(settings).is_local ? 1 : 0;
+  const bool any_wide = std::ssize(names) - std::ranges::count(names, "") > local;
+  return (any_wide ? kShareOfForces : 0) + (local > 0 ? kShareOfLocalForces : 0);
+}
+
 template <class Real>
 StepWork work_in(const Case& settings, const Layout& layout) {
   const Box block = largest_block(settings.grid, layout);
@@ -72,8 +80,7 @@ StepWork work_in(const Case& settings, const Layout& layout) {
 
   const double scalars = settings.scalars.size();
   const double fields = kComponents + scalars;
-  const double effort =
-      1 + scalars * kShareOfScalar + (terms::has_forces(settings) ? kShareOfForces : 0);
+  const double effort = 1 + scalars * kShareOfScalar + share_of_forces(settings);
 
   const Index in_x = layout.in_x() > 1 ? 1 : 0;
   const Index in_z = layout.in_z() > 1 ? 1 : 0;

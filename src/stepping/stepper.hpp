@@ -77,6 +77,7 @@ class Stepper {
   DeliveredBits<Real> delivered() const { return delivered_; }
   std::span<const EddySpeeds> eddy_speeds() const { return tables_.eddy_speeds; }
   const MeanEquations& mean_equations() const { return tables_.equations; }
+  terms::Terms& terms() { return tables_.equations.terms; }
 
  private:
   DeliveredBits<Real> run(const SweepFields<Real>& fields);

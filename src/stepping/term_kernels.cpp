@@ -213,11 +213,40 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace millrace::inline stepping {
+namespace {
+
+// Returns false, and does nothing, unless the part is local.
+bool if_local(const terms::Plane& any, const auto& body) {
+  const auto visit = [&]<class Plane>(const Plane& plane) {
+    if constexpr (terms::kIsLocal<Plane>) body(plane);
+    return terms::kIsLocal<Plane>;
+  };
+  return std::visit(visit, any);
+}
+
+// Calls body(component, row, cell, force) for what a local part reaches of a patch.
+template <class Real>
+void for_each_force(const auto& plane, const TermSheets<Real>& sheets, Patch patch,
+                    const auto& body) {
+  const Range rows{sheets.k + patch.rows.begin, sheets.k + patch.rows.end};
+  const Range cells{sheets.i + patch.cells.begin, sheets.i + patch.cells.end};
+  for (const int c : {kU, kW})
+    terms::for_each_force(plane, *sheets.grid, c, rows, cells, [&](Index k, Index i, double force) {
+      body(c, k - sheets.k, i - sheets.i, force);
+    });
+}
+
+}  // namespace
 
 template <class Real>
 void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double step,
               const TermResults<Real>& next, Patch patch) {
-  MILLRACE_CHOSEN(add_term<Real>)(plane, sheets, step, next, patch);
+  const auto add = [&](const auto& local) {
+    for_each_force(local, sheets, patch, [&](int c, Index row, Index i, double force) {
+      next.velocity[c * kSlotValues<Real> + patch.place(row, i)] += static_cast<Real>(step * force);
+    });
+  };
+  if (!if_local(plane, add)) MILLRACE_CHOSEN(add_term<Real>)(plane, sheets, step, next, patch);
 }
 MILLRACE_IN_BOTH_PRECISIONS(add_term);
 
@@ -233,13 +262,24 @@ MILLRACE_IN_BOTH_PRECISIONS(sum_term);
 template <class Real>
 void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& sheets, Horizontal mean,
               const Spacing& spacing, Patch own, CellWork* groups) {
-  MILLRACE_CHOSEN(sum_work<Real>)(planes, sheets, mean, spacing, own, groups);
+  // A local part gives the kernel nothing but delay.
+  std::span<const terms::Plane> wide = planes;
+  while (!wide.empty() && if_local(wide.back(), [](const auto& /*local*/) {}))
+    wide = wide.first(wide.size() - 1);
+  std::fill_n(groups, ceil_div(own.rows.size(), kRowsInGroup), CellWork{});
+  if (!wide.empty()) MILLRACE_CHOSEN(sum_work<Real>)(wide, sheets, mean, spacing, own, groups);
+  const auto add_work = [&, dy = 1 / spacing.per_dy](const auto& local) {
+    for_each_force(local, sheets, own, [&](int c, Index row, Index i, double force) {
+      groups[row / kRowsInGroup].of_forces +=
+          dy * force * (mean.of(c) + sheets.velocity.here.line(c, row)[i]);
+    });
+  };
   const auto is_foreign = []<class Plane>(const Plane& plane) {
     return !Plane::kPullsWall && !Plane::kDampsOnly && terms::kWorksInFull<Plane> &&
            (plane.weight(kU) != 0 || plane.weight(kW) != 0);
   };
   for (const terms::Plane& plane : planes) {
-    if (!std::visit(is_foreign, plane)) continue;
+    if (if_local(plane, add_work) || !std::visit(is_foreign, plane)) continue;
     for (Index group = 0; group * kRowsInGroup < own.rows.end; ++group) {
       const auto sum = [&](int c) {
         return sum_term(plane, sheets, c, rows_of_group(own, group), own.cells.size()) /

@@ -38,6 +38,9 @@ void FlowSampler::add_wall_waves(Statistic statistic, const Flow& flow) {
 }
 
 void FlowSampler::add(const Flow& flow) {
+  terms_.attach(flow.readings);
+  add_rows(Statistic::local_forces, 1, drag_,
+           [&](Index j, Index) { return sum_local_forces(flow, settings_, terms_, j); });
   add_rows(Statistic::scalar_moments, scalars_, scalar_moments_,
            [&](Index j, Index scalar) { return sum_scalar_moments(flow, settings_, scalar, j); });
   add_rows(Statistic::drag, 1, drag_,

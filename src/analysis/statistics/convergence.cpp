@@ -58,7 +58,8 @@ bool asks_for_laminar_flow(const Case& settings) {
 
 // Whether the mean friction must balance the case's pressure gradient, and so is no result.
 bool has_known_friction(const Case& settings, double time) {
-  return pressure_gradient_at(steady_at(settings, time), 0) != 0 && !has_skewed_stress(settings);
+  return pressure_gradient_at(steady_at(settings, time), 0) != 0 && !has_skewed_stress(settings) &&
+         !terms::traits_of(settings).is_local;
 }
 
 class Judge {

@@ -54,7 +54,7 @@ struct ForceSums {
   std::array<T, kMostScalars> scalars;  // likewise, and v times F on the scalar
 };
 
-// Of the forces that the lower wall holds.
+// Of the forces that the lower wall holds, or of the local ones.
 template <class T = double>
 struct DragSums {
   T x, z;

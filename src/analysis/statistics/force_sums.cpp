@@ -126,7 +126,8 @@ void add_to(Record& sums, Record more) {
 void force_work(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
                 Index j, ForceSums<>& sums) {
   all.in_plane(place, where_in(flow, settings, j), [&]<class Plane>(const Plane& plane) HWY_ATTR {
-    add_to(sums, total_of(ForceTerms<Plane>{{plane, flow, settings}}, flow.u, j));
+    if constexpr (!terms::kIsLocal<Plane>)
+      add_to(sums, total_of(ForceTerms<Plane>{{plane, flow, settings}}, flow.u, j));
   });
   if (j == 0) return;
   const auto from_below = [&]<class Plane>(const Plane& plane) HWY_ATTR {
@@ -151,6 +152,20 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace millrace::inline analysis {
+namespace {
+
+// Calls body(component, k, i, force) for the cells of the block that a part reaches, if it is
+// local.
+template <class Plane>
+void for_each_local_force(const Plane& plane, const Flow& flow, const Grid& grid,
+                          const auto& body) {
+  if constexpr (terms::kIsLocal<Plane>)
+    for (const int c : {kU, kW})
+      terms::for_each_force(plane, grid, c, flow.u.box().z, flow.u.box().x,
+                            [&](Index k, Index i, double force) { body(c, k, i, force); });
+}
+
+}  // namespace
 
 HWY_EXPORT(force_work);
 HWY_EXPORT(mean_drag);
@@ -159,6 +174,28 @@ ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms
                       Index j) {
   ForceSums<> sums{};
   HWY_DYNAMIC_DISPATCH(force_work)(flow, settings, all, place, j, sums);
+  const auto add = [&](int c, Index k, Index i, double force) {
+    if (c == kW) {
+      sums.w += (flow.w(j, k, i) - flow.w.profile_at(j)) * force;
+      return;
+    }
+    sums.u += (flow.u(j, k, i) - flow.u.profile_at(j)) * force;
+    sums.lower_u += (flow.v(j, k, i) + flow.v(j, k, i - 1)) / 2 * force;
+    sums.upper_u += (flow.v(j + 1, k, i) + flow.v(j + 1, k, i - 1)) / 2 * force;
+  };
+  all.in_plane(place, {settings.grid, j, flow.time},
+               [&](const auto& plane) { for_each_local_force(plane, flow, settings.grid, add); });
+  return sums;
+}
+
+DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms::Terms& all,
+                            Index j) {
+  DragSums<> sums{};
+  const auto add = [&](int c, Index /*k*/, Index /*i*/, double force) {
+    (c == kU ? sums.x : sums.z) += force;
+  };
+  all.in_plane({settings.grid, j, flow.time},
+               [&](const auto& plane) { for_each_local_force(plane, flow, settings.grid, add); });
   return sums;
 }
 

@@ -10,5 +10,7 @@ namespace millrace::inline analysis {
 ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
                       Index j);
 DragSums<> sum_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j);
+DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms::Terms& all,
+                            Index j);
 
 }  // namespace millrace::inline analysis

@@ -30,6 +30,9 @@ Index of_forces(const Case& settings) { return forces_in_row(settings) * kValues
 Index of_drag(const Case& settings) {
   return terms::traits_of(settings).pulls_wall ? kValuesIn<DragSums<>> : 0;
 }
+Index of_local_forces(const Case& settings) {
+  return terms::traits_of(settings).is_local ? kValuesIn<DragSums<>> : 0;
+}
 Index of_skewed_stress(const Case& settings) { return has_skewed_stress(settings) ? 1 : 0; }
 Index of_wave(const Case& settings) {
   return settings.walls.oscillation ? kValuesIn<WallWaveSums<>> : 0;
@@ -79,6 +82,7 @@ const std::array<StatisticKind, kStatisticCount> kStatisticKinds{{
   {"wall_offsets",        all,    false, false, of_unsteady_walls},
   {"wall_wave_pdfs",      walls,  true,  true,  of_wave_pdfs},
   {"spanwise_flux",       all,    false, false, of_skewed_stress},
+  {"local_forces",        all,    false, false, of_local_forces},
 }};
 // clang-format on
 

@@ -38,6 +38,7 @@ enum class Statistic {
   // unused: earlier releases left the oscillation out of what they put there.
   wall_wave_pdfs,
   spanwise_flux,  // vw on the lower face, if the stress is skewed
+  local_forces,   // their DragSums
 };
 
 struct StatisticKind {
@@ -53,7 +54,7 @@ struct StatisticKind {
   Statistic statistic() const;
 };
 
-inline constexpr Index kStatisticCount = 20;
+inline constexpr Index kStatisticCount = 21;
 extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
 
 inline const StatisticKind& kind_of(Statistic statistic) {

@@ -19,6 +19,7 @@ OwnHeights::OwnHeights(const Case& settings, const OwnSums& own)
     : settings_(settings),
       moments_(own(Statistic::moments)),
       drag_(own(Statistic::drag)),
+      thrust_(own(Statistic::local_forces)),
       scalars_(own(Statistic::scalar_moments)),
       offsets_(own(Statistic::wall_offsets)),
       spanwise_flux_(own(Statistic::spanwise_flux)) {}
@@ -99,9 +100,13 @@ void OwnHeights::add_momentum(Index place, const Window& window, double weight,
     add(means[j].velocity, sums.u.first, sums.w.first - swing);
     add(means[j].flux, sums.uv,
         has_vw ? sums_at<SpanwiseFluxSums<>>(spanwise_flux_, j, place).vw : 0);
-    if (drag_.box.empty()) continue;
-    const auto [x, z] = sums_at<DragSums<>>(drag_, j, place);
-    add(means[j].drag, x, z);
+    const auto add_force = [&](InPlane& mean, const ConstView& of_force) {
+      if (of_force.box.empty()) return;
+      const auto [x, z] = sums_at<DragSums<>>(of_force, j, place);
+      add(mean, x, z);
+    };
+    add_force(means[j].drag, drag_);
+    add_force(means[j].thrust, thrust_);
   }
 }
 

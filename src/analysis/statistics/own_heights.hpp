@@ -33,7 +33,7 @@ class OwnHeights {
   void add_height(Index j, Index window, const Window& samples, WindowTotals& totals) const;
 
   const Case& settings_;
-  ConstView moments_, drag_, scalars_, offsets_, spanwise_flux_;
+  ConstView moments_, drag_, thrust_, scalars_, offsets_, spanwise_flux_;
   Walls walls_ = walls_of(settings_);
   std::vector<FrictionWall> friction_walls_ = friction_walls(settings_);
   Swing swing_{settings_};

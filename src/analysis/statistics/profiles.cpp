@@ -100,10 +100,13 @@ WallNormalColumn between_faces(const std::vector<double>& faces) {
 
 ShearStresses shear_stresses_of(const Averages& averages, const Case& settings) {
   const auto drag = records_in<DragSums<>>(averages(Statistic::drag));
+  const auto thrust = records_in<DragSums<>>(averages(Statistic::local_forces));
   std::vector<MeanMomentum> rows;
   for (const MomentSample& at : records_in<MomentSample>(averages(Statistic::moments)))
-    rows.push_back(
-        {{at.u.first, at.w.first}, {at.uv, 0}, {drag.empty() ? 0 : drag[rows.size()].x, 0}});
+    rows.push_back({{at.u.first, at.w.first},
+                    {at.uv, 0},
+                    {drag.empty() ? 0 : drag[rows.size()].x, 0},
+                    {thrust.empty() ? 0 : thrust[rows.size()].x, 0}});
   return shear_stresses(rows, settings, 0);
 }
 
@@ -150,6 +153,8 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& given)
   add("stress/viscous", {2, 0}, between_faces(stress.viscous), kOdd);
   if (terms::traits_of(settings).pulls_wall)
     add("stress/canopy", {2, 0}, between_faces(stress.canopy));
+  if (terms::traits_of(settings).is_local)
+    add("stress/turbines", {2, 0}, between_faces(stress.turbines));
   // Since that is counted from the top, it does not fold.
   const bool turns = settings.flow.rotation[kV] != 0;
   if (turns) add("stress/coriolis", {2, 0}, between_faces(stress.coriolis), 0);

@@ -40,13 +40,14 @@ ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& se
                              std::size_t axis) {
   const Grid& grid = settings.grid;
   const std::vector<double> zeros(grid.ny() + 1);
-  ShearStresses stress{zeros, zeros, zeros, zeros};
+  ShearStresses stress{zeros, zeros, zeros, zeros, zeros};
   for (Index j = grid.ny() - 1; j >= 0; --j) {
     const InPlane velocity = means[j].velocity;
     if (j > 0)
       stress.viscous[j] =
           settings.flow.viscosity * less(velocity, means[j - 1].velocity).at(axis) / grid.gap(j);
     stress.canopy[j] = stress.canopy[j + 1] - grid.dy(j) * means[j].drag.at(axis);
+    stress.turbines[j] = stress.turbines[j + 1] - grid.dy(j) * means[j].thrust.at(axis);
     stress.coriolis[j] = stress.coriolis[j + 1] + grid.dy(j) * 2 * settings.flow.rotation[kV] *
                                                       (axis == 0 ? velocity[1] : -velocity[0]);
   }
@@ -56,7 +57,7 @@ ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& se
   }
   for (Index j = 0; j <= grid.ny(); ++j)
     stress.total[j] = stress.viscous[j] - (j < grid.ny() ? means[j].flux.at(axis) : 0) +
-                      stress.canopy[j] + stress.coriolis[j];
+                      stress.canopy[j] + stress.coriolis[j] + stress.turbines[j];
   return stress;
 }
 

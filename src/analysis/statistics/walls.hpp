@@ -46,12 +46,13 @@ struct MeanMomentum {
   InPlane velocity;  // in the walls' frame
   InPlane flux;      // uv and vw, on the lower face
   InPlane drag;      // the canopy's force
+  InPlane thrust;    // the turbines'
 };
 
 // The shear stresses along one axis on all the faces. A force counts as the stress that would
 // balance it from that face upwards, so that the total is a straight line once the flow is steady.
 struct ShearStresses {
-  std::vector<double> viscous, canopy, coriolis, total;
+  std::vector<double> viscous, canopy, turbines, coriolis, total;
 };
 // `axis` is 0 for x, and 1 for z.
 ShearStresses shear_stresses(std::span<const MeanMomentum> means, const Case& settings,

@@ -27,11 +27,21 @@
 //   kLeast                   the least positive normal Value
 //
 // Tiles and ranks compute some cells twice, so `at` must depend on nothing else.
+//
+// A *local* term acts on u and w in few cells, and does not read them. Its Plane has a Reach
+// `reach`, and in place of `at` its value is across(z) times along(x + shear z), where x and z
+// count from the reach's centre. It may depend on gauges (see reach.hpp), for which the term has
+//
+//   Index gauges()                       how many
+//   void in_gauges(const Where&, keep)   calls keep(gauge, Plane) with each one's weights there
+//   void attach(span<const Reading>)     where their latest readings will be
+//   void add_columns(values, Row&)       what their values add to a row of the diagnostics
 #pragma once
 
 #include <cmath>
 
 #include "case/key_rows.hpp"
+#include "case/terms/reach.hpp"
 #include "case/terms/traits.hpp"
 #include "grid/horizontal.hpp"
 #include "grid/shift.hpp"

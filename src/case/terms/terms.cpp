@@ -32,6 +32,21 @@ PlaneRates Terms::rates(const Survey& plane) const {
   return all;
 }
 
+Index Terms::gauges() const {
+  return for_each_gauged(terms_, [](const auto& /*own*/, Index /*first*/) {});
+}
+
+void Terms::attach(std::span<const Reading> readings) {
+  for_each_gauged(
+      terms_, [&](auto& own, Index first) { own.attach(readings.subspan(first, own.gauges())); });
+}
+
+void Terms::add_columns(std::span<const double> values, Row& row) const {
+  for_each_gauged(terms_, [&](const auto& own, Index first) {
+    own.add_columns(values.subspan(first, own.gauges()), row);
+  });
+}
+
 Planes::Planes(const Terms& terms, const Grid& grid) : terms_(terms), firsts_(grid.ny() + 1) {
   prepare({grid});
 }

@@ -8,12 +8,13 @@
 #include "case/terms/canopy.hpp"
 #include "case/terms/rotation.hpp"
 #include "case/terms/sponge.hpp"
+#include "case/terms/turbines.hpp"
 #include "case/terms/uniform_source.hpp"
 
 namespace millrace::inline cases::terms {
 
 // A stage adds them in this order, on which its bits depend. So a new one goes last.
-using Term = std::variant<Rotation, Canopy, Sponge, Buoyancy, UniformSource>;
+using Term = std::variant<Rotation, Canopy, Sponge, Buoyancy, UniformSource, Turbines>;
 
 template <class... Kinds>
 std::variant<typename Kinds::Plane...> planes_of(const std::variant<Kinds...>&);
@@ -45,7 +46,30 @@ class Terms {
   // Of them all, together.
   PlaneRates rates(const Survey& plane) const;
 
+  // As for one term. The gauges are numbered through them all.
+  Index gauges() const;
+  void in_gauges(const Where& where, const auto& keep) const {
+    for_each_gauged(terms_, [&](const auto& own, Index first) {
+      own.in_gauges(where, [&](Index gauge, const auto& plane) { keep(first + gauge, plane); });
+    });
+  }
+  void attach(std::span<const Reading> readings);
+  void add_columns(std::span<const double> values, Row& row) const;
+
  private:
+  // Calls body(term, its first gauge) for each that has any, and returns the count of them all.
+  static Index for_each_gauged(auto& all, const auto& body) {
+    Index first = 0;
+    const auto visit = [&](auto& own) {
+      if constexpr (requires { own.gauges(); }) {
+        body(own, first);
+        first += own.gauges();
+      }
+    };
+    for (auto& term : all) std::visit(visit, term);
+    return first;
+  }
+
   std::vector<Term> terms_;
 };
 

@@ -29,6 +29,7 @@ Traits traits_of(const Case& settings) {
     all.smooth &= own.smooth;
     for (Index n = 0; n < kMostScalars; ++n) all.odd_scalars[n] |= own.odd_scalars[n];
     all.pulls_wall |= own.pulls_wall;
+    all.is_local |= own.is_local;
   });
   return all;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/json.hpp"
+#include "case/terms/traits.hpp"
 #include "files/slabs.hpp"
 
 namespace millrace::inline cli {
@@ -34,7 +35,7 @@ std::string StartFiles::key_of(const CaseInput& input) {
   deciding.initial.path.clear();
   if (!viscosity_decides(settings)) deciding.flow.viscosity = 1;
   deciding.flow.expected_friction_velocity = deciding.flow.frame_velocity = 0;
-  return input.initial_file().string() + Json(deciding).dump();
+  return input.initial_file().string() + Json{deciding, terms::traits_of(settings).is_local}.dump();
 }
 
 const StartField& StartFiles::open(const CaseInput& input) {

@@ -9,6 +9,7 @@
 #include "files/export/dataset_sequence.hpp"
 #include "files/export/diagnostics_file.hpp"
 #include "files/export/labels.hpp"
+#include "files/export/turbine_file.hpp"
 #include "files/export/writers.hpp"
 #include "files/export/xdmf.hpp"
 
@@ -172,6 +173,7 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   write_statistics(job, statistics, folder);
   OverviewParts parts;
   write_averages(job, save, statistics.convergence(), folder, parts);
+  write_turbines(job, id->step, statistics.convergence(), folder, parts);
   write_fields();
   write_series(folder);
   if (options.fields) export_records(job, lock);

@@ -36,6 +36,8 @@ const std::map<std::string, std::pair<const char*, Dimension>> kOfFlow{
 const std::vector<std::pair<const char*, const char*>> kOfStatistics{
     {"u_mean", "mean streamwise velocity"},
     {"(moments/)?w_mean", "mean spanwise velocity"},
+    {"(mean_)?velocity", "$1velocity through the disc"},
+    {"(mean_)?(thrust|power)", "$1$2 over density"},
     {"v_mean", "mean wall-normal velocity"},
     {"x", "streamwise position"},
     {"z", "spanwise position"},
@@ -155,10 +157,10 @@ void label_statistic(const hdf5::Dataset& dataset, std::string name, Dimension d
                   {"uτ", dimension.velocity},
                   {"(ν/uτ)", dimension.length}});
   set_labels(dataset, (is_error ? "standard error: " : "") + words_for(name),
-             name == "moments/veer" || name == "walls/veer" ? "degree"
-             : name == "phase"                              ? "radian"
-             : in_wall_units                                ? wall_units
-                                                            : units_text(dimension, settings));
+             name == "moments/veer" || name == "walls/veer" || name == "yaw" ? "degree"
+             : name == "phase"                                               ? "radian"
+             : in_wall_units                                                 ? wall_units
+                             : units_text(dimension, settings));
 }
 
 }  // namespace millrace::inline files

@@ -1,6 +1,7 @@
 #include "files/report/average_figures.hpp"
 
 #include "analysis/variables.hpp"
+#include "case/terms/turbines.hpp"
 #include "files/export/labels.hpp"
 #include "files/export/writers.hpp"
 #include "files/report/figures.hpp"
@@ -13,8 +14,10 @@ constexpr Index kMostPixelsUp = 128;
 constexpr Index kPhasesDrawn = 4;
 
 // Of a view from above.
-Index plane_to_show(const Case& /*settings*/, Range heights) {
-  return heights.begin + heights.size() / 2;
+Index plane_to_show(const Case& settings, Range heights) {
+  if (!terms::Turbines::acts(settings)) return heights.begin + heights.size() / 2;
+  const double hub = terms::Turbines::of(settings).front().position[kV];
+  return std::clamp(cell_at_height(settings.grid, hub), heights.begin, heights.end - 1);
 }
 
 }  // namespace

@@ -203,10 +203,11 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
       for (Index j = 0; const double mean : op.plane_means(rates))
         damped[c][j++] += h * stage.share * mean;
     }
+    const std::vector<WholeField> thrust = turbine_forces(op, flow.discs, now.time);
     older = std::exchange(
         now, after_stage(op, bands, {stage, h, older, now, end_time}, [&](int c, Cell cell) {
           double rate = uniform(c, cell) + damping(op, now, alone, c, cell);
-          if (c < kComponents) rate -= op.grad(p, c, cell);
+          if (c < kComponents) rate += op.at(thrust[c], cell) - op.grad(p, c, cell);
           if (c == kU || (c == kW && has_cross_flow(settings)))
             rate += (c == kU ? stage.mean_u_share : kMeanFlowShare) *
                     (c == kU ? mean_u : mean_w)[cell[kV]] *
@@ -273,6 +274,7 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
   flow.force_before = std::exchange(flow.force, force);
   flow.dt_before = std::exchange(flow.dt, h);
   flow.time += h;
+  read_discs(op, {{flow.velocity.begin(), flow.velocity.end()}, flow.time}, flow.discs);
 }
 
 }  // namespace millrace::inline physics

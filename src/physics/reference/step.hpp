@@ -3,6 +3,7 @@
 #pragma once
 
 #include "physics/band.hpp"
+#include "physics/reference/turbines.hpp"
 #include "physics/reference/whole_grid.hpp"
 
 namespace millrace::inline physics {
@@ -20,6 +21,7 @@ struct ReferenceFlow {
   double time = 0;
   double noise = 0;  // the last step times its largest divergence before the projection
   std::vector<WholeField> scalars;
+  std::vector<terms::Reading> discs;  // the velocity through each turbine
 };
 
 // Gives the phi with W (d2/dx2 + d2/dz2) phi + d2/dy2 phi = r.

@@ -2,6 +2,7 @@
 
 #include "case/step_size.hpp"
 #include "case/terms/sponge.hpp"
+#include "case/terms/turbines.hpp"
 #include "physics/fields.hpp"
 #include "physics/reference/step.hpp"
 #include "pressure/pressure_solver.hpp"
@@ -14,7 +15,11 @@ namespace {
 Arrays after_reference_steps(const Case& settings, Outcome& start, const std::vector<double>& sizes,
                              double long_share) {
   const auto& saved = start.arrays.values();
-  const History past = decode_history(start.scalars).history;
+  std::vector<terms::Reading> discs(terms::Turbines::of(settings).size());
+  const auto of_discs = writable_bytes_of(std::span(discs));
+  const ByteView numbers = start.scalars;
+  std::ranges::copy(numbers.last(of_discs.size()), of_discs.begin());
+  const History past = decode_history(numbers.first(numbers.size() - of_discs.size())).history;
   const Box cells = settings.grid.cells();
   const auto without_profile = [&](std::string_view name) {
     WholeField field(cells.size());
@@ -31,6 +36,7 @@ Arrays after_reference_steps(const Case& settings, Outcome& start, const std::ve
                      past.dt_before,
                      past.time,
                      past.noise};
+  flow.discs = discs;
   for (const ScalarSettings& scalar : settings.scalars)
     flow.scalars.push_back(saved.at(scalar.array_name()));
   const Band band(settings, StepSize(settings).longest());
@@ -103,6 +109,9 @@ void add_features(int trial, Case& settings) {
                                             {"d", 0.8, {0.0, std::nullopt}, {}, 0, 0, 0.1}};
   settings.scalars.assign(scalars.begin(), scalars.begin() + trial % 5);
   if (trial % 6 < 3) settings.own.edit<terms::Sponge::Settings>() = {0.7, 1.5};
+  if (trial % 4 >= 2)
+    settings.own.edit<terms::Turbines::Settings>().all = {{{0.3, -0.5, 0.1}, 0.9, 1.3, 0},
+                                                          {{2, -0.45, 2}, 0.8, 2, -25}};
   if (trial % 8 < 3) return;
   change_drives(settings);
   for (ScalarSettings& scalar : settings.scalars) {

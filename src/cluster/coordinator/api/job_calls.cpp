@@ -7,6 +7,7 @@ namespace {
 
 constexpr Index kMostRows = 10'000;
 constexpr Index kMostBinaryRows = 100'000;
+constexpr Index kMostValuesInRows = 2'000'000;  // a farm's rows have hundreds of columns
 constexpr double kLongestWaitSeconds = 30;
 constexpr Seconds kStateInterval(0.1);
 
@@ -118,7 +119,10 @@ HttpResponse show_rows(const Call& call) {
   const double wait = parameter<double>(call, "wait", 0, 0, kLongestWaitSeconds);
 
   Json answer = await_row(call, first, monotonic_seconds() + wait);
-  const Step last = std::min(answer.at("step").get<Step>(), first + (limit - 1));
+  Step last = std::min(answer.at("step").get<Step>(), first + (limit - 1));
+  for (const Row& row :
+       call.leadership.rows().read(call.arguments[0], first, std::min(first, last)))
+    last = std::min(last, first + (kMostValuesInRows / row.columns() - 1));
   const std::vector<Row> rows = call.leadership.rows().read(call.arguments[0], first, last);
 
   if (std::ssize(rows) < last - first + 1) await_deletion(call);
