@@ -1,0 +1,45 @@
+# Averages that keep x, z or a phase
+
+## The problem
+
+Every statistic of 0.3.0 was of whole planes. So no wake could be seen, and a travelling wave's Stokes layer counted as
+turbulence: a peak ww+ of 139 where about 1 is right (withheld-statistics.md).
+
+## The design
+
+**Plain bins of phase would not have cured that.** Across one of 16 bins, a sine of amplitude A has a variance of 0.0064 A², which is
+about 1 in wall units too. So each record also sums its signals times the offset from the bin's middle, and times its square. The
+mean is the least-squares parabola's value at the middle, and the stresses are about that parabola.
+
+| Option | What is left of the wave, in A², by arithmetic |
+| --- | --- |
+| 16 plain bins; 256 | 6e-3; 3e-5 |
+| A kernel with vanishing moments | Small only while the samples cover the phases evenly. Not built |
+| 16 bins with a parabola | 2e-8, for any samples. A laminar wave's test holds it under 1e-6 |
+
+**The grid moves, and the sums stand still.** Each rank keeps the sums of its own block's range in the walls' frame, and a sample goes
+there by one exchange along x. An axis that is not kept is summed first, and the heights are shared out along it. So the sums are
+an ordinary array of a save, and any layout can read them.
+
+**Products are interpolated, and not velocities.** Interpolating the velocity would take energy from the small eddies. Linear weights
+on the products would add a sixth of the squared change of the mean across a cell to each variance, which is 0.1 in wall units for that wave
+on 64 cells. Six nodes leave under 2e-5 A² on 32.
+
+**Variances are those of the faces.** A velocity averaged to the centre has less variance, and would not match `statistics.h5`. Summing
+each component's rise across the cell gives it back, for three more values a record.
+
+**A sample waits for its messages.** The other statistics spread theirs over ten steps. These can be several times the size of the
+flow, so keeping them in flight would double the memory, and need checks of their own for wrong bits.
+
+**Errors come from slots of windows,** so a span can still be chosen afterwards. A volume has 8 slots of 15 doubles for each cell, which
+is 24 times a save's fields. Keeping only a total, the open batch and the batches' squares would take three eighths of that, but could
+not drop a transient. The key `y` was added instead.
+
+MEASURED
+
+## Not done
+
+- The budgets, spectra and higher moments of w under a wave stay withheld, as does `ww` in `statistics.h5` itself.
+- `status` and `until_converged` know only the planes' verdict.
+- How often these errors cover the mean of several seeds has not been measured.
+- No published table of a travelling wave's stresses by phase was found to compare with.
