@@ -30,7 +30,8 @@ and the best misses by over twice the flow's own speed past its walls, the case 
 once, and so put the grid at rest. Its impulse bounds the swing, and a period of 9 at Re_b 2800 keeps a frame of about 0.8.
 
 **Statistics take the walls' mean velocity over their samples,** which each window sums. The walls' mean power is no product of
-means, so it is left out of a span in which they change. Samples are steered over a pulsation's phases, as over the walls'.
+means, so it is left out of a span in which they change. The first version shifted only the
+walls' steady members, which their pairs override, and gave a ramped Couette flow a stress of 22.5 in place of -1.5. Samples are steered over a pulsation's phases, as over the walls'.
 
 ## Checks
 

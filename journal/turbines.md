@@ -60,7 +60,17 @@ The manual's farm, from a synthetic start, had these means from time 25 to 50:
 Its channel alone has a step of 0.060, and a fifth of the drag. I had written in the manual that a farm takes no more steps, which was
 wrong. From time 2 to 4, fixed steps of 0.005 and 0.05 gave powers that differ by 0.9%.
 
-COST
+## The cost
+
+A farm of 10 x 10 discs stood on 320 x 64 x 320 cells, with 10 cells across each. It and its channel alone were timed on one core at
+once, three times, on a busy machine. This is the farm's processor time for a step over the channel's, in mixed precision:
+
+| | Ratio |
+| --- | --- |
+| The spline worked out in every cell | 1.076, 1.070, 1.058 |
+| Once for each cut, with empty rows skipped, and the gauges fetching the next plane ahead | 0.993, 1.004, 1.022 |
+
+Those three changes were not timed apart. Before them, `perf` gave the gauges 4.3% of the samples and the stages' force 3.9%.
 
 ## Not done
 

@@ -160,7 +160,8 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& given)
   if (turns) add("stress/coriolis", {2, 0}, between_faces(stress.coriolis), 0);
   add("stress/total", {2, 0}, between_faces(stress.total), turns ? 0 : kOdd);
 
-  if (has_skewed_stress(settings) || mean_wall_velocity(settings) != InPlane{}) {
+  if (has_skewed_stress(settings) || mean_wall_velocity(given) != InPlane{} ||
+      drives_of(given).walls[0]) {
     WallNormalColumn speed(u.mean.size()), veer(u.mean.size());
     for (Index j = 0; j < settings.grid.ny(); ++j) {
       const InPlane wind = less(averages.steady_velocity(j), settings.walls.bottom_velocity);

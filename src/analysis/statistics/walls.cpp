@@ -18,9 +18,15 @@ std::vector<FrictionWall> friction_walls(const Case& settings) {
 }
 
 Case with_walls_shifted(Case settings, const WallShifts& shifts) {
-  for (const std::size_t axis : {0, 1}) {
-    settings.walls.bottom_velocity.at(axis) += shifts[0].at(axis);
-    settings.walls.top_velocity.at(axis) += shifts[1].at(axis);
+  for (const std::size_t side : {0, 1}) {
+    InPlane& first = side == 0 ? settings.walls.bottom_velocity : settings.walls.top_velocity;
+    std::optional<VelocityInTime>& lines = settings.own.edit<Drives>().walls.at(side);
+    for (std::size_t axis = 0; lines && axis < first.size(); ++axis) {
+      std::vector<Polyline::Point> points = lines->at(axis).points();
+      for (auto& [time, value] : points) value += shifts.at(side).at(axis);
+      lines->at(axis) = Polyline::through(std::move(points));
+      first.at(axis) = lines->at(axis).at(0);
+    }
   }
   return settings;
 }

@@ -77,10 +77,12 @@ TEST(LocalAverages, AddUpToThoseOfWholePlanes) {
         };
         EXPECT_NEAR(mean(j, "u_mean"), values(planes, "u_mean")[j], tolerance);
         EXPECT_NEAR(mean(j, "p_mean"), values(planes, "moments/p_mean")[j], 1e-3);
-        if (number == 1) expect_sum("ww", "w_mean", "w_mean");
+        // Interpolation along x leaves some variances of one sample negative, and those are cut
+        // off.
+        if (number == 1 && steps > 1) expect_sum("ww", "w_mean", "w_mean");
         if (number == 2) expect_sum("uu", "u_mean", "u_mean");
         if (steps > 1) continue;
-        expect_sum(heat + "variance", heat + "mean", heat + "mean");
+        if (number == 2) expect_sum(heat + "variance", heat + "mean", heat + "mean");
         expect_sum(heat + "flux_x", heat + "mean", "u_mean");
       }
     }

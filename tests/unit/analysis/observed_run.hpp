@@ -110,8 +110,10 @@ inline std::map<Index, MemorySave> run_observed(const Case& settings, const Obse
         observed.ranks_without_records, [&](Range ranks) { return ranks.contains(rank.value); });
     EXPECT_EQ(observed.records.empty(), observed.records_scalars.empty() || is_left_out);
   };
+  const bool mixed = settings.solver.precision == Precision::mixed;
   const Layout layout =
-      Layout::even(settings.grid, run.in_x, run.in_z, PressureMethod::transpose2, run.scheme);
+      Layout::even(settings.grid, run.in_x, run.in_z,
+                   mixed ? PressureMethod::surface : PressureMethod::transpose2, run.scheme);
   run_in_process(layout, run.threads, [&](Team& team) {
     Simulation simulation(settings, team);
     Observers observers(settings, team);
