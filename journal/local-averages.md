@@ -15,7 +15,7 @@ mean is the least-squares parabola's value at the middle, and the stresses are a
 | --- | --- |
 | 16 plain bins; 256 | 6e-3; 3e-5 |
 | A kernel with vanishing moments | Small only while the samples cover the phases evenly. Not built |
-| 16 bins with a parabola | 2e-8, for any samples. A laminar wave's test holds it under 1e-6 |
+| 16 bins with a parabola | 2e-8, for any samples. A laminar wave gave 3.5e-8 |
 
 **The grid moves, and the sums stand still.** Each rank keeps the sums of its own block's range in the walls' frame, and a sample goes
 there by one exchange along x. An axis that is not kept is summed first, and the heights are shared out along it. So the sums are
@@ -23,7 +23,7 @@ an ordinary array of a save, and any layout can read them.
 
 **Products are interpolated, and not velocities.** Interpolating the velocity would take energy from the small eddies. Linear weights
 on the products would add a sixth of the squared change of the mean across a cell to each variance, which is 0.1 in wall units for that wave
-on 64 cells. Six nodes leave under 2e-5 A² on 32.
+on 64 cells. Six nodes left 6e-6 A² on 32.
 
 **Variances are those of the faces.** A velocity averaged to the centre has less variance, and would not match `statistics.h5`. Summing
 each component's rise across the cell gives it back, for three more values a record.
@@ -35,7 +35,17 @@ flow, so keeping them in flight would double the memory, and need checks of thei
 is 24 times a save's fields. Keeping only a total, the open batch and the batches' squares would take three eighths of that, but could
 not drop a transient. The key `y` was added instead.
 
-MEASURED
+## A turbulent wave
+
+The case of withheld-statistics.md ran in mixed precision, and was averaged from time 150 to 600 with 16 phases. Its peak ww+ was 0.82.
+As a check, the wave's first four harmonics were taken out of 18 snapshots:
+
+| y+ | 0.3 | 2.8 | 6.3 | 13 | 24 | 40 | 77 | 136 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ww+ by phase | 0.0027 | 0.106 | 0.294 | 0.523 | 0.742 | 0.820 | 0.669 | 0.371 |
+| From the snapshots | 0.0028 | 0.108 | 0.295 | 0.520 | 0.724 | 0.827 | 0.669 | 0.363 |
+
+`vv`, which the wave hardly touches, was within 0.03% of the planes' own, and its errors were 0.88 to 1.01 of theirs.
 
 ## Not done
 
