@@ -47,8 +47,15 @@ As a check, the wave's first four harmonics were taken out of 18 snapshots:
 
 `vv`, which the wave hardly touches, was within 0.03% of the planes' own, and its errors were 0.88 to 1.01 of theirs.
 
+## The cost
+
+On 96 x 48 x 96 cells in mixed precision, with a sample every 10 steps, three cases were timed on one core at once, three times, on a busy
+machine. Over the plain case's processor time, keeping x took 1.05 to 1.07. Keeping x and z at every height took 3.6 to 3.8, where I had
+guessed 1.15. These runs were short, so they include the early joins of windows.
+
 ## Not done
 
+- A whole volume's sample has not been made fast.
 - The budgets, spectra and higher moments of w under a wave stay withheld, as does `ww` in `statistics.h5` itself.
 - `status` and `until_converged` know only the planes' verdict.
 - How often these errors cover the mean of several seeds has not been measured.
