@@ -121,6 +121,18 @@ TEST(Scale, NorOneOfNearlyFourThousand) {
   EXPECT_LT(run.seconds_to_recover(true), 22.5);
 }
 
+// It fails: the last workers are blamed before their assignments have left.
+TEST(Scale, DISABLED_ASlowLeaderIsOnlySlow) {
+  LargeJob run(32, 30, 2.5, 1536);
+  World& world = run.world;
+  world.leaders_share = 0.1;
+  world.crash(world.machine(500));
+  world.run_for(240);
+  const Json status = world.status(run.job);
+  EXPECT_EQ(status["attempt"], 2) << status["history"];
+  EXPECT_EQ(status["state"], "running");
+}
+
 // Expected to fail. Every survivor is sent the grid again, twice, so that 3,840 ranks cost the
 // leader over 100 MB to encode, and most of the time that a recovery may take.
 TEST(Scale, KnownIssueARecoverySendsEachSurvivorTheWholeGrid) {

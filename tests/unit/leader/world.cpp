@@ -113,8 +113,10 @@ void World::exchange_messages() {
     if (!machine.up || link.term != term_ ||
         std::max({machine.frozen_until, machine.mute_until, machine.hung_until}) > now)
       machine.absent_at = now;
+    if (leaders_share && link.is_unread) continue;
     std::optional<Heartbeat> beat = machines.heartbeat(machine);
     if (!beat || machine.mute_until > now) continue;
+    link.is_unread = true;
     link.up_at = std::max(link.up_at, now + uniform(-1, 1) * longest_message_seconds);
     for (Seat& seat : seats_) {
       if (seat.term != link.term) continue;
@@ -124,9 +126,24 @@ void World::exchange_messages() {
   }
 }
 
+// The costs are those measured on a real leader.
+void World::charge(Seat& seat, const auto& message) const {
+  if (leaders_share)
+    seat.seconds_in_hand -= 40e-6 + 25e-9 * static_cast<double>(encode(message).size());
+}
+
+// As in a coordinator, one thread reads, and another decides and sends. They share the core.
 void World::serve(Seat& seat) {
-  seat.leader->on_tick(now);
-  for (auto sent = seat.inbox.begin(); sent != seat.inbox.end() && sent->first <= now;) {
+  seat.seconds_in_hand =
+      std::min(seat.seconds_in_hand, 0.0) + leaders_share.value_or(0) * tick_seconds;
+  const double for_sending = seat.outbox.empty() ? 0 : std::max(seat.seconds_in_hand / 2, 0.0);
+  if (leaders_share)
+    seat.leader->set_backlog(seat.inbox.empty() ? 0 : now - seat.inbox.begin()->first);
+  if (seat.outbox.empty()) seat.leader->on_tick(now);
+  for (auto sent = seat.inbox.begin();
+       sent != seat.inbox.end() && sent->first <= now && seat.seconds_in_hand >= for_sending;) {
+    charge(seat, sent->second);
+    links_[sent->second.info.name].is_unread = false;
     seat.boots[sent->second.info.name] = sent->second.info.boot_id;
     seat.leader->on_heartbeat(now, std::move(sent->second));
     sent = seat.inbox.erase(sent);
@@ -149,6 +166,8 @@ void World::serve(Seat& seat) {
 }
 
 void World::take_output(Seat& seat) {
+  send_orders(seat);
+  if (!seat.outbox.empty()) return;
   Leader::Output output = seat.leader->take_output(now);
   for (const std::string& note : output.notes)
     notes.push_back(fmt::format("{:.0f} s: {}", now, note));
@@ -159,7 +178,22 @@ void World::take_output(Seat& seat) {
     seat.applied = false;
     seat.apply_at = now + uniform(-1, 1) * longest_commit_seconds;
   }
-  for (auto& [name, orders] : output.orders) {
+  std::ranges::move(output.orders, std::back_inserter(seat.outbox));
+  send_orders(seat);
+  for (const auto& [id, reply] : output.replies) {
+    if (seat.term != term_) continue;
+    const auto sent = requests_.extract(id);
+    require(!sent.empty(), "request {} was answered twice", id);
+    if (sent.mapped().request.action == "submit" && reply.body.contains("job"))
+      follow(reply.body["job"]);
+    if (sent.mapped().on_reply) sent.mapped().on_reply(reply);
+  }
+}
+
+void World::send_orders(Seat& seat) {
+  for (; !seat.outbox.empty() && seat.seconds_in_hand >= 0; seat.outbox.pop_front()) {
+    auto& [name, orders] = seat.outbox.front();
+    charge(seat, orders);
     if (weighs_orders) largest_orders = std::max(largest_orders, std::ssize(encode(orders)));
     for (const Duty& duty : orders.duties) {
       if (seat.term != term_) break;
@@ -173,14 +207,6 @@ void World::take_output(Seat& seat) {
     link.is_unanswered = false;
     link.down_at = std::max(link.down_at, now + uniform(-1, 1) * longest_message_seconds);
     orders_.emplace(link.down_at, std::tuple(name, seat.boots[name], std::move(orders)));
-  }
-  for (const auto& [id, reply] : output.replies) {
-    if (seat.term != term_) continue;
-    const auto sent = requests_.extract(id);
-    require(!sent.empty(), "request {} was answered twice", id);
-    if (sent.mapped().request.action == "submit" && reply.body.contains("job"))
-      follow(reply.body["job"]);
-    if (sent.mapped().on_reply) sent.mapped().on_reply(reply);
   }
 }
 

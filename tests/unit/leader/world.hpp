@@ -25,6 +25,8 @@ class World {
   double tick_seconds = 0.25;
   double longest_commit_seconds = 0;
   double longest_message_seconds = 0;
+  // Of a core, for the leader's messages. Without a share they take no time.
+  std::optional<double> leaders_share;
   double echo_chance = 0;  // that a heartbeat arrives again much later, as from an old link
 
   // Called after each tick, with whether a leader has just run whose views may be shown.
@@ -81,12 +83,15 @@ class World {
     double apply_at = 0;
     bool applied = false;
     std::multimap<double, Heartbeat> inbox;
+    std::deque<std::pair<NodeName, Orders>> outbox;
+    double seconds_in_hand = 0;             // of processor time, in this tick; a debt if negative
     std::map<NodeName, std::string> boots;  // of the process at the other end of each link
   };
   struct Link {
     Index term = 0;  // of the leader that the worker talks to
     double search_until = 0;
     bool is_unanswered = false;
+    bool is_unread = false;
     double up_at = 0;  // when its last message arrives, in each direction
     double down_at = 0;
   };
@@ -99,6 +104,8 @@ class World {
   void elect();
   void serve(Seat& seat);
   void take_output(Seat& seat);
+  void send_orders(Seat& seat);
+  void charge(Seat& seat, const auto& message) const;
   void check_assignment(const Assignment& assignment);
   void exchange_messages();
   void poll();
